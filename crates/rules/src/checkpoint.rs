@@ -250,7 +250,8 @@ impl Checkpoint {
         stored: &Stored,
         now_ms: i64,
     ) -> Result<Option<Self>> {
-        let since = now_ms - OUTAGE_TOLERANCE_MS - stored.group.interval_ms();
+        let oldest = now_ms - OUTAGE_TOLERANCE_MS - stored.group.interval_ms();
+        let since = oldest.max(stored.created_ms - LATENESS_MS);
         let (query, name) = (query.annex(ANNEX), stream_name(stored));
         let read = |time, limit| {
             let matchers = vec![Matcher::equal(SERVICE_NAME, &name)];

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use treering_core::Result;
 
-use super::Evaluator;
+use super::{Evaluator, Patience};
 use crate::{
     checkpoint::{OUTAGE_TOLERANCE_MS, RuleState},
     outage::Trust,
@@ -60,7 +60,7 @@ impl Evaluator {
                 continue;
             };
             self.store_inputs(&mut pass, rule, place).await?;
-            match self.ask(rule, time, 0).await? {
+            match self.ask(rule, time, Patience::Brief).await? {
                 Ok(Found::All(all)) => {
                     self.record(&mut pass, *id, rule, all, states.entry(*id).or_default()).await?;
                 }

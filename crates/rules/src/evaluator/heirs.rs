@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use treering_core::Result;
 
-use super::Evaluator;
+use super::{Evaluator, Patience};
 use crate::{
     alert::Alerts,
     catalog::Stored,
@@ -141,7 +141,8 @@ impl Evaluator {
                 if alerts.is_empty() {
                     break;
                 }
-                let Ok(Found::All(holding)) = self.ask(rule, time + shift, 0).await? else {
+                let Ok(Found::All(holding)) = self.ask(rule, time + shift, Patience::Brief).await?
+                else {
                     return Ok(Alerts::new());
                 };
                 holding.iter().for_each(|outcome| _ = alerts.remove(&outcome.labels));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use treering_core::Result;
 
-use super::{Evaluator, heirs::MAX_MOVE_MS};
+use super::{Evaluator, Patience, heirs::MAX_MOVE_MS};
 use crate::{
     alert::Alerts,
     checkpoint::{Checkpoint, RuleState},
@@ -53,7 +53,7 @@ impl Evaluator {
         let Some(changed) = donors.iter().map(|donor| donor.changed_ms).min() else {
             return Ok(Alerts::new());
         };
-        let answer = self.retrying(0, move |ruler, query| {
+        let answer = self.retrying(Patience::Brief, move |ruler, query| {
             let donors = donors.clone();
             async move {
                 let (backend, groups) =

@@ -31,10 +31,21 @@ use crate::{
     rule::{Found, Rule},
 };
 
-/// A query that fails for a passing reason is tried again after each of these, and then after the
-/// last for as long as its rule has patience.
 const RETRY_WAITS: [Duration; 3] =
     [Duration::from_millis(250), Duration::from_secs(1), Duration::from_secs(4)];
+/// A missing file looks like a passing failure. A checkpoint that lies in one is sought this long.
+const SEEK_CHECKPOINT_MS: i64 = 20_000;
+
+/// How often a query that fails for a passing reason is tried again.
+#[derive(Clone, Copy, PartialEq)]
+enum Patience {
+    /// Never, since another rule has just used up the group's.
+    Spent,
+    /// After each of [`RETRY_WAITS`].
+    Brief,
+    /// And then after the last of them, until this time.
+    Until(i64),
+}
 
 pub struct Evaluator {
     ruler: Arc<Ruler>,
@@ -73,24 +84,7 @@ impl Evaluator {
         announcer: Arc<Announcer>,
         stored: Arc<Stored>,
     ) -> Result<Self> {
-        let (sought, now) = (stored.clone(), ruler.now_millis());
-        let state = ruler.query(&stored.key.tenant, async move |ruler, query| {
-            let (backend, mut state) = (&*ruler.config.backend, Checkpoint::default());
-            let read = async {
-                state =
-                    Checkpoint::newest(backend, &query, &sought, now).await?.unwrap_or_default();
-                state.read_overflow(backend, &query, &sought).await
-            };
-            match read.await {
-                Err(error @ (Error::Corrupt(_) | Error::Limit(_))) => {
-                    tracing::warn!(%error, group = sought.key.name, "a group has lost its alerts");
-                    state.rules.clear();
-                    Ok(state)
-                }
-                read => read.map(|()| state),
-            }
-        });
-        let state = state.await?;
+        let now = ruler.now_millis();
         let mut this = Self {
             ruler: ruler.clone(),
             announcer,
@@ -104,18 +98,51 @@ impl Evaluator {
             alert_bytes: 0,
             checkpointed_at: Timestamp::MIN,
             resumed_ms: now,
-            recalled_ms: state.changed_ms,
+            recalled_ms: None,
             retire_at: 0,
             cede_at: 0,
             producers: Producers::default(),
             heirs_late_since: None,
             stored,
         };
+        let state = this.stored_state(now).await?;
+        this.recalled_ms = state.changed_ms;
         this.commit(state);
         this.follow_twins();
         this.suspect_outage(now).await?;
         this.announce_stored(now).await?;
         Ok(this)
+    }
+
+    async fn stored_state(&self, now: i64) -> Result<Checkpoint> {
+        let (stored, patience) = (self.stored.clone(), Patience::Until(now + SEEK_CHECKPOINT_MS));
+        let head = self.retrying(patience, move |ruler, query| {
+            let stored = stored.clone();
+            async move { Checkpoint::newest(&*ruler.config.backend, &query, &stored, now).await }
+        });
+        let mut head = self.unless_lost(head.await?)?.flatten().unwrap_or_default();
+        if head.overflow_bytes() == 0 {
+            return Ok(head);
+        }
+        let (stored, state) = (self.stored.clone(), head.clone());
+        let whole = self.retrying(patience, move |ruler, query| {
+            let (stored, mut state) = (stored.clone(), state.clone());
+            async move {
+                state.read_overflow(&*ruler.config.backend, &query, &stored).await.map(|()| state)
+            }
+        });
+        head.rules.clear();
+        Ok(self.unless_lost(whole.await?)?.unwrap_or(head))
+    }
+
+    fn unless_lost<T>(&self, read: Result<T>) -> Result<Option<T>> {
+        match read {
+            Err(error @ (Error::Corrupt(_) | Error::Stale(_) | Error::Limit(_))) => {
+                tracing::warn!(%error, group = self.stored.key.name, "a group has lost its alerts");
+                Ok(None)
+            }
+            read => read.map(Some),
+        }
     }
 
     async fn announce_stored(&self, now: i64) -> Result<()> {
@@ -215,9 +242,9 @@ impl Evaluator {
     }
 
     /// The outer error is the cluster's, and the inner the rule's own.
-    async fn ask(&self, rule: &Arc<Rule>, time: i64, until: i64) -> Result<Result<Found>> {
+    async fn ask(&self, rule: &Arc<Rule>, time: i64, patience: Patience) -> Result<Result<Found>> {
         let (rule, millis) = (rule.clone(), self.sample_time(time));
-        self.retrying(until, move |ruler, query| {
+        self.retrying(patience, move |ruler, query| {
             let rule = rule.clone();
             async move { rule.evaluate(&ruler.config, &query, millis).await }
         })
@@ -226,7 +253,7 @@ impl Evaluator {
 
     async fn retrying<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
-        until: i64,
+        patience: Patience,
         work: impl Fn(Arc<Ruler>, Query) -> F + Clone + Send + 'static,
     ) -> Result<Result<T>> {
         let mut waits = RETRY_WAITS.into_iter();
@@ -241,7 +268,13 @@ impl Evaluator {
             if self.ruler.outages.lock().overlaps(started..now) {
                 return Err(error);
             }
-            let wait = waits.next().or(RETRY_WAITS.last().copied().filter(|_| now < until));
+            let wait = match patience {
+                Patience::Spent => None,
+                Patience::Until(until) if now < until => {
+                    waits.next().or(RETRY_WAITS.last().copied())
+                }
+                _ => waits.next(),
+            };
             let Some(wait) = wait.filter(|_| error.is_transient()) else { return Ok(Err(error)) };
             sleep(wait.mul_f64(rand::random_range(0.5..1.5))).await;
         }

@@ -8,7 +8,7 @@ use metrics::{counter, histogram};
 use tokio::time::Instant;
 use treering_core::{Error, Labels, METRIC_NAME, Result};
 
-use super::{Evaluator, recorded::rule_name};
+use super::{Evaluator, Patience, recorded::rule_name};
 use crate::{
     alert::{self, ALERT_METRICS, Alert, Alerts, FOR_STATE_METRIC},
     announcer::Absent,
@@ -18,7 +18,7 @@ use crate::{
     rule::{Alerting, Found, Outcome, Rule},
 };
 
-/// A rule whose query is refused holds its group for this long, or until its next time is due.
+/// The first rule whose query is refused holds its group this long, or until its next time is due.
 const PATIENCE_MS: i64 = 60_000;
 /// A rule's alerts may always take this much, so that one storm silences no other rule.
 const SMALL_ALERTS_BYTES: usize = 64 << 10;
@@ -31,6 +31,8 @@ pub(super) struct Pass {
     is_recent: bool,
     /// Whether a recording rule has failed for a passing reason.
     was_refused: bool,
+    /// Whether any rule has.
+    has_waited: bool,
     pub output: Output,
     has_probed: bool,
     /// What its rules' alerts have grown by.
@@ -44,6 +46,7 @@ impl Evaluator {
             is_news: is_recent && self.preview.as_ref().is_none_or(|preview| preview.0 <= time),
             is_recent,
             was_refused: false,
+            has_waited: false,
             output: Output::new(self.sample_time(time)),
             has_probed: false,
             grown_bytes: 0,
@@ -99,9 +102,13 @@ impl Evaluator {
             Some((_, rules)) => rules.clone(),
             None => self.state.rules.iter().map(|(&id, rule)| (id, rule.alerts.clone())).collect(),
         };
+        let mut patience = Patience::Brief;
         for (id, rule) in self.compiled() {
             let Some(alerting) = rule.alerting else { continue };
-            if let Ok(Found::All(mut outcomes)) = self.ask(rule, time, 0).await? {
+            let found = self.ask(rule, time, patience).await?;
+            if found.as_ref().is_err_and(Error::is_transient) {
+                patience = Patience::Spent;
+            } else if let Ok(Found::All(mut outcomes)) = found {
                 let alerts = rules.entry(id).or_default();
                 let is_old = |own: &Outcome| alerts.get(&own.labels).is_some_and(Alert::is_firing);
                 // It has read an earlier time's samples, which must start no alert.
@@ -149,7 +156,10 @@ impl Evaluator {
         let due = pass.time + self.stored.group.interval_ms();
         // One that goes on failing must not keep the others behind.
         let held = state.error.is_none().then(|| self.ruler.now_millis() + PATIENCE_MS);
-        let found = self.ask(rule, pass.time, due.max(held.unwrap_or(0))).await?;
+        let until = Patience::Until(due.max(held.unwrap_or(0)));
+        let patience = if pass.has_waited { Patience::Spent } else { until };
+        let found = self.ask(rule, pass.time, patience).await?;
+        pass.has_waited |= found.as_ref().is_err_and(Error::is_transient);
         let outcome = match (found, rule.alerting) {
             (Ok(Found::All(all)), None) => Ok(self.record(pass, id, rule, all, state).await?),
             (Ok(Found::All(all)), Some(alerting)) => {

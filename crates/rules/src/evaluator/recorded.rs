@@ -7,7 +7,7 @@ use foldhash::{HashMap, HashSet};
 use treering_core::{Labels, METRIC_NAME, Result};
 use treering_promql::{Data, Timing};
 
-use super::Evaluator;
+use super::{Evaluator, Patience};
 use crate::{
     alert::{ALERT_METRICS, FOR_STATE_METRIC, NAME_LABEL},
     catalog::Stored,
@@ -105,7 +105,7 @@ impl Evaluator {
             return Ok(Vec::new());
         }
         let sought = groups.clone();
-        let states = self.retrying(0, move |ruler, query| {
+        let states = self.retrying(Patience::Brief, move |ruler, query| {
             let sought = sought.clone();
             async move {
                 let groups = Vec::from_iter(sought.iter().map(Arc::as_ref));
@@ -117,7 +117,7 @@ impl Evaluator {
 
     /// `None` if the query itself fails, which must not stop the group.
     pub(super) async fn read(&self, text: String, timing: Timing) -> Result<Option<Data>> {
-        let answer = self.retrying(0, move |ruler, query| {
+        let answer = self.retrying(Patience::Brief, move |ruler, query| {
             let text = text.clone();
             async move {
                 Ok(treering_promql::evaluate(&*ruler.config.backend, &query, &text, timing)

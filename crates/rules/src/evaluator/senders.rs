@@ -6,7 +6,7 @@ use foldhash::HashSet;
 use treering_core::{METRIC_NAME, Result};
 use treering_promql::{Data, Timing};
 
-use super::{Evaluator, recorded::equal};
+use super::{Evaluator, Patience, recorded::equal};
 use crate::{
     catalog::Stored,
     checkpoint,
@@ -35,7 +35,9 @@ impl Evaluator {
     /// points to that, it counts as an outage until the next write works.
     pub(super) async fn suspect_outage(&mut self, now: i64) -> Result<()> {
         let Stored { created_ms, revived_ms, ref group, .. } = *self.stored;
-        let last = self.state.time_ms.unwrap_or(created_ms).max(revived_ms);
+        // A group that is back before its deletion has ended anything still has much to lose.
+        let began = if self.state.rules.is_empty() { revived_ms } else { 0 };
+        let last = self.state.time_ms.unwrap_or(created_ms).max(began);
         let failed =
             self.ruler.failed_writes.lock().clone().filter(|own| now < own.end + SETTLE_MS);
         let is_behind = last + group.interval_ms() + LOST_TIME_MS < now;
@@ -61,7 +63,7 @@ impl Evaluator {
 
     async fn probes(&self, last: i64, now: i64) -> Result<Vec<i64>> {
         let stored = self.stored.clone();
-        let probes = self.retrying(0, move |ruler, query| {
+        let probes = self.retrying(Patience::Brief, move |ruler, query| {
             let (stored, millis) = (stored.clone(), last..now.max(last));
             async move { checkpoint::probes(&*ruler.config.backend, &query, &stored, millis).await }
         });

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use treering_core::Result;
 
-use super::Evaluator;
+use super::{Evaluator, Patience};
 use crate::{
     alert::{self, Alerts},
     catalog::Former,
@@ -62,7 +62,10 @@ impl Evaluator {
         let first = group.time_at(self.id, start.max(end - MAX_TIMES * interval)) + interval;
         let shift = self.stored.group.query_offset_ms() - group.query_offset_ms();
         for time in (first..=end).step_by(interval as usize) {
-            let Ok(Found::All(holding)) = self.ask(&rule, time + shift, 0).await? else { break };
+            let Ok(Found::All(holding)) = self.ask(&rule, time + shift, Patience::Brief).await?
+            else {
+                break;
+            };
             alerts = alert::advance(&alerts, alerting, holding, time);
             for (labels, alert) in alerts.iter().filter(|own| own.1.is_firing()) {
                 if !stored.get(labels).is_some_and(|own| own.is_firing()) {

@@ -45,6 +45,8 @@ pub struct Faults {
     pub little_memory: AtomicBool,
     /// Unless it is 0, nodes' time stands here until a clock that is 90 s slow passes it.
     pub map_time_ms: AtomicI64,
+    /// Reads of a signal that reach back before this time need a missing file.
+    pub lost: Mutex<Option<(Signal, i64)>>,
 }
 
 struct World {
@@ -128,6 +130,11 @@ impl Sink for World {
 #[async_trait]
 impl Backend for World {
     async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
+        if self.faults.lost.lock().is_some_and(|(signal, millis)| {
+            scope.signal == signal && scope.time.start < Timestamp::from_millis(millis)
+        }) {
+            return Err(Error::Stale("object x is missing".into()));
+        }
         if scope.signal == Signal::Metrics && self.faults.slow_samples.load(Relaxed) {
             tokio::time::sleep(Duration::from_secs(100)).await;
             return Err(Error::Timeout("the query ran for too long".into()));

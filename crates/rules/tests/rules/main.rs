@@ -4,6 +4,7 @@ mod alertmanager;
 mod alerts;
 mod cluster;
 mod files;
+mod losses;
 mod outages;
 mod removals;
 mod series;

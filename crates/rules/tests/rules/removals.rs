@@ -313,3 +313,31 @@ async fn an_edit_and_a_restart_end_no_alert_that_holds() {
     cluster.wait(200).await;
     assert_eq!((cluster.alertmanager.ended(), cluster.alertmanager.firing().len()), (vec![], 10));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_group_that_comes_back_with_its_node_waits_for_senders() {
+    let mut cluster = Cluster::start(1).await;
+    let rules = json!([{"alert": "On", "expr": "count(count_over_time(up[15s]))"}]);
+    let mut backlog = Vec::new();
+    for second in 0..120 {
+        match second {
+            0 | 60 => {
+                cluster.stop("a");
+                cluster.start_node("a");
+                cluster.store("ns", &file([group("g", "2s", rules.clone())])).await;
+            }
+            20 => {
+                cluster.store("ns", &file([group("other", "2s", rules.clone())])).await;
+                cluster.stop("a");
+            }
+            _ => {}
+        }
+        backlog.push((cluster.now_ms(), 1.0));
+        if !(20..66).contains(&second) {
+            cluster.write(&[("__name__", "up")], &std::mem::take(&mut backlog)).await;
+        }
+        cluster.wait(1).await;
+    }
+    assert_eq!(cluster.alertmanager.ended(), NONE);
+    assert_eq!(cluster.alertmanager.firing(), [ON]);
+}

@@ -1,0 +1,13 @@
+# One missing file held a rule group for minutes
+
+**Found by.** The outside test of the operator's tools.
+
+**How it showed.** A file of yesterday's samples was deleted. A group had four recording rules over two days, and an alert that needed no lost file. The alert was sent after 241 s, and no error showed meanwhile.
+
+**Cause.** A missing file looks like a passing failure, since a compaction may have replaced it. Each refused rule had its own 60 s of patience, and three retries at every later time.
+
+**Fix.** Once one rule has used up its patience, the later rules of that time are tried once. The same holds while a waiting group looks for new alerts.
+
+**Test.** `rules_that_need_a_lost_file_hold_their_group_no_longer_than_one_of_them`, which failed before.
+
+**Cost.** In an overload, a later rule shows an error where a retry might have worked. A recording rule makes up that time.
