@@ -256,6 +256,8 @@ pub enum Event {
         selection: Selection,
         looks: Vec<Vec<Record>>,
     },
+    /// A tail that answered pings had sent fewer than three looks with lines in this time.
+    SilentTail(Selection),
     /// One request with a sample for each of the crowd's series.
     Scrape {
         time_ms: i64,

@@ -83,7 +83,8 @@ async fn listen(
             // A tail whose looks fail closes after a minute. Only a node that is gone may stay silent.
             Err(_) => {
                 if is_alive(&mut socket).await {
-                    client.history.note(Some(node), Event::Stuck("a tail fell silent".into()));
+                    let start_us = client.history.now_us() - life_end.elapsed().as_micros() as i64;
+                    client.history.record(start_us, Some(node), Event::SilentTail(selection));
                 }
                 break;
             }

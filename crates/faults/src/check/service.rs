@@ -1,14 +1,16 @@
 //! How nodes behave apart from their answers: status codes, internal retries, memory, and staying up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Damages, Report, Violation};
-use crate::history::{Entry, Event, Failure, Question, Settings, names};
+use crate::history::{Entry, Event, Failure, Question, Record, Selection, Settings, Signal, names};
 
 /// A request lives 12 s at most and may touch every database. A loop without a pause would pass this at once.
 const REROUTES_PER_REQUEST: u64 = 200;
 /// A request that its client gave up on may go on for this long.
 const REQUEST_LIFE_US: i64 = 12_000_000;
+/// Lines that are acknowledged in so many different seconds give a working tail three looks.
+const SECONDS_OF_NEWS: usize = 10;
 
 /// Whether the entry is a client's request, and if so whether it failed.
 pub fn outcome(entry: &Entry) -> Option<Option<&Failure>> {
@@ -23,6 +25,21 @@ pub fn outcome(entry: &Entry) -> Option<Option<&Failure>> {
 
 fn is_heavy(entry: &Entry) -> bool {
     matches!(entry.event, Event::Censuses { question: Question::HeavySums, .. })
+}
+
+/// Whether lines kept coming for a tail. In a long outage of writes it has nothing to send.
+fn had_news(history: &[Entry], silence: &Entry, selection: &Selection) -> bool {
+    let is_followed = |line: &Record| {
+        selection.scope.streams().any(|stream| stream == line.stream)
+            && (selection.after_ms + 1..=selection.until_ms).contains(&line.time_ms)
+    };
+    let is_news = |entry: &&Entry| {
+        matches!(&entry.event, Event::Write { signal: Signal::Logs, records, reply: Ok(_) }
+            if records.iter().any(is_followed))
+            && (silence.start_us..silence.end_us).contains(&entry.end_us)
+    };
+    let seconds = history.iter().filter(is_news).map(|entry| entry.end_us / 1_000_000);
+    BTreeSet::from_iter(seconds).len() >= SECONDS_OF_NEWS
 }
 
 pub fn check(history: &[Entry], settings: &Settings, damages: &Damages, report: &mut Report) {
@@ -70,6 +87,9 @@ pub fn check(history: &[Entry], settings: &Settings, damages: &Damages, report: 
                 if names(how, "map") && damages.have_map(entry.start_us, entry.end_us) => {}
             Event::Exit(how) => report.flag(Violation::NodeExited, entry, how),
             Event::Stuck(what) => report.flag(Violation::Stuck, entry, what),
+            Event::SilentTail(selection) if had_news(history, entry, selection) => {
+                report.flag(Violation::Stuck, entry, "a tail fell silent")
+            }
             &Event::Gauges { reroutes, reused_results, .. } => {
                 let earlier = last_reused.insert(entry.node, reused_results).unwrap_or(0);
                 reused += reused_results.saturating_sub(earlier);

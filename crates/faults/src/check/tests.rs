@@ -215,6 +215,20 @@ fn a_tail_sends_each_line_once_and_skips_none() {
 }
 
 #[test]
+fn a_tail_may_be_silent_only_while_no_lines_are_stored() {
+    let silent = |write: fn(Story, &[Record]) -> Story| {
+        let lines = (0..10).map(|id| Record { id, ..FINE_B });
+        let story = lines.fold(Story::new(Signal::Logs), |story, line| write(story, &[line]));
+        let event = Event::SilentTail(story.selection());
+        let mut story = story.then(event);
+        story.entries.last_mut().unwrap().start_us = NOW_MS * 1000;
+        story
+    };
+    silent(Story::acked).breaks(&[Stuck]);
+    silent(Story::unanswered).breaks(&[]);
+}
+
+#[test]
 fn the_crowd_is_stored_whole_and_counted_exactly() {
     use Question::*;
     let stored = || Ok((0, String::new()));
