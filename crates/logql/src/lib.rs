@@ -56,18 +56,21 @@ pub fn check_metric_query(text: &str, limits: &QueryLimits) -> Result<()> {
     metric_query(text, limits).map(drop)
 }
 
-/// The series of a metric query at one time.
-pub async fn instant(
+/// The series of a metric query at each step.
+pub async fn steps(
     backend: &dyn Backend,
     query: &Query,
     text: &str,
-    time: Timestamp,
-) -> Result<Vec<(Labels, f64)>> {
+    grid: Grid,
+) -> Result<Vec<Vec<(Labels, f64)>>> {
     let metric = match metric_query(text, query.limits())? {
-        Metric::Scalar(value) => return Ok(vec![(Labels::default(), value)]),
+        Metric::Scalar(value) => return Ok(vec![vec![(Labels::default(), value)]; grid.len]),
         metric => metric,
     };
-    let all = evaluate::answer(Source { backend, query }, &metric, Grid::instant(time.0)).await?;
-    let present = all.into_iter().filter(|series| series.values.has(0));
-    Ok(present.map(|series| (series.labels, series.values[0])).collect())
+    let all = evaluate::answer(Source { backend, query }, &metric, grid).await?;
+    let at = |step| {
+        let present = all.iter().filter(|series| series.values.has(step));
+        present.map(|series| (series.labels.clone(), series.values[step])).collect()
+    };
+    Ok((0..grid.len).map(at).collect())
 }

@@ -6,9 +6,9 @@ use foldhash::{HashMap, HashSet};
 use treering_core::{
     Charge, Error, Labels, METRIC_NAME, Query, QueryLimits, Result, Timestamp, budget::give_way,
 };
-use treering_eval::Pacer;
+use treering_eval::{Grid, Pacer};
 use treering_logql::{AlertTemplate, Expansion, Queried, Subject};
-use treering_promql::{Data, Timing, Value};
+use treering_promql::{Data, Points, Timing, Value};
 
 use crate::{
     Config,
@@ -132,6 +132,30 @@ impl Rule {
 
     pub async fn evaluate(&self, config: &Config, query: &Query, millis: i64) -> Result<Found> {
         let series = self.ask(config, query, &self.expr, millis).await?;
+        self.outcomes(config, query, series, millis).await
+    }
+
+    /// At several times, in milliseconds, for the price of one query.
+    pub async fn evaluate_steps(
+        &self,
+        config: &Config,
+        query: &Query,
+        times: Grid,
+    ) -> Result<Vec<Found>> {
+        let mut all = Vec::new();
+        for (step, series) in (0..).zip(self.ask_steps(config, query, &self.expr, times).await?) {
+            all.push(self.outcomes(config, query, series, times.start + step * times.step).await?);
+        }
+        Ok(all)
+    }
+
+    async fn outcomes(
+        &self,
+        config: &Config,
+        query: &Query,
+        series: Vec<(Labels, Value)>,
+        millis: i64,
+    ) -> Result<Found> {
         let (kind, name_label) = match self.alerting {
             Some(_) => ("alerts", NAME_LABEL),
             None => ("series", METRIC_NAME),
@@ -177,15 +201,44 @@ impl Rule {
         text: &str,
         millis: i64,
     ) -> Result<Vec<(Labels, Value)>> {
+        Ok(self
+            .ask_steps(config, query, text, Grid::instant(millis))
+            .await?
+            .pop()
+            .unwrap_or_default())
+    }
+
+    async fn ask_steps(
+        &self,
+        config: &Config,
+        query: &Query,
+        text: &str,
+        Grid { start, step, len }: Grid,
+    ) -> Result<Vec<Vec<(Labels, Value)>>> {
         let backend = &*config.backend;
         if self.language == Language::Logql {
-            let time = Timestamp::from_millis(millis);
-            let series = treering_logql::instant(backend, query, text, time).await?;
-            return Ok(series.into_iter().map(|(labels, value)| (labels, value.into())).collect());
+            let [start, step] = [start, step].map(|millis| Timestamp::from_millis(millis).0);
+            let all =
+                treering_logql::steps(backend, query, text, Grid { start, step, len }).await?;
+            let convert = |(labels, value): (_, f64)| (labels, value.into());
+            return Ok(all.into_iter().map(|own| own.into_iter().map(convert).collect()).collect());
         }
-        match treering_promql::evaluate(backend, query, text, Timing::instant(millis)).await?.data {
-            Data::Vector(series) => Ok(series),
-            Data::Scalar(value) => Ok(vec![(Labels::default(), value.into())]),
+        let timing = match len as i64 {
+            1 => Timing::instant(start),
+            len => Timing::range(start, start + (len - 1) * step, step),
+        };
+        match treering_promql::evaluate(backend, query, text, timing).await?.data {
+            Data::Vector(series) => Ok(vec![series]),
+            Data::Scalar(value) => Ok(vec![vec![(Labels::default(), value.into())]]),
+            Data::Matrix(all) if len > 1 => {
+                let mut steps = vec![Vec::new(); len];
+                for Points { labels, points } in all {
+                    for (millis, value) in points {
+                        steps[((millis - start) / step) as usize].push((labels.clone(), value));
+                    }
+                }
+                Ok(steps)
+            }
             _ => Err(Error::Invalid("the result is neither a vector nor a scalar".into())),
         }
     }

@@ -156,8 +156,11 @@ impl Turn {
         {
             group.replace(self.stored.clone());
         }
-        if !group.writes_are_failing() && group.retire_removed_rules().await? {
-            group.checkpoint().await?;
+        if !group.writes_are_failing() {
+            group.recall_unstored(!is_deleted).await?;
+            if group.retire_removed_rules().await? {
+                group.checkpoint().await?;
+            }
         }
         group.cede(changed_ms, is_finishing).await?;
         self.step(group, if is_finishing { last } else { group.time_at(now) }).await.map(|()| true)

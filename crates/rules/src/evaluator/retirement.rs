@@ -24,7 +24,6 @@ const LOOK_EVERY_MS: [i64; 2] = [4000, 30_000];
 impl Evaluator {
     /// Returns whether its state needs a checkpoint.
     pub async fn retire_removed_rules(&mut self) -> Result<bool> {
-        self.recall_unstored().await?;
         let (now, changed) = (self.ruler.now_millis(), self.stored.changed_ms);
         let kept: HashSet<_> = self.rules.iter().map(|rule| rule.0).collect();
         // Alertmanagers may have heard of alerts that were never stored.

@@ -3,7 +3,8 @@
 
 use std::sync::Arc;
 
-use treering_core::Result;
+use treering_core::{Error, Result};
+use treering_eval::Grid;
 
 use super::{Evaluator, Patience};
 use crate::{
@@ -15,22 +16,30 @@ use crate::{
 /// An evaluator goes on with a rule until it learns of the change.
 const KNOWN_WITHIN_MS: i64 = 15_000;
 const MAX_TIMES: i64 = 200;
+/// A rule that passes a limit with so many is asked for one at a time.
+const TIMES_PER_QUERY: i64 = 50;
 
 impl Evaluator {
-    /// They become those of a removed rule, which ends them unless another gives them.
-    pub(super) async fn recall_unstored(&mut self) -> Result<()> {
+    /// They become those of a removed rule, which ends them unless another gives them. Meanwhile, a
+    /// group that `may_speak` sends its new alerts.
+    pub async fn recall_unstored(&mut self, may_speak: bool) -> Result<()> {
         if self.recalled_ms == Some(self.stored.changed_ms) {
             return Ok(());
         }
         let mut next = self.state.clone();
-        let is_unknown = |former: &&Former| self.recalled_ms < Some(former.until_ms);
+        let (stored, recalled_ms) = (self.stored.clone(), self.recalled_ms);
+        let is_unknown = |former: &&Former| recalled_ms < Some(former.until_ms);
         let is_behind = self.state.time_ms < Some(self.resumed_ms);
-        for former in self.stored.former.iter().filter(is_unknown).filter(|_| is_behind) {
+        for former in stored.former.iter().filter(is_unknown).filter(|_| is_behind) {
             for definition in former.group.rules.iter().filter(|rule| rule.record.is_empty()) {
                 let Ok(rule) = Rule::new(self.stored.key.language, &former.group, definition)
                 else {
                     continue;
                 };
+                let latest = self.time_at(self.ruler.now_millis());
+                if may_speak && latest >= stored.changed_ms && Some(latest) > self.state.time_ms {
+                    self.preview(latest).await?;
+                }
                 let fingerprint = former.group.fingerprint(definition);
                 let mut fired = self.replay(former, Arc::new(rule), fingerprint).await?;
                 if !fired.is_empty() && self.check_room(&Alerts::new(), &fired, 0).is_ok() {
@@ -59,21 +68,36 @@ impl Evaluator {
         let interval = group.interval_ms();
         let end = self.resumed_ms.min(former.until_ms + KNOWN_WITHIN_MS);
         let start = self.state.time_ms.unwrap_or(self.stored.created_ms);
-        let first = group.time_at(self.id, start.max(end - MAX_TIMES * interval)) + interval;
-        let shift = self.stored.group.query_offset_ms() - group.query_offset_ms();
-        for time in (first..=end).step_by(interval as usize) {
-            let Ok(Found::All(holding)) = self.ask(&rule, time + shift, Patience::Brief).await?
-            else {
-                break;
-            };
-            alerts = alert::advance(&alerts, alerting, holding, time);
-            for (labels, alert) in alerts.iter().filter(|own| own.1.is_firing()) {
-                if !stored.get(labels).is_some_and(|own| own.is_firing()) {
-                    fired.insert(labels.clone(), alert.clone());
+        let mut time = group.time_at(self.id, start.max(end - MAX_TIMES * interval)) + interval;
+        let mut most = TIMES_PER_QUERY;
+        while time <= end {
+            let len = most.min((end - time) / interval + 1) as usize;
+            let times = Grid { start: time - group.query_offset_ms(), step: interval, len };
+            let rule = rule.clone();
+            let found = self.retrying(Patience::Brief, move |ruler, query| {
+                let rule = rule.clone();
+                async move { rule.evaluate_steps(&ruler.config, &query, times).await }
+            });
+            let found = match found.await? {
+                Ok(found) => found,
+                Err(Error::Limit(_)) if len > 1 => {
+                    most = 1;
+                    continue;
                 }
-            }
-            if self.check_room(&Alerts::new(), &fired, 0).is_err() {
-                break;
+                Err(_) => break,
+            };
+            for found in found {
+                let Found::All(holding) = found else { return Ok(fired) };
+                alerts = alert::advance(&alerts, alerting, holding, time);
+                for (labels, alert) in alerts.iter().filter(|own| own.1.is_firing()) {
+                    if !stored.get(labels).is_some_and(|own| own.is_firing()) {
+                        fired.insert(labels.clone(), alert.clone());
+                    }
+                }
+                if self.check_room(&Alerts::new(), &fired, 0).is_err() {
+                    return Ok(fired);
+                }
+                time += interval;
             }
         }
         Ok(fired)

@@ -39,6 +39,8 @@ pub struct Faults {
     pub slow_samples: AtomicBool,
     /// Reads of samples take 3 s.
     pub late_samples: AtomicBool,
+    /// They take 200 ms, as from a store.
+    pub cold_samples: AtomicBool,
     /// Reads of samples are refused as too many.
     pub refused_samples: AtomicBool,
     /// A query may hold only 6 MiB.
@@ -142,6 +144,9 @@ impl Backend for World {
         if scope.signal == Signal::Metrics {
             if self.faults.late_samples.load(Relaxed) {
                 tokio::time::sleep(Duration::from_secs(3)).await;
+            }
+            if self.faults.cold_samples.load(Relaxed) {
+                tokio::time::sleep(Duration::from_millis(200)).await;
             }
             unless(&self.faults.refused_samples)?;
         } else {

@@ -341,3 +341,41 @@ async fn a_deleted_group_that_comes_back_with_its_node_waits_for_senders() {
     assert_eq!(cluster.alertmanager.ended(), NONE);
     assert_eq!(cluster.alertmanager.firing(), [ON]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn seeking_the_unstored_alerts_of_edited_rules_holds_back_no_new_alert() {
+    let mut cluster = Cluster::start(1).await;
+    let groups = |limit| {
+        let full =
+            (0..12).map(|n| json!({"alert": format!("Full{n}"), "expr": format!("up > {limit}")}));
+        let new = json!({"alert": "New", "expr": between(130, 1000)});
+        file([group("g", "2s", std::iter::once(new).chain(full).collect())])
+    };
+    cluster.store("ns", &groups(80)).await;
+    cluster.wait(10).await;
+    cluster.faults.writes.store(true, Relaxed);
+    cluster.wait(90).await;
+    cluster.store("ns", &groups(90)).await;
+    cluster.stop("a");
+    cluster.faults.writes.store(false, Relaxed);
+    cluster.faults.cold_samples.store(true, Relaxed);
+    cluster.start_node("a");
+    cluster.wait(45).await;
+    assert!(cluster.alertmanager.is_firing("New"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_of_logql_that_was_never_stored_is_resolved_with_its_group() {
+    let (mut cluster, path) = (Cluster::start(1).await, "/loki/api/v1/rules/ns");
+    let rules = json!([{"alert": "On", "expr": "absent_over_time({app=\"a\"}[5s])"}]);
+    cluster.faults.writes.store(true, Relaxed);
+    assert_eq!(cluster.call("POST", path, &file([group("g", "2s", rules)])).await.0, 202);
+    cluster.wait(20).await;
+    assert_eq!(cluster.alertmanager.firing().len(), 1);
+    assert_eq!(cluster.call("DELETE", path, "").await.0, 202);
+    cluster.stop("a");
+    cluster.faults.writes.store(false, Relaxed);
+    cluster.start_node("a");
+    cluster.wait(100).await;
+    assert_eq!(cluster.alertmanager.firing(), NONE);
+}
