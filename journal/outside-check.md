@@ -390,3 +390,8 @@ These runs of `damage` are of `4605b18`, unless another commit is named. Every p
 | 7110 | All, on `e6d9d15` | Built in | Narrowed | 5 |
 
 Seed 7103 was stopped to free its cores. Seed 7104, on MinIO, stalled for minutes while a run of the incident had its cores and most of the machine's ports, and was stopped too.
+
+## A silent tail
+
+`alerts` with seed 4 reported 25 times that a tail fell silent. It was the check's fault: writes failed for 260 s while reads worked, no line was acknowledged, and so no tail had
+anything to send. Silence now counts if the tail's lines were acknowledged in ten different seconds of it. `a_tail_may_be_silent_only_while_no_lines_are_stored` has both cases.
