@@ -159,9 +159,10 @@ impl Evaluator {
 
     /// The time of a removed rule's last samples that are known.
     fn last_sampled(&self, state: &RuleState) -> i64 {
-        // The group's times since the change are those of its other rules.
-        let before = self.time_at(self.stored.changed_ms - 1);
-        let time = self.state.time_ms.map_or(before, |time| time.min(before));
+        // The group's times since the change are those of its other rules. Release 0.3.0 dates no change.
+        let changed = Some(self.stored.changed_ms).filter(|&millis| millis > 0);
+        let before = changed.map(|millis| self.time_at(millis - 1));
+        let time = before.into_iter().chain(self.state.time_ms).min().unwrap_or(self.resumed_ms);
         state.sampled_ms.unwrap_or(self.sample_time(time))
     }
 
