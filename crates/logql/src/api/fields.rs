@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bumpalo::Bump;
-use serde_json::json;
-use treering_core::{Result, budget::give_way};
+use serde_json::{Value, json};
+use treering_core::{Charge, Result, budget::give_way};
 use treering_logs::Order;
 
 use super::Request;
@@ -12,10 +12,13 @@ use crate::{
     convert,
     pipeline::{ERROR, ERROR_DETAILS, Origin, Pipeline, Record, Wanted, keys_of},
     syntax::Stage,
-    worker::Entries,
+    worker::{Entries, Entry},
 };
 
 const DEFAULT_LIMIT: usize = 1000;
+/// What a field takes beside its texts, most of it for the first nodes of its sets.
+const FIELD_BYTES: usize = 768;
+const TEXT_BYTES: usize = 64;
 
 #[derive(Default)]
 struct Field {
@@ -37,14 +40,29 @@ pub async fn detected(request: Request) -> Result<String> {
         }
         field
     });
-    Ok(json!({"fields": fields.collect::<Vec<_>>(), "limit": limit}).to_string())
+    reply(&request, "fields", fields, limit).await
 }
 
 pub async fn values(request: Request) -> Result<String> {
     let limit = limit(&request)?;
     let field = sample(&request).await?.remove(&request.name).unwrap_or_default();
-    let values: Vec<_> = field.values.into_iter().take(limit).collect();
-    Ok(json!({"values": values, "limit": limit}).to_string())
+    reply(&request, "values", field.values.into_iter().take(limit).map(Value::from), limit).await
+}
+
+/// Writes one item at a time, since as values they are many times their text.
+async fn reply(
+    request: &Request,
+    name: &str,
+    items: impl Iterator<Item = Value>,
+    limit: usize,
+) -> Result<String> {
+    let (mut out, mut held) = (format!(r#"{{"{name}":["#), Charge::new(&request.query));
+    for (at, item) in items.enumerate() {
+        out.extend([if at == 0 { "" } else { "," }, &item.to_string()]);
+        held.raise_to(out.capacity())?;
+        give_way().await;
+    }
+    Ok(out + &format!(r#"],"limit":{limit}}}"#))
 }
 
 fn limit(request: &Request) -> Result<usize> {
@@ -66,34 +84,57 @@ async fn sample(request: &Request) -> Result<BTreeMap<String, Field>> {
     let json = Pipeline::new(&[Stage::Json(Vec::new())], Wanted::All)?;
     let logfmt = Pipeline::new(&[logfmt], Wanted::All)?;
     let (mut fields, mut arena) = (BTreeMap::<String, Field>::new(), Bump::new());
+    let charge = |text: &str| request.query.charge(TEXT_BYTES + text.len());
     for entry in &entries {
         give_way().await;
-        arena.reset();
-        let stream: Vec<_> = entry.stream.iter().collect();
-        let parse = |pipeline| {
-            let mut record = Record::new(&arena, &stream, entry.time, &entry.line);
-            Pipeline::run(pipeline, &mut record).map(|_| record)
-        };
-        let (parser, record) = match parse(&json)? {
-            record if record.error.is_empty() => ("json", record),
-            _ => ("logfmt", parse(&logfmt)?),
-        };
-        let found = record.labels().into_iter().filter(|label| label.origin == Origin::Parsed);
-        let parsed = found.map(|label| (label.name, label.value)).chain(entry.parsed.iter());
-        let parsed = parsed.filter(|(name, _)| ![ERROR, ERROR_DETAILS].contains(name));
-        let stored = entry.metadata.iter().map(|label| (label, None));
-        for ((name, value), parser) in stored.chain(parsed.map(|label| (label, Some(parser)))) {
+        let mut needing_paths = Vec::new();
+        each_field(entry, [&json, &logfmt], &mut arena, |name, value, parser| {
             let field = fields.entry(name.into()).or_default();
+            if field.values.is_empty() {
+                request.query.charge(FIELD_BYTES + name.len())?;
+            }
             if field.values.insert(value.into()) {
-                request.query.charge(name.len() + value.len() + size_of::<Field>())?;
+                charge(value)?;
             }
             if parser.is_some_and(|parser| field.parsers.insert(parser) && parser == "json") {
-                field.json_path =
-                    keys_of(&entry.line, name, &arena).into_iter().map(Into::into).collect();
+                needing_paths.push(name.to_owned());
             }
+            Ok(())
+        })?;
+        // Each search reads the line again, and builds the names of its fields again.
+        for name in needing_paths {
+            give_way().await;
+            arena.reset();
+            let keys = keys_of(&entry.line, &name, &arena);
+            keys.iter().try_for_each(|key| charge(key))?;
+            fields.entry(name).or_default().json_path = keys.into_iter().map(Into::into).collect();
         }
     }
     Ok(fields)
+}
+
+/// Visits each name and value, with the parser that found it unless it is metadata.
+fn each_field(
+    entry: &Entry,
+    [json, logfmt]: [&Pipeline; 2],
+    arena: &mut Bump,
+    mut visit: impl FnMut(&str, &str, Option<&'static str>) -> Result<()>,
+) -> Result<()> {
+    arena.reset();
+    let stream: Vec<_> = entry.stream.iter().collect();
+    let parse = |pipeline| {
+        let mut record = Record::new(arena, &stream, entry.time, &entry.line);
+        Pipeline::run(pipeline, &mut record).map(|_| record)
+    };
+    let (parser, record) = match parse(json)? {
+        record if record.error.is_empty() => ("json", record),
+        _ => ("logfmt", parse(logfmt)?),
+    };
+    let found = record.labels().into_iter().filter(|label| label.origin == Origin::Parsed);
+    let parsed = found.map(|label| (label.name, label.value)).chain(entry.parsed.iter());
+    let mut parsed = parsed.filter(|(name, _)| ![ERROR, ERROR_DETAILS].contains(name));
+    entry.metadata.iter().try_for_each(|(name, value)| visit(name, value, None))?;
+    parsed.try_for_each(|(name, value)| visit(name, value, Some(parser)))
 }
 
 /// The narrowest type that fits every value.

@@ -13,6 +13,7 @@ const PACKED_LINE: &str = "_entry";
 /// Bounds the recursion, and the text that flattening repeats for each field.
 const MAX_DEPTH: usize = 100;
 const MAX_PREFIX_BYTES: usize = 4096;
+const TOO_DEEP: Stop<'_> = Stop::Malformed("objects nest too deeply to flatten");
 
 /// Makes a label of every field, joining the keys of nested objects with `_`.
 pub fn all_fields<'a>(record: &mut Record<'a>, wanted: &Wanted) {
@@ -27,13 +28,17 @@ fn flatten<'a>(
     prefix: &'a str,
     depth: usize,
 ) -> Result<(), Stop<'a>> {
-    if depth > MAX_DEPTH || prefix.len() > MAX_PREFIX_BYTES || record.room_for(0).is_err() {
-        return Err(Stop::Malformed("objects nest too deeply to flatten"));
+    if depth > MAX_DEPTH || prefix.len() > MAX_PREFIX_BYTES {
+        return Err(TOO_DEEP);
     }
     let arena = record.arena;
     scanner.object(arena, |scanner, key| {
         if prefix.is_empty() && !wanted.may_start_with(key) {
             return scanner.value().map(drop);
+        }
+        // Each key's name repeats the prefix, even if it gives no label.
+        if !prefix.is_empty() && record.room_for(0).is_err() {
+            return Err(TOO_DEEP);
         }
         let name = label_name(arena, prefix, key);
         if scanner.peek() == Some(b'{') && wanted.includes_prefix(name) {
