@@ -6,9 +6,6 @@ use treering_core::{MatchOp, Matcher, budget::Account};
 
 use crate::{Field, Place, Value, Values, value::Type};
 
-/// A pattern that takes fewer is run without asking whether its query goes on.
-const FEW_COMPARISONS: usize = 512;
-
 /// A condition on one span.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Filter {
@@ -152,9 +149,39 @@ impl Test {
 /// A batch is tested without a pause, so a pattern passes everything once its query has stopped.
 #[inline]
 fn may_match(matcher: &Matcher, text: &str) -> bool {
-    if matcher.width() == 1 || text.len().saturating_mul(matcher.width()) < FEW_COMPARISONS {
+    if matcher.width() == 1 {
         return matcher.matches(text);
     }
     let check = || Ok(Account::current().map_or(Ok(()), |account| account.hold(0))?);
     check().and_then(|()| matcher.matches_checked(text, check)).unwrap_or(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use treering_core::budget::{Budget, Config, Rank};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_pattern_is_not_run_on_short_values_once_its_query_has_stopped() {
+        let budget = Budget::start(Config::default(), tokio::runtime::Handle::current()).unwrap();
+        let test = Test::Text(Matcher::new("", MatchOp::Regex, ".*x[xy]{14}z.*").unwrap());
+        let ((before, has_begun), (after, has_ended)) =
+            (tokio::sync::oneshot::channel(), mpsc::channel());
+        let (stopped, has_stopped) = mpsc::channel::<()>();
+        let account = budget.query(Rank::default());
+        let batch = account.run(async move {
+            before.send(test.passes(Value::Str("x"))).unwrap();
+            let _ = has_stopped.recv();
+            after.send(test.passes(Value::Str("x"))).unwrap();
+        });
+        tokio::select! {
+            _ = batch => unreachable!("it waits to be stopped"),
+            passed = has_begun => assert!(!passed.unwrap()),
+        }
+        drop(stopped);
+        assert!(has_ended.recv().unwrap());
+    }
 }
