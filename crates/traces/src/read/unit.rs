@@ -99,6 +99,12 @@ impl Unit {
         Ok(units.sorted_by_key(|unit| Reverse(unit.time.end)).collect())
     }
 
+    /// About how many spans it reads, once it is split.
+    pub(super) fn weight(&self) -> u64 {
+        let Share::Blocks(piece) = &self.share else { return split::UNIT_SPANS };
+        piece.blocks.iter().map(split::weight).sum()
+    }
+
     async fn find_blocks(&mut self) -> Result<()> {
         let Share::Files { snapshot, files, piece } = &self.share else { return Ok(()) };
         let (Plan { reader, pruner, .. }, time) = (&*self.plan, self.time);

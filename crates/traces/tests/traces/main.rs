@@ -1,5 +1,6 @@
 //! Span storage, tested through its public interface.
 
+mod cold;
 mod damage;
 mod indexes;
 mod losses;
