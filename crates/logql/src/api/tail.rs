@@ -51,9 +51,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const REACH_SECONDS: i64 = 300;
 /// This many seconds before the tail's opening are counted singly, and the rest in as many stretches.
 const PAST_COUNTS: i64 = 3600;
-/// Those stretches may hold weeks of lines, so counting them rests this many times as long as it took.
+/// Those stretches may hold weeks of lines, so counting them rests this many times as long as it took,
+/// by the quicker of its last two times: one may have waited for the store.
 const DISTANT_REST: u32 = 20;
 const LEAST_DISTANT_REST: Duration = Duration::from_secs(2);
+const MOST_DISTANT_REST: Duration = Duration::from_secs(30);
 /// Past this many, the lines of the oldest seconds that are out of reach are forgotten.
 const MAX_REMEMBERED_LINES: usize = 256 << 10;
 const SECOND_BYTES: usize = 96;
@@ -134,6 +136,7 @@ struct Tail {
     distant_end: i64,
     stretch: i64,
     distant_due: Instant,
+    distant_took: Duration,
     /// The next poll counts the older seconds that come before this one.
     swept_down_to: i64,
     seconds: BTreeMap<i64, Second>,
@@ -160,6 +163,7 @@ impl Tail {
             distant_end,
             stretch: (distant_end - floor.0 / SECOND).max(0) / PAST_COUNTS + 1,
             distant_due: Instant::now(),
+            distant_took: Duration::ZERO,
             swept_down_to: i64::MAX,
             seconds: BTreeMap::new(),
         })
@@ -262,7 +266,7 @@ impl Tail {
             self.changed_seconds(reach..present + REACH_SECONDS)
         )?
         .into();
-        let (changed, rest) = (changed.concat(), started.elapsed() * DISTANT_REST);
+        let (changed, took) = (changed.concat(), started.elapsed());
 
         // The first poll only counts what is out of reach.
         let mut read_from =
@@ -322,7 +326,8 @@ impl Tail {
         self.forget(remembered.saturating_sub(MAX_REMEMBERED_LINES), needed_from);
         self.swept_down_to = older.start;
         if !distant.is_empty() {
-            self.distant_due = Instant::now() + rest.max(LEAST_DISTANT_REST);
+            let rest = took.min(std::mem::replace(&mut self.distant_took, took)) * DISTANT_REST;
+            self.distant_due = Instant::now() + rest.clamp(LEAST_DISTANT_REST, MOST_DISTANT_REST);
         }
         if let Some(limit) = self.history.take() {
             // What was logged while the client waited for this poll is no history.

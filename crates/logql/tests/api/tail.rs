@@ -167,19 +167,33 @@ async fn a_tail_waits_for_room_in_its_nodes_memory_for_queries() {
     assert_eq!(until(&mut socket, "line").await, ["line"]);
 }
 
+/// Answers nothing for a while, as during a takeover.
+struct Stalled(Store, tokio::time::Instant);
+
+#[async_trait]
+impl Backend for Stalled {
+    async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
+        tokio::time::sleep_until(self.1).await;
+        self.0.local.scatter(query, scope, task).await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stall_does_not_put_off_the_next_look_at_old_times() {
+    let line = |age: i64, text: &str| Line::new(r#"app="a""#, now().0 - age * SECOND, text, "");
+    let store = Store::new(Layout::Head, &[line(9, "history")]).await;
+    let stalled = Stalled(store.clone(), tokio::time::Instant::now() + Duration::from_secs(3));
+    let query = Extension(Query::new(store.tenant.clone(), store.limits));
+    let router = treering_logql::router(Arc::new(stalled)).layer(query);
+    let mut socket = open(router, &[("query", "{app=`a`}"), ("since", "2h")]).await;
+    until(&mut socket, "history").await;
+    store.write(&[line(5400, "old")]).await;
+    let sent = tokio::time::timeout(Duration::from_secs(20), until(&mut socket, "old")).await;
+    assert_eq!(sent.unwrap(), ["old"]);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn no_line_that_is_written_after_the_opening_counts_as_history() {
-    /// Answers nothing for a while, as during a takeover.
-    struct Stalled(Store, tokio::time::Instant);
-
-    #[async_trait]
-    impl Backend for Stalled {
-        async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
-            tokio::time::sleep_until(self.1).await;
-            self.0.local.scatter(query, scope, task).await
-        }
-    }
-
     let line = |age: i64, text: &str| Line::new(r#"app="a""#, now().0 - age * SECOND, text, "");
     let store = Store::new(Layout::Head, &[line(9, "history")]).await;
     let stalled = Stalled(store.clone(), tokio::time::Instant::now() + Duration::from_secs(3));
