@@ -43,6 +43,17 @@ impl Column {
         self.codes.get(row).filter(|&&code| code != NO_VALUE).map_or(&[], std::slice::from_ref)
     }
 
+    /// The codes that count: of a key that stands twice in the span, or in one event or link, the first.
+    #[inline]
+    pub fn first_codes(&self, row: usize) -> impl Iterator<Item = u32> {
+        let items = self.items(row);
+        let is_first = move |at: usize| at == 0 || items.get(at) != items.get(at - 1);
+        self.codes(row)
+            .iter()
+            .enumerate()
+            .filter_map(move |(at, &code)| is_first(at).then_some(code))
+    }
+
     /// For each of the row's codes, which of its events or links it belongs to. Empty for a field
     /// that is not part of either.
     pub fn items(&self, row: usize) -> &[u32] {
@@ -99,13 +110,13 @@ impl Column {
         self
     }
 
-    /// Keeps the rows with a value that passes. `absence_passes` decides for those without any.
+    /// Keeps the rows with a first value that passes. `absence_passes` decides for those without any.
     pub(crate) fn narrow(&self, test: &Test, absence_passes: bool, rows: &mut Vec<u32>) {
         let passes = |code: u32| test.passes_code(&self.values, code);
         if rows.len() < self.values.len() / 2 {
             return rows.retain(|&row| match self.codes(row as usize) {
                 [] => absence_passes,
-                codes => codes.iter().any(|&code| passes(code)),
+                _ => self.first_codes(row as usize).any(passes),
             });
         }
         let mut verdicts: Vec<_> = (0..self.values.len() as u32).map(passes).collect();
@@ -118,7 +129,7 @@ impl Column {
         } else {
             keep(rows, |row| match self.codes(row) {
                 [] => absence_passes,
-                codes => codes.iter().any(|&code| verdicts[code as usize]),
+                _ => self.first_codes(row).any(|code| verdicts[code as usize]),
             });
         }
     }

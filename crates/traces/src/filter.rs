@@ -14,7 +14,7 @@ pub enum Filter {
     And(Vec<Filter>),
     /// With no branches, nothing passes.
     Or(Vec<Filter>),
-    /// The span has the field, and one of its values (in any event or link) passes. A service
+    /// The span has the field, and its first value, or that of any event or link, passes. A service
     /// that has no name is equal to the empty one.
     Field(Field, Test),
     /// End minus start, or 0 if that is negative, lies within these bounds, both included.

@@ -129,7 +129,9 @@ impl Outline<'_> {
     /// Shows `visit` the field's values, or returns `None` if they are not known.
     fn visit(self, field: &Field, mut visit: impl FnMut(Type, &[u8])) -> Option<()> {
         match field.place {
-            _ if field.is_service() => raw_elements(self.service).for_each(|(k, v)| visit(k, v)),
+            _ if field.is_service() => {
+                raw_elements(self.service).take(1).for_each(|(k, v)| visit(k, v))
+            }
             Place::Name => visit(Type::Str, self.operation?.0.as_bytes()),
             Place::Kind => {
                 let mut bytes = Vec::new();

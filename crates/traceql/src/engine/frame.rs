@@ -447,15 +447,15 @@ impl<'a> Frame<'a> {
         }
     }
 
-    /// What [`Self::values`] gives for all the rows, with few repeats.
+    /// The values that count in all the rows, with few repeats.
     pub fn distinct_values(&self, source: Source, rows: &[Row]) -> Vec<Value<'a>> {
         let mut seen = HashSet::default();
         match source {
             Source::Stored(slot) if slot.repeated().is_some() => {
                 let column = &self.spans.columns[slot.column];
-                let codes = rows.iter().flat_map(|&row| column.codes(row as usize));
-                let codes = codes.filter(|&&code| seen.insert(u64::from(code)));
-                codes.map(|&code| self.decode(slot, Some(code))).collect()
+                let codes = rows.iter().flat_map(|&row| column.first_codes(row as usize));
+                let codes = codes.filter(|&code| seen.insert(u64::from(code)));
+                codes.map(|code| self.decode(slot, Some(code))).collect()
             }
             _ => {
                 let each = rows.iter().map(|&row| self.at(row));

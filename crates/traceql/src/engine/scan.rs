@@ -91,6 +91,8 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
     let (digest, mut running) = (Arc::new(digest), Evaluations::new(&shard.query, program));
     let (mut newest, mut unplanned, mut largest_batch) = (fold.newest_spans(), time, None);
     let mut width = if newest.is_some() { FIRST_WIDTH } else { MAX_WIDTH };
+    // Once a unit was not enough, steps that only wait for the bucket need not wait for each other.
+    let mut goes_far = false;
     while !unplanned.intersect(fold.wanted()).is_empty() {
         let search = running.program.search(unplanned.intersect(fold.wanted()));
         let (planned_from, units) = match newest {
@@ -102,9 +104,11 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
         units.into_iter().for_each(|unit| queue.push(Step { unit, state: State::Planned }));
         loop {
             let affordable = budget_spans / largest_batch.unwrap_or(EXPECTED_BATCH_SPANS);
-            while running.tasks.len() < affordable.clamp(1, width)
-                && let Some((_, step)) = queue.steps.pop_last()
-            {
+            let most = |step: &Step| match goes_far && step.is_light() {
+                true => MAX_WIDTH,
+                false => affordable.clamp(1, width),
+            };
+            while let Some(step) = queue.pop_if(|step| running.tasks.len() < most(step)) {
                 let Some(unit) = step.unit.within(fold.wanted()) else { continue };
                 let digest = digest.clone();
                 running.spawn(Step { unit, ..step }.take(newest), move |program, frame, next| {
@@ -115,7 +119,8 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
             }
             let Some((spans, (part, next))) = running.next().await? else { break };
             // Blocks that a split has found may well be enough, so they do not widen the scan.
-            width = MAX_WIDTH.min(width + usize::from(part.is_some() || next.is_empty()));
+            let was_read = part.is_some() || next.is_empty();
+            width = MAX_WIDTH.min(width + usize::from(was_read));
             next.into_iter().for_each(|step| queue.push(step));
             if let Some(part) = part {
                 fold.add(part)?;
@@ -127,6 +132,7 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
                 let least = EXPECTED_BATCH_SPANS / if newest.is_some() { 1 } else { 8 };
                 largest_batch = largest_batch.max(Some(spans.max(least)));
             }
+            goes_far = (goes_far || was_read) && fold.wanted().start == Timestamp::MIN;
         }
         newest = newest.map(|count| count.saturating_mul(GROWTH).min(MAX_NEWEST));
     }
@@ -147,6 +153,10 @@ struct Step {
 }
 
 impl Step {
+    fn is_light(&self) -> bool {
+        matches!(self.state, State::Planned) || self.unit.is_small()
+    }
+
     /// Splits the unit, or reads it or its `newest` spans, and returns the steps that are left of it.
     async fn take(self, newest: Option<usize>) -> Result<(Spans, Vec<Self>)> {
         let steps = |units: Vec<_>, state| {
@@ -173,6 +183,10 @@ struct Queue {
 }
 
 impl Queue {
+    fn pop_if(&mut self, may_start: impl FnOnce(&Step) -> bool) -> Option<Step> {
+        self.steps.last_entry().filter(|next| may_start(next.get())).map(|next| next.remove())
+    }
+
     fn push(&mut self, step: Step) {
         self.pushed += 1;
         self.steps.insert((step.unit.time().end, Reverse(self.pushed)), step);

@@ -1,8 +1,11 @@
 //! No limit, early stop or prefilter changes an answer, wherever the spans lie.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use itertools::Itertools;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use opentelemetry_proto::tonic::{common::v1::KeyValue, trace::v1::TracesData};
+use prost::Message;
 use rand::{
     Rng, SeedableRng,
     rngs::StdRng,
@@ -13,7 +16,7 @@ use treering_core::{Phase, Timestamp};
 
 use crate::{
     generate::{self, DURATION_SECONDS},
-    server::{SECOND, Server, Span, T0, items, span, span_ids},
+    server::{SECOND, Server, Span, T0, encode, items, span, span_ids},
 };
 
 /// One layout for each seed. Nothing is resent, since the search for repeats joins a trace's pieces.
@@ -282,4 +285,54 @@ async fn a_prefilter_passes_every_span_that_its_condition_does() {
         }
     }
     assert!(matched > 1_000, "only {matched} conditions matched anything");
+}
+
+#[tokio::test]
+async fn a_look_up_goes_by_the_first_value_of_a_key_that_stands_twice() {
+    let twice = || json!({ "a": "first", "b": "second" });
+    let one =
+        Span { attributes: twice(), events: vec![("e", twice())], ..span(1, 1, 0, "", "get") };
+    let resource = json!({ "service.name": "first", "z": "second" });
+    let mut request = TracesData::decode(&*encode(&[Span { resource, ..one }])).unwrap();
+    let repeat_key = |pairs: &mut Vec<KeyValue>| pairs[1].key = pairs[0].key.clone();
+    repeat_key(&mut request.resource_spans[0].resource.as_mut().unwrap().attributes);
+    let span = &mut request.resource_spans[0].scope_spans[0].spans[0];
+    [&mut span.attributes, &mut span.events[0].attributes].into_iter().for_each(repeat_key);
+    let server = Server::new().await;
+    server.write_encoded(request.encode_to_vec()).await;
+    let values = async |tag: &str, query: &str| {
+        let reply = server.json(&format!("/api/v2/search/tag/{tag}/values"), &[("q", query)]).await;
+        items(&reply["tagValues"]).iter().map(|own| own["value"].clone()).collect_vec()
+    };
+    for layout in ["head", "flushed", "compacted"] {
+        for tag in ["span.a", "resource.service.name", "event.a"] {
+            assert_eq!(values(tag, "{}").await, ["first"], "{tag}, {layout}");
+            assert_eq!(values(tag, "{ duration > 0 }").await, ["first"], "{tag}, {layout}");
+            assert_eq!(values("name", &format!("{{ {tag} = `first` }}")).await, ["get"]);
+            let of_second = values("name", &format!("{{ {tag} = `second` }}")).await;
+            assert!(of_second.is_empty(), "{tag}, {layout}");
+        }
+        match layout {
+            "head" => server.local.flush().await.unwrap(),
+            _ => server.local.compact(Phase::Closed).await.unwrap(),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_for_a_rare_span_reads_small_files_together() {
+    let mut server = Server::new().await;
+    let numbered =
+        |id: u64| Span { attributes: json!({ "n": id }), ..span(id.into(), id, 0, "a", "b") };
+    for file in 0..32 {
+        server.write(&Vec::from_iter((1..=8).map(|n| numbered(8 * file + n)))).await;
+        server.local.flush().await.unwrap();
+    }
+    let round_trip = Duration::from_millis(200);
+    let config = ThrottleConfig { wait_get_per_call: round_trip, ..Default::default() };
+    let store = ThrottledStore::new(server.local.store().clone(), config);
+    (server.local, server.limits.memory_bytes) = (server.local.through(Arc::new(store)), 200 << 20);
+    let began = tokio::time::Instant::now();
+    assert_eq!(span_ids(&server.json("/api/search", &[("q", "{ span.n = 7 }")]).await), [7]);
+    assert!(began.elapsed() <= 10 * round_trip, "{:?}", began.elapsed());
 }

@@ -59,7 +59,7 @@ impl Subject {
             Self::Values(field) if !rows.is_empty() => {
                 let column = source.column(field)?;
                 let values = column.values();
-                let codes = rows.iter().flat_map(|&row| column.codes(row as usize)).copied();
+                let codes = rows.iter().flat_map(|&row| column.first_codes(row as usize));
                 for code in distinct(values.len(), codes) {
                     out.intern(values.kind(code), values.bytes(code));
                 }

@@ -22,6 +22,7 @@ use crate::{
 };
 
 const CLAIM_BYTES: usize = 16;
+const SMALL_SPANS: u64 = 2048;
 
 /// A share of a search, which can be read in a task of its own.
 #[derive(Clone)]
@@ -103,6 +104,12 @@ impl Unit {
     pub(super) fn weight(&self) -> u64 {
         let Share::Blocks(piece) = &self.share else { return split::UNIT_SPANS };
         piece.blocks.iter().map(split::weight).sum()
+    }
+
+    /// Whether reading it takes little time and memory.
+    pub fn is_small(&self) -> bool {
+        let has_head = matches!(&self.share, Share::Blocks(Piece { head: Some(_), .. }));
+        !self.plan.search.whole_traces && !has_head && self.weight() <= SMALL_SPANS
     }
 
     async fn find_blocks(&mut self) -> Result<()> {

@@ -60,6 +60,13 @@ fn values(single: &Single, field: &Field) -> Vec<(Option<u32>, AnyValue)> {
     }
 }
 
+/// Of a key that stands twice, filters and look-ups go by the first.
+fn first_values(single: &Single, field: &Field) -> Vec<(Option<u32>, AnyValue)> {
+    let mut all = values(single, field);
+    all.dedup_by_key(|(item, _)| *item);
+    all
+}
+
 fn test_passes(test: &Test, value: &AnyValue, in_array: bool) -> bool {
     match (test, &value.value) {
         (Test::Present, _) => true,
@@ -86,7 +93,7 @@ fn passes(single: &Single, filter: &Filter) -> bool {
             (*min_nanos..=*max_nanos).contains(&row(single, &[]).4)
         }
         Filter::Field(field, test) => {
-            let values = values(single, field);
+            let values = first_values(single, field);
             let is_nameless = values.is_empty() && *field == Field::service();
             is_nameless && *test == Test::Text(Matcher::equal("", ""))
                 || values.iter().any(|(_, value)| test_passes(test, value, false))
@@ -240,7 +247,7 @@ async fn check_tags(reader: &Reader, spans: &[&Single], random: &mut Random) {
         _ => filter(random, 1),
     };
     let in_time = || spans.iter().filter(|s| time.contains(Timestamp(row(s, &[]).1)));
-    let expected = in_time().filter(|s| passes(s, &filter)).flat_map(|s| values(s, &field));
+    let expected = in_time().filter(|s| passes(s, &filter)).flat_map(|s| first_values(s, &field));
     let expected: BTreeSet<_> = expected.map(|(_, value)| value.encode_to_vec()).collect();
     let found = reader.tag_values(time, &field, &filter, usize::MAX).await.unwrap();
     let mut found: Vec<_> = found.iter().map(|value| value.to_otlp().encode_to_vec()).collect();
