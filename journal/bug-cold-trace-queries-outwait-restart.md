@@ -12,11 +12,20 @@
 All three misses, in about 79,000 requests, were look-ups of a tag's values. The whole scenario with that seed also ran on each version, with three clusters on those
 cores. A search then took 3.03 and 2.37 s, but failovers missed their targets too, so that says little.
 
-**Cause.** No handoff is waited for. A node that has just started has an empty cache, and a look-up that must scan reads one database after another (`read/tags.rs`), at
-about three round trips each. With 32 ranges on an idle node it took 11 s on both versions, and under 0.1 s when asked again. `read/count.rs` has the same loop.
+**Cause.** No handoff is waited for. A node that has just started has an empty cache, and a file takes about three round trips. A look-up that must scan read one file after another.
+A search read only as many at once as its memory would allow if all were large: four on a node of 1 GiB. That the search of 3.35 s was such a one is likely, but not shown.
 
-Searches of cold files took up to 1.6 s in the runs above. That the search of 3.35 s was such a one, on busy cores, is likely but not shown.
+**Fix.** A look-up asks the indexes of 32 files at once, and reads up to 32 small units together. So does a search, once its first unit was not enough.
 
-**Not tried.** Reading many databases at once. It raises a look-up's memory, and the reads that it wastes when it can stop early.
+| One flush in each of 32 ranges, on an idle node with a store of 20 to 200 ms (one run each) | Before | After |
+| --- | --- | --- |
+| A tag's values | 10.8 s | 0.6 s |
+| A search for a rare value | 3.8 s | 0.7 s |
+| A search of whole traces, with candidates in every file | Not run | **7.6 s** |
 
-**Test.** `tests/known-issues/cold_trace_queries_outwait_a_restart.py` is expected to fail.
+**Tests.** `a_look_up_of_values_reads_its_databases_together` and `a_search_for_a_rare_span_reads_small_files_together`, which failed before. The outside check's restarts were not run again.
+
+**Cost.** A query that ends early may have made the reads of 32 files in vain, where a look-up made those of one, and a search those of four. A search fails if one of those is lost.
+
+**Still open.** A search of whole traces does not know a unit's size until it has gathered them, so it reads few at once, as does any search of large files. Reading more would fail queries that now fit
+`--query-memory`. `tests/known-issues/cold_trace_queries_outwait_a_restart.py` is expected to fail.

@@ -1,7 +1,7 @@
 """No query should wait over 2 s in a rolling restart.
 
-A node that has just started has an empty cache. It is asked about spans in 16 ranges, which is
-what four writers have.
+A node that has just started has an empty cache. It searches whole traces in 16 ranges, which
+is what four writers have.
 """
 
 import os
@@ -16,7 +16,6 @@ def batch(service: int) -> dict[str, object]:
     now = str(time.time_ns())
     span: dict[str, object] = {"traceId": os.urandom(16).hex(), "spanId": os.urandom(8).hex()}
     span |= {"name": "get", "startTimeUnixNano": now, "endTimeUnixNano": now}
-    span["attributes"] = [{"key": "user", "value": {"stringValue": f"u{service}"}}]
     name = {"key": "service.name", "value": {"stringValue": f"s{service}"}}
     return {"resource": {"attributes": [name]}, "scopeSpans": [{"spans": [span]}]}
 
@@ -34,14 +33,14 @@ def trial(lab: Lab) -> tuple[bool, str]:
 
     def ask() -> float:
         began, now = time.monotonic(), int(time.time())
-        path = "/api/v2/search/tag/span.user/values"
-        status, text = call(node, path, q='{name="get"}', start=now - 600, end=now + 600)
-        if status != 200 or text.count('"u') != SERVICES:
-            raise RuntimeError(f"the look-up got {status}: {text[:200]}")
+        query = '{name="get"} | count() > 1'
+        status, text = call(node, "/api/search", q=query, start=now - 600, end=now + 600)
+        if status != 200 or "traceID" in text:
+            raise RuntimeError(f"the search got {status}: {text[:200]}")
         return time.monotonic() - began
 
     cold, warm = ask(), ask()
-    return cold <= 2, f"a look-up took {cold:.1f} s, and then {warm:.1f} s"
+    return cold <= 2, f"a search took {cold:.1f} s, and then {warm:.1f} s"
 
 
 expect_failure(trial)

@@ -341,6 +341,14 @@ impl<'a> Frame<'a> {
         *kept = [kept[0].or(at.items[0]), kept[1].or(at.items[1])];
     }
 
+    /// Runs a test whose matches say nothing of the spans that are returned.
+    pub fn without_noting<T>(&self, test: impl FnOnce() -> T) -> T {
+        let noted = self.matched_items.take();
+        let outcome = test();
+        self.matched_items.replace(noted);
+        outcome
+    }
+
     /// The span, with the event and link that matched, if any did.
     #[inline]
     pub fn at(&self, row: Row) -> At {

@@ -1,7 +1,7 @@
 //! Runs a pipeline. One that judges each span alone becomes a single condition, and needs no
 //! trace to be gathered. Any other runs trace by trace, on filters worked out for the whole batch.
 
-use std::{cell::RefCell, sync::Arc};
+use std::{cell::RefCell, ops::Range, sync::Arc};
 
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -49,6 +49,8 @@ pub struct Program {
     /// Passes each span that reaches the first stage to look at several together.
     needed: Filter,
     filters: Vec<Condition>,
+    /// The filters on a side of a structural join that is not returned.
+    unshown: Vec<Range<usize>>,
     /// How many steps give each set an attribute.
     annotations: usize,
     /// `None` if the one filter is the whole pipeline.
@@ -83,6 +85,7 @@ impl Program {
             required: pushdown::required(pipeline),
             needed: pushdown::prefilter(&pipeline[..leading]),
             filters: Vec::new(),
+            unshown: Vec::new(),
             annotations: 0,
             steps: None,
         }
@@ -103,7 +106,17 @@ impl Program {
                 if matches!(operator, SetOp::Structural(..)) {
                     self.projection.need_tree();
                 }
-                Step::Join(*operator, self.compile_all(operands)?)
+                let hidden = match operator {
+                    SetOp::Structural(_, Yield::Related | Yield::Unrelated) => operands.len() - 1,
+                    _ => 0,
+                };
+                let ((hidden, shown), first) = (operands.split_at(hidden), self.filters.len());
+                let mut steps = self.compile_all(hidden)?;
+                if !hidden.iter().any(reads_matched_items) {
+                    self.unshown.push(first..self.filters.len());
+                }
+                steps.extend(self.compile_all(shown)?);
+                Step::Join(*operator, steps)
             }
             Stage::Pipeline(stages) => Step::Sequence(self.compile_all(stages)?),
             Stage::Having(aggregate, comparison, threshold) => Step::Having {
@@ -160,7 +173,15 @@ impl Program {
 
     /// Each trace that has span sets left at the end, and those sets.
     pub fn sets(&self, frame: &Frame) -> impl Iterator<Item = (usize, Vec<SpanSet>)> {
-        let masks: Vec<_> = self.filters.iter().map(|filter| filter.mask(frame)).collect();
+        let mask = |(at, filter): (usize, &Condition)| match self
+            .unshown
+            .iter()
+            .any(|filters| filters.contains(&at))
+        {
+            true => frame.without_noting(|| filter.mask(frame)),
+            false => filter.mask(frame),
+        };
+        let masks: Vec<_> = self.filters.iter().enumerate().map(mask).collect();
         (0..frame.spans.traces.len()).filter_map(move |trace| {
             let (run, steps) = (
                 Run { frame, masks: &masks, trace, held: RefCell::default() },
@@ -182,6 +203,14 @@ fn judges_spans_alone(stage: &Stage) -> bool {
             stages.iter().all(judges_spans_alone)
         }
         Stage::Join(..) | Stage::Having(..) => false,
+    }
+}
+
+/// Whether it may group or aggregate by the event or link that a filter matched.
+fn reads_matched_items(stage: &Stage) -> bool {
+    match stage {
+        Stage::Join(_, stages) | Stage::Pipeline(stages) => stages.iter().any(reads_matched_items),
+        _ => matches!(stage, Stage::By(_) | Stage::Having(Aggregate::Of(..), ..)),
     }
 }
 

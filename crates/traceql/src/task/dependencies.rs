@@ -9,7 +9,28 @@ use super::{Querier, Task};
 use crate::{
     engine::{Fold, Frame, Program, Row, scan},
     syntax::Field,
+    value::Value,
 };
+
+/// The name that OpenTelemetry's own translator gives a resource without one.
+pub const NO_SERVICE: &str = "OTLPResourceNoServiceName";
+
+/// What Jaeger calls a service whose name, or its first element that a query can equal, is this.
+pub fn shown_service(name: Option<Value>) -> String {
+    let name = name.map(|name| name.to_string()).filter(|name| !name.is_empty());
+    name.unwrap_or_else(|| NO_SERVICE.into())
+}
+
+fn first_scalar(name: Value) -> Option<Value> {
+    let is_scalar = |own: &Value| match own {
+        Value::Float(float) => !float.is_nan(),
+        _ => matches!(own, Value::Text(_) | Value::Int(_) | Value::Bool(_)),
+    };
+    match name {
+        Value::Array(elements) => elements.map(Value::from).find(is_scalar),
+        _ => Some(name).filter(is_scalar),
+    }
+}
 
 /// By the calling and the called service.
 type Calls = BTreeMap<(String, String), u64>;
@@ -60,8 +81,8 @@ pub async fn run(shard: &Shard, time: TimeRange) -> Result<Calls> {
         }
         let mut calls = Calls::new();
         for (rows, count) in counts.into_values() {
-            let [caller, called] = rows.map(|row| name(row).to_string());
-            if caller != called && !rows.iter().any(|&row| name(row).is_nil()) {
+            let [caller, called] = rows.map(|row| shown_service(first_scalar(name(row))));
+            if caller != called {
                 let pair = (caller, called);
                 frame.hold(pair_bytes(&pair))?;
                 *calls.entry(pair).or_default() += count;

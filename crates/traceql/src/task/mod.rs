@@ -14,6 +14,7 @@ mod tally;
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub use dependencies::{NO_SERVICE, shown_service};
 use futures::future::BoxFuture;
 pub use metrics::{Series, Steps};
 pub use reuse::work;

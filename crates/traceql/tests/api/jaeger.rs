@@ -308,3 +308,22 @@ async fn assert_found_as_shown(names: &[serde_json::Value]) {
         }
     }
 }
+
+#[tokio::test]
+async fn dependencies_name_services_as_their_spans_are_shown() {
+    let server = Server::new().await;
+    let names = [json!(null), json!(""), json!({ "a": 1 }), json!([{ "a": 1 }, "db", "x"])];
+    let calls = (2..).zip(names).map(|(id, name)| Span {
+        resource: json!({ "service.name": name }),
+        ..span(1, id, 1, "", "called")
+    });
+    server.write(&Vec::from_iter(calls.chain([span(1, 1, 0, "web", "get")]))).await;
+    let window = [("endTs", "1700002801000"), ("lookback", "3600000")];
+    assert_eq!(
+        server.json("/jaeger/api/dependencies", &window).await["data"],
+        json!([
+            { "parent": "web", "child": "OTLPResourceNoServiceName", "callCount": 3 },
+            { "parent": "web", "child": "db", "callCount": 1 },
+        ])
+    );
+}

@@ -224,3 +224,34 @@ async fn metrics_count_each_span_in_the_step_that_ends_at_or_after_its_start() {
         assert_eq!(series(&server, query).await, expected, "{query}");
     }
 }
+
+#[tokio::test]
+async fn a_span_is_not_grouped_by_an_event_that_only_the_other_side_asks_for() {
+    let server = Server::new().await;
+    let with = |names: &[&'static str], span| Span {
+        events: names.iter().map(|&name| (name, json!({}))).collect(),
+        ..span
+    };
+    let child = with(&["first", "retry", "exception"], span(1, 2, 1, "a", "child"));
+    server.write(&[with(&["retry"], span(1, 1, 0, "a", "parent")), child]).await;
+    for (left, right, expected) in [
+        ("{ event:name = `retry` }", "{ event:name = `exception` }", "exception"),
+        ("({ event:name = `retry` } || { false })", "{}", "first"),
+        ("({ event:name = `retry` } | count() > 0)", "{ event:name = `exception` }", "exception"),
+    ] {
+        let query = format!("{left} > {right} | count_over_time() by (event:name)");
+        assert_eq!(series(&server, &query).await, [format!("{expected}: 0 1 0")], "{query}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_span_that_meets_both_sides_is_grouped_by_its_own_sides_event() {
+    let server = Server::new().await;
+    let events = vec![("retry", json!({})), ("exception", json!({}))];
+    let parent = Span { events: events[..1].into(), ..span(1, 1, 0, "a", "parent") };
+    server.write(&[parent, Span { events, ..span(1, 2, 1, "a", "child") }]).await;
+    let join = "{ event:name = `retry` } &> { event:name = `exception` }";
+    let counts = series(&server, &format!("{join} | count_over_time() by (event:name)")).await;
+    assert_eq!(counts.len(), 2, "known issue: a span has one matched event");
+}

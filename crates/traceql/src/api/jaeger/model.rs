@@ -20,12 +20,11 @@ use treering_eval::json::push_list;
 use super::kind_name;
 use crate::{
     api::{otlp_json::push_batches, plain_json},
+    task::shown_service,
     value::Value,
 };
 
 const SERVICE: &str = "service.name";
-/// The name that OpenTelemetry's own translator gives a resource without one.
-pub const NO_SERVICE: &str = "OTLPResourceNoServiceName";
 /// Holds an event's name where an attribute has taken `event`.
 pub const EVENT_NAME: &str = "otel.event.name";
 const DROPPED_ATTRIBUTES: &str = "otel.dropped_attributes_count";
@@ -101,10 +100,9 @@ fn process(attributes: &[KeyValue]) -> Json {
         Some(Otlp::ArrayValue(array)) => array.values.iter().find_map(scalar),
         _ => scalar(name),
     });
-    let service = service.map(|name| name.to_string());
     let others = attributes.iter().enumerate().filter(|&(position, _)| Some(position) != shown);
     let tags: Json = others.map(|(_, pair)| tag(pair)).collect();
-    json!({ "serviceName": service.as_deref().filter(|name| !name.is_empty()).unwrap_or(NO_SERVICE), "tags": tags })
+    json!({ "serviceName": shown_service(service), "tags": tags })
 }
 
 fn tag(pair: &KeyValue) -> Json {

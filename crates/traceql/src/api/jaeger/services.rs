@@ -6,11 +6,11 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use futures::future::try_join_all;
 use treering_core::{Result, TimeRange};
 
-use super::{is, is_text, model::NO_SERVICE, texts};
+use super::{is, is_text, texts};
 use crate::{
     api::search::typed_readings,
     syntax::{Comparison, Expr, Field, Intrinsic, Stage},
-    task::{ODD_SERVICE, Querier},
+    task::{NO_SERVICE, ODD_SERVICE, Querier},
     value::{Datum, Literal},
 };
 
