@@ -21,7 +21,7 @@ pub(crate) use fetch::Fetcher;
 use fetch::Flight;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
+use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128_with_seed};
 
 use crate::{
     Cache, Disk, Error, Extent, FileBuilder, FileMeta, Query, Result, Weigh, budget,
@@ -29,6 +29,7 @@ use crate::{
 };
 
 const PARALLEL_REQUESTS: usize = 64;
+const VERIFIED_BYTES_AT_ONCE: u64 = 2 << 20;
 /// After so many reads of a file have missed, others will probably want the blocks near each.
 const POPULAR_MISSES: u64 = 16;
 /// How much later a read fails in an outage, for asking whether the file is at fault.
@@ -189,8 +190,20 @@ impl Files {
 
     /// Reads the whole file from the store and checks its size and checksum.
     pub async fn verify(&self, file: &FileMeta) -> Result<()> {
-        let bytes = self.store.get(&self.path(file)).await?.bytes().await?;
-        if bytes.len() as u64 == file.size && xxh3_64(&bytes) == file.checksum {
+        let (path, mut hasher) = (self.path(file), Box::new(Xxh3::new()));
+        let size = if file.size <= VERIFIED_BYTES_AT_ONCE {
+            let bytes = self.store.get(&path).await?.bytes().await?;
+            hasher.update(&bytes);
+            bytes.len() as u64
+        } else {
+            let size = self.store.head(&path).await?.size;
+            for start in (0..size).step_by(VERIFIED_BYTES_AT_ONCE as usize) {
+                let piece = start..size.min(start + VERIFIED_BYTES_AT_ONCE);
+                hasher.update(&self.store.get_range(&path, piece).await?);
+            }
+            size
+        };
+        if size == file.size && hasher.digest() == file.checksum {
             return Ok(());
         }
         Err(self.blame(file, Error::Corrupt("it differs from its manifest entry".into())))

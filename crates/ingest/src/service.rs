@@ -170,7 +170,8 @@ impl Ingest {
         let (tenant, signal) = (permit.tenant().clone(), permit.signal());
         let copies = if signal == Signal::Metrics { 1 } else { 2 };
         let sent = rows + refusals.count() as usize;
-        permit.decoded(expanded_bytes * copies + rows * ROW_BYTES, sent, started);
+        permit.decoded(expanded_bytes * copies + rows * ROW_BYTES);
+        permit.spend(sent, Instant::now())?;
         let parts = PartsMemory::new(permit, expanded_bytes + rows * ROW_BYTES);
 
         let (metadata, described) = metadata.unzip();
@@ -220,7 +221,7 @@ impl Ingest {
                 return Ok(decoded);
             }
             // Its turn on a core ends here, since either takes a round trip to the bucket.
-            permit.decoded(body.len() + decoded.expanded_bytes, 0, Instant::now());
+            permit.decoded(body.len() + decoded.expanded_bytes);
             if !judge.is_settled() {
                 drop(decoded);
                 judge.settle().await.map_err(|error| Error::Unavailable(error.to_string()))?;
@@ -231,7 +232,7 @@ impl Ingest {
                     return Ok(decoded);
                 }
             }
-            permit.decoded(body.len(), 0, Instant::now());
+            permit.decoded(body.len());
         }
     }
 

@@ -144,9 +144,9 @@ async fn verify(source: &Source, file: &FileMeta, bounds: Bounds) -> Result<u64>
 
     let blocks: Vec<_> = (0..index.blocks.len()).collect();
     let lanes: [_; COLUMNS] = std::array::from_fn(|column| column < LANES);
-    Source::stored(&blocks.iter().map(|&block| (source, block, lanes)).collect::<Vec<_>>()).await?;
     let columns = Columns { levels: true, ..Columns::TEXT };
     for some in blocks.chunks(VERIFIED_AT_ONCE) {
+        Source::stored(&Vec::from_iter(some.iter().map(|&block| (source, block, lanes)))).await?;
         for (&block, rows) in some.iter().zip(source.open(some, columns).await?) {
             let texts = rows.all_texts().map_err(|error| source.blame(error))?;
             let line_bytes = |row| line_of(texts.get(row)).len() as u64;

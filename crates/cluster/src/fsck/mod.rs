@@ -18,10 +18,11 @@ use crate::{
     store::{Bucket, FileStore},
 };
 
-const PARALLEL_DATABASES: usize = 8;
+const PARALLEL_DATABASES: u64 = 8;
+/// About what the check of one database's files holds, with its part of the cache.
+const DATABASE_BYTES: u64 = 64 << 20;
 const PARALLEL_OBJECTS: usize = 8;
 const PARALLEL_SMALL_OBJECTS: usize = 64;
-const CACHE_BYTES: u64 = 256 << 20;
 /// A running owner may delete what the manifest in hand lists, and then the check starts over.
 const ATTEMPTS: usize = 3;
 
@@ -77,11 +78,13 @@ impl FsckReport {
 
 /// Verifies every checksum, that every named object exists,
 /// and that every record, in a file or a log, lies in its database's keys and times.
-/// `others` are the folders that the cluster does not write itself.
+/// `others` are the folders that the cluster does not write itself. With less `memory_bytes` it
+/// checks fewer databases at once.
 pub async fn fsck(
     store: Arc<dyn ObjectStore>,
     engines: &Engines,
     others: &[(&str, Check)],
+    memory_bytes: u64,
 ) -> Result<FsckReport> {
     let bucket = Bucket::data(store).giving_up_after(PATIENCE);
     let no_cluster = || Error::Invalid("there is no map here: check the bucket and prefix".into());
@@ -97,11 +100,12 @@ pub async fn fsck(
         report.check_each(&bucket, &folder.into(), check).await?;
     }
 
-    let checker =
-        Checker { bucket, engines, cache: Cache::new(CACHE_BYTES), replaying: Mutex::default() };
+    let at_once = (memory_bytes / DATABASE_BYTES).clamp(1, PARALLEL_DATABASES);
+    let cache = Cache::new(at_once * DATABASE_BYTES / 2);
+    let checker = Checker { bucket, engines, cache, replaying: Mutex::default() };
     let mut checks = stream::iter(map.databases().collect::<Vec<_>>())
         .map(|database| checker.check(database, map.least_version(database.id)))
-        .buffered(PARALLEL_DATABASES);
+        .buffered(at_once as usize);
     while let Some(found) = checks.try_next().await? {
         report.merge(found);
     }

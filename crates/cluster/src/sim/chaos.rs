@@ -93,7 +93,7 @@ pub async fn run(seed: u64) -> Run {
     sleep(Duration::from_secs(10)).await;
     clients.audit(&survivor).await;
     survivor.kill();
-    match fsck(Client::new(&world, None, false), &toy::engines(), &[]).await {
+    match fsck(Client::new(&world, None, false), &toy::engines(), &[], u64::MAX).await {
         Ok(report) => report.problems.into_iter().for_each(|p| world.violate(format!("fsck: {p}"))),
         Err(error) => world.violate(format!("fsck failed: {error}")),
     }

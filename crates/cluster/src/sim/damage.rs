@@ -56,7 +56,8 @@ impl Cluster {
     }
 
     pub(super) async fn problems(&self) -> String {
-        let report = fsck(Client::new(&self.world, None, false), &toy::engines(), &[]).await;
+        let report =
+            fsck(Client::new(&self.world, None, false), &toy::engines(), &[], u64::MAX).await;
         report.unwrap().problems.concat()
     }
 
@@ -487,7 +488,8 @@ fn an_object_of_a_newer_version_is_not_called_damaged() {
             let mut magic: layout::Magic = *sound.first_chunk().unwrap();
             magic[6] += 1;
             world.store.tamper(&path, Some(layout::frame(&magic, b"a later layout")));
-            let report = fsck(Client::new(world, None, false), &toy::engines(), &[]).await;
+            let report =
+                fsck(Client::new(world, None, false), &toy::engines(), &[], u64::MAX).await;
             let said =
                 report.map_or_else(|error| error.to_string(), |found| found.problems.concat());
             let expected = format!(

@@ -288,8 +288,9 @@ fn fsck_names_any_object_that_is_damaged_or_missing() {
             sleep(seconds(5)).await;
         }
         world.hosts().iter().for_each(|host| host.kill());
-        let check =
-            async || fsck(Client::new(world, None, false), &toy::engines(), &[]).await.unwrap();
+        let check = async || {
+            fsck(Client::new(world, None, false), &toy::engines(), &[], u64::MAX).await.unwrap()
+        };
         let report = check().await;
         assert_eq!((report.problems, report.records), (Vec::<String>::new(), [0, 20, 0]));
 
@@ -339,7 +340,8 @@ fn fsck_finds_no_fault_in_a_cluster_that_is_flushing_and_compacting() {
         let checks = async {
             for _ in 0..40 {
                 let report =
-                    fsck(Client::new(&cluster.world, None, false), &toy::engines(), &[]).await;
+                    fsck(Client::new(&cluster.world, None, false), &toy::engines(), &[], u64::MAX)
+                        .await;
                 assert_eq!(report.unwrap().problems, Vec::<String>::new());
             }
         };

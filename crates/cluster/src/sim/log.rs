@@ -298,7 +298,8 @@ fn a_sealed_log_costs_its_writer_only_a_moment() {
         assert_eq!(cluster.total(|counters| counters.databases_failed), 4);
         cluster.audit(0).await;
         let report =
-            crate::fsck(Client::new(&cluster.world, None, false), &toy::engines(), &[]).await;
+            crate::fsck(Client::new(&cluster.world, None, false), &toy::engines(), &[], u64::MAX)
+                .await;
         assert_eq!(report.unwrap().problems, Vec::<String>::new());
     });
 }

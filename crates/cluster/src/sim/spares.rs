@@ -114,7 +114,9 @@ fn a_map_from_before_a_waking_is_refused_and_the_spare_cures_it() {
             world.hosts().iter().for_each(|host| host.kill());
             sleep(seconds(1)).await;
             world.store.tamper(&layout::map(), Some(older));
-            let report = fsck(Client::new(world, None, false), &toy::engines(), &[]).await.unwrap();
+            let report = fsck(Client::new(world, None, false), &toy::engines(), &[], u64::MAX)
+                .await
+                .unwrap();
             assert!(report.problems.concat().contains("older than"), "{:?}", report.problems);
             cluster.assert_no_node_starts().await;
 

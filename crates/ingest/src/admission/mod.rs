@@ -145,7 +145,7 @@ impl Admission {
     }
 
     pub fn permit(self: &Arc<Self>, flow: Flow, now: Instant) -> Permit {
-        let over_rate = self.check_rate(&flow, now).err();
+        let over_rate = check_rate(&self.spent.lock(), &flow, self.rate(&flow), now).err();
         let mut held = self.held.lock();
         let share = held.by_flow.entry(flow.clone()).or_insert_with(|| Share {
             requests: 0,
@@ -178,19 +178,19 @@ impl Admission {
     fn rate(&self, (tenant, _): &Flow) -> f64 {
         self.overrides.of(tenant.seed()).records_per_sec.unwrap_or(self.records_per_sec) as f64
     }
+}
 
-    fn check_rate(&self, flow: &Flow, now: Instant) -> Result<()> {
-        let rate = self.rate(flow);
-        let owed = self.spent.lock().get(flow).map_or(0.0, |spent| spent.left(rate, now));
-        if owed <= rate * BURST_SECS && rate > 0.0 {
-            return Ok(());
-        }
-        Err(Error::Unavailable(format!(
-            "tenant {} is past {rate} {} records a second on this node (--tenant-rate)",
-            flow.0,
-            flow.1.as_str()
-        )))
+/// Returns how many records the flow is ahead of its rate.
+fn check_rate(spent: &HashMap<Flow, Spent>, flow: &Flow, rate: f64, now: Instant) -> Result<f64> {
+    let owed = spent.get(flow).map_or(0.0, |spent| spent.left(rate, now));
+    if owed <= rate * BURST_SECS && rate > 0.0 {
+        return Ok(owed);
     }
+    Err(Error::Unavailable(format!(
+        "tenant {} is past {rate} {} records a second on this node (--tenant-rate)",
+        flow.0,
+        flow.1.as_str()
+    )))
 }
 
 impl Held {
@@ -344,9 +344,8 @@ impl Permit {
         self.is_stored = true;
     }
 
-    /// Ends the decoding of a request that now holds `bytes`, and counts its records against the
-    /// rate. The work is done by now, so it is the next request that is refused.
-    pub fn decoded(&mut self, bytes: usize, records: usize, now: Instant) {
+    /// Ends the decoding of a request that now holds `bytes`.
+    pub fn decoded(&mut self, bytes: usize) {
         self.is_decoding = false;
         let mut held = self.admission.held.lock();
         let (share, most) = (held.share(&self.flow), bytes.max(self.bytes));
@@ -354,13 +353,18 @@ impl Permit {
         held.replace(self, self.bytes, bytes);
         drop(held);
         self.bytes = bytes;
+    }
 
+    /// Counts its records against the rate, unless others have used that up since it arrived. So
+    /// only one request goes past the burst, however large it is.
+    pub fn spend(&self, records: usize, now: Instant) -> Result<()> {
         let (rate, mut buckets) = (self.admission.rate(&self.flow), self.admission.spent.lock());
         if buckets.len() >= MAX_RATE_BUCKETS {
             buckets.retain(|flow, spent| spent.left(self.admission.rate(flow), now) > 0.0);
         }
-        let owed = buckets.get(&self.flow).map_or(0.0, |spent| spent.left(rate, now));
+        let owed = check_rate(&buckets, &self.flow, rate, now)?;
         buckets.insert(self.flow.clone(), Spent { records: owed + records as f64, at: now });
+        Ok(())
     }
 }
 

@@ -69,7 +69,7 @@ async fn write(admission: &Arc<Admission>, bytes: usize, time: Duration) -> Resu
     permit.grow(bytes / 100)?;
     permit.take_turn(|_| Ok(())).await?;
     permit.grow(bytes)?;
-    permit.decoded(bytes, 0, Instant::now());
+    permit.decoded(bytes);
     sleep(time).await;
     permit.stored();
     Ok(())
@@ -143,7 +143,9 @@ fn a_tenant_past_its_rate_waits_and_others_do_not() {
         let flow = (Tenant::from_stored(tenant), Signal::Logs);
         admission.permit(flow, now + Duration::from_secs(seconds))
     };
-    at("a", 0).decoded(0, 1500, now);
+    let together = [at("a", 0), at("a", 0)];
+    together[0].spend(1500, now).unwrap();
+    assert!(together[1].spend(1500, now).unwrap_err().to_string().contains("--tenant-rate"));
     assert!(at("a", 0).grow(1).unwrap_err().to_string().contains("--tenant-rate"));
     at("b", 0).grow(1).unwrap();
     at("a", 6).grow(1).unwrap();

@@ -8,7 +8,11 @@ use treering_core::Result;
 use treering_ingest::{SPELLINGS_FOLDER, check_spellings};
 use treering_rules::{GROUPS_FOLDER, check_groups};
 
-pub async fn run(store: Arc<dyn ObjectStore>, engines: &Engines) -> Result<FsckReport> {
+pub async fn run(
+    store: Arc<dyn ObjectStore>,
+    engines: &Engines,
+    memory_bytes: u64,
+) -> Result<FsckReport> {
     let others = [(GROUPS_FOLDER, check_groups as _), (SPELLINGS_FOLDER, check_spellings as _)];
-    treering_cluster::fsck(store, engines, &others).await
+    treering_cluster::fsck(store, engines, &others, memory_bytes).await
 }

@@ -53,5 +53,6 @@ async fn check(Args { store, target }: &Args) -> Result<FsckReport> {
     };
     let store = bucket.connect(Traffic::Command)?;
     bucket.probe(&store).await?;
-    Ok(fsck::run(store, &signals::engines(Default::default(), Default::default())).await?)
+    Ok(fsck::run(store, &signals::engines(Default::default(), Default::default()), u64::MAX)
+        .await?)
 }

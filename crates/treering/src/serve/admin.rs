@@ -20,13 +20,21 @@ pub struct Admin {
     env: Env,
     budget: Budget,
     telemetry: Telemetry,
+    /// Held by the one check of the bucket that may run.
+    fsck_bytes: tokio::sync::Mutex<u64>,
 }
 
 type Shared = State<Arc<Admin>>;
 
 impl Admin {
-    pub fn new(node: Node, env: Env, budget: Budget, telemetry: Telemetry) -> Arc<Self> {
-        Arc::new(Self { node, env, budget, telemetry })
+    pub fn new(
+        node: Node,
+        env: Env,
+        budget: Budget,
+        telemetry: Telemetry,
+        fsck_bytes: u64,
+    ) -> Arc<Self> {
+        Arc::new(Self { node, env, budget, telemetry, fsck_bytes: fsck_bytes.into() })
     }
 
     /// The routes that probes and scrapers call without credentials.
@@ -90,11 +98,13 @@ async fn accept_loss(State(admin): Shared, Json(object): Json<String>) -> Respon
 }
 
 async fn fsck(State(admin): Shared) -> Response {
+    let turn = admin.fsck_bytes.lock().await;
+    let memory_bytes = *turn;
     let (mut sender, receiver) = tokio::sync::oneshot::channel();
     let Env { store, engines, spawner, .. } = admin.env.clone();
     let check = async move {
         tokio::select! {
-            report = crate::bucket::fsck::run(store, &engines) => drop(sender.send(report)),
+            report = crate::bucket::fsck::run(store, &engines, memory_bytes) => drop(sender.send(report)),
             () = sender.closed() => {}
         }
     };

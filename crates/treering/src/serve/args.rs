@@ -179,6 +179,7 @@ pub struct Shares {
     pub queries: u64,
     pub alerts: u64,
     pub connections: u64,
+    pub fsck: u64,
     /// Of files on their way from the store, and again to it.
     pub link: u64,
 }
@@ -214,6 +215,7 @@ impl Args {
             queries,
             alerts: total / 8,
             connections: total / 5,
+            fsck: total / 8,
             link: (total / 32).min(MAX_LINK_BYTES),
         }
     }

@@ -104,7 +104,8 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     let worker =
         Worker { node: node.clone(), peers: peers.clone(), results: caches.results.clone() };
     let scatter = Arc::new(Scatter(worker.clone()));
-    let admin = Admin::new(node.clone(), env.clone(), threads.budget.clone(), telemetry);
+    let admin =
+        Admin::new(node.clone(), env.clone(), threads.budget.clone(), telemetry, shares.fsck);
     let incoming = Incoming { node: node.clone(), worker };
     let mut routes = peers.routes(&threads.budget, incoming).merge(admin.open_routes());
     let usage = page::usage(node.clone(), args.tls_ca.as_deref())?;

@@ -11,7 +11,7 @@ use reqwest::blocking::RequestBuilder;
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, HTTP, eventually, now_millis, only_value},
+    harness::{Cluster, HTTP, eventually, now_millis, only_value, treering},
     senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, span},
 };
 
@@ -61,10 +61,14 @@ fn connect_and_send(url: &str, text: &str) -> std::net::TcpStream {
 }
 
 fn assert_within_memory(cluster: &Cluster) {
+    assert_peak_below(cluster, MEMORY_KIB);
+}
+
+fn assert_peak_below(cluster: &Cluster, kibibytes: u64) {
     for node in cluster.nodes.iter().filter(|_| cfg!(target_os = "linux")) {
         let status = fs::read_to_string(format!("/proc/{}/status", node.pid)).unwrap();
         let peak = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
-        assert!(peak.parse::<u64>().unwrap() < MEMORY_KIB, "a node peaked at {peak} KiB");
+        assert!(peak.parse::<u64>().unwrap() < kibibytes, "a node peaked at {peak} KiB");
     }
 }
 
@@ -341,4 +345,26 @@ fn senders_whose_requests_have_arrived_are_answered_though_their_buffers_pass_th
         assert!(status.starts_with("HTTP/1.1 503"), "sender {number} got {status:?}");
     }
     assert_within_memory(&cluster);
+}
+
+#[test]
+fn a_check_of_a_large_bucket_stays_within_the_memory() {
+    use rand::distr::{Alphanumeric, SampleString};
+
+    let cluster = Cluster::start(1, &[("TREERING_MEMORY", "4GiB")]);
+    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    let send = |sender: usize| {
+        for number in 0..8 {
+            let line = |_| [nanos(millis), Alphanumeric.sample_string(&mut rand::rng(), 100_000)];
+            let labels = json!({"service_name": format!("s{sender}-{number}")});
+            let stream = json!({"stream": labels, "values": Vec::from_iter((0..100).map(line))});
+            assert_eq!(deliver(loki_push(url, json!([stream]))).0, 204);
+        }
+    };
+    thread::scope(|scope| (0..8).for_each(|sender| drop(scope.spawn(move || send(sender)))));
+    let dir = { cluster }.dir;
+    fs::remove_file(dir.path().join("cluster.json")).unwrap();
+    let cluster = Cluster::start_in(dir, 1, &[("TREERING_MEMORY", "256MiB")]);
+    assert!(treering(&["fsck", "--url", cluster.url(0)]).contains("no problems"));
+    assert_peak_below(&cluster, 256 << 10);
 }
