@@ -6,7 +6,7 @@
 
 **Cause.** It read only what the cluster itself writes.
 
-**Fix.** It also decodes every object in `rules/groups/` and `spellings/`. Nothing lists those, so it cannot tell that one is missing.
+**Fix.** It also decodes every object in `rules/groups/` and `spellings/`. Nothing lists the spellings, so it cannot tell that one is missing. [An object of groups has a mark](bug-missing-rules-object-unnoticed.md).
 
 **Test.** On a real node, `damage::fsck_names_a_damaged_object_of_rules_or_of_spellings`.
 

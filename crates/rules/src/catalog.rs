@@ -38,6 +38,7 @@ const POLL_EVERY: Duration = Duration::from_secs(10);
 const LIST_EVERY: Duration = Duration::from_secs(300);
 const RETRY_AFTER: Duration = Duration::from_millis(300);
 const PATIENCE: Duration = Duration::from_secs(20);
+const MARK_PATIENCE: Duration = Duration::from_secs(2);
 /// Of one tenant in one object, beside its limit on rules.
 const MAX_FORMER_BYTES: usize = 256 << 10;
 
@@ -139,11 +140,20 @@ fn changed_path() -> Path {
 }
 
 fn folder() -> Path {
-    Path::from(GROUPS_FOLDER)
+    Path::from("rules")
 }
 
 fn path_of(shard: usize) -> Path {
-    folder().join(format!("{shard:02}"))
+    Path::from(format!("{GROUPS_FOLDER}/{shard:02}"))
+}
+
+/// Says that the shard's object has been made. Nothing deletes one, so its absence is then a loss.
+fn mark_of(shard: usize) -> Path {
+    Path::from(format!("rules/made/{shard:02}"))
+}
+
+fn find(listed: &[ObjectMeta], path: Path) -> Option<&ObjectMeta> {
+    listed.iter().find(|object| object.location == path)
 }
 
 fn shard_of(key: &GroupKey) -> usize {
@@ -210,19 +220,28 @@ impl Catalog {
     /// Without a listing, any object may have changed.
     async fn reload_changed(&self, listed: Option<Vec<ObjectMeta>>) -> Result<()> {
         let reloads = (0..SHARDS).map(async |shard| {
-            let found = listed.iter().flatten().find(|object| object.location == path_of(shard));
+            let [found, mark] =
+                [path_of(shard), mark_of(shard)].map(|path| find(listed.as_ref()?, path));
             let is_current = match (found, &self.shard(shard).version) {
-                (None, None) => true,
+                (None, None) => mark.is_none(),
                 (Some(found), Some(known)) => bare(&found.e_tag) == bare(&known.e_tag),
                 _ => false,
             };
-            if is_current && listed.is_some() {
-                return Ok(());
+            if !is_current || listed.is_none() {
+                let _turn = self.turns[shard].lock().await;
+                patiently(self.reload(shard)).await?;
             }
-            let _turn = self.turns[shard].lock().await;
-            patiently(self.reload(shard)).await
+            if found.is_some() && mark.is_none() {
+                self.mark(shard).await;
+            }
+            Ok(())
         });
         join_all(reloads).await.into_iter().collect()
+    }
+
+    /// If it fails, the next listing shows that.
+    async fn mark(&self, shard: usize) {
+        _ = timeout(MARK_PATIENCE, self.bucket.try_put(&mark_of(shard), "made".into())).await;
     }
 
     /// Stores or deletes groups. Each object changes at once, and after an error only some may have.
@@ -249,12 +268,19 @@ impl Catalog {
         now: i64,
     ) -> Result<()> {
         let (_turn, path) = (self.turns[shard].lock().await, path_of(shard));
+        // A new object must not hide the loss of a former one.
+        if self.shard(shard).version.is_none() {
+            self.reload(shard).await?;
+        }
         for attempt in 0u32.. {
             let old = self.shard(shard);
             let groups = changed(&old.groups, changes, now);
             match self.bucket.swap(&path, old.version.as_ref(), encode(&groups).into()).await {
                 Ok(Swap::Done(version)) => {
                     self.install(shard, Shard { version: Some(version), groups });
+                    if old.version.is_none() {
+                        self.mark(shard).await;
+                    }
                     break;
                 }
                 Ok(Swap::Lost(_)) | Err(Error::Stale(_)) => {}
@@ -268,8 +294,15 @@ impl Catalog {
 
     /// The caller has the shard's turn.
     async fn reload(&self, shard: usize) -> Result<()> {
-        let path = path_of(shard);
-        let found = match self.bucket.get(&path).await? {
+        let (path, mark) = (path_of(shard), mark_of(shard));
+        let mut object = self.bucket.get(&path).await?;
+        if object.is_none() && self.bucket.get(&mark).await?.is_some() {
+            // Both may have been made just now.
+            let cure = format!("put it back, or delete {mark} and load the rules again");
+            let lost = Error::Corrupt(format!("object {path} is missing: {cure}"));
+            object = Some(self.bucket.get(&path).await?.ok_or(lost)?);
+        }
+        let found = match object {
             None => Shard::default(),
             Some(Object { bytes, version, .. }) => {
                 let groups = decode(&bytes).map_err(|error| error.in_object(&path))?;
@@ -358,12 +391,27 @@ fn encode(groups: &Groups) -> Vec<u8> {
     compress().expect("writing to memory cannot fail")
 }
 
-/// The text is never whole in memory, since it repeats what groups share.
+/// Names each object of groups that has been made, and is gone.
+pub async fn missing_groups(store: Arc<dyn ObjectStore>) -> Result<Vec<String>> {
+    let (catalog, mut missing) = (Catalog::new(store), Vec::new());
+    let listed = patiently(catalog.bucket.list(&folder())).await?;
+    for shard in 0..SHARDS {
+        if find(&listed, mark_of(shard)).is_some() && find(&listed, path_of(shard)).is_none() {
+            match patiently(catalog.reload(shard)).await {
+                Err(Error::Corrupt(problem)) => missing.push(problem),
+                outcome => outcome?,
+            }
+        }
+    }
+    Ok(missing)
+}
+
 /// Fails unless an object of [`GROUPS_FOLDER`] can be read.
 pub fn check_groups(bytes: &[u8]) -> Result<()> {
     decode(bytes).map(drop)
 }
 
+/// The text is never whole in memory, since it repeats what groups share.
 fn decode(bytes: &[u8]) -> Result<Groups> {
     fn read<T: DeserializeOwned>(bytes: &[u8]) -> Result<Contents<T>> {
         let damaged = |error: &dyn std::error::Error| Error::Corrupt(error.to_string());

@@ -45,7 +45,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use treering_core::{Backend, Error, Query, Result, Sink, Tenant, Timestamp};
 
-pub use self::catalog::{GROUPS_FOLDER, check_groups};
+pub use self::catalog::{GROUPS_FOLDER, check_groups, missing_groups};
 use self::{catalog::Catalog, clock::Jumps, notifier::Notifier, outage::Outages};
 
 /// Work that needs a [`Query`].

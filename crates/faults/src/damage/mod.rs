@@ -160,8 +160,8 @@ async fn strike(
     let all_die = matches!(upset, Upset::After(Fault::KillAll) | Upset::Around(Fault::KillAll));
     let manner = match (aim.target, aim.manner) {
         (Target::MapAndSpare, Manner::RolledBack) if all_die => Manner::Deleted,
-        // To delete an object of groups is to delete the groups.
-        (Target::Rules, _) => Manner::CutShort,
+        // An older object of groups cannot be told from a change of the rules.
+        (Target::Rules, Manner::RolledBack) => Manner::CutShort,
         (_, manner) => manner,
     };
     let paths = aim.objects(bucket, since_ms, &mut nemesis.random).await?;

@@ -14,7 +14,7 @@ use axum::{
     body::{Body, Bytes},
     http::Request,
 };
-use object_store::{ObjectStoreExt, memory::InMemory};
+use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
 use parking_lot::Mutex;
 use serde_json::Value;
 use tokio::{task::JoinHandle, time::Instant};
@@ -217,6 +217,14 @@ impl Cluster {
                 return;
             }
         }
+    }
+
+    /// Deletes the objects under a folder, and has nodes list the rules again.
+    pub async fn lose(&self, folder: &str) {
+        for object in self.store.list_with_delimiter(Some(&folder.into())).await.unwrap().objects {
+            self.store.delete(&object.location).await.unwrap();
+        }
+        self.store.put(&"rules/changed".into(), self.now_ms().to_string().into()).await.unwrap();
     }
 
     pub fn cut_off(&self, address: &str) {

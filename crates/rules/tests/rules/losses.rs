@@ -1,4 +1,4 @@
-//! A lost file fails the rules that need it, and keeps back no other.
+//! A lost file or object fails what needs it, and keeps back no other rule.
 
 use serde_json::json;
 use treering_core::Signal;
@@ -35,4 +35,33 @@ async fn a_lost_file_of_lines_stops_no_group() {
     assert!(cluster.alertmanager.is_firing("New"));
     cluster.wait(50).await;
     assert!(cluster.alertmanager.is_firing("Old"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_object_of_groups_is_named_and_resolves_nothing() {
+    for is_from_an_older_release in [false, true] {
+        let mut cluster = Cluster::start(1).await;
+        let rules = group("g", "2s", json!([{"alert": "On", "expr": "vector(1)"}])).to_string();
+        cluster.store("ns", &rules).await;
+        if is_from_an_older_release {
+            cluster.lose("rules/made").await;
+        }
+        cluster.wait(15).await;
+        cluster.lose("rules/groups").await;
+        cluster.wait(60).await;
+        assert_eq!(
+            (cluster.alertmanager.ended(), cluster.alertmanager.firing().len()),
+            (vec![], 1)
+        );
+
+        cluster.stop("a");
+        cluster.start_node("a");
+        for (method, path) in [("POST", "/config/v1/rules/ns"), ("GET", "/api/v1/rules")] {
+            let (status, reply) = cluster.call(method, path, &rules).await;
+            assert!(status == 500 && reply.contains("object rules/groups/"), "{status} {reply}");
+        }
+        cluster.lose("rules/made").await;
+        cluster.store("ns", &rules).await;
+        assert_eq!(cluster.groups().await[0]["name"], "g");
+    }
 }

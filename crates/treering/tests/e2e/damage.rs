@@ -153,6 +153,10 @@ fn fsck_names_a_damaged_object_of_rules_or_of_spellings() {
         let report = HTTP.post(format!("{url}/admin/fsck")).send().unwrap().text().unwrap();
         assert!(report.contains(&format!("{} is damaged", object(&file))), "{report}");
     }
+    let groups = first_in(prefix.join("rules/groups")).unwrap();
+    fs::remove_file(&groups).unwrap();
+    let report = HTTP.post(format!("{url}/admin/fsck")).send().unwrap().text().unwrap();
+    assert!(report.contains(&format!("{} is missing", object(&groups))), "{report}");
 }
 
 #[test]
