@@ -11,6 +11,6 @@ is treated like a damaged one: nodes keep their copy, no change replaces it, and
 
 **Test.** `a_lost_object_of_groups_is_named_and_resolves_nothing`, which failed before, and `damage::fsck_names_a_damaged_object_of_rules_or_of_spellings` on a real node.
 
-**Cost.** Up to 32 small objects, and two GETs and a PUT when an object is first made. To give up an object, its mark must be deleted too. The loss of both still goes unnoticed.
+**Cost.** Up to 32 small objects, two GETs and a PUT when an object is first made, and up to 64 GETs in `fsck`. To give up an object, its mark must be deleted too. The loss of both still goes unnoticed.
 
 **What did not work.** Dropped on paper: failing whenever a node has known a version. A new node and `fsck` would see nothing, and only a restart of all nodes could give an object up.

@@ -294,15 +294,8 @@ impl Catalog {
 
     /// The caller has the shard's turn.
     async fn reload(&self, shard: usize) -> Result<()> {
-        let (path, mark) = (path_of(shard), mark_of(shard));
-        let mut object = self.bucket.get(&path).await?;
-        if object.is_none() && self.bucket.get(&mark).await?.is_some() {
-            // Both may have been made just now.
-            let cure = format!("put it back, or delete {mark} and load the rules again");
-            let lost = Error::Corrupt(format!("object {path} is missing: {cure}"));
-            object = Some(self.bucket.get(&path).await?.ok_or(lost)?);
-        }
-        let found = match object {
+        let path = path_of(shard);
+        let found = match self.fetch(shard).await? {
             None => Shard::default(),
             Some(Object { bytes, version, .. }) => {
                 let groups = decode(&bytes).map_err(|error| error.in_object(&path))?;
@@ -311,6 +304,19 @@ impl Catalog {
         };
         self.install(shard, found);
         Ok(())
+    }
+
+    /// `None` if it has never been made.
+    async fn fetch(&self, shard: usize) -> Result<Option<Object>> {
+        let (path, mark) = (path_of(shard), mark_of(shard));
+        let object = self.bucket.get(&path).await?;
+        if object.is_some() || self.bucket.get(&mark).await?.is_none() {
+            return Ok(object);
+        }
+        // Both may have been made just now.
+        let cure = format!("put it back, or delete {mark} and load the rules again");
+        let lost = Error::Corrupt(format!("object {path} is missing: {cure}"));
+        self.bucket.get(&path).await?.ok_or(lost).map(Some)
     }
 
     fn shard(&self, shard: usize) -> Arc<Shard> {
@@ -394,13 +400,11 @@ fn encode(groups: &Groups) -> Vec<u8> {
 /// Names each object of groups that has been made, and is gone.
 pub async fn missing_groups(store: Arc<dyn ObjectStore>) -> Result<Vec<String>> {
     let (catalog, mut missing) = (Catalog::new(store), Vec::new());
-    let listed = patiently(catalog.bucket.list(&folder())).await?;
-    for shard in 0..SHARDS {
-        if find(&listed, mark_of(shard)).is_some() && find(&listed, path_of(shard)).is_none() {
-            match patiently(catalog.reload(shard)).await {
-                Err(Error::Corrupt(problem)) => missing.push(problem),
-                outcome => outcome?,
-            }
+    let fetches = (0..SHARDS).map(async |shard| patiently(catalog.fetch(shard)).await.map(drop));
+    for outcome in join_all(fetches).await {
+        match outcome {
+            Err(Error::Corrupt(problem)) => missing.push(problem),
+            outcome => outcome?,
         }
     }
     Ok(missing)
