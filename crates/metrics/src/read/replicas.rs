@@ -22,8 +22,12 @@ const SLOW_INTERVALS_MS: [i64; 2] = [3_900_000, 90_000_000];
 /// The interval at a sample is the median of this many steps on each side, if they are so near.
 const STEPS_MEASURED: usize = 2;
 const NEAR_MS: i64 = 300_000;
-/// The least interval at a sample that has no neighbour so near.
+/// The interval at a sample that has no neighbour so near. A longer one must be borne out.
 const LONE_INTERVAL_MS: i64 = 200_000;
+/// Five minutes, with some jitter. A step up to this is no gap to a replica that scrapes seldom.
+const PACED_MS: i64 = 315_000;
+/// How much two steps of one interval may differ.
+const JITTER_MS: i64 = 5000;
 
 /// Each is compared with every other.
 const MAX_REPLICAS: usize = 1000;
@@ -41,18 +45,78 @@ pub struct Point {
     pub index: usize,
 }
 
-/// The median of the steps around a point, among the points that are within `reach_ms` of it.
-fn median_step_ms(points: &[Point], at: usize, reach_ms: i64) -> Option<i64> {
-    let around =
-        &points[at.saturating_sub(STEPS_MEASURED)..points.len().min(at + STEPS_MEASURED + 1)];
-    let is_near = |point: &Point| (point.time_ms - points[at].time_ms).abs() <= reach_ms;
-    let (mut steps, mut count) = ([0; 2 * STEPS_MEASURED], 0);
-    for pair in around.windows(2).filter(|pair| pair.iter().all(is_near)) {
-        steps[count] = pair[1].time_ms - pair[0].time_ms;
-        count += 1;
+/// The steps around a point, among the points that are within a reach of it. It has at least one.
+struct Steps {
+    rising_ms: [i64; 2 * STEPS_MEASURED],
+    count: usize,
+    reach_ms: i64,
+}
+
+impl Steps {
+    fn around(points: &[Point], at: usize, reach_ms: i64) -> Option<Self> {
+        let around =
+            &points[at.saturating_sub(STEPS_MEASURED)..points.len().min(at + STEPS_MEASURED + 1)];
+        let is_near = |point: &Point| (point.time_ms - points[at].time_ms).abs() <= reach_ms;
+        let (mut rising_ms, mut count) = ([0; 2 * STEPS_MEASURED], 0);
+        for pair in around.windows(2).filter(|pair| pair.iter().all(is_near)) {
+            rising_ms[count] = pair[1].time_ms - pair[0].time_ms;
+            count += 1;
+        }
+        rising_ms[..count].sort_unstable();
+        (count > 0).then_some(Self { rising_ms, count, reach_ms })
     }
-    steps[..count].sort_unstable();
-    Some(steps[count.checked_sub(1)? / 2])
+
+    fn all_ms(&self) -> &[i64] {
+        &self.rising_ms[..self.count]
+    }
+
+    fn median_ms(&self) -> i64 {
+        self.rising_ms[(self.count - 1) / 2]
+    }
+
+    /// The interval by which their point is judged against one of another replica. Long steps may
+    /// be a replica's outages, so they count only as far as the other's least step that recurs.
+    fn interval_ms(&self, theirs: &[Point], at: usize) -> i64 {
+        let (own_ms, is_near) = (self.median_ms(), self.reach_ms == NEAR_MS);
+        if is_near && own_ms <= LONE_INTERVAL_MS {
+            return own_ms;
+        }
+        let other = Self::around(theirs, at, self.reach_ms);
+        let their_ms = other.as_ref().map_or(&[][..], Self::all_ms);
+        let recurs = |step: &&i64| {
+            let all = self.all_ms().iter().chain(their_ms);
+            all.filter(|&own| (own - *step).abs() <= JITTER_MS).count() > 1
+        };
+        let shared_ms = their_ms.iter().find(recurs).map_or(0, |&step| own_ms.min(step));
+        LONE_INTERVAL_MS.max(if is_near { shared_ms } else { eager_ms(shared_ms) })
+    }
+}
+
+/// Scrapes of up to five minutes should stay within PromQL's lookback, so their gaps are filled sooner.
+fn eager_ms(interval_ms: i64) -> i64 {
+    match interval_ms + JITTER_MS > PACED_MS {
+        true => interval_ms,
+        false => interval_ms.min(LONE_INTERVAL_MS),
+    }
+}
+
+/// Whether another replica, with `passed` points that are no later, leaves no gap for a point.
+fn is_covered(point: &Point, steps: Option<&Steps>, theirs: &[Point], passed: usize) -> bool {
+    let [before, after] = [passed.wrapping_sub(1), passed].map(|at| {
+        let rival = theirs.get(at).filter(|rival| !rival.is_stale)?;
+        let interval_ms = steps.map_or(LONE_INTERVAL_MS, |own| own.interval_ms(theirs, at));
+        Some(((rival.time_ms - point.time_ms).abs(), interval_ms))
+    });
+    if point.is_stale {
+        // A healthy replica's steps are under one and a half intervals.
+        return before.is_some_and(|(distance, interval)| distance < eager_ms(interval) * 3 / 2);
+    }
+    let is_one_step = |((before, interval), (after, _))| {
+        interval >= LONE_INTERVAL_MS && before + after <= PACED_MS
+    };
+    before.is_some_and(|(distance, interval)| distance < interval)
+        || after.is_some_and(|(distance, interval)| distance <= eager_ms(interval) / 2)
+        || before.zip(after).is_some_and(is_one_step)
 }
 
 /// How far a series was read beyond its range, and what follows from that.
@@ -81,11 +145,8 @@ impl Sight {
     }
 
     /// `None` for a lone point, which may be one of a slower series.
-    fn interval_ms(self, points: &[Point], at: usize) -> Option<i64> {
-        self.reaches_ms().find_map(|reach_ms| {
-            let least_ms = if reach_ms == NEAR_MS { 0 } else { LONE_INTERVAL_MS };
-            Some(median_step_ms(points, at, reach_ms)?.max(least_ms))
-        })
+    fn steps(self, points: &[Point], at: usize) -> Option<Steps> {
+        self.reaches_ms().find_map(|reach_ms| Steps::around(points, at, reach_ms))
     }
 
     /// Whether the only replica in sight has a lone sample in `shown`, which one further away may hide.
@@ -136,17 +197,7 @@ pub async fn merge(replicas: &[Vec<Point>], sight: Sight, is_counter: bool) -> R
             for (other, passed) in rivals.iter_mut().take_while(|rival| is_judged_by(rival.0)) {
                 let theirs = &replicas[*other];
                 *passed += theirs[*passed..].iter().take_while(|p| p.time_ms <= time_ms).count();
-                let (before, after) = theirs.split_at(*passed);
-                let interval = sight.interval_ms(points, at).unwrap_or(LONE_INTERVAL_MS) as u64;
-                let within = |rival: Option<&Point>, reach: u64| {
-                    rival.is_some_and(|p| !p.is_stale && p.time_ms.abs_diff(time_ms) < reach)
-                };
-                // A healthy replica's steps are under one and a half intervals.
-                is_shown &= if point.is_stale {
-                    !within(before.last(), interval * 3 / 2)
-                } else {
-                    !within(before.last(), interval) && !within(after.first(), interval / 2 + 1)
-                };
+                is_shown = !is_covered(point, sight.steps(points, at).as_ref(), theirs, *passed);
                 if !is_shown {
                     break;
                 }
@@ -157,7 +208,7 @@ pub async fn merge(replicas: &[Vec<Point>], sight: Sight, is_counter: bool) -> R
             if is_shown
                 && can_widen
                 && (is_judged_by(0) || time_ms < sight.young_ms)
-                && sight.interval_ms(points, at).is_none()
+                && sight.steps(points, at).is_none()
             {
                 doubtful_ms.push(time_ms);
             }

@@ -9,6 +9,7 @@ mod hot_names;
 mod introductions;
 mod late;
 mod limits;
+mod lone;
 mod losses;
 mod model;
 mod pairs;

@@ -45,7 +45,7 @@ impl Target {
     }
 }
 
-fn rows<const N: usize>(
+pub fn rows<const N: usize>(
     name: &str,
     scrapes: [Vec<(i64, f64)>; N],
     as_histograms: bool,
@@ -70,7 +70,7 @@ fn readings(samples: &BTreeMap<i64, Value>) -> Vec<(i64, f64)> {
     values.filter(|own| !own.1.is_nan()).collect()
 }
 
-async fn shown(local: &Local, rows: &[Row]) -> Vec<(i64, f64)> {
+pub async fn shown(local: &Local, rows: &[Row]) -> Vec<(i64, f64)> {
     write(local, rows).await;
     readings(read_all(local).await.values().next().unwrap())
 }
@@ -310,7 +310,8 @@ async fn a_pair_that_scrapes_seldom_reads_as_its_first_replica_in_every_range() 
         let whole = read_all(&local).await;
         assert_eq!(whole[&labels("quick")].len(), 2);
         let whole = &whole[&labels("slow")];
-        assert_eq!(whole.len(), if fifths < 3 { 12 } else { 11 }, "{interval} s, {fifths} fifths");
+        let is_filled = fifths < 3 || (interval, fifths) == (300, 3);
+        assert_eq!(whole.len(), 11 + usize::from(is_filled), "{interval} s, {fifths} fifths");
         for first in (60_000..12_000 * interval).step_by(200 * interval as usize) {
             let (shard, last) = (shard(&local, &Tenant::default()), first + 200 * interval - 1);
             let answer = read(&shard, &[], millis(first, last)).await.unwrap();
