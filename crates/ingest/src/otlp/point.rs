@@ -69,13 +69,23 @@ pub(super) struct Instrument {
     sent_hash: u64,
     /// Of its name with each suffix.
     name_hashes: Vec<u64>,
+    /// The labels by which its series may meet buckets or quantiles, each hashed with their name.
+    ladders: Vec<(&'static str, u64)>,
 }
 
 impl Instrument {
     pub fn new(name: String, shape: Shape, is_delta: bool, sent_hash: u64) -> Self {
-        let hash = |suffix| xxh3_64(format!("{name}{suffix}").as_bytes());
-        let name_hashes = shape.series().0.iter().map(hash).collect();
-        Self { name, shape, is_delta, sent_hash, name_hashes }
+        let hash = |suffix: &str| xxh3_64(format!("{name}{suffix}").as_bytes());
+        let name_hashes = shape.series().0.iter().copied().map(hash).collect();
+        let ladders = match shape {
+            Shape::Histogram => vec![("le", hash("_bucket\0le"))],
+            Shape::Summary => vec![("quantile", hash("\0quantile"))],
+            Shape::Number | Shape::Exponential => {
+                let bucket = name.ends_with("_bucket").then(|| ("le", hash("\0le")));
+                bucket.into_iter().chain([("quantile", hash("\0quantile"))]).collect()
+            }
+        };
+        Self { name, shape, is_delta, sent_hash, name_hashes, ladders }
     }
 }
 
@@ -275,6 +285,23 @@ impl<'a> Points<'a> {
         for name in &instrument.name_hashes {
             (spelled.names, spelled.series) = (names ^ name, labels ^ name);
             (self.context.compare)(&spelled, &mut difference);
+        }
+        for &(label, name) in &instrument.ladders {
+            // A gauge that has the label itself is compared without it, and only by its kind.
+            let (place, is_whole) =
+                (place_of(&self.common, label), label == instrument.shape.series().1);
+            let (names, series) = match (is_whole, place.is_empty()) {
+                (true, _) => (names, labels),
+                (false, true) => continue,
+                (false, false) => {
+                    let rest = [&self.common[..place.start], &self.common[place.end..]].concat();
+                    (translation_hashes(LabelsRef::from_packed(&rest))[1], xxh3_64(rest.as_bytes()))
+                }
+            };
+            let (names, series, stream) = (names ^ name, series ^ name, u64::from(is_whole));
+            let (spelling, is_lossy) = ([u32::from(is_whole), 0], false);
+            let kind = Spelled { names, series, spelling, stream, is_lossy, ..spelled };
+            (self.context.compare)(&kind, &mut difference);
         }
         if let Some(id) = difference.id(&spelled) {
             set_label(

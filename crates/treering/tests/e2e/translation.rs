@@ -231,20 +231,42 @@ fn known_issue_a_sample_whose_unit_was_respelled_counts_once_in_both_protocols()
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_gauge_that_is_named_like_a_histograms_bucket_stays_apart() {
+fn a_gauge_that_is_named_like_a_bucket_or_a_quantile_stays_apart() {
     let cluster = Cluster::start(1, &[]);
     let (url, now) = (cluster.url(0), now_millis());
     let point = json!({"timeUnixNano": nanos(now), "count": 3, "bucketCounts": [3]});
     let histogram = json!({"aggregationTemporality": 2, "dataPoints": [point]});
-    let histogram = json!({"name": "jobs", "histogram": histogram});
-    let lookalike = gauge("jobs_bucket", now - 1, &[(attributes(&[("le", "+Inf")]), 7)]);
-    for metric in [histogram, lookalike] {
-        export(url, json!([resource(&[("service.name", "shop")], json!([metric]))]));
+    let ranks = json!([{"quantile": 0.5, "value": 3}]);
+    let point = json!({"timeUnixNano": nanos(now), "count": 3, "quantileValues": ranks});
+    let summary = json!({"name": "waits", "summary": {"dataPoints": [point]}});
+    for (whole, name, label) in [
+        (json!({"name": "jobs", "histogram": histogram}), "jobs_bucket", ("le", "+Inf")),
+        (summary, "waits", ("quantile", "0.5")),
+    ] {
+        let like = gauge(name, now - 1, &[(attributes(&[label]), 7)]);
+        let unlike = gauge(name, now - 1, &[(json!([]), 7)]);
+        let bounds = [label.1, "1", "2.5"].map(|own| (attributes(&[(label.0, own)]), 7));
+        for (job, requests, series, marked) in [
+            ("after", vec![json!([whole]), json!([like])], 2.0, 1.0),
+            ("before", vec![json!([like]), json!([whole])], 2.0, 1.0),
+            ("together", vec![json!([whole, like]), json!([whole]), json!([like])], 2.0, 2.0),
+            ("unlike", vec![json!([whole]), json!([unlike])], 2.0, 0.0),
+            ("alone", vec![json!([gauge(name, now, &bounds)])], 3.0, 0.0),
+        ] {
+            for metrics in requests {
+                export(url, json!([resource(&[("service.name", job)], metrics)]));
+            }
+            let count = |more: &str| {
+                let query = format!(r#"count({name}{{job="{job}",{more}}}) or vector(0)"#);
+                only_value(&promql(url, &query, now))
+            };
+            assert_eq!(
+                [count(""), count(r#"otel_stream_id!="""#)],
+                [series, marked],
+                "{name} {job}"
+            );
+        }
     }
-    assert_eq!(only_value(&promql(url, "sum(count_over_time(jobs_bucket[1m]))", now)), 2.0);
-    let series = only_value(&promql(url, "count(jobs_bucket)", now));
-    assert_eq!(series, 2.0, "known issue: their samples are in one series");
 }
 
 #[test]
