@@ -112,8 +112,10 @@ impl Ingest {
             let records = counter!("treering_records_total", "signal" => signal);
             (records, histogram!("treering_write_duration_seconds", "signal" => signal))
         });
-        let (spellings, fine_clocks) =
-            (Spellings::new(config.store.clone()), FineClocks::default());
+        let (spellings, fine_clocks) = (
+            Spellings::new(config.store.clone(), config.memory_bytes as u64),
+            FineClocks::default(),
+        );
         let ingest = Arc::new(Self {
             sink,
             config,

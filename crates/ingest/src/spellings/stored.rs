@@ -15,7 +15,9 @@ use super::entries::Entries;
 
 pub const SPELLINGS_FOLDER: &str = "spellings";
 /// About 50 MB.
-const CACHED_ENTRIES: u64 = 2 << 20;
+const MIN_CACHED_ENTRIES: u64 = 2 << 20;
+/// An entry takes about 25 bytes, so the copies take a quarter as much as requests may.
+const REQUEST_BYTES_PER_ENTRY: u64 = 100;
 /// What an object's copy takes when it is empty.
 const EMPTY_WEIGHT: u64 = 16;
 /// An attempt's time doubles with each time-out, so that a slow store is waited for.
@@ -51,11 +53,13 @@ pub(crate) struct Spellings {
 }
 
 impl Spellings {
-    pub fn new(store: Arc<dyn ObjectStore>) -> Self {
+    /// For a gateway whose requests may take `request_bytes`.
+    pub fn new(store: Arc<dyn ObjectStore>, request_bytes: u64) -> Self {
+        let entries = MIN_CACHED_ENTRIES.max(request_bytes / REQUEST_BYTES_PER_ENTRY);
         // Few parts, so that the largest object fits in one.
         let mut options = quick_cache::OptionsBuilder::new();
         let options = options.shards(4).estimated_items_capacity(1024);
-        let options = options.weight_capacity(CACHED_ENTRIES).build().expect("both sizes are set");
+        let options = options.weight_capacity(entries).build().expect("both sizes are set");
         let (hasher, lifecycle) = Default::default();
         Self { store, shards: Cache::with_options(options, ByEntries, hasher, lifecycle) }
     }
@@ -207,7 +211,7 @@ mod tests {
         let slow = ThrottleConfig { wait_put_per_call, ..Default::default() };
         let store = Arc::new(ThrottledStore::new(InMemory::new(), slow));
         let (tenant, gateways) =
-            (Tenant::default(), [(); 8].map(|()| Spellings::new(store.clone())));
+            (Tenant::default(), [(); 8].map(|()| Spellings::new(store.clone(), 0)));
         let race = (0..24).map(async |own| {
             let gateway = &gateways[own as usize % 8];
             let known =
@@ -228,7 +232,8 @@ mod tests {
                 break;
             }
         }
-        let anew = Spellings::new(store).settle(&tenant, 0, met(&[(0, 99)]), by()).await.unwrap();
+        let anew =
+            Spellings::new(store, 0).settle(&tenant, 0, met(&[(0, 99)]), by()).await.unwrap();
         assert_eq!([anew.first(0), anew.first(100)], [Some(firsts[0]), Some(5)]);
     }
 
@@ -264,7 +269,7 @@ mod tests {
 
     #[tokio::test]
     async fn after_runaway_names_only_lookalikes_are_marked() {
-        let spellings = Spellings::new(Arc::new(InMemory::new()));
+        let spellings = Spellings::new(Arc::new(InMemory::new()), 0);
         let runaway = Vec::from_iter((0..100_000).map(|name| named(0, name)));
         assert_eq!(marked(&spellings, &runaway).await.unwrap(), 0);
         let plain = named(0, 100_000);
@@ -273,11 +278,24 @@ mod tests {
         assert_eq!(marked(&spellings, &[plain, lookalike]).await.unwrap(), 1);
     }
 
+    #[tokio::test]
+    async fn a_gateway_of_4_gib_remembers_500_names_of_each_of_6000_jobs() {
+        let spellings = Spellings::new(Arc::new(InMemory::new()), 600 << 20);
+        let tenants = ["a", "b"].map(Tenant::from_stored);
+        let all = Vec::from_iter(tenants.iter().flat_map(|own| (0..256).map(move |n| (own, n))));
+        let names = met(&Vec::from_iter((0..6000 * 500 / 512).map(|name| (4 * name, 1))));
+        for &(tenant, shard) in &all {
+            spellings.settle(tenant, shard, names.clone(), by()).await.unwrap();
+        }
+        let lost = all.iter().filter(|(tenant, n)| !spellings.known(tenant, *n).settles(&names));
+        assert_eq!(lost.count(), 0);
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_request_with_many_jobs_is_refused_in_time_on_a_slow_store_and_its_retries_get_on() {
         let wait_put_per_call = Duration::from_millis(1600);
         let slow = ThrottleConfig { wait_put_per_call, ..Default::default() };
-        let spellings = Spellings::new(Arc::new(ThrottledStore::new(InMemory::new(), slow)));
+        let spellings = Spellings::new(Arc::new(ThrottledStore::new(InMemory::new(), slow)), 0);
         let request = Vec::from_iter((0..256).map(|job| named(job, job)));
         for attempt in 0.. {
             let start = Instant::now();
@@ -294,7 +312,7 @@ mod tests {
         let (store, tenant) = (Arc::new(InMemory::new()), Tenant::default());
         let first_after = async |own| {
             let known =
-                Spellings::new(store.clone()).settle(&tenant, 0, met(&[(0, own)]), by()).await;
+                Spellings::new(store.clone(), 0).settle(&tenant, 0, met(&[(0, own)]), by()).await;
             sleep(Duration::from_secs(1)).await;
             known.unwrap().first(0)
         };
