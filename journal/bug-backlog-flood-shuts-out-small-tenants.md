@@ -13,5 +13,5 @@ That changes nothing while all are within their shares, and what is left still s
 
 **Test.** `limits::a_flood_that_is_dated_back_leaves_room_for_small_tenants`, which failed before the fix.
 
-**Cost.** The backlog's bug is open again. A request that meets the shared bound walks all the writer's tenants.
+**Cost.** A request that meets the shared bound walks all the writer's tenants.
 Beside a tenant that has passed its share, the others may now fill what would have been left, which takes that much more memory.

@@ -1,4 +1,4 @@
-# A sender that was out for an hour lost established series to another tenant's flood (open)
+# A sender that was out for an hour lost established series to another tenant's flood
 
 **Found by** a reading of the limit's code, and shown by a test of the tables.
 
@@ -8,7 +8,11 @@
 taken their room just as their last hour ended. The two hours overlapped whenever the next sample lay in a later tick of four minutes.
 
 **An attempt, undone.** Against other tenants, a new series was weighed for its first half hour only. A flood dated 40 minutes back then
-[passed the shared bound](bug-backlog-flood-shuts-out-small-tenants.md). Any shorter time leaves such a hole, since a forgotten series looks like a new one.
+[passed the shared bound](bug-backlog-flood-shuts-out-small-tenants.md). Any shorter time leaves such a hole.
 
-**Test.** `limits::known_issue_a_sender_that_was_out_for_hours_beside_a_flood_has_its_backlog_stored` is expected to fail.
-A sender that returns with no backlog is [refused too](bug-shared-series-limit-refuses-for-good.md).
+**Fix.** A table counts each tenant's forgotten series by their last sample. As many may begin within the hour after that, whatever other tenants hold. They could have gone on
+had they been kept, so a flood gains nothing new by it.
+
+**Test.** `limits::a_sender_that_was_out_for_hours_beside_a_flood_has_its_backlog_stored`, which failed before the fix, and `a_backlog_beside_a_flood_has_room_for_no_more_series_than_were_forgotten`.
+
+**Cost.** Up to 16 counts for each tenant and table. They are not stored, so after a takeover such a backlog, like a sender that returns with none, is [still refused](bug-shared-series-limit-refuses-for-good.md).

@@ -6,7 +6,7 @@
 //! are forgotten, nor in which order history comes, and none counts at a time when it was not active.
 //! The count is kept for each epoch, or a cutover would count every series twice.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -237,6 +237,13 @@ struct Tenant {
     name: Arc<str>,
     told: [Census; 2],
     untold: [Census; 2],
+    /// Its latest series that were forgotten as idle, by their newest tick.
+    forgotten: BTreeMap<Tick, i64>,
+}
+
+/// The ticks of the series that one which begins at `first` may be the backlog of.
+fn just_before(first: Tick) -> RangeInclusive<Tick> {
+    Tick(first.0 - IDLE_TICKS - 1)..=first
 }
 
 /// One table's tenants, and its share of their counts.
@@ -257,7 +264,8 @@ impl Tenants {
         self.numbers.get(name).copied().unwrap_or_else(|| {
             let (name, number) = (Arc::<str>::from(name), self.all.len() as u32);
             self.numbers.insert(name.clone(), number);
-            self.all.push(Tenant { name, told: Default::default(), untold: Default::default() });
+            let (told, untold, forgotten) = Default::default();
+            self.all.push(Tenant { name, told, untold, forgotten });
             number
         })
     }
@@ -275,7 +283,32 @@ impl Tenants {
     /// With no claim, idle series count too.
     pub fn room(&mut self, tenant: &str, is_awaited: bool, claim: Option<Claim>) -> Room {
         self.tell(tenant);
-        self.limit.room(Pool { epoch: self.epoch.unwrap_or_default(), is_awaited }, tenant, claim)
+        let pool = Pool { epoch: self.epoch.unwrap_or_default(), is_awaited };
+        let room = self.limit.room(pool, tenant, claim);
+        // Had they been kept, they would go on, whatever other tenants began meanwhile.
+        let forgotten = claim.zip(self.numbers.get(tenant)).map_or(0, |(claim, &number)| {
+            let all = self.all[number as usize].forgotten.range(just_before(claim.first));
+            all.map(|own| *own.1 as usize).sum()
+        });
+        Room { shared: room.shared.max(forgotten), ..room }
+    }
+
+    /// Notes a series that was forgotten as idle, though its sender may only be behind.
+    pub fn forget(&mut self, tenant: u32, newest: Tick) {
+        let forgotten = &mut self.all[tenant as usize].forgotten;
+        adjust(forgotten, newest, 1);
+        if forgotten.len() > IDLE_TICKS as usize + 2 {
+            forgotten.pop_first();
+        }
+    }
+
+    /// Takes a series that begins for one that was forgotten, if it can be.
+    fn recall(&mut self, tenant: &str, first: Tick) {
+        let Some(&number) = self.numbers.get(tenant) else { return };
+        let forgotten = &mut self.all[number as usize].forgotten;
+        if let Some((&newest, _)) = forgotten.range(just_before(first)).next() {
+            adjust(forgotten, newest, -1);
+        }
     }
 
     pub fn tell(&mut self, tenant: &str) {
@@ -283,7 +316,7 @@ impl Tenants {
     }
 
     fn tell_of(&mut self, tenant: u32) {
-        let Tenant { name, told, untold } = &mut self.all[tenant as usize];
+        let Tenant { name, told, untold, .. } = &mut self.all[tenant as usize];
         for (is_awaited, (told, untold)) in
             [false, true].into_iter().zip(told.iter_mut().zip(untold))
         {
@@ -347,6 +380,9 @@ impl Claims {
         });
         if room.left() == 0 {
             return Err(room);
+        }
+        if let Some(claim) = claim.filter(|own| !own.goes_on) {
+            tenants.recall(tenant, claim.first);
         }
         self.note(claim.is_none_or(|own| !own.goes_on));
         Ok(())

@@ -257,8 +257,7 @@ async fn a_flood_that_is_dated_back_leaves_room_for_small_tenants() {
 }
 
 #[tokio::test]
-#[should_panic = "refused within the limit"]
-async fn known_issue_a_sender_that_was_out_for_hours_beside_a_flood_has_its_backlog_stored() {
+async fn a_sender_that_was_out_for_hours_beside_a_flood_has_its_backlog_stored() {
     for (step_secs, out_secs) in [(15, 300), (60, 520), (60, 600), (300, 600), (600, 900)] {
         let [_, engine] = engines();
         let local = Local::new(Arc::new(engine)).await.unwrap();
@@ -272,9 +271,22 @@ async fn known_issue_a_sender_that_was_out_for_hours_beside_a_flood_has_its_back
             }
         }
         for secs in (out_secs..8000).step_by(step_secs).skip(1) {
-            assert_eq!(send("steady", 0..50, secs).await, 0, "refused within the limit");
+            assert_eq!(send("steady", 0..50, secs).await, 0, "each {step_secs} s, at {secs} s");
         }
+        assert_eq!(send("small", 0..5, 8000).await, 0);
     }
+}
+
+#[tokio::test]
+async fn a_backlog_beside_a_flood_has_room_for_no_more_series_than_were_forgotten() {
+    let [_, engine] = engines();
+    let local = Local::new(Arc::new(engine)).await.unwrap();
+    assert_eq!(refused_at(&local, "steady", 0..50, 0).await, 0);
+    local.flush().await.unwrap();
+    assert_eq!(refused_at(&local, "flood", 0..150, 3700).await, 50);
+    assert_eq!(refused_at(&local, "steady", 0..30, 1800).await, 0);
+    assert_eq!(refused_at(&local, "steady", 30..100, 1800).await, 50);
+    assert_eq!(refused_at(&local, "steady", 50..100, 2400).await, 50);
 }
 
 #[tokio::test]
