@@ -14,7 +14,7 @@ there, so there is one implementation and no rewrite rule to get wrong. Scalars 
 Rewriting the query as text (`avg` into `sum / count`) was the alternative, and was not built: it cannot carry a compensated
 sum or a variance between nodes, so answers would depend on the number of shards.
 
-Not pushed down: `quantile`, `count_values`, `limitk` and anything after `label_replace` or a join. They read every
+Not pushed down: `quantile`, and anything after `label_replace` or a join. They read every
 series' column to the querier. `label_replace` could be a stage, but no shard could then notice that two series became equal.
 
 ## Names are dropped late

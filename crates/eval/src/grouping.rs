@@ -110,6 +110,13 @@ impl<T> Groups<T> {
         &mut self.entries[position].1
     }
 
+    /// Where the state of exactly these labels is, once it is there.
+    pub fn position_of_labels(&mut self, labels: &Labels) -> Option<usize> {
+        let (hash, packed) = (self.hash(labels.packed()), labels.packed());
+        let same = |entry: &(u64, usize)| self.entries[entry.1].0.packed() == packed;
+        self.index.positions.find(hash, same).map(|entry| entry.1)
+    }
+
     /// The state of the group that a series with these labels belongs to.
     #[inline]
     pub fn group(
@@ -157,16 +164,21 @@ impl<T> Groups<T> {
         }
     }
 
-    fn position(&mut self, packed: &str, new: impl FnOnce() -> (Labels, T)) -> usize {
+    /// What some labels are found by in the index, which it brings up to date.
+    fn hash(&mut self, packed: &str) -> u64 {
         let Index { positions, hasher, .. } = &mut self.index;
         // The index is not sent between nodes, so it may have entries to catch up with.
         for position in positions.len()..self.entries.len() {
             let hash = hasher.hash_one(self.entries[position].0.packed());
             positions.insert_unique(hash, (hash, position), |entry| entry.0);
         }
-        let hash = hasher.hash_one(packed);
+        hasher.hash_one(packed)
+    }
+
+    fn position(&mut self, packed: &str, new: impl FnOnce() -> (Labels, T)) -> usize {
+        let hash = self.hash(packed);
         let same = |entry: &(u64, usize)| self.entries[entry.1].0.packed() == packed;
-        let entry = positions.entry(hash, same, |entry| entry.0);
+        let entry = self.index.positions.entry(hash, same, |entry| entry.0);
         let position = entry.or_insert((hash, self.entries.len())).get().1;
         if position == self.entries.len() {
             self.entries.push(new());

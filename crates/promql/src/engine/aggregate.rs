@@ -3,14 +3,13 @@
 use itertools::Itertools;
 use treering_core::{Error, METRIC_NAME, Result};
 use treering_eval::{ABSENT, Column, Grouping, Groups, Pacer, math::quantile, text};
-use xxhash_rust::xxh64::xxh64;
 
 use super::{Engine, Flow, Frame, label_name};
 use crate::{
     notes::{Note, Notes},
-    scan::{Fold, Reduce, Top},
+    scan::{Fold, Keep, Reduce, Top},
     syntax::{Expr, Reduction},
-    values::{Series, Value, Values, drop_names, metric_name, settle},
+    values::{Series, Values, drop_names, metric_name, settle},
 };
 
 impl Engine<'_> {
@@ -55,7 +54,7 @@ impl Engine<'_> {
         let (first, input) = (&arguments[0], &arguments[arguments.len() - 1]);
         let whole = |flow| self.reduce(flow, Reduce::default());
         let parameter = self.scalars(arguments, frame).await?.pop().unwrap_or_default();
-        let grouping = grouping.clone();
+        let mut grouping = grouping.clone();
         Ok(match reduction {
             Reduction::Fold(aggregation) => {
                 let reduce = Reduce::fold(input.position, Fold { aggregation, grouping });
@@ -63,8 +62,10 @@ impl Engine<'_> {
             }
             Reduction::Top(order) => {
                 check_counts(&parameter)?;
-                let reduce =
-                    Reduce::top(input.position, Top { order, grouping, counts: parameter });
+                let reduce = Reduce::keep(
+                    input.position,
+                    Keep::Top(Top { order, grouping, counts: parameter }),
+                );
                 self.reduce(flow, reduce).await?
             }
             Reduction::Quantile => {
@@ -79,11 +80,16 @@ impl Engine<'_> {
             }
             Reduction::CountValues => {
                 let label = label_name(first, "label name")?;
-                self.count_values(whole(flow).await?, grouping, label).await?
+                if let Grouping::By(names) = &mut grouping {
+                    names.push(label.into());
+                }
+                self.reduce_anywhere(flow, Reduce::count_values(input.position, grouping, label))
+                    .await?
             }
             Reduction::LimitK => {
                 check_counts(&parameter)?;
-                limit_count(whole(flow).await?, &grouping, &parameter).await
+                let reduce = Reduce::keep(input.position, Keep::First(grouping, parameter));
+                self.reduce_anywhere(flow, reduce).await?
             }
             Reduction::LimitRatio => {
                 if parameter.iter().any(|ratio| ratio.is_nan()) {
@@ -92,46 +98,22 @@ impl Engine<'_> {
                 for ratio in extremes(&parameter).filter(|ratio| ratio.abs() > 1.0) {
                     self.notes.lock().at(first.position).add(Note::BadRatio(ratio));
                 }
-                limit_ratio(whole(flow).await?, &parameter).await
+                self.reduce_anywhere(flow, Reduce::keep(input.position, Keep::Share(parameter)))
+                    .await?
             }
         })
     }
 
-    async fn count_values(
-        &self,
-        mut all: Vec<Series>,
-        mut grouping: Grouping,
-        label: &str,
-    ) -> Result<Vec<Series>> {
-        drop_names(&mut all);
-        if let Grouping::By(names) = &mut grouping {
-            names.push(label.into());
-        }
-        let (mut groups, mut pacer) = (Groups::<Vec<f64>>::default(), Pacer::default());
-        for Series { labels, values } in all {
-            let (mut text, mut group) = (String::new(), labels.clone());
-            for step in 0..values.steps() {
-                pacer.series(0).await;
-                let next = match values.get(step) {
-                    None => continue,
-                    Some(Value::Float(value)) => text::decimal(value),
-                    Some(Value::Histogram(histogram)) => histogram.to_string(),
-                };
-                if next != text {
-                    (group, text) = (grouping.apply(&labels.with(label, &next)), next);
-                }
-                let counts = groups.entry(&group, Vec::new);
-                if counts.is_empty() {
-                    self.query.charge(group.packed().len() + values.steps() * size_of::<f64>())?;
-                    *counts = Column::absent(values.steps());
-                }
-                counts[step] = counts.float(step).unwrap_or_default() + 1.0;
+    /// Runs a reduction on the shards, unless one is on a node of 0.3.0, which cannot decode it.
+    async fn reduce_anywhere(&self, flow: Flow, reduce: Reduce) -> Result<Vec<Series>> {
+        if let Flow::Pending(scan) = &flow {
+            match self.reduce(Flow::Pending(scan.clone()), reduce.clone()).await {
+                Err(Error::Corrupt(_)) => {}
+                result => return result,
             }
         }
-        Ok(groups
-            .into_iter()
-            .map(|(labels, counts)| Series { labels, values: counts.into() })
-            .collect())
+        let all = self.reduce(flow, Reduce::default()).await?;
+        reduce.holding(all).finish(self.query, &mut Notes::default()).await
     }
 }
 
@@ -197,37 +179,4 @@ async fn quantiles(all: Vec<Series>, grouping: &Grouping, ranks: &[f64]) -> Vec<
         results.push(Series { labels, values: Values { drops_name, ..floats.into() } });
     }
     results
-}
-
-/// Keeps the first series of each group in label order, which does not depend on the shards.
-async fn limit_count(mut all: Vec<Series>, grouping: &Grouping, counts: &[f64]) -> Vec<Series> {
-    all.sort_unstable_by(|a, b| a.labels.cmp(&b.labels));
-    let mut room = Groups::<Vec<f64>>::default();
-    let mut pacer = Pacer::default();
-    for Series { labels, values } in &mut all {
-        pacer.series(values.steps()).await;
-        let room = room.group(grouping, labels.iter(), || counts.to_vec());
-        for (step, room) in room.iter_mut().enumerate() {
-            if *room < 1.0 {
-                values.set(step, None);
-            }
-            *room -= f64::from(values.has(step));
-        }
-    }
-    all
-}
-
-/// Keeps a share of the series by the hash of their labels. A negative ratio keeps the others.
-async fn limit_ratio(mut all: Vec<Series>, ratios: &[f64]) -> Vec<Series> {
-    let mut pacer = Pacer::default();
-    for Series { labels, values } in &mut all {
-        pacer.series(values.steps()).await;
-        let place = xxh64(labels.packed().as_bytes(), 0) as f64 / u64::MAX as f64;
-        for (step, &ratio) in ratios.iter().enumerate() {
-            if if ratio < 0.0 { place < 1.0 + ratio } else { place >= ratio } {
-                values.set(step, None);
-            }
-        }
-    }
-    all
 }

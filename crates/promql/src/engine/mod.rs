@@ -254,7 +254,7 @@ impl Engine<'_> {
                     pacer.series(values.steps()).await;
                     reduce.add(self.query, labels.iter(), &mut values, &mut notes)?;
                     if reduce.is_due_to_shrink() {
-                        reduce.shrink(self.query).await;
+                        reduce.shrink(self.query).await?;
                     }
                 }
             }
@@ -271,7 +271,7 @@ impl Engine<'_> {
                 }
             }
         }
-        let all = reduce.finish(self.query, &mut notes).await;
+        let all = reduce.finish(self.query, &mut notes).await?;
         self.notes.lock().merge(notes);
         Ok(all)
     }

@@ -69,7 +69,7 @@ pub async fn run(shard: &Shard, tasks: Vec<(Scan, Reduce)>) -> Result<Vec<Bytes>
 
     let mut replies = Vec::new();
     for member in &job.members {
-        replies.push(member.finish(&job.query).await);
+        replies.push(member.finish(&job.query).await?);
     }
     Ok(replies)
 }
@@ -93,7 +93,7 @@ impl Job {
                 }
                 seat.add(query, &series)?;
                 if seat.reduce.is_due_to_shrink() {
-                    seat.reduce.shrink(query).await;
+                    seat.reduce.shrink(query).await?;
                 }
             }
         }
@@ -118,7 +118,7 @@ impl Member {
         }
     }
 
-    async fn finish(&self, query: &Query) -> Bytes {
+    async fn finish(&self, query: &Query) -> Result<Bytes> {
         let (mut all, mut notes) = (self.empty.clone(), Notes::default());
         let stripes: Vec<_> =
             self.shared.iter().filter_map(|stripe| stripe.lock().take()).collect();
@@ -131,10 +131,10 @@ impl Member {
             all.merge(reduce);
             notes.merge(context.notes);
         }
-        all.shrink(query).await;
+        all.shrink(query).await?;
         let reply = all.encode(&notes);
         all.release(query);
-        reply
+        Ok(reply)
     }
 }
 

@@ -3,6 +3,7 @@
 mod budget;
 mod cardinality;
 mod job;
+pub mod keep;
 mod reduce;
 mod reuse;
 mod shared;
@@ -15,7 +16,8 @@ use bytes::Bytes;
 pub use cardinality::Cardinality;
 use futures::{FutureExt, TryStreamExt, future::BoxFuture, future::try_join_all};
 use itertools::Itertools;
-pub use reduce::{Fold, Reduce, Top};
+pub use keep::{Keep, Top};
+pub use reduce::{Fold, Reduce};
 pub use reuse::work;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use shared::columns;

@@ -5,18 +5,19 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{Labels, LabelsRef, Query, Result, results::Piece, wire};
 use treering_eval::{
-    Accumulator, Aggregation, Column, Grouping, Groups, Order, Pacer, top_k_paced,
+    Accumulator, Aggregation, Column, Grouping, Groups, Order, Pacer, text, top_k_paced,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::keep::{self, Keep, Top};
 use crate::{
     histogram::{Sums, Total},
     notes::{Note, Notes},
     syntax::Position,
-    values::{Series, Values, label_bytes},
+    values::{Series, Value, Values, describes_metric, label_bytes},
 };
 
-/// `topk` gathers at least this many series before it drops the beaten ones.
+/// At least this many series are gathered before some are dropped.
 const TOP_BATCH: usize = 512;
 /// The groups that one task keeps to itself: about what stays in a core's cache.
 const PRIVATE_BYTES: usize = 512 << 10;
@@ -25,7 +26,7 @@ const PRIVATE_BYTES: usize = 512 << 10;
 pub struct Reduce {
     pub(super) position: Position,
     fold: Option<Fold>,
-    top: Option<Top>,
+    keep: Keep,
     groups: Groups<Group>,
     series: Vec<Series>,
     /// How many series were left by the last `shrink`.
@@ -33,20 +34,15 @@ pub struct Reduce {
     survivors: usize,
     #[serde(skip)]
     charged_bytes: usize,
+    /// How many more groups `count_values` may begin: one for each series, on a shard.
+    #[serde(skip)]
+    spare_groups: usize,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Fold {
     pub aggregation: Aggregation,
     pub grouping: Grouping,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Top {
-    pub order: Order,
-    pub grouping: Grouping,
-    /// How many to keep of each group, at each step.
-    pub counts: Vec<f64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -62,27 +58,37 @@ impl Reduce {
         Self { position, fold: Some(fold), ..Self::default() }
     }
 
-    pub fn top(position: Position, top: Top) -> Self {
-        Self { position, top: Some(top), ..Self::default() }
+    pub fn keep(position: Position, keep: Keep) -> Self {
+        Self { position, keep, ..Self::default() }
+    }
+
+    /// `grouping` must keep the label.
+    pub fn count_values(position: Position, grouping: Grouping, label: &str) -> Self {
+        let counts = Self::fold(position, Fold { aggregation: Aggregation::Count, grouping });
+        Self { keep: Keep::Uncounted(label.into()), spare_groups: usize::MAX, ..counts }
+    }
+
+    /// Its aggregate, unless it holds series too.
+    fn plain_fold(&self) -> Option<&Fold> {
+        self.fold.as_ref().filter(|_| matches!(self.keep, Keep::All))
     }
 
     /// The labels that it looks at, unless that is all of them.
     pub fn labels(&self) -> Option<&[String]> {
-        match &self.fold.as_ref()?.grouping {
+        match &self.plain_fold()?.grouping {
             Grouping::By(names) => Some(names),
             Grouping::Without(_) | Grouping::Except(_) => None,
         }
     }
 
     pub fn keeps_all(&self) -> bool {
-        self.fold.is_none() && self.top.is_none()
+        self.fold.is_none() && matches!(self.keep, Keep::All)
     }
 
     /// The hash of a series' group, if this already holds as many groups as one task should.
     pub fn overflow(&self, labels: &LabelsRef<'_>) -> Option<usize> {
         let fold = self
-            .fold
-            .as_ref()
+            .plain_fold()
             .filter(|_| self.charged_bytes > PRIVATE_BYTES && self.groups.len() > 1)?;
         let kept = labels.clone().filter(|(name, _)| fold.grouping.keeps(name));
         Some(kept.fold(0, |hash, (_, value)| xxh3_64_with_seed(value.as_bytes(), hash)) as usize)
@@ -124,17 +130,18 @@ impl Reduce {
             return Ok(None);
         }
         let (notes, mut bytes, mut position) = (notes.at(self.position), 0, None);
-        if let Some(Fold { aggregation, grouping }) = &self.fold {
+        if let (Some(Fold { aggregation, grouping }), Keep::All) = (&self.fold, &self.keep) {
             let text_bytes = labels.packed().len();
             let own = self.groups.position_of(grouping, labels, || {
-                let floats = Accumulator::new(*aggregation, values.steps());
-                let group = Group { floats, histograms: Vec::new(), drops_name: false };
+                let group = Group::new(*aggregation, values.steps());
                 bytes = text_bytes + group.memory_bytes();
                 group
             });
             bytes += self.groups.at(*position.insert(own)).add(*aggregation, values, notes);
         } else {
-            if let Some(top) = self.top.as_ref().filter(|_| values.has_histograms()) {
+            if let Keep::Top(top) = &self.keep
+                && values.has_histograms()
+            {
                 let name = if top.order == Order::Descending { "topk" } else { "bottomk" };
                 notes.add(Note::IgnoredInAggregation(name));
             }
@@ -148,7 +155,7 @@ impl Reduce {
 
     #[inline]
     pub fn is_due_to_shrink(&self) -> bool {
-        self.top.is_some() && self.series.len() > 2 * self.survivors + TOP_BATCH
+        !matches!(self.keep, Keep::All) && self.series.len() > 2 * self.survivors + TOP_BATCH
     }
 
     /// A shard's reply. A node of 0.3.0 reads and writes only its first two parts.
@@ -188,8 +195,13 @@ impl Reduce {
         self.charged_bytes += other.charged_bytes;
     }
 
-    pub fn top_counts(&mut self) -> Option<&mut Vec<f64>> {
-        self.top.as_mut().map(|top| &mut top.counts)
+    /// The number that it has for each step.
+    pub fn parameter(&mut self) -> Option<&mut Vec<f64>> {
+        match &mut self.keep {
+            Keep::Top(top) => Some(&mut top.counts),
+            Keep::First(_, column) | Keep::Share(column) => Some(column),
+            Keep::All | Keep::Uncounted(_) => None,
+        }
     }
 
     /// Fills this empty result, of `steps` steps, with pieces of others.
@@ -235,32 +247,92 @@ impl Reduce {
         self
     }
 
-    /// Drops the series that can no longer be among the best.
-    pub async fn shrink(&mut self, query: &Query) {
-        let Some(Top { order, grouping, counts }) = &self.top else { return };
+    /// Drops the series that can no longer be in the result, and the values that can be counted.
+    pub async fn shrink(&mut self, query: &Query) -> Result<()> {
+        if matches!(self.keep, Keep::All) {
+            return Ok(());
+        }
+        let held_bytes: usize = self.series.iter().map(series_bytes).sum();
         let all = std::mem::take(&mut self.series);
-        self.series = top_k_paced(all, grouping, *order, |step| counts[step] as usize).await;
+        self.series = match &self.keep {
+            Keep::All => all,
+            Keep::Top(Top { order, grouping, counts }) => {
+                top_k_paced(all, grouping, *order, |step| counts[step] as usize).await
+            }
+            Keep::First(grouping, counts) => keep::first(all, grouping, counts).await,
+            Keep::Share(ratios) => keep::share(all, ratios).await,
+            Keep::Uncounted(label) => self.count(query, all, &label.clone()).await?,
+        };
+        self.series.retain(|series| series.values.has_any());
         self.survivors = self.series.len();
-        let kept = self.series.iter().map(series_bytes);
-        let freed = self.charged_bytes.saturating_sub(kept.sum());
+        let freed = held_bytes.saturating_sub(self.series.iter().map(series_bytes).sum());
+        let freed = freed.min(self.charged_bytes);
         self.charged_bytes -= freed;
         query.release(freed);
+        Ok(())
+    }
+
+    /// Moves values into their groups. A group is as large as a series, so a shard leaves those
+    /// that would need more groups than it has series.
+    async fn count(
+        &mut self,
+        query: &Query,
+        mut all: Vec<Series>,
+        label: &str,
+    ) -> Result<Vec<Series>> {
+        let Some(Fold { aggregation, grouping }) = self.fold.clone() else { return Ok(all) };
+        self.spare_groups = self.spare_groups.saturating_add(all.len() - self.survivors);
+        let mut pacer = Pacer::default();
+        for Series { labels, values } in &mut all {
+            let labels =
+                Labels::retain(labels, |name| !(values.drops_name && describes_metric(name)));
+            let (mut last, mut group) = (String::new(), None);
+            for step in 0..values.steps() {
+                pacer.series(0).await;
+                let text = match values.get(step) {
+                    None => continue,
+                    Some(Value::Float(value)) => text::decimal(value),
+                    Some(Value::Histogram(histogram)) => histogram.to_string(),
+                };
+                if text != last {
+                    let own = grouping.apply(&labels.with(label, &text));
+                    (last, group) = (text, self.groups.position_of_labels(&own));
+                    if group.is_none() && self.spare_groups > 0 {
+                        let new = Group::new(aggregation, values.steps());
+                        self.charge(query, own.packed().len() + new.memory_bytes())?;
+                        (group, self.spare_groups) =
+                            (Some(self.groups.len()), self.spare_groups - 1);
+                        self.groups.entry(&own, || new);
+                    }
+                }
+                if let Some(group) = group {
+                    self.groups.at(group).floats.add_at(step, 1.0);
+                    values.set(step, None);
+                }
+            }
+        }
+        Ok(all)
+    }
+
+    /// Takes over series that are charged for already. It must not be a plain aggregate.
+    pub fn holding(self, series: Vec<Series>) -> Self {
+        Self { series, ..self }
     }
 
     pub fn release(self, query: &Query) {
         query.release(self.charged_bytes);
     }
 
-    pub async fn finish(mut self, query: &Query, notes: &mut Notes) -> Vec<Series> {
-        self.shrink(query).await;
-        let Some(Fold { aggregation, .. }) = self.fold else { return self.series };
+    pub async fn finish(mut self, query: &Query, notes: &mut Notes) -> Result<Vec<Series>> {
+        self.shrink(query).await?;
+        let Some(Fold { aggregation, .. }) = self.fold else { return Ok(self.series) };
         let (notes, mut all, mut pacer) = (notes.at(self.position), Vec::new(), Pacer::default());
         for (labels, group) in self.groups {
             let values = group.finish(aggregation, notes);
             pacer.series(values.steps()).await;
             all.extend(values.has_any().then_some(Series { labels, values }));
         }
-        all
+        Ok(all)
     }
 }
 
@@ -269,6 +341,14 @@ fn series_bytes(series: &Series) -> usize {
 }
 
 impl Group {
+    fn new(aggregation: Aggregation, steps: usize) -> Self {
+        Self {
+            floats: Accumulator::new(aggregation, steps),
+            histograms: Vec::new(),
+            drops_name: false,
+        }
+    }
+
     fn memory_bytes(&self) -> usize {
         let totals = self.histograms.iter().flatten().map(|total| total.memory_bytes());
         size_of::<(Labels, Self)>() + self.floats.memory_bytes() + totals.sum::<usize>()
@@ -349,7 +429,7 @@ mod tests {
         }
         let (old, _): (Reduce, Notes) = wire::decode(&reduce.encode(notes)).unwrap();
         let (new, _) = Reduce::decode(&wire::encode(&(old, &*notes))).unwrap();
-        let sums = new.finish(&query, notes).await;
+        let sums = new.finish(&query, notes).await.unwrap();
         assert_eq!(sums[0].values.histograms[0].as_ref().unwrap().count, 2.0);
     }
 }

@@ -71,7 +71,7 @@ impl Columns {
 
     /// Everything in the task that has a time or a number for each step.
     fn by_step(&mut self) -> (Vec<&mut Grid>, Vec<&mut Vec<f64>>) {
-        let (mut grids, mut scalars) = (Vec::new(), Vec::from_iter(self.reduce.top_counts()));
+        let (mut grids, mut scalars) = (Vec::new(), Vec::from_iter(self.reduce.parameter()));
         match &mut self.scan.source.read {
             Read::Latest(extent) | Read::LatestTime(extent) | Read::InfoTime(extent) => {
                 grids.push(&mut extent.ends);

@@ -1,6 +1,7 @@
 //! PromQL through the real engine, storage and HTTP routes.
 
 mod api;
+mod choosing;
 mod conformance;
 mod generated;
 mod mixins;

@@ -1,0 +1,70 @@
+//! The aggregations that choose among series or count their values need no memory for all of them.
+
+use treering_core::{Labels, Query, QueryLimits, Tenant, local::Local};
+use treering_promql::{Timing, evaluate};
+
+use crate::store::{Data, LAYOUTS, Layout, Sample, store};
+
+fn pods(count: i64, value: impl Fn(i64, i64) -> i64) -> Data {
+    let series = |pod: i64| {
+        let own =
+            [("__name__", "m".into()), ("pod", pod.to_string()), ("zone", (pod % 3).to_string())];
+        let minutes = (pod % 7..12).map(|at| (at * 240_000, Sample::Float(value(pod, at) as f64)));
+        (Labels::from_pairs(own), minutes.collect())
+    };
+    (0..count).map(series).collect()
+}
+
+async fn ask(local: &Local, text: &str, timing: Timing, memory_bytes: u64) -> String {
+    let query = Query::new(Tenant::default(), QueryLimits { memory_bytes, ..Default::default() });
+    match evaluate(local, &query, text, timing).await {
+        Ok(answer) => format!("{:?}", answer.data),
+        Err(error) => format!("failed: {error}"),
+    }
+}
+
+/// A label function brings every series to the querier.
+fn on_the_querier(text: &str) -> String {
+    text.replace('$', r#"label_replace(m, "none", "", "", "")"#)
+}
+
+#[tokio::test]
+async fn they_answer_where_their_series_do_not_fit() {
+    let local = store(&pods(40_000, |pod, at| (pod + at) % 5), Layout::Flushed).await;
+    let timing = Timing::range(0, 3_000_000, 10_000);
+    assert!(ask(&local, "m", timing, 64 << 20).await.contains("--query-memory"));
+    for text in
+        ["count_values by (zone) ('v', $)", "limitk by (zone) (2, $)", "limit_ratio(0.001, $)"]
+    {
+        let expected = ask(&local, &on_the_querier(text), timing, 1 << 30).await;
+        let answer = ask(&local, &text.replace('$', "m"), timing, 64 << 20).await;
+        assert!(
+            answer.starts_with("Matrix([Points") && answer == expected,
+            "{text}: {answer:.200}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn shards_give_what_the_querier_does() {
+    let data = pods(1500, |pod, at| if pod % 2 == 0 { pod * 12 + at } else { at });
+    for layout in LAYOUTS {
+        let local = store(&data, layout).await;
+        for text in [
+            "count_values('v', $)",
+            "count_values by (__name__) ('zone', -$)",
+            "count_values without (pod) ('v', $ % 700)",
+            "limitk by (zone) (200, $)",
+            "limitk(time() / 1000, $)",
+            "limit_ratio(-0.3, -$)",
+        ] {
+            // The later ones can use steps of the earlier.
+            for start in [0, 600_000, 300_000] {
+                let timing = Timing::range(start, start + 2_400_000, 300_000);
+                let expected = ask(&local, &on_the_querier(text), timing, 1 << 30).await;
+                let answer = ask(&local, &text.replace('$', "m"), timing, 1 << 30).await;
+                assert!(answer.starts_with("Matrix([Points") && answer == expected, "{text}");
+            }
+        }
+    }
+}
