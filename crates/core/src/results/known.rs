@@ -17,13 +17,22 @@ pub(super) struct Known {
     floors: TimeRange,
     /// How far outside its own time a write can change a step.
     pub margin_nanos: i64,
+    /// The steps whose own time reaches this were true only as they were computed.
+    young_from: Option<Timestamp>,
 }
 
 impl Known {
     pub fn none(steps: Range<i64>) -> Self {
         let (is_true, revisions) = (vec![false; (steps.end - steps.start) as usize], Vec::new());
         let floors = TimeRange::new(Timestamp::MIN, Timestamp::MIN);
-        Self { first_step: steps.start, is_true, revisions, floors, margin_nanos: 0 }
+        Self {
+            first_step: steps.start,
+            is_true,
+            revisions,
+            floors,
+            margin_nanos: 0,
+            young_from: None,
+        }
     }
 
     pub fn steps(&self) -> Range<i64> {
@@ -83,7 +92,9 @@ impl Known {
             let steps = (i128::from(to.0) - i128::from(from.0)).div_euclid(step_nanos.into());
             steps.clamp(-1, 1 << 32) as i64
         };
-        for changed in written.chain([expired]).filter(|changed| !changed.is_empty()) {
+        let young = self.young_from.take().map(|from| from.plus_nanos(self.margin_nanos));
+        let aged = young.map(|from| TimeRange::new(from, Timestamp::MAX));
+        for changed in written.chain([expired]).chain(aged).filter(|changed| !changed.is_empty()) {
             let first = steps_between(read.end, changed.start) + 1;
             let last = steps_between(read.start, changed.end.plus_nanos(-1));
             self.set(self.first_step + first..self.first_step + last + 1, false);
@@ -126,6 +137,7 @@ impl Known {
     pub fn learn(&mut self, steps: Range<i64>, stats: &Stats) {
         self.set(steps, true);
         self.margin_nanos = self.margin_nanos.max(stats.margin_nanos);
+        self.young_from = stats.young_from;
         if let Some((lowest, highest)) = stats.floors {
             self.floors = self.floors_with(lowest, highest);
         }

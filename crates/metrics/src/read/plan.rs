@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use tokio::sync::OnceCell;
 use treering_core::{
     Extent, Key, KeyRange, KeySet, Labels, LabelsRef, Matcher, Query, Result, Shard, TimeRange,
-    Weigh, re2::MatchPacer,
+    Timestamp, Weigh, re2::MatchPacer,
 };
 
 use super::{
@@ -123,6 +123,9 @@ impl Plan {
         let plan = Self::new(shard, &self.matchers, time, Detail::All, needs).await?;
         let epoch_ms = plan.sources.iter().map(|source| source.start_ms).max();
         let sight = Sight::new(margin_ms, epoch_ms.unwrap_or(i64::MIN));
+        if sight.young_ms <= self.shown.last {
+            self.query.record(|stats| stats.note_young(Timestamp::from_millis(sight.young_ms)));
+        }
         Ok(Arc::new(Self { shown: self.shown, sight, ..plan }))
     }
 

@@ -124,7 +124,7 @@ fn is_covered(point: &Point, steps: Option<&Steps>, theirs: &[Point], passed: us
 pub struct Sight {
     pub margin_ms: i64,
     /// A lone sample from then on is taken for the first of a new series, unless another replica is known.
-    young_ms: i64,
+    pub young_ms: i64,
 }
 
 impl Sight {

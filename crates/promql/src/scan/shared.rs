@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, channel::oneshot, future::Shared};
 use parking_lot::Mutex;
-use treering_core::{Joint, Result, Shard, TimeRange, WeakJoint, wire};
+use treering_core::{Joint, Result, Shard, Stats, TimeRange, WeakJoint, wire};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Read, Reduce, Scan, job};
@@ -26,9 +26,9 @@ const MAX_TASKS: usize = 32;
 const MAX_STEPS: usize = 8;
 const MAX_TIME_NANOS: i64 = 7 * 60 * 1_000_000_000;
 
-/// Each task's reply and how far outside its time the scan had to read, or `None` if a scan for
+/// Each task's reply and what that rests on, or `None` if a scan for
 /// several failed. That may be any one's fault, or that of the first one's limits.
-type Run = Result<Option<(Vec<Bytes>, i64)>>;
+type Run = Result<Option<(Vec<Bytes>, Stats)>>;
 
 /// The newest scan of each node, tenant, selector and set of keys.
 static NEWEST: LazyLock<Mutex<HashMap<u128, Pass>>> = LazyLock::new(Mutex::default);
@@ -56,9 +56,9 @@ pub async fn columns(shard: &Shard, scan: Scan, reduce: Reduce) -> Result<Bytes>
         let node = Arc::as_ptr(&results).addr();
         let key = wire::encode(&(node, shard.query.tenant(), &shard.keys, &scan.source.matchers));
         if let Some((run, place)) = join(xxh3_128(&key), shard, &scan, &reduce)
-            && let Some((mut replies, margin_nanos)) = run.wait().await?
+            && let Some((mut replies, read)) = run.wait().await?
         {
-            shard.query.record(|stats| stats.margin_nanos = stats.margin_nanos.max(margin_nanos));
+            shard.query.record(|stats| stats.merge(read));
             return Ok(replies.swap_remove(place));
         }
     }
@@ -92,7 +92,7 @@ fn join(key: u128, shard: &Shard, scan: &Scan, reduce: &Reduce) -> Option<(Joint
         let tasks = std::mem::take(&mut *own_tasks.lock());
         let is_alone = tasks.len() == 1;
         match job::run(&shard, tasks).await {
-            Ok(replies) => Ok(Some((replies, shard.query.stats().margin_nanos))),
+            Ok(replies) => Ok(Some((replies, shard.query.stats().without_costs()))),
             Err(error) if is_alone => Err(error),
             Err(_) => Ok(None),
         }

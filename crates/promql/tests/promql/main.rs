@@ -4,6 +4,7 @@ mod api;
 mod choosing;
 mod conformance;
 mod generated;
+mod kept;
 mod mixins;
 mod script;
 mod shared_scans;
