@@ -7,13 +7,14 @@ No query showed it. With scrapes every five minutes, a missed one was also left 
 
 **Cause.** The interval was measured on the second replica alone. Its own outages were taken for a slow scrape, and the first replica's samples then covered all within that time.
 
-**Fix.** An interval over 200 s is at most the first replica's least step nearby that recurs, in either replica. Up to five minutes, the edge of a gap is judged as in 0.3.0,
+**Fix.** An interval over 200 s is at most the first replica's least step nearby that recurs, in either replica, and divides most steps of both. Up to five minutes, the edge of a gap is judged as in 0.3.0,
 and a step of up to 315 s is no gap.
 
 | Attempt | What failed |
 | --- | --- |
 | Every interval of up to five minutes counts as 200 s | With scrapes of 250 s, the second's newest sample showed until the first's next came |
 | The lesser median, if any step is in both replicas | Stray samples beside ordinary scrapes shared the ordinary step, and stayed hidden |
+| Any step that recurs | Two of a sparse pair's steps agreed by chance, in about one run of the model in three |
 
 **Tests.** `lone::a_lone_sample_fills_a_gap_however_far_its_replicas_others_are`, `stray_samples_of_both_replicas_are_not_taken_for_slow_scrapes` and
 `a_missed_scrape_of_five_minutes_is_filled` failed before the fix. `pairs::a_pair_that_scrapes_seldom_reads_as_its_first_replica_in_every_range` now asks for one more gap to be filled.

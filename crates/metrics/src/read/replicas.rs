@@ -75,7 +75,8 @@ impl Steps {
     }
 
     /// The interval by which their point is judged against one of another replica. Long steps may
-    /// be a replica's outages, so they count only as far as the other's least step that recurs.
+    /// be a replica's outages, so they count only as far as the other's least step that recurs,
+    /// and that most steps of both are multiples of.
     fn interval_ms(&self, theirs: &[Point], at: usize) -> i64 {
         let (own_ms, is_near) = (self.median_ms(), self.reach_ms == NEAR_MS);
         if is_near && own_ms <= LONE_INTERVAL_MS {
@@ -83,9 +84,11 @@ impl Steps {
         }
         let other = Self::around(theirs, at, self.reach_ms);
         let their_ms = other.as_ref().map_or(&[][..], Self::all_ms);
-        let recurs = |step: &&i64| {
-            let all = self.all_ms().iter().chain(their_ms);
-            all.filter(|&own| (own - *step).abs() <= JITTER_MS).count() > 1
+        let recurs = |&&step: &&i64| {
+            let all = || self.all_ms().iter().chain(their_ms);
+            let multiples = all().filter(|&own| (own + JITTER_MS) % step.max(1) <= 2 * JITTER_MS);
+            all().filter(|&own| (own - step).abs() <= JITTER_MS).count() > 1
+                && 2 * multiples.count() > all().count()
         };
         let shared_ms = their_ms.iter().find(recurs).map_or(0, |&step| own_ms.min(step));
         LONE_INTERVAL_MS.max(if is_near { shared_ms } else { eager_ms(shared_ms) })

@@ -30,6 +30,8 @@ async fn stray_samples_of_both_replicas_are_not_taken_for_slow_scrapes() {
     assert_eq!(shown, [0, 900, 2000, 4500, 9000]);
     let shown = times([0, 60, 2000, 9000], &[20, 80, 2600, 5000]).await;
     assert_eq!(shown, [0, 60, 2000, 2600, 5000, 9000]);
+    let shown = times([0, 2000, 3700, 5700], &[1400, 3000, 4100]).await;
+    assert_eq!(shown, [0, 1400, 2000, 3000, 3700, 4100, 5700]);
 }
 
 #[tokio::test]
