@@ -43,3 +43,4 @@ The bucket and the request are the same in both, and what was sent once is never
 
 **If the new spelling comes from a new `instance`, a fix exists, and was not built.** It needs to know that this instance never sends the first spelling. So every instance
 would have to claim its spellings in the bucket, the first spelling's too. That is a PUT before each new pod's first write, and objects that grow with every pod.
+Letting only the later spelling claim its instance is not enough. A gateway that has cached the first spelling never reads again, so it would store that one plain beside it.
