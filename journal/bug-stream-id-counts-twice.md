@@ -35,5 +35,4 @@ build against a release). A gateway that cannot reach the bucket answers 503 to 
 up to 50 MB of entries. A spelling that comes second is marked even if its series never meet the first's, as when two versions of a service differ. Such
 series change labels at the upgrade, and a resend of them across it counts twice. The objects have no spare: if one is lost while no gateway remembers it, two lookalikes may swap.
 
-**Still open.** A log line's metadata [has no mark](bug-lines-merge-in-spelling-of-metadata.md).
-`known_issue_lines_that_differ_only_in_the_spelling_of_metadata_both_count` is expected to fail.
+A log line's metadata [has no mark](bug-lines-merge-in-spelling-of-metadata.md), which is open.

@@ -1,7 +1,7 @@
 # An OTLP request resent across the upgrade from c2538e2 counts twice (open)
 
 **Found by** the outside test of the operator's tools. c2538e2 stored a request and stopped before it replied. The resend to the next release doubled its
-delta, and two of its three lines.
+delta, and two of its three lines. A later test of those tools saw 36 Loki pushes double too, whose label or metadata names were empty or not ASCII, and none of 600 others.
 
 **Cause.** A record is known by its translation, and format 2 translates more: a series has its resource and scope, and a line keeps attributes whose names collide.
 

@@ -88,3 +88,9 @@ A second reader, who wrote none of them, compared every test and checker that ch
 | `every_waiter_gets_its_turn_in_any_mix` | A stuck database heals, and its time is added to each bound | Looser, since its fix was undone. That case is now a known issue with its own test, and the stuck database's own wait is now bounded. |
 | A backlog that is too much for the writers' cores | Expected to fail, since its fix was undone | The same inputs. It takes the place of a harder expected failure. |
 | Three tests of listings | Moved to `sim::listings` | The same bodies |
+| The outside check of a silent tail | Silence counts only if the tail's lines were acknowledged in ten different seconds of it | The old form was wrong, since a tail with no lines owes none. The new one can fail: it judges seconds 30 to 170, and the tail follows lines up to second 180. A doctored history has each case. |
+| The model of traces' storage | Filters and look-ups go by a repeated key's first value | As strict: it is still an equality, and now has the manual's rule. |
+| `a_pair_that_scrapes_seldom_…` | One of 28 cases expects 12 samples, not 11 | Stricter: it is exact, and one more gap must be filled. |
+| `a_tenant_past_its_rate_waits_and_others_do_not`, the gauge that is named like a bucket, and the backlog beside a flood | More cases. The last two were expected to fail | Stricter |
+| The outside check's damage of rules | Also deletes their objects | Stricter |
+| `cold_trace_queries_outwait_a_restart.py` | Asks a search of whole traces, not a look-up | It follows what is still open. The look-up has a test that passes. |
