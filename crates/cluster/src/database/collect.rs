@@ -27,6 +27,8 @@ const UNPIN_EVERY: Duration = Duration::from_secs(4);
 /// Several writes of the map. It learns nothing of a database that has no owner.
 const NOTED_WITHIN: Duration = Duration::from_secs(10);
 const MANIFESTS_AT_ONCE: usize = 32;
+/// Each writer that has run within the retention leaves one, and a raise of that waits for them all.
+const LOGS_AT_ONCE: usize = 64;
 
 /// Lets a live writer trim its log past the databases that it has released.
 pub(crate) async fn keep_unpinning(shared: Arc<Shared>) {
@@ -107,28 +109,47 @@ async fn seal_logs(
         logs.contains(log) && !ended.contains(log) && map.floor < *seals_expire
     });
 
+    let abandoned = logs.iter().filter(|log| !(owners.contains(&log.member) && is_last(log)));
+    let due = Vec::from_iter(abandoned.filter(|log| !emptied.contains_key(log)).copied());
+    let seal = async |log| (log, seal_log(cx, &map, log, ended.contains(&log)).await);
+    let mut seals = stream::iter(due).map(seal).buffer_unordered(LOGS_AT_ONCE);
     let mut sealed = Vec::new();
-    for &log in logs.iter().filter(|log| !(owners.contains(&log.member) && is_last(log))) {
-        if emptied.contains_key(&log) {
-            continue;
-        }
-        let objects = cx.data.list(&log.folder()).await?;
-        let seals_expire = seals_expire(&map, &objects);
-        if ended.contains(&log) || !objects.iter().all(is_seal) {
-            let from = objects.iter().rfind(|object| !is_seal(object));
-            let from = from.and_then(|last| layout::parse_slot(&last.location)).unwrap_or(0);
-            let source = Source::Shared { log, from };
-            Scanner::new(cx.data.clone(), source, Target::NOBODY, from).seal().await?;
-            let slots = objects.into_iter().filter(|object| !is_seal(object));
-            let garbage = [log.end()].into_iter().chain(slots.map(|slot| slot.location));
-            sealed.push((log, garbage.collect()));
-        } else if map.floor < seals_expire {
-            emptied.insert(log, seals_expire);
-        } else {
-            cx.delete(objects.into_iter().map(|seal| seal.location).collect()).await;
+    while let Some((log, remains)) = seals.next().await {
+        match remains? {
+            Remains::Garbage(garbage) => sealed.push((log, garbage)),
+            Remains::SealsUntil(floor) => _ = emptied.insert(log, floor),
+            Remains::Nothing => {}
         }
     }
     Ok(sealed)
+}
+
+/// What is left of a sealed log.
+enum Remains {
+    /// Beside its seals.
+    Garbage(Vec<Path>),
+    SealsUntil(Timestamp),
+    Nothing,
+}
+
+/// One that `may_be_open` is sealed even if it has no slots.
+async fn seal_log(cx: &Context, map: &Map, log: LogId, may_be_open: bool) -> Result<Remains> {
+    let objects = cx.data.list(&log.folder()).await?;
+    let seals_expire = seals_expire(map, &objects);
+    if may_be_open || !objects.iter().all(is_seal) {
+        let from = objects.iter().rfind(|object| !is_seal(object));
+        let from = from.and_then(|last| layout::parse_slot(&last.location)).unwrap_or(0);
+        let source = Source::Shared { log, from };
+        Scanner::new(cx.data.clone(), source, Target::NOBODY, from).seal().await?;
+        let slots = objects.into_iter().filter(|object| !is_seal(object));
+        let garbage = [log.end()].into_iter().chain(slots.map(|slot| slot.location));
+        Ok(Remains::Garbage(garbage.collect()))
+    } else if map.floor < seals_expire {
+        Ok(Remains::SealsUntil(seals_expire))
+    } else {
+        cx.delete(objects.into_iter().map(|seal| seal.location).collect()).await;
+        Ok(Remains::Nothing)
+    }
 }
 
 async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Result<()> {

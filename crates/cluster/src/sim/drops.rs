@@ -13,7 +13,7 @@ use super::{
     simulate,
     world::World,
 };
-use crate::{Config, Roles, Scaling};
+use crate::{Config, MemberId, Roles, Scaling, layout, wal::LogId};
 
 #[derive(Clone, Copy, Default)]
 struct Freeze {
@@ -113,4 +113,31 @@ fn nor_one_whose_log_cannot_be_sealed() {
 #[test]
 fn nor_one_that_was_still_opening() {
     whenever_it_wakes(Freeze { is_opening: true, ..Freeze::default() });
+}
+
+#[test]
+fn a_raise_takes_seconds_though_the_cluster_has_had_many_writers() {
+    simulate(async {
+        let config = Config { delete_after: seconds(900), ..hurried(DAY) };
+        let cluster = Cluster::start(0, 1, config).await;
+        let world = &cluster.world;
+        cluster.send_aged(DAY / 2).await;
+        world.boot(0);
+        sleep(seconds(10)).await;
+        let node = cluster.node(0);
+        node.scale(Scaling::Fixed(1)).await.unwrap();
+        sleep(seconds(100)).await;
+        let (_, seal) =
+            world.store.find("/log/").into_iter().min_by_key(|own| own.1.len()).unwrap();
+        for member in (0..1500).map(MemberId) {
+            let path = layout::slot(&LogId { member, number: 0 }.folder(), 0);
+            world.store.tamper(&path, Some(seal.clone()));
+        }
+        let cut = retention(seconds(30), Some(cluster.ago(seconds(30))));
+        assert_eq!(node.configure(cut).await.unwrap().epochs.len(), 1);
+        cluster.clients.forget_expired();
+        node.configure(retention(DAY, None)).await.unwrap();
+        cluster.send_aged(DAY / 2).await;
+        assert_eq!(cluster.audit(0).await, 10);
+    });
 }
