@@ -1,6 +1,6 @@
 # Writers that are short of cores collapse, and stay down after the surge
 
-**Open.** One attempt helped in a milder case, and was undone for what it cost.
+**Open.** One cause is fixed. The case that first showed the bug failed with an earlier form of that fix, and has not been run again.
 
 **Found by** the outside test of the incident: `scripts/narrow_incident.py --cpus A,B --up 200 --down 200`, which puts 48 nodes on 2 cores. The 36 that join bring
 no cores, as real ones would.
@@ -14,7 +14,7 @@ too. 12 or 24 on one core stalled for 30 to 40 s, and recovered.
 reconnections do not sustain themselves. A request needs nearly every writer. With the whole backlog in progress each misses its deadline, and comes again. A gateway's
 window does not help: it is at least an eighth of the memory for requests, and each of 48 gateways has only a few.
 
-**The attempt.** When a request failed while writers said that their cores were busy, its gateway halved the rate at which it started the flow's requests, down to one in 10 s.
+**The first attempt.** When a request failed while writers said that their cores were busy, its gateway halved the rate at which it started the flow's requests, down to one in 10 s.
 Requests that were stored in time raised it again.
 
 | One run each | Before | After |
@@ -23,13 +23,27 @@ Requests that were stored in time raised it again.
 | The first case | Nothing was acknowledged from 70 s | A trickle until about 150 s, and **then nothing**, to the end at 590 s. 413 losses of leases |
 
 **Why it was undone.** It outlasted a short want of cores, which is far more common than a collapse. In simulation, after 6 s of that, 200 requests took 11.7 s, and under 2 s without it
-(`a_short_want_of_cores_holds_up_no_writes_once_it_is_over`). It also slowed a flow whose request had failed for any other cause in another's storm. And it needed a writer's refusal,
-which a deeper overload delays past the deadline: in simulation 400 senders recovered, and 1,000 did not.
+(`a_short_want_of_cores_holds_up_no_writes_once_it_is_over`). It also slowed a flow whose request had failed for any other cause in another's storm.
 
-**Test.** `sim::overload::known_issue_a_backlog_that_is_too_much_for_the_writers_cores_is_worked_off`, which is expected to fail.
+**Fix** (`gateway/throttle.rs`). The same limit begins only after 12 s in which a flow's requests have failed like that, and none was stored. It ends 30 s after it was last needed.
+When it ended 30 s after its last cut, the collapse came back.
 
-**Other leads.**
+| 24 nodes on one core, offered 20 times a light load for 90 s | Records acknowledged a second, from 30 s on |
+| --- | --- |
+| Before, one run | 0 |
+| After, two runs | 37,000 and 31,000, in waves |
 
-- Connections to the store are not bounded. They rose from 300 to about 8,000 as the writers joined, probably for replays, and stayed open. In the first case they held the
+The light load was carried as before once the surge was over. These were optimized debug builds on a shared machine, and were not audited.
+
+**Tests,** in `sim::overload`. `a_backlog_that_is_too_much_for_the_writers_cores_is_worked_off` fails without it. `and_a_long_one_none_after_half_a_minute` bounds its cost.
+
+**Cost.** If the want of cores ends at a stroke, writes take up to 20 s to regain their rate. Each request takes a lock three more times, which was not measured.
+
+**Left.**
+
+- The first 30 s of such an overload still store next to nothing, which `tests/known-issues/starved_writers_store_nothing.py` shows.
+- The limit needs a writer's refusal, and a deeper overload delays that past the deadline (`known_issue_so_is_one_that_delays_the_writers_refusals_past_the_deadline`). Limiting at every time-out was
+  not tried, since it would also slow the recovery from a failover or an outage of the store.
+- Connections to the store are bounded only [while idle](bug-many-ranges-pass-memory.md). Before that they rose from 300 to about 8,000 as the writers joined, probably for replays, and stayed open. In the first case they held the
   proxy at its limit of 9,951 from 200 s on, store requests kept failing, and hardly any database opened. That is the likeliest second cause, and is not confirmed.
 - A connection between nodes that is silent for 0.8 s is replaced. In the collapse 34,000 had been closed within a minute.

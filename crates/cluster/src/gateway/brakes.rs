@@ -15,7 +15,7 @@ pub(super) const OFFER_AGAIN_AFTER: Duration = Duration::from_millis(100);
 const BRAKE_FOR: Duration = Duration::from_millis(130);
 
 /// A tenant's seed, and a signal.
-type Flow = (u64, Signal);
+pub(super) type Flow = (u64, Signal);
 
 /// By flow, until when and why.
 #[derive(Default)]

@@ -9,6 +9,7 @@ mod receipts;
 mod route;
 mod sampler;
 mod tally;
+mod throttle;
 mod timetable;
 
 use std::{sync::Arc, time::Duration};
@@ -22,6 +23,7 @@ use parking_lot::Mutex;
 use receipts::{Receipt, Receipts};
 use sampler::Sampler;
 use tally::Tally;
+use throttle::Throttle;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use treering_core::{
     Batch, DatabaseId, Error, Outcome, Reason, Refusals, Result, Signal, Tenant, TimeRange,
@@ -82,6 +84,7 @@ pub(crate) struct Gateway {
     outbox: Arc<Outbox>,
     sampler: Mutex<Sampler>,
     brakes: Brakes,
+    throttle: Throttle,
     damaged: Sightings,
     reader: Arc<Reader>,
     receipts: Receipts,
@@ -105,15 +108,22 @@ impl Gateway {
             membership,
             sampler,
             brakes: Brakes::default(),
+            throttle: Throttle::default(),
             damaged: Sightings::default(),
         }
     }
 
     pub fn check_room(&self, tenant: &Tenant, signal: Signal) -> Result<()> {
-        self.brakes.check((tenant.seed(), signal), self.cx.now())
+        let flow = (tenant.seed(), signal);
+        self.brakes.check(flow, self.cx.now()).and_then(|()| self.throttle.pass(flow))
     }
 
     pub async fn write(&self, batch: &dyn Batch) -> Result<Refusals> {
+        let mut attempt = self.throttle.begin((batch.tenant().seed(), batch.signal()));
+        self.write_parts(batch).await.inspect(|_| attempt.is_stored = true)
+    }
+
+    async fn write_parts(&self, batch: &dyn Batch) -> Result<Refusals> {
         let (deadline, began) = (Instant::now() + WRITE_DEADLINE, self.cx.now());
         let awaited = "a map that can route these timestamps: is a coordinator running?";
         let (map, writable) = within(WRITE_DEADLINE, awaited, self.deciding_map(batch)).await??;
@@ -357,6 +367,7 @@ impl Gateway {
                 Ok(Some(outcome)) => outcome,
                 Ok(None) => continue,
                 Err(cause) if cause.is_transient() => {
+                    self.throttle.note_refusal(&cause);
                     self.brakes.apply((tenant, signal), cause.clone(), self.cx.now());
                     if Instant::now() >= offer_until {
                         self.outbox.expect_retries();

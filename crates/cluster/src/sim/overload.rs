@@ -76,9 +76,14 @@ fn work_off_backlog(seed: u64, senders: usize, limit: Duration) {
 }
 
 #[test]
-#[should_panic(expected = "the overload feeds itself")]
-fn known_issue_a_backlog_that_is_too_much_for_the_writers_cores_is_worked_off() {
+fn a_backlog_that_is_too_much_for_the_writers_cores_is_worked_off() {
     (0..3).for_each(|seed| work_off_backlog(seed, 150, seconds(90)));
+}
+
+#[test]
+#[should_panic(expected = "the overload feeds itself")]
+fn known_issue_so_is_one_that_delays_the_writers_refusals_past_the_deadline() {
+    work_off_backlog(0, 1000, seconds(300));
 }
 
 #[test]
@@ -100,19 +105,40 @@ fn requests_that_fail_for_another_cause_hold_up_no_others() {
     });
 }
 
-#[test]
-fn a_short_want_of_cores_holds_up_no_writes_once_it_is_over() {
+/// How long 200 requests take, `after` the end of a want of cores that `lasts` so long.
+fn time_after_a_want_of_cores(lasts: Duration, after: Duration) -> Duration {
     simulate(async {
         let cluster = Cluster::start(0, 3, Config::new("")).await;
         let (hosts, in_progress) = (cluster.world.hosts(), Arc::new(()));
         let delay = |by| hosts.iter().for_each(|host| *host.write_delay.lock() = by);
+        let send = |count| join_all((0..count).map(|_| cluster.insist(&in_progress)));
         delay(seconds(1));
-        let _ = timeout(seconds(6), join_all((0..9).map(|_| cluster.insist(&in_progress)))).await;
+        let _ = timeout(lasts, send(9)).await;
         delay(Duration::ZERO);
-        sleep(seconds(1)).await;
+        let load = async {
+            loop {
+                send(30).await;
+            }
+        };
+        let _ = timeout(after, load).await;
         let began = cluster.world.elapsed();
-        join_all((0..200).map(|_| cluster.insist(&in_progress))).await;
-        let taken = cluster.world.elapsed() - began;
+        send(200).await;
+        cluster.world.elapsed() - began
+    })
+}
+
+#[test]
+fn a_short_want_of_cores_holds_up_no_writes_once_it_is_over() {
+    for lasts in [6, 12] {
+        let taken = time_after_a_want_of_cores(seconds(lasts), seconds(1));
         assert!(taken < seconds(2), "writes took {taken:?}");
-    });
+    }
+}
+
+#[test]
+fn and_a_long_one_none_after_half_a_minute() {
+    for lasts in [20, 60, 300] {
+        let taken = time_after_a_want_of_cores(seconds(lasts), seconds(30));
+        assert!(taken < seconds(2), "writes took {taken:?}");
+    }
 }

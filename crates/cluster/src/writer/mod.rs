@@ -36,6 +36,8 @@ use crate::{
 /// A part that waited this long for a core is refused, which brakes its flow at the gateway. With
 /// a longer queue, senders would time out and add their retries to it.
 const MAX_QUEUE_TIME: Duration = Duration::from_millis(750);
+/// Gateways know that refusal by its text, which older writers give too.
+pub(crate) const CORES_ARE_BUSY: &str = "overloaded: a writer's cores are busy";
 /// One that waited this long has missed its tick, and held up a whole request.
 const LATE_QUEUE_TIME: Duration = Duration::from_millis(300);
 
@@ -157,7 +159,7 @@ impl Writer {
                 Ok((admitted, part)) if waited < MAX_QUEUE_TIME => {
                     return writer.store(head, part, admitted.leeway).await;
                 }
-                Ok(_) => Error::Overloaded("overloaded: a writer's cores are busy".into()),
+                Ok(_) => Error::Overloaded(CORES_ARE_BUSY.into()),
                 Err(error) => error,
             };
             writer.cx.count(|counters| counters.overload_refusals += 1);
