@@ -20,7 +20,7 @@ use crate::{
     context::Context,
     layout,
     protocol::{message::Target, view::nanos},
-    wal::{LogId, Scanner, Source, is_seal, owners_in},
+    wal::{LogId, MAX_SLOTS_IN_FLIGHT, Scanner, Source, is_seal, owners_in},
 };
 
 const UNPIN_EVERY: Duration = Duration::from_secs(4);
@@ -137,8 +137,10 @@ async fn seal_log(cx: &Context, map: &Map, log: LogId, may_be_open: bool) -> Res
     let objects = cx.data.list(&log.folder()).await?;
     let seals_expire = seals_expire(map, &objects);
     if may_be_open || !objects.iter().all(is_seal) {
-        let from = objects.iter().rfind(|object| !is_seal(object));
-        let from = from.and_then(|last| layout::parse_slot(&last.location)).unwrap_or(0);
+        let last = objects.iter().rfind(|object| !is_seal(object));
+        let last = last.and_then(|last| layout::parse_slot(&last.location)).unwrap_or(0);
+        // An earlier slot may still be on its way.
+        let from = last.saturating_sub(MAX_SLOTS_IN_FLIGHT as u64 - 1);
         let source = Source::Shared { log, from };
         Scanner::new(cx.data.clone(), source, Target::NOBODY, from).seal().await?;
         let slots = objects.into_iter().filter(|object| !is_seal(object));

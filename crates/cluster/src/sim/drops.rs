@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use treering_core::Signal;
 
 use super::{
@@ -139,5 +139,33 @@ fn a_raise_takes_seconds_though_the_cluster_has_had_many_writers() {
         node.configure(retention(DAY, None)).await.unwrap();
         cluster.send_aged(DAY / 2).await;
         assert_eq!(cluster.audit(0).await, 10);
+    });
+}
+
+#[test]
+fn a_log_is_sealed_at_a_slot_that_is_still_on_its_way_though_a_later_one_is_stored() {
+    simulate(async {
+        let config = Config { delete_after: seconds(4), ..Config::new("") };
+        let world = World::new(0, config.clone(), 20..200);
+        let roles = Roles { writer: false, ..Roles::ALL };
+        world.boot_with(0, Config { roles, ..config.clone() });
+        let roles = Roles { coordinator: false, ..Roles::ALL };
+        let (writer, clients) =
+            (world.boot_with(1, Config { roles, ..config }), Clients::new(&world));
+        let records = || clients.records(1, 64, world.now());
+        clients.send(Signal::Logs, records()).await;
+        sleep(seconds(5)).await;
+        let stored = world.store.find("/log/").len();
+        world.store.faults.lock().slow.insert(1, (1000..1001, false));
+        while world.store.find("/log/").len() < stored + 2 {
+            let gap = Duration::from_millis(20);
+            let _ = timeout(gap, clients.try_send(&writer, Signal::Logs, &records())).await;
+        }
+        writer.freeze();
+        sleep(seconds(1)).await;
+        let (late, _) = world.store.find("/log/").remove(stored);
+        world.store.tamper(&late, None);
+        sleep(seconds(20)).await;
+        assert_eq!(world.store.find(late.as_ref()).len(), 1, "its writer could still store it");
     });
 }

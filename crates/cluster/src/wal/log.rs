@@ -30,7 +30,7 @@ use crate::{
 
 /// How far the log may run ahead of its stored prefix. An heir takes any longer gap for a lost
 /// slot, so raising this changes the format.
-pub(super) const MAX_SLOTS_IN_FLIGHT: usize = 8;
+pub(crate) const MAX_SLOTS_IN_FLIGHT: usize = 8;
 /// Between slots that do not wait for a tick.
 const HURRIED_INTERVAL: Duration = Duration::from_millis(40);
 /// No slot joins those in flight if the link needs longer for them.

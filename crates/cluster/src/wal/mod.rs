@@ -20,6 +20,7 @@ use std::{fmt, sync::Arc};
 pub(crate) use fetch::fetch;
 pub(crate) use heirs::Heirs;
 use log::Log;
+pub(crate) use log::MAX_SLOTS_IN_FLIGHT;
 use object_store::path::Path;
 use pace::Pace;
 pub(crate) use packed::{Packed, is_text};
