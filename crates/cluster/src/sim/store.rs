@@ -83,6 +83,7 @@ pub struct Traffic {
     throttled_until: Duration,
     /// Writes of the map that came less than a second after the last.
     pub early_map_writes: u64,
+    pub most_at_once: usize,
     pub map_written_at: Duration,
     /// Of every write and its time, to compare two runs.
     pub digest: u32,
@@ -96,12 +97,14 @@ pub struct Store {
     /// How often each object has been asked for.
     pub reads: Mutex<BTreeMap<Path, u64>>,
     map: Mutex<Option<Arc<Map>>>,
+    /// Each request in progress holds a copy.
+    in_progress: Arc<()>,
 }
 
 impl Store {
     pub fn new(latency_millis: Range<u64>) -> Self {
-        let (objects, faults, traffic, reads, map) = Default::default();
-        Self { latency_millis, objects, faults, traffic, reads, map }
+        let (objects, faults, traffic, reads, map, in_progress) = Default::default();
+        Self { latency_millis, objects, faults, traffic, reads, map, in_progress }
     }
 
     pub fn map(&self) -> Option<Arc<Map>> {
@@ -259,6 +262,11 @@ impl Client {
         action: impl FnOnce(&World) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let world = self.world.clone();
+        let counted = world.store.in_progress.clone();
+        {
+            let mut traffic = world.store.traffic.lock();
+            traffic.most_at_once = traffic.most_at_once.max(Arc::strong_count(&counted) - 1);
+        }
         let machine = self.host.as_ref().map(|host| host.machine);
         let slow = machine.and_then(|at| world.store.faults.lock().slow.get(&at).cloned());
         if let Some((millis, _)) = slow.filter(|(_, reads_too)| *reads_too || changes.is_some()) {

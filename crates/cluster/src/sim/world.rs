@@ -53,6 +53,8 @@ pub struct World {
     /// The chance that a message is held up for seconds.
     pub straggler_rate: Mutex<f64>,
     pub write_messages: Mutex<u64>,
+    /// Of all replies between nodes.
+    pub reply_bytes: Mutex<usize>,
     violations: Mutex<Vec<String>>,
 }
 
@@ -177,6 +179,7 @@ impl World {
             firewalled,
             straggler_rate,
             write_messages,
+            reply_bytes: Mutex::default(),
             violations,
         })
     }
@@ -331,6 +334,7 @@ impl Transport for Link {
             }
             let node = host.node()?;
             let reply = host.run(async move { node.handle(request.concat().into()).await }).await;
+            *world.reply_bytes.lock() += reply.as_ref().map_or(0, Bytes::len);
             world.travel(host.machine, from).await;
             reply
         };

@@ -17,10 +17,7 @@ use super::Writer;
 use crate::{
     Dormant, Holding, Lease,
     database::{Database, Opening, explain},
-    protocol::{
-        message::{NodeReport, Progress, Request, Target},
-        timers::CALL_TIMEOUT,
-    },
+    protocol::message::{Progress, Target},
     watched::Watched,
 };
 
@@ -227,10 +224,7 @@ impl Tenure {
         let Lease { member, token } = lease.ok_or_else(|| self.target.moved())?;
         let address = map.address(member).ok_or_else(|| self.target.moved())?;
         let owner = Target { database, token };
-        let report = cx.call::<NodeReport>(address, &Request::Report, CALL_TIMEOUT).await;
-        let mut usages = report.into_iter().flat_map(|report| report.databases);
-        let (_, usage) = usages.find(|(target, _)| *target == owner).unzip();
-        *turn = writer.arrivals.take_turn(usage.as_ref()).await;
+        *turn = writer.arrivals.take_turn(cx, address, owner).await;
         opening.follow(address, owner).await
     }
 

@@ -25,6 +25,9 @@ use treering_cluster::Progress;
 
 use super::{bulk_delete, watched::Watched};
 
+/// Each keeps its buffers, and a burst of flushes or openings makes thousands.
+const MAX_IDLE_CONNECTIONS: u32 = 256;
+
 /// A client whose connections `runtime` drives.
 pub fn connect(options: &ClientOptions, runtime: Handle) -> object_store::Result<HttpClient> {
     let invalid = |error: anyhow::Error| object_store::Error::Generic {
@@ -142,9 +145,8 @@ impl Options<'_> {
         if let Some(time) = self.duration(Http2KeepAliveTimeout)? {
             builder = builder.http2_keep_alive_timeout(time);
         }
-        if let Some(most) = self.number(PoolMaxIdlePerHost)? {
-            builder = builder.pool_max_idle_per_host(most as usize);
-        }
+        let most_idle = self.number(PoolMaxIdlePerHost)?.unwrap_or(MAX_IDLE_CONNECTIONS);
+        builder = builder.pool_max_idle_per_host(most_idle as usize);
         if let Some(bytes) = self.number(Http2MaxFrameSize)? {
             builder = builder.http2_max_frame_size(bytes);
         }
@@ -177,21 +179,26 @@ impl Resolve for Shuffled {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
+    use std::{collections::BTreeSet, sync::Arc};
 
-    use axum::Router;
-    use futures::{StreamExt, TryStreamExt, stream};
+    use axum::{Router, extract::ConnectInfo};
+    use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
     use object_store::{ObjectStore, ObjectStoreExt};
-    use tokio::net::TcpListener;
+    use parking_lot::Mutex;
+    use tokio::{net::TcpListener, sync::Barrier};
 
     use super::*;
     use crate::bucket::{Bucket, Traffic};
 
     async fn store_that_answers(kind: &'static str, body: String) -> Arc<dyn ObjectStore> {
+        store_of(Router::new().fallback(async move || ([(CONTENT_TYPE, kind)], body))).await
+    }
+
+    async fn store_of(router: Router) -> Arc<dyn ObjectStore> {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
-        let reply = async move || ([(CONTENT_TYPE, kind)], body);
-        tokio::spawn(axum::serve(listener, Router::new().fallback(reply)).into_future());
+        let service = router.into_make_service_with_connect_info::<SocketAddr>();
+        tokio::spawn(axum::serve(listener, service).into_future());
         let variables =
             [("ENDPOINT", &*endpoint), ("ACCESS_KEY_ID", "test"), ("SECRET_ACCESS_KEY", "test")];
         let variables = variables.map(|(name, value)| (format!("AWS_{name}"), value.into()));
@@ -224,6 +231,24 @@ mod tests {
             let store = store_that_answers("application/xml", body).await;
             assert_eq!(store.list(None).try_collect::<Vec<_>>().await.is_ok(), is_listing);
         }
+    }
+
+    #[tokio::test]
+    async fn the_connections_of_a_burst_are_not_all_kept() {
+        const BURST: usize = MAX_IDLE_CONNECTIONS as usize + 50;
+        let (peers, all_came) =
+            (Arc::new(Mutex::new(BTreeSet::new())), Arc::new(Barrier::new(BURST)));
+        let seen = peers.clone();
+        let reply = async move |ConnectInfo(peer): ConnectInfo<SocketAddr>| {
+            seen.lock().insert(peer);
+            all_came.wait().await;
+            "<ListBucketResult></ListBucketResult>"
+        };
+        let store = store_of(Router::new().fallback(reply)).await;
+        for _ in 0..2 {
+            try_join_all((0..BURST).map(|_| store.list_with_delimiter(None))).await.unwrap();
+        }
+        assert!(peers.lock().len() > BURST + 25);
     }
 
     #[tokio::test]
