@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::sleep;
 use treering_core::Signal;
 
@@ -123,4 +124,62 @@ fn a_writer_whose_log_hangs_is_not_waited_for_once_it_is_told_to_stop() {
             cluster.audit(sound).await;
         });
     }
+}
+
+#[test]
+fn a_writer_that_is_handed_many_databases_asks_for_their_sizes_once() {
+    simulate(async {
+        let cluster = Cluster::start(0, 1, Config::new("")).await;
+        cluster.node(0).scale(Scaling::Fixed(256)).await.unwrap();
+        sleep(seconds(60)).await;
+        cluster.world.add_machines(1);
+        sleep(seconds(30)).await;
+        assert!(cluster.node(1).counters().handoffs >= 100);
+        let bytes = *cluster.world.reply_bytes.lock();
+        assert!(bytes < 1 << 20, "{bytes} bytes of replies");
+    });
+}
+
+#[test]
+fn the_wait_for_an_opening_is_not_taken_for_a_want_of_cores() {
+    simulate(async {
+        let cluster = Cluster::start(0, 1, Config::new("")).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        let record = |keys| clients.records(1, keys, world.now());
+        clients.send(Signal::Metrics, record(1)).await;
+        toy::JOINS_METRICS.set(true);
+        toy::LOAD_SECONDS.set(3);
+        let owner = || world.store.map().unwrap().epochs[0].holdings[0].owner();
+        let last_owner = owner();
+        world.boot(0);
+        while owner().is_none() || owner() == last_owner {
+            sleep(Duration::from_millis(100)).await;
+        }
+        sleep(Duration::from_millis(500)).await;
+        // Of the known series, and of new ones.
+        join_all(
+            [1, 1 << 20]
+                .repeat(10)
+                .into_iter()
+                .map(|keys| clients.send(Signal::Metrics, record(keys))),
+        )
+        .await;
+        assert_eq!((cluster.client_errors(), cluster.total(|own| own.overload_refusals)), (0, 0));
+        assert_eq!(cluster.audit(0).await, 21);
+    });
+}
+
+/// Each takes a connection, and so memory that nothing counts.
+#[test]
+#[should_panic(expected = "requests at once")]
+fn known_issue_a_takeover_of_many_databases_makes_few_requests_together() {
+    simulate(async {
+        let cluster = Cluster::start(0, 1, Config::new("")).await;
+        cluster.node(0).scale(Scaling::Fixed(1024)).await.unwrap();
+        sleep(seconds(60)).await;
+        cluster.world.boot(0);
+        sleep(seconds(10)).await;
+        let most = cluster.world.store.traffic.lock().most_at_once;
+        assert!(most < 1024, "{most} requests at once");
+    });
 }

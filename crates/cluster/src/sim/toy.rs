@@ -40,6 +40,8 @@ thread_local! {
     pub static SKIPS_REPEATS: Cell<bool> = const { Cell::new(false) };
     /// Whether a table, like that of real metrics, looks now and then for the files that it lists.
     pub static AUDITS: Cell<bool> = const { Cell::new(false) };
+    /// Whether parts of metrics are joined too. Each must then have one record.
+    pub static JOINS_METRICS: Cell<bool> = const { Cell::new(false) };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -180,7 +182,8 @@ impl Engine for ToyEngine {
 
     fn join(&self, parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
         let rows = parts.flat_map(|part| wire::decode::<Vec<(Record, bool)>>(part).unwrap());
-        (self.0 != Signal::Metrics).then(|| wire::encode(&rows.collect::<Vec<_>>()))
+        (self.0 != Signal::Metrics || JOINS_METRICS.get())
+            .then(|| wire::encode(&rows.collect::<Vec<_>>()))
     }
 
     fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {
@@ -248,7 +251,10 @@ impl Table for ToyTable {
                 .await?;
             assert!(self.0.lock().applied.contains(&part), "a write waits for its own apply");
         }
-        Ok(Outcome { incomplete, ..Outcome::default() })
+        let rest = rows.iter().zip(0..).filter(|(_, at)| !incomplete.contains(at));
+        let rest = Vec::from_iter(rest.map(|(row, _)| row));
+        let goes_on = JOINS_METRICS.get() && !incomplete.is_empty() && !rest.is_empty();
+        Ok(Outcome { incomplete, rest: goes_on.then(|| wire::encode(&rest)), ..Outcome::default() })
     }
 
     fn apply(&self, record: Bytes) -> Result<()> {

@@ -73,7 +73,8 @@ impl Writer {
                 while let Some(rest) = outcome.as_mut().ok().and_then(|own| own.rest.take()) {
                     progress.update(|progress| progress.outcomes.push((position, outcome)));
                     let head = PartHead { length: rest.len() as u64, is_compressed: false, ..head };
-                    outcome = writer.write(head, rest, now).await;
+                    // It may have waited for its database, which is no wait for a core.
+                    outcome = writer.write(head, rest, writer.cx.now()).await;
                 }
                 (position, outcome)
             }
