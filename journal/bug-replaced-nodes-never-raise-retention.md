@@ -6,12 +6,15 @@
 
 **Cause.** Six nodes had run at one time, so three votes were no majority. The electorate shrinks only while nobody dissents, and these votes were the dissent.
 
-**Fix.** A longer retention needs only most of the nodes that run. It must also be longer than the last that won, so that a flag that was outvoted undoes no command.
+**A fix that went too far.** Most of the running nodes could lengthen the retention. The outside test of that fix showed a fault, or a restart of the others, putting one node's flag in
+force. That undid `--delete-older`, and showed the records again.
 
-**Tests,** in `sim::settings`. `nodes_that_ran_beside_those_they_replace_raise_the_retention` failed before, and stops or kills one node or three.
-`a_node_that_a_fault_leaves_alone_undoes_no_command_with_an_outvoted_flag` guards the second rule.
+**Fix.** Half of the electorate lengthen the retention if they all have the same flag, are at least two, and are all that run, and if no command has set it.
 
-**Cost.** A node with a mistakenly long retention raises the cluster's if a fault leaves it alone. That keeps more, until a command shortens it.
+**Tests,** in `sim::settings`. `nodes_that_ran_beside_those_they_replace_raise_the_retention` failed before, and stops or kills two nodes or three.
+`no_fault_lets_one_node_lengthen_the_retention_nor_half_of_them_undo_a_command` failed with the first fix.
 
-**Still open** for `--max-future` and `--ranges-per-writer`, which `treering settings` can set. The same rule would let a fault put one node's mistake in force, and a short max-future
-refuses records for good. Nodes that were stopped cannot be taken off the count either, since that is how a restart begins. `known_issue_and_change_the_other_settings` is expected to fail.
+**Cost.** If half of the nodes have a mistakenly long retention, the loss of all the others puts it in force.
+
+**Still open** for a single node, for fewer than half, after a command, and for `--max-future` and `--ranges-per-writer`. `treering settings` sets each. No fix is possible for the single node: one that is left
+after its predecessor stops looks like one of two with a mistaken flag, which must never prevail. `known_issue_and_change_the_other_settings` is expected to fail.

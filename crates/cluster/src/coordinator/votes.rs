@@ -1,15 +1,17 @@
 //! How the cluster's settings change: by most nodes' flags, or by a command.
 //!
 //! A majority is counted among all the nodes that the cluster has had, so that no fault makes one.
-//! Flags never shorten the retention of a cluster that holds data, since that deletes some. For the
-//! same reason most of the nodes that run are enough to lengthen it.
+//! Flags never shorten the retention of a cluster that holds data, since that deletes some.
 
 use std::time::Duration;
 
 use treering_core::{Error, Result, Timestamp};
 
 use super::roster::Roster;
-use crate::{Map, Settings, SettingsChange, protocol::timers::LEASE};
+use crate::{
+    Map, Settings, SettingsChange,
+    protocol::{map::DEFAULT_RETENTION, timers::LEASE},
+};
 
 /// The electorate shrinks to the members that are left once they have agreed for this long.
 const SHRINK_AFTER: Duration = Duration::from_secs(600);
@@ -20,9 +22,8 @@ pub(super) fn count(map: &mut Map, roster: &mut Roster, now: Duration) {
     let electorate = if map.is_founded() { map.votes.electorate.max(present) } else { present };
     let mut poll = Poll { flags, electorate, has_dissent: false };
     let carried = &mut map.votes.carried;
-    // One that an earlier vote has outdone must not undo a later command.
-    let longest = carried.retention.max(Some(map.retention));
-    let longer = poll.most(|flags| flags.retention, present).filter(|&own| Some(own) > longest);
+    let is_commanded = map.retention != carried.retention.unwrap_or(DEFAULT_RETENTION);
+    let longer = poll.replacements_retention().filter(|&own| own > map.retention && !is_commanded);
     carried.retention = longer.or(carried.retention);
     let retention = poll.winner(|flags| flags.retention, &mut carried.retention, map.retention);
     let won = Settings {
@@ -75,18 +76,21 @@ impl Poll {
         carried: &mut Option<T>,
         in_force: T,
     ) -> Option<T> {
-        let dissents = |vote| vote != in_force && Some(vote) != *carried;
-        self.has_dissent |= self.flags.iter().filter_map(&flag).any(dissents);
-        let winner = self.most(flag, self.electorate)?;
+        let mut votes: Vec<_> = self.flags.iter().filter_map(flag).collect();
+        self.has_dissent |= votes.iter().any(|&vote| vote != in_force && Some(vote) != *carried);
+        votes.sort_unstable();
+        let mut camps = votes.chunk_by(|a, b| a == b);
+        let winner = camps.find(|camp| camp.len() as u32 * 2 > self.electorate)?[0];
         (carried.replace(winner) != Some(winner)).then_some(winner)
     }
 
-    /// The value that over half of so many `voters` have.
-    fn most<T: Copy + Ord>(&self, flag: impl Fn(&Settings) -> Option<T>, voters: u32) -> Option<T> {
-        let mut votes: Vec<_> = self.flags.iter().filter_map(flag).collect();
-        votes.sort_unstable();
-        let mut camps = votes.chunk_by(|a, b| a == b);
-        Some(camps.find(|camp| camp.len() as u32 * 2 > voters)?[0])
+    /// Nodes that ran beside as many that they replace are only half, and records would go on expiring.
+    fn replacements_retention(&self) -> Option<Duration> {
+        let [first, others @ ..] = &self.flags[..] else { return None };
+        let is_half = !others.is_empty() && self.flags.len() as u32 * 2 == self.electorate;
+        first
+            .retention
+            .filter(|_| is_half && others.iter().all(|own| own.retention == first.retention))
     }
 }
 

@@ -24,7 +24,7 @@ use crate::{
     safeguard::{self, Safeguard},
 };
 
-const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
+pub(crate) const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
 const DEFAULT_MAX_FUTURE: Duration = Duration::from_secs(600);
 /// Introductions end this share of their time before a cutover, so that a series that is seldom
 /// scraped has one more chance, and the labels' last flush does not meet the first samples.

@@ -160,7 +160,7 @@ async fn replace_side_by_side(seed: u64, count: usize, config: Config) -> (Durat
 #[test]
 fn nodes_that_ran_beside_those_they_replace_raise_the_retention() {
     let longer = Config { retention: Some(400 * DAY), ..Config::new("") };
-    for (seed, count) in (0..).zip([1, 1, 3, 3]) {
+    for (seed, count) in (0..).zip([2, 2, 3, 3]) {
         assert_eq!(simulate(replace_side_by_side(seed, count, longer.clone())).0, 400 * DAY);
     }
 }
@@ -183,6 +183,24 @@ fn a_node_that_a_fault_leaves_alone_undoes_no_command_with_an_outvoted_flag() {
         sleep(seconds(20)).await;
         assert_eq!(in_force(&cluster.world).0, 7 * DAY);
     });
+}
+
+#[test]
+fn no_fault_lets_one_node_lengthen_the_retention_nor_half_of_them_undo_a_command() {
+    for (usual, odd, command) in [(1, 1, None), (2, 1, None), (3, 2, None), (2, 2, Some(DAY))] {
+        simulate(async {
+            let keeping = |days| Config { retention: Some(days * DAY), ..Config::new("") };
+            let cluster = Cluster::start(0, usual, keeping(2)).await;
+            (usual..usual + odd).for_each(|at| _ = cluster.world.boot_with(at, keeping(400)));
+            sleep(seconds(10)).await;
+            if let Some(kept) = command {
+                cluster.node(0).configure(retention(kept, Some(cluster.ago(kept)))).await.unwrap();
+            }
+            cluster.world.hosts()[..usual].iter().for_each(|host| host.kill());
+            sleep(seconds(700)).await;
+            assert_eq!(in_force(&cluster.world).0, command.unwrap_or(2 * DAY), "{usual}, {odd}");
+        });
+    }
 }
 
 #[test]
