@@ -7,10 +7,11 @@ writers, and with both of two beside nodes of other roles. With one of five they
 
 **Cause.** A writer needs no listing for what it has open, but was cordoned all the same. Its controls were any two members, and its databases went to writers that could not list either.
 
-**Fix.** A member is tested only while it owns a database that it has not opened, and its controls are the other writers. All must pass. If that database is current, nearly every
+**Fix.** A member is tested only while it owns or is being handed a database that it has not opened, and its controls are the other writers. All must pass. If it owns a current one, nearly every
 request fails already, so half of the writers are enough, and an heir that cannot list is cordoned in its turn.
 
 **Tests,** in `sim::listings`. `writers_that_have_nothing_to_open_need_no_listings` failed before. `two_that_cannot_list_give_up_what_they_inherit_to_the_others` guards the second rule.
+At first only owners were tested, and the outside test showed a stop that took 52 s for it: `a_successor_that_cannot_list_holds_up_no_stop` failed then.
 
 **Cost.** Each further heir that cannot list adds about 15 s to the wait, and so does being the coordinator. If two writers cannot list, late writes to an old database that one of them
 wakes wait until either can.

@@ -37,10 +37,10 @@ pub(crate) async fn probe_listing(cx: &Context) -> Duration {
     }
 }
 
-/// The databases that a member owns and has not opened.
+/// The databases that a member owns or is being handed, and has not opened.
 fn unopened(map: &Map, roster: &Roster, id: MemberId) -> Vec<Placement> {
     let is_unopened = |database: &Placement| {
-        let lease = database.holding.leases().next().filter(|lease| lease.member == id);
+        let lease = database.holding.leases().find(|lease| lease.member == id);
         let report = lease.and_then(|lease| roster.report(database.id, lease));
         report.is_some_and(|own| own.is_loading)
     };
@@ -93,7 +93,8 @@ impl Coordinator {
             calm.sort_by_cached_key(|_| self.cx.random());
             calm.truncate(CONTROLS);
             1
-        } else if unopened.iter().any(|database| database.is_current(map)) {
+        } else if unopened.iter().any(|own| own.holding.owner() == Some(id) && own.is_current(map))
+        {
             // Nearly every request fails already. Heirs that cannot list are cordoned in their turn.
             let staying = writers().filter(|(_, own)| !own.leaving || own.cordon.is_some());
             staying.count().div_ceil(2)

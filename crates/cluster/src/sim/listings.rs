@@ -145,3 +145,24 @@ fn two_that_cannot_list_give_up_what_they_inherit_to_the_others() {
 fn known_issue_so_do_most_writers_to_the_one_that_can() {
     fail_over_while_these_cannot_list(0..4);
 }
+
+#[test]
+fn a_successor_that_cannot_list_holds_up_no_stop() {
+    for seed in 0..4 {
+        simulate(async {
+            let cluster = Cluster::usual(seed, 3).await;
+            let (world, leaver) = (&cluster.world, cluster.other_than_coordinator());
+            let sound = world.coordinator().unwrap().machine;
+            cluster.clients.avoided.lock().extend((0..3).filter(|&machine| machine != sound));
+            let stop = async {
+                world.store.faults.lock().cannot_list.insert(3 - sound - leaver.machine);
+                let (node, began) = (leaver.node().unwrap(), world.elapsed());
+                leaver.run(async move { node.shutdown().await }).await;
+                let taken = world.elapsed() - began;
+                assert!(taken < seconds(25), "seed {seed}: the stop took {taken:?}");
+            };
+            assert!(cluster.longest_wait(stop).await < seconds(5), "seed {seed}");
+            cluster.audit(sound).await;
+        });
+    }
+}
