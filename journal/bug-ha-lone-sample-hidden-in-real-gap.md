@@ -22,3 +22,4 @@ and a step of up to 315 s is no gap.
 **Cost.** A pair that scrapes less often than every five minutes is interleaved where no step recurs: if the first replica has one sample, or if its steps vary by over 5 s.
 
 **The limit.** A sample with no neighbour within five minutes is still hidden for 200 s after a value of the first replica and 100 s before one, as in 0.3.0.
+Stray samples that happen to be evenly spaced read as slow scrapes. In 350 generated histories of three days, that hid 3 samples.
