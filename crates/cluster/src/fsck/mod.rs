@@ -1,6 +1,7 @@
 //! Checks a bucket against the promises, reading nothing else and writing nothing.
 
 mod logs;
+mod spares;
 
 use std::sync::Arc;
 
@@ -94,6 +95,7 @@ pub async fn fsck(
     let Some(map) = report.note(Map::decode(&object.bytes))? else { return Ok(report) };
     report.generation = map.generation;
     report.note(evidence.check(&map))?;
+    report.check_spare_map(&bucket, &map).await?;
 
     report.check_each(&bucket, &layout::spares(), |bytes| Map::unframe(bytes).map(drop)).await?;
     for &(folder, check) in others {
@@ -135,9 +137,9 @@ impl Checker<'_> {
         loop {
             attempts += 1;
             let mut report = FsckReport { databases: 1, ..FsckReport::default() };
-            let Some(Stored { manifest, version, damage, .. }) = report.note(stored)? else {
-                return Ok(report);
-            };
+            let Some(found) = report.note(stored)? else { return Ok(report) };
+            report.check_copies(&self.bucket, (database.id, least_version), &found).await?;
+            let Stored { manifest, version, damage, .. } = found;
             let cure = |damage| format!("{damage} (its spare will do until it is next opened)");
             match damage {
                 Some(damage) => report.problems.push(cure(damage)),

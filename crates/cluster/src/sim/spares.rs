@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use tokio::time::sleep;
-use treering_core::Signal;
+use treering_core::{DatabaseId, Signal};
 
 use super::{
     chaos::hurried,
@@ -12,7 +12,10 @@ use super::{
     store::Client,
     toy,
 };
-use crate::{Config, Node, Scaling, Settings, SettingsChange, fsck, layout, protocol::view::nanos};
+use crate::{
+    Config, Node, Scaling, Settings, SettingsChange, fsck, layout, protocol::view::nanos,
+    store::Bucket,
+};
 
 impl Cluster {
     fn last_spare(&self) -> Bytes {
@@ -237,4 +240,50 @@ fn the_horizon_leads_no_further_for_a_cure_that_comes_late() {
             assert_eq!(cluster.audit(0).await, 10);
         });
     }
+}
+
+#[test]
+fn fsck_names_each_spare_that_is_gone() {
+    simulate(async {
+        let cluster = Cluster::start(49, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 1).await;
+        sleep(seconds(10)).await;
+        cluster.kill(0).await;
+        for (name, said) in [("0-0/manifest-spare", "0-0/manifest-spare"), ("spare/", "spare map")]
+        {
+            let spares = cluster.take_away(name);
+            assert!(cluster.problems().await.contains(said), "{name}");
+            cluster.put_back(spares);
+            assert_eq!(cluster.problems().await, "");
+        }
+        cluster.take_away("spare");
+        cluster.world.boot(0);
+        sleep(seconds(15)).await;
+        assert_eq!((cluster.audit(0).await, cluster.problems().await), (5, String::new()));
+    });
+}
+
+#[test]
+fn fsck_names_either_copy_of_a_base_that_is_lost() {
+    simulate(async {
+        let cluster = Cluster::start(50, 1, Config::new("")).await;
+        let (id, store) = (DatabaseId { epoch: 0, range: 0 }, &cluster.world.store);
+        cluster.send_now(Signal::Logs, 1).await;
+        cluster.kill(0).await;
+        let (mut manifest, folder) = (cluster.manifest(id).await, layout::segments(id));
+        let bucket = Bucket::data(Client::new(&cluster.world, None, true));
+        manifest.tables[0].files.write_base(&bucket, &folder, "base").await.unwrap();
+        store.tamper(&layout::manifest(id), Some(manifest.encode()));
+        for (path, sound) in store.find("segments/base") {
+            for damaged in [None, Some(sound.slice(1..))] {
+                store.tamper(&path, damaged);
+                assert!(cluster.problems().await.starts_with(&format!("object {path}")));
+            }
+            store.tamper(&path, Some(sound));
+        }
+        assert_eq!(
+            (cluster.objects_with("segments/base"), cluster.problems().await),
+            (2, String::new())
+        );
+    });
 }

@@ -111,9 +111,7 @@ impl FileSet {
     pub async fn resolve(&mut self, bucket: &Bucket, folder: &Path) -> Result<()> {
         let mut base = Ok(FileList::default());
         for name in &self.base_names {
-            let path = folder.clone().join(name.as_str());
-            let bytes = bucket.download(&path, None).await;
-            base = bytes.and_then(|bytes| layout::decode(BASE_MAGIC, &bytes, &path));
+            base = read_base(bucket, folder, name).await;
             if base.is_ok() {
                 break;
             }
@@ -122,6 +120,24 @@ impl FileSet {
         self.list = self.delta.apply(&self.base)?;
         Ok(())
     }
+
+    /// Fails unless every copy of its base is sound.
+    pub async fn check_base(&self, bucket: &Bucket, folder: &Path) -> Result<()> {
+        for (name, other) in self.base_names.iter().zip(self.base_names.iter().rev()) {
+            read_base(bucket, folder, name).await.map_err(|cause| match cause {
+                Error::Stale(_) | Error::Corrupt(_) => {
+                    Error::Corrupt(format!("{cause} (copy {folder}/{other} to it)"))
+                }
+                _ => cause,
+            })?;
+        }
+        Ok(())
+    }
+}
+
+async fn read_base(bucket: &Bucket, folder: &Path, name: &str) -> Result<FileList> {
+    let path = folder.clone().join(name);
+    layout::decode(BASE_MAGIC, &bucket.download(&path, None).await?, &path)
 }
 
 #[cfg(test)]
