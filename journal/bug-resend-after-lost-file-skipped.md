@@ -1,4 +1,4 @@
-# A line that was resent after its file was lost was acknowledged, and not stored (narrowed)
+# A line that was resent after its file was lost was acknowledged, and not stored
 
 **Found by** the outside test of the core. No release has it.
 
@@ -6,11 +6,12 @@
 
 **Cause.** A database [does not log a retry again](../docs/log.md#writing), and forgot what it had logged only at `accept-loss`.
 
-**Fix.** It also forgets at each flush for age.
+**Fix.** It notes each record's slot, and a flush of any kind forgets the records that it takes. Those that are queued, in flight or only in the log are still known.
 
-**Test.** `sim::damage::a_resend_is_stored_again_once_its_first_copy_has_been_flushed_for_its_age`, which failed before.
+**Test.** `sim::damage::a_resend_is_stored_again_once_its_first_copy_has_been_flushed_for_its_age` and `so_it_is_after_a_flush_for_size` fail without it.
+The model `repeats` loses a record without `ForgetFlushed`.
 
-**Cost.** A retry that spans such a flush crosses the link again.
+**Cost.** A retry of a record that has been flushed crosses the link again. In the simulation of `requests_that_time_out_and_come_again_are_not_logged_again`, PUTs take 6 s, so every
+request times out for 40 s. The log then takes 2.0 times the records' bytes with no flush, and 2.5, 4.0 and 3.5 times with flushes of 60, 20 and 5 kB. A real incident was not measured.
 
-**Still open** after a flush for size or memory. Those come every few seconds in an incident, so forgetting at each would let retries fill the link again. That was not measured.
-`known_issue_so_it_is_after_a_flush_for_size` is expected to fail.
+**The first fix** forgot everything at each flush for age, and nothing at one for size or memory, for fear of that cost. That left the bug open under load.

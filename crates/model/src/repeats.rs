@@ -15,6 +15,8 @@ enum Safeguard {
     OwnSlot,
     /// An owner that accepts a loss forgets what it has logged.
     Forget,
+    /// One that flushes forgets what it has flushed.
+    ForgetFlushed,
 }
 
 struct Repeats {
@@ -34,7 +36,7 @@ enum Slot {
 struct Request {
     is_repeat: bool,
     is_acknowledged: bool,
-    /// No loss has been accepted since it was sent.
+    /// No file has been lost, and no loss accepted, since it was sent.
     is_owed: bool,
 }
 
@@ -43,6 +45,8 @@ struct State {
     requests: Vec<Request>,
     slots: [Slot; REQUESTS + 1],
     is_recent: bool,
+    /// A file has the record.
+    is_flushed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -53,6 +57,8 @@ enum Step {
     Store(usize),
     Acknowledge(usize),
     Seal,
+    Flush,
+    LoseFile,
     /// By the heir if there is a seal, and else by the owner (`Database::accept_loss`).
     AcceptLoss,
 }
@@ -79,7 +85,8 @@ impl Model for Repeats {
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        steps.extend([Step::Age, Step::AcceptLoss]);
+        steps.extend([Step::Age, Step::Flush, Step::AcceptLoss]);
+        steps.extend(state.is_flushed.then_some(Step::LoseFile));
         steps.extend((state.requests.len() < REQUESTS).then_some(Step::Send));
         steps.extend((!state.is_sealed()).then_some(Step::Seal));
         for number in 0..state.requests.len() {
@@ -110,7 +117,19 @@ impl Model for Repeats {
                 };
             }
             Step::Seal => state.slots[end] = Slot::Seal,
+            Step::Flush => {
+                state.is_flushed |= last.slots[..end].contains(&Slot::Record);
+                state.slots[..end].fill(Slot::Empty);
+                let logged = last.requests.iter().rposition(|own| !own.is_repeat);
+                let forgets = holds(Safeguard::ForgetFlushed) && !last.is_sealed();
+                state.is_recent &= !(forgets && logged.is_some_and(|slot| slot < end));
+            }
+            Step::LoseFile => {
+                state.is_flushed = false;
+                state.requests.iter_mut().for_each(|request| request.is_owed = false);
+            }
             Step::AcceptLoss => {
+                state.is_flushed = false;
                 state.slots[..end].fill(Slot::Empty);
                 state.requests.iter_mut().for_each(|request| request.is_owed = false);
                 state.is_recent &= last.is_sealed() || !holds(Safeguard::Forget);
@@ -122,7 +141,8 @@ impl Model for Repeats {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(KEPT, |_, state: &State| {
-                state.slots[..state.end()].contains(&Slot::Record)
+                state.is_flushed
+                    || state.slots[..state.end()].contains(&Slot::Record)
                     || !state.requests.iter().any(|own| own.is_acknowledged && own.is_owed)
             }),
             Property::sometimes("a repeat is acknowledged", |_, state: &State| {
@@ -135,7 +155,9 @@ impl Model for Repeats {
 #[test]
 fn a_repeat_that_is_left_out_of_the_log_is_never_lost() {
     prove("repeats", Repeats { removed: None });
-    for safeguard in [Safeguard::InOrder, Safeguard::OwnSlot, Safeguard::Forget] {
+    for safeguard in
+        [Safeguard::InOrder, Safeguard::OwnSlot, Safeguard::Forget, Safeguard::ForgetFlushed]
+    {
         refute(safeguard, Repeats { removed: Some(safeguard) }, KEPT);
     }
 }

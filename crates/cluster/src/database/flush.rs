@@ -79,8 +79,7 @@ impl Database {
             tokio::select! {
                 biased;
                 () = self.state.until(is_urgent) => {}
-                // A resend must outlast the loss of this flush. Under load, its bytes matter more.
-                () = self.timed_turn(flush_at) => self.stream.forget_records(),
+                () = self.timed_turn(flush_at) => {}
             }
             // A successor is replaying these records, and will flush them itself.
             self.state.until(|state| !state.is_held).await;
@@ -137,6 +136,8 @@ impl Database {
     pub(super) async fn flush_with_gaps(&self, signal: Signal, mut gaps: Vec<Gap>) -> Result<()> {
         let index = signal as usize;
         let Frozen { position, sequence, has_records, caught_up } = self.freeze(index);
+        // A resend must outlast the loss of these files.
+        self.stream.forget_records_below(signal, position.slot);
         let held_at_freeze = self.memory_bytes.lock()[index];
         let (stem, files) = match has_records {
             true => self.write_frozen(self.tables[index].clone(), sequence).await?,

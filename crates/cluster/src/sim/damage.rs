@@ -522,8 +522,7 @@ fn a_resend_is_stored_again_once_its_first_copy_has_been_flushed_for_its_age() {
 }
 
 #[test]
-#[should_panic = "the resend is gone"]
-fn known_issue_so_it_is_after_a_flush_for_size() {
+fn so_it_is_after_a_flush_for_size() {
     let config = Config { flush_bytes: 10, ..Config::new("") };
     assert_eq!(simulate(resend_after_losing_the_flush(config)), 5, "the resend is gone");
 }

@@ -47,8 +47,8 @@ pub(crate) struct Landing {
 }
 
 enum Entry {
-    /// With about what it will take in its slot.
-    Record(Signal, Queued, usize),
+    /// With about what it will take in its slot, and its hash if repeats are left out.
+    Record(Signal, Queued, usize, Option<u128>),
     /// It takes no bytes. It still needs a slot, which only a writer that is not sealed out can store.
     Repeat(oneshot::Sender<()>),
     Release,
@@ -146,12 +146,18 @@ impl Queue {
         if hash.is_some_and(|hash| database.recent[signal as usize].note(hash, now)) {
             return self.entries.push_back((target, Entry::Repeat(record.waiter)));
         }
-        self.entries.push_back((target, Entry::Record(signal, record, bytes)));
+        self.entries.push_back((target, Entry::Record(signal, record, bytes, hash)));
         self.bytes += bytes;
     }
 
     pub fn forget_records(&mut self, target: Target) {
         self.databases.entry(target).and_modify(|database| database.recent = Default::default());
+    }
+
+    pub fn forget_records_below(&mut self, (target, signal): (Target, Signal), slot: u64) {
+        self.databases
+            .entry(target)
+            .and_modify(|own| own.recent[signal as usize].forget_below(slot));
     }
 
     pub fn close(&mut self, target: Target) {
@@ -190,7 +196,10 @@ impl Queue {
             let landing = landings.entry(target).or_insert(Landing { slot, ..Landing::default() });
             let database = self.databases.get_mut(&target).expect("it is kept until its release");
             match entry {
-                Entry::Record(signal, record, bytes) => {
+                Entry::Record(signal, record, bytes, hash) => {
+                    if let Some(hash) = hash {
+                        database.recent[signal as usize].place(hash, slot);
+                    }
                     landing.records[signal as usize].push(record);
                     database.unflushed[signal as usize].end = slot + 1;
                     taken += bytes;

@@ -86,6 +86,11 @@ impl Stream {
         self.log.queue.update(|queue| queue.forget_records(self.target));
     }
 
+    /// So are those of one signal's records before `slot`.
+    pub fn forget_records_below(&self, signal: Signal, slot: u64) {
+        self.log.queue.update(|queue| queue.forget_records_below((self.target, signal), slot));
+    }
+
     /// Takes records until the next tick, whose slot is then the last. A successor that is handed
     /// that slot catches the tick after, so that no write waits longer than usual.
     pub fn release(&self) {
