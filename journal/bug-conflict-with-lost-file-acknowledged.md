@@ -28,8 +28,13 @@ was undone for this case, so both are stored. `known_issue_an_heir_without_the_n
 the other it has only other series, and the sample must be stored. What is left in the bucket is the same. So it is stored, and hidden once the slot is back.
 `gaps::known_issue_a_sample_that_a_gap_contradicts_is_not_stored` is expected to fail.
 
-**Still open,** and wider than that proof: a gap in samples takes in the later slots of its log, and a table does not know of theirs either. Those can be read, so their samples of
-known series could be compared. That was not tried.
+The same holds for a series whose labels only the lost slot has: later slots give its ordinal, which fits any new series.
+
+**A gap's later slots** can be read, but a table did not know of their samples either. An opening now reads them, finds their series' labels, and defers a row that differs from one.
+An equal or new sample is stored. Matching by id would miss a series that has ended since, and deferring all of a gap's times would stop a lagging sender.
+`gaps::a_row_is_deferred_only_if_it_differs_from_a_sample_in_a_later_slot_of_a_gap`, and on a real node
+`lost_objects::a_second_value_for_a_sample_behind_a_lost_slot_is_not_acknowledged`, fail without it. While a gap in samples lasts, each opening reads its slots and the
+files of labels once more, and the owner keeps its samples in memory.
 
 **Two gaps.** The files of all restored gaps have the sequence 0. If two contradict each other, the one that is restored first wins, or the later if the first has been merged by then.
 Reads and merges order them alike: `gaps::no_compaction_changes_which_of_two_restored_gaps_wins` passed with no change.

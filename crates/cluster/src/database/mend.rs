@@ -9,6 +9,7 @@ use super::{
     Database,
     fill::is_sequential,
     manifest::{Gap, Manifest},
+    replay,
 };
 use crate::wal::{self, LogId, Record, Slot};
 
@@ -100,6 +101,25 @@ impl Database {
     async fn fetch(&self, signal: Signal, slot: &Slot) -> Result<Result<Vec<Record>>> {
         let found = wal::fetch(&self.cx.data, slot, Signal::ALL.map(|own| own == signal)).await?;
         Ok(found[signal as usize].clone())
+    }
+
+    /// Shows a table what can still be read of its gaps, so that it acknowledges nothing that they would hide.
+    pub(super) async fn withhold_gaps(&self, signal: Signal) -> Result<()> {
+        for gap in self.manifest().table(signal).unfilled_gaps() {
+            let slots = match gap.needed_slots(&self.cx.data, self.target.database).await {
+                Err(Error::Stale(_) | Error::Corrupt(_)) => continue,
+                slots => slots?,
+            };
+            let fetch = async |slot| {
+                let records = self.fetch(signal, &slot).await?.into_iter().flatten();
+                Result::<_>::Ok(Vec::from_iter(records.filter_map(|own| own.packed.open().ok())))
+            };
+            let records = stream::iter(slots).map(fetch).buffered(replay::SLOTS_AT_ONCE);
+            let (list, cause) = (gap.files.list().clone(), Error::Corrupt(gap.cause.clone()));
+            self.tables[signal as usize].withhold(list, records.try_concat().await?, cause).await?;
+            self.measure_memory();
+        }
+        Ok(())
     }
 
     /// Replays nothing while the slot that the gap names is still lost, so that a look is cheap.

@@ -8,7 +8,7 @@ use treering_core::{DatabaseId, Error, Result, Signal};
 use super::{
     Database, Replay, Shared,
     damage::is_damage,
-    fill::Replayed,
+    fill::{Replayed, is_sequential},
     handoff::Handed,
     lost_claims::restore_claims_before,
     manifest::{Spare, Stored},
@@ -154,6 +154,9 @@ impl Opening {
                 replayed.gaps.iter_mut().for_each(|gap| gap.bound_by(horizon));
                 database.flush_with_gaps(signal, replayed.gaps).await?;
             }
+        }
+        for signal in Signal::ALL.into_iter().filter(|&signal| is_sequential(signal)) {
+            database.withhold_gaps(signal).await?;
         }
         if has_history && !is_direct {
             database.stream.hurry(database.cx.now().max(exclusive_from) + HURRY_FOR);

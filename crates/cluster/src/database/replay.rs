@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// A full log is over a thousand slots, and a round trip may take 200 ms.
-const SLOTS_AT_ONCE: usize = 512;
+pub(super) const SLOTS_AT_ONCE: usize = 512;
 /// A tick and a PUT, with room to spare.
 const RELEASE_WITHIN: Duration = Duration::from_millis(800);
 

@@ -5,7 +5,6 @@ use treering_core::{Error, Labels, Reason, Refusals};
 
 use super::{
     Staged, State, WARM_AT_ONCE,
-    chunks::decode,
     findings::Findings,
     generation::Generations,
     limit::{Claim, Claims, Life, Room},
@@ -18,7 +17,7 @@ use crate::{
     identity::pack_stored,
     life::Tick,
     part::{Labelled, ParsedPart, Row},
-    row::{Sample, take_histogram},
+    row::Sample,
 };
 
 /// A part's effect on the table.
@@ -358,19 +357,9 @@ impl State {
             Some((&frozen.chunks, frozen.chunks.reader().find(self.series.id(late[0].slot))?))
         });
         let active = (&all.active.chunks, self.series.tail(late[0].slot));
-        let (mut held, mut histograms, mut codes) = (Vec::new(), Vec::new(), Vec::new());
-        for (chunks, tail) in frozen.into_iter().chain([active]) {
-            chunks.copy(tail, &mut codes);
-            let float = |ms, value| held.extend(is_late(ms).then_some((ms, Sample::Float(value))));
-            let decoded = decode(&codes, chunks.base_ms(), float, |ms, mut cursor| {
-                if is_late(ms) {
-                    histograms.push((ms, Sample::Histogram(take_histogram(&mut cursor)?)));
-                }
-                Ok(())
-            });
-            decoded.expect("this table wrote the codes");
-        }
-        held.append(&mut histograms);
+        let both = frozen.into_iter().chain([active]);
+        let mut held =
+            Vec::from_iter(both.flat_map(|(chunks, tail)| chunks.samples(tail, is_late)));
         held.sort_unstable_by_key(|(time_ms, _)| *time_ms);
         held
     }

@@ -21,7 +21,7 @@ use super::{
 use crate::{
     codec::cursor::{Cursor, PADDING},
     id::Id,
-    row::{Code, Decoded},
+    row::{Code, Decoded, Sample, take_histogram},
     samples::Millis,
 };
 
@@ -110,6 +110,22 @@ impl Chunks {
 
     pub fn memory_bytes(&self) -> usize {
         self.segments.count() * size_of::<[Line; SEGMENT_LINES]>() + self.index.memory_bytes()
+    }
+
+    /// One series' samples, durable or not, at the times that are wanted.
+    pub fn samples(&self, tail: Tail, is_wanted: impl Fn(i64) -> bool) -> Vec<(i64, Sample)> {
+        let (mut floats, mut histograms, mut codes) = (Vec::new(), Vec::new(), Vec::new());
+        self.copy(tail, &mut codes);
+        let float = |ms, value| floats.extend(is_wanted(ms).then_some((ms, Sample::Float(value))));
+        let decoded = decode(&codes, self.base_ms(), float, |ms, mut cursor| {
+            if is_wanted(ms) {
+                histograms.push((ms, Sample::Histogram(take_histogram(&mut cursor)?)));
+            }
+            Ok(())
+        });
+        decoded.expect("a table wrote the codes");
+        floats.append(&mut histograms);
+        floats
     }
 
     pub fn reader(&self) -> ChunkReader<'_> {

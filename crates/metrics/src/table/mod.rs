@@ -23,6 +23,7 @@ mod recover;
 mod series;
 mod survey;
 mod unflushed;
+mod withheld;
 
 use std::{
     collections::VecDeque,
@@ -58,6 +59,7 @@ use recover::Names;
 use series::SeriesSet;
 use survey::Survey;
 pub use unflushed::{Detail, NewSeries, Reader, Unflushed};
+use withheld::Withheld;
 
 /// Few enough that what is asked for is still in the first-level cache when it is used.
 const WARM_AT_ONCE: usize = 64;
@@ -93,6 +95,8 @@ struct State {
     introduced: usize,
     losses: Losses,
     has_gap: bool,
+    /// One for each gap.
+    withheld: Vec<Withheld>,
     /// The times that the opening only assumed every series to have reached: those that lay ahead, or
     /// all if a recent file was lost. Their samples are nearly always new, so a lost file defers none.
     assumed: Millis,
@@ -161,7 +165,8 @@ impl SampleTable {
     }
 
     fn measure(&self, state: &State) {
-        let bytes = state.series.memory_bytes() + state.pasts.memory_bytes();
+        let withheld: usize = state.withheld.iter().map(Withheld::memory_bytes).sum();
+        let bytes = state.series.memory_bytes() + state.pasts.memory_bytes() + withheld;
         self.series_bytes.store(bytes, Ordering::Relaxed);
     }
 
@@ -204,6 +209,7 @@ impl SampleTable {
             findings.note_orphans(&survey, hidden);
         }
         findings.unsure.retain(|&row, _| !state.assumed.contains(part.rows[row as usize].time_ms));
+        state.note_withheld(part, &survey, findings);
         let admitted = state.admit(part, start_ms, (survey, findings), &generations);
         let share = f32::from_bits(self.share_to_introduce.load(Ordering::Relaxed));
         let introduce = state.choose_introductions(share, part, &admitted.slots);
@@ -315,6 +321,15 @@ impl Table for SampleTable {
         let mut state = self.state.lock();
         let skipped = log_bytes.min(MAX_UNFLUSHED_SERIES) as u32;
         (state.next_ordinal, state.has_gap) = (state.next_ordinal.saturating_add(skipped), true);
+    }
+
+    async fn withhold(&self, list: FileList, records: Vec<Bytes>, cause: Error) -> Result<()> {
+        let gap = GapTable::new(self.files.clone(), list);
+        let withheld = Withheld::read(gap, records, cause).await?;
+        let mut state = self.state.lock();
+        state.withheld.push(withheld);
+        self.measure(&state);
+        Ok(())
     }
 
     fn freeze(&self) {

@@ -128,6 +128,7 @@ async fn state_without(
         introduced: 0,
         losses,
         has_gap: false,
+        withheld: Vec::new(),
         assumed: Millis::EMPTY,
     };
     let sound = Vec::from_iter(list.iter().filter(|file| !state.losses.has(file)).cloned());

@@ -153,25 +153,31 @@ impl State {
         })
     }
 
+    pub fn hash_of(&self, part: &ParsedPart<'_>, series: usize, survey: &Survey) -> ShortHash {
+        match (survey.slots[series], part.labels_of(series)) {
+            (Some(slot), _) => {
+                ShortHash { prefix: part.series[series].prefix, check: self.series.hot(slot).check }
+            }
+            (None, Some(new)) => new.hash,
+            (None, None) => unreachable!("the series would be incomplete"),
+        }
+    }
+
     /// Notes that a row may be stored under an id that its series had before.
     fn doubt_past(&self, part: &ParsedPart<'_>, row: u32, partial: &Pasts, out: &mut Survey) {
         let Row { series, time_ms, .. } = part.rows[row as usize];
-        let question = match (out.slots[series as usize], part.labels_of(series as usize)) {
-            (Some(slot), _) => {
-                let (prefix, id) = (part.series[series as usize].prefix, self.series.id(slot));
-                let hash = ShortHash { prefix, check: self.series.hot(slot).check };
-                Question { family: id.family, hash, id: Some(id) }
-            }
-            (None, Some(new)) => Question { family: new.family, hash: new.hash, id: None },
-            (None, None) => unreachable!("the series would be incomplete"),
-        };
+        let (series, hash) = (series as usize, self.hash_of(part, series as usize, out));
+        let (id, new) =
+            (out.slots[series].map(|slot| self.series.id(slot)), part.labels_of(series));
+        let family = id.map(|id| id.family).or(new.map(|new| new.family)).unwrap_or_default();
+        let question = Question { family, hash, id };
         let whole = self.pasts.ids(question.hash, time_ms);
         let Some(ids) = whole.or_else(|| partial.ids(question.hash, time_ms)) else {
             return out.questions.push(question);
         };
         out.doubts.extend(ids.iter().map(|&id| Doubt { id, time_ms, row }));
         if whole.is_none() {
-            let group = part.labels_of(series as usize).map(|new| new.group);
+            let group = new.map(|new| new.group);
             let group = group.or(question.id.map(|id| id.group)).unwrap_or_default();
             let id = Id { family: question.family, group, ordinal: 0 };
             out.blind.push(Doubt { id, time_ms, row });

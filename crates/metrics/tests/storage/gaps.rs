@@ -6,7 +6,8 @@ use bytes::Bytes;
 use object_store::{ObjectStoreExt, memory::InMemory};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_core::{
-    Bounds, Engine, FileMeta, Files, KeySet, Phase, Query, Result, Shard, TimeRange, with_flushed,
+    Bounds, Engine, Error, FileMeta, Files, KeySet, Phase, Query, Result, Shard, TimeRange,
+    with_flushed,
 };
 use treering_metrics::MetricsEngine;
 
@@ -14,7 +15,7 @@ use crate::{
     Answer,
     churn::{HOUR_MS, flush, scrape},
     durability::Stepped,
-    losses::{Bucket, accept, compacted, conflicts, count, list, send_of},
+    losses::{Bucket, accept, compacted, conflicts, count, deferred, list, send_of},
     millis, read,
 };
 
@@ -205,6 +206,34 @@ async fn the_loss_of_a_whole_log_of_unknown_size_leaves_ids_for_new_series() {
     database.table.skip_ids(1 << 40);
     send_of(&database, 0..10, 1000).await;
     assert_eq!(count(&database, 0).await.unwrap(), (10, 10));
+}
+
+#[tokio::test]
+async fn a_row_is_deferred_only_if_it_differs_from_a_sample_in_a_later_slot_of_a_gap() {
+    for hours_since in [0, 5] {
+        let bucket = Bucket(Arc::new(InMemory::new()));
+        let first = bucket.open(&[]).await;
+        send_of(&first, 0..2, 1000).await;
+        flush(&first, 1).await;
+        let (then, lost) = (list(&first), send_of(&first, 0..3, 2000).await);
+        let later = vec![send_of(&first, 0..4, 3000).await, send_of(&first, 0..4, 4000).await];
+        let mut heir = bucket.open(&then).await;
+        heir.table.skip_ids(1000 + lost.len() as u64);
+        // The gap's series end meanwhile.
+        for hour in 1..=hours_since {
+            send_of(&heir, 9..10, hour * HOUR_MS).await;
+            flush(&heir, 1 + hour).await;
+            heir = bucket.open(&list(&heir)).await;
+        }
+        let slot = FileMeta { name: "the lost slot".into(), ..FileMeta::default() };
+        let cause = Error::Corrupt(slot.name.clone());
+        heir.table.withhold(then.into(), later, cause).await.unwrap();
+
+        let other = |pod, time_ms| scrape(pod..pod + 1, time_ms, 0.5);
+        let (repeat, new) = (scrape(1..2, 3000, 3000.0), [other(0, 3500), other(7, 3000)].concat());
+        let rows = [other(0, 3000), other(3, 3000), other(3, 4000), repeat, new].concat();
+        assert_eq!(deferred(&heir, &rows, &slot).await, [0, 1, 2], "{hours_since} hours");
+    }
 }
 
 #[tokio::test]

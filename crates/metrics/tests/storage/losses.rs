@@ -298,7 +298,7 @@ async fn labels_that_are_back_reveal_repeats_and_conflicts_again() {
 }
 
 /// The rows of a write that are deferred, which must all name a lost file. The rest are stored.
-async fn deferred(database: &Stepped, rows: &[crate::Row], lost: &FileMeta) -> Vec<u32> {
+pub async fn deferred(database: &Stepped, rows: &[crate::Row], lost: &FileMeta) -> Vec<u32> {
     let mut write = database.table.write(part(rows), Bounds::ALL, database);
     let refusals = loop {
         match futures::poll!(&mut write) {

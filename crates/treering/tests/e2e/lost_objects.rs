@@ -13,7 +13,7 @@ use crate::{
     harness::{
         Cluster, HTTP, eventually, get_json, now_millis, only_value, promql, signal, treering,
     },
-    senders::{count_all_signals, nanos, write_all_signals},
+    senders::{count_all_signals, nanos, remote_write, series, write_all_signals},
 };
 
 const PREFIX: &str = "store/treering/dev";
@@ -99,6 +99,21 @@ fn slots_that_are_restored_under_a_running_node_give_back_every_record() {
     assert_eq!(count_all_signals(url, now), [25, 25, 25 + 15]);
     let series = promql(url, r#"count(count by (id) (last_over_time({id=~".+"}[3d])))"#, now);
     assert_eq!(only_value(&series), 40.0);
+}
+
+#[test]
+fn a_second_value_for_a_sample_behind_a_lost_slot_is_not_acknowledged() {
+    let now = now_millis();
+    let (cluster, _) = lose_a_round(now);
+    let send = |millis, value| {
+        let sample = series(&[("__name__", "probe_4"), ("id", "25")], &[(millis, value)]);
+        let reply = remote_write(cluster.url(0), vec![sample]).send().unwrap();
+        (reply.status().as_u16(), reply.text().unwrap())
+    };
+    let then = now - 48 * HOUR_MILLIS;
+    let (status, text) = send(then, 2.0);
+    assert!(status == 503 && text.contains("/log/"), "{status} {text}");
+    assert_eq!([send(then, 1.0).0, send(then + 1, 2.0).0], [204; 2]);
 }
 
 #[test]
