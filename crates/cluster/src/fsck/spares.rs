@@ -34,8 +34,8 @@ impl FsckReport {
         stored: &Stored,
     ) -> Result<()> {
         if stored.spare_version.is_none() && has_been_spared(least_version) {
-            let (spare, manifest) = (layout::spare_manifest(id), layout::manifest(id));
-            self.problems.push(format!("object {spare} is missing (copy {manifest} to it)"));
+            let spare = layout::spare_manifest(id);
+            self.problems.push(format!("object {spare} is missing (copy its manifest to it)"));
         }
         let folder = layout::segments(id);
         for table in Signal::ALL.map(|signal| stored.manifest.table(signal)) {

@@ -134,6 +134,11 @@ pub fn check(history: &[Entry], damages: &Damages, report: &mut Report) {
         if problems.is_empty() && !is_clean {
             problems.push(output);
         }
+        // Nothing that is left gives the name of a deleted spare map.
+        let mut damaged = damages.between(entry.start_us, entry.end_us);
+        if damaged.any(|object| object.starts_with("spare/")) {
+            problems.retain(|problem| !problem.contains("has no spare map"));
+        }
         if let Some(problem) = problems.iter().find(|problem| !damages.are_named(entry, problem)) {
             report.flag(Violation::Damaged, entry, problem);
         }

@@ -382,6 +382,20 @@ fn fsck_names_the_objects_that_requests_name_and_no_sound_one() {
 }
 
 #[test]
+fn fsck_may_miss_a_spare_map_only_if_one_was_damaged() {
+    let after = |object: &str| {
+        let mut story = Story::new(Signal::Logs).then(Event::Damage(vec![object.into()]));
+        story.entries.last_mut().unwrap().end_us += 10_000_000;
+        story.then(Event::Fsck {
+            is_clean: false,
+            output: "problem: folder spare has no spare map".into(),
+        })
+    };
+    after("spare/map-1").breaks(&[]);
+    after("db/0-0/manifest-spare").breaks(&[Damaged]);
+}
+
+#[test]
 fn only_what_accept_loss_names_may_go_and_only_until_it_is_sent_again() {
     let later = Record { time_ms: NOW_MS + 1, ..B };
     let loss = |signal| Event::AcceptLoss {

@@ -126,7 +126,7 @@ impl FileSet {
         for (name, other) in self.base_names.iter().zip(self.base_names.iter().rev()) {
             read_base(bucket, folder, name).await.map_err(|cause| match cause {
                 Error::Stale(_) | Error::Corrupt(_) => {
-                    Error::Corrupt(format!("{cause} (copy {folder}/{other} to it)"))
+                    Error::Corrupt(format!("{cause} (copy {other} from its folder to it)"))
                 }
                 _ => cause,
             })?;
