@@ -64,5 +64,19 @@ Writing the model showed a hole in that: an heir that had loaded the manifest be
 
 A failover that waited for the coordinator's look would let one slow folder [hold up every database](bug-slow-manifest-stops-election.md).
 
-**Still open.** A node that starts after the failover has never seen the lease. If it claims while the coordinator still cannot read the dead owner's log, that log is not replayed.
-`known_issue_an_heir_that_starts_after_the_failover_awaits_the_look_for_a_lost_claim` shows it, as does the model's `known_issue_nor_if_the_heir_starts_just_after_the_failover`. Such an heir would have to read every log of the cluster, for each database.
+## If the heir starts after the failover
+
+Such a node had never seen the lease. If it claimed while the coordinator still could not read the dead owner's log, that log was never replayed.
+The test of this fix found a second way: with no heir for some minutes, the coordinator deleted that log, since no manifest listed it.
+
+**Fix.** The map that ends an unreported lease lists it, until a later owner has reported, and heirs and readers look through its holder's logs. The list follows the map's body,
+where 0.3.0 does not look, so the upgrade still rolls. No log is deleted that has records under a token that the map has had no report of.
+
+**Tests.** In `sim::lost_manifests`, `so_does_one_that_starts_after_the_failover` and `a_log_whose_claim_is_lost_is_kept_until_an_heir_comes`. Both lacked an acknowledged record before.
+The model `lost_claims` breaks without `ListLease`.
+
+**Cost.** About 15 bytes in the map for each such lease. A new node's takeover after a lease that was never used takes the four more round trips too.
+
+**Limits.** A coordinator of 0.3.0 drops the list. Past 16 holders of one database that all ended unreported, only the first and last eight are listed.
+
+Having a new node read every log of the cluster would need no list, but would slow every takeover that follows a start.

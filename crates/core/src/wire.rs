@@ -11,7 +11,12 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
 }
 
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
-    postcard::from_bytes(bytes).map_err(|error| {
+    take(bytes).map(|(value, _)| value)
+}
+
+/// Decodes a value, and returns what follows it.
+pub fn take<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8])> {
+    postcard::take_from_bytes(bytes).map_err(|error| {
         Error::Corrupt(format!("cannot decode {}: {error}", std::any::type_name::<T>()))
     })
 }

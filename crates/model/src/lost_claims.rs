@@ -14,9 +14,11 @@ enum Safeguard {
     /// An heir starts over if the manifest has lost a claim since it was loaded.
     StartOver,
     ReaderLooks,
+    /// The map lists the lease that has ended, as one that 0.3.0 writes does not.
+    ListLease,
 }
 
-/// When the heir's process started. A reader's is as old as the lease.
+/// When the heir's process started. The first two are safe even if the map does not list the lease. A reader's is as old as the lease.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Start {
     BeforeFailover,
@@ -125,7 +127,12 @@ impl LostClaims {
         match state.heir {
             Look::Due if has_started => state.load().map(Look::Loaded),
             Look::Loaded(loaded) if state.has_failed_over => {
-                let looks = self.start == Start::BeforeFailover && self.holds(Safeguard::HeirLooks);
+                let knows_lease = match self.start {
+                    Start::BeforeFailover => true,
+                    Start::AfterCoordinatorsLook => false,
+                    Start::AnyTime => self.holds(Safeguard::ListLease),
+                };
+                let looks = knows_lease && self.holds(Safeguard::HeirLooks);
                 Some(Look::Looked(if looks { state.restore(loaded) } else { loaded }))
             }
             Look::Looked(loaded) if loaded == state.manifest => {
@@ -214,16 +221,11 @@ fn a_claim_that_the_map_never_learnt_of_is_not_lost() {
     for (start, needed) in [
         (Start::BeforeFailover, &[HeirLooks, StartOver, ReaderLooks][..]),
         (Start::AfterCoordinatorsLook, &[NoteSpare, CoordinatorLooks]),
+        (Start::AnyTime, &[ListLease]),
     ] {
         prove(&format!("lost claims, {start:?}"), LostClaims { start, removed: None });
         for &safeguard in needed {
             refute(safeguard, LostClaims { start, removed: Some(safeguard) }, WHOLE);
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "no answer lacks the acknowledged record")]
-fn known_issue_nor_if_the_heir_starts_just_after_the_failover() {
-    prove("lost claims", LostClaims { start: Start::AnyTime, removed: None });
 }

@@ -1,6 +1,6 @@
 //! Leases that end before the map has learnt whether they were used.
 //!
-//! The map would forget them, and then accept a manifest from before their claims.
+//! The map accepts a manifest from before their claims, so it lists them for their heirs.
 
 use std::{sync::Arc, time::Duration};
 
@@ -22,10 +22,33 @@ const BEFORE_ELECTION: Duration = Duration::from_secs(3);
 /// Nothing waits for this.
 const IN_OFFICE: Duration = Duration::from_secs(60);
 const AT_ONCE: usize = 32;
+/// For each database. Holders that keep dying before they report must not bloat the map.
+const MOST_ENDED: usize = 16;
 
 fn unreported(map: &Map) -> impl Iterator<Item = (DatabaseId, Lease)> {
     let last = map.databases().filter_map(|own| Some((own.id, own.holding.leases().last()?)));
     last.filter(|&(id, lease)| is_unreported(map, id, lease.token))
+}
+
+/// Adds the unreported leases that `map` ends, and drops those that a later report has overtaken.
+pub(super) fn list_ended_leases(map: &mut Map, base: &Map) {
+    let mut ended = std::mem::take(&mut map.ended);
+    for database in base.databases() {
+        for lease in database.holding.leases().filter(|own| !map.grants(database.id, own.token)) {
+            let leases = ended.entry(database.id).or_default();
+            leases.retain(|earlier| earlier.member != lease.member);
+            leases.push(lease);
+        }
+    }
+    ended.retain(|&id, leases| {
+        leases.retain(|lease| map.holding(id).is_some() && is_unreported(map, id, lease.token));
+        // The first may be what keeps the others from opening it, and the last may have done so.
+        while leases.len() > MOST_ENDED {
+            leases.remove(MOST_ENDED / 2);
+        }
+        !leases.is_empty()
+    });
+    map.ended = ended;
 }
 
 impl Coordinator {

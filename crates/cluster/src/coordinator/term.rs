@@ -8,7 +8,7 @@ use tokio::time::timeout;
 use treering_core::{Result, Timestamp};
 
 use super::{
-    Coordinator,
+    Coordinator, claims,
     decided::Decided,
     janitor, leases,
     scaling::{self, Scaler},
@@ -213,6 +213,7 @@ impl Coordinator {
                 (roster.demands(&map).iter().sum::<f32>().ceil() as u32).clamp(1, MAX_RANGES);
             !commands.is_empty()
         })?;
+        claims::list_ended_leases(&mut map, &base);
         let mut epochs = map.epochs.iter().zip(&base.epochs);
         if map.epochs.len() != base.epochs.len()
             || !epochs.all(|(new, old)| new.is_held_like(old))

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use treering_core::{Error, Result, Timestamp};
 
 use super::{
-    Shared,
+    Shared, is_unreported,
     manifest::{Listed, Manifest, listed_logs},
 };
 use crate::{
@@ -177,10 +177,9 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
     };
     let noted = cx.view.until(|map| !listed.keys().any(|&id| is_behind(map, id)));
     let later = timeout(NOTED_WITHIN, noted).await.unwrap_or_else(|_| cx.view.map());
-    // The map lacks a waking for having been rolled back, or accepts manifests that list more logs.
+    // The map lacks a claim, which the manifest may have lost, or accepts manifests that list more logs.
     let may_be_needed = |Target { database, token }| {
-        matches!(map.holding(database), Some(Holding::Dormant(_)))
-            && map.least_version(database) < Manifest::first_version(token)
+        later.holding(database).is_some() && is_unreported(&later, database, token)
             || is_behind(&later, database)
     };
     for (log, garbage) in sealed.into_iter().filter(|(log, _)| !needed.contains(log)) {

@@ -28,21 +28,22 @@ pub(crate) fn is_unreported(map: &Map, id: DatabaseId, token: Token) -> bool {
 }
 
 /// The leases that this node has seen, for as long as its map would accept a manifest that lacks them.
+/// The map lists those that have ended too, unless a coordinator of 0.3.0 has written it.
 #[derive(Default)]
 pub(crate) struct Unreported(Mutex<BTreeMap<(DatabaseId, Token), MemberId>>);
 
-impl Unreported {
-    /// The holders of leases before `below` that `manifest` does not show to have been used.
-    fn suspects(&self, id: DatabaseId, manifest: &Manifest, below: Token) -> Vec<MemberId> {
-        // The look would mend much of what a stale owner overwrites.
-        if !safeguard::holds(Safeguard::ManifestToken) {
-            return Vec::new();
-        }
-        let all = self.0.lock();
-        let leases = all.range((id, Token(0))..(id, below));
-        let unclaimed = leases.filter(|((_, token), _)| !manifest.follows_claim_of(*token));
-        unclaimed.map(|(_, &member)| member).collect()
+/// The holders of leases before `below` that `manifest` does not show to have been used.
+fn suspects(cx: &Context, id: DatabaseId, manifest: &Manifest, below: Token) -> Vec<MemberId> {
+    // The look would mend much of what a stale owner overwrites.
+    if !safeguard::holds(Safeguard::ManifestToken) {
+        return Vec::new();
     }
+    let (map, seen) = (cx.view.map(), cx.unreported.0.lock());
+    let seen = seen.range((id, Token(0))..(id, below));
+    let seen = seen.map(|(&(_, token), &member)| Lease { member, token });
+    let leases = map.ended.get(&id).into_iter().flatten().copied().chain(seen);
+    let unclaimed = leases.filter(|own| own.token < below && !manifest.follows_claim_of(own.token));
+    unclaimed.map(|lease| lease.member).collect()
 }
 
 pub(crate) async fn keep_noting_leases(cx: Arc<Context>) {
@@ -69,7 +70,7 @@ pub(crate) async fn lacks_a_claim(
     id: DatabaseId,
     manifest: &Manifest,
 ) -> Result<bool> {
-    let suspects = cx.unreported.suspects(id, manifest, Token(u64::MAX));
+    let suspects = suspects(cx, id, manifest, Token(u64::MAX));
     if suspects.is_empty() {
         return Ok(false);
     }
@@ -84,7 +85,7 @@ pub(super) async fn restore_claims_before(
     heir: Target,
     stored: Stored,
 ) -> Result<Stored> {
-    let suspects = cx.unreported.suspects(heir.database, &stored.manifest, heir.token);
+    let suspects = suspects(cx, heir.database, &stored.manifest, heir.token);
     if suspects.is_empty() {
         return Ok(stored);
     }

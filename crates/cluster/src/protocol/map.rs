@@ -222,6 +222,10 @@ pub struct Map {
     pub(crate) exclusive: BTreeSet<(DatabaseId, Token)>,
     /// Oldest first, with consecutive ids. Empty only until the first coordinator has met its peers.
     pub epochs: Vec<Epoch>,
+    /// Each member's last lease that has ended, oldest first, while a manifest that lacks its claim
+    /// would be accepted. They follow the body, where a node of 0.3.0 does not look.
+    #[serde(skip)]
+    pub(crate) ended: BTreeMap<DatabaseId, Vec<Lease>>,
 }
 
 /// What a map says of one database.
@@ -267,6 +271,7 @@ impl Map {
             unheard: BTreeSet::new(),
             exclusive: BTreeSet::new(),
             epochs: Vec::new(),
+            ended: BTreeMap::new(),
         }
     }
 
@@ -390,7 +395,10 @@ impl Map {
     }
 
     pub(crate) fn encode(&self) -> Bytes {
-        layout::encode(layout::MAP_MAGIC, self)
+        match self.ended.is_empty() {
+            true => layout::encode(layout::MAP_MAGIC, self),
+            false => layout::encode(layout::MAP_MAGIC, &(self, &self.ended)),
+        }
     }
 
     /// Reads either format, and checks only the checksum.
@@ -399,7 +407,10 @@ impl Map {
             let old = layout::unframe(format1::MAP_MAGIC, bytes);
             return old.and_then(wire::decode::<format1::Map>).map(Self::from);
         }
-        layout::unframe(layout::MAP_MAGIC, bytes).and_then(wire::decode)
+        match layout::unframe(layout::MAP_MAGIC, bytes).and_then(wire::take)? {
+            (map, []) => Ok(map),
+            (map, ended) => Ok(Self { ended: wire::decode(ended)?, ..map }),
+        }
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {

@@ -339,20 +339,46 @@ fn so_does_one_whose_election_could_not_read_the_logs() {
     }
 }
 
-/// The map no longer has the lease, and the coordinator has yet to find what it was used for.
+/// It has never seen the lease in force, and the coordinator cannot find what that was used for.
 #[test]
-#[should_panic(expected = "lacks the acknowledged")]
-fn known_issue_an_heir_that_starts_after_the_failover_awaits_the_look_for_a_lost_claim() {
-    simulate(async {
-        let cluster = with_unreported_claim(0).await;
-        cluster.take_away("db/");
-        cluster.world.store.faults.lock().unreadable = Some("/log/".into());
-        sleep(seconds(10)).await;
-        cluster.world.boot(2);
-        sleep(seconds(10)).await;
-        cluster.world.store.faults.lock().unreadable = None;
-        cluster.assert_has_all_or_names_the_manifest(5).await;
-    });
+fn so_does_one_that_starts_after_the_failover() {
+    for (seed, unreadable_for) in (0..SEEDS).zip([10, 90].into_iter().cycle()) {
+        simulate(async {
+            let cluster = with_unreported_claim(seed).await;
+            cluster.take_away("db/");
+            cluster.world.store.faults.lock().unreadable = Some("/log/".into());
+            sleep(seconds(10)).await;
+            cluster.world.boot(2);
+            sleep(seconds(unreadable_for)).await;
+            cluster.world.store.faults.lock().unreadable = None;
+            cluster.assert_has_all_or_names_the_manifest(5).await;
+            let is_open = cluster.problems().await.is_empty();
+            assert_eq!(cluster.world.store.map().unwrap().ended.is_empty(), is_open);
+        });
+    }
+}
+
+#[test]
+fn a_log_whose_claim_is_lost_is_kept_until_an_heir_comes() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let cluster = with_unreported_claim(seed).await;
+            let world = &cluster.world;
+            sleep(seconds(20)).await;
+            let (older, roles) =
+                (world.store.find("0-0/manifest"), Roles { coordinator: false, ..Roles::ALL });
+            let writer = world.boot_with(1, Config { roles, ..Config::new("") });
+            cluster.send_now(Signal::Metrics, 1).await;
+            writer.kill();
+            cluster.put_back(older);
+            world.store.faults.lock().unreadable = Some("/log/".into());
+            sleep(seconds(90)).await;
+            world.store.faults.lock().unreadable = None;
+            sleep(seconds(600)).await;
+            world.boot(2);
+            cluster.assert_has_all_or_names_the_manifest(10).await;
+        });
+    }
 }
 
 #[test]
