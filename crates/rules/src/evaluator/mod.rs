@@ -39,7 +39,7 @@ const SEEK_CHECKPOINT_MS: i64 = 20_000;
 /// How often a query that fails for a passing reason is tried again.
 #[derive(Clone, Copy, PartialEq)]
 enum Patience {
-    /// Never, since another rule has just used up the group's.
+    /// Never, as when another rule has just used up the group's.
     Spent,
     /// After each of [`RETRY_WAITS`].
     Brief,
@@ -155,6 +155,10 @@ impl Evaluator {
                 continue;
             }
             let mut alerts = state.alerts.clone();
+            if is_removed || self.time_at(now) > time {
+                let ended = self.ended_since(state).await?;
+                Arc::make_mut(&mut alerts).retain(|labels, _| !ended.contains(labels));
+            }
             if is_removed {
                 let ceded = self.fired_by_others(state, self.stored.changed_ms).await?;
                 Arc::make_mut(&mut alerts).retain(|labels, _| !alert::is_among(labels, &ceded));

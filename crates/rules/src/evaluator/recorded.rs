@@ -9,7 +9,7 @@ use treering_promql::{Data, Timing};
 
 use super::{Evaluator, Patience};
 use crate::{
-    alert::{ALERT_METRICS, FOR_STATE_METRIC, NAME_LABEL},
+    alert::{ALERT_METRICS, Alert, FOR_STATE_METRIC, NAME_LABEL, is_among},
     catalog::Stored,
     checkpoint::{Checkpoint, RuleState, fingerprint},
     rule::number,
@@ -95,6 +95,26 @@ impl Evaluator {
         Ok(Some(foreign.map(|series| series.labels).collect()))
     }
 
+    /// Those of a rule's stored alerts that any evaluator has ended since. None if that cannot be told.
+    pub(super) async fn ended_since(&self, state: &RuleState) -> Result<HashSet<Labels>> {
+        let is_stored = |alert: &Alert| {
+            alert.is_firing() && alert.fired_at.map(|at| self.sample_time(at)) <= state.sampled_ms
+        };
+        let Some(last) = state.sampled_ms.filter(|_| state.alerts.values().any(is_stored)) else {
+            return Ok(HashSet::default());
+        };
+        let (now, name) = (self.ruler.now_millis().max(last), equal(NAME_LABEL, state.name()));
+        let (all, lookback) = (format!("ALERTS{{{name}, alertstate='firing'}}"), now - last + 1);
+        let text = format!("last_over_time({all}[{lookback}ms]) unless {all}");
+        let timing = Timing { lookback, ..Timing::instant(now) };
+        let Some(Data::Vector(ended)) = self.read_with(Patience::Spent, text, timing).await? else {
+            return Ok(HashSet::default());
+        };
+        let ended = HashSet::from_iter(ended.into_iter().map(|series| series.0));
+        let own = state.alerts.iter().filter(|own| is_stored(own.1) && is_among(own.0, &ended));
+        Ok(own.map(|(labels, _)| labels.clone()).collect())
+    }
+
     /// The newest of each group that has stored one since about `millis`. None if the query fails.
     pub(super) async fn checkpoints(
         &self,
@@ -117,7 +137,16 @@ impl Evaluator {
 
     /// `None` if the query itself fails, which must not stop the group.
     pub(super) async fn read(&self, text: String, timing: Timing) -> Result<Option<Data>> {
-        let answer = self.retrying(Patience::Brief, move |ruler, query| {
+        self.read_with(Patience::Brief, text, timing).await
+    }
+
+    async fn read_with(
+        &self,
+        patience: Patience,
+        text: String,
+        timing: Timing,
+    ) -> Result<Option<Data>> {
+        let answer = self.retrying(patience, move |ruler, query| {
             let text = text.clone();
             async move {
                 Ok(treering_promql::evaluate(&*ruler.config.backend, &query, &text, timing)

@@ -118,7 +118,7 @@ impl Evaluator {
         })
     }
 
-    /// Stops renewing the alerts that other groups have fired since their rules were removed. A
+    /// Stops renewing the alerts that other groups have fired or ended since their rules were removed. A
     /// deleted group that `is_finishing` still has its rules.
     pub async fn cede(&mut self, removed_ms: i64, is_finishing: bool) -> Result<()> {
         let now = self.ruler.now_millis();
@@ -132,7 +132,8 @@ impl Evaluator {
             let mut state = RuleState::default();
             (state.alerts, state.sampled_ms) = (Arc::new(alerts), known);
             let ceded = self.fired_by_others(&state, removed_ms).await?;
-            self.announcer.cede(id, |labels| alert::is_among(labels, &ceded));
+            let ended = self.ended_since(&state).await?;
+            self.announcer.cede(id, |own| alert::is_among(own, &ceded) || ended.contains(own));
         }
         self.cede_at = now + LOOK_EVERY_MS[0];
         Ok(())

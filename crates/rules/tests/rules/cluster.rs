@@ -43,6 +43,8 @@ pub struct Faults {
     pub cold_samples: AtomicBool,
     /// Reads of samples are refused as too many.
     pub refused_samples: AtomicBool,
+    /// Checkpoints are not stored, as if their node had died just before.
+    pub skipped_lines: AtomicBool,
     /// A query may hold only 6 MiB.
     pub little_memory: AtomicBool,
     /// Unless it is 0, nodes' time stands here until a clock that is 90 s slow passes it.
@@ -125,6 +127,9 @@ impl Sink for World {
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
         tokio::time::sleep(Duration::from_millis(300)).await;
         unless(&self.faults.writes)?;
+        if batch.signal() == Signal::Logs && self.faults.skipped_lines.load(Relaxed) {
+            return Ok(Refusals::default());
+        }
         self.local(batch.signal()).write(batch).await
     }
 }

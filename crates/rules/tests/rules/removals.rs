@@ -379,3 +379,20 @@ async fn an_alert_of_logql_that_was_never_stored_is_resolved_with_its_group() {
     cluster.wait(100).await;
     assert_eq!(cluster.alertmanager.firing(), NONE);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_does_not_fire_again_what_was_resolved_after_the_checkpoint() {
+    let mut cluster = Cluster::start(1).await;
+    let rules =
+        json!([{"alert": "Over", "expr": between(0, 30)}, {"alert": "On", "expr": "vector(1)"}]);
+    cluster.store("ns", &file([group("g", "2s", rules)])).await;
+    cluster.wait(20).await;
+    cluster.faults.skipped_lines.store(true, Relaxed);
+    cluster.wait(80).await;
+    assert_eq!(cluster.alertmanager.firing(), [ON]);
+    cluster.stop("a");
+    cluster.faults.writes.store(true, Relaxed);
+    cluster.start_node("a");
+    cluster.wait(10).await;
+    assert_eq!(cluster.alertmanager.firing(), [ON]);
+}
