@@ -79,11 +79,13 @@ pub fn total_bytes(alerts: &Alerts) -> usize {
     alerts.iter().map(|(labels, alert)| bytes(labels, &alert.annotations)).sum()
 }
 
-/// Lets the alerts that hold go on from when another rule, or a lost checkpoint, had them start.
+/// Lets the alerts that hold go on from when another rule, a preview or a lost checkpoint had them start.
 pub fn inherit(alerts: &mut Alerts, holding: &[Outcome], starts: &HashMap<Labels, i64>) {
     for Outcome { labels, .. } in holding {
-        if let Some(&active_at) = starts.get(labels) {
-            alerts.entry(labels.clone()).or_insert(Alert { active_at, ..Alert::default() });
+        if let Some(&active_at) = starts.get(labels)
+            && alerts.get(labels).and_then(Alert::state).is_none()
+        {
+            alerts.insert(labels.clone(), Alert { active_at, ..Alert::default() });
         }
     }
 }

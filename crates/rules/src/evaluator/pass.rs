@@ -3,7 +3,7 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use metrics::{counter, histogram};
 use tokio::time::Instant;
 use treering_core::{Error, Labels, METRIC_NAME, Result};
@@ -227,6 +227,10 @@ impl Evaluator {
             }
             alert::inherit(Arc::make_mut(&mut before), &outcomes, &starts);
         }
+        let starts = self.skipped_starts(id, pass.time);
+        if !starts.is_empty() {
+            alert::inherit(Arc::make_mut(&mut before), &outcomes, &starts);
+        }
         let after = alert::advance(&before, alerting, outcomes, pass.time);
         match self.check_room(&state.alerts, &after, pass.grown_bytes) {
             Ok(bytes) => pass.grown_bytes += bytes,
@@ -253,6 +257,16 @@ impl Evaluator {
         }
         state.alerts = Arc::new(after);
         Ok(Ok(()))
+    }
+
+    /// If times before this one are left out, only previews have seen which alerts began in them.
+    fn skipped_starts(&self, id: u64, time: i64) -> HashMap<Labels, i64> {
+        let has_skipped = self.state.time_ms < Some(time - self.stored.group.interval_ms());
+        let previewed =
+            self.preview.as_ref().filter(|_| has_skipped).and_then(|own| own.1.get(&id));
+        let alerts = previewed.into_iter().flat_map(|alerts| alerts.iter());
+        let active = alerts.filter(|(_, alert)| alert.state().is_some() && alert.active_at <= time);
+        active.map(|(labels, alert)| (labels.clone(), alert.active_at)).collect()
     }
 
     /// Returns what a rule's alerts grow by, if the node has room for that.

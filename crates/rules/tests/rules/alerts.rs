@@ -353,3 +353,18 @@ async fn rules_of_one_name_keep_their_own_alerts_when_they_change_places() {
     let starts = cluster.samples(r#"ALERTS_FOR_STATE{pod="0"}"#).await;
     assert!(starts.len() > 30 && starts.iter().all(|start| start.1 == starts[0].1), "{starts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_that_began_in_times_which_are_skipped_goes_on_firing() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([{"alert": "Long", "expr": between(100, 9999), "for": "4m"}]);
+    cluster.store("ns", &group("g", "1s", rules).to_string()).await;
+    cluster.wait(30).await;
+    cluster.faults.writes.store(true, Relaxed);
+    cluster.wait(330).await;
+    assert!(cluster.alertmanager.is_firing("Long"));
+    cluster.faults.writes.store(false, Relaxed);
+    cluster.wait(110).await;
+    assert_eq!(cluster.alertmanager.ended(), NONE);
+    assert_eq!(cluster.alerts().await[0]["state"], "firing");
+}

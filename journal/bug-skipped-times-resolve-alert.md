@@ -1,0 +1,13 @@
+# A group that skipped times resolved an alert that held
+
+**Found by** random renames, edits and outages in simulated time.
+
+**How it showed.** An alert with `for` began and fired while its group was behind. The group then left out times, resolved the alert, and began its `for` again.
+
+**Cause.** A group that is behind looks for new alerts at the present, but keeps those apart from its stored state. Only the times that it left out would have shown when the alert began.
+
+**Fix.** At the first time after a gap, an alert that holds takes its start from those looks.
+
+**Test.** `an_alert_that_began_in_times_which_are_skipped_goes_on_firing`, which failed before.
+
+**Cost.** None. A group that also moves to another node before that time still begins `for` again, since those looks are not stored.
