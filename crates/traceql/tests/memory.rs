@@ -4,6 +4,9 @@
 #[path = "api/server.rs"]
 mod server;
 
+use std::{sync::Arc, time::Duration};
+
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use peak_alloc::PeakAlloc;
 use prost::encoding::{bytes, fixed64};
 use serde_json::json;
@@ -220,4 +223,24 @@ async fn a_key_that_a_resource_repeats_is_not_read_that_often_for_each_span() {
             _ => server.local.compact(Phase::Closed).await.unwrap(),
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_that_are_small_only_when_compressed_are_not_all_read_at_once() {
+    let (_alone, mut server) = (ONE_AT_A_TIME.lock().await, Server::new().await);
+    for file in 0..32 {
+        let large = |n: u64| Span {
+            attributes: json!({ "text": format!("{n}{}", "a".repeat(50_000)) }),
+            ..span(1, 1 + 20 * file + n, 0, "a", "get")
+        };
+        server.write(&Vec::from_iter((0..20).map(large))).await;
+        server.local.flush().await.unwrap();
+    }
+    let config = ThrottleConfig { wait_get_per_call: Duration::from_secs(1), ..Default::default() };
+    let store = Arc::new(ThrottledStore::new(server.local.store().clone(), config));
+    server.limits.memory_bytes = 12 << 20;
+    let cold = || Server { local: server.local.through(store.clone()), ..server.clone() };
+    assert_eq!(cold().instant("{ span.text > `0` } | count_over_time()").await, 640.0);
+    let values = cold().json("/api/v2/search/tag/span.text/values", &[]).await;
+    assert_eq!(values["tagValues"].as_array().unwrap().len(), 20);
 }

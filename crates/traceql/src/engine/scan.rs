@@ -91,7 +91,7 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
     let (digest, mut running) = (Arc::new(digest), Evaluations::new(&shard.query, program));
     let (mut newest, mut unplanned, mut largest_batch) = (fold.newest_spans(), time, None);
     let mut width = if newest.is_some() { FIRST_WIDTH } else { MAX_WIDTH };
-    // Once a unit was not enough, steps that only wait for the bucket need not wait for each other.
+    // Once a unit was not enough, many are split at once, which takes little memory.
     let mut goes_far = false;
     while !unplanned.intersect(fold.wanted()).is_empty() {
         let search = running.program.search(unplanned.intersect(fold.wanted()));
@@ -104,18 +104,21 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
         units.into_iter().for_each(|unit| queue.push(Step { unit, state: State::Planned }));
         loop {
             let affordable = budget_spans / largest_batch.unwrap_or(EXPECTED_BATCH_SPANS);
-            let most = |step: &Step| match goes_far && step.is_light() {
+            let most = |step: &Step| match goes_far && matches!(step.state, State::Planned) {
                 true => MAX_WIDTH,
                 false => affordable.clamp(1, width),
             };
             while let Some(step) = queue.pop_if(|step| running.tasks.len() < most(step)) {
                 let Some(unit) = step.unit.within(fold.wanted()) else { continue };
                 let digest = digest.clone();
-                running.spawn(Step { unit, ..step }.take(newest), move |program, frame, next| {
-                    let has_spans = !frame.all_rows().is_empty();
-                    let part = has_spans.then(|| digest(frame, program.rows(frame, time)));
-                    Ok((part.transpose()?, next))
-                });
+                running.spawn(
+                    Step { unit, ..step }.take(newest, goes_far),
+                    move |program, frame, next| {
+                        let has_spans = !frame.all_rows().is_empty();
+                        let part = has_spans.then(|| digest(frame, program.rows(frame, time)));
+                        Ok((part.transpose()?, next))
+                    },
+                );
             }
             let Some((spans, (part, next))) = running.next().await? else { break };
             // Blocks that a split has found may well be enough, so they do not widen the scan.
@@ -153,16 +156,15 @@ struct Step {
 }
 
 impl Step {
-    fn is_light(&self) -> bool {
-        matches!(self.state, State::Planned) || self.unit.is_small()
-    }
-
     /// Splits the unit, or reads it or its `newest` spans, and returns the steps that are left of it.
-    async fn take(self, newest: Option<usize>) -> Result<(Spans, Vec<Self>)> {
+    async fn take(self, newest: Option<usize>, goes_far: bool) -> Result<(Spans, Vec<Self>)> {
         let steps = |units: Vec<_>, state| {
             Vec::from_iter(units.into_iter().map(|unit| Self { unit, state }))
         };
         match (self.state, newest) {
+            (State::Planned, _) if goes_far => {
+                Ok((Spans::default(), steps(self.unit.split_and_fetch().await?, State::Split)))
+            }
             (State::Planned, _) => {
                 Ok((Spans::default(), steps(self.unit.split().await?, State::Split)))
             }

@@ -8,7 +8,7 @@ use super::unit::{Candidate, Piece};
 use crate::summary::key_hull;
 
 /// A unit reads about this many spans.
-pub(super) const UNIT_SPANS: u64 = 128 << 10;
+const UNIT_SPANS: u64 = 128 << 10;
 /// Each unit of whole traces reads most blocks of its time, so there should be few of them.
 const WHOLE_TRACES_UNIT_SPANS: u64 = 512 << 10;
 /// A larger span counts as several.
@@ -16,7 +16,7 @@ const USUAL_SPAN_BYTES: u64 = 128;
 
 type Cut = (TimeRange, Piece);
 
-pub(super) fn weight(candidate: &Candidate) -> u64 {
+fn weight(candidate: &Candidate) -> u64 {
     let entry = candidate.stored.entry(candidate.block);
     let bytes = u64::from(entry.front.length) + u64::from(entry.values.length);
     u64::from(entry.spans).max(bytes / USUAL_SPAN_BYTES)

@@ -9,14 +9,11 @@ use std::collections::BTreeSet;
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
     future::{join_all, try_join_all},
-    stream::{self, FuturesOrdered},
+    stream,
 };
-use itertools::Itertools;
 use treering_core::{Charge, FileMeta, Matcher, Result, Snapshot, TimeRange, Timestamp};
 
-use super::{
-    Detail, Hits, Newest, Reader, Search, Spans, Unit, search::units, snapshots, split::UNIT_SPANS,
-};
+use super::{Detail, Hits, Newest, Reader, Search, Spans, Unit, search::units, snapshots};
 use crate::{
     Field, Filter, Place, Test, Values,
     head::{Subject, Wanted},
@@ -28,7 +25,6 @@ use crate::{
 };
 
 const PARALLEL_READS: usize = 32;
-/// Of any size. More are read at once only if together they are no larger than one may be.
 const PARALLEL_UNITS: usize = 4;
 /// Up to this many names or values are searched for one by one, through the indexes.
 const FEW_MISSING: usize = 128;
@@ -84,26 +80,6 @@ fn attribute(bytes: &[u8]) -> Option<Field> {
     Some(Field::new(Place::from_stored(place)?, String::from_utf8_lossy(key)))
 }
 
-/// Splits units together, into batches that may each be read at once. A failure keeps its unit's
-/// place, since the units before it may have enough.
-async fn batches(units: &[Unit]) -> Vec<Vec<Result<Unit>>> {
-    let split = join_all(units.iter().cloned().map(Unit::split)).await;
-    let (mut batches, mut spans) = (Vec::<Vec<_>>::new(), 0);
-    for unit in split.into_iter().flatten_ok() {
-        let own = unit.as_ref().map_or(0, Unit::weight);
-        spans += own;
-        let most = if spans <= UNIT_SPANS { PARALLEL_READS } else { PARALLEL_UNITS };
-        match batches.last_mut().filter(|last| last.len() < most) {
-            Some(last) => last.push(unit),
-            None => {
-                batches.push(vec![unit]);
-                spans = own;
-            }
-        }
-    }
-    batches
-}
-
 impl Listing<'_> {
     async fn run(&self) -> Result<Values> {
         let (mut snapshots, unflushed) = self.ask_heads().await?;
@@ -146,26 +122,33 @@ impl Listing<'_> {
             let databases = snapshots.iter().map(|snapshot| (snapshot.clone(), Spans::default()));
             let fields = &plan.search.fields[..];
             let detail = if fields.is_empty() { Detail::Whole } else { Detail::Fields(fields) };
-            for wave in units(&plan, databases, &[], self.time)?.chunks(PARALLEL_READS) {
-                for batch in batches(wave).await {
-                    let each = batch.into_iter().map(|unit| {
-                        let mut every_span = Newest::new(usize::MAX, Timestamp::MIN);
-                        async move { unit?.matches(detail, &mut every_span).await }.boxed()
-                    });
-                    let mut reads = FuturesOrdered::from_iter(each);
-                    while let Some(matches) = reads.try_next().await? {
-                        matches.iter().try_for_each(|hits| self.list(hits, fields, &mut found))?;
-                        if count(&found)? >= most.min(self.limit) {
-                            break 'scans;
-                        }
+            let units = units(&plan, databases, &[], self.time)?;
+            let (mut waves, mut split) = (units.chunks(PARALLEL_READS), Vec::new().into_iter());
+            loop {
+                // A failure keeps its place, since the units before it may have enough.
+                let Some(pieces) = split.next() else {
+                    let Some(wave) = waves.next() else { break 'scans };
+                    split =
+                        join_all(wave.iter().cloned().map(Unit::split_and_fetch)).await.into_iter();
+                    continue;
+                };
+                let each = pieces?.into_iter().map(|mut unit| {
+                    async move {
+                        unit.matches(detail, &mut Newest::new(usize::MAX, Timestamp::MIN)).await
                     }
-                    let count = found.values.len();
-                    if count > before && most - count <= FEW_MISSING {
+                    .boxed()
+                });
+                let mut reads = stream::iter(each.collect::<Vec<_>>()).buffered(PARALLEL_UNITS);
+                while let Some(matches) = reads.try_next().await? {
+                    matches.iter().try_for_each(|hits| self.list(hits, fields, &mut found))?;
+                    let count = count(&found)?;
+                    let are_few_missing =
+                        count > before && most.saturating_sub(count) <= FEW_MISSING;
+                    if count >= self.limit || are_few_missing {
                         continue 'scans;
                     }
                 }
             }
-            break;
         }
         Ok(found.values)
     }

@@ -2,7 +2,10 @@
 
 use std::{cmp::Reverse, ops::RangeInclusive, sync::Arc};
 
-use futures::future::try_join_all;
+use futures::{
+    FutureExt,
+    future::{join_all, try_join_all},
+};
 use itertools::Itertools;
 use treering_core::{Key, KeySet, Result, Snapshot, TimeRange, Timestamp};
 
@@ -22,7 +25,7 @@ use crate::{
 };
 
 const CLAIM_BYTES: usize = 16;
-const SMALL_SPANS: u64 = 2048;
+const FEW_BYTES: u64 = 256 << 10;
 
 /// A share of a search, which can be read in a task of its own.
 #[derive(Clone)]
@@ -83,6 +86,31 @@ impl Unit {
     pub async fn split(mut self) -> Result<Vec<Self>> {
         let Share::Files { .. } = self.share else { return Ok(vec![self]) };
         self.find_blocks().await?;
+        Ok(self.cut())
+    }
+
+    /// Like [`Self::split`], and brings what may match into the cache if that is little. Many units
+    /// can do this at once, where reading them might take any memory.
+    pub async fn split_and_fetch(mut self) -> Result<Vec<Self>> {
+        let Share::Files { .. } = self.share else { return Ok(vec![self]) };
+        self.find_blocks().await?;
+        if let Share::Blocks(Piece { blocks, .. }) = &self.share {
+            let entries = blocks.iter().map(|one| one.stored.entry(one.block));
+            let extents = entries.flat_map(|entry| [entry.front, entry.values, entry.dictionary]);
+            if extents.map(|extent| u64::from(extent.length)).sum::<u64>() <= FEW_BYTES {
+                let files = blocks.chunk_by(|a, b| a.stored.identity() == b.stored.identity());
+                let fetch = async |own: &[Candidate]| {
+                    let blocks = Vec::from_iter(own.iter().map(|one| one.block));
+                    // A read that needs them meets the failure again.
+                    drop(own[0].stored.fetch(&blocks, |_| true).await);
+                };
+                join_all(Vec::from_iter(files.map(|own| fetch(own).boxed()))).await;
+            }
+        }
+        Ok(self.cut())
+    }
+
+    fn cut(self) -> Vec<Self> {
         let (Self { plan, time, .. }, Share::Blocks(piece)) = (self.clone(), self.share) else {
             unreachable!()
         };
@@ -97,19 +125,7 @@ impl Unit {
             time,
             share: Share::Blocks(piece),
         });
-        Ok(units.sorted_by_key(|unit| Reverse(unit.time.end)).collect())
-    }
-
-    /// About how many spans it reads, once it is split.
-    pub(super) fn weight(&self) -> u64 {
-        let Share::Blocks(piece) = &self.share else { return split::UNIT_SPANS };
-        piece.blocks.iter().map(split::weight).sum()
-    }
-
-    /// Whether reading it takes little time and memory.
-    pub fn is_small(&self) -> bool {
-        let has_head = matches!(&self.share, Share::Blocks(Piece { head: Some(_), .. }));
-        !self.plan.search.whole_traces && !has_head && self.weight() <= SMALL_SPANS
+        units.sorted_by_key(|unit| Reverse(unit.time.end)).collect()
     }
 
     async fn find_blocks(&mut self) -> Result<()> {
