@@ -15,7 +15,7 @@ cores. A search then took 3.03 and 2.37 s, but failovers missed their targets to
 **Cause.** No handoff is waited for. A node that has just started has an empty cache, and a file takes about three round trips. A look-up that must scan read one file after another.
 A search read only as many at once as its memory would allow if all were large: four on a node of 1 GiB. That the search of 3.35 s was such a one is likely, but not shown.
 
-**Fix.** A look-up asks the indexes of 32 files at once, and reads up to 32 small units together. So does a search, once its first unit was not enough.
+**Fix.** A look-up asks the indexes of 32 files at once, and [fetches](bug-small-span-files-pass-query-memory.md) up to 32 small units together. So does a search, once its first unit was not enough.
 
 | One flush in each of 32 ranges, on an idle node with a store of 20 to 200 ms (one run each) | Before | After |
 | --- | --- | --- |

@@ -1,0 +1,13 @@
+# Reading small files of spans together failed queries that had fitted
+
+**Found by** a review of the fix for [cold trace queries](bug-cold-trace-queries-outwait-restart.md). No release had it.
+
+**How it showed.** A count over 32 files, each of 20 spans with 50 kB of text that compresses well, got 422 under a `--query-memory` of 12 MiB.
+
+**Cause.** A unit counted as small by its spans and its stored bytes, and up to 32 small ones were read at once. Stored bytes say nothing of what a unit takes once it is decoded.
+
+**Fix.** Up to 32 units are split at once, and each brings its blocks into the cache if they are under 256 KiB. They are then decoded only as many at a time as memory allows.
+
+**Test.** `files_that_are_small_only_when_compressed_are_not_all_read_at_once`, which failed before. The two tests of reading files together still pass.
+
+**Cost.** None known. If the cache drops those blocks before they are decoded, they are fetched twice.
