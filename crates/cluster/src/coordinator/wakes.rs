@@ -70,7 +70,9 @@ impl Sleepers {
                 self.shares.insert(database.id, report.resident_share);
             } else if database.holding == Holding::Dormant(Dormant::default()) {
                 self.shares.insert(database.id, 0.0);
-            } else if report.is_some_and(|own| !own.is_loading) {
+            } else if report.is_some_and(|own| {
+                !own.is_loading && !matches!(own.progress, Progress::Released(_))
+            }) {
                 self.shares.entry(database.id).or_default();
             }
         }

@@ -1,6 +1,6 @@
 //! The spare map, which can be copied over a map that is lost.
 //!
-//! A spare has no leases, so every database is opened anew, and its tokens are above any that the
+//! A spare has no leases, so every database is claimed anew, and its tokens are above any that the
 //! lost map can have granted. It is written after the map that it stands for. So a new epoch, a
 //! lower floor and a far horizon take effect only once a spare allows for them.
 

@@ -11,7 +11,7 @@ use super::{
     settings::retention,
     simulate, toy,
 };
-use crate::{Config, Scaling};
+use crate::{Config, Scaling, layout};
 
 const MEMORY_BYTES: u64 = 10_000_000;
 
@@ -217,5 +217,32 @@ fn a_gateway_without_the_bucket_passes_on_late_records() {
         let send = || clients.try_send(&blind, Signal::Logs, &records);
         assert!(send().await.is_ok() || send().await.is_ok());
         assert_eq!(cluster.audit(world.coordinator().unwrap().machine).await, 2);
+    });
+}
+
+#[test]
+fn the_cure_of_a_lost_map_loads_no_database_that_is_at_rest() {
+    simulate(async {
+        let (cluster, late) = with_history(MEMORY_BYTES * 3 / 10).await;
+        let store = &cluster.world.store;
+        let (_, spare) = store.find("spare/").pop().expect("there is a spare");
+        // The spare takes these for dormant. One is so again, and the other has a log.
+        store.faults.lock().unwritable = Some("spare/");
+        cluster.clients.send(Signal::Metrics, vec![late[3]]).await;
+        sleep(seconds(120)).await;
+        cluster.audit(0).await;
+        cluster.clients.send(Signal::Logs, vec![late[4]]).await;
+        store.tamper(&layout::map(), Some(spare));
+        store.faults.lock().unwritable = None;
+        for _ in 0..20 {
+            sleep(seconds(1)).await;
+            // Beside that one, the oldest and the live one.
+            let held: u64 = cluster.node(0).counters().memory_bytes.iter().sum();
+            assert!(held < MEMORY_BYTES, "{held}");
+        }
+        assert_eq!(cluster.total(|counters| counters.databases_owned), 3);
+        assert_eq!((cluster.audit(0).await, cluster.problems().await), (52, String::new()));
+        sleep(seconds(120)).await;
+        send_within_memory(&cluster, &late[5..], Signal::Metrics).await;
     });
 }

@@ -16,7 +16,7 @@ use treering_core::{Error, Result};
 use super::Writer;
 use crate::{
     Dormant, Holding, Lease,
-    database::{Database, Opening, explain},
+    database::{Database, Opening, claim_at_rest, explain},
     protocol::message::{Progress, Target},
     watched::Watched,
 };
@@ -150,6 +150,12 @@ impl Tenure {
     /// Opens the database and watches over it. Cancelled by `stop`.
     pub async fn run(self: Arc<Self>, writer: Arc<Writer>) {
         let life = async {
+            if let Some(dormant) = claim_at_rest(&writer.cx, self.target).await {
+                // In one step, or a report could call it open and empty.
+                let (error, progress) = (self.target.moved(), Progress::Released(dormant));
+                self.stage.update(|stage| *stage = Stage::Ended { error, progress });
+                return Ok(None);
+            }
             let database = match self.open(&writer).await {
                 Ok(database) => AbandonOnDrop(database),
                 Err(error) => return Err(explain(&writer.cx, self.target, error).await),

@@ -18,6 +18,8 @@ use treering_core::{Changes, FileMeta, Result, Signal, TimeRange, Timestamp, Wei
 use crate::{Dormant, Token, Usage, layout, wal::Source};
 
 const MAGIC: &layout::Magic = b"TRMANI\x02\x00";
+/// A version's low bits count one token's commits.
+const VERSION_BITS: u32 = 24;
 
 /// A place in the chain of a database's logs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -91,7 +93,12 @@ impl Manifest {
 
     /// Above every version that an earlier owner wrote, even in a manifest that is now lost.
     pub fn first_version(token: Token) -> u64 {
-        token.0 << 24
+        token.0 << VERSION_BITS
+    }
+
+    /// The token under which a version was written.
+    pub fn token_of(version: u64) -> Token {
+        Token(version >> VERSION_BITS)
     }
 
     /// Whether `token`, or a later one, has claimed it.
