@@ -7,7 +7,7 @@
 
 **Fix.** A segment has its own locator of traces, so an index only spares asking it. The lost file leaves an entry of size 0, and look-ups and
 listings ask the segments of that time themselves. So they do for a segment whose sequence is below every index file's. That mends a bucket in
-which the release before gave up the oldest index. If it gave up a later one, nothing in the list shows it, and `fsck` goes on failing.
+which the release before gave up the oldest index. If it gave up a later one, nothing in the list shows it.
 
 Building the index again would need a job that reads segments without replacing them, beside their own compactions.
 
@@ -23,4 +23,9 @@ too, so there are two and then four, and it gives up waiting. With four, and the
 Asking each segment whose times no index covers was considered too. It finds nothing once indexes have been merged across the hole, or if the lost file was
 one of a run: the list then looks like a sound one. Only asking every segment would do, which is what the index is there to avoid.
 
-**Still open** where the release before gave up a later index. `known_issue_a_segment_whose_later_index_left_no_tombstone_is_found` is expected to fail.
+**Where the release before gave up a later index,** only reading every segment's ids shows it, and `fsck` does that. It now says to run `accept-loss` on the segment that it names.
+The owner checks that segment against the index, and if it lacks a trace, adds one tombstone for all of the database's segments. Nothing is given up.
+`one_segment_that_fsck_names_gives_the_tombstone_that_all_such_lack` shows it. In a bucket that d01889f had left so, a real node found 24 of 40 traces before the command, and all after it.
+Each look-up then asks every such segment until it expires.
+
+**Still open** until that command is run. Doing it unasked would have every upgrade read all stored spans. `known_issue_a_segment_whose_later_index_left_no_tombstone_is_found` is expected to fail.

@@ -110,6 +110,16 @@ pub trait Engine: Send + Sync + 'static {
     fn tombstone(&self, _lost: &FileMeta) -> Option<FileMeta> {
         None
     }
+
+    /// The tombstone that a sound `file` of `list` needs, if an earlier release gave up another without one.
+    async fn missing_tombstone(
+        &self,
+        _files: &Files,
+        _list: &[FileMeta],
+        _file: &FileMeta,
+    ) -> Result<Option<FileMeta>> {
+        Ok(None)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

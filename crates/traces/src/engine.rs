@@ -21,7 +21,7 @@ use crate::{
     read::count_distinct,
     segment::directory::Directory,
     summary::{FLUSHED, INDEX, SEGMENT, Summary},
-    verify::verify_file,
+    verify::{is_unindexed, verify_file},
 };
 
 /// What a merge holds of each span, counted as its size where that is less.
@@ -149,6 +149,15 @@ impl Engine for SpanEngine {
 
     fn tombstone(&self, lost: &FileMeta) -> Option<FileMeta> {
         index::tombstone(lost)
+    }
+
+    async fn missing_tombstone(
+        &self,
+        files: &Files,
+        list: &[FileMeta],
+        file: &FileMeta,
+    ) -> Result<Option<FileMeta>> {
+        Ok(is_unindexed(files, list, file).await?.then(|| index::tombstone_of_all(list, file)))
     }
 }
 

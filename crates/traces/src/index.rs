@@ -18,7 +18,7 @@ use crate::{
     names::Names,
     segment::directory::Directory,
     source::gallop,
-    summary::{FLUSHED, INDEX, Summary},
+    summary::{FLUSHED, INDEX, Summary, key_hull},
     values::{put_integers, take_integers},
 };
 
@@ -188,6 +188,19 @@ pub(crate) fn tombstone(gone: &FileMeta) -> Option<FileMeta> {
     let is_needed = gone.kind == INDEX && !is_spare(gone);
     let summary = Summary { last_sequence: last_sequence(gone), ..Summary::default() };
     is_needed.then(|| summary.attach_to(FileMeta { size: 0, ..gone.clone() }))
+}
+
+/// A tombstone for all the segments of `list`, since nothing says which others lack an index as this one does.
+pub(crate) fn tombstone_of_all(list: &[FileMeta], unindexed: &FileMeta) -> FileMeta {
+    let name = format!("{}-index", unindexed.name);
+    let mut all = FileMeta { name, kind: INDEX, size: 0, records: 0, ..unindexed.clone() };
+    let mut last_sequence = 0;
+    for file in list.iter().filter(|file| file.level > 0) {
+        (all.keys, all.time) = (key_hull(all.keys, file.keys), all.time.hull(file.time));
+        all.sequence = all.sequence.min(file.sequence);
+        last_sequence = last_sequence.max(file.sequence);
+    }
+    Summary { last_sequence, ..Summary::default() }.attach_to(all)
 }
 
 /// The highest sequence that an index file points to, or zero if it does not say.

@@ -14,6 +14,23 @@ use crate::{
 
 /// The ids and times of about this many spans are checked at a time.
 const BATCH_SPANS: u32 = 256 << 10;
+const UNINDEXED: &str = "one of its traces is missing from the trace index \
+    (if an index was given up, accept-loss of this file mends that, and loses nothing)";
+
+/// Whether a segment has a trace that no look-up would find.
+pub(crate) async fn is_unindexed(
+    files: &Files,
+    list: &[FileMeta],
+    file: &FileMeta,
+) -> Result<bool> {
+    if file.kind == INDEX || file.level == 0 {
+        return Ok(false);
+    }
+    match verify_file(files, list, file, Bounds::ALL).await {
+        Err(error) if error == files.blame(file, Error::Corrupt(UNINDEXED.into())) => Ok(true),
+        other => other.map(|()| false),
+    }
+}
 
 pub(crate) async fn verify_file(
     files: &Files,
@@ -77,7 +94,7 @@ pub(crate) async fn verify_file(
             if located.iter().map(|&(_, key)| key).collect::<HashSet<_>>().len() < due.len()
                 || due_blocks.iter().any(|block| found.binary_search(block).is_err())
             {
-                return fault("one of its traces is missing from the trace index");
+                return fault(UNINDEXED);
             }
             if let Some(spare) = spare
                 && look_up(files, spare, &due).await?.len() < due.len()

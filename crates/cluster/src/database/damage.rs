@@ -21,8 +21,12 @@ pub(crate) fn is_sound(object: &Path) -> Error {
 
 /// What became of an object that one signal needed.
 enum Verdict {
-    Sound { was_missed: bool },
+    Sound {
+        was_missed: bool,
+    },
     GivenUp(TimeRange),
+    /// It is sound, but needed another that was given up earlier.
+    Mended,
 }
 
 impl Database {
@@ -53,6 +57,12 @@ impl Database {
                     tracing::warn!(%database, %object, signal, "a loss has been accepted");
                     let times = format!("between {from} and {to} ms");
                     losses.push(format!("{signal} of database {database}, {times}"));
+                }
+                if let Some(Verdict::Mended) = verdict {
+                    let signal = signal.as_str();
+                    losses.push(format!(
+                        "nothing: all {signal} of database {database} are found again"
+                    ));
                 }
                 self.or_fail(self.write_spare().await)?;
                 goes_on = goes_on.clone().and(reopen_if_sequential(signal));
@@ -111,7 +121,7 @@ impl Database {
             return Ok(None);
         };
         match files.verify(file).await {
-            Ok(()) => return Ok(Some(Verdict::Sound { was_missed: false })),
+            Ok(()) => return self.add_missing_tombstone(signal, file).await.map(Some),
             Err(Error::Stale(_) | Error::Corrupt(_)) => {}
             Err(error) => return Err(error),
         }
@@ -127,6 +137,21 @@ impl Database {
         };
         self.or_fail(self.commit_repair(signal, Timestamp::MAX, let_go).await)?;
         Ok(Some(Verdict::GivenUp(file.time)))
+    }
+
+    async fn add_missing_tombstone(&self, signal: Signal, sound: &FileMeta) -> Result<Verdict> {
+        let (manifest, files) = (self.manifest(), self.cx.files(self.target.database));
+        let list = manifest.table(signal).files.list();
+        let Some(missing) = self.cx.engine(signal).missing_tombstone(&files, list, sound).await?
+        else {
+            return Ok(Verdict::Sound { was_missed: false });
+        };
+        let add = |next: &mut Manifest| {
+            let set = &mut next.tables[signal as usize].files;
+            set.set(set.list().iter().cloned().chain([missing]).collect());
+        };
+        self.or_fail(self.commit_repair(signal, Timestamp::MAX, add).await)?;
+        Ok(Verdict::Mended)
     }
 
     /// Writes a lost manifest and spare from memory. If the bucket has a manifest after all, it may

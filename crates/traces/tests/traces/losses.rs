@@ -291,17 +291,46 @@ async fn files_are_rewritten_without_their_expired_spans_and_names() {
     }
 }
 
-/// As d01889f left the list when it gave that index up.
-#[tokio::test]
-#[should_panic(expected = "stored traces are not found")]
-async fn known_issue_a_segment_whose_later_index_left_no_tombstone_is_found() {
+/// As d01889f left the list when it gave up the second and third of four indexes.
+async fn without_later_indexes() -> Database {
     let engine = SpanEngine { settled_bytes: 0, ..SpanEngine::default() };
     let mut database = Database { engine, ..Database::default() };
-    for first in [0, 100] {
+    for first in [0, 100, 200, 300] {
         database.flush(first..first + 100).await;
         database.run(engine.plan(&database.list, Phase::Closed).remove(0)).await;
     }
-    let later = database.of_kind(INDEX).remove(1);
-    database.list.retain(|file| *file != later);
-    assert_eq!(database.found(0..200).await.unwrap(), 200, "stored traces are not found");
+    let indexes = database.of_kind(INDEX);
+    database.list.retain(|file| !indexes[1..3].contains(file));
+    database
+}
+
+#[tokio::test]
+#[should_panic(expected = "stored traces are not found")]
+async fn known_issue_a_segment_whose_later_index_left_no_tombstone_is_found() {
+    let database = without_later_indexes().await;
+    assert_eq!(database.found(0..400).await.unwrap(), 400, "stored traces are not found");
+}
+
+#[tokio::test]
+async fn one_segment_that_fsck_names_gives_the_tombstone_that_all_such_lack() {
+    let mut database = without_later_indexes().await;
+    database.compact(None).await;
+    let (said, mut needy) = (database.verify().await.unwrap_err().to_string(), Vec::new());
+    for file in &database.list {
+        let missing =
+            database.engine.missing_tombstone(&database.files(), &database.list, file).await;
+        needy.extend(missing.unwrap().map(|missing| (file.name.clone(), missing)));
+    }
+    assert!(
+        needy.len() == 2 && said.contains(&needy[0].0) && said.contains("accept-loss"),
+        "{said}"
+    );
+    database.list.push(needy.remove(0).1);
+    for engine in [database.engine, SpanEngine::default()] {
+        database.engine = engine;
+        database.compact(None).await;
+        assert_eq!((database.found(0..400).await.unwrap(), database.services().await), (400, 4));
+        assert_eq!(database.verify().await.unwrap(), 400);
+    }
+    assert_eq!(database.engine.expire(&database.list, start_of(400)), []);
 }
