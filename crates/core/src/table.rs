@@ -7,11 +7,11 @@ use std::{any::Any, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::{future::BoxFuture, stream::BoxStream};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error, FileList, FileMeta, FileWriter, Files, Key, KeyRange, Query, Refusals, Result,
+    Batch, Error, FileList, FileMeta, FileWriter, Files, Key, KeyRange, Query, Refusals, Result,
     Selection, TimeRange, Timestamp,
 };
 
@@ -208,6 +208,21 @@ pub trait Table: Send + Sync + 'static {
     /// An epoch is coming: writes should ask for introductions until this share of the table's
     /// series, from 0 to 1, has had one (see [`Outcome::introduce`]).
     fn pace_introductions(&self, _share: f32) {}
+
+    /// The series that the epoch after this table's `epoch` must be told of, although no write has
+    /// asked for it. The batches serve only for [`Batch::introduce`].
+    fn quiet_series(&self, _epoch: u32, _: Round) -> BoxStream<'static, Result<Box<dyn Batch>>> {
+        Box::pin(futures::stream::empty())
+    }
+}
+
+/// When an owner introduces series itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Round {
+    /// While writes are still paced, for series that must be there before others.
+    Early,
+    /// Once writes ask for all introductions.
+    Last,
 }
 
 /// A table's unflushed records at one moment, in a type that only its own signal knows.
@@ -254,7 +269,7 @@ pub struct Outcome {
     #[serde(skip)]
     pub rest: Option<Bytes>,
     /// Positions, among the part's rows, of those whose series the next epoch should be told of,
-    /// so that they are not all new there at once. Only speed rests on it.
+    /// so that they are not all new there at once. No record rests on it.
     pub introduce: Vec<u32>,
 }
 

@@ -31,6 +31,7 @@ pub(crate) use collect::{
     keep_collecting_logs, keep_unpinning, seal_abandoned_logs, seal_dropped_logs,
 };
 pub(crate) use compaction::Compactor;
+use futures::{StreamExt, stream};
 pub(crate) use lost_claims::{
     Unreported, is_unreported, keep_noting_leases, lacks_a_claim, restore_lost_claims,
 };
@@ -43,7 +44,7 @@ pub(crate) use rest::claim_at_rest;
 pub(crate) use spares::add_missing_spares;
 use state::{State, TableState};
 use tokio_util::sync::CancellationToken;
-use treering_core::{Changes, Error, Query, Result, Selection, Signal, Table, View};
+use treering_core::{Batch, Changes, Error, Query, Result, Round, Selection, Signal, Table, View};
 
 use crate::{
     Dormant, Lane, Usage,
@@ -133,6 +134,11 @@ impl Database {
 
     pub fn pace_introductions(&self, share: f32) {
         self.tables.iter().for_each(|table| table.pace_introductions(share));
+    }
+
+    pub fn quiet_series(&self, round: Round) -> impl stream::Stream<Item = Result<Box<dyn Batch>>> {
+        let epoch = self.target.database.epoch;
+        stream::iter(self.tables.iter().map(move |own| own.quiet_series(epoch, round))).flatten()
     }
 
     /// Releases its log and flushes, so that the manifest alone holds every record.

@@ -1,14 +1,53 @@
-//! Tells the next epoch's databases of series that they will soon be sent, as writers ask.
+//! Tells the next epoch's databases of series that they will soon be sent.
 //!
-//! Nobody waits for an introduction or repeats one: a series that misses it is merely new later.
+//! Nobody waits for an introduction that a write's answer asks for, or repeats it: a series that misses
+//! it is merely new later. Those that this node's own tables hand over are sent until they are stored.
 
-use treering_core::{Batch, DatabaseId, Timestamp};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use super::{Gateway, bundle::Parcel, route::Split};
+use futures::{TryStreamExt, future::try_join_all};
+use tokio::time::Instant;
+use treering_core::{Batch, DatabaseId, Result, Round, Timestamp};
+
+use super::{Gateway, Part, bundle::Parcel, route::Split};
 use crate::{
-    protocol::message::{PartHead, Target},
+    Epoch, Map,
+    context::within,
+    protocol::{
+        message::{PartHead, Target},
+        timers::WRITE_DEADLINE,
+        view::nanos,
+    },
     wal::Packed,
 };
+
+/// The share of paced introductions at which the early round begins.
+const EARLY_FROM: f32 = 0.5;
+/// The last round is still tried for so long after a cutover, since its series come seldom.
+const LAST_UNTIL: Duration = Duration::from_secs(60);
+const BATCHES_AT_ONCE: usize = 8;
+
+/// One old range's rows go to a few new ones.
+fn parts(next: &Epoch, batch: &dyn Batch, rows: impl Iterator<Item = u32>) -> Vec<Part> {
+    let mut split = Split::new(next, 0);
+    rows.for_each(|row| split.add(row, batch.places()[row as usize].0));
+    let part = |(database, rows): (DatabaseId, Vec<u32>)| {
+        let encoded = Packed::of_rows(batch.introduce(&rows)?, rows.len());
+        let (oldest, newest) = (Timestamp::MAX, Timestamp::MIN);
+        Some(Part { database, rows, oldest, newest, encoded })
+    };
+    split.finish().filter_map(part).collect()
+}
+
+/// The round that a database has reached, and the epoch after its own.
+fn due_round(map: &Map, database: DatabaseId) -> Option<(Round, &Epoch)> {
+    let next = map.epoch(database.epoch + 1)?;
+    let share = map.share_to_introduce(next.start);
+    if share >= 1.0 || (next.start..next.start.plus_nanos(nanos(LAST_UNTIL))).contains(&map.time) {
+        return Some((Round::Last, next));
+    }
+    (share >= EARLY_FROM).then_some((Round::Early, next))
+}
 
 impl Gateway {
     /// Introduces some rows, which `database` has stored, to the epoch after its own.
@@ -24,19 +63,45 @@ impl Gateway {
         }
         let map = self.cx.view.map();
         let Some(next) = map.epoch(database.epoch + 1) else { return };
-        // One old range's rows go to a few new ones.
-        let mut split = Split::new(next, 0);
-        rows.for_each(|row| split.add(row, batch.places()[row as usize].0));
-        for (database, rows) in split.finish() {
+        for Part { database, newest, encoded, .. } in parts(next, batch, rows) {
             let Some(lease) = next.holdings[database.range as usize].leases().next() else {
                 continue;
             };
-            let Some(part) = batch.introduce(&rows) else { continue };
-            let part = Packed::of_rows(part, rows.len());
             let target = Target { database, token: lease.token };
-            let head = PartHead::new(target, batch, Timestamp::MIN, &part);
-            let parcel = Parcel { head, part: part.bytes, loose_rows: None, waiter: None };
+            let head = PartHead::new(target, batch, newest, &encoded);
+            let parcel = Parcel { head, part: encoded.bytes, loose_rows: None, waiter: None };
             self.outbox.post(&map, [(lease.member, parcel)]);
         }
+    }
+
+    /// Takes one database at a time, which bounds the labels that are held.
+    pub async fn keep_introducing(self: Arc<Self>) {
+        let mut done = BTreeMap::new();
+        loop {
+            let (map, open) = (self.cx.view.map(), self.writer.open_databases());
+            done.retain(|target: &Target, _| map.grants(target.database, target.token));
+            for (target, database) in open {
+                let due = due_round(&map, target.database);
+                let Some((round, next)) = due.filter(|due| done.get(&target) < Some(&due.0)) else {
+                    continue;
+                };
+                let send = async |batch: Box<dyn Batch>| self.deliver_all(next, &*batch).await;
+                let batches = database.quiet_series(round);
+                match batches.try_for_each_concurrent(BATCHES_AT_ONCE, send).await {
+                    Ok(()) => drop(done.insert(target, round)),
+                    Err(error) => {
+                        tracing::warn!(database = %target.database, %error, "introductions failed");
+                    }
+                }
+            }
+            self.cx.view.until(|newer| newer.generation > map.generation).await;
+        }
+    }
+
+    async fn deliver_all(&self, next: &Epoch, batch: &dyn Batch) -> Result<()> {
+        let parts = parts(next, batch, 0..batch.places().len() as u32);
+        let until = Instant::now() + WRITE_DEADLINE;
+        let all = try_join_all(parts.iter().map(|part| self.deliver(batch, part, None, until)));
+        within(WRITE_DEADLINE, "the next epoch's owners", all).await?.map(drop)
     }
 }

@@ -48,7 +48,7 @@ struct Parts {
     writer: Arc<Writer>,
     membership: Arc<Membership>,
     coordinator: Arc<Coordinator>,
-    gateway: Gateway,
+    gateway: Arc<Gateway>,
     reader: Arc<Reader>,
     was_ready: AtomicBool,
     _stop_on_drop: DropGuard,
@@ -102,8 +102,10 @@ impl Node {
         let membership = Arc::new(Membership::new(cx.clone(), writer.clone()));
         let coordinator = Arc::new(Coordinator::new(cx.clone(), membership.clone()));
         let reader = Arc::new(Reader::new(cx.clone(), writer.clone(), membership.clone()));
+        let gateway =
+            Arc::new(Gateway::new(cx.clone(), writer.clone(), membership.clone(), reader.clone()));
         let parts = Arc::new(Parts {
-            gateway: Gateway::new(cx.clone(), writer.clone(), membership.clone(), reader.clone()),
+            gateway: gateway.clone(),
             reader,
             was_ready: AtomicBool::new(false),
             _stop_on_drop: cx.stop.clone().drop_guard(),
@@ -126,6 +128,7 @@ impl Node {
         cx.spawn(Lane::Control, keep_noting_leases(cx.clone()));
         cx.spawn(Lane::Control, membership.keep_beating());
         cx.spawn(Lane::Control, writer.clone().keep_following_map());
+        cx.spawn(Lane::Flush, gateway.keep_introducing());
         cx.spawn(Lane::Flush, keep_unpinning(writer.shared.clone()));
         cx.spawn(Lane::Control, writer.keep_relieving_memory());
         if cx.config.roles.coordinator {

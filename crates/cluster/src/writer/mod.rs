@@ -24,7 +24,7 @@ use treering_core::{Bounds, DatabaseId, Error, Outcome, Result, Timestamp};
 use crate::{
     Lane, Map, Usage,
     context::{Context, within},
-    database::Shared,
+    database::{Database, Shared},
     protocol::{
         message::{LeaseReport, PartHead, Target},
         timers::{WRITABLE_FOR, WRITE_DEADLINE},
@@ -131,6 +131,11 @@ impl Writer {
 
     fn all_tenures(&self) -> Vec<Arc<Tenure>> {
         self.tenures.lock().by_target.values().cloned().collect()
+    }
+
+    pub fn open_databases(&self) -> Vec<(Target, Arc<Database>)> {
+        let open = |tenure: &Arc<Tenure>| Some((tenure.target, tenure.database()?));
+        self.all_tenures().iter().filter_map(open).collect()
     }
 
     /// Takes a part's share of the budget at once, and writes it when polled.

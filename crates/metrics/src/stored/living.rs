@@ -50,6 +50,16 @@ impl Living {
             (block.ids[row], block.label(block.row(row)[0]).1, hashes[row], first_ms)
         })
     }
+
+    /// The stored forms of some of them.
+    pub fn stored(&self, is_wanted: impl Fn(Id) -> bool) -> Vec<String> {
+        let stored = |&(row, _): &(usize, i64)| {
+            let mut stored = String::new();
+            self.dictionary.stored(row, &mut stored);
+            stored
+        };
+        self.rows.iter().filter(|own| is_wanted(self.dictionary.ids[own.0])).map(stored).collect()
+    }
 }
 
 /// The marks, about how many series live, and those series.

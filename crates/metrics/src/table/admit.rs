@@ -188,6 +188,7 @@ impl State {
             if is_awaited && claim.goes_on {
                 // An introduced series is not refused, but counts from its first sample.
                 out.claims.note(true);
+                self.series.hot_mut(slot).set(Hot::SENIOR, true);
             } else if tick > newest {
                 out.claims.make(&mut self.tenants, tenant, Some(claim))?;
             }
@@ -362,36 +363,5 @@ impl State {
             Vec::from_iter(both.flat_map(|(chunks, tail)| chunks.samples(tail, is_late)));
         held.sort_unstable_by_key(|(time_ms, _)| *time_ms);
         held
-    }
-
-    /// Returns a row of each series that gateways should introduce to the next epoch, while less
-    /// than `share` of them have been. Else all would be new there within one scrape interval.
-    /// Takes a part's series all together or not at all, since labels compress by their number.
-    pub fn choose_introductions(
-        &mut self,
-        share: f32,
-        part: &ParsedPart<'_>,
-        slots: &[Option<u32>],
-    ) -> Vec<u32> {
-        let mut rows = Vec::new();
-        let is_ahead = share < 1.0 && self.introduced as f32 >= share * self.series.count() as f32;
-        // Near its limit, a tenant's series that is passed over may find its place taken.
-        let is_nearly_full = |room: Room| room.left() <= room.series / 8;
-        if share <= 0.0
-            || part.rows.is_empty()
-            || is_ahead && !is_nearly_full(self.tenants.room(part.tenant, false, None))
-        {
-            return rows;
-        }
-        for (series, slot) in part.series.iter().zip(slots) {
-            if let Some(hot) = slot.map(|slot| self.series.hot_mut(slot))
-                && !hot.has(Hot::INTRODUCED)
-            {
-                hot.set(Hot::INTRODUCED, true);
-                rows.push(series.first_row);
-            }
-        }
-        self.introduced += if is_ahead { 0 } else { rows.len() };
-        rows
     }
 }

@@ -81,6 +81,8 @@ pub struct Room {
     pub shared: usize,
     /// How many it has.
     pub series: usize,
+    /// More are active than its own limit, which introductions can cause.
+    pub is_exceeded: bool,
 }
 
 impl Room {
@@ -186,7 +188,8 @@ impl SeriesLimit {
     fn room(&self, pool: Pool, tenant: &str, claim: Option<Claim>) -> Room {
         let (counts, none, no_series) = (self.counts.lock(), Counts::default(), Census::default());
         let Counts { total, by_tenant } = counts.get(&pool).unwrap_or(&none);
-        let mut room = Room { own: Room::UNBOUNDED, shared: Room::UNBOUNDED, series: 0 };
+        let mut room =
+            Room { own: Room::UNBOUNDED, shared: Room::UNBOUNDED, series: 0, is_exceeded: false };
         let census = by_tenant.get(tenant).unwrap_or(&no_series);
         if !census.is_raised_by(claim) {
             return room;
@@ -195,6 +198,7 @@ impl SeriesLimit {
         let seed = treering_core::Tenant::from_stored(tenant).seed();
         let limit = self.overrides.of(seed).series.unwrap_or(self.per_tenant).min(self.affordable);
         room.own = limit.saturating_sub(room.series);
+        room.is_exceeded = room.series > limit && census.present() > limit;
         if claim.is_some_and(|own| own.goes_on) {
             // It is in memory already, and must not end for what another tenant began meanwhile.
             return room;
@@ -291,6 +295,12 @@ impl Tenants {
             all.map(|own| *own.1 as usize).sum()
         });
         Room { shared: room.shared.max(forgotten), ..room }
+    }
+
+    /// Each tenant's, by its number, with idle series counted.
+    pub fn rooms(&mut self) -> Vec<Room> {
+        let names = Vec::from_iter(self.all.iter().map(|own| own.name.clone()));
+        names.iter().map(|name| self.room(name, false, None)).collect()
     }
 
     /// Notes a series that was forgotten as idle, though its sender may only be behind.

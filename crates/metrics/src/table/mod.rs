@@ -11,6 +11,7 @@ mod flush;
 mod gap;
 mod generation;
 mod index;
+mod introduce;
 mod limit;
 mod loss;
 mod message;
@@ -37,12 +38,12 @@ use std::{
 use arc_swap::{ArcSwap, ArcSwapOption};
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::{future::BoxFuture, stream::BoxStream};
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::timeout};
 use treering_core::{
-    Bounds, Error, FileList, FileMeta, FileWriter, Files, Log, Outcome, Query, Replay, Result,
-    Selection, Table, TimeRange, View,
+    Batch, Bounds, Error, FileList, FileMeta, FileWriter, Files, Log, Outcome, Query, Replay,
+    Result, Round, Selection, Table, TimeRange, View,
 };
 
 use crate::{part::ParsedPart, row::Sample, samples::Millis, stored::FetchBudget};
@@ -404,6 +405,10 @@ impl Table for SampleTable {
 
     fn pace_introductions(&self, share: f32) {
         self.share_to_introduce.store(share.to_bits(), Ordering::Relaxed);
+    }
+
+    fn quiet_series(&self, epoch: u32, round: Round) -> BoxStream<'static, Result<Box<dyn Batch>>> {
+        self.read_quiet(epoch, round)
     }
 
     fn memory_bytes(&self) -> usize {

@@ -57,6 +57,8 @@ impl Hot {
     pub const NEEDS_LABELS: u16 = 1 << 7;
     /// It may only have been introduced, and is counted apart until its next sample.
     pub const AWAITED: u16 = 1 << 8;
+    /// It was awaited, and has come.
+    pub const SENIOR: u16 = 1 << 9;
 
     #[inline]
     pub fn newest_ms(&self) -> i64 {

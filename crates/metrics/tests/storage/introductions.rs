@@ -3,10 +3,10 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{FutureExt, TryStreamExt};
 use treering_core::{
-    Batch, Bounds, Engine, Error, FileList, Key, KeyRange, KeySet, Outcome, Phase, Query, Shard,
-    Tenant, TimeRange,
+    Batch, Bounds, Engine, Error, FileList, Key, KeyRange, KeySet, Outcome, Phase, Query, Round,
+    Shard, Tenant, TimeRange,
 };
 use treering_metrics::{MetricsEngine, SeriesLimit, label_values};
 
@@ -184,36 +184,94 @@ async fn an_introduced_series_counts_toward_the_limit_only_from_its_first_sample
     }
 }
 
-/// Returns how many of 20 established series are refused after a cutover, beside a runaway.
-async fn refused_after_a_cutover(is_sent_in_the_notice: bool) -> u64 {
+/// A database of each of three epochs, on a writer that takes 100 series.
+async fn epochs() -> [Arc<Stepped>; 3] {
     let engine = MetricsEngine::new(SeriesLimit::new(1 << 30, Some(100)));
-    let (mut old, mut new) = (Stepped::new().await, Stepped::new().await);
-    for (epoch, database) in (0..).zip([&mut old, &mut new]) {
+    let mut all = [Stepped::new().await, Stepped::new().await, Stepped::new().await];
+    for (epoch, database) in (0..).zip(&mut all) {
         let table = engine.open(database.files.clone(), FileList::default()).await.unwrap();
         let database = Arc::get_mut(database).unwrap();
         (database.table, database.epoch) = (table, epoch);
     }
-    store(&old, &scrape(0..100, START_MS, 1.0)).await;
-    let early = send(&old, without_labels(0..20, START_MS + 1, 1.0)).await.0;
-    assert!(early.introduce.is_empty(), "no epoch is coming");
-    old.table.pace_introductions(0.3);
-    for pods in [20..60, 0..20].into_iter().take(1 + usize::from(is_sent_in_the_notice)) {
-        let outcome = send(&old, without_labels(pods.clone(), START_MS + 2, 1.0)).await.0;
-        if outcome.introduce == all(&pods) {
-            send(&new, introduction(pods)).await;
-        }
+    all
+}
+
+/// Writes some pods, and introduces those that the answer names.
+async fn relay([old, new]: [&Stepped; 2], pods: Range<i64>, time_ms: i64) {
+    let rows = send(old, without_labels(pods.clone(), time_ms, 1.0)).await.0.introduce;
+    send(new, batch(&Tenant::default(), &scrape(pods, 0, 0.0)).introduce(&rows).unwrap()).await;
+}
+
+/// Introduces the series that the old table hands over, and counts them.
+async fn hand_over([old, new]: [&Stepped; 2], round: Round) -> usize {
+    let (mut batches, mut count) = (old.table.quiet_series(old.epoch, round), 0);
+    while let Some(batch) = batches.try_next().await.unwrap() {
+        send(new, batch.introduce(&all(&(0..batch.places().len() as i64))).unwrap()).await;
+        count += batch.places().len();
     }
-    send(&new, part(&scrape(1000..1200, START_MS + 3, 1.0))).await;
-    send(&new, part(&scrape(0..20, START_MS + 4, 1.0))).await.0.refusals.count()
+    count
+}
+
+/// How many of 20 established series are refused, once a runaway has taken all the room.
+async fn refused_beside_a_runaway(database: &Stepped, time_ms: i64) -> u64 {
+    send(database, part(&scrape(1000..1200, time_ms, 1.0))).await;
+    send(database, part(&scrape(0..20, time_ms + 1, 1.0))).await.0.refusals.count()
 }
 
 #[tokio::test]
 async fn a_tenant_at_its_limit_has_its_series_introduced_ahead_of_the_pace() {
-    assert_eq!(refused_after_a_cutover(true).await, 0);
+    let [old, new, _] = epochs().await;
+    store(&old, &scrape(0..100, START_MS, 1.0)).await;
+    let early = send(&old, without_labels(0..20, START_MS + 1, 1.0)).await.0;
+    assert!(early.introduce.is_empty(), "no epoch is coming");
+    old.table.pace_introductions(0.3);
+    for pods in [20..60, 0..20] {
+        relay([&old, &new], pods, START_MS + 2).await;
+    }
+    assert_eq!(refused_beside_a_runaway(&new, START_MS + 3).await, 0);
 }
 
 #[tokio::test]
-#[should_panic = "established series were refused"]
-async fn known_issue_a_series_with_no_sample_in_a_cutovers_notice_keeps_its_place() {
-    assert_eq!(refused_after_a_cutover(false).await, 0, "established series were refused");
+async fn a_series_with_no_sample_in_a_cutovers_notice_keeps_its_place() {
+    let [old, new, _] = epochs().await;
+    store(&old, &scrape(0..10, START_MS, 1.0)).await;
+    flush(&old, 1).await;
+    store(&old, &scrape(10..80, START_MS, 1.0)).await;
+    assert_eq!(hand_over([&old, &new], Round::Last).await, 0, "its tenant has room");
+    store(&old, &scrape(80..100, START_MS, 1.0)).await;
+    old.table.pace_introductions(0.3);
+    relay([&old, &new], 20..60, START_MS + 2).await;
+    assert_eq!(hand_over([&old, &new], Round::Early).await, 0);
+    assert_eq!(hand_over([&old, &new], Round::Last).await, 60);
+    assert_eq!(refused_beside_a_runaway(&new, START_MS + 3).await, 0);
+}
+
+#[tokio::test]
+async fn an_heir_that_has_had_no_write_hands_over_its_series() {
+    let [mut old, new, _] = epochs().await;
+    store(&old, &scrape(0..100, START_MS, 1.0)).await;
+    flush(&old, 1).await;
+    let (files, list) = (old.files.clone(), old.list.lock().clone());
+    let engine = MetricsEngine::new(SeriesLimit::new(1 << 30, Some(100)));
+    Arc::get_mut(&mut old).unwrap().table = engine.open(files, list).await.unwrap();
+    assert_eq!(hand_over([&old, &new], Round::Last).await, 100);
+    assert_eq!(refused_beside_a_runaway(&new, START_MS + 3).await, 0);
+}
+
+#[tokio::test]
+async fn what_a_runaway_gained_at_one_cutover_displaces_no_series_at_the_next() {
+    let [first, second, third] = epochs().await;
+    store(&first, &scrape(0..100, START_MS, 1.0)).await;
+    hand_over([&first, &second], Round::Last).await;
+    assert_eq!(refused_beside_a_runaway(&second, START_MS + 1).await, 0);
+    second.table.pace_introductions(0.3);
+    for pods in [1000..1100, 0..10] {
+        relay([&second, &third], pods, START_MS + 3).await;
+    }
+    assert_eq!(hand_over([&second, &third], Round::Early).await, 10);
+    second.table.pace_introductions(1.0);
+    relay([&second, &third], 1000..1100, START_MS + 4).await;
+    hand_over([&second, &third], Round::Last).await;
+    send(&third, part(&scrape(2000..2200, START_MS + 5, 1.0))).await;
+    assert_eq!(refused_beside_a_runaway(&third, START_MS + 5).await, 0);
 }

@@ -109,3 +109,26 @@ fn any_node_tells_each_tenants_use_and_who_was_refused() {
     let narrowed = get_json(url, "/api/v1/status/tsdb", &[("match[]", "rare")]);
     assert_eq!(narrowed["data"]["headStats"]["numSeries"], 100);
 }
+
+#[test]
+fn series_that_are_quiet_around_a_cutover_keep_their_places_beside_a_runaway() {
+    let settings = [("TREERING_TENANT_SERIES", "100"), ("TREERING_MAX_FUTURE", "10s")];
+    let cluster = Cluster::start(1, &settings);
+    let url = cluster.url(0);
+    let send = |name: &str, pods: usize| {
+        let one = |pod: usize| {
+            series(&[("__name__", name), ("pod", &pod.to_string())], &[(now_millis(), 1.0)])
+        };
+        deliver(remote_write(url, (0..pods).map(one).collect()))
+    };
+    assert_eq!([send("slow", 20).0, send("runaway", 300).0], [204, 400]);
+    treering(&["scale", "3", "--url", url]);
+    let status: Value =
+        serde_json::from_str(&treering(&["status", "--json", "--url", url])).unwrap();
+    let cutover = status["epochs"][1]["start"].as_i64().unwrap() / 1_000_000;
+    while now_millis() < cutover + 3000 {
+        assert_eq!(send("runaway", 300).0, 400);
+    }
+    eventually("the slow series' places", || (send("slow", 20).0 == 204).then_some(()));
+    assert_eq!(send("new", 1).0, 400);
+}
