@@ -23,3 +23,7 @@ and a step of up to 315 s is no gap.
 
 **The limit.** A sample with no neighbour within five minutes is still hidden for 200 s after a value of the first replica and 100 s before one, as in 0.3.0.
 Stray samples that happen to be evenly spaced read as slow scrapes. In 350 generated histories of three days, that hid 3 samples.
+
+**No rule can show those.** A first replica has samples at 10,000 and 12,000 s, and the second at 10,900 and 12,900 s. They may be strays in an outage of both, and then all four should show.
+Or the pair scraped every 2,000 s for a while, and showing all four counts it twice. The stored samples are the same, and a sample does not carry its interval. Matching on the replica label shows all.
+`lone::known_issue_stray_samples_that_are_evenly_spaced_fill_a_gap` is expected to fail.

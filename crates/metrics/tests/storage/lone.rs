@@ -59,3 +59,14 @@ async fn a_slow_pair_whose_scrapes_are_seconds_late_reads_as_its_first_replica()
         }
     }
 }
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn known_issue_stray_samples_that_are_evenly_spaced_fill_a_gap() {
+    let busy = |from: i64| (from..from + 600).step_by(60);
+    let first = Vec::from_iter(busy(0).chain([10_000, 12_000]).chain(busy(30_000)));
+    let second = Vec::from_iter(busy(20).chain([10_900, 12_900]).chain(busy(30_020)));
+    let shown = times(first, &second).await;
+    assert!(shown.contains(&10_000) && shown.contains(&12_000));
+    assert!(shown.contains(&10_900), "known issue: it is taken for a slow scrape");
+}
