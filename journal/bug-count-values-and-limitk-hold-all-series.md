@@ -13,4 +13,5 @@ the other values as they are. Otherwise values that all differ would take more m
 
 **Cost.** Such a query runs twice if it meets a damaged file, or a node of 0.3.0.
 
-**The limit.** Each distinct value takes a column of all steps, so `count_values` of counters over a long range can still get 422. `quantile` holds all its series.
+**The limit.** Each distinct value takes a column of all steps, so `count_values` of counters over a long range can still get 422. Those are the groups that it returns.
+`quantile` has [a fix of its own](bug-quantile-holds-all-points.md).

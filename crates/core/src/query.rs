@@ -15,6 +15,9 @@ use treering_budget::{Account, Rank, Task};
 
 use crate::{DatabaseId, Error, Result, Tenant, Timestamp};
 
+/// Other nodes, also older ones, name this limit only in their error's text.
+const OVER_MEMORY: &str = "(--query-memory)";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueryLimits {
     /// What one query may hold on one node.
@@ -232,7 +235,7 @@ impl Query {
         let held = usage.whole.held_bytes.fetch_add(bytes, Ordering::Relaxed).saturating_add(bytes);
         if held > self.limits.memory_bytes {
             return Err(Error::Limit(format!(
-                "the query needs more than {} MiB on one node (--query-memory): \
+                "the query needs more than {} MiB on one node {OVER_MEMORY}: \
                  narrow its selector or time range",
                 self.limits.memory_bytes >> 20
             )));
@@ -242,6 +245,11 @@ impl Query {
             usage.granted_bytes.fetch_add(bytes, Ordering::Relaxed);
         }
         Ok(())
+    }
+
+    /// Whether [`Self::charge`] gave an error, on any node.
+    pub fn is_over_memory(error: &Error) -> bool {
+        matches!(error, Error::Limit(cause) if cause.contains(OVER_MEMORY))
     }
 
     pub fn release(&self, bytes: usize) {

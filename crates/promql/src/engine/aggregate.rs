@@ -19,7 +19,7 @@ impl Engine<'_> {
         grouping: &Grouping,
         arguments: &[Expr],
         frame: Frame,
-    ) -> Result<Flow> {
+    ) -> Result<Vec<Series>> {
         let input = &arguments[arguments.len() - 1];
         let own =
             if matches!(reduction, Reduction::CountValues) { frame.with_buckets() } else { frame };
@@ -33,13 +33,13 @@ impl Engine<'_> {
         }
         let all = group(flow).await?;
         if frame.reads_names || !is_split_by_dropped_names(&all, grouping) {
-            return Ok(Flow::Vector(all));
+            return Ok(all);
         }
         // By default Prometheus has dropped the names by now, so they make one group. Where that
         // leaves two series equal it fails, and the groups stay as delayed removal makes them.
         match settle(self.vector(input, own).await?) {
-            Ok(nameless) => group(Flow::Vector(nameless)).await.map(Flow::Vector),
-            Err(_) => Ok(Flow::Vector(all)),
+            Ok(nameless) => group(Flow::Vector(nameless)).await,
+            Err(_) => Ok(all),
         }
     }
 

@@ -8,9 +8,10 @@ mod buckets;
 mod call;
 mod chain;
 mod info;
+mod pieces;
 mod relabel;
 
-use futures::{FutureExt, future::BoxFuture, future::try_join_all};
+use futures::{FutureExt, TryFutureExt, future::BoxFuture, future::try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use treering_core::{Backend, Error, Labels, Query, Result};
@@ -83,8 +84,8 @@ pub async fn evaluate(
 
     let engine =
         Engine { backend, query, timing, notes: Mutex::default(), pacer: Mutex::default() };
-    let data =
-        engine.answer(expr.bare(), Frame { grid, totals_only: false, reads_names: false }).await?;
+    let frame = Frame { grid, totals_only: false, reads_names: false, is_piece: false };
+    let data = engine.answer(expr.bare(), frame).await?;
     let notes = engine.notes.into_inner();
     let (warnings, infos) = notes.render(text).partition(|note| note.starts_with(WARNING));
     Ok(Answer { data, warnings, infos })
@@ -106,6 +107,8 @@ struct Frame {
     totals_only: bool,
     /// A label function will read its metric names, even those that are to be dropped.
     reads_names: bool,
+    /// A `quantile` around it takes a few steps at a time, and will take fewer if memory is short.
+    is_piece: bool,
 }
 
 impl Frame {
@@ -187,8 +190,11 @@ impl Engine<'_> {
                 self.call(*function, arguments, position, frame).boxed()
             }
             Kind::Chain(first, links) => self.chain(first, links, frame).boxed(),
+            Kind::Aggregate(_, Reduction::Quantile, grouping, arguments) => {
+                self.quantile_in_pieces(grouping, arguments, frame).map_ok(Flow::Vector).boxed()
+            }
             Kind::Aggregate(_, reduction, grouping, arguments) => {
-                self.aggregate(*reduction, grouping, arguments, frame).boxed()
+                self.aggregate(*reduction, grouping, arguments, frame).map_ok(Flow::Vector).boxed()
             }
             Kind::Negate(inner) => Box::pin(async move {
                 let operation =

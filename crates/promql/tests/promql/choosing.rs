@@ -1,4 +1,4 @@
-//! The aggregations that choose among series or count their values need no memory for all of them.
+//! The aggregations that choose among series, rank them or count their values need no memory for all of them.
 
 use treering_core::{Labels, Query, QueryLimits, Tenant, local::Local};
 use treering_promql::{Timing, evaluate};
@@ -43,6 +43,36 @@ async fn they_answer_where_their_series_do_not_fit() {
             "{text}: {answer:.200}"
         );
     }
+}
+
+#[tokio::test]
+async fn a_quantile_of_more_points_than_fit_is_exact() {
+    let local = store(&pods(4000, |pod, at| (pod * 7919 + at * at) % 1009), Layout::Flushed).await;
+    let timing = Timing::range(0, 3_000_000, 1000);
+    for text in [
+        "quantile by (zone) (0.9, m)",
+        "quantile by (__name__) (time() / 3000, m - m @ 2400)",
+        "quantile(0.5, quantile by (pod) (0.5, m))",
+        "max_over_time(quantile(0.5, rate(m[10m]))[1m:1s])",
+    ] {
+        let expected = ask(&local, text, timing, 1 << 30).await;
+        let answer = ask(&local, text, timing, 32 << 20).await;
+        assert!(
+            answer.starts_with("Matrix([Points") && answer == expected,
+            "{text}: {answer:.200}"
+        );
+    }
+    let too_many = ask(&local, "quantile by (pod) (0.5, m)", timing, 32 << 20).await;
+    assert!(too_many.contains("--query-memory"), "{too_many:.200}");
+}
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn known_issue_a_quantile_answers_where_one_step_of_its_series_does_not_fit() {
+    let local = store(&pods(100_000, |pod, _| pod), Layout::Flushed).await;
+    let at = async |text| ask(&local, text, Timing::instant(2_400_000), 8 << 20).await;
+    assert!(at("max(m)").await.starts_with("Vector([("));
+    assert!(!at("quantile(1, m)").await.contains("--query-memory"), "known issue");
 }
 
 #[tokio::test]

@@ -1,0 +1,83 @@
+//! Evaluates an aggregation a few steps at a time, where it must hold all its series and they do not fit.
+
+use std::{ops::Range, time::Duration};
+
+use parking_lot::Mutex;
+use treering_core::{Query, Result};
+use treering_eval::{Column, Grid, Grouping, Groups, Pacer};
+
+use super::{Engine, Frame};
+use crate::{
+    syntax::{Expr, Reduction},
+    values::{Series, Values, label_bytes},
+};
+
+/// After a piece that did not fit, the next are shorter by this factor.
+const SHORTER_BY: usize = 4;
+/// Its tasks free their memory only as they notice that they are cancelled.
+const RETRY_AFTER: Duration = Duration::from_millis(50);
+
+impl Engine<'_> {
+    /// Tries all steps at once first.
+    pub(super) async fn quantile_in_pieces(
+        &self,
+        grouping: &Grouping,
+        arguments: &[Expr],
+        frame: Frame,
+    ) -> Result<Vec<Series>> {
+        let steps = frame.grid.len;
+        let (mut done, mut length) = (0, steps);
+        // By whether they lose their names.
+        let mut joined = [(); 2].map(|()| Groups::<Values>::default());
+        loop {
+            let piece = done..steps.min(done + length);
+            let all = match self.piece(grouping, arguments, frame, piece.clone()).await {
+                Err(error) if Query::is_over_memory(&error) && length > 1 && !frame.is_piece => {
+                    length = length.div_ceil(SHORTER_BY);
+                    tokio::time::sleep(RETRY_AFTER).await;
+                    continue;
+                }
+                all => all?,
+            };
+            let weight = |own: &Series| label_bytes(&own.labels) + own.values.memory_bytes();
+            if length == steps {
+                self.query.charge(all.iter().map(weight).sum())?;
+                return Ok(all);
+            }
+            let mut pacer = Pacer::default();
+            for Series { labels, values: Values { floats, drops_name, .. } } in all {
+                let mut bytes = 0;
+                let whole = joined[usize::from(drops_name)].entry(&labels, || {
+                    let new = Values { drops_name, ..Values::absent(steps) };
+                    bytes = label_bytes(&labels) + new.memory_bytes();
+                    new
+                });
+                whole.floats[piece.clone()].copy_from_slice(&floats);
+                self.query.charge(bytes)?;
+                pacer.series(piece.len()).await;
+            }
+            done = piece.end;
+            if done == steps {
+                let all = joined.into_iter().flatten();
+                return Ok(all.map(|(labels, values)| Series { labels, values }).collect());
+            }
+        }
+    }
+
+    /// Frees all that it was charged, its result too.
+    async fn piece(
+        &self,
+        grouping: &Grouping,
+        arguments: &[Expr],
+        frame: Frame,
+        steps: Range<usize>,
+    ) -> Result<Vec<Series>> {
+        let (query, notes, pacer) = (&self.query.for_task(), Mutex::default(), Mutex::default());
+        let engine = Engine { query, notes, pacer, backend: self.backend, timing: self.timing };
+        let grid = Grid { start: frame.grid.time(steps.start), len: steps.len(), ..frame.grid };
+        let frame = Frame { grid, is_piece: frame.is_piece || grid != frame.grid, ..frame };
+        let all = engine.aggregate(Reduction::Quantile, grouping, arguments, frame).await?;
+        self.notes.lock().merge(engine.notes.into_inner());
+        Ok(all)
+    }
+}

@@ -1,0 +1,19 @@
+# `quantile` got 422 for points that it did not return (open in part)
+
+**Found by** comparing the manual with 0.3.0's, which says that an aggregation needs memory only for its groups. 0.3.0 has it too.
+
+**How it showed.** With 4,000 series, 3,001 steps and 32 MiB, `quantile by (zone) (0.9, m)` failed for memory.
+
+**Cause.** An exact quantile has no small state to merge, so the querier held every step of every series.
+
+**Fix.** If that does not fit, the aggregation is evaluated for a quarter of the steps at a time, then a sixteenth, and so on. Each piece frees what it held. Only the outermost
+`quantile` that is in pieces shortens them, or nested ones would multiply their attempts.
+
+The first attempt tried again at once. The failed piece's cancelled tasks still held their memory, so every shorter piece failed too. It now waits 50 ms.
+
+**Test.** `choosing::a_quantile_of_more_points_than_fit_is_exact`, which failed before.
+
+**Cost.** Such a query reads its series once for each piece, so it can reach its time limit where it got 422 at once. One that cannot fit at all is tried up to 11 times.
+
+**Still open.** One step of all series must fit, with their labels: `known_issue_a_quantile_answers_where_one_step_of_its_series_does_not_fit` is expected to fail.
+[LogQL's second reading](log-quantiles.md) would cure that. It needs a new task on the shards, and was not built.
