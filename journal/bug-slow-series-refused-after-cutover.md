@@ -1,22 +1,31 @@
-# After a cutover, a runaway takes the places of established series (open in part)
+# After a cutover, a runaway took the places of established series (fixed within the limit)
 
 **Found by** the outside test of limits. 0.3.0 has it too.
 
-**How it shows.** A tenant is at its limit, and a runaway metric goes on asking. After a cutover with 45 s of notice, series that came every 60 to 240 s were refused for good.
+**How it showed.** A tenant is at its limit, and a runaway metric goes on asking. After a cutover with 45 s of notice, series that came every 60 to 240 s were refused for good.
 
-**Cause.** The count is kept for each epoch, and a series keeps its place only if it is introduced. That takes a sample during the notice, which is two minutes, or less in a cluster's
+**Cause.** The count is kept for each epoch, and a series keeps its place only if it is introduced. That took a sample during the notice, which is two minutes, or less in a cluster's
 first ten. Introductions are paced, so even such a sample could be passed over.
 
-**Fix, of the second part.** A tenant within an eighth of its limit is not paced: `introductions::a_tenant_at_its_limit_has_its_series_introduced_ahead_of_the_pace`, which failed before.
+**Fix.** A tenant within an eighth of its limit is not paced. When the pace is over, the old owner reads the labels of that tenant's other active series, from memory and from its files, and
+introduces them itself, until that succeeds or a minute after the cutover. The parts are those that gateways send, so no format changes.
 
-**Cost.** That tenant's introductions come within one scrape interval.
+A runaway can gain a whole limit at a cutover, and the next epoch takes only one limit of introductions. So the series that the old epoch was itself told of go first.
 
-**Still open.** A series with no sample during the notice is new to the next epoch, and nothing there tells it from the runaway's. So the case that was found still shows.
-`known_issue_a_series_with_no_sample_in_a_cutovers_notice_keeps_its_place` is expected to fail. These were weighed, and not built:
-
-| Option | Why not |
+| Attempt | What failed |
 | --- | --- |
-| More room in an epoch's first hour | The runaway takes that too |
-| More room for small metrics alone | A runaway label is usually on an established metric, and runaway names would pass the limit |
-| The gateway asks the old database about each refused series | A runaway would keep the old epoch in memory for an hour |
-| The old owner introduces all its series itself | It would cure it. But their labels are in files, and the protocol has no such path between writers |
+| The owner's round alone | At a second cutover the runaway's series took all the introductions |
+| Only series that were introduced and then came go first | Two epochs began 15 s apart, and no slow series came between them. One that has not come now goes first for five minutes |
+| Every introduced series goes first (reasoned) | Those that are gone would displace live ones |
+| The pace runs from an epoch's announcement | With two epochs announced, the second's early round ran before the first had any series. It now runs from the first's start |
+
+**Tests.** `tenants::series_that_are_quiet_around_a_cutover_keep_their_places_beside_a_runaway` fails without the owner's rounds. `introductions.rs` has a takeover, and second cutovers.
+On one node with a limit of 5,000, all 2,000 quiet series were refused after each of two cutovers, and now none is.
+
+**Cost.** For a tenant near its limit, introductions come within one scrape interval, and each owner reads its files of living series once or twice. Labels of series that ended in the last hour
+are stored in the new epoch too. An owner of 0.3.0 sends nothing itself.
+
+**Still open.** If a cutover brings more than the tenant's limit to one writer, some series must go, and it is chance which. An outside test of the operator's tools met that by scaling in from three writers
+to one, and by lowering the limit. New ranges can also be less even than the old: on two nodes at their limits, up to 599 of 4,000 quiet series were refused at a second cutover. And an heir cannot tell
+which series a runaway gained. Taking all introductions would let a runaway gain a limit at every cutover, and no lower limit would ever hold.
+`known_issue_series_of_two_writers_keep_their_places_when_one_takes_all` and `known_issue_what_a_runaway_gained_displaces_no_series_after_a_takeover_and_a_cutover` are expected to fail.

@@ -311,7 +311,10 @@ impl Map {
     pub(crate) fn share_to_introduce(&self, end: Timestamp) -> f32 {
         let next = self.epochs.iter().rfind(|next| next.start == end && self.time < end);
         next.map_or(0.0, |next| {
-            let [passed, all] = [self.time, end].map(|to| to.0.saturating_sub(next.announced.0));
+            // An epoch may be announced before the one that it follows has any series.
+            let earlier = self.epochs.iter().map(|own| own.start).filter(|&start| start < end);
+            let from = earlier.fold(next.announced, Timestamp::max);
+            let [passed, all] = [self.time, end].map(|to| to.0.saturating_sub(from.0));
             (passed as f32 / all.max(1) as f32 / (1.0 - INTRODUCTIONS_LEAD)).clamp(0.0, 1.0)
         })
     }

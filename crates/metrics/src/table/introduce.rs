@@ -14,20 +14,35 @@ use itertools::Itertools;
 use treering_core::{Batch, LabelsRef, Result, Round, Tenant};
 
 use super::{
-    SampleTable, State,
-    ending::ACTIVE_MS,
-    generation::Generation,
-    limit::Room,
-    series::{Cold, Hot},
+    SampleTable, State, ending::ACTIVE_MS, generation::Generation, limit::Tenants, series::Hot,
 };
 use crate::{SampleBatch, id::Id, identity::unpack_stored, part::ParsedPart, stored};
 
 const SERIES_AT_ONCE: usize = 4096;
+/// For so long an introduced series that has not come is taken to be slow, and then to be gone.
+const AWAITED_FOR_MS: i64 = 300_000;
 
-impl Room {
-    /// A series that is passed over may then find its place taken.
-    fn is_nearly_full(self) -> bool {
-        self.left() <= self.series / 8
+/// How a tenant's series will fit in the next epoch.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fit {
+    Easily,
+    /// One that is passed over may find its place taken.
+    Barely,
+    /// With the awaited ones they pass its limit, so the seniors must go first.
+    NotAll,
+}
+
+impl Fit {
+    fn of(tenants: &mut Tenants, tenant: &str) -> Self {
+        let [room, awaited] =
+            [false, true].map(|is_awaited| tenants.room(tenant, is_awaited, None));
+        if room.is_exceeded || room.own < awaited.series {
+            Self::NotAll
+        } else if room.left() <= room.series / 8 {
+            Self::Barely
+        } else {
+            Self::Easily
+        }
     }
 }
 
@@ -46,12 +61,11 @@ impl State {
             return rows;
         }
         let is_ahead = share < 1.0 && self.introduced as f32 >= share * self.series.count() as f32;
-        let room = self.tenants.room(part.tenant, false, None);
-        if is_ahead && !room.is_nearly_full() {
+        let fit = Fit::of(&mut self.tenants, part.tenant);
+        if is_ahead && fit == Fit::Easily {
             return rows;
         }
-        // The next epoch may not take them all, so those that this one was told of go first.
-        let seniors_only = room.is_exceeded && share < 1.0;
+        let seniors_only = fit == Fit::NotAll && share < 1.0;
         for (series, slot) in part.series.iter().zip(slots) {
             if let Some(hot) = slot.map(|slot| self.series.hot_mut(slot))
                 && !hot.has(Hot::INTRODUCED)
@@ -67,22 +81,23 @@ impl State {
 
     /// The active series that no gateway was asked to introduce, of tenants that are short of room.
     fn quiet_ids(&mut self, round: Round) -> Vec<Id> {
-        let is_due = |room: Room| match round {
-            Round::Early => room.is_exceeded,
-            Round::Last => room.is_nearly_full(),
-        };
-        let are_due = Vec::from_iter(self.tenants.rooms().into_iter().map(is_due));
-        if !are_due.contains(&true) {
+        let fits =
+            self.tenants.names().iter().map(|own| Fit::of(&mut self.tenants, own)).collect_vec();
+        if fits.iter().all(|&fit| fit == Fit::Easily) {
             return Vec::new();
         }
-        let idle_ms = self.ending.now_ms.saturating_sub(ACTIVE_MS);
         let is_quiet = |&slot: &u32| {
-            let (hot, tenant) = (self.series.hot(slot), self.series.cold(slot).tenant);
-            !hot.has(Hot::INTRODUCED)
-                && hot.newest_ms() > idle_ms
-                && (round == Round::Last || hot.has(Hot::SENIOR))
-                && tenant != Cold::NO_TENANT
-                && are_due[tenant as usize]
+            let hot = self.series.hot(slot);
+            let idle_ms = self.ending.now_ms.saturating_sub(hot.newest_ms());
+            let is_awaited = hot.has(Hot::AWAITED);
+            let is_senior = hot.has(Hot::SENIOR) && (!is_awaited || idle_ms < AWAITED_FOR_MS);
+            let is_due = match (fits.get(self.series.cold(slot).tenant as usize), round) {
+                (Some(Fit::Barely), Round::Last) => true,
+                (Some(Fit::NotAll), Round::Last) => is_senior || !is_awaited,
+                (Some(Fit::NotAll), Round::Early) => is_senior,
+                _ => false,
+            };
+            is_due && idle_ms < ACTIVE_MS && !hot.has(Hot::INTRODUCED)
         };
         (0..self.series.count() as u32).filter(is_quiet).map(|slot| self.series.id(slot)).collect()
     }

@@ -297,10 +297,9 @@ impl Tenants {
         Room { shared: room.shared.max(forgotten), ..room }
     }
 
-    /// Each tenant's, by its number, with idle series counted.
-    pub fn rooms(&mut self) -> Vec<Room> {
-        let names = Vec::from_iter(self.all.iter().map(|own| own.name.clone()));
-        names.iter().map(|name| self.room(name, false, None)).collect()
+    /// In the order of their numbers.
+    pub fn names(&self) -> Vec<Arc<str>> {
+        self.all.iter().map(|own| own.name.clone()).collect()
     }
 
     /// Notes a series that was forgotten as idle, though its sender may only be behind.

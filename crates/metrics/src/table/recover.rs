@@ -202,9 +202,8 @@ impl State {
     pub fn enter_epoch(&mut self, epoch: u32) {
         self.tenants.epoch = Some(epoch);
         for slot in 0..self.series.count() as u32 {
-            if !self.series.hot(slot).has(Hot::SAMPLED) {
-                self.series.hot_mut(slot).set(Hot::AWAITED, true);
-            }
+            let hot = self.series.hot_mut(slot);
+            hot.set(if hot.has(Hot::SAMPLED) { Hot::SENIOR } else { Hot::AWAITED }, true);
             self.series.cold_mut(slot).since = self.series.life(slot).newest;
             self.series.count_in(&mut self.tenants, slot, 1);
         }

@@ -196,6 +196,13 @@ async fn epochs() -> [Arc<Stepped>; 3] {
     all
 }
 
+async fn take_over(old: &mut Arc<Stepped>) {
+    flush(old, 1).await;
+    let (files, list) = (old.files.clone(), old.list.lock().clone());
+    let engine = MetricsEngine::new(SeriesLimit::new(1 << 30, Some(100)));
+    Arc::get_mut(old).unwrap().table = engine.open(files, list).await.unwrap();
+}
+
 /// Writes some pods, and introduces those that the answer names.
 async fn relay([old, new]: [&Stepped; 2], pods: Range<i64>, time_ms: i64) {
     let rows = send(old, without_labels(pods.clone(), time_ms, 1.0)).await.0.introduce;
@@ -250,28 +257,72 @@ async fn a_series_with_no_sample_in_a_cutovers_notice_keeps_its_place() {
 async fn an_heir_that_has_had_no_write_hands_over_its_series() {
     let [mut old, new, _] = epochs().await;
     store(&old, &scrape(0..100, START_MS, 1.0)).await;
-    flush(&old, 1).await;
-    let (files, list) = (old.files.clone(), old.list.lock().clone());
-    let engine = MetricsEngine::new(SeriesLimit::new(1 << 30, Some(100)));
-    Arc::get_mut(&mut old).unwrap().table = engine.open(files, list).await.unwrap();
+    take_over(&mut old).await;
     assert_eq!(hand_over([&old, &new], Round::Last).await, 100);
     assert_eq!(refused_beside_a_runaway(&new, START_MS + 3).await, 0);
 }
 
+/// Takes a tenant whose runaway has filled the old epoch through a whole notice.
+async fn cut_over(both: [&Stepped; 2], sent: &[Range<i64>], time_ms: i64) {
+    for (share, round) in [(0.3, Round::Early), (1.0, Round::Last)] {
+        both[0].table.pace_introductions(share);
+        for pods in sent {
+            relay(both, pods.clone(), time_ms).await;
+        }
+        hand_over(both, round).await;
+    }
+    send(both[1], part(&scrape(2000..2200, time_ms + 1, 1.0))).await;
+}
+
 #[tokio::test]
 async fn what_a_runaway_gained_at_one_cutover_displaces_no_series_at_the_next() {
-    let [first, second, third] = epochs().await;
-    store(&first, &scrape(0..100, START_MS, 1.0)).await;
-    hand_over([&first, &second], Round::Last).await;
-    assert_eq!(refused_beside_a_runaway(&second, START_MS + 1).await, 0);
-    second.table.pace_introductions(0.3);
-    for pods in [1000..1100, 0..10] {
-        relay([&second, &third], pods, START_MS + 3).await;
+    for come_between in [0, 10, 20] {
+        let [first, second, third] = epochs().await;
+        store(&first, &scrape(0..100, START_MS, 1.0)).await;
+        hand_over([&first, &second], Round::Last).await;
+        send(&second, part(&scrape(1000..1200, START_MS + 1, 1.0))).await;
+        cut_over([&second, &third], &[1000..1100, 0..come_between], START_MS + 2).await;
+        assert_eq!(refused_beside_a_runaway(&third, START_MS + 5).await, 0, "{come_between}");
     }
-    assert_eq!(hand_over([&second, &third], Round::Early).await, 10);
-    second.table.pace_introductions(1.0);
-    relay([&second, &third], 1000..1100, START_MS + 4).await;
-    hand_over([&second, &third], Round::Last).await;
-    send(&third, part(&scrape(2000..2200, START_MS + 5, 1.0))).await;
-    assert_eq!(refused_beside_a_runaway(&third, START_MS + 5).await, 0);
+}
+
+#[tokio::test]
+async fn introduced_series_that_never_came_displace_none_at_the_next_cutover() {
+    let [first, second, third] = epochs().await;
+    store(&first, &scrape(500..600, START_MS, 1.0)).await;
+    hand_over([&first, &second], Round::Last).await;
+    let later_ms = START_MS + 600_000;
+    send(
+        &second,
+        part(&[scrape(0..20, later_ms, 1.0), scrape(1000..1200, later_ms, 1.0)].concat()),
+    )
+    .await;
+    cut_over([&second, &third], &[1000..1080, 0..10], later_ms + 1).await;
+    assert_eq!(refused_beside_a_runaway(&third, later_ms + 5).await, 0);
+}
+
+#[tokio::test]
+#[should_panic = "established series were refused"]
+async fn known_issue_what_a_runaway_gained_displaces_no_series_after_a_takeover_and_a_cutover() {
+    let [_, mut old, new] = epochs().await;
+    send(&old, introduction(0..20)).await;
+    assert_eq!(refused_beside_a_runaway(&old, START_MS).await, 0);
+    take_over(&mut old).await;
+    cut_over([&old, &new], &[1000..1100, 0..20], START_MS + 2).await;
+    let refused = refused_beside_a_runaway(&new, START_MS + 5).await;
+    assert_eq!(refused, 0, "established series were refused");
+}
+
+#[tokio::test]
+#[should_panic = "established series were refused"]
+async fn known_issue_series_of_two_writers_keep_their_places_when_one_takes_all() {
+    let ([own, new, _], [other, ..]) = (epochs().await, epochs().await);
+    for (old, pods) in [(&own, 20..120), (&other, 0..20)] {
+        store(old, &scrape(pods.clone(), START_MS, 1.0)).await;
+        old.table.pace_introductions(1.0);
+        relay([old, &new], pods, START_MS + 1).await;
+    }
+    store(&new, &scrape(20..120, START_MS + 2, 1.0)).await;
+    let refused = send(&new, part(&scrape(0..20, START_MS + 2, 1.0))).await.0.refusals.count();
+    assert_eq!(refused, 0, "established series were refused");
 }
