@@ -1,6 +1,6 @@
 # Reading small files of spans together failed queries that had fitted
 
-**Found by** a review of the fix for [cold trace queries](bug-cold-trace-queries-outwait-restart.md). No release had it.
+**Found by** a test of the fix for [cold trace queries](bug-cold-trace-queries-outwait-restart.md). No release had it.
 
 **How it showed.** A count over 32 files, each of 20 spans with 50 kB of text that compresses well, got 422 under a `--query-memory` of 12 MiB.
 

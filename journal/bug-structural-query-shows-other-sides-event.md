@@ -8,7 +8,8 @@
 
 **Test.** `a_span_is_not_grouped_by_an_event_that_only_the_other_side_asks_for`, which failed before.
 
-**Cost.** None known.
+**Second fix.** That left a span with one note, so it still showed the left side's event if that side was returned too (`&>`) or had `by` or an aggregate. An alternative of `||` that
+failed further on left its note as well. Each filter now keeps its own notes, and they go through the steps with the spans. A span that both sides return shows the left one's.
+`a_span_that_meets_several_filters_is_grouped_by_the_event_that_brought_it_out` failed before.
 
-**Still open.** A span has one note. So it can still show the left side's event if it meets both filters, and that side is returned too (`&>`), or itself has `by` or an aggregate of a field.
-A note for each set that a span is in was not tried. `known_issue_a_span_that_meets_both_sides_is_grouped_by_its_own_sides_event` is expected to fail.
+**Cost.** A query is charged 40 bytes a span for each filter on events or links.

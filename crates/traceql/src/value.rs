@@ -198,6 +198,10 @@ impl<'a> Value<'a> {
         self.quantify(!wanted, |own| Some(test(&own.as_text()?)? == wanted))
     }
 
+    pub fn is_shown_as(self, text: &str) -> bool {
+        self.quantify(false, |own| Some(own.to_string() == text))
+    }
+
     #[inline]
     fn quantify(self, every: bool, test: impl Fn(Value) -> Option<bool>) -> bool {
         let Self::Array(elements) = self else { return test(self) == Some(true) };

@@ -6,6 +6,7 @@ use treering_core::{Matcher, Result};
 use super::{
     Frame, Projection, Row, Source,
     frame::{At, Repeated},
+    notes::Notes,
     pushdown::is_root_test,
 };
 use crate::{
@@ -25,6 +26,7 @@ pub enum Node {
     Arithmetic(Arithmetic, Box<Node>, Box<Node>),
     Matches(Box<Node>, Matcher, bool),
     Exists(Box<Node>, bool),
+    Shown(Box<Node>, String),
 }
 
 impl Node {
@@ -48,6 +50,7 @@ impl Node {
                 Self::Matches(bind(operand)?.into(), pattern(text)?, *wanted)
             }
             Expr::Exists { operand, wanted } => Self::Exists(bind(operand)?.into(), *wanted),
+            Expr::Shown { operand, text } => Self::Shown(bind(operand)?.into(), text.clone()),
         })
     }
 
@@ -75,6 +78,7 @@ impl Node {
                 of(operand).matches(|text| frame.matches(pattern, text), *wanted)
             }
             Self::Exists(operand, wanted) => of(operand).is_nil() != *wanted,
+            Self::Shown(operand, text) => of(operand).is_shown_as(text),
         })
     }
 
@@ -89,6 +93,7 @@ impl Node {
             Self::Not(operand)
             | Self::Negate(operand)
             | Self::Matches(operand, ..)
+            | Self::Shown(operand, _)
             | Self::Exists(operand, _) => operand.sources(found),
             Self::Compare(_, left, right) | Self::Arithmetic(_, left, right) => {
                 left.sources(found);
@@ -149,19 +154,29 @@ impl Condition {
         })
     }
 
-    /// Keeps the rows that pass, which stay in rising order.
-    pub fn narrow(&self, frame: &Frame, rows: &mut Vec<Row>) {
+    pub fn makes_notes(&self) -> bool {
+        match &self.0 {
+            Test::All(list) | Test::Any(list) => list.iter().any(Self::makes_notes),
+            test => matches!(test, Test::EachItem(..)),
+        }
+    }
+
+    /// Keeps the rows that pass, which stay in rising order. Others may get notes too.
+    pub fn narrow(&self, frame: &Frame, rows: &mut Vec<Row>, notes: &mut Notes) {
         let span = |row| At { row, items: [None; 2] };
         match &self.0 {
             _ if rows.is_empty() || frame.is_abandoned() => rows.clear(),
             Test::Constant(true) => {}
             Test::Constant(false) => rows.clear(),
-            Test::All(list) => list.iter().for_each(|condition| condition.narrow(frame, rows)),
+            Test::All(list) => {
+                list.iter().for_each(|condition| condition.narrow(frame, rows, notes))
+            }
             Test::Any(list) => {
                 let mut failing = rows.clone();
                 for condition in list.iter().take_while(|_| !frame.is_abandoned()) {
-                    let mut passing = failing.clone();
-                    condition.narrow(frame, &mut passing);
+                    let (mut passing, mut own) = (failing.clone(), Notes::default());
+                    condition.narrow(frame, &mut passing, &mut own);
+                    notes.add(&own, &passing);
                     remove_sorted(&mut failing, &passing);
                 }
                 remove_sorted(rows, &failing);
@@ -185,18 +200,18 @@ impl Condition {
                 let found = itertools::iproduct!(items(counters[0]), items(counters[1]))
                     .map(|(event, link)| At { row, items: [event, link] })
                     .find(|&at| node.value(frame, at).is_true() || frame.is_abandoned());
-                found.map(|at| frame.note_match(at)).is_some()
+                found.map(|at| notes.note(at)).is_some()
             }),
         }
     }
 
-    /// Whether each row of the batch passes.
-    pub fn mask(&self, frame: &Frame) -> Vec<bool> {
+    /// Whether each row of the batch passes, and through what.
+    pub fn mask(&self, frame: &Frame) -> (Vec<bool>, Notes) {
         let mut rows: Vec<Row> = frame.all_rows().collect();
-        let mut mask = vec![false; rows.len()];
-        self.narrow(frame, &mut rows);
+        let (mut mask, mut notes) = (vec![false; rows.len()], Notes::default());
+        self.narrow(frame, &mut rows, &mut notes);
         rows.into_iter().for_each(|row| mask[row as usize] = true);
-        mask
+        (mask, notes)
     }
 }
 

@@ -10,7 +10,7 @@ use foldhash::{HashMap, HashSet};
 use treering_core::{Charge, Error, Matcher, Query, Result, budget::Refusal};
 use treering_traces::{self as traces, Place, Spans, Value as Stored};
 
-use super::{Row, tree::Forest};
+use super::{Row, notes::Notes, tree::Forest};
 use crate::{
     syntax::{AttributeScope, Field, Intrinsic},
     value::Value,
@@ -210,8 +210,8 @@ pub struct Frame<'a> {
     trace_of_row: OnceCell<Vec<u32>>,
     facts: OnceCell<Vec<TraceFacts>>,
     forest: OnceCell<RefCell<Forest>>,
-    /// The event and link through which a span matched, which are the ones to show or group by.
-    matched_items: RefCell<HashMap<Row, [Option<u32>; 2]>>,
+    /// On the spans that have come out of the pipeline.
+    notes: RefCell<Notes>,
 }
 
 impl<'a> Frame<'a> {
@@ -235,7 +235,7 @@ impl<'a> Frame<'a> {
             trace_of_row: OnceCell::new(),
             facts: OnceCell::new(),
             forest: OnceCell::new(),
-            matched_items: RefCell::default(),
+            notes: RefCell::default(),
         };
         if projection.numbers_every_trace {
             (0..spans.traces.len()).for_each(|trace| frame.with_tree(trace, |_| ()));
@@ -335,26 +335,14 @@ impl<'a> Frame<'a> {
         read(&forest)
     }
 
-    pub fn note_match(&self, at: At) {
-        let mut matched = self.matched_items.borrow_mut();
-        let kept = matched.entry(at.row).or_default();
-        *kept = [kept[0].or(at.items[0]), kept[1].or(at.items[1])];
+    pub fn keep_notes(&self, notes: &Notes, rows: &[Row]) {
+        self.notes.borrow_mut().add(notes, rows);
     }
 
-    /// Runs a test whose matches say nothing of the spans that are returned.
-    pub fn without_noting<T>(&self, test: impl FnOnce() -> T) -> T {
-        let noted = self.matched_items.take();
-        let outcome = test();
-        self.matched_items.replace(noted);
-        outcome
-    }
-
-    /// The span, with the event and link that matched, if any did.
+    /// The span, with the event and link through which it came out of the pipeline.
     #[inline]
     pub fn at(&self, row: Row) -> At {
-        let matched = self.matched_items.borrow();
-        let items = if matched.is_empty() { None } else { matched.get(&row).copied() };
-        At { row, items: items.unwrap_or_default() }
+        self.notes.borrow().at(row)
     }
 
     #[inline(always)]

@@ -2,6 +2,7 @@
 
 mod condition;
 mod frame;
+mod notes;
 mod pipeline;
 mod pushdown;
 mod scan;

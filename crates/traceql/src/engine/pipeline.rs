@@ -1,14 +1,14 @@
 //! Runs a pipeline. One that judges each span alone becomes a single condition, and needs no
 //! trace to be gathered. Any other runs trace by trace, on filters worked out for the whole batch.
 
-use std::{cell::RefCell, ops::Range, sync::Arc};
+use std::{cell::RefCell, sync::Arc};
 
 use foldhash::HashMap;
 use itertools::Itertools;
 use treering_core::{Charge, Result, TimeRange};
 use treering_traces::{Filter, Search};
 
-use super::{Condition, Frame, Projection, Row, condition::Node, pushdown};
+use super::{Condition, Frame, Projection, Row, condition::Node, notes::Notes, pushdown};
 use crate::{
     syntax::{Aggregate, Arithmetic, Comparison, Reducer, Relation, SetOp, Stage, Yield},
     value::{Datum, Literal, Value},
@@ -49,8 +49,6 @@ pub struct Program {
     /// Passes each span that reaches the first stage to look at several together.
     needed: Filter,
     filters: Vec<Condition>,
-    /// The filters on a side of a structural join that is not returned.
-    unshown: Vec<Range<usize>>,
     /// How many steps give each set an attribute.
     annotations: usize,
     /// `None` if the one filter is the whole pipeline.
@@ -85,7 +83,6 @@ impl Program {
             required: pushdown::required(pipeline),
             needed: pushdown::prefilter(&pipeline[..leading]),
             filters: Vec::new(),
-            unshown: Vec::new(),
             annotations: 0,
             steps: None,
         }
@@ -106,17 +103,7 @@ impl Program {
                 if matches!(operator, SetOp::Structural(..)) {
                     self.projection.need_tree();
                 }
-                let hidden = match operator {
-                    SetOp::Structural(_, Yield::Related | Yield::Unrelated) => operands.len() - 1,
-                    _ => 0,
-                };
-                let ((hidden, shown), first) = (operands.split_at(hidden), self.filters.len());
-                let mut steps = self.compile_all(hidden)?;
-                if !hidden.iter().any(reads_matched_items) {
-                    self.unshown.push(first..self.filters.len());
-                }
-                steps.extend(self.compile_all(shown)?);
-                Step::Join(*operator, steps)
+                Step::Join(*operator, self.compile_all(operands)?)
             }
             Stage::Pipeline(stages) => Step::Sequence(self.compile_all(stages)?),
             Stage::Having(aggregate, comparison, threshold) => Step::Having {
@@ -157,15 +144,21 @@ impl Program {
     pub fn bytes_per_span(&self) -> usize {
         // Grouping can leave each span in a set of its own.
         let set_bytes = size_of::<SpanSet>() + size_of::<(Arc<str>, Datum)>();
-        Frame::BYTES_PER_SPAN + self.filters.len() + self.annotations * set_bytes
+        let noting = self.filters.iter().filter(|filter| filter.makes_notes()).count();
+        Frame::BYTES_PER_SPAN
+            + self.filters.len()
+            + noting * Notes::BYTES_PER_SPAN
+            + self.annotations * set_bytes
     }
 
     /// The spans that come out of the pipeline and start within `time`, in rising order.
     pub fn rows(&self, frame: &Frame, time: TimeRange) -> Vec<Row> {
         let in_time = |row: &Row| time.contains(frame.spans.starts[*row as usize]);
         if self.steps.is_none() {
-            let mut rows = frame.all_rows().filter(in_time).collect();
-            self.filters[0].narrow(frame, &mut rows);
+            let (mut rows, mut notes) =
+                (frame.all_rows().filter(in_time).collect(), Notes::default());
+            self.filters[0].narrow(frame, &mut rows, &mut notes);
+            frame.keep_notes(&notes, &rows);
             return rows;
         }
         self.sets(frame).flat_map(|(_, sets)| union(sets)).filter(in_time).collect()
@@ -173,15 +166,7 @@ impl Program {
 
     /// Each trace that has span sets left at the end, and those sets.
     pub fn sets(&self, frame: &Frame) -> impl Iterator<Item = (usize, Vec<SpanSet>)> {
-        let mask = |(at, filter): (usize, &Condition)| match self
-            .unshown
-            .iter()
-            .any(|filters| filters.contains(&at))
-        {
-            true => frame.without_noting(|| filter.mask(frame)),
-            false => filter.mask(frame),
-        };
-        let masks: Vec<_> = self.filters.iter().enumerate().map(mask).collect();
+        let masks: Vec<_> = self.filters.iter().map(|filter| filter.mask(frame)).collect();
         (0..frame.spans.traces.len()).filter_map(move |trace| {
             let (run, steps) = (
                 Run { frame, masks: &masks, trace, held: RefCell::default() },
@@ -191,7 +176,10 @@ impl Program {
                 return None;
             }
             let whole = SpanSet { rows: frame.rows(trace).collect(), attributes: Vec::new() };
-            Some((trace, run.apply(steps, vec![whole]))).filter(|(_, sets)| !sets.is_empty())
+            let mut notes = Notes::default();
+            let sets = run.apply(steps, vec![whole], &mut notes);
+            sets.iter().for_each(|set| frame.keep_notes(&notes, &set.rows));
+            (!sets.is_empty()).then_some((trace, sets))
         })
     }
 }
@@ -203,14 +191,6 @@ fn judges_spans_alone(stage: &Stage) -> bool {
             stages.iter().all(judges_spans_alone)
         }
         Stage::Join(..) | Stage::Having(..) => false,
-    }
-}
-
-/// Whether it may group or aggregate by the event or link that a filter matched.
-fn reads_matched_items(stage: &Stage) -> bool {
-    match stage {
-        Stage::Join(_, stages) | Stage::Pipeline(stages) => stages.iter().any(reads_matched_items),
-        _ => matches!(stage, Stage::By(_) | Stage::Having(Aggregate::Of(..), ..)),
     }
 }
 
@@ -231,14 +211,27 @@ fn union(mut sets: Vec<SpanSet>) -> Vec<Row> {
     sets.into_iter().flat_map(|set| set.rows).sorted_unstable().dedup().collect()
 }
 
-fn merged(left: Vec<Row>, right: Vec<Row>) -> Vec<Row> {
-    left.into_iter().merge(right).dedup().collect()
+/// The spans that an operand of a join gives.
+#[derive(Default)]
+struct Side {
+    rows: Vec<Row>,
+    notes: Notes,
+}
+
+impl Side {
+    /// A side has no say on the spans that only the other gives.
+    fn merged(self, right: Self) -> Self {
+        let mut notes = Notes::default();
+        notes.add(&self.notes, &self.rows);
+        notes.add(&right.notes, &right.rows);
+        Self { rows: self.rows.into_iter().merge(right.rows).dedup().collect(), notes }
+    }
 }
 
 /// One trace on its way through the steps.
 struct Run<'a> {
     frame: &'a Frame<'a>,
-    masks: &'a [Vec<bool>],
+    masks: &'a [(Vec<bool>, Notes)],
     trace: usize,
     /// The values that grouping has copied.
     held: RefCell<Option<Charge>>,
@@ -250,7 +243,7 @@ impl Run<'_> {
         match step {
             _ if self.frame.is_abandoned() => false,
             Step::Filter(filter) => {
-                self.masks[*filter][self.frame.spans.traces[self.trace].1.clone()].contains(&true)
+                self.masks[*filter].0[self.frame.spans.traces[self.trace].1.clone()].contains(&true)
             }
             Step::Join(SetOp::Or, steps) => steps.iter().any(|step| self.may_pass(step)),
             Step::Join(SetOp::Structural(_, Yield::Unrelated), steps) => {
@@ -263,34 +256,39 @@ impl Run<'_> {
         }
     }
 
-    fn apply(&self, step: &Step, mut sets: Vec<SpanSet>) -> Vec<SpanSet> {
+    fn apply(&self, step: &Step, mut sets: Vec<SpanSet>, notes: &mut Notes) -> Vec<SpanSet> {
         match step {
             _ if self.frame.is_abandoned() => sets.clear(),
             Step::Filter(filter) => {
-                let mask = &self.masks[*filter];
-                sets.iter_mut().for_each(|set| set.rows.retain(|&row| mask[row as usize]));
+                let (mask, own) = &self.masks[*filter];
+                for set in &mut sets {
+                    set.rows.retain(|&row| mask[row as usize]);
+                    notes.add(own, &set.rows);
+                }
             }
             Step::Join(operator, operands) => {
                 for set in &mut sets {
                     let operands = operands.iter().take_while(|_| !self.frame.is_abandoned());
-                    let sides = operands.map(|step| self.operand(step, &set.rows));
-                    let rows = sides.reduce(|left, right| self.join(*operator, left, right));
-                    set.rows = rows.unwrap_or_default();
+                    let sides = operands.map(|step| self.operand(step, &set.rows, notes));
+                    let joined = sides.reduce(|left, right| self.join(*operator, left, right));
+                    let joined = joined.unwrap_or_default();
+                    notes.add(&joined.notes, &joined.rows);
+                    set.rows = joined.rows;
                 }
             }
             Step::Sequence(steps) => {
-                return steps.iter().fold(sets, |sets, step| self.apply(step, sets));
+                return steps.iter().fold(sets, |sets, step| self.apply(step, sets, notes));
             }
             Step::Having { name, of, test: (comparison, threshold) } => sets.retain_mut(|set| {
                 let value = match of {
-                    Some((reducer, node)) => self.reduce(*reducer, node, &set.rows),
+                    Some((reducer, node)) => self.reduce(*reducer, node, &set.rows, notes),
                     None => Value::Int(set.rows.len() as i64),
                 };
                 set.attributes.push((name.clone(), value.into()));
                 value.compare(*comparison, threshold.value())
             }),
             Step::By(name, node) => {
-                return sets.iter().flat_map(|set| self.group(name, node, set)).collect();
+                return sets.iter().flat_map(|set| self.group(name, node, set, notes)).collect();
             }
             Step::Coalesce => sets = vec![SpanSet { rows: union(sets), attributes: Vec::new() }],
         }
@@ -298,24 +296,30 @@ impl Run<'_> {
         sets
     }
 
-    fn operand(&self, step: &Step, rows: &[Row]) -> Vec<Row> {
+    fn operand(&self, step: &Step, rows: &[Row], earlier: &Notes) -> Side {
+        let mut notes = Notes::default();
         if let Step::Filter(filter) = step {
-            return rows.iter().copied().filter(|&row| self.masks[*filter][row as usize]).collect();
+            let (mask, own) = &self.masks[*filter];
+            let rows = Vec::from_iter(rows.iter().copied().filter(|&row| mask[row as usize]));
+            notes.add(own, &rows);
+            return Side { rows, notes };
         }
-        union(self.apply(step, vec![SpanSet { rows: rows.to_vec(), attributes: Vec::new() }]))
+        notes.add(earlier, rows);
+        let whole = SpanSet { rows: rows.to_vec(), attributes: Vec::new() };
+        Side { rows: union(self.apply(step, vec![whole], &mut notes)), notes }
     }
 
-    fn join(&self, operator: SetOp, left: Vec<Row>, right: Vec<Row>) -> Vec<Row> {
+    fn join(&self, operator: SetOp, mut left: Side, mut right: Side) -> Side {
         let (relation, yields) = match operator {
-            SetOp::And if left.is_empty() || right.is_empty() => return Vec::new(),
-            SetOp::And | SetOp::Or => return merged(left, right),
+            SetOp::And if left.rows.is_empty() || right.rows.is_empty() => return Side::default(),
+            SetOp::And | SetOp::Or => return left.merged(right),
             SetOp::Structural(relation, yields) => (relation, yields),
         };
         self.frame.with_tree(self.trace, |tree| {
-            let rows =
-                tree.related(self.frame.spans, &right, relation, &left, yields != Yield::Unrelated);
+            let (spans, is_related) = (self.frame.spans, yields != Yield::Unrelated);
+            let rows = tree.related(spans, &right.rows, relation, &left.rows, is_related);
             if yields != Yield::Both {
-                return rows;
+                return Side { rows, ..right };
             }
             let inverse = match relation {
                 Relation::Child => Relation::Parent,
@@ -324,15 +328,17 @@ impl Run<'_> {
                 Relation::Ancestor => Relation::Descendant,
                 Relation::Sibling => Relation::Sibling,
             };
-            merged(tree.related(self.frame.spans, &left, inverse, &right, true), rows)
+            left.rows = tree.related(spans, &left.rows, inverse, &right.rows, true);
+            right.rows = rows;
+            left.merged(right)
         })
     }
 
-    fn group(&self, name: &Arc<str>, node: &Node, set: &SpanSet) -> Vec<SpanSet> {
+    fn group(&self, name: &Arc<str>, node: &Node, set: &SpanSet, notes: &Notes) -> Vec<SpanSet> {
         let (mut groups, mut positions) = (Vec::new(), HashMap::<Datum, usize>::default());
         for &row in set.rows.iter().take_while(|_| !self.frame.is_abandoned()) {
             let mut copied_bytes = 0;
-            let key = node.value(self.frame, self.frame.at(row)).into();
+            let key = node.value(self.frame, notes.at(row)).into();
             let position = *positions.entry(key).or_insert_with_key(|key| {
                 let mut attributes = set.attributes.clone();
                 attributes.push((name.clone(), key.clone()));
@@ -351,8 +357,14 @@ impl Run<'_> {
     }
 
     /// Skips whatever is not a number, and gives nil if nothing is.
-    fn reduce<'a>(&'a self, reducer: Reducer, node: &'a Node, rows: &[Row]) -> Value<'a> {
-        let values = rows.iter().map(|&row| node.value(self.frame, self.frame.at(row)));
+    fn reduce<'a>(
+        &'a self,
+        reducer: Reducer,
+        node: &'a Node,
+        rows: &[Row],
+        notes: &Notes,
+    ) -> Value<'a> {
+        let values = rows.iter().map(|&row| node.value(self.frame, notes.at(row)));
         let mut count = 0;
         let numbers = values.filter(|value| value.as_float().is_some()).inspect(|_| count += 1);
         let total = numbers.reduce(|kept, next| match (reducer, kept, next) {

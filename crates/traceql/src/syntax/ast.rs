@@ -140,6 +140,12 @@ pub enum Expr {
         operand: Box<Expr>,
         wanted: bool,
     },
+    /// True for a value, or an array with an element, that is shown as this text. It has no syntax,
+    /// and release 0.3.0 cannot decode it.
+    Shown {
+        operand: Box<Expr>,
+        text: String,
+    },
 }
 
 impl Expr {
@@ -165,6 +171,7 @@ impl Expr {
             Self::Not(operand)
             | Self::Negate(operand)
             | Self::Matches { operand, .. }
+            | Self::Shown { operand, .. }
             | Self::Exists { operand, .. } => (&[], Some(operand)),
             Self::Compare(_, left, right) | Self::Arithmetic(_, left, right) => {
                 (std::slice::from_ref(left), Some(right))
@@ -365,6 +372,7 @@ impl fmt::Display for Expr {
             Self::Matches { operand, pattern, wanted } => {
                 write!(f, "{} {} `{pattern}`", Operand(operand), if *wanted { "=~" } else { "!~" })
             }
+            Self::Shown { operand, text } => write!(f, "{} shown as `{text}`", Operand(operand)),
             Self::Exists { operand, wanted } => {
                 write!(f, "{} {} nil", Operand(operand), if *wanted { "!=" } else { "=" })
             }

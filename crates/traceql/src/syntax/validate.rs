@@ -54,7 +54,7 @@ fn require(holds: bool, rule: &str, expr: &Expr) -> Check {
 /// Checks an operator against its operands, which have been checked already.
 pub fn operands(expr: &Expr) -> Check {
     let allowed: &[Type] = match expr {
-        Expr::Literal(_) | Expr::Field(_) => return Ok(()),
+        Expr::Literal(_) | Expr::Field(_) | Expr::Shown { .. } => return Ok(()),
         Expr::All(_) | Expr::Any(_) | Expr::Not(_) => &[Type::Bool],
         Expr::Negate(_) | Expr::Arithmetic(..) => &[Type::Number],
         Expr::Matches { .. } => &[Type::Text],

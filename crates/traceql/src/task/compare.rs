@@ -69,7 +69,7 @@ impl Counter {
     }
 
     pub fn tally(&self, frame: &Frame, rows: Vec<Row>) -> Result<Tally> {
-        let (mask, (after, until)) = (self.selection.mask(frame), self.window);
+        let (mask, (after, until)) = (self.selection.mask(frame).0, self.window);
         let (selected, baseline): (Vec<Row>, Vec<Row>) = rows.into_iter().partition(|&row| {
             let start = frame.spans.starts[row as usize].0;
             mask[row as usize] && after < start && start <= until

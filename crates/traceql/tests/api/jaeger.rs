@@ -276,15 +276,23 @@ async fn a_service_is_found_by_no_other_spelling_of_a_number_and_whatever_others
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_an_integer_and_a_double_that_are_equal_name_two_services() {
+async fn numbers_that_are_equal_and_shown_apart_name_two_services() {
     let server = Server::new().await;
-    for (id, name) in [(1, json!(7)), (2, json!(7.0))] {
+    let names = json!([7, 7.0, "7", 8, [8.0], 0, 0.0, -0.0]);
+    for (id, name) in (1u64..).zip(items(&names)) {
         let resource = json!({ "service.name": name });
         server.write(&[Span { resource, ..span(id.into(), id, 0, "", "add") }]).await;
     }
-    let found = server.json("/jaeger/api/traces", &[("service", "7"), ("start", "1")]).await;
-    assert_eq!(items(&found["data"]).len(), 1, "known issue: they compare as equal");
+    for _ in 0..2 {
+        for service in ["7", "7.0", "8", "8.0", "0", "0.0", "-0.0"] {
+            let found =
+                server.json("/jaeger/api/traces", &[("service", service), ("start", "1")]).await;
+            let shown = items(&found["data"]).iter();
+            let shown = Vec::from_iter(shown.map(|own| &own["processes"]["p1"]["serviceName"]));
+            assert_eq!(shown, vec![service; if service == "7" { 2 } else { 1 }]);
+        }
+        server.local.flush().await.unwrap();
+    }
 }
 
 async fn assert_found_as_shown(names: &[serde_json::Value]) {

@@ -245,13 +245,26 @@ async fn a_span_is_not_grouped_by_an_event_that_only_the_other_side_asks_for() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_span_that_meets_both_sides_is_grouped_by_its_own_sides_event() {
+async fn a_span_that_meets_several_filters_is_grouped_by_the_event_that_brought_it_out() {
     let server = Server::new().await;
     let events = vec![("retry", json!({})), ("exception", json!({}))];
     let parent = Span { events: events[..1].into(), ..span(1, 1, 0, "a", "parent") };
     server.write(&[parent, Span { events, ..span(1, 2, 1, "a", "child") }]).await;
-    let join = "{ event:name = `retry` } &> { event:name = `exception` }";
-    let counts = series(&server, &format!("{join} | count_over_time() by (event:name)")).await;
-    assert_eq!(counts.len(), 2, "known issue: a span has one matched event");
+    let (one_each, child) = (["exception: 0 1 0", "retry: 0 1 0"], ["exception: 0 1 0"]);
+    for (pipeline, expected) in [
+        ("RETRY &> EXCEPTION", &one_each[..]),
+        ("EXCEPTION &< RETRY", &one_each),
+        ("(RETRY | by(event:name)) > EXCEPTION", &child),
+        ("(RETRY | max(duration) > 0) >> EXCEPTION", &child),
+        ("(RETRY && { false }) || EXCEPTION", &child),
+        ("(RETRY | count() > 2) || EXCEPTION", &child),
+        ("(RETRY | { name = `parent` }) || EXCEPTION", &one_each),
+        ("(RETRY | by(event:name) | count() = 2) > { name = `child` }", &["retry: 0 1 0"]),
+        ("RETRY &> EXCEPTION | by(event:name) | count() = 1", &one_each),
+    ] {
+        let query = format!("{pipeline} | count_over_time() by (event:name)")
+            .replace("RETRY", "{ event:name = `retry` }")
+            .replace("EXCEPTION", "{ event:name = `exception` }");
+        assert_eq!(series(&server, &query).await, expected, "{query}");
+    }
 }

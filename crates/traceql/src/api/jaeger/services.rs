@@ -11,7 +11,7 @@ use crate::{
     api::search::typed_readings,
     syntax::{Comparison, Expr, Field, Intrinsic, Stage},
     task::{NO_SERVICE, ODD_SERVICE, Querier},
-    value::{Datum, Literal},
+    value::{Datum, Literal, Value},
 };
 
 /// Few enough for storage to answer without a scan.
@@ -31,18 +31,34 @@ pub async fn services(querier: &Querier) -> Result<BTreeSet<String>> {
 pub async fn is_service(querier: &Querier, name: &str) -> Result<Expr> {
     if name != NO_SERVICE {
         let text = is_text(Field::service_name(), name);
-        if typed_readings(name).is_none() {
-            return Ok(text);
-        }
+        let Some(reading) = typed_readings(name) else { return Ok(text) };
         // The number 7 is also a reading of `007` and `7.0`, but is shown as neither.
         let all = all_names(querier).await?;
-        let is_shown = |own: &Datum| !matches!(own, Datum::Text(_)) && own.to_string() == name;
-        return Ok(if all.iter().any(is_shown) { is_named(name) } else { text });
+        let equal = all.iter().filter(|own| is_equal(own, &reading));
+        let (shown, others): (Vec<_>, Vec<_>) = equal.partition(|own| own.to_string() == name);
+        let operand = Box::new(Expr::Field(Field::service_name()));
+        return Ok(match (shown.is_empty(), others.is_empty()) {
+            (true, _) => text,
+            (false, true) => is_named(name),
+            (false, false) => {
+                Expr::All(vec![is_named(name), Expr::Shown { operand, text: name.into() }])
+            }
+        });
     }
     // That takes a scan, so it is asked only where it may find something.
     let (_, has_odd) = stored_names(querier).await?;
     let odd = has_odd.then(|| Expr::Not(Box::new(has_name())));
     Ok(Expr::Any([is_named(name), Expr::lacks_service()].into_iter().chain(odd).collect()))
+}
+
+fn is_equal(name: &Datum, reading: &Literal) -> bool {
+    let name = match *name {
+        Datum::Bool(truth) => Value::Bool(truth),
+        Datum::Int(int) => Value::Int(int),
+        Datum::FloatBits(bits) => Value::Float(f64::from_bits(bits)),
+        _ => return false,
+    };
+    name.compare(Comparison::Equal, reading.value())
 }
 
 async fn all_names(querier: &Querier) -> Result<Vec<Datum>> {
