@@ -11,7 +11,7 @@
 **Test.** `lines_are_followed_from_the_start_however_long_ago_that_is`, which failed before.
 
 **Cost.** Such a tail counts its streams' lines over the whole range before it opens, and again for a twentieth of the time. Its line filters are left out
-of those counts, so a stretch may be named as dropped for a line that they would have removed.
+of those counts, so a stretch [may be named as dropped](bug-tail-names-unmatched-second.md) for a line that they would have removed.
 
 **Still open.** A line over 5 minutes late is named as dropped, and not sent, if its second has lines that the tail never read. Lines carry no order of
 arrival, so only reading and remembering the whole range at the opening could tell the new one. A store with `u` that gains `l` ends just as one

@@ -311,6 +311,7 @@ impl Tail {
             second.is_some_and(|second| second.known_from.is_some() && second.stored < unsent)
         };
         let dropped = changed.iter().filter(is_dropped).map(|&(second, _)| second).collect();
+        let dropped = self.with_matches(dropped).await?;
         for id in ids {
             self.seconds.entry(self.second_of(id.0)).or_default().seen.insert(id);
         }
@@ -337,6 +338,37 @@ impl Tail {
         }
         entries.reverse();
         Ok(News { entries, dropped })
+    }
+
+    /// Those of these rising seconds whose unread part has a line that passes every stage. Their
+    /// counts may have left stages out.
+    async fn with_matches(&self, mut seconds: Vec<i64>) -> Result<Vec<i64>> {
+        if seconds.first().is_none_or(|&first| self.counted(first).len() == self.logs.stages.len())
+        {
+            return Ok(seconds);
+        }
+        let unread = |&second: &i64| {
+            let end = self.known_from(second).unwrap_or(Timestamp::MAX).min(self.end_of(second));
+            TimeRange::new(Timestamp::from_secs(second).max(self.floor), end)
+        };
+        let mut matched = BTreeSet::new();
+        for mut time in spans(seconds.iter().map(unread)) {
+            while !time.is_empty() {
+                let page = self.newest(time, ENTRIES_PER_FRAME).await?;
+                matched.extend(page.iter().map(|entry| self.second_of(entry.time)));
+                let Some(oldest) = page.get(ENTRIES_PER_FRAME - 1) else { break };
+                time.end = Timestamp::from_secs(self.second_of(oldest.time));
+            }
+        }
+        seconds.retain(|second| matched.contains(second));
+        Ok(seconds)
+    }
+
+    /// The stages that narrow a second's count: leading line filters, which cannot fail as others can.
+    fn counted(&self, second: i64) -> &[Stage] {
+        let filters = self.logs.stages.iter().take_while(|stage| matches!(stage, Stage::Line(_)));
+        // Over long stretches they would take a scan of every line.
+        &self.logs.stages[..if self.width(second) == 1 { filters.count() } else { 0 }]
     }
 
     /// How many seconds are counted with this one.
@@ -399,12 +431,8 @@ impl Tail {
         let (first, width) = (seconds.start, self.width(seconds.start));
         let len = ((seconds.end - first) / width) as usize;
         let grid = Grid { start: self.end_of(first).0, step: width * SECOND, len };
-        // Leading line filters narrow the count, and cannot fail as the other stages can.
-        let filters = self.logs.stages.iter().take_while(|stage| matches!(stage, Stage::Line(_)));
-        // Over long stretches they would take a scan of every line.
-        let filters = filters.filter(|_| width == 1);
         let logs =
-            LogQuery { matchers: self.logs.matchers.clone(), stages: filters.cloned().collect() };
+            LogQuery { matchers: self.logs.matchers.clone(), stages: self.counted(first).into() };
         let count =
             Metric::Range(RangeQuery::by_bucket(RangeOp::Count, logs, Grouping::default(), grid));
         let Some(series) = evaluate(self.request.source(), &count, grid).await?.pop() else {

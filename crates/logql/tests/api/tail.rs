@@ -273,3 +273,18 @@ async fn a_late_line_that_is_sent_is_not_also_named_as_dropped() {
     until(&mut socket, "later").await;
     assert_eq!(items(&next_frame(&mut socket).await["dropped_entries"]).len(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_second_is_named_as_dropped_only_if_one_of_its_lines_matches() {
+    let present = now().0 / SECOND * SECOND;
+    let line = |age: i64, text: &str| Line::new(r#"app="a""#, present - age * SECOND, text, "");
+    let unread = [line(401, "n=0"), line(400, "n=0"), line(9, "n=1")];
+    let store = Store::new(Layout::Head, &unread).await;
+    let mut socket =
+        open(store.router(), &[("query", "{app=`a`} | logfmt | n > 0"), ("limit", "1")]).await;
+    until(&mut socket, "n=1").await;
+    store.write(&[line(400, "n=00"), line(401, "n=1 late")]).await;
+    let frame = next_frame(&mut socket).await;
+    let named = items(&frame["dropped_entries"]).iter().map(|own| &own["timestamp"]);
+    assert_eq!(Vec::from_iter(named), [&json!((present - 401 * SECOND).to_string())]);
+}
