@@ -1,12 +1,15 @@
-# With split roles, an outage of the gateways resolves alerts (open)
+# With split roles, an outage of the gateways resolved alerts
 
 **Found by.** The outside test of the operator's tools.
 
 **How it showed.** The only gateway was killed for 40 s. An alert that held was resolved, and a recorded series had a hole.
 
-**Cause.** Rules write straight to the owners, so their probes work while no sender can write.
+**Cause.** Rules write straight to the owners, so their probes worked while no sender could write.
 
-**What was weighed, and not built.** Taking a map with no gateway for an outage. It would stop the rules of a cluster that is left without one, and silence
-the alerts on absent data that should tell of it.
+**Fix.** Rules' writes fail while the map has no gateway, so it is an outage like any other. This had been rejected for fear of silencing alerts on absent data, but those fire
+while writes fail.
 
-**Test.** `known_issue_rules_wait_for_senders_that_could_reach_no_gateway` is expected to fail.
+**Test.** `rules_wait_for_senders_while_no_gateway_is_up`, on real nodes with a real Alertmanager, which failed before. It replaces an expected failure in simulated time, which had no gateways to stop.
+
+**Cost.** A cluster with no gateway records nothing and resolves nothing. A gateway stays on the map for a few seconds after it dies, and those times are evaluated without their records.
+Gateways that run but that senders cannot reach look like [senders that are slow](bug-catch-up-before-senders.md).

@@ -6,7 +6,7 @@ use anyhow::Result;
 use async_trait::async_trait;
 use object_store::ObjectStore;
 use treering_cluster::Node;
-use treering_core::{Backend, Tenant, Timestamp};
+use treering_core::{Backend, Batch, Error, Refusals, Sink, Tenant, Timestamp};
 use treering_rules::{Config, Host, Job, Ruler};
 use url::Url;
 
@@ -29,6 +29,19 @@ struct Querier {
     frontend: Frontend,
 }
 
+/// Rules learn from their own writes whether senders can write, so those fail with no gateway too.
+struct BesideSenders(Node);
+
+#[async_trait]
+impl Sink for BesideSenders {
+    async fn write(&self, batch: Arc<dyn Batch>) -> treering_core::Result<Refusals> {
+        if !self.0.map().members.values().any(|member| member.roles.gateway) {
+            return Err(Error::Unavailable("no gateway is up, so senders cannot write".into()));
+        }
+        self.0.write(batch).await
+    }
+}
+
 impl RuleArgs {
     pub fn ruler(
         &self,
@@ -43,7 +56,7 @@ impl RuleArgs {
         Ok(Ruler::new(Config {
             host: Arc::new(Querier { node: node.clone(), frontend: frontend.clone() }),
             backend,
-            sink: Arc::new(node.clone()),
+            sink: Arc::new(BesideSenders(node.clone())),
             store,
             address: address.into(),
             external_url: external_url.trim_end_matches('/').into(),

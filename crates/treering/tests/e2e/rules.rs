@@ -1,14 +1,17 @@
 //! Rules on a running cluster, with a real Alertmanager.
 
-use std::process::{Command, Stdio};
+use std::{
+    path::Path,
+    process::{Command, Stdio},
+};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::{
     harness::{
-        Cluster, HTTP, Running, await_ready, client, eventually, free_ports, get_json, now_millis,
-        only_value, promql, signal, treering, write_file,
+        Cluster, HTTP, Running, TREERING, await_ready, client, eventually, free_ports, get_json,
+        now_millis, only_value, promql, signal, treering, write_file,
     },
     senders::{deliver, loki_push, nanos, remote_write, series},
 };
@@ -34,23 +37,30 @@ rules:
 - {alert: Errors, expr: 'count_over_time({app="shop"} |= "error" [5m]) > 1'}
 "#;
 
+fn alertmanager(dir: &Path) -> Option<(Running, String)> {
+    let address = format!("127.0.0.1:{}", free_ports(1));
+    let config = write_file(dir, "am.yml", "route: {receiver: a}\nreceivers: [{name: a}]");
+    let mut command = Command::new(client("prometheus-alertmanager")?);
+    command.args(["--config.file", &config, "--web.listen-address", &address]);
+    command.arg("--cluster.listen-address=").arg("--storage.path").arg(dir);
+    let (running, url) =
+        (Running::start(command.stderr(Stdio::null())), format!("http://{address}"));
+    await_ready(&format!("{url}/-/ready"));
+    Some((running, url))
+}
+
+/// Null unless it fires.
+fn heard(manager: &str, name: &str) -> Value {
+    get_json(manager, "/api/v2/alerts", &[("filter", &format!("alertname={name:?}"))])[0].clone()
+}
+
 #[test]
 fn alerts_reach_alertmanager_through_the_loss_of_their_evaluator() {
-    let Some(program) = client("prometheus-alertmanager") else { return };
-    let (dir, address) = (tempfile::tempdir().unwrap(), format!("127.0.0.1:{}", free_ports(1)));
-    let config = write_file(dir.path(), "am.yml", "route: {receiver: a}\nreceivers: [{name: a}]");
-    let mut command = Command::new(program);
-    command.args(["--config.file", &config, "--web.listen-address", &address]);
-    command.arg("--cluster.listen-address=").arg("--storage.path").arg(dir.path());
-    let (_alertmanager, manager) =
-        (Running::start(command.stderr(Stdio::null())), format!("http://{address}"));
-    await_ready(&format!("{manager}/-/ready"));
+    let dir = tempfile::tempdir().unwrap();
+    let Some((_alertmanager, manager)) = alertmanager(dir.path()) else { return };
     let file = write_file(dir.path(), "shop.yml", RULES);
     let cluster = Cluster::start_in(dir, 3, &[("TREERING_ALERTMANAGER", &manager)]);
-    let heard = |name: &str| {
-        let filter = format!("alertname={name:?}");
-        get_json(&manager, "/api/v2/alerts", &[("filter", &filter)])[0].clone()
-    };
+    let heard = |name| heard(&manager, name);
 
     let (url, start) = (cluster.url(0), now_millis());
     let up = |millis, value| series(&[("__name__", "up"), ("job", "shop")], &[(millis, value)]);
@@ -115,6 +125,65 @@ fn alerts_reach_alertmanager_through_the_loss_of_their_evaluator() {
     assert!(treering(&["rules", "list", "--url", url]).contains("firing"));
     treering(&["rules", "delete", "logs", "--logql", "--url", url]);
     eventually("Errors to resolve", || heard("Errors").is_null().then_some(()));
+}
+
+#[test]
+fn rules_wait_for_senders_while_no_gateway_is_up() {
+    let dir = tempfile::tempdir().unwrap();
+    let Some((_alertmanager, manager)) = alertmanager(dir.path()) else { return };
+    let roles = ("TREERING_ROLES", "querier,writer,compactor,coordinator");
+    let cluster = Cluster::start_in(dir, 1, &[roles, ("TREERING_ALERTMANAGER", &manager)]);
+    let start_gateway = || {
+        let address = format!("127.0.0.1:{}", free_ports(1));
+        let mut serve = Command::new(TREERING);
+        serve.args(["serve", "--store", "s3://treering/dev", "--listen", &address]);
+        serve.envs(&cluster.nodes[0].env).env("TREERING_ROLES", "gateway");
+        let (node, url) = (Running::start(&mut serve), format!("http://{address}"));
+        await_ready(&format!("{url}/ready"));
+        (node, url)
+    };
+    let send = |url: &str, seconds: std::ops::Range<i64>| {
+        let samples = Vec::from_iter(seconds.map(|second| (second * 1000, 1.0)));
+        let beats = series(&[("__name__", "beat")], &samples);
+        assert_eq!(deliver(remote_write(url, vec![beats])).0, 204);
+    };
+    let ((gateway, gateway_url), url) = (start_gateway(), cluster.url(0));
+    let rules = json!([
+        {"record": "beats", "expr": "count_over_time(beat[5s])"},
+        {"alert": "Beating", "expr": "count_over_time(beat[5s])"},
+        {"alert": "Silence", "expr": "absent_over_time(beat[10s])"},
+    ]);
+    let group = json!({"name": "g", "interval": "1s", "rules": rules});
+    // Samples are sent ahead of their times, so that a slow machine leaves no hole.
+    let mut sent_until = now_millis() / 1000 - 20;
+    let mut send_ahead = |url: &str, seconds: i64| {
+        let end = now_millis() / 1000 + seconds;
+        if end > sent_until {
+            send(url, std::mem::replace(&mut sent_until, end)..end);
+        }
+    };
+    send_ahead(&gateway_url, 20);
+    assert_eq!(
+        deliver(HTTP.post(format!("{url}/config/v1/rules/n")).body(group.to_string())).0,
+        202
+    );
+    let fired = eventually("Beating", || {
+        send_ahead(&gateway_url, 20);
+        Some(heard(&manager, "Beating")).filter(Value::is_object)
+    });
+
+    signal(gateway.0.id(), Signal::KILL);
+    eventually("Silence", || heard(&manager, "Silence").is_object().then_some(()));
+    assert_eq!(heard(&manager, "Beating")["startsAt"], fired["startsAt"]);
+    let (_gateway, gateway_url) = start_gateway();
+    send_ahead(&gateway_url, 300);
+    eventually("Silence to resolve", || heard(&manager, "Silence").is_null().then_some(()));
+    assert_eq!(heard(&manager, "Beating")["startsAt"], fired["startsAt"]);
+    let recorded = promql(url, "beats[5m]", now_millis());
+    let points = recorded[0]["values"].as_array().unwrap();
+    let seconds = points[points.len() - 1][0].as_f64().unwrap() - points[0][0].as_f64().unwrap();
+    assert_eq!(points.len(), seconds.round() as usize + 1, "{recorded}");
+    assert!(seconds > 25.0 && points.iter().all(|point| point[1] == "5"), "{recorded}");
 }
 
 fn store_rule(url: &str, expr: &str) {
