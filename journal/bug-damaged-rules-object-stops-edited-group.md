@@ -10,4 +10,8 @@
 
 **Test.** `a_damaged_object_of_other_groups_stops_no_group_that_has_lost_a_rule`, which failed before.
 
-**Cost.** The removed rule does not end until the object is mended, since that may hold its heir.
+**Second fix.** An outside test of the latest fixes deleted one tenant's object. No other tenant's removed rule then ended, and its alerts were renewed for as long as the test watched.
+Nothing can be added to a damaged object, so an ending now goes by the node's last copy, and waits only for objects that may yet be read.
+`a_damaged_object_of_other_groups_keeps_no_removed_rule_going` failed before.
+
+**Cost.** A node that has no copy knows of no heir in that object. If a rule moved there just before the damage, its alerts are resolved, and fire again only if a node with a copy has that group.

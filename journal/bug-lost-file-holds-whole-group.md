@@ -11,3 +11,9 @@
 **Test.** `rules_that_need_a_lost_file_hold_their_group_no_longer_than_one_of_them`, which failed before. On real nodes the alert came after 62 s.
 
 **Cost.** In an overload, a later rule shows an error where a retry might have worked. A recording rule makes up that time.
+
+**Second fix.** An outside test of that fix found holes of 20 to 90 s in a group's sound recording rules, at intervals of 15 s or less. A rule that had failed before still took its three retries, of 5 s
+together, even past its next time. So the group gained nothing, and skipped times. No wait now goes past that time.
+`a_rule_that_needs_a_lost_file_leaves_no_hole_in_the_others` failed before.
+
+**Its cost.** Such a rule is tried only once while its group catches up. Times that the group skips for another reason are made up only once the file is back.

@@ -11,6 +11,9 @@ had resolved the alert since.
 
 **Test.** `a_restart_does_not_fire_again_what_was_resolved_after_the_checkpoint`, which failed before. In 30 runs of random renames and faults in simulated time, 26 alerts fired again, where 115 had.
 
+**Second fix.** Those queries came before any alert was renewed, so with five rules whose queries timed out, three alerts lapsed. They now get 10 s in all.
+`a_restart_renews_stored_alerts_although_queries_of_samples_time_out` failed before.
+
 **Cost.** A query for each rule with firing alerts when a group that is behind moves, and one every 4 s for a removed rule that waits.
 
 **Still open.** An alert that was sent while its group waited has no samples, so nothing shows that it has been ended. It can fire again, and then [lingers](bug-ended-alerts-linger-after-outage.md).

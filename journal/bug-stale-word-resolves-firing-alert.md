@@ -18,5 +18,9 @@ written only if the group is still the node's.
 would end an alert now wait. `a_node_with_no_map_renews_alerts_and_resolves_none_until_it_has_one` failed before. An alert that ended just before an outage of
 the store is resolved after it, or lapses.
 
-**Still open.** Such a node renews, for up to an hour, an alert that has ended elsewhere. No fix is possible: it sees the same when the store is down for all,
-and then nobody else will renew it. `known_issue_a_node_that_is_cut_off_renews_no_alert_that_has_ended` shows it.
+**Still open.** Such a node renews, for up to an hour, an alert that has ended elsewhere. It sees the same when the store is down for all, and then nobody else will renew it.
+`known_issue_a_node_that_is_cut_off_renews_no_alert_that_has_ended` shows it.
+
+**What did not work.** A node with no map renewed only what Alertmanager still listed. That test then passed. But Alertmanager lists no resolved alerts, so one that was resolved looks like one
+that it lost in a restart, or that went to another member behind the same address. A true alert then stayed silent through an outage of the store, which is worse:
+`an_alertmanager_that_restarts_in_an_outage_hears_the_alerts_again` failed, and the change was undone. Its time of start would show a restart, but not another member. That was not built.

@@ -1,4 +1,4 @@
-# An alert that was sent but never stored was left to lapse (partly open)
+# An alert that was sent but never stored was left to lapse
 
 **Found by.** The outside check of alerts.
 
@@ -21,6 +21,9 @@ rule's own. Only times before the change now count as those: `an_edit_and_a_rest
 
 **What did not work.** Finishing a deleted group's times on the node that still has its rules does not survive the kill.
 
-**Still open.** An alert such as `absent(up)` fires because writes fail, and the records come later. If its node is killed meanwhile, the bucket is the same as if that node had
-died before it sent anything, and no evaluation finds the alert. Only Alertmanager knows of it, and Treering never reads from one; that was not tried.
-`known_issue_an_alert_that_fired_for_lack_of_records_ends_although_its_node_is_killed` is expected to fail.
+**Third fix.** An alert such as `absent(up)` fires because writes fail, and the records come later. If its node is killed meanwhile, the bucket is the same as if that node had
+died before it sent anything, and no evaluation finds the alert. Only Alertmanager knows of it. So each alert's link now ends with a hash of its labels and its group. An evaluator that
+finds a time missing since the checkpoint asks each Alertmanager once for the alerts of its rules' names, and treats those with its mark as a removed rule's.
+`an_alert_that_fired_for_lack_of_records_ends_although_its_node_is_killed` failed before. `a_successor_resolves_no_alert_that_holds_or_that_another_sender_gave` guards the rest.
+
+**Its cost.** A GET to each Alertmanager for such a group, which waits up to 3 s. If that fails, is refused or passes 8 MiB, the alert lapses as before. So does one that 0.3.0 sent.

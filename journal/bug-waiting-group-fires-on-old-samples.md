@@ -18,3 +18,6 @@
 
 **Still open.** While writes fail, the last sample of any series counts for 5 minutes. A spike that has ended and a fault that lasts leave the same records, and the second needs its alert, so no
 fix is possible. `known_issue_while_writes_fail_no_alert_fires_on_the_last_sample_before` shows it.
+
+**What did not work.** While writes failed, no alert was started on what another group records. That test then passed, but a fault that lasted got no alert for as long as writes failed:
+`an_alert_on_a_recorded_series_fires_while_writes_fail` failed, and the change was undone. It would not have helped with senders' own series.

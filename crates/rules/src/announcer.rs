@@ -185,13 +185,18 @@ impl Announcer {
         released
     }
 
-    /// Resolves alerts of a removed rule, whichever evaluator has sent them.
+    /// Resolves alerts of a removed rule, whichever evaluator has sent them, unless another of
+    /// the group's rules fires them.
     pub fn resolve(&self, id: u64, source: Source, alerts: &Alerts) {
         let own = self.rules.lock().get(&id).map(|rule| rule.source.clone());
         let (source, now) = (own.unwrap_or_else(|| Arc::new(source)), self.ruler.now_millis());
         self.cede(id, |labels| alerts.contains_key(labels));
+        let rules = self.rules.lock();
         for (labels, alert) in alerts {
-            if let Some(notice) = notice(alert) {
+            let fires = |rule: &Announced| {
+                rule.alerts.get(labels).is_some_and(|own| own.0.resolved_at.is_none())
+            };
+            if let Some(notice) = notice(alert).filter(|_| !rules.values().any(fires)) {
                 let notice = Notice { resolved_at: Some(now.max(notice.fired_at)), ..notice };
                 self.ruler.notifier.send(&source, labels, &notice, now);
             }

@@ -217,7 +217,7 @@ impl Catalog {
         self.reload_changed(Some(patiently(self.bucket.list(&folder())).await?)).await
     }
 
-    /// Without a listing, any object may have changed.
+    /// Without a listing, any object may have changed. It fails with damage only if all else was read.
     async fn reload_changed(&self, listed: Option<Vec<ObjectMeta>>) -> Result<()> {
         let reloads = (0..SHARDS).map(async |shard| {
             let [found, mark] =
@@ -236,7 +236,8 @@ impl Catalog {
             }
             Ok(())
         });
-        join_all(reloads).await.into_iter().collect()
+        let failures = join_all(reloads).await.into_iter().filter_map(Result::err);
+        failures.min_by_key(|error| matches!(error, Error::Corrupt(_))).map_or(Ok(()), Err)
     }
 
     /// If it fails, the next listing shows that.

@@ -158,6 +158,7 @@ impl Turn {
         }
         if !group.writes_are_failing() {
             group.recall_unstored(!is_deleted).await?;
+            group.adopt_strays().await;
             if group.retire_removed_rules().await? {
                 group.checkpoint().await?;
             }

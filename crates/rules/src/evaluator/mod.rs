@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 use treering_core::{Error, Query, Result, Timestamp};
 
 use self::{arrears::Arrears, producers::Producers, senders::Senders};
@@ -35,6 +35,8 @@ const RETRY_WAITS: [Duration; 3] =
     [Duration::from_millis(250), Duration::from_secs(1), Duration::from_secs(4)];
 /// A missing file looks like a passing failure. A checkpoint that lies in one is sought this long.
 const SEEK_CHECKPOINT_MS: i64 = 20_000;
+/// Stored alerts must not lapse while slow queries ask which of them have ended.
+const SEEK_ENDED_FOR: Duration = Duration::from_secs(10);
 
 /// How often a query that fails for a passing reason is tried again.
 #[derive(Clone, Copy, PartialEq)]
@@ -43,7 +45,7 @@ enum Patience {
     Spent,
     /// After each of [`RETRY_WAITS`].
     Brief,
-    /// And then after the last of them, until this time.
+    /// After those and then the last of them again, but not past this time.
     Until(i64),
 }
 
@@ -70,6 +72,8 @@ pub struct Evaluator {
     resumed_ms: i64,
     /// The [`Stored::changed_ms`] up to which those have been sought for former rules.
     recalled_ms: Option<i64>,
+    /// Whether a time was due since the checkpoint, and Alertmanagers have yet to be asked what they heard.
+    may_have_strays: bool,
     /// When to look again whether removed rules can be ended.
     retire_at: i64,
     cede_at: i64,
@@ -99,6 +103,7 @@ impl Evaluator {
             checkpointed_at: Timestamp::MIN,
             resumed_ms: now,
             recalled_ms: None,
+            may_have_strays: false,
             retire_at: 0,
             cede_at: 0,
             producers: Producers::default(),
@@ -107,6 +112,7 @@ impl Evaluator {
         };
         let state = this.stored_state(now).await?;
         this.recalled_ms = state.changed_ms;
+        this.may_have_strays = state.time_ms.unwrap_or(this.stored.created_ms) < this.time_at(now);
         this.commit(state);
         this.follow_twins();
         this.suspect_outage(now).await?;
@@ -125,6 +131,7 @@ impl Evaluator {
             return Ok(head);
         }
         let (stored, state) = (self.stored.clone(), head.clone());
+        let patience = Patience::Until(self.ruler.now_millis() + SEEK_CHECKPOINT_MS);
         let whole = self.retrying(patience, move |ruler, query| {
             let (stored, mut state) = (stored.clone(), state.clone());
             async move {
@@ -148,6 +155,7 @@ impl Evaluator {
     async fn announce_stored(&self, now: i64) -> Result<()> {
         let Some(time) = self.state.time_ms else { return Ok(()) };
         let exprs: BTreeMap<_, _> = self.compiled().map(|(id, rule)| (id, &rule.expr)).collect();
+        let deadline = Instant::now() + SEEK_ENDED_FOR;
         for (&id, state) in &self.state.rules {
             let expr = exprs.get(&id).map(|&expr| expr.clone());
             let (is_removed, source) = (expr.is_none(), self.source(expr.unwrap_or_default()));
@@ -155,8 +163,9 @@ impl Evaluator {
                 continue;
             }
             let mut alerts = state.alerts.clone();
-            if is_removed || self.time_at(now) > time {
-                let ended = self.ended_since(state).await?;
+            if (is_removed || self.time_at(now) > time) && Instant::now() < deadline {
+                let ended = timeout_at(deadline, self.ended_since(state)).await;
+                let ended = ended.ok().transpose()?.unwrap_or_default();
                 Arc::make_mut(&mut alerts).retain(|labels, _| !ended.contains(labels));
             }
             if is_removed {
@@ -272,15 +281,17 @@ impl Evaluator {
             if self.ruler.outages.lock().overlaps(started..now) {
                 return Err(error);
             }
+            let jitter = |wait: Duration| wait.mul_f64(rand::random_range(0.5..1.5));
             let wait = match patience {
-                Patience::Spent => None,
+                Patience::Brief => waits.next().map(jitter),
                 Patience::Until(until) if now < until => {
-                    waits.next().or(RETRY_WAITS.last().copied())
+                    let left = Duration::from_millis((until - now) as u64);
+                    waits.next().or(RETRY_WAITS.last().copied()).map(|wait| jitter(wait).min(left))
                 }
-                _ => waits.next(),
+                Patience::Spent | Patience::Until(_) => None,
             };
             let Some(wait) = wait.filter(|_| error.is_transient()) else { return Ok(Err(error)) };
-            sleep(wait.mul_f64(rand::random_range(0.5..1.5))).await;
+            sleep(wait).await;
         }
     }
 

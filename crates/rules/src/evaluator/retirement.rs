@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use foldhash::HashSet;
-use treering_core::{Labels, METRIC_NAME, Result};
+use treering_core::{Error, Labels, METRIC_NAME, Result};
 
 use super::{Evaluator, heirs::Heir};
 use crate::{
@@ -47,8 +47,8 @@ impl Evaluator {
         let mut next = self.state.clone();
         let removed = Vec::from_iter(self.state.rules.iter().filter(|own| !kept.contains(own.0)));
         let names: HashSet<_> = removed.iter().map(|rule| rule.1.name()).collect();
-        // An object of other groups that cannot be read must not stop this one's evaluations.
-        if self.ruler.catalog.check().await.is_err() {
+        // An object that cannot be read may bring an heir. Nothing is added to one that is damaged.
+        if !matches!(self.ruler.catalog.check().await, Ok(()) | Err(Error::Corrupt(_))) {
             self.retire_at = self.ruler.now_millis() + LOOK_EVERY_MS[0];
             return Ok(false);
         }

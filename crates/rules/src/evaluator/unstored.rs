@@ -1,14 +1,15 @@
-//! Finds again the alerts that a former evaluator may have sent, but not stored, for rules that
-//! have since been removed or changed.
+//! Finds again the alerts that a former evaluator may have sent, but not stored, and that making up
+//! its times would not find.
 
 use std::sync::Arc;
 
-use treering_core::{Error, Result};
+use treering_core::{Error, Labels, Result};
 use treering_eval::Grid;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Evaluator, Patience};
 use crate::{
-    alert::{self, Alerts},
+    alert::{self, Alert, Alerts, NAME_LABEL},
     catalog::Former,
     rule::{Alerting, Found, Rule},
 };
@@ -42,6 +43,7 @@ impl Evaluator {
                 }
                 let fingerprint = former.group.fingerprint(definition);
                 let mut fired = self.replay(former, Arc::new(rule), fingerprint).await?;
+                fired.retain(|labels, _| !self.has_fired(labels));
                 if !fired.is_empty() && self.check_room(&Alerts::new(), &fired, 0).is_ok() {
                     let state = next.rules.entry(fingerprint).or_default();
                     // They may never have been sent, so they are not renewed.
@@ -53,6 +55,37 @@ impl Evaluator {
         self.commit(next);
         self.recalled_ms = Some(self.stored.changed_ms);
         Ok(())
+    }
+
+    /// An alert that fired for lack of records which have come since is known only to Alertmanagers.
+    /// It too becomes a removed rule's.
+    pub async fn adopt_strays(&mut self) {
+        if !std::mem::take(&mut self.may_have_strays) {
+            return;
+        }
+        let former = self.stored.former.iter().flat_map(|former| &former.group.rules);
+        let rules = self.stored.group.rules.iter().chain(former);
+        let names = rules.filter(|rule| rule.record.is_empty()).map(|rule| rule.name()).collect();
+        let source = self.source(Arc::default());
+        let mut strays = self.ruler.notifier.heard(&self.ruler.config, &source, &names).await;
+        strays.retain(|labels, _| !self.has_fired(labels));
+        if strays.is_empty() || self.check_room(&Alerts::new(), &strays, 0).is_err() {
+            return;
+        }
+        let mut next = self.state.clone();
+        // Off the group's times, so that all of its samples count as an heir's.
+        let sampled_ms = self.sample_time(self.time_at(self.resumed_ms)) - 1;
+        for (labels, alert) in strays {
+            let name = labels.get(NAME_LABEL).unwrap_or_default();
+            let state = next.rules.entry(xxh3_64(format!("stray {name}").as_bytes())).or_default();
+            (state.is_silent, state.sampled_ms) = (true, Some(sampled_ms));
+            Arc::make_mut(&mut state.alerts).insert(labels, alert);
+        }
+        self.commit(next);
+    }
+
+    fn has_fired(&self, labels: &Labels) -> bool {
+        self.state.rules.values().any(|own| own.alerts.get(labels).is_some_and(Alert::is_firing))
     }
 
     /// The alerts that fired at any of the rule's times after the checkpoint.

@@ -1,5 +1,6 @@
 //! Sends alerts to Alertmanagers, each of which has a queue of its own.
 
+mod heard;
 mod queue;
 
 use std::{
@@ -13,7 +14,7 @@ use parking_lot::Mutex;
 use reqwest::{StatusCode, Url};
 use serde_json::{Value, json};
 use tokio::{
-    sync::Notify,
+    sync::{Notify, Semaphore},
     time::{sleep, timeout},
 };
 use treering_core::{Labels, Tenant};
@@ -42,6 +43,7 @@ pub struct Source {
     tenant: Tenant,
     language: Language,
     group_id: u64,
+    created_ms: i64,
     expr: Arc<str>,
     pub interval_ms: i64,
 }
@@ -49,7 +51,8 @@ pub struct Source {
 impl Source {
     pub fn new(stored: &Stored, group_id: u64, expr: Arc<str>) -> Self {
         let (tenant, language) = (stored.key.tenant.clone(), stored.key.language);
-        Self { tenant, language, group_id, expr, interval_ms: stored.group.interval_ms() }
+        let (created_ms, interval_ms) = (stored.created_ms, stored.group.interval_ms());
+        Self { tenant, language, group_id, created_ms, expr, interval_ms }
     }
 
     pub fn lapse_ms(&self) -> i64 {
@@ -83,6 +86,8 @@ struct Receiver {
     /// What one tenant's resolved alerts may take.
     room_bytes: usize,
     filled: Notify,
+    /// A list of alerts may be long, so it is asked for one at a time.
+    listing_turn: Semaphore,
 }
 
 impl Notifier {
@@ -92,7 +97,8 @@ impl Notifier {
             let path = base.path().trim_end_matches('/').trim_end_matches("/api/v2/alerts");
             url.set_path(&format!("{path}/api/v2/alerts"));
             let room_bytes = config.alert_bytes / 2;
-            Receiver { url, queues: Mutex::default(), room_bytes, filled: Notify::new() }
+            let (queues, filled) = Default::default();
+            Receiver { url, queues, room_bytes, filled, listing_turn: Semaphore::new(1) }
         };
         Self {
             receivers: config.alertmanagers.iter().map(receiver).collect(),
@@ -251,6 +257,7 @@ impl Message {
             .append_pair("language", &format!("{:?}", source.language).to_lowercase())
             .extend_pairs([("query", &*source.expr), ("range", "3600")])
             .append_pair("tenant", source.tenant.as_str())
+            .append_pair("mark", &source.mark(labels))
             .finish();
         json!({
             "labels": labels_json(&with_owner(labels, &source.tenant)),

@@ -18,6 +18,7 @@ pub struct State {
     pub delay: Duration,
     /// When each alert ends, by its labels as JSON.
     ends: BTreeMap<String, i64>,
+    last_words: BTreeMap<String, Value>,
     /// The alerts that have been heard as resolved, or had lapsed when they were heard again.
     pub ended: Vec<String>,
     pub fired: BTreeSet<String>,
@@ -34,6 +35,12 @@ impl Alertmanager {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
         let this = Self { url, state: Arc::default(), host: host.clone() };
+        let (state, clock) = (this.state.clone(), host.clone());
+        let list = async move || {
+            let (state, now) = (state.lock(), clock.time().millis());
+            let firing = state.last_words.iter().filter(|word| state.ends[word.0] > now);
+            Json(Vec::from_iter(firing.map(|word| word.1.clone())))
+        };
         let state = this.state.clone();
         let hear = async move |Json(alerts): Json<Vec<Value>>| {
             let delay = state.lock().delay;
@@ -47,14 +54,16 @@ impl Alertmanager {
                 let (labels, end) = (alert["labels"].to_string(), end.as_millisecond());
                 state.fired.extend((end > now).then(|| labels.clone()));
                 let before = state.ends.insert(labels.clone(), end);
+                state.last_words.insert(labels.clone(), alert);
                 if before.unwrap_or(end).min(end) <= now {
                     state.ended.push(labels);
                 }
             }
             StatusCode::OK
         };
-        let routes =
-            Router::new().route("/api/v2/alerts", post(hear)).layer(DefaultBodyLimit::disable());
+        let routes = Router::new()
+            .route("/api/v2/alerts", post(hear).get(list))
+            .layer(DefaultBodyLimit::disable());
         tokio::spawn(axum::serve(listener, routes).into_future());
         // Simulated time jumps to the next timer while a request is on its way.
         tokio::spawn(async {
@@ -63,6 +72,15 @@ impl Alertmanager {
             }
         });
         this
+    }
+
+    /// Has another sender fire an alert with these labels, and all else of one that was heard.
+    pub fn copy_alert(&self, labels: &Value) {
+        let mut state = self.state.lock();
+        let mut alert = state.last_words.values().next().unwrap().clone();
+        alert["labels"] = labels.clone();
+        state.last_words.insert(labels.to_string(), alert);
+        state.ends.insert(labels.to_string(), i64::MAX);
     }
 
     pub fn firing(&self) -> Vec<String> {

@@ -312,7 +312,7 @@ impl Cluster {
 
     /// Writes samples of a series, whether or not writes fail.
     pub async fn write(&self, labels: &[(&str, &str)], samples: &[(i64, f64)]) {
-        let mut batch = SampleBatch::new(&Tenant::default());
+        let mut batch = SampleBatch::new(&self.tenant);
         batch.series(Labels::from_pairs(labels.iter().copied()).iter());
         samples.iter().for_each(|&(millis, value)| batch.float(millis, value));
         assert!(self.world.metrics.write(Arc::new(batch)).await.unwrap().is_empty());

@@ -3,7 +3,7 @@
 use serde_json::json;
 use treering_core::Signal;
 
-use crate::{START_MS, between, cluster::Cluster, group};
+use crate::{NONE, START_MS, between, cluster::Cluster, group, steps};
 
 #[tokio::test(start_paused = true)]
 async fn rules_that_need_a_lost_file_hold_their_group_no_longer_than_one_of_them() {
@@ -64,4 +64,37 @@ async fn a_lost_object_of_groups_is_named_and_resolves_nothing() {
         cluster.store("ns", &rules).await;
         assert_eq!(cluster.groups().await[0]["name"], "g");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_needs_a_lost_file_leaves_no_hole_in_the_others() {
+    for interval in [1, 2, 5, 10] {
+        let cluster = Cluster::start(1).await;
+        let rules = json!([
+            {"record": "long", "expr": "rate(x[2d])"},
+            {"record": "sound", "expr": "vector(1)"},
+        ]);
+        cluster.store("ns", &group("g", &format!("{interval}s"), rules).to_string()).await;
+        cluster.wait(20).await;
+        *cluster.faults.lost.lock() = Some((Signal::Metrics, START_MS - 3_600_000));
+        cluster.wait(400).await;
+        let sound = cluster.samples("sound").await;
+        assert_eq!(steps(&sound), [1000 * interval]);
+        assert!(cluster.now_ms() - sound.last().unwrap().0 <= 3000 * interval, "{interval}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_object_of_other_groups_keeps_no_removed_rule_going() {
+    let cluster = Cluster::start(1).await;
+    let rules =
+        json!([{"alert": "On", "expr": "vector(1)"}, {"record": "one", "expr": "vector(1)"}]);
+    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+    cluster.wait(20).await;
+    cluster.damage_rules().await;
+    let rules = json!([{"record": "two", "expr": "vector(2)"}]);
+    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+    cluster.wait(20).await;
+    assert_eq!(cluster.alertmanager.firing(), NONE);
+    assert_eq!((cluster.now("one").await, cluster.now("two").await), (0, 1));
 }

@@ -554,12 +554,6 @@ async fn a_pause_of_all_nodes_ends_nothing() {
     assert_eq!((cluster.alertmanager.ended(), cluster.alertmanager.firing().len()), (vec![], 6));
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "sender")]
-async fn known_issue_rules_wait_for_senders_that_could_reach_no_gateway() {
-    assert_nothing_is_missed("5s", [140, 140], async |_, _| {}).await;
-}
-
 /// Writes fail from second 40 to 80. A series of `dead` has stopped, so its readers wait in full.
 async fn after_an_outage_with_a_dead_series(groups: Vec<serde_json::Value>) -> Cluster {
     let cluster = Cluster::start(1).await;
@@ -668,4 +662,29 @@ async fn known_issue_an_ended_alert_goes_while_its_node_is_stopped_again_and_aga
         cluster.wait(30).await;
     }
     assert_eq!(cluster.alertmanager.firing(), NONE, "it lingers");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alertmanager_that_restarts_in_an_outage_hears_the_alerts_again() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([{"alert": "On", "expr": "vector(1)"}]);
+    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+    cluster.wait(20).await;
+    cluster.faults.reads.store(true, Relaxed);
+    cluster.wait(100).await;
+    *cluster.alertmanager.state.lock() = Default::default();
+    cluster.wait(70).await;
+    assert!(cluster.alertmanager.is_firing("On"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_on_a_recorded_series_fires_while_writes_fail() {
+    let cluster = Cluster::start(1).await;
+    let records = json!([{"record": "fault", "expr": between(20, 9999)}]);
+    let alerts = json!([{"alert": "Lasting", "expr": "fault > 0", "for": "20s"}]);
+    cluster.store("ns", &file([group("r", "5s", records), group("a", "5s", alerts)])).await;
+    cluster.wait(30).await;
+    cluster.faults.writes.store(true, Relaxed);
+    cluster.wait(40).await;
+    assert!(cluster.alertmanager.is_firing("Lasting"));
 }

@@ -132,10 +132,35 @@ async fn an_alert_that_was_never_stored_ends_after_any_change_of_its_rule() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "still fires")]
-async fn known_issue_an_alert_that_fired_for_lack_of_records_ends_although_its_node_is_killed() {
+async fn an_alert_that_fired_for_lack_of_records_ends_although_its_node_is_killed() {
     let expr = "absent_over_time(beat[5s])";
-    assert_eq!(firing_after_replacement(expr, ("g", "Over", expr)).await, NONE, "it still fires");
+    for next in [("g", "Over", expr), ("new", "Over", expr), ("g", "Other", expr)] {
+        assert_eq!(firing_after_replacement(expr, next).await, NONE, "{next:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_successor_resolves_no_alert_that_holds_or_that_another_sender_gave() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.tenant = treering_core::Tenant::new("shop").unwrap();
+    let rule = |case, expr: &str| json!({"alert": "Late", "expr": expr, "for": "4s", "labels": {"case": case}});
+    let lacking = format!("({}) unless on () beat", between(25, 9999));
+    let rules = json!([rule("holds", &between(25, 9999)), rule("ends", &lacking)]);
+    cluster.store("ns", &file([group("g", "2s", rules)])).await;
+    cluster.wait(20).await;
+    cluster.faults.writes.store(true, Relaxed);
+    cluster.wait(20).await;
+    let foreign = json!({"alertname": "Late", "case": "foreign", "tenant": "shop"});
+    assert_eq!(cluster.alertmanager.firing().len(), 2);
+    cluster.alertmanager.copy_alert(&foreign);
+    cluster.stop("a");
+    cluster.write(&[("__name__", "beat")], &[(crate::START_MS, 1.0)]).await;
+    cluster.faults.writes.store(false, Relaxed);
+    cluster.start_node("a");
+    cluster.wait(150).await;
+    let holds = json!({"alertname": "Late", "case": "holds", "tenant": "shop"});
+    assert_eq!(cluster.alertmanager.firing(), [foreign.to_string(), holds.to_string()]);
+    assert!(!cluster.alertmanager.ended().contains(&holds.to_string()));
 }
 
 #[tokio::test(start_paused = true)]
@@ -395,4 +420,18 @@ async fn a_restart_does_not_fire_again_what_was_resolved_after_the_checkpoint() 
     cluster.start_node("a");
     cluster.wait(10).await;
     assert_eq!(cluster.alertmanager.firing(), [ON]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_renews_stored_alerts_although_queries_of_samples_time_out() {
+    let mut cluster = Cluster::start(1).await;
+    let rules = (0..5).map(|n| json!({"alert": format!("On{n}"), "expr": "vector(1) unless up"}));
+    cluster.store("ns", &file([group("g", "2s", rules.collect())])).await;
+    cluster.wait(20).await;
+    cluster.stop("a");
+    cluster.faults.slow_samples.store(true, Relaxed);
+    cluster.wait(10).await;
+    cluster.start_node("a");
+    cluster.wait(300).await;
+    assert_eq!((cluster.alertmanager.firing().len(), cluster.alertmanager.ended()), (5, vec![]));
 }
