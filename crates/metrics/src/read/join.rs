@@ -64,10 +64,12 @@ impl Pass {
         (width > 0).then(|| Self(first..=first + (f64::from(width) * share * 0.75) as u32))
     }
 
-    /// Hashes are even, so the next pass is as wide as this one had to be.
-    pub fn next(&self) -> Option<Self> {
-        let first = self.0.end().checked_add(1)?;
-        Some(Self(first..=first.saturating_add(self.0.end() - self.0.start())))
+    /// Hashes are even, so the next pass is as wide as this one had to be. But one series of many
+    /// hits narrows a pass to its own hash, so after one that `had_room` the next is twice as wide.
+    fn next(&self, had_room: bool) -> Option<Self> {
+        let (first, width) = (self.0.end().checked_add(1)?, self.0.end() - self.0.start());
+        let width = if had_room { width.saturating_mul(2).saturating_add(1) } else { width };
+        Some(Self(first..=first.saturating_add(width)))
     }
 }
 
@@ -78,7 +80,8 @@ pub struct Joined {
     labels: String,
     /// Where each text of labels ends.
     label_ends: Vec<u32>,
-    pub pass: Pass,
+    pass: Pass,
+    pub next_pass: Option<Pass>,
     pub has_replicas: bool,
     /// If it has: the low half of each series' hash, which ends in the low half of its key.
     pub hashes: Vec<u64>,
@@ -145,6 +148,7 @@ impl Joined {
                             joiner.joined.pass.narrowed(rows as f64 / all_rows as f64)
                     {
                         pass = narrow;
+                        tokio::task::yield_now().await;
                         continue 'pass;
                     }
                     joiner.joined.charge.raise_to(bytes)?;
@@ -154,6 +158,8 @@ impl Joined {
                     }
                 }
             }
+            let had_room = joiner.held_bytes() < plan.share_bytes(SHARES) / 4;
+            joiner.joined.next_pass = joiner.joined.pass.next(had_room);
             return Ok(joiner.finish());
         }
     }
@@ -192,6 +198,7 @@ impl<'a> Joiner<'a> {
             labels,
             label_ends,
             pass,
+            next_pass: None,
             has_replicas,
             hashes: Vec::new(),
             counters,
@@ -262,8 +269,13 @@ impl<'a> Joiner<'a> {
         let (plan, (tenant, mut packed)) = (self.plan, unpack_stored(stored));
         let ([_, shown, name], mut replica) = (&mut self.scratch, 0);
         let is_replica = plan.split_replica(packed, shown, name);
+        let hash = series_hash(tenant, if is_replica { shown } else { packed });
+        self.joined.has_replicas |= is_replica;
+        // Names that only other passes need would fill this one however narrow it became.
+        if !self.joined.pass.takes(hash) {
+            return;
+        }
         if is_replica {
-            self.joined.has_replicas = true;
             replica = self.replicas.get(name).copied().unwrap_or_else(|| {
                 self.replica_bytes += name.len() + BYTES_PER_REPLICA;
                 self.replicas.insert(name.clone(), self.replicas.len() as u32 + 1);
@@ -273,7 +285,7 @@ impl<'a> Joiner<'a> {
         let shown = mem::take(shown);
         packed = if is_replica { &shown } else { packed };
         let known = self.joined.hits.len();
-        self.add(source, id, series_hash(tenant, packed), replica, |joined| {
+        self.add(source, id, hash, replica, |joined| {
             match &plan.needs.labels {
                 None => joined.labels.push_str(packed),
                 Some(names) => LabelsRef::from_packed(packed)

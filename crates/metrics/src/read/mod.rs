@@ -72,7 +72,11 @@ fn parts(plan: Arc<Plan>) -> BoxStream<'static, Result<Part>> {
     let first_passes = stream::iter(slices).map(move |own| run(slice(own).join(), is_alone));
     let passes = first_passes.buffered(SLICES_AHEAD).map_ok(|(loads, rest)| {
         let later = stream::try_unfold(rest, async |rest: Option<Slice>| match rest {
-            Some(rest) => rest.join().await.map(Some),
+            Some(rest) => {
+                // A pass that finds nothing may have nothing else to wait for.
+                tokio::task::yield_now().await;
+                rest.join().await.map(Some)
+            }
             None => Ok(None),
         });
         stream::iter([Ok(loads)]).chain(later)
@@ -121,7 +125,7 @@ impl Slice {
                 continue;
             }
             let (next, loads) =
-                (joined.pass.next(), Load::plan_all(plan.clone(), segments, joined));
+                (joined.next_pass.clone(), Load::plan_all(plan.clone(), segments, joined));
             return Ok((loads, next.map(|pass| Self { pass, ..self })));
         }
     }

@@ -1,11 +1,16 @@
 //! HA pairs under generated skews, outages and restarts of their target.
 
-use std::{collections::BTreeMap, ops::Range, time::UNIX_EPOCH};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use futures::{FutureExt, StreamExt};
 use object_store::ObjectStoreExt;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use treering_core::{Key, Query, QueryLimits, Tenant, Timestamp, local::Local, wire};
+use tokio::time::timeout;
+use treering_core::{Key, Query, QueryLimits, Result, Tenant, Timestamp, local::Local, wire};
 use treering_metrics::{CounterResetHint, Histogram, STALE_NAN, select};
 
 use crate::{Row, Value, float, histogram, labels, local, millis, read, read_all, shard, write};
@@ -333,6 +338,29 @@ async fn a_series_of_very_many_replicas_is_refused_by_name() {
     assert!(error.to_string().contains("over 1000 replicas"), "{error}");
     let some = read(&shard, &[], millis(0, 900 * 3_600_000)).await.unwrap();
     assert_eq!(some[&labels("up")].len(), 901);
+}
+
+/// Reads series that each have a replica's long name, with room for some hundreds of them in a pass.
+async fn read_in_passes(series: impl Iterator<Item = (usize, usize)>) -> Result<usize> {
+    let local = local().await;
+    let row =
+        |(n, replica)| (labels(&format!("up,n={n},__replica__={replica:0>500}")), 1000, float(1.0));
+    write(&local, &Vec::from_iter(series.map(row))).await;
+    let limits = QueryLimits { memory_bytes: 6 << 20, ..QueryLimits::default() };
+    let shard = local.shard(&Query::new(Tenant::default(), limits));
+    let answer = timeout(Duration::from_secs(40), read(&shard, &[], millis(0, 2000))).await;
+    Ok(answer.expect("the passes never ended")?.len())
+}
+
+#[tokio::test]
+async fn replicas_names_that_fill_a_pass_are_read_in_several() {
+    assert_eq!(read_in_passes((0..900).map(|n| (n, n))).await, Ok(900));
+}
+
+#[tokio::test]
+async fn passes_widen_again_after_a_series_that_fills_one_alone() {
+    let (large, small) = ((0..900).map(|replica| (0, replica)), (1..100).map(|n| (n, 0)));
+    assert_eq!(read_in_passes(large.chain(small)).await, Ok(100));
 }
 
 #[tokio::test]
