@@ -6,13 +6,14 @@
 //!
 //! Numbers are big-endian. Frames of an unknown kind are skipped.
 
-use std::{collections::VecDeque, io};
+use std::{collections::VecDeque, io, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes};
 use futures::{Stream, StreamExt};
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     sync::mpsc::UnboundedReceiver,
+    time::timeout,
 };
 use tokio_util::codec::LengthDelimitedCodec;
 
@@ -77,9 +78,11 @@ impl Message {
 }
 
 /// Sends until there can be no more orders. Messages that are ready together share a packet.
+/// It fails if one packet is not taken within `max_stall`.
 pub async fn send(
     mut writer: impl AsyncWrite + Unpin,
     mut orders: UnboundedReceiver<Order>,
+    max_stall: Duration,
 ) -> io::Result<()> {
     // Only one message is begun at a time, so that of many large ones each is soon complete.
     let (mut small, mut large) = (VecDeque::<Message>::new(), VecDeque::<Message>::new());
@@ -110,8 +113,11 @@ pub async fn send(
         }
         large.pop_front_if(|message| message.put_frame(&mut out));
         metrics::counter!("treering_peer_sent_bytes_total").increment(out.len() as u64);
-        writer.write_all(&out).await?;
-        writer.flush().await?;
+        let write = async {
+            writer.write_all(&out).await?;
+            writer.flush().await
+        };
+        timeout(max_stall, write).await??;
     }
 }
 

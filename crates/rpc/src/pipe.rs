@@ -72,7 +72,7 @@ impl Pipe {
                 let (reader, writer) = tokio::io::split(connection.await?);
                 let take = async |frame| shared.lock().take(frame, &cancels);
                 tokio::select! {
-                    sent = frame::send(writer, queued) => sent?,
+                    sent = frame::send(writer, queued, Duration::MAX) => sent?,
                     received = frame::receive(reader).try_for_each(take) => received?,
                 }
                 anyhow::Ok("the connection was closed".to_owned())
@@ -160,9 +160,10 @@ impl Calls {
     }
 }
 
-/// Answers calls until the caller closes the connection.
+/// Answers calls until the caller closes the connection, or takes no reply for `max_stall`.
 pub async fn serve<F: Future<Output = Result<Bytes>>>(
     connection: impl AsyncRead + AsyncWrite,
+    max_stall: Duration,
     answer: impl Fn(Bytes) -> F,
 ) -> io::Result<()> {
     let ((reader, writer), (orders, queued)) =
@@ -209,7 +210,7 @@ pub async fn serve<F: Future<Output = Result<Bytes>>>(
             }
         }
     };
-    tokio::select! { biased; ended = answering => ended, sent = frame::send(writer, queued) => sent }
+    tokio::select! { biased; ended = answering => ended, sent = frame::send(writer, queued, max_stall) => sent }
 }
 
 #[cfg(test)]
@@ -218,7 +219,7 @@ mod tests {
 
     use tokio::{
         io::{AsyncWriteExt, DuplexStream, duplex},
-        time::sleep,
+        time::{sleep, timeout},
     };
     use treering_core::QueryLimits;
 
@@ -233,7 +234,7 @@ mod tests {
     fn echo() -> (Pipe, Arc<()>) {
         let ((pipe, far), tokens) = (pipe(), Arc::new(()));
         let shared = Arc::downgrade(&tokens);
-        tokio::spawn(serve(far, move |request: Bytes| {
+        tokio::spawn(serve(far, Duration::MAX, move |request: Bytes| {
             let token = shared.upgrade();
             async move {
                 let _token = token;
@@ -296,6 +297,18 @@ mod tests {
         let reply = pipe.call(vec![vec![0; 2 << 20].into()], &query).await;
         assert!(matches!(reply, Err(Error::Limit(_))));
         assert!(pipe.call(vec![vec![0; 900 << 10].into()], &query).await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn the_replies_of_a_caller_that_stops_reading_are_dropped() {
+        let ((near, far), (orders, queued)) = (duplex(1000), mpsc::unbounded_channel());
+        _ = orders.send(Order::send(Kind::Data, 1, vec!["call".into()]));
+        tokio::spawn(frame::send(near, queued, Duration::MAX));
+        let reply = Bytes::from(vec![0; 1 << 20]);
+        let served = serve(far, Duration::from_millis(50), |_| ready(Ok(reply.clone())));
+        let ended = timeout(Duration::from_secs(20), served).await.expect("it kept the reply");
+        assert_eq!(ended.unwrap_err().kind(), io::ErrorKind::TimedOut);
+        assert!(reply.is_unique());
     }
 
     #[tokio::test]

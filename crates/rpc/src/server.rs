@@ -1,6 +1,6 @@
 //! The answering side: routes that turn a peer's connection into a pipe.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -14,6 +14,10 @@ use hyper_util::rt::TokioIo;
 use treering_core::{Result, budget::Budget};
 
 use crate::{Channel, Client, PROTOCOL, pipe};
+
+/// Replies to a paused peer hold the memory for queries, so its connection is closed after this.
+/// That is twice the longest lease.
+const MAX_QUERY_STALL: Duration = Duration::from_secs(10);
 
 pub trait Handler: Clone + Send + Sync + 'static {
     /// A query's request is handled on an account of the caller's rank.
@@ -47,8 +51,9 @@ impl Client {
         self.runtimes.of(channel).spawn(async move {
             let Ok(connection) = hyper::upgrade::on(request).await else { return };
             let answer = |request| answer(channel, request, &budget, handler.clone());
+            let max_stall = if channel.is_for_queries() { MAX_QUERY_STALL } else { Duration::MAX };
             // The caller sees any failure too, and is the one that can act on it.
-            _ = pipe::serve(TokioIo::new(connection), answer).await;
+            _ = pipe::serve(TokioIo::new(connection), max_stall, answer).await;
         });
         let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, PROTOCOL)];
         (StatusCode::SWITCHING_PROTOCOLS, headers).into_response()
