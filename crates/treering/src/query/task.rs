@@ -4,11 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use treering_cluster::{Basis, MemberId, Node};
+use treering_cluster::{Basis, Map, MemberId, Node};
 use treering_core::{Error, KeySet, Query, QueryLimits, Result, Signal, Stats, Tenant, wire};
 use treering_rpc::{Channel, Client};
 
-/// How often a caller looks whether its worker can still be reached.
+/// How often a caller looks whether its worker can still be reached, and is well.
 const MEMBERSHIP_CHECK: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -35,6 +35,13 @@ pub struct Reply {
     pub stats: Stats,
 }
 
+/// Whether a worker is cordoned and has lost its databases. It may be unable to read the map or any
+/// file, and gets no new tasks.
+fn is_put_aside(map: &Map, worker: MemberId) -> bool {
+    map.members.get(&worker).is_some_and(|member| member.cordon.is_some())
+        && map.databases().all(|database| database.holding.owner() != Some(worker))
+}
+
 impl Assignment {
     pub async fn send(
         &self,
@@ -48,7 +55,7 @@ impl Assignment {
         let is_lost = async {
             loop {
                 tokio::time::sleep(MEMBERSHIP_CHECK).await;
-                if node.direct_address(worker).is_none() {
+                if node.direct_address(worker).is_none() || is_put_aside(&node.map(), worker) {
                     return Err(lost());
                 }
             }

@@ -1,6 +1,10 @@
 //! Rules and readiness on a node for which the store is partly failing.
 
-use std::process::Command;
+use std::{
+    process::Command,
+    thread,
+    time::{Duration, Instant},
+};
 
 use serde_json::{Value, json};
 
@@ -67,6 +71,37 @@ fn a_querier_that_cannot_list_runs_its_share_of_new_groups() {
     let cluster = Cluster::start(1, &[]);
     let _node = join_and_fail(&cluster, "querier", "list", json!("internal_error"));
     load_and_await_groups(cluster.url(0), 24);
+}
+
+#[test]
+fn queries_stop_waiting_for_a_worker_that_is_cordoned() {
+    let cluster = Cluster::start(3, &[]);
+    let (url, sick) = (cluster.url(0), &cluster.nodes[2].env);
+    write_all_signals(url, 0..100, now_millis());
+    let rule = json!({"fault": "black_hole", "key_id": sick["AWS_ACCESS_KEY_ID"]});
+    let faults = HTTP.put(format!("{}/_faults", sick["AWS_ENDPOINT"]));
+    faults.json(&json!({"rules": [rule]})).send().unwrap().error_for_status().unwrap();
+    let count = || only_value(&promql(url, r#"count({__name__=~"probe_.*"})"#, now_millis()));
+    thread::scope(|scope| {
+        // Each gives the time at which it ended.
+        let ask = || scope.spawn(|| (count(), Instant::now()));
+        let mut queries = Vec::new();
+        let status = scope.spawn(|| {
+            let is_cordoned = || treering(&["status", "--url", url]).contains("is cordoned");
+            eventually("a cordon", || is_cordoned().then(Instant::now))
+        });
+        while !status.is_finished() {
+            queries.push(ask());
+            thread::sleep(Duration::from_millis(200));
+        }
+        let cordoned_at = status.join().unwrap();
+        for (count, ended_at) in queries.into_iter().map(|query| query.join().unwrap()) {
+            // The worker itself gives up only after 12 s.
+            let waited = ended_at.saturating_duration_since(cordoned_at);
+            assert!(waited < Duration::from_secs(8), "a query outlasted the cordon by {waited:?}");
+            assert_eq!(count, 100.0);
+        }
+    });
 }
 
 /// New names of OTLP and Loki need a PUT by their gateway.
