@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use super::{Coordinator, roster::Roster};
 use crate::{
-    Lease, Map, MemberId, Token,
+    Cordon, Lease, Map, MemberId, Token,
     protocol::{
         heartbeat::Ballot,
         message::Request,
@@ -103,7 +103,14 @@ impl Coordinator {
                 && lease.member != cx.id
                 && map.address(lease.member) == Some(&cx.config.address)
         };
-        let is_vacant = map.coordinator.is_none_or(is_predecessor);
+        // One that nobody can call owns nothing, and would never hear of a newcomer.
+        let is_shut_off = |lease: Lease| {
+            let cordon = map.members.get(&lease.member).and_then(|member| member.cordon);
+            cordon == Some(Cordon::Unreachable)
+                && !map.members.contains_key(&cx.id)
+                && self.membership.silence().0 >= LEASE + DROPPED_WITHIN
+        };
+        let is_vacant = map.coordinator.is_none_or(|own| is_predecessor(own) || is_shut_off(own));
         let gap = if map.members.is_empty() { Duration::ZERO } else { MAP_WRITE_GAP };
         if seen.damage.is_some() || now >= seen.confirmed_at + FRESH_FOR {
             None

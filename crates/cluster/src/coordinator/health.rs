@@ -119,7 +119,7 @@ impl Coordinator {
     async fn watch_calls(&self, id: MemberId, address: &str) -> Result<()> {
         let (cx, mut answers) = (&self.cx, 0);
         if id == cx.id {
-            return Ok(());
+            return self.lift_own_cordon(address).await;
         }
         loop {
             let began = cx.now();
@@ -139,6 +139,23 @@ impl Coordinator {
             }
             cx.sleep_until(began + PING_EVERY).await;
         }
+    }
+
+    /// For a node that was elected while it counted as unreachable, and has no deputy to give way to.
+    async fn lift_own_cordon(&self, address: &str) -> Result<()> {
+        let (cx, mut answers) = (&self.cx, 0);
+        while self.with_roster(|own, _| own.cordons.get(&cx.id) == Some(&Cordon::Unreachable))? {
+            let (began, map) = (cx.now(), cx.view.map());
+            // As its own relay, it calls its advertised address over the network.
+            let relays = cx.go_betweens(&map, address).into_iter().chain([&cx.config.address]);
+            let pings = Vec::from_iter(relays.map(|relay| self.ping(Some(relay), address)));
+            answers = if join_all(pings).await.contains(&true) { answers + 1 } else { 0 };
+            if answers == PINGS_TO_RETURN {
+                self.set_cordon(cx.id, Cordon::Unreachable, false)?;
+            }
+            cx.sleep_until(began + PING_EVERY).await;
+        }
+        Ok(())
     }
 
     /// Whether any member reaches one that this node did not at `since`, or `None` if that says

@@ -1,11 +1,14 @@
 //! Links that are cut between healthy members.
 
+use std::time::Duration;
+
 use tokio::time::sleep;
 use treering_core::Signal;
 
 use super::{
     chaos::hurried,
     cluster::{Cluster, DAY, seconds, worst_of},
+    simulate,
 };
 use crate::{Config, Holding, Scaling, protocol::message};
 
@@ -80,6 +83,66 @@ fn a_writer_that_nobody_can_call_gives_up_its_databases_until_somebody_can() {
         wait
     };
     assert!(worst_of("a writer takes no calls", scenario) <= seconds(30));
+}
+
+/// Two nodes and five records. The coordinator has cordoned the other, which is returned, and died.
+async fn left_uncallable(seed: u64) -> (Cluster, usize) {
+    let cluster = Cluster::start(seed, 2, Config::new("")).await;
+    let survivor = cluster.other_than_coordinator().machine;
+    cluster.send_now(Signal::Logs, 1).await;
+    cluster.world.firewalled.lock().insert(survivor);
+    sleep(seconds(10)).await;
+    assert!(cluster.node(survivor).ready().is_err());
+    cluster.world.coordinator().unwrap().kill();
+    (cluster, survivor)
+}
+
+async fn until_it_serves(cluster: &Cluster, machine: usize) -> Duration {
+    let (world, began) = (&cluster.world, cluster.world.elapsed());
+    while world.hosts()[machine].node().is_none_or(|node| node.ready().is_err()) {
+        assert!(world.elapsed() < began + seconds(60), "it never serves");
+        sleep(seconds(1) / 10).await;
+    }
+    let wait = world.elapsed() - began;
+    cluster.send_now(Signal::Logs, 1).await;
+    assert_eq!(cluster.audit(machine).await, 10);
+    wait
+}
+
+#[test]
+fn and_takes_them_again_if_it_is_the_only_coordinator_left() {
+    let scenario = async |seed| {
+        let (cluster, survivor) = left_uncallable(seed).await;
+        sleep(seconds(seed)).await;
+        cluster.world.firewalled.lock().clear();
+        until_it_serves(&cluster, survivor).await
+    };
+    assert!(worst_of("a cordoned node is left alone", scenario) <= seconds(20));
+}
+
+#[test]
+fn and_gives_the_office_to_a_newcomer_if_nobody_can_call_it_still() {
+    let scenario = async |seed| {
+        let (cluster, survivor) = left_uncallable(seed).await;
+        sleep(seconds(10 + seed)).await;
+        cluster.world.boot(1 - survivor);
+        let wait = until_it_serves(&cluster, 1 - survivor).await;
+        assert!(cluster.node(survivor).ready().is_err());
+        wait
+    };
+    assert!(worst_of("a newcomer finds a cordoned coordinator", scenario) <= seconds(20));
+}
+
+#[test]
+#[should_panic(expected = "it never serves")]
+fn known_issue_so_does_one_that_started_first_and_was_never_cordoned() {
+    simulate(async {
+        let cluster = Cluster::start(0, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 1).await;
+        cluster.world.firewalled.lock().insert(0);
+        cluster.world.add_machines(2);
+        until_it_serves(&cluster, 1).await;
+    });
 }
 
 #[test]
