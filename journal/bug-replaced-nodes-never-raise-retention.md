@@ -9,12 +9,16 @@
 **A fix that went too far.** Most of the running nodes could lengthen the retention. The outside test of that fix showed a fault, or a restart of the others, putting one node's flag in
 force. That undid `--delete-older`, and showed the records again.
 
-**Fix.** Half of the electorate lengthen the retention if they all have the same flag, are at least two, and are all that run, and if no command has set it.
+**Fix.** Half of the electorate lengthen the retention if they all have the same flag, are at least two, and are all that run, and if no command has shortened it.
 
 **Tests,** in `sim::settings`. `nodes_that_ran_beside_those_they_replace_raise_the_retention` failed before, and stops or kills two nodes or three.
 `no_fault_lets_one_node_lengthen_the_retention_nor_half_of_them_undo_a_command` failed with the first fix.
 
+**A command was told by the retention's differing from the flag that last won.** The outside test of the core showed that an ignored shorter flag looks the same, and blocked the raise.
+A command with the flag's own value was missed. Now only a retention below that flag counts, and a command with `--delete-older` that would not look so makes the map forget the flag.
+`and_do_so_after_an_ignored_flag_or_a_command_that_raised_it` failed before, as did a new case of the second test. A field for commands would be plainer, but the map's fields are not tagged.
+
 **Cost.** If half of the nodes have a mistakenly long retention, the loss of all the others puts it in force.
 
-**Still open** for a single node, for fewer than half, after a command, and for `--max-future` and `--ranges-per-writer`. `treering settings` sets each. No fix is possible for the single node: one that is left
+**Still open** for a single node, for fewer than half, after a command with `--delete-older`, and for `--max-future` and `--ranges-per-writer`. `treering settings` sets each. No fix is possible for the single node: one that is left
 after its predecessor stops looks like one of two with a mistaken flag, which must never prevail. `known_issue_and_change_the_other_settings` is expected to fail.

@@ -22,8 +22,8 @@ pub(super) fn count(map: &mut Map, roster: &mut Roster, now: Duration) {
     let electorate = if map.is_founded() { map.votes.electorate.max(present) } else { present };
     let mut poll = Poll { flags, electorate, has_dissent: false };
     let carried = &mut map.votes.carried;
-    let is_commanded = map.retention != carried.retention.unwrap_or(DEFAULT_RETENTION);
-    let longer = poll.replacements_retention().filter(|&own| own > map.retention && !is_commanded);
+    let is_cut = is_cut_by_command(map.retention, carried);
+    let longer = poll.replacements_retention().filter(|&own| own > map.retention && !is_cut);
     carried.retention = longer.or(carried.retention);
     let retention = poll.winner(|flags| flags.retention, &mut carried.retention, map.retention);
     let won = Settings {
@@ -39,7 +39,7 @@ pub(super) fn count(map: &mut Map, roster: &mut Roster, now: Duration) {
     if shortens(map, &won) && delete_before.is_none() {
         tracing::warn!("flags never shorten the retention: run `treering settings --retention`");
     }
-    obey(map, &SettingsChange { settings: won, delete_before, given_on: None });
+    apply(map, &SettingsChange { settings: won, delete_before, given_on: None });
 
     roster.unanimous_since = roster.unanimous_since.or(Some(now)).filter(|_| !poll.has_dissent);
     let has_settled = roster.unanimous_since.is_some_and(|since| now >= since + SHRINK_AFTER);
@@ -105,13 +105,26 @@ pub(super) fn check(map: &Map, change: &SettingsChange) -> Result<()> {
     change.settings.check()
 }
 
+/// Only a command leaves the retention below the flag that last won.
+fn is_cut_by_command(retention: Duration, carried: &Settings) -> bool {
+    retention < carried.retention.unwrap_or(DEFAULT_RETENTION)
+}
+
 /// Returns the time before which the operator wants records gone at once.
 pub(super) fn obey(map: &mut Map, change: &SettingsChange) -> Option<Timestamp> {
+    apply(map, change);
+    if change.delete_before.is_some() && !is_cut_by_command(map.retention, &map.votes.carried) {
+        // That flag is no longer than the retention, so it may as well win again.
+        map.votes.carried.retention = Some(Duration::MAX);
+    }
+    change.delete_before
+}
+
+fn apply(map: &mut Map, change: &SettingsChange) {
     let Settings { retention, max_future, ranges_per_writer } = change.settings;
     if change.delete_before.is_some() || !shortens(map, &change.settings) {
         map.retention = retention.unwrap_or(map.retention);
     }
     map.max_future = max_future.unwrap_or(map.max_future);
     map.ranges_per_writer = ranges_per_writer.unwrap_or(map.ranges_per_writer);
-    change.delete_before
 }

@@ -166,6 +166,29 @@ fn nodes_that_ran_beside_those_they_replace_raise_the_retention() {
 }
 
 #[test]
+fn and_do_so_after_an_ignored_flag_or_a_command_that_raised_it() {
+    for command in [None, Some(40 * DAY)] {
+        simulate(async {
+            let keeping = |days| Config { retention: Some(days * DAY), ..Config::new("") };
+            let cluster = Cluster::start(0, 2, Config::new("")).await;
+            for machine in 0..2 {
+                cluster.world.boot_with(machine, keeping(2));
+                sleep(seconds(10)).await;
+            }
+            if let Some(kept) = command {
+                cluster.node(0).configure(retention(kept, None)).await.unwrap();
+            }
+            (2..4).for_each(|machine| _ = cluster.world.boot_with(machine, keeping(400)));
+            sleep(seconds(10)).await;
+            assert_eq!(in_force(&cluster.world).0, command.unwrap_or(30 * DAY));
+            cluster.world.hosts()[..2].iter().for_each(|host| host.kill());
+            sleep(seconds(15)).await;
+            assert_eq!(in_force(&cluster.world).0, 400 * DAY, "{command:?}");
+        });
+    }
+}
+
+#[test]
 #[should_panic(expected = "their flags are ignored")]
 fn known_issue_and_change_the_other_settings() {
     assert_eq!(simulate(replace_side_by_side(0, 3, odd())).1, 2 * DAY, "their flags are ignored");
@@ -187,7 +210,10 @@ fn a_node_that_a_fault_leaves_alone_undoes_no_command_with_an_outvoted_flag() {
 
 #[test]
 fn no_fault_lets_one_node_lengthen_the_retention_nor_half_of_them_undo_a_command() {
-    for (usual, odd, command) in [(1, 1, None), (2, 1, None), (3, 2, None), (2, 2, Some(DAY))] {
+    let commands = [(2, 2, Some(DAY)), (2, 2, Some(2 * DAY))];
+    for (usual, odd, command) in
+        [(1, 1, None), (2, 1, None), (3, 2, None)].into_iter().chain(commands)
+    {
         simulate(async {
             let keeping = |days| Config { retention: Some(days * DAY), ..Config::new("") };
             let cluster = Cluster::start(0, usual, keeping(2)).await;
