@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use treering_core::{Result, Timestamp};
 
-use super::{Coordinator, spare::Spared};
+use super::{Coordinator, spare::Spared, time::TRUSTED_DRIFT};
 use crate::{
     context::Context,
     layout,
@@ -15,12 +15,23 @@ const SCRATCH_LIFETIME: Duration = Duration::from_secs(600);
 /// Even with no epoch expiring: a node that was paused can leave an object behind at any time.
 const TIDY_EVERY: Duration = Duration::from_secs(3600);
 
-pub(super) async fn keep_tidying(coordinator: Arc<Coordinator>, spared: Spared) {
+pub(super) async fn keep_tidying(
+    coordinator: Arc<Coordinator>,
+    spared: Spared,
+    first_after: Duration,
+) {
     let cx = &coordinator.cx;
+    // By then no writer may use, and no query may still hold, a map that lists them.
+    let grace = cx.config.delete_after + WRITABLE_FOR;
+    let mut least_wait = first_after;
     loop {
-        let first = cx.view.map().first_epoch();
-        // By then no writer may use, and no query may still hold, a map that lists them.
-        tokio::time::sleep(cx.config.delete_after + WRITABLE_FOR).await;
+        let map = cx.view.map();
+        // What passed in earlier terms counts, less what the store's clock may have jumped.
+        let passed =
+            Duration::from_nanos(map.time.0.saturating_sub(map.expired_at.0).max(0) as u64);
+        let left = grace.saturating_sub(passed.saturating_sub(TRUSTED_DRIFT));
+        let first = map.first_epoch();
+        tokio::time::sleep(left.max(std::mem::replace(&mut least_wait, grace))).await;
         // Nor may the spare map list them.
         let unlisted_below = spared.get().map_or(0, |map| map.first_epoch()).min(first);
         let sealed_below = coordinator.with_roster(|roster, _| roster.sealed_below);

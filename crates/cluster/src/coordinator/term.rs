@@ -35,6 +35,8 @@ const SAMPLES_PER_RANGE: u32 = 800;
 const LONGEST_HOLD: Duration = Duration::from_millis(1300);
 /// Up to this many bytes of copies of a new map go out with the hints. Other members read it.
 const ENCLOSED_BYTES: usize = 4 << 20;
+/// From an election, so that the takeovers are over.
+const CHORES_AFTER: Duration = Duration::from_secs(20);
 
 struct Term {
     lease: Lease,
@@ -54,6 +56,9 @@ impl Coordinator {
     pub(super) async fn serve(self: &Arc<Self>, lease: Lease, base: Seen) -> Result<()> {
         let (cx, scaler, spared) = (&self.cx, Scaler::default(), Spared::default());
         let decided = Decided::by(&base.map);
+        // The last term may have been too short for its chores, and so may this one.
+        let most = if base.map.is_founded() { CHORES_AFTER } else { Duration::MAX };
+        let chores_after = cx.config.delete_after.min(most);
         let mut term =
             Term { lease, base, scaler, spared, decided, stepped_at: cx.now(), written_at: None };
         let in_office = cx.stop.child_token();
@@ -68,9 +73,13 @@ impl Coordinator {
         cx.spawn_until(
             &in_office,
             Lane::Compaction,
-            janitor::keep_tidying(self.clone(), term.spared.clone()),
+            janitor::keep_tidying(self.clone(), term.spared.clone(), chores_after),
         );
-        cx.spawn_until(&in_office, Lane::Compaction, keep_collecting_logs(cx.clone()));
+        cx.spawn_until(
+            &in_office,
+            Lane::Compaction,
+            keep_collecting_logs(cx.clone(), chores_after),
+        );
         cx.spawn_until(&in_office, Lane::Compaction, self.clone().keep_sealing_after_drops());
         cx.spawn_until(&in_office, Lane::Compaction, add_missing_spares(cx.clone()));
         cx.spawn_until(&in_office, Lane::Control, term.spared.clone().keep_renewing(cx.clone()));

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// The store's clock is followed while it stays this close to what elapsed time predicts.
-const TRUSTED_DRIFT: Duration = Duration::from_secs(60);
+pub(super) const TRUSTED_DRIFT: Duration = Duration::from_secs(60);
 /// How far a jump may go past the clocks of most members.
 const MEMBER_SKEW: Duration = Duration::from_secs(120);
 

@@ -53,14 +53,15 @@ pub(crate) async fn keep_unpinning(shared: Arc<Shared>) {
 }
 
 /// Deletes the logs that no writer adds to and no manifest lists. Any node may, at any time.
-pub(crate) async fn keep_collecting_logs(cx: Arc<Context>) {
+pub(crate) async fn keep_collecting_logs(cx: Arc<Context>, first_after: Duration) {
     // The logs of which only seals are left, with the floor at which those may go.
     let mut emptied = BTreeMap::new();
+    sleep(first_after).await;
     loop {
-        sleep(cx.config.delete_after).await;
         if let Err(error) = collect(&cx, &mut emptied).await {
             tracing::warn!(%error, "cannot tell which logs are still needed, so all are kept");
         }
+        sleep(cx.config.delete_after).await;
     }
 }
 

@@ -200,7 +200,7 @@ pub struct Map {
     /// Records below this are refused, hidden and in time deleted. It falls only when the
     /// retention is raised.
     pub floor: Timestamp,
-    /// When an epoch last expired, which a coordinator of 0.3.0 needs.
+    /// When an epoch last expired.
     pub(crate) expired_at: Timestamp,
     /// Until then the horizon keeps close, so that the first load can soon cut the ranges anew.
     pub(crate) young_until: Timestamp,

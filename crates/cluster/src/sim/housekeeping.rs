@@ -8,10 +8,11 @@ use treering_core::Signal;
 use super::{
     chaos::hurried,
     cluster::{Cluster, DAY, seconds},
+    settings::retention,
     simulate, toy,
     world::Host,
 };
-use crate::{Config, Roles};
+use crate::{Config, Roles, Scaling};
 
 #[test]
 fn what_one_deletion_leaves_does_not_hold_up_the_next() {
@@ -37,6 +38,31 @@ fn what_one_deletion_leaves_does_not_hold_up_the_next() {
             cluster.audit(0).await;
         });
     }
+}
+
+#[test]
+fn logs_and_expired_epochs_are_deleted_though_no_coordinator_lasts_a_minute() {
+    simulate(async {
+        let config = Config { delete_after: seconds(150), ..hurried(DAY) };
+        let cluster = Cluster::start(0, 1, config).await;
+        cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
+        cluster.send_aged(DAY / 2).await;
+        sleep(seconds(60)).await;
+        let cut = retention(seconds(20), Some(cluster.ago(seconds(20))));
+        assert_eq!(cluster.node(0).configure(cut).await.unwrap().epochs.len(), 1);
+        cluster.clients.forget_expired();
+        for term in 0..12 {
+            // A query may still read them.
+            assert!(term > 3 || cluster.objects_with("db/0-0/") > 0);
+            cluster.send_now(Signal::Logs, 1).await;
+            cluster.world.boot(0);
+            sleep(seconds(50)).await;
+        }
+        // Each writer leaves a seal.
+        let slots = cluster.objects_with("/log/") - 12;
+        let expired = cluster.objects_with("db/0-0/");
+        assert!(slots <= 2 && expired == 0, "{slots} slots and {expired} expired objects are left");
+    });
 }
 
 /// A writer whose compaction is under way on a node of its own, which is returned too.
