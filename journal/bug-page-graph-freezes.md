@@ -13,3 +13,6 @@ the values themselves.
 **Test.** "values of any size and spread are drawn" in `web/test/details.js`, which fails on d01889f. It also draws ±1.7e308 and 5e-324.
 
 Values that differ by less than 1e-14 of their size are drawn as level.
+
+**The test failed now and then.** It counts the ticks of all graphs that a visit draws, and a visit draws two, a moment apart. Its steps of 12 s miss the wave from two seconds in twelve, so one graph
+could be flat and the other not. Each query is now drawn at two fixed times, with the wave and without it, under the same bounds.

@@ -120,10 +120,13 @@ const CASES = {
       "0",
       "-3",
     ]) {
-      await visit({ query });
-      await shows("#result .u-legend .u-value", /\d/);
-      const ticks = new Set((await drawn()).filter((text) => !/:|^\d{4}-/.test(text)));
-      assert.ok(ticks.size >= 2 && ticks.size <= 8, `${query} has the ticks ${[...ticks]}`);
+      // A visit draws twice, so its time is fixed. From second 10, steps of 12 s miss the wave.
+      for (const start of [1_500_000_000, 1_500_000_010]) {
+        await visit({ query, range: `${start}-${start + 3600}` });
+        await shows("#result .u-legend .u-value", /\d/);
+        const ticks = new Set((await drawn()).filter((text) => !/:|^\d{4}-/.test(text)));
+        assert.ok(ticks.size >= 2 && ticks.size <= 8, `${query} has the ticks ${[...ticks]}`);
+      }
     }
   },
 
