@@ -113,6 +113,14 @@ pub fn is_cut_off(file: &FileMeta) -> bool {
     file.time.start == TimeRange::ALL.start && file.time != TimeRange::ALL
 }
 
+/// The lives to look for among the labels of `list`, for samples in `window`. A restored gap stores its
+/// series' labels with its own times alone, and those may be all that is left once a file is given up.
+pub fn lives_for(list: &[FileMeta], window: Millis) -> Millis {
+    let given_up = list.iter().filter(|file| file.size == 0 && Labels::holds(file));
+    let times = given_up.map(|file| file.time).filter(|time| time.overlaps(window.range()));
+    times.map(Millis::within).fold(window, |all, own| all.include(own.first).include(own.last))
+}
+
 /// Whether a file has the labels of series that have ended. Only those have an end in time.
 pub fn holds_ended(file: &FileMeta) -> bool {
     Labels::holds(file) && file.time != TimeRange::ALL && !is_cut_off(file)

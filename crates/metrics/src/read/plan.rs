@@ -227,7 +227,7 @@ impl Plan {
     ) -> Vec<u32> {
         let source = &self.sources[source as usize];
         let mut rows = block
-            .matching(self.query.tenant(), (&self.matchers, pacer), prefixes, source.window)
+            .matching(self.query.tenant(), (&self.matchers, pacer), prefixes, source.lives)
             .await;
         if !rows.is_empty() && !source.shared_families.is_empty() {
             let (is_hashed, mut stored) = (takes_hashes(block, rows.len()), String::new());

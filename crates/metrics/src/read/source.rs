@@ -13,7 +13,7 @@ use crate::{
     engine::KINDS,
     histogram::Flat,
     identity::{ids_of, whole_families},
-    life::Mark,
+    life::{Mark, holds_ended, lives_for},
     samples::Millis,
     segment::{self, Segment, index::Block, terms},
     stored::{holds_orphans, holds_samples},
@@ -22,6 +22,8 @@ use crate::{
 
 pub struct Source {
     pub window: Millis,
+    /// A series that lived at no such time has no sample in the window.
+    pub lives: Millis,
     /// Of its epoch.
     pub start_ms: i64,
     /// Oldest first, each with the blocks that may hold the selector's series.
@@ -81,8 +83,11 @@ impl Source {
         let Snapshot { bounds, files, list, .. } = snapshot;
         files.check_kinds(&list, KINDS)?;
         let (time, prefixes) = (time.intersect(bounds.time), ids_of(&keys));
+        let window = Millis::within(time);
+        let lives = lives_for(&list, window);
+        let label_time = if lives == window { time } else { lives.range() };
         let is_needed = |file: &FileMeta| {
-            time.overlaps(file.time)
+            file.time.overlaps(if holds_ended(file) { label_time } else { time })
                 && (keys.overlaps(file.keys) || holds_orphans(file))
                 && !Mark::holds(file)
         };
@@ -99,17 +104,18 @@ impl Source {
         }
         sample_files.sort_by_key(|&position| std::cmp::Reverse(list[position].sequence));
 
-        let (window, new_series) = (Millis::within(time), unflushed.new_series().await);
+        let new_series = unflushed.new_series().await;
         let mut charge = Charge::new(query);
         charge.add(unflushed.memory_bytes())?;
         let label_files = label_files.iter().map(|&position| &list[position]);
         let label_files: Vec<_> = label_files.filter(|file| Labels::holds(file)).collect();
         let has_ungrouped = new_series.iter().any(|series| series.has_ungrouped)
             || label_files.iter().any(|file| segment::notes(file).has_ungrouped);
-        let labels = Segment::open_labels(&files, label_files, (&prefixes, window), wanted).await?;
+        let labels = Segment::open_labels(&files, label_files, (&prefixes, lives), wanted).await?;
         Ok(Some(Self {
             shared_families,
             window,
+            lives,
             start_ms: bounds.time.start.millis(),
             labels,
             unflushed,

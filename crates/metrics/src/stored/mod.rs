@@ -22,6 +22,7 @@ use crate::{
     histogram::Flat,
     id::Id,
     identity::{ShortHash, ids_of, whole_families},
+    life::lives_for,
     samples::Millis,
     segment::{Segment, terms::Wanted},
 };
@@ -116,6 +117,7 @@ pub async fn ids_by_hash(
     series: &[(u32, u128)],
     window: Millis,
 ) -> Result<(Vec<Vec<Id>>, Vec<Loss>)> {
+    let window = lives_for(list, window);
     let prefixes = series.iter().map(|&(family, _)| Id { family, ..Id::MIN }.prefix());
     let prefixes: KeySet = prefixes.map(|prefix| whole_families(prefix, prefix)).collect();
     let search = async |file: &FileMeta| {

@@ -237,6 +237,32 @@ async fn a_row_is_deferred_only_if_it_differs_from_a_sample_in_a_later_slot_of_a
 }
 
 #[tokio::test]
+async fn a_history_that_only_a_gaps_labels_still_name_is_the_same_in_every_range() {
+    let bucket = Bucket(Arc::new(InMemory::new()));
+    let first = bucket.open(&[]).await;
+    send_of(&first, 0..1, 0).await;
+    flush(&first, 1).await;
+    let (then, gap) = (list(&first), [send_of(&first, 0..1, HOUR_MS / 2).await]);
+    let labels = then.iter().find(|file| file.time == TimeRange::ALL).unwrap();
+    let restored = replay(&first.files, &then, &gap).await.unwrap();
+    let second = bucket.open(&with_flushed(&then, restored, "gap")).await;
+    for step in 2..12 {
+        send_of(&second, 0..1, step * HOUR_MS / 2).await;
+        flush(&second, 1000 + step).await;
+    }
+    bucket.remove(labels).await;
+    let third = bucket.open(&list(&second)).await;
+    send_of(&third, 0..1, 6 * HOUR_MS).await;
+    flush(&third, 2000).await;
+
+    let last = bucket.open(&accept(list(&third), labels)).await;
+    for step in 0..13 {
+        assert_eq!(count(&last, step * HOUR_MS / 2).await.unwrap(), (1, 13 - step));
+    }
+    assert_eq!(conflicts(&last, &scrape(0..1, 4 * HOUR_MS, 0.5)).await, Some(1));
+}
+
+#[tokio::test]
 #[should_panic(expected = "a conflict was stored")]
 async fn known_issue_a_sample_that_a_gap_contradicts_is_not_stored() {
     let bucket = Bucket(Arc::new(InMemory::new()));
