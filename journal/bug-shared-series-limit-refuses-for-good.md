@@ -11,6 +11,17 @@ can be the largest even beside a flood, and is then refused too. The 400 says th
 A flood took all the room, and a tenant at 38% of its limit then got 503 for one new series, as did the flood. A Prometheus repeats such a request before any other,
 so the established series of both stopped. `limits::a_flood_alone_is_refused_and_no_sender_is_held_up` failed with it.
 
+**A second attempt, not kept.** Series past the shared bound were taken, and forgotten at each flush: [the patch and its load](../experiments/series-past-the-bound). Both tests of the issue passed with it.
+One debug node of 512 MiB, with a limit of 524,288, had ten rounds of 15 s, and a flush as often. A first tenant sent 470,000 series in each. One run each, on shared cores:
+
+| The second tenant sends | Build | Its samples refused in a round | Its 503s | A round takes | Written and not yet deleted |
+| --- | --- | --- | --- | --- | --- |
+| The same 470,000 | Without | 249,046 to 259,046 | 0 | 4 to 7 s | 125 MiB |
+| The same 470,000 | With | 0 | 63 | 6 to 10 s | 420 MiB |
+| 470,000 new ones | With | 0 | 317 | 8 to 25 s | 386 MiB |
+
+A forgotten series cannot be counted, so the flood stored nine times its limit with no refusal, and the writer fell behind. That gives up the limit itself. Counting them takes the memory that was to be saved.
+
 **Why no rule does both.** A flood that has reached the shared bound has sent the same as a tenant that means to stop just short of its own limit. The first must be refused for
 good, or its sender stalls, and the second must not. Only memory for every tenant's whole limit serves both.
 
@@ -21,7 +32,6 @@ A full writer has three answers to a request with one new series. A 2xx needs me
 | A bound of 2 or 2.5 limits, so that any tenant fits beside one flood | A limit's series take 27% of the tables' memory for good, and twice that across a cutover. Two would take 109%, and then no tenant could write |
 | 503 for the largest only, with today's shares | A tenant at 70% is the largest beside a flood, so its next new pod would stop all its monitoring. So would any flood its own |
 | 503 until a tenant has asked for more than its limit, and then 400 | A Prometheus that is held back sends nothing further, so its flood never shows |
-| Forget the excess series at each flush | Each flush would store their labels again and use up ids, and the tenant's own limit could not count them |
 
 **What was kept.** The message names the cause. Series that go on are weighed against their own tenant's limit alone, or a sender that catches up after an hour would lose them to another's flood:
 `limits::a_tenant_that_is_hours_behind_catches_up_beside_a_flood`. So tenants whose series begin at different past times can pass the shared bound together, each up to its own limit.

@@ -41,6 +41,19 @@ A metric's type is part of its spelling, and a marked series is not the same as 
 
 The bucket and the request are the same in both, and what was sent once is never lost.
 
-**If the new spelling comes from a new `instance`, a fix exists, and was not built.** It needs to know that this instance never sends the first spelling. So every instance
-would have to claim its spellings in the bucket, the first spelling's too. That is a PUT before each new pod's first write, and objects that grow with every pod.
+**If the new spelling comes from a new `instance`, a fix was built, and not kept.** It needs to know that this instance never sends the first spelling. So every instance
+claimed its spellings in the bucket, the first spelling's too, in 256 further objects: [the patch and its load](../experiments/spellings-by-instance).
+Both tests passed with it, and so did that of [a second spelling across the upgrade](bug-second-spelling-doubles-across-upgrade.md).
+Three debug nodes and a store of 20 to 200 ms then took 7,000 new pods of 20 known jobs, with 500 names each. One run each, on shared cores:
+
+| | Without | With |
+| --- | --- | --- |
+| A new pod's request, at the median | 0.51 to 0.61 s | 1.03 to 1.18 s |
+| A known pod's afterwards | 0.50 s | 0.71 s |
+| Spellings in the bucket | 312 KiB | 107 MiB |
+
+The entries never expire, and every gateway needs them all. The objects are full at 33,500 such pods, counted over all time, and the bug is then back for good. The smallest cache holds 4,200 pods,
+and past that known pods wait for the bucket too. A [gateway that cannot PUT](bug-storeless-gateway-refuses-new-names.md) would refuse every new pod, and not only new names.
+So every OTLP sender would pay, for a cure that lasts for a few deployments of a large tenant.
+
 Letting only the later spelling claim its instance is not enough. A gateway that has cached the first spelling never reads again, so it would store that one plain beside it.
