@@ -46,3 +46,4 @@ with a hole of over three intervals beyond the lag. Lags are up to 180 s.
 **What remains.** A lag cannot be measured if the replicas do not overlap, if it changes, or if they scrape more often than every 5 s. Without overlap no rule is right. Let the first
 replica see a reset at 550 s and stop at 600 s, and the second begin then and see one at 750 s. That is two resets with right clocks, or one with a lag of 200 s, and showing all would
 then invent one. The fillers stay hidden: `known_issue_a_reset_has_its_gap_filled_though_the_replicas_never_overlap` is expected to fail.
+Overlapping replicas with right clocks can meet it too, mostly if both are down in turn around a fall: 9 of 4,200 generated pairs had a hole, of up to 330 s.

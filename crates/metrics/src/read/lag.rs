@@ -113,7 +113,7 @@ impl<'a> Stretch<'a> {
 
     fn judge(&self, is_counter: bool, is_shown: &mut [bool]) {
         let is_shown = &mut is_shown[self.positions.clone()];
-        if !is_shown.contains(&true) || !is_counter && self.is_flag() {
+        if !is_shown.contains(&true) || !is_counter && (self.is_flag() || self.has_spike()) {
             return;
         }
         if let Some(lag_ms) = self.lag_ms() {
@@ -184,6 +184,19 @@ impl<'a> Stretch<'a> {
     fn is_flag(&self) -> bool {
         let is_flag = |point: &Point| !point.is_histogram && [0.0, 1.0].contains(&point.value);
         self.own.iter().chain(self.theirs).all(is_flag)
+    }
+
+    /// Whether one reading stands above equal ones. The other replica may well miss that, so only a wrong lag fits.
+    fn has_spike(&self) -> bool {
+        let is_spike = |own: &[Point]| {
+            let [up_ms, down_ms] = [0, 1].map(|at| own[at + 1].time_ms - own[at].time_ms);
+            let has_gap = 2 * up_ms.max(down_ms) > 3 * up_ms.min(down_ms);
+            own[0].value == own[2].value
+                && own[1].value > own[0].value
+                && !own[1].is_histogram
+                && !has_gap
+        };
+        self.own.windows(3).chain(self.theirs.windows(3)).any(is_spike)
     }
 
     /// The far edge of a long gap is left to the stretch that lies there.

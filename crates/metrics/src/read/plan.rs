@@ -123,8 +123,8 @@ impl Plan {
         let plan = Self::new(shard, &self.matchers, time, Detail::All, needs).await?;
         let epoch_ms = plan.sources.iter().map(|source| source.start_ms).max();
         let sight = Sight::new(margin_ms, epoch_ms.unwrap_or(i64::MIN));
-        if sight.young_ms <= self.shown.last {
-            self.query.record(|stats| stats.note_young(Timestamp::from_millis(sight.young_ms)));
+        if sight.recent_ms() <= self.shown.last {
+            self.query.record(|stats| stats.note_young(Timestamp::from_millis(sight.recent_ms())));
         }
         Ok(Arc::new(Self { shown: self.shown, sight, ..plan }))
     }

@@ -28,6 +28,8 @@ const LONE_INTERVAL_MS: i64 = 200_000;
 const PACED_MS: i64 = 315_000;
 /// How much two steps of one interval may differ.
 const JITTER_MS: i64 = 5000;
+/// How long a healthy replica may take to send a sample.
+const SENT_WITHIN_MS: i64 = 30_000;
 
 /// Each is compared with every other.
 const MAX_REPLICAS: usize = 1000;
@@ -103,22 +105,65 @@ fn eager_ms(interval_ms: i64) -> i64 {
     }
 }
 
-/// Whether another replica, with `passed` points that are no later, leaves no gap for a point.
-fn is_covered(point: &Point, steps: Option<&Steps>, theirs: &[Point], passed: usize) -> bool {
-    let [before, after] = [passed.wrapping_sub(1), passed].map(|at| {
-        let rival = theirs.get(at).filter(|rival| !rival.is_stale)?;
-        let interval_ms = steps.map_or(LONE_INTERVAL_MS, |own| own.interval_ms(theirs, at));
-        Some(((rival.time_ms - point.time_ms).abs(), interval_ms))
-    });
-    if point.is_stale {
-        // A healthy replica's steps are under one and a half intervals.
-        return before.is_some_and(|(distance, interval)| distance < eager_ms(interval) * 3 / 2);
+/// Another replica, as seen from a point.
+struct Rival<'a> {
+    points: &'a [Point],
+    /// How many of them are no later than that.
+    passed: usize,
+    is_better: bool,
+}
+
+impl Rival<'_> {
+    /// Its nearest points before and after, if they are of one kind, each with its distance and the interval.
+    fn around(
+        &self,
+        point: &Point,
+        steps: Option<&Steps>,
+        is_stale: bool,
+    ) -> [Option<(i64, i64)>; 2] {
+        [self.passed.wrapping_sub(1), self.passed].map(|at| {
+            let rival = self.points.get(at).filter(|rival| rival.is_stale == is_stale)?;
+            let interval_ms =
+                steps.map_or(LONE_INTERVAL_MS, |own| own.interval_ms(self.points, at));
+            Some(((rival.time_ms - point.time_ms).abs(), interval_ms))
+        })
     }
+}
+
+/// A healthy replica's steps are under one and a half intervals.
+fn is_in_step((distance, interval): (i64, i64)) -> bool {
+    distance < eager_ms(interval) * 3 / 2
+}
+
+/// Whether a better replica's next point comes so soon that it takes the place of one.
+fn is_imminent((distance, interval): (i64, i64)) -> bool {
+    distance <= eager_ms(interval) / 2
+}
+
+/// Whether a series goes on past a stale marker. If a label changed, the series must end just where
+/// the first sample of its successor is shown.
+fn carries_on(marker: &Point, steps: Option<&Steps>, rival: &Rival<'_>, now_ms: i64) -> bool {
+    let [before, value] = rival.around(marker, steps, false);
+    let Some((distance, interval)) = before.filter(|&own| is_in_step(own)) else { return false };
+    let [_, ending] = rival.around(marker, steps, true);
+    match ending.filter(|&own| is_in_step(own)) {
+        _ if distance == 0 => true,
+        Some(ending) => rival.is_better && is_imminent(ending),
+        None => {
+            let may_come = now_ms - marker.time_ms < NEAR_MS.min(2 * interval + SENT_WITHIN_MS);
+            rival.is_better || value.is_some_and(is_in_step) || may_come
+        }
+    }
+}
+
+/// Whether a better replica leaves no gap for a value.
+fn is_covered(point: &Point, steps: Option<&Steps>, rival: &Rival<'_>) -> bool {
+    let [before, after] = rival.around(point, steps, false);
     let is_one_step = |((before, interval), (after, _))| {
         interval >= LONE_INTERVAL_MS && before + after <= PACED_MS
     };
     before.is_some_and(|(distance, interval)| distance < interval)
-        || after.is_some_and(|(distance, interval)| distance <= eager_ms(interval) / 2)
+        || after.is_some_and(is_imminent)
         || before.zip(after).is_some_and(is_one_step)
 }
 
@@ -127,15 +172,22 @@ fn is_covered(point: &Point, steps: Option<&Steps>, theirs: &[Point], passed: us
 pub struct Sight {
     pub margin_ms: i64,
     /// A lone sample from then on is taken for the first of a new series, unless another replica is known.
-    pub young_ms: i64,
+    young_ms: i64,
+    now_ms: i64,
 }
 
 impl Sight {
     /// With the start of the latest epoch that was read. Just after that, a slow series looks like a new one.
     pub fn new(margin_ms: i64, epoch_ms: i64) -> Self {
-        let young_ms = clock_ms() - NEAR_MS;
+        let now_ms = clock_ms();
+        let young_ms = now_ms - NEAR_MS;
         let hides_past = margin_ms == MARGIN_MS && epoch_ms > young_ms - SLOW_INTERVALS_MS[0];
-        Self { margin_ms, young_ms: if hides_past { i64::MAX } else { young_ms } }
+        Self { margin_ms, young_ms: if hides_past { i64::MAX } else { young_ms }, now_ms }
+    }
+
+    /// What is shown from then on may rest on the clock.
+    pub fn recent_ms(self) -> i64 {
+        self.now_ms - NEAR_MS
     }
 
     pub fn wider_margin_ms(self) -> Option<i64> {
@@ -200,7 +252,12 @@ pub async fn merge(replicas: &[Vec<Point>], sight: Sight, is_counter: bool) -> R
             for (other, passed) in rivals.iter_mut().take_while(|rival| is_judged_by(rival.0)) {
                 let theirs = &replicas[*other];
                 *passed += theirs[*passed..].iter().take_while(|p| p.time_ms <= time_ms).count();
-                is_shown = !is_covered(point, sight.steps(points, at).as_ref(), theirs, *passed);
+                let rival = Rival { points: theirs, passed: *passed, is_better: *other < rank };
+                let steps = sight.steps(points, at);
+                is_shown = match point.is_stale {
+                    true => !carries_on(point, steps.as_ref(), &rival, sight.now_ms),
+                    false => !is_covered(point, steps.as_ref(), &rival),
+                };
                 if !is_shown {
                     break;
                 }

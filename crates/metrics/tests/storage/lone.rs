@@ -44,6 +44,21 @@ async fn a_slow_second_replica_that_misses_scrapes_adds_nothing_to_a_whole_first
 }
 
 #[tokio::test]
+async fn a_spike_that_one_replica_missed_leaves_an_idle_gauges_gap_filled() {
+    for (burst, backlog) in itertools::iproduct!((1400..2600).step_by(45), (1830..2070).step_by(20))
+    {
+        let scrape = |secs: i64| match secs {
+            _ if (burst..burst + 10).contains(&secs) => (secs, 50.0),
+            _ => (secs, if (backlog..backlog + 60).contains(&secs) { 40.0 } else { 0.0 }),
+        };
+        let first = (0..3600).step_by(30).filter(|secs| !(1801..2130).contains(secs)).map(scrape);
+        let scrapes = [first.collect(), (12..3600).step_by(30).map(scrape).collect()];
+        let shown = shown(&local().await, &rows("queue_length", scrapes, false)).await;
+        assert_eq!(shown.len(), 120, "a burst at {burst} s, and a backlog at {backlog} s");
+    }
+}
+
+#[tokio::test]
 async fn a_missed_scrape_of_five_minutes_is_filled() {
     let shown = times([0, 300, 900, 1200], &[180, 480, 780, 1080]).await;
     assert_eq!(shown, [0, 300, 780, 900, 1200]);

@@ -52,10 +52,10 @@ async fn one_replicas_stale_marker_does_not_end_a_series_that_the_other_carries_
 }
 
 #[tokio::test]
-async fn a_series_that_both_replicas_end_has_one_stale_marker() {
+async fn a_series_that_both_replicas_end_ends_with_the_first() {
     let rows =
         [scrapes("a", 0, 0..2), stale("a", 0, 2), scrapes("b", 3000, 0..2), stale("b", 3000, 2)];
-    assert_eq!(merged_times(&rows).await, [0, 10_000, 23_000]);
+    assert_eq!(merged_times(&rows).await, [0, 10_000, 20_000, 23_000]);
 }
 
 #[tokio::test]

@@ -1,0 +1,20 @@
+# An HA pair showed a series and its successor at once (fixed, but at the live edge)
+
+**Found by** an outside test of clients, with two healthy Prometheus servers. 0.3.0 has it too.
+
+**How it showed.** The version in `build_info` changed four times. Each replica had one series at all 161 steps. The pair had two at 30, so a `group_left` join with it got 422.
+If the second replica restarted just then, the old series stayed for the whole lookback.
+
+**Cause.** Each series is merged alone. A stale marker was hidden by any other replica's value from before it, so the old series ended with the last replica. The new one began with the first.
+
+**Fix.** A marker now shows if the other replica's next sample is a marker too. For a later replica's marker, that must be over half an interval away, which is just when its first sample of
+the new series shows. A marker also shows once a later replica's next sample is overdue. That rests on the clock, so no step of the last five minutes is kept, now also in the hour after a cutover.
+
+Hiding the later replica's early first sample would also do. But it looks the same as one that fills a missed first scrape, which must show.
+
+**Tests.** `endings.rs` tries every pair of phases, and the restart. Both failed before. `reading::a_series_that_both_replicas_end_ends_with_the_first` had asked for the later marker alone, and now asks for both.
+
+**Cost.** If one replica loses its target while the other's samples are over two intervals and 30 s late, the series is absent until they arrive. It had stayed for the lookback.
+
+**No fix is possible until the other replica's next sample arrives.** A marker from one replica is the same whether a label changed or its scrape failed, and in the second case the series must go on.
+So a query of the last interval can still see both. `known_issue_a_series_and_its_successor_take_turns_before_the_other_replica_has_seen_it` is expected to fail.
