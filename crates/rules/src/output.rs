@@ -18,12 +18,14 @@ pub struct Output {
     metrics: HashSet<String>,
     /// Why samples of these rules were refused for good.
     pub refusals: HashMap<u64, String>,
+    /// Whether some cannot be found or stored until an object is restored or given up.
+    pub met_damage: bool,
 }
 
 impl Output {
     pub fn new(millis: i64) -> Self {
-        let (samples, ended, given, metrics, refusals) = Default::default();
-        Self { millis, samples, ended, given, metrics, refusals }
+        let (samples, ended, given, metrics, refusals, met_damage) = Default::default();
+        Self { millis, samples, ended, given, metrics, refusals, met_damage }
     }
 
     pub fn add(&mut self, rule: u64, samples: Vec<(Labels, Value)>, ended: Vec<Labels>) {
@@ -79,6 +81,7 @@ impl Output {
             return Ok(false);
         }
         let refusals = sink.write(Arc::new(batch)).await?;
+        self.met_damage |= refusals.iter().any(|own| own.reason == Reason::Damaged);
         // A conflict is another evaluator's sample for the same time, which stays.
         if let Some(first) = refusals.iter().find(|own| own.reason != Reason::Conflict) {
             let rules = refusals.rows.iter().filter_map(|&row| rules.get(row as usize));

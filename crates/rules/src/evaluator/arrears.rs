@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use treering_core::Result;
+use treering_core::{Error, Result};
 
 use super::{Evaluator, Patience};
 use crate::{
@@ -64,15 +64,22 @@ impl Evaluator {
                 Ok(Found::All(all)) => {
                     self.record(&mut pass, *id, rule, all, states.entry(*id).or_default()).await?;
                 }
-                Err(error) if error.is_transient() => {
-                    self.arrears.retry_at = self.ruler.now_millis() + RETRY_AFTER_MS;
-                    return Ok(true);
-                }
+                Err(error) if error.is_transient() => return Ok(self.put_off()),
+                Err(Error::Corrupt(_)) => pass.output.met_damage = true,
                 Ok(Found::TooMany(_)) | Err(_) => {}
             }
         }
         self.store(&mut pass.output, self.rules.len()).await?;
+        if pass.output.met_damage {
+            return Ok(self.put_off());
+        }
         (self.state.owed_ms, self.arrears.last) = (Some(time..owed.end), Some((time, states)));
         Ok(true)
+    }
+
+    /// Leaves the time owed, and says that it was tried.
+    fn put_off(&mut self) -> bool {
+        self.arrears.retry_at = self.ruler.now_millis() + RETRY_AFTER_MS;
+        true
     }
 }

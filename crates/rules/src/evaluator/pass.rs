@@ -88,7 +88,7 @@ impl Evaluator {
         histogram!("treering_rule_group_duration_seconds").record(started.elapsed());
         let previous = self.state.time_ms;
         self.commit(next);
-        if pass.was_refused {
+        if pass.was_refused || pass.output.met_damage {
             self.owe(previous.unwrap_or(time), time + self.stored.group.interval_ms());
         }
         self.preview.take_if(|_| pass.is_news);
@@ -173,6 +173,7 @@ impl Evaluator {
             }
             (Err(error), alerting) => {
                 pass.was_refused |= alerting.is_none() && error.is_transient();
+                pass.output.met_damage |= alerting.is_none() && matches!(error, Error::Corrupt(_));
                 Err(error)
             }
         };

@@ -20,8 +20,8 @@ use serde_json::Value;
 use tokio::{task::JoinHandle, time::Instant};
 use tower::ServiceExt;
 use treering_core::{
-    Backend, Batch, Error, Labels, Query, QueryLimits, Refusals, Result, Scope, Signal, Sink,
-    Tenant, Timestamp, local::Local,
+    Backend, Batch, Error, Labels, Query, QueryLimits, Reason, Refusals, Result, Scope, Signal,
+    Sink, Tenant, Timestamp, local::Local,
 };
 use treering_metrics::{MetricsEngine, SampleBatch};
 use treering_promql::{Data, Timing};
@@ -43,6 +43,10 @@ pub struct Faults {
     pub cold_samples: AtomicBool,
     /// Reads of samples are refused as too many.
     pub refused_samples: AtomicBool,
+    /// Reads of samples need a damaged object.
+    pub damaged_reads: AtomicBool,
+    /// Samples belong to a damaged database.
+    pub damaged_writes: AtomicBool,
     /// Checkpoints are not stored, as if their node had died just before.
     pub skipped_lines: AtomicBool,
     /// A query may hold only 6 MiB.
@@ -130,6 +134,13 @@ impl Sink for World {
         if batch.signal() == Signal::Logs && self.faults.skipped_lines.load(Relaxed) {
             return Ok(Refusals::default());
         }
+        if batch.signal() == Signal::Metrics && self.faults.damaged_writes.load(Relaxed) {
+            let mut refusals = Refusals::default();
+            for row in 0..batch.places().len() as u32 {
+                refusals.add_row(Reason::Damaged, row, || "object x is damaged".into());
+            }
+            return Ok(refusals);
+        }
         self.local(batch.signal()).write(batch).await
     }
 }
@@ -141,6 +152,9 @@ impl Backend for World {
             scope.signal == signal && scope.time.start < Timestamp::from_millis(millis)
         }) {
             return Err(Error::Stale("object x is missing".into()));
+        }
+        if scope.signal == Signal::Metrics && self.faults.damaged_reads.load(Relaxed) {
+            return Err(Error::Corrupt("object x is damaged".into()));
         }
         if scope.signal == Signal::Metrics && self.faults.slow_samples.load(Relaxed) {
             tokio::time::sleep(Duration::from_secs(100)).await;

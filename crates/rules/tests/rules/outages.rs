@@ -199,6 +199,26 @@ async fn times_that_were_skipped_or_refused_are_made_up_for_by_any_node() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn so_are_those_that_met_damage_once_it_is_cured() {
+    let mut holes = Vec::new();
+    for in_writes in [false, true] {
+        let cluster = Cluster::start(1).await;
+        let rules = json!([{"record": "copy", "expr": "up or vector(1)"}]);
+        cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+        cluster.wait(20).await;
+        let faults = &cluster.faults;
+        let fault = if in_writes { &faults.damaged_writes } else { &faults.damaged_reads };
+        fault.store(true, Relaxed);
+        cluster.wait(100).await;
+        fault.store(false, Relaxed);
+        cluster.wait(100).await;
+        let copy = cluster.samples("copy").await;
+        holes.extend((copy.len() <= 105 || steps(&copy) != [2000]).then_some(in_writes));
+    }
+    assert_eq!(holes, [false; 0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_with_no_map_renews_alerts_and_resolves_none_until_it_has_one() {
     let cluster = Cluster::start(1).await;
     let rules =

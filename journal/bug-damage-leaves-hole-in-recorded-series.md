@@ -1,0 +1,16 @@
+# Recorded series kept a hole after damage was cured
+
+**Found by** the outside check's scenario `damage`, with seed 8101 and `--probes rule,trace`. Earlier runs with rules had damaged no live database's manifests.
+
+**How it showed.** A live database's manifest and spare were rolled back, and restored 100 s later. Three recorded series lacked 25 s for good, with no error in any answer.
+
+**Cause.** Their samples were refused as `damaged`, and an evaluator took every refusal to be final. It also made up for a failed query only if the error was a passing one, which that of
+a damaged object is not.
+
+**Fix.** Both kinds of time are owed, as skipped ones are, and tried every 10 s until they are an hour and 120 intervals old.
+
+**Test.** `outages::so_are_those_that_met_damage_once_it_is_cured` had a hole in both cases before.
+
+**Cost.** While the damage lasts, such a group makes one more evaluation every 10 s, and its later arrears wait behind that one.
+
+**Limits.** `ALERTS` is not made up for.
