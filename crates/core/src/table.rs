@@ -100,6 +100,11 @@ pub trait Engine: Send + Sync + 'static {
     /// Decodes every file, checks that each record lies within `bounds`, and counts the records.
     async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64>;
 
+    /// Whether each file can be verified alone, and the counts added up.
+    fn verifies_apart(&self) -> bool {
+        false
+    }
+
     /// Whether later flushes' files can be verified only together with this one.
     fn is_dictionary(&self, _file: &FileMeta) -> bool {
         false

@@ -107,6 +107,10 @@ impl Engine for LogEngine {
         }
         Ok(list.iter().map(|file| file.records).sum())
     }
+
+    fn verifies_apart(&self) -> bool {
+        true
+    }
 }
 
 /// The files as the planner must see them, for no job to hold too much of indexes: each counts as

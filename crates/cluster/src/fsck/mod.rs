@@ -1,16 +1,18 @@
 //! Checks a bucket against the promises, reading nothing else and writing nothing.
 
+mod files;
 mod logs;
 mod spares;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, path::Path};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
-use treering_core::{Cache, Error, Files, Result, Signal};
+use treering_core::{Cache, DatabaseId, Error, Files, Result, Signal};
 
+use self::files::Passed;
 use crate::{
     Engines, Holding, Map, Placement,
     database::manifest::{Manifest, Stored, listed_logs},
@@ -22,7 +24,6 @@ use crate::{
 const PARALLEL_DATABASES: u64 = 8;
 /// About what the check of one database's files holds, with its part of the cache.
 const DATABASE_BYTES: u64 = 64 << 20;
-const PARALLEL_OBJECTS: usize = 8;
 const PARALLEL_SMALL_OBJECTS: usize = 64;
 /// A running owner may delete what the manifest in hand lists, and then the check starts over.
 const ATTEMPTS: usize = 3;
@@ -65,6 +66,19 @@ impl FsckReport {
             self.note(checked)?;
         }
         Ok(())
+    }
+
+    /// Such a file was rightly deleted, but the check is still not complete.
+    fn blame_no_replaced_file(&mut self, id: DatabaseId, checked: &Manifest, newest: &Manifest) {
+        let (listed, count) = (BTreeSet::from_iter(newest.needed_files()), self.problems.len());
+        for name in checked.needed_files().filter(|name| !listed.contains(name)) {
+            let object = format!("{} ", layout::segments(id).join(name));
+            self.problems.retain(|problem| !problem.contains(&object));
+        }
+        if self.problems.len() < count {
+            let cause = "since its files kept being replaced (try again once it takes no writes)";
+            self.problems.push(format!("database {id} could not be checked to the end, {cause}"));
+        }
     }
 
     fn merge(&mut self, other: Self) {
@@ -133,7 +147,7 @@ struct Checker<'a> {
 impl Checker<'_> {
     async fn check(&self, database: Placement, least_version: u64) -> Result<FsckReport> {
         let mut stored = Stored::load(&self.bucket, database.id, least_version).await;
-        let mut attempts = 0;
+        let (mut attempts, mut passed) = (0, Passed::default());
         loop {
             attempts += 1;
             let mut report = FsckReport { databases: 1, ..FsckReport::default() };
@@ -146,13 +160,18 @@ impl Checker<'_> {
                 None if version.is_none() => {}
                 None => _ = report.note(listed_logs(&self.bucket, database.id, 0).await)?,
             }
-            self.check_manifest(database, &manifest, &mut report).await?;
+            self.check_manifest(database, &manifest, &mut passed, &mut report).await?;
             report.problems.dedup();
-            if report.problems.is_empty() || attempts == ATTEMPTS {
+            if report.problems.is_empty() {
                 return Ok(report);
             }
             stored = Stored::load(&self.bucket, database.id, least_version).await;
             if stored.as_ref().is_ok_and(|stored| stored.version == version) {
+                return Ok(report);
+            }
+            if attempts == ATTEMPTS {
+                let newest = stored.as_ref().map_or(&manifest, |stored| &stored.manifest);
+                report.blame_no_replaced_file(database.id, &manifest, newest);
                 return Ok(report);
             }
         }
@@ -160,8 +179,9 @@ impl Checker<'_> {
 
     async fn check_manifest(
         &self,
-        Placement { id, bounds, holding }: Placement,
+        database @ Placement { id, bounds, holding }: Placement,
         manifest: &Manifest,
+        passed: &mut Passed,
         report: &mut FsckReport,
     ) -> Result<()> {
         let files =
@@ -172,22 +192,9 @@ impl Checker<'_> {
         logs::Logs { checker: self, id, bounds, manifest, files: &files }.check(report).await?;
         drop(turn);
         for signal in Signal::ALL {
-            let list = manifest.table(signal).files.list();
-            let problems = report.problems.len();
-            let mut checks = stream::iter((0..list.len()).filter(|&index| list[index].size > 0))
-                .map(|index| files.verify(&list[index]))
-                .buffered(PARALLEL_OBJECTS);
-            while let Some(checked) = checks.next().await {
-                report.note(checked)?;
-            }
-            report.files += list.len() as u64;
-            report.bytes += list.iter().map(|file| file.size).sum::<u64>();
-            if report.problems.len() == problems {
-                let engine = &self.engines[signal as usize];
-                let records = engine.verify(&files, list, bounds).await;
-                let name = |error| within(&format!("{} of database {id}", signal.as_str()), error);
-                report.records[signal as usize] += report.note(records.map_err(name))?.unwrap_or(0);
-            }
+            let (engine, list) =
+                (&*self.engines[signal as usize], manifest.table(signal).files.list());
+            passed.check((engine, &files), database, list, report).await?;
         }
         Ok(())
     }

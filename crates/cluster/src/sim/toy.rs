@@ -28,6 +28,8 @@ thread_local! {
     pub static LOAD_SECONDS: Cell<u64> = const { Cell::new(0) };
     /// How long a compaction computes.
     pub static COMPACT_SECONDS: Cell<u64> = const { Cell::new(0) };
+    /// How long `fsck` takes for a record.
+    pub static VERIFY_MILLIS: Cell<u64> = const { Cell::new(0) };
     /// What a table of metrics holds for its series, if it has files.
     pub static SERIES_BYTES: Cell<usize> = const { Cell::new(0) };
     /// What it holds instead, by the time of its first record.
@@ -216,9 +218,23 @@ impl Engine for ToyEngine {
     }
 
     async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {
-        let records = read_files(files, list).await?;
-        records.iter().try_for_each(|record| bounds.check(record.key, record.time))?;
-        Ok(records.len() as u64)
+        let (mut count, at_once) = (0, if VERIFY_MILLIS.get() > 0 { 1 } else { usize::MAX });
+        for some in list.chunks(at_once) {
+            let records = read_files(files, some).await?;
+            records.iter().try_for_each(|record| bounds.check(record.key, record.time))?;
+            count += records.len() as u64;
+            if VERIFY_MILLIS.get() > 0 {
+                tokio::time::sleep(
+                    Duration::from_millis(VERIFY_MILLIS.get()) * records.len() as u32,
+                )
+                .await;
+            }
+        }
+        Ok(count)
+    }
+
+    fn verifies_apart(&self) -> bool {
+        self.0 == Signal::Logs
     }
 }
 
