@@ -211,7 +211,8 @@ impl Turn {
             return Ok(());
         }
 
-        let stretch = self.behind.take_if(|(since, _)| since.elapsed() > CATCH_UP_FOR);
+        let stretch =
+            self.behind.take_if(|(since, _)| time == latest || since.elapsed() > CATCH_UP_FOR);
         if stretch.is_some_and(|(_, lag)| latest - time >= lag) {
             time = latest;
         } else if time < latest {

@@ -63,11 +63,23 @@ impl Evaluator {
         if is_changed && self.reads_records() {
             self.confirm_ending(&mut pass).await?;
         }
+        let is_late = self.time_at(self.ruler.now_millis()) > time;
         for (place, (id, rule)) in self.rules.iter().enumerate() {
             let (started, state) = (Instant::now(), next.rules.entry(*id).or_default());
             let group = &self.stored.group;
             state.definition.get_or_insert_with(|| group.fingerprint(&group.rules[place]));
             state.error = match rule {
+                // Failures take time too, and would make the group skip. The present asks it again.
+                Ok(rule)
+                    if is_late
+                        && pass.has_waited
+                        && rule.alerting.is_none()
+                        && state.error.is_some()
+                        && !state.is_silent =>
+                {
+                    pass.was_refused = true;
+                    continue;
+                }
                 Ok(rule) => {
                     self.store_inputs(&mut pass, rule, place).await?;
                     let outcome = self.evaluate_rule(&mut pass, *id, rule, state).await?;

@@ -148,11 +148,6 @@ impl Sink for World {
 #[async_trait]
 impl Backend for World {
     async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
-        if self.faults.lost.lock().is_some_and(|(signal, millis)| {
-            scope.signal == signal && scope.time.start < Timestamp::from_millis(millis)
-        }) {
-            return Err(Error::Stale("object x is missing".into()));
-        }
         if scope.signal == Signal::Metrics && self.faults.damaged_reads.load(Relaxed) {
             return Err(Error::Corrupt("object x is damaged".into()));
         }
@@ -170,6 +165,11 @@ impl Backend for World {
             unless(&self.faults.refused_samples)?;
         } else {
             self.log_reads.fetch_add(1, Relaxed);
+        }
+        if self.faults.lost.lock().is_some_and(|(signal, millis)| {
+            scope.signal == signal && scope.time.start < Timestamp::from_millis(millis)
+        }) {
+            return Err(Error::Stale("object x is missing".into()));
         }
         self.local(scope.signal).scatter(query, scope, task).await
     }

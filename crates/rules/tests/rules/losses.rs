@@ -1,5 +1,7 @@
 //! A lost file or object fails what needs it, and keeps back no other rule.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use serde_json::json;
 use treering_core::Signal;
 
@@ -97,4 +99,18 @@ async fn a_damaged_object_of_other_groups_keeps_no_removed_rule_going() {
     cluster.wait(20).await;
     assert_eq!(cluster.alertmanager.firing(), NONE);
     assert_eq!((cluster.now("one").await, cluster.now("two").await), (0, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rules_that_take_over_an_interval_to_miss_a_file_leave_no_hole_in_the_others() {
+    let cluster = Cluster::start(1).await;
+    let long = (0..16).map(|n| json!({"record": format!("r{n}"), "expr": "rate(x[2d])"}));
+    let rules = long.chain([json!({"record": "sound", "expr": "vector(1)"})]);
+    cluster.store("ns", &group("g", "15s", rules.collect()).to_string()).await;
+    cluster.wait(20).await;
+    *cluster.faults.lost.lock() = Some((Signal::Metrics, START_MS - 3_600_000));
+    cluster.faults.late_samples.store(true, Relaxed);
+    cluster.wait(600).await;
+    let sound = cluster.samples("sound").await;
+    assert!(sound.len() > 35 && steps(&sound) == [15_000], "{sound:?}");
 }
