@@ -20,6 +20,16 @@ An edited group waits up to 60 s after an outage, as a new rule did.
 **What did not work.** Believing any heir that had evaluated the rule. On real nodes, one that was stored after a restart of all nodes knew of no outage, and evaluated before
 senders could have resent. The removed rule now judges an heir by the outages that it knows itself: `an_heir_that_knows_nothing_of_an_outage_ends_nothing`.
 
-**Still open.** The run of 10 minutes with `--seed 3 --nodes 3 --rate 2` still fails: its slowest alert went after 120 s without a fault, where 100 are allowed. Its cause has not been traced.
-Outages of over 15 s with no write between them count as one, since senders may not have got through, and nothing ends until 60 s after the last.
+**Later fixes.** Runs of 10 minutes with `--nodes 3 --rate 2` and seeds 3, 4 and 7391 each failed with one alert, which went after 112, 107 and 108 s without a fault, where 100 are allowed. The checkpoints
+and probes in their buckets showed why.
+
+| Cause | Fix | Test, which failed before |
+| --- | --- | --- |
+| Seeds 3 and 4: with no whole minute between outages, a removed rule trusted no time but that of its removal, when the condition still held | It also trusts the last time since which its probes have worked for a minute in all | `an_alert_that_ended_after_its_removal_goes_although_outages_leave_no_whole_minute` |
+| Seed 7391: an alert that only Alertmanager knew of had no definition, so it never found its rule among the heirs, and waited for renames to stop | It takes that of the group's newest rule of its name | `an_alert_that_only_alertmanager_knows_of_goes_while_its_rule_keeps_moving` |
+
+The first costs a read of its probes at each look. A sender that gets through in no part of that minute can have an alert resolved that holds. Trusting the end of the first outage was dropped on paper,
+since the next may begin a moment later.
+
+**Still open,** for a rule that stays in its group. Outages of over 15 s with no write between them count as one, since senders may not have got through, and nothing ends until 60 s after the last.
 `known_issue_an_ended_alert_goes_while_its_node_is_stopped_again_and_again` is expected to fail.

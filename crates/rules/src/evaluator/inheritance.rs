@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use treering_core::Result;
 
-use super::{Evaluator, Patience, heirs::MAX_MOVE_MS};
+use super::{Evaluator, Patience, heirs::MAX_MOVE_MS, unstored::stray_id};
 use crate::{
     alert::Alerts,
     checkpoint::{Checkpoint, RuleState},
@@ -20,7 +20,8 @@ impl Evaluator {
         let definitions = group.rules.iter().map(|rule| group.fingerprint(rule));
         let wanted = Vec::from_iter(self.rules.iter().map(|rule| rule.0).zip(definitions));
         let by_id = HashMap::from_iter(wanted.iter().copied());
-        let held = self.state.rules.iter().filter_map(|(&id, own)| Some((own.definition?, id)));
+        let held = self.state.rules.iter().filter(|(id, own)| **id != stray_id(own.name()));
+        let held = held.filter_map(|(&id, own)| Some((own.definition?, id)));
         let mut misplaced = HashMap::from_iter(held.filter(|(own, id)| by_id.get(id) != Some(own)));
         for (id, definition) in wanted {
             let displaced = self.state.rules.get(&id).and_then(|own| own.definition);

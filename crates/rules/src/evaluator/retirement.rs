@@ -10,7 +10,7 @@ use super::{Evaluator, heirs::Heir};
 use crate::{
     alert::{self, Alerts, FOR_STATE_METRIC},
     checkpoint::RuleState,
-    outage::Trust,
+    outage::{SETTLE_MS, Trust},
     output::Output,
 };
 
@@ -62,14 +62,17 @@ impl Evaluator {
             || Some(now) < next.settled_ms;
         let is_late = self.heirs_late_since.is_some_and(|since| now >= since + MAX_LATE_MS)
             && outage.is_none();
+        // Heirs may be behind for as long as outages follow each other.
+        let mut trusted = next.settled_ms.and_then(|settled| self.last_trusted(settled));
+        if trusted.is_some_and(|time| time + SETTLE_MS < now) && self.has_settled(next.settled_ms) {
+            trusted = trusted.max(self.resent_by_now(changed).await?);
+        }
         let mut has_ended = false;
         for (&id, state) in removed {
             let heirs = heirs.iter().filter(|heir| heir.rules(state.name()).next().is_some());
             let heirs = Vec::from_iter(heirs);
             let may_end = heirs.iter().any(|heir| heir.has_twin(state))
                 || !may_still_move && !self.is_moving_on(state.name());
-            // Heirs may be behind for as long as outages follow each other.
-            let trusted = next.settled_ms.and_then(|settled| self.last_trusted(settled));
             if may_end && self.retire(id, state, &heirs, is_late).await? {
                 self.announcer.forget(id);
                 next.rules.remove(&id);
@@ -148,14 +151,19 @@ impl Evaluator {
             .max()
     }
 
+    /// Whether that time has passed, and quick senders have got over any later outage.
+    fn has_settled(&self, settled_ms: Option<i64>) -> bool {
+        let now = self.ruler.now_millis();
+        settled_ms <= Some(now) && self.trust_after(now, i64::MAX) != Trust::None
+    }
+
     /// A late time, from the removal on, whose records have all been resent.
     fn last_trusted(&self, settled_ms: i64) -> Option<i64> {
         let (now, changed) = (self.ruler.now_millis(), self.stored.changed_ms);
         let mut times = (changed..now).rev().step_by(LOOK_EVERY_MS[0] as usize).chain([changed]);
-        let is_settled = settled_ms <= now && self.trust_after(now, i64::MAX) != Trust::None;
         times
             .find(|&time| self.trust_after(time, 0) == Trust::Full)
-            .or(is_settled.then_some(changed))
+            .or(self.has_settled(Some(settled_ms)).then_some(changed))
     }
 
     /// The time of a removed rule's last samples that are known.

@@ -19,6 +19,7 @@ const LOOK_EVERY_MS: i64 = 1500;
 const MINUTE_MS: i64 = 60_000;
 /// The samples of a longer outage are too many to count, so its senders get their whole time.
 const MAX_COUNTED_MS: i64 = 300_000;
+const MAX_RETRACED_MS: i64 = 15 * MINUTE_MS;
 
 #[derive(Default)]
 pub struct Senders {
@@ -68,6 +69,19 @@ impl Evaluator {
             async move { checkpoint::probes(&*ruler.config.backend, &query, &stored, millis).await }
         });
         Ok(probes.await?.unwrap_or_default())
+    }
+
+    /// The last time after `since` from which writes have worked for a minute in all, by the probes.
+    pub(super) async fn resent_by_now(&self, since: i64) -> Result<Option<i64>> {
+        let now = self.ruler.now_millis();
+        let probes = self.probes(since.max(now - MAX_RETRACED_MS), now).await?;
+        let mut worked_ms = 0;
+        let reached = probes.windows(2).rev().find(|pair| {
+            let gap = pair[1] - pair[0];
+            worked_ms += if gap < LOST_TIME_MS { gap.min(2 * SHORTEST_MS) } else { 0 };
+            worked_ms >= SETTLE_MS
+        });
+        Ok(reached.map(|pair| pair[0]))
     }
 
     /// Shows a later evaluator that writes worked while this one waited. It does not show that

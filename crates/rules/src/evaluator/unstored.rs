@@ -1,7 +1,7 @@
 //! Finds again the alerts that a former evaluator may have sent, but not stored, and that making up
 //! its times would not find.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use treering_core::{Error, Labels, Result};
 use treering_eval::Grid;
@@ -19,6 +19,11 @@ const KNOWN_WITHIN_MS: i64 = 15_000;
 const MAX_TIMES: i64 = 200;
 /// A rule that passes a limit with so many is asked for one at a time.
 const TIMES_PER_QUERY: i64 = 50;
+
+/// Where a group's state keeps the alerts of a name that only Alertmanagers knew of.
+pub(super) fn stray_id(name: &str) -> u64 {
+    xxh3_64(format!("stray {name}").as_bytes())
+}
 
 impl Evaluator {
     /// They become those of a removed rule, which ends them unless another gives them. Meanwhile, a
@@ -63,9 +68,12 @@ impl Evaluator {
         if !std::mem::take(&mut self.may_have_strays) {
             return;
         }
-        let former = self.stored.former.iter().flat_map(|former| &former.group.rules);
-        let rules = self.stored.group.rules.iter().chain(former);
-        let names = rules.filter(|rule| rule.record.is_empty()).map(|rule| rule.name()).collect();
+        let stored = self.stored.clone();
+        let groups = stored.former.iter().map(|former| &former.group).chain([&stored.group]);
+        let rules = groups.flat_map(|group| group.rules.iter().map(move |rule| (group, rule)));
+        let newest: BTreeMap<_, _> =
+            rules.filter(|own| own.1.record.is_empty()).map(|own| (own.1.name(), own)).collect();
+        let names = newest.keys().copied().collect();
         let source = self.source(Arc::default());
         let mut strays = self.ruler.notifier.heard(&self.ruler.config, &source, &names).await;
         strays.retain(|labels, _| !self.has_fired(labels));
@@ -77,7 +85,9 @@ impl Evaluator {
         let sampled_ms = self.sample_time(self.time_at(self.resumed_ms)) - 1;
         for (labels, alert) in strays {
             let name = labels.get(NAME_LABEL).unwrap_or_default();
-            let state = next.rules.entry(xxh3_64(format!("stray {name}").as_bytes())).or_default();
+            let state = next.rules.entry(stray_id(name)).or_default();
+            // By that it knows its rule in another group, and so need not wait for moves to stop.
+            state.definition = newest.get(name).map(|(group, rule)| group.fingerprint(rule));
             (state.is_silent, state.sampled_ms) = (true, Some(sampled_ms));
             Arc::make_mut(&mut state.alerts).insert(labels, alert);
         }

@@ -435,3 +435,53 @@ async fn a_restart_renews_stored_alerts_although_queries_of_samples_time_out() {
     cluster.wait(300).await;
     assert_eq!((cluster.alertmanager.firing().len(), cluster.alertmanager.ended()), (5, vec![]));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_that_ended_after_its_removal_goes_although_outages_leave_no_whole_minute() {
+    let mut cluster = Cluster::start(1).await;
+    let rules = json!([
+        {"alert": "Over", "expr": format!("({}) unless up", between(0, 30))},
+        {"alert": "On", "expr": "max_over_time(beat[10s])"},
+    ]);
+    let (mut backlog, mut was_down) = (Vec::new(), false);
+    for second in 0..200 {
+        let is_down = second >= 22 && (second - 22) % 80 < 40;
+        backlog.push((cluster.now_ms(), 1.0));
+        if second < 22 || second == 160 {
+            cluster.write(&[("__name__", "beat")], &std::mem::take(&mut backlog)).await;
+        }
+        if [0, 22].contains(&second) {
+            cluster.store("ns", &file([group(&format!("g{second}"), "10s", rules.clone())])).await;
+        }
+        match (std::mem::replace(&mut was_down, is_down), is_down) {
+            (false, true) => cluster.stop("a"),
+            (true, false) => cluster.start_node("a"),
+            _ => {}
+        }
+        cluster.wait(1).await;
+    }
+    assert_eq!(cluster.alertmanager.firing(), [ON]);
+    assert!(!cluster.alertmanager.ended().contains(&ON.into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_that_only_alertmanager_knows_of_goes_while_its_rule_keeps_moving() {
+    let mut cluster = Cluster::start(1).await;
+    let expr = format!("({}) unless on () beat", between(25, 9999));
+    let groups =
+        |n: u64| file([group(&format!("g{n}"), "2s", json!([{"alert": "Over", "expr": expr}]))]);
+    cluster.store("ns", &groups(0)).await;
+    cluster.wait(20).await;
+    cluster.faults.writes.store(true, Relaxed);
+    cluster.wait(20).await;
+    assert_eq!(cluster.alertmanager.firing(), [OVER]);
+    cluster.stop("a");
+    cluster.write(&[("__name__", "beat")], &[(crate::START_MS, 1.0)]).await;
+    cluster.faults.writes.store(false, Relaxed);
+    cluster.start_node("a");
+    for n in 1..15 {
+        cluster.store("ns", &groups(n)).await;
+        cluster.wait(8).await;
+    }
+    assert_eq!(cluster.alertmanager.firing(), NONE);
+}
