@@ -27,3 +27,6 @@ finds a time missing since the checkpoint asks each Alertmanager once for the al
 `an_alert_that_fired_for_lack_of_records_ends_although_its_node_is_killed` failed before. `a_successor_resolves_no_alert_that_holds_or_that_another_sender_gave` guards the rest.
 
 **Its cost.** A GET to each Alertmanager for such a group, which waits up to 3 s. If that fails, is refused or passes 8 MiB, the alert lapses as before. So does one that 0.3.0 sent.
+
+**Fourth fix.** A reading of the code found that the search asks for 50 times at once, and gave up if the rule was at fault at one of them. It now asks for each alone, and goes on past that one.
+`an_unstored_alert_is_found_again_although_its_rule_failed_at_another_time` failed before.

@@ -17,7 +17,7 @@ use crate::{
 /// An evaluator goes on with a rule until it learns of the change.
 const KNOWN_WITHIN_MS: i64 = 15_000;
 const MAX_TIMES: i64 = 200;
-/// A rule that passes a limit with so many is asked for one at a time.
+/// A rule that fails with so many is asked for one at a time.
 const TIMES_PER_QUERY: i64 = 50;
 
 /// Where a group's state keeps the alerts of a name that only Alertmanagers knew of.
@@ -123,8 +123,12 @@ impl Evaluator {
             });
             let found = match found.await? {
                 Ok(found) => found,
-                Err(Error::Limit(_)) if len > 1 => {
+                Err(Error::Limit(_) | Error::Execution(_)) if len > 1 => {
                     most = 1;
+                    continue;
+                }
+                Err(Error::Execution(_)) => {
+                    time += interval;
                     continue;
                 }
                 Err(_) => break,

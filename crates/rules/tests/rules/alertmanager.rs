@@ -15,6 +15,7 @@ use treering_rules::Host;
 #[derive(Default)]
 pub struct State {
     pub is_down: bool,
+    pub lists_nothing: bool,
     pub delay: Duration,
     /// When each alert ends, by its labels as JSON.
     ends: BTreeMap<String, i64>,
@@ -38,7 +39,8 @@ impl Alertmanager {
         let (state, clock) = (this.state.clone(), host.clone());
         let list = async move || {
             let (state, now) = (state.lock(), clock.time().millis());
-            let firing = state.last_words.iter().filter(|word| state.ends[word.0] > now);
+            let words = state.last_words.iter().filter(|_| !state.lists_nothing);
+            let firing = words.filter(|word| state.ends[word.0] > now);
             Json(Vec::from_iter(firing.map(|word| word.1.clone())))
         };
         let state = this.state.clone();

@@ -485,3 +485,25 @@ async fn an_alert_that_only_alertmanager_knows_of_goes_while_its_rule_keeps_movi
     }
     assert_eq!(cluster.alertmanager.firing(), NONE);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_unstored_alert_is_found_again_although_its_rule_failed_at_another_time() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.alertmanager.state.lock().lists_nothing = true;
+    for name in ["a", "b"] {
+        cluster.write(&[("__name__", name)], &[(crate::START_MS + 24_000, 1.0)]).await;
+    }
+    let expr = format!("({}) or max_over_time({{__name__=~'a|b'}}[3s])", between(30, 40));
+    let rules = json!([{"alert": "Over", "expr": expr}]);
+    cluster.store("ns", &file([group("g", "2s", rules)])).await;
+    cluster.wait(20).await;
+    cluster.faults.skipped_lines.store(true, Relaxed);
+    cluster.wait(18).await;
+    assert_eq!(cluster.alertmanager.firing(), [OVER]);
+    assert_eq!(cluster.call("DELETE", "/config/v1/rules/ns", "").await.0, 202);
+    cluster.stop("a");
+    cluster.faults.skipped_lines.store(false, Relaxed);
+    cluster.start_node("a");
+    cluster.wait(120).await;
+    assert_eq!(cluster.alertmanager.firing(), NONE);
+}
