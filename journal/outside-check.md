@@ -395,3 +395,4 @@ Seed 7103 was stopped to free its cores. Seed 7104, on MinIO, stalled for minute
 
 `alerts` with seed 4 reported 25 times that a tail fell silent. It was the check's fault: writes failed for 260 s while reads worked, no line was acknowledged, and so no tail had
 anything to send. Silence now counts if the tail's lines were acknowledged in ten different seconds of it. `a_tail_may_be_silent_only_while_no_lines_are_stored` has both cases.
+That let a tail pass that sent nothing while a few lines came. So silence also counts if it never sent a line that was acknowledged over 70 s before its end.

@@ -62,7 +62,7 @@ impl Scope {
 }
 
 /// The records that a query covers: those after `after_ms`, up to and including `until_ms`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Selection {
     pub signal: Signal,
     pub scope: Scope,

@@ -11,6 +11,8 @@ const REROUTES_PER_REQUEST: u64 = 200;
 const REQUEST_LIFE_US: i64 = 12_000_000;
 /// Lines that are acknowledged in so many different seconds give a working tail three looks.
 const SECONDS_OF_NEWS: usize = 10;
+/// A tail whose looks fail closes after a minute.
+const SENT_WITHIN_US: i64 = 70_000_000;
 
 /// Whether the entry is a client's request, and if so whether it failed.
 pub fn outcome(entry: &Entry) -> Option<Option<&Failure>> {
@@ -27,15 +29,32 @@ fn is_heavy(entry: &Entry) -> bool {
     matches!(entry.event, Event::Censuses { question: Question::HeavySums, .. })
 }
 
+fn is_followed(selection: &Selection, line: &Record) -> bool {
+    selection.scope.streams().any(|stream| stream == line.stream)
+        && (selection.after_ms + 1..=selection.until_ms).contains(&line.time_ms)
+}
+
+/// Whether a tail never sent a line that was acknowledged long before its silence ended.
+fn withheld_a_line(history: &[Entry], silence: &Entry, selection: &Selection) -> bool {
+    let own_looks = history.iter().filter_map(|entry| match &entry.event {
+        Event::Tail { selection: own, looks } if entry.node == silence.node && own == selection => {
+            Some(looks)
+        }
+        _ => None,
+    });
+    let sent = BTreeSet::from_iter(own_looks.flatten().flatten());
+    history.iter().any(|entry| {
+        matches!(&entry.event, Event::Write { signal: Signal::Logs, records, reply: Ok((0, _)) }
+            if entry.end_us + SENT_WITHIN_US < silence.end_us
+                && records.iter().any(|line| is_followed(selection, line) && !sent.contains(line)))
+    })
+}
+
 /// Whether lines kept coming for a tail. In a long outage of writes it has nothing to send.
 fn had_news(history: &[Entry], silence: &Entry, selection: &Selection) -> bool {
-    let is_followed = |line: &Record| {
-        selection.scope.streams().any(|stream| stream == line.stream)
-            && (selection.after_ms + 1..=selection.until_ms).contains(&line.time_ms)
-    };
     let is_news = |entry: &&Entry| {
         matches!(&entry.event, Event::Write { signal: Signal::Logs, records, reply: Ok(_) }
-            if records.iter().any(is_followed))
+            if records.iter().any(|line| is_followed(selection, line)))
             && (silence.start_us..silence.end_us).contains(&entry.end_us)
     };
     let seconds = history.iter().filter(is_news).map(|entry| entry.end_us / 1_000_000);
@@ -87,7 +106,10 @@ pub fn check(history: &[Entry], settings: &Settings, damages: &Damages, report: 
                 if names(how, "map") && damages.have_map(entry.start_us, entry.end_us) => {}
             Event::Exit(how) => report.flag(Violation::NodeExited, entry, how),
             Event::Stuck(what) => report.flag(Violation::Stuck, entry, what),
-            Event::SilentTail(selection) if had_news(history, entry, selection) => {
+            Event::SilentTail(selection)
+                if had_news(history, entry, selection)
+                    || withheld_a_line(history, entry, selection) =>
+            {
                 report.flag(Violation::Stuck, entry, "a tail fell silent")
             }
             &Event::Gauges { reroutes, reused_results, .. } => {

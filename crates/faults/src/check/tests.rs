@@ -229,6 +229,20 @@ fn a_tail_may_be_silent_only_while_no_lines_are_stored() {
 }
 
 #[test]
+fn a_silent_tail_must_have_sent_even_one_line_that_was_stored_long_before() {
+    let silent = |looks: &[&[Record]], seconds: i64| {
+        let story = Story::new(Signal::Logs).acked(&[FINE_B]).tailed(looks);
+        let event = Event::SilentTail(story.selection());
+        let mut story = story.then(event);
+        story.entries.last_mut().unwrap().end_us += seconds * 1_000_000;
+        story
+    };
+    silent(&[], 75).breaks(&[Stuck]);
+    silent(&[], 65).breaks(&[]);
+    silent(&[&[FINE_B]], 75).breaks(&[]);
+}
+
+#[test]
 fn the_crowd_is_stored_whole_and_counted_exactly() {
     use Question::*;
     let stored = || Ok((0, String::new()));
