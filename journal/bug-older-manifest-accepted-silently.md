@@ -79,4 +79,7 @@ The model `lost_claims` breaks without `ListLease`.
 
 **Limits.** A coordinator of 0.3.0 drops the list. Past 16 holders of one database that all ended unreported, only the first and last eight are listed.
 
+**The fix caused a loss,** which an outside test of it showed on real nodes. The collector asked for that report in a map that it read *after* the manifests. If a database that a rolled-back map
+called dormant woke in between, its log was deleted while its manifest listed it. It asks the earlier map again: `nor_is_its_log_deleted_if_it_wakes_while_the_other_manifests_are_read` found 0 of 10 records before.
+
 Having a new node read every log of the cluster would need no list, but would slow every takeover that follows a start.

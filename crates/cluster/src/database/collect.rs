@@ -179,8 +179,9 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
     let noted = cx.view.until(|map| !listed.keys().any(|&id| is_behind(map, id)));
     let later = timeout(NOTED_WITHIN, noted).await.unwrap_or_else(|_| cx.view.map());
     // The map lacks a claim, which the manifest may have lost, or accepts manifests that list more logs.
+    // A report since the manifests were read says nothing of what they list now.
     let may_be_needed = |Target { database, token }| {
-        later.holding(database).is_some() && is_unreported(&later, database, token)
+        map.holding(database).is_some() && is_unreported(&map, database, token)
             || is_behind(&later, database)
     };
     for (log, garbage) in sealed.into_iter().filter(|(log, _)| !needed.contains(log)) {

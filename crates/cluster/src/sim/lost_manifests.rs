@@ -480,20 +480,27 @@ fn a_manifest_that_cannot_be_read_holds_up_no_election() {
     });
 }
 
+/// The nodes start on a map and a spare from before ten late records woke a database.
+async fn with_forgotten_waking(seed: u64) -> (Cluster, Timestamp) {
+    let (cluster, past) = Cluster::with_dormant_epoch(seed).await;
+    let (world, clients) = (&cluster.world, &cluster.clients);
+    let (map, spares) = (world.store.map().unwrap().encode(), world.store.find("spare/"));
+    clients.send(Signal::Logs, clients.records(10, 64, past)).await;
+    world.hosts().iter().for_each(|host| host.kill());
+    sleep(seconds(1)).await;
+    world.store.tamper(&layout::map(), Some(map));
+    cluster.take_away("spare/");
+    cluster.put_back(spares);
+    (0..3).for_each(|machine| drop(world.boot(machine)));
+    (cluster, past)
+}
+
 #[test]
 fn a_rollback_of_the_map_and_its_spare_hides_no_woken_database() {
     for seed in 0..SEEDS {
         simulate(async {
-            let (cluster, past) = Cluster::with_dormant_epoch(seed).await;
-            let (world, clients) = (&cluster.world, &cluster.clients);
-            let (map, spares) = (world.store.map().unwrap().encode(), world.store.find("spare/"));
-            clients.send(Signal::Logs, clients.records(10, 64, past)).await;
-            world.hosts().iter().for_each(|host| host.kill());
-            sleep(seconds(1)).await;
-            world.store.tamper(&layout::map(), Some(map));
-            cluster.take_away("spare/");
-            cluster.put_back(spares);
-            (0..3).for_each(|machine| drop(world.boot(machine)));
+            let (cluster, _) = with_forgotten_waking(seed).await;
+            let clients = &cluster.clients;
             // Long enough for unlisted logs to be deleted, or not.
             sleep(seconds(if seed % 2 == 0 { 120 } else { 2 })).await;
             let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
@@ -501,6 +508,32 @@ fn a_rollback_of_the_map_and_its_spare_hides_no_woken_database() {
             sleep(seconds(60)).await;
             assert_eq!(clients.query_any_node(all).await, Ok(10), "seed {seed}");
             cluster.assert_only_queries_failed();
+        });
+    }
+}
+
+#[test]
+fn nor_is_its_log_deleted_if_it_wakes_while_the_other_manifests_are_read() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let (cluster, past) = with_forgotten_waking(seed).await;
+            let (world, clients) = (&cluster.world, &cluster.clients);
+            sleep(seconds(20)).await;
+            world.store.faults.lock().unreadable = Some("db/1-0/manifest".into());
+            world.store.faults.lock().unwritable = Some("segments");
+            sleep(seconds(20)).await;
+            let time = TimeRange::new(Timestamp::MIN, past.plus_nanos(1_000_000_000));
+            let old = selection(Signal::Logs, KeySet::all(), time);
+            assert_eq!(clients.query_any_node(old.clone()).await, Ok(10), "seed {seed}");
+            sleep(seconds(10)).await;
+            world.store.faults.lock().unreadable = None;
+            sleep(seconds(20)).await;
+            world.hosts().iter().for_each(|host| host.kill());
+            sleep(seconds(1)).await;
+            world.store.faults.lock().unwritable = None;
+            (0..3).for_each(|machine| drop(world.boot(machine)));
+            sleep(seconds(20)).await;
+            assert_eq!(clients.query_any_node(old).await, Ok(10), "seed {seed}");
         });
     }
 }
