@@ -1,4 +1,4 @@
-# A node whose PUTs failed stayed ready, and refused OTLP and Loki requests with new names (narrowed)
+# A node whose PUTs failed stayed ready, and refused OTLP and Loki requests with new names
 
 **Found by** the outside test of limits, in [the fix for lookalikes](bug-stream-id-counts-twice.md). d01889f took those requests.
 
@@ -6,11 +6,11 @@
 
 **Cause.** A gateway stores a new spelling itself, and readiness did not look at a cordon for the store.
 
-**Fix.** Such a gateway fails `/ready`, if members that are well have its roles of gateway and querier.
+**Fix.** If that PUT fails, or has no answer in 1 s, another member makes it on the same condition (`node/helped.rs`). Such a gateway also fails `/ready`, if members that are well have its
+roles of gateway and querier. That alone was the first fix, and did not help a sender that knows only one node.
 
-**Test.** `a_gateway_that_cannot_put_leaves_its_load_balancer_while_others_can_serve`, which failed before.
+**Tests.** `a_gateway_that_cannot_put_takes_new_names` and `a_gateway_that_cannot_put_leaves_its_load_balancer_while_others_can_serve` failed before.
 
-**Cost.** The other gateways and queriers carry its requests, although it could have answered most.
+**Cost.** A PUT of spellings that takes over 1 s is made twice. The other gateways and queriers carry a cordoned one's requests.
 
-**Still open** for a sender that knows only that node, or where it is the last gateway or querier. A peer could store the spelling for it, which needs a new
-request between nodes, and was not built. `known_issue_a_gateway_that_cannot_put_takes_new_names` is expected to fail.
+**What stays.** The gateway must still be able to read the object, and a member of 0.3.0 does not help.

@@ -1,6 +1,7 @@
 //! A running node: its roles put together, and the requests that reach them.
 
 mod commands;
+mod helped;
 mod lifecycle;
 mod reads;
 mod status;
@@ -265,6 +266,9 @@ impl Parts {
             Request::PassOn(needs) => {
                 self.membership.add_to_next_heartbeat(needs);
                 reply(Ok(()))
+            }
+            Request::Swap { path, expected } => {
+                reply(helped::swap(&self.cx, &path, expected, tail).await)
             }
             Request::Report => reply(Ok(self.report())),
             Request::FindProbe(probe) => reply(self.cx.finds_probe(probe).await),

@@ -89,7 +89,13 @@ pub(crate) enum Request {
     EndEpoch(u32),
     /// Gives whether this node is still computing the compaction with that stem.
     IsCompacting { database: DatabaseId, stem: String },
+    /// From a gateway whose PUTs fail: store what follows if the object is as `expected`, or absent.
+    /// Gives its new [`Tags`].
+    Swap { path: String, expected: Option<Tags> },
 }
+
+/// An object's ETag and version.
+pub(crate) type Tags = (Option<String>, Option<String>);
 
 /// Who makes sure that the token which a read names is not out of date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

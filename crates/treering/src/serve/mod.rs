@@ -116,7 +116,7 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     if args.roles().gateway {
         routes = routes.merge(access.require(
             &[Right::Write],
-            write_routes(args, shares, &node, &env, overrides.clone(), ledger),
+            write_routes(args, shares, &node, overrides.clone(), ledger),
         ));
     }
     let tails = treering_logql::Tails::default();
@@ -180,7 +180,6 @@ fn write_routes(
     args: &Args,
     shares: &Shares,
     node: &Node,
-    env: &Env,
     overrides: Overrides,
     ledger: Ledger,
 ) -> Router {
@@ -196,7 +195,7 @@ fn write_routes(
         otlp_promoted: args.otlp_promote.clone(),
         replica_labels: args.replica_labels.clone(),
         cores: args.cores(),
-        store: env.store.clone(),
+        store: node.helped_store(),
         now: Arc::new(move || dating.time()),
     };
     Ingest::router(Arc::new(node.clone()), config)

@@ -104,7 +104,6 @@ fn queries_stop_waiting_for_a_worker_that_is_cordoned() {
     });
 }
 
-/// New names of OTLP and Loki need a PUT by their gateway.
 #[test]
 fn a_gateway_that_cannot_put_leaves_its_load_balancer_while_others_can_serve() {
     let cluster = Cluster::start(1, &[]);
@@ -120,13 +119,19 @@ fn a_gateway_that_cannot_put_leaves_its_load_balancer_while_others_can_serve() {
 }
 
 #[test]
-#[should_panic(expected = "did not take new names")]
-fn known_issue_a_gateway_that_cannot_put_takes_new_names() {
-    let cluster = Cluster::start(1, &[]);
-    let (_node, sick) = join_and_fail(&cluster, "gateway", "put", json!("internal_error"));
-    let point = json!({"timeUnixNano": nanos(now_millis()), "asDouble": 1});
-    let metric = json!({"name": "heat", "gauge": {"dataPoints": [point]}});
-    let body = json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": [metric]}]}]});
-    let reply = HTTP.post(format!("{sick}/v1/metrics")).json(&body).send().unwrap();
-    assert_eq!(reply.text().unwrap(), "{}");
+fn a_gateway_that_cannot_put_takes_new_names() {
+    for fault in ["internal_error", "black_hole"] {
+        let cluster = Cluster::start(1, &[]);
+        let (_node, sick) = join_and_fail(&cluster, "gateway", "put", json!(fault));
+        // The first makes the object of spellings, and the others replace it.
+        for (url, name) in [(&*sick, "a.b"), (&sick, "c.d"), (cluster.url(0), "c_d")] {
+            let point = json!({"timeUnixNano": nanos(now_millis()), "asDouble": 1});
+            let metric = json!({"name": name, "gauge": {"dataPoints": [point]}});
+            let body = json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": [metric]}]}]});
+            let send = || HTTP.post(format!("{url}/v1/metrics")).json(&body).send().ok();
+            eventually("new names to be taken", || send()?.error_for_status().ok());
+        }
+        let marked = promql(cluster.url(0), r#"count(c_d{otel_stream_id!=""})"#, now_millis());
+        assert_eq!(only_value(&marked), 1.0);
+    }
 }
