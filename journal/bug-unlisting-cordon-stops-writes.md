@@ -13,7 +13,7 @@ request fails already, so half of the writers are enough, and an heir that canno
 **Tests,** in `sim::listings`. `writers_that_have_nothing_to_open_need_no_listings` failed before. `two_that_cannot_list_give_up_what_they_inherit_to_the_others` guards the second rule.
 At first only owners were tested, and the outside test showed a stop that took 52 s for it: `a_successor_that_cannot_list_holds_up_no_stop` failed then.
 
-**Cost.** Each further heir that cannot list adds about 15 s to the wait, and so does being the coordinator. If two writers cannot list, late writes to an old database that one of them
-wakes wait until either can.
+**Where too many cannot list for a cordon,** writes to what one of them had to open still failed. Such writers are now shunned (`coordinator/shunning.rs`): they keep what they have open, and the rest
+goes to writers that can list. `so_do_most_writers_to_the_one_that_can` failed before.
 
-**Still open** for that, and where most writers cannot list and one must open a database. `known_issue_so_do_most_writers_to_the_one_that_can` is expected to fail.
+**Cost.** Writes wait about 15 s for a cordon or a shunning, and again after an election. While a listing holds an opening up, every writer lists once in 2.5 s. One writer may get all new databases.

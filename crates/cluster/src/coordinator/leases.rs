@@ -133,7 +133,12 @@ pub(super) fn progress(map: &Map, roster: &Roster, id: DatabaseId, lease: Lease)
     if map.members.get(&lease.member).is_none_or(|member| member.cordon.is_some()) {
         return Progress::Failed;
     }
-    roster.report(id, lease).map_or(Progress::Opening, |report| report.progress)
+    match roster.report(id, lease) {
+        Some(report) if report.is_loading && roster.shunned.contains(&lease.member) => {
+            Progress::Failed
+        }
+        report => report.map_or(Progress::Opening, |report| report.progress),
+    }
 }
 
 /// What a holding becomes, given what its members report.

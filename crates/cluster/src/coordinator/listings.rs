@@ -25,9 +25,9 @@ use crate::{
     },
 };
 
-const QUICK: Duration = SLOW_PUT;
+pub(super) const QUICK: Duration = SLOW_PUT;
 /// Far from quick, so that a store whose listings vary for all singles nobody out.
-const FAILED_AFTER: Duration = Duration::from_millis(2500);
+pub(super) const FAILED_AFTER: Duration = Duration::from_millis(2500);
 
 pub(crate) async fn probe_listing(cx: &Context) -> Duration {
     let began = cx.now();
@@ -38,7 +38,7 @@ pub(crate) async fn probe_listing(cx: &Context) -> Duration {
 }
 
 /// The databases that a member owns or is being handed, and has not opened.
-fn unopened(map: &Map, roster: &Roster, id: MemberId) -> Vec<Placement> {
+pub(super) fn unopened(map: &Map, roster: &Roster, id: MemberId) -> Vec<Placement> {
     let is_unopened = |database: &Placement| {
         let lease = database.holding.leases().find(|lease| lease.member == id);
         let report = lease.and_then(|lease| roster.report(database.id, lease));
@@ -118,7 +118,7 @@ impl Coordinator {
     }
 
     /// A member of an earlier release does not answer.
-    async fn time_listing(&self, address: &str) -> Option<Duration> {
+    pub(super) async fn time_listing(&self, address: &str) -> Option<Duration> {
         self.cx.call(address, &Request::ProbeListing, FAILED_AFTER + PING_TIMEOUT).await.ok()
     }
 }

@@ -17,6 +17,7 @@ mod listings;
 mod loads;
 mod roster;
 mod scaling;
+mod shunning;
 mod spare;
 mod term;
 mod time;

@@ -84,6 +84,8 @@ pub(super) struct Roster {
     unasked_since: Duration,
     running_at: Duration,
     pub cordons: BTreeMap<MemberId, Cordon>,
+    /// Writers that cannot list, and so get no databases to open.
+    pub shunned: BTreeSet<MemberId>,
     /// The members that have been told to expect a database.
     pub heirs: BTreeMap<DatabaseId, MemberId>,
     /// The versions that spares had reached under leases that ended unreported.

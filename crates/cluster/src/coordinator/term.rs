@@ -70,6 +70,7 @@ impl Coordinator {
         cx.count(|counters| counters.elections_won += 1);
         self.with_roster(|roster, now| roster.begin_term(now))?;
         cx.spawn_until(&in_office, Lane::Control, self.clone().keep_warning_heirs());
+        cx.spawn_until(&in_office, Lane::Control, self.clone().keep_shunning());
         cx.spawn_until(
             &in_office,
             Lane::Compaction,

@@ -8,7 +8,7 @@ use super::{
     cluster::{Cluster, seconds},
     simulate,
 };
-use crate::{Config, Roles};
+use crate::{Config, Roles, Scaling};
 
 #[test]
 fn a_node_whose_listings_alone_fail_gives_up_what_it_cannot_open() {
@@ -141,9 +141,29 @@ fn two_that_cannot_list_give_up_what_they_inherit_to_the_others() {
 }
 
 #[test]
-#[should_panic(expected = "writes waited")]
-fn known_issue_so_do_most_writers_to_the_one_that_can() {
+fn so_do_most_writers_to_the_one_that_can() {
     fail_over_while_these_cannot_list(0..4);
+}
+
+#[test]
+fn writers_that_cannot_list_hold_up_no_new_epoch() {
+    for (seed, unlisting) in (0..).zip([0..1, 2..3, 0..2, 1..3]) {
+        simulate(async {
+            let cluster = Cluster::usual(seed, 3).await;
+            let faults = &cluster.world.store.faults;
+            let cut_over = async {
+                faults.lock().cannot_list.extend(unlisting);
+                cluster.node(0).scale(Scaling::Fixed(9)).await.unwrap();
+                sleep(seconds(200)).await;
+                faults.lock().cannot_list.clear();
+                sleep(seconds(60)).await;
+            };
+            let wait = cluster.under_load(seconds(1), 30, cut_over).await.pop().unwrap();
+            assert!(wait < seconds(20), "seed {seed}: writes waited {wait:?}");
+            assert!((0..3).all(|machine| cluster.node(machine).counters().databases_owned > 0));
+            cluster.audit(0).await;
+        });
+    }
 }
 
 #[test]

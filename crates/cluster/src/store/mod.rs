@@ -184,6 +184,7 @@ impl Bucket {
     }
 
     pub async fn has_objects(&self, folder: &Path) -> Result<bool> {
+        let _began = self.effort.listings.begin();
         let attempt =
             || async { self.store.list(Some(folder)).try_next().await.map_err(unavailable) };
         Ok(self.persist(Transfer::Long, attempt).await?.is_some())
@@ -191,6 +192,7 @@ impl Bucket {
 
     /// With versioning, MinIO also lists those whose objects have all been deleted.
     pub async fn subfolders(&self, folder: &Path) -> Result<Vec<Path>> {
+        let _began = self.effort.listings.begin();
         let attempt = || async {
             let listing = self.store.list_with_delimiter(Some(folder)).await;
             Ok(listing.map_err(unavailable)?.common_prefixes)
