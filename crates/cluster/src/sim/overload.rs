@@ -106,7 +106,7 @@ fn requests_that_fail_for_another_cause_hold_up_no_others() {
 }
 
 /// How long 200 requests take, `after` the end of a want of cores that `lasts` so long.
-fn time_after_a_want_of_cores(lasts: Duration, after: Duration) -> Duration {
+fn time_after_a_want_of_cores(lasts: Duration, after: Duration, is_idle: bool) -> Duration {
     simulate(async {
         let cluster = Cluster::start(0, 3, Config::new("")).await;
         let (hosts, in_progress) = (cluster.world.hosts(), Arc::new(()));
@@ -117,7 +117,7 @@ fn time_after_a_want_of_cores(lasts: Duration, after: Duration) -> Duration {
         delay(Duration::ZERO);
         let load = async {
             loop {
-                send(30).await;
+                if is_idle { sleep(after).await } else { drop(send(30).await) }
             }
         };
         let _ = timeout(after, load).await;
@@ -129,8 +129,8 @@ fn time_after_a_want_of_cores(lasts: Duration, after: Duration) -> Duration {
 
 #[test]
 fn a_short_want_of_cores_holds_up_no_writes_once_it_is_over() {
-    for lasts in [6, 12] {
-        let taken = time_after_a_want_of_cores(seconds(lasts), seconds(1));
+    for (lasts, is_idle) in [(6, true), (6, false), (12, true), (12, false)] {
+        let taken = time_after_a_want_of_cores(seconds(lasts), seconds(1), is_idle);
         assert!(taken < seconds(2), "writes took {taken:?}");
     }
 }
@@ -138,7 +138,12 @@ fn a_short_want_of_cores_holds_up_no_writes_once_it_is_over() {
 #[test]
 fn and_a_long_one_none_after_half_a_minute() {
     for lasts in [20, 60, 300] {
-        let taken = time_after_a_want_of_cores(seconds(lasts), seconds(30));
-        assert!(taken < seconds(2), "writes took {taken:?}");
+        // The half minute counts from the last request that was held back, which may be in flight.
+        for (after, is_idle) in [(30, false), (35, true)] {
+            let taken = time_after_a_want_of_cores(seconds(lasts), seconds(after), is_idle);
+            assert!(taken < seconds(2), "writes took {taken:?}");
+        }
+        let taken = time_after_a_want_of_cores(seconds(lasts), seconds(1), true);
+        assert!(taken < seconds(20), "after an idle second, writes took {taken:?}");
     }
 }
