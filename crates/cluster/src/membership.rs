@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use treering_core::{DatabaseId, Error, Timestamp};
 
 use crate::{
@@ -13,13 +13,14 @@ use crate::{
         heartbeat::{Heartbeat, HeartbeatReply, Lapses, ReadLeaseExchange},
         lease::ReadLease,
         message::{Needs, Request},
-        timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, LEASE, SUSPECT_AFTER},
+        timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, LEASE, PING_TIMEOUT, SUSPECT_AFTER},
     },
     writer::Writer,
 };
 
 /// The least time between heartbeats, however much news there is.
 const HEARTBEAT_GAP: Duration = Duration::from_millis(20);
+const ASK_FOR_CALL_EVERY: Duration = Duration::from_secs(1);
 /// A writer should usually use this share of its cores, so that it rides a tripled load until new
 /// ones have joined.
 const USUAL_CPU_SHARE: f64 = 1.0 / 3.0;
@@ -40,6 +41,9 @@ struct State {
     lapses: Lapses,
     /// Of the coordinator's read lease, if this node is its deputy.
     renewal: Option<ReadLease>,
+    /// When it last asked another member to call it, and when such a call last came through.
+    asked_for_call_at: Duration,
+    called_at: Option<Duration>,
     /// When the process's CPU time was last read, that time, and a moving average of busy cores.
     cpu: (Duration, Duration, f64),
 }
@@ -128,6 +132,7 @@ impl Membership {
     pub fn describe(&self) -> Heartbeat {
         let (cx, config) = (&self.cx, &self.cx.config);
         let (leaving, address) = (self.is_leaving(), config.address.clone());
+        let called_at = self.state.lock().called_at;
         Heartbeat {
             from: cx.id,
             to: cx.view.map().coordinator,
@@ -141,6 +146,7 @@ impl Membership {
             put_latency: self.writer.put_latency(),
             list_latency: cx.data.list_latency(),
             is_late: self.writer.is_late(),
+            is_callable: called_at.is_some_and(|at| cx.now() < at + ASK_FOR_CALL_EVERY * 2),
             demand: self.demand() as f32,
             flags: config.settings(),
             leases: self.writer.lease_reports(),
@@ -203,7 +209,7 @@ impl Membership {
 
     async fn beat(self: Arc<Self>, coordinator: Lease, address: String, heartbeat: Heartbeat) {
         let (cx, request) = (&self.cx, Request::Heartbeat(Box::new(heartbeat)));
-        let HeartbeatReply { changed, is_wake_overdue, light, read_leases } =
+        let HeartbeatReply { changed, is_wake_overdue, light, is_unreached, read_leases } =
             match cx.call(&address, &request, LEASE).await {
                 Ok(reply) => reply,
                 Err(Error::Unavailable(_)) => return cx.view.poll_soon(),
@@ -226,6 +232,20 @@ impl Membership {
             }
             let since = state.unanswered_since.take().unwrap_or(now);
             state.lapses.note(now.saturating_sub(since) + HEARTBEAT_EVERY, now);
+        }
+        if is_unreached && now >= state.asked_for_call_at + ASK_FOR_CALL_EVERY {
+            state.asked_for_call_at = now;
+            cx.spawn(Lane::Control, self.clone().ask_for_call(address));
+        }
+    }
+
+    /// Has a member other than the `coordinator` call this one.
+    async fn ask_for_call(self: Arc<Self>, coordinator: String) {
+        let (cx, map) = (&self.cx, self.cx.view.map());
+        let Some(&relay) = cx.go_betweens(&map, &coordinator).first() else { return };
+        let ping = cx.exchange_through::<()>(relay, &cx.config.address, &Request::Ping, None);
+        if let Ok(Ok(_)) = timeout(PING_TIMEOUT, ping).await {
+            self.state.lock().called_at = Some(cx.now());
         }
     }
 }

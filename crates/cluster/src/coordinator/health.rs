@@ -26,6 +26,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 const PING_EVERY: Duration = Duration::from_secs(1);
 /// One stray call must not bring a member its databases back.
 const PINGS_TO_RETURN: u32 = 3;
+/// A coordinator stands down once it has reached nobody for so long, while others reach its deputy.
+const MUTE_AFTER: Duration = Duration::from_secs(6);
 /// Over four times the slowest usual request, and enough for a retry or a hedge.
 pub(super) const SLOW_PUT: Duration = Duration::from_millis(900);
 /// More than one packet, and too little for a busy link to matter.
@@ -74,15 +76,26 @@ impl Coordinator {
             stop.drop_guard()
         };
         loop {
-            let is_unfit = self.with_roster(|roster, _| {
+            let fitness = self.with_roster(|roster, now| {
                 watches.retain(|id, _| roster.peers.contains_key(id));
                 for (&id, peer) in &roster.peers {
                     watches.entry(id).or_insert_with(|| watch(id, &peer.last.member.address));
                 }
-                roster.cordons.contains_key(&cx.id) && cx.view.map().deputy.is_some()
+                let Some(deputy) = cx.view.map().deputy else { return Ok(()) };
+                let is_reached_by_others_only = |peer: &Peer| {
+                    peer.last.is_callable
+                        && peer.unreached_since.is_some_and(|at| now >= at + MUTE_AFTER)
+                };
+                if roster.cordons.contains_key(&cx.id) {
+                    Err(Error::Unavailable("the object store is slow for this node alone".into()))
+                } else if roster.peers.get(&deputy.member).is_some_and(is_reached_by_others_only) {
+                    Err(Error::Unavailable("this node cannot call the others".into()))
+                } else {
+                    Ok(())
+                }
             });
-            if is_unfit != Ok(false) {
-                return Error::Unavailable("the object store is slow for this node alone".into());
+            if let Err(unfit) = fitness.flatten() {
+                return unfit;
             }
             sleep(LOOK_EVERY).await;
         }
@@ -129,11 +142,17 @@ impl Coordinator {
                 match self.call_through_others(id, address, began).await? {
                     Some(true) => answers = PINGS_TO_RETURN,
                     Some(false) => self.set_cordon(id, Cordon::Unreachable, true)?,
-                    None => {}
+                    None => {
+                        self.with_peer(id, |peer, _| _ = peer.unreached_since.get_or_insert(began))?
+                    }
                 }
                 self.set_failing(id, Cordon::Unreachable, false)?;
             }
-            self.with_peer(id, |peer, _| peer.is_reachable |= answers > 0)?;
+            if answers > 0 {
+                self.with_peer(id, |peer, _| {
+                    (peer.is_reachable, peer.unreached_since) = (true, None)
+                })?;
+            }
             if answers == PINGS_TO_RETURN {
                 self.set_cordon(id, Cordon::Unreachable, false)?;
             }

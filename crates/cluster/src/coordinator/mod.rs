@@ -76,6 +76,8 @@ impl Coordinator {
             let light = held.filter(|id| is_overdue && roster.sleepers.light.contains(id));
             (is_overdue, light.collect(), roster.hear(heartbeat, now))
         })?;
+        let is_unreached =
+            self.with_peer(from, |peer, _| peer.unreached_since.is_some()) == Ok(true);
         if is_urgent {
             self.news.notify_one();
         }
@@ -87,7 +89,13 @@ impl Coordinator {
             asked.renewal.inspect(|&renewal| cx.accept_lease(renewal));
             read_leases.request = ReadLease::request(&map, cx.id, now);
         }
-        Ok(HeartbeatReply { changed: map.changed, is_wake_overdue, light, read_leases })
+        Ok(HeartbeatReply {
+            changed: map.changed,
+            is_wake_overdue,
+            light,
+            is_unreached,
+            read_leases,
+        })
     }
 
     pub fn request_scale(&self, request: ScaleRequest) -> Result<()> {

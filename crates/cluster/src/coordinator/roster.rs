@@ -48,6 +48,8 @@ pub(super) struct Peer {
     pub lapses: Lapses,
     /// A call to it has got through.
     pub is_reachable: bool,
+    /// Since when calls to it have failed with no go-between to ask.
+    pub unreached_since: Option<Duration>,
     /// The tests that it is failing, by [`Cordon`]. Its read lease is left to run out meanwhile.
     pub failing: [bool; 2],
     /// Its last probe of listings failed, and its controls' did not.
@@ -170,6 +172,7 @@ impl Roster {
             steady_since: now,
             lapses: Lapses::default(),
             is_reachable: false,
+            unreached_since: None,
             failing: [false; 2],
             cannot_list: false,
         });

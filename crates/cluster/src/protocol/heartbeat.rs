@@ -42,6 +42,9 @@ pub(crate) struct Heartbeat {
     /// Its parts are waiting long for a core.
     #[serde(default)]
     pub is_late: bool,
+    /// Another member has just called it, at the coordinator's asking.
+    #[serde(default)]
+    pub is_callable: bool,
     /// How many nodes like it its present work calls for.
     pub demand: f32,
     pub flags: Settings,
@@ -63,6 +66,9 @@ pub(crate) struct HeartbeatReply {
     /// But not these, which are too small to be in its way.
     #[serde(default)]
     pub light: BTreeSet<DatabaseId>,
+    /// The coordinator can call neither it nor any go-between, and asks whether others can call it.
+    #[serde(default)]
+    pub is_unreached: bool,
     pub read_leases: ReadLeaseExchange,
 }
 

@@ -146,6 +146,35 @@ fn known_issue_so_does_one_that_started_first_and_was_never_cordoned() {
 }
 
 #[test]
+fn a_coordinator_that_can_call_nobody_gives_way() {
+    let scenario = async |seed| {
+        let cluster = Cluster::start(seed, 3, Config::new("")).await;
+        let (world, [other, _]) = (&cluster.world, two_others(&cluster));
+        let mute = world.coordinator().unwrap().machine;
+        cluster.clients.avoided.lock().insert(mute);
+        world.mute.lock().insert(mute);
+        let wait = cluster.longest_wait(sleep(seconds(25))).await;
+        assert!(cluster.node(mute).ready().is_err(), "seed {seed}: it stays in its load balancer");
+        assert_eq!(cluster.node(mute).counters().databases_owned, 0);
+        cluster.audit(other).await;
+        wait
+    };
+    assert!(worst_of("the coordinator makes no calls", scenario) <= seconds(10));
+}
+
+#[test]
+fn but_not_to_members_that_nobody_can_call() {
+    simulate(async {
+        let cluster = Cluster::start(0, 3, Config::new("")).await;
+        let coordinator = || cluster.world.store.map().unwrap().coordinator;
+        let before = coordinator();
+        cluster.world.firewalled.lock().extend(two_others(&cluster));
+        sleep(seconds(60)).await;
+        assert_eq!(coordinator(), before);
+    });
+}
+
+#[test]
 fn a_gateway_that_is_cut_off_from_the_coordinator_can_wake_a_database() {
     worst_of("waking through another member", async |seed| {
         let cluster = Cluster::start(seed, 3, hurried(DAY)).await;

@@ -50,6 +50,8 @@ pub struct World {
     pub cuts: Mutex<BTreeSet<(usize, usize)>>,
     /// Machines to which requests vanish, although their own are answered.
     pub firewalled: Mutex<BTreeSet<usize>>,
+    /// Machines whose requests vanish, although they answer others'.
+    pub mute: Mutex<BTreeSet<usize>>,
     /// The chance that a message is held up for seconds.
     pub straggler_rate: Mutex<f64>,
     pub write_messages: Mutex<u64>,
@@ -164,7 +166,7 @@ impl Clock for Host {
 
 impl World {
     pub fn new(seed: u64, config: Config, latency_millis: Range<u64>) -> Arc<Self> {
-        let (hosts, cuts, firewalled, straggler_rate, write_messages, violations) =
+        let (hosts, cuts, firewalled, mute, straggler_rate, write_messages, violations) =
             Default::default();
         let (began, random) = (Instant::now(), Mutex::new(StdRng::seed_from_u64(seed)));
         let store = Store::new(latency_millis);
@@ -177,6 +179,7 @@ impl World {
             hosts,
             cuts,
             firewalled,
+            mute,
             straggler_rate,
             write_messages,
             reply_bytes: Mutex::default(),
@@ -329,7 +332,8 @@ impl Transport for Link {
         let exchange = async move {
             world.travel(from, world.host_at(&address).machine).await;
             let host = world.host_at(&address);
-            if world.firewalled.lock().contains(&host.machine) {
+            if world.firewalled.lock().contains(&host.machine) || world.mute.lock().contains(&from)
+            {
                 pending().await
             }
             let node = host.node()?;

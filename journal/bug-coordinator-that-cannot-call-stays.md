@@ -1,0 +1,18 @@
+# A coordinator that could call nobody kept its office and its databases
+
+**Found by** the outside test of the core.
+
+**How it showed.** One of three nodes could be called and had the bucket, but its own calls failed. It stayed ready, writes through it got 503, and queries over several epochs hung on the sound nodes.
+
+**Cause.** Only heartbeats decide who is cut off, and the coordinator sends none. From its side, this looks the same as all the others being uncallable.
+
+**Fix.** If it reaches neither a member nor a go-between, it asks that member, in its replies to heartbeats, to have another call it. It stands down once that has lasted 6 s for its deputy, and
+the deputy says that it can be called. Like any other node that cannot call, it then loses its databases.
+
+**Tests,** in `sim::links`. `a_coordinator_that_can_call_nobody_gives_way` failed before. `but_not_to_members_that_nobody_can_call` guards the control.
+
+**Cost.** None.
+
+**Still open** with two nodes, where no third can tell which is at fault: the coordinator cordons the sound one, and takes its databases.
+
+**Rejected without building.** Standing down with no such check. Two nodes with a wrong `--advertise` would then [lock the sound one out](bug-uncallable-coordinator-locks-out.md).
