@@ -15,8 +15,11 @@ force. That undid `--delete-older`, and showed the records again.
 `no_fault_lets_one_node_lengthen_the_retention_nor_half_of_them_undo_a_command` failed with the first fix.
 
 **A command was told by the retention's differing from the flag that last won.** The outside test of the core showed that an ignored shorter flag looks the same, and blocked the raise.
-A command with the flag's own value was missed. Now only a retention below that flag counts, and a command with `--delete-older` that would not look so makes the map forget the flag.
-`and_do_so_after_an_ignored_flag_or_a_command_that_raised_it` failed before, as did a new case of the second test. A field for commands would be plainer, but the map's fields are not tagged.
+A command with the flag's own value was missed. The map now says whether a command has cut the retention, after its body. Where 0.3.0 last wrote it, the old guess stands.
+`and_do_so_after_an_ignored_flag_or_a_command_that_raised_it` failed before, as did a new case of the second test.
+
+**An attempt that was undone** marked a cut by forgetting the flag that had won. The outside test of it showed that flag winning again, which erased the mark or undid a later cut.
+`nor_do_half_undo_a_cut_that_stays_above_the_flag_of_most` and `an_unchanged_flag_undoes_no_cuts_that_were_made_while_a_node_was_down` failed then.
 
 **Cost.** If half of the nodes have a mistakenly long retention, the loss of all the others puts it in force.
 

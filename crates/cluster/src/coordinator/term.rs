@@ -275,7 +275,8 @@ fn differs_in_roles(old: &Map, new: &Map) -> bool {
 }
 
 fn differs_in_settings(old: &Map, new: &Map) -> bool {
-    let settings = |map: &Map| (map.settings(), map.scaling, map.votes.carried);
+    let settings =
+        |map: &Map| (map.settings(), map.scaling, map.votes.carried, map.is_cut_by_command);
     settings(old) != settings(new)
 }
 

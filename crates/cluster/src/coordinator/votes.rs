@@ -22,7 +22,8 @@ pub(super) fn count(map: &mut Map, roster: &mut Roster, now: Duration) {
     let electorate = if map.is_founded() { map.votes.electorate.max(present) } else { present };
     let mut poll = Poll { flags, electorate, has_dissent: false };
     let carried = &mut map.votes.carried;
-    let is_cut = is_cut_by_command(map.retention, carried);
+    let looks_commanded = map.retention != carried.retention.unwrap_or(DEFAULT_RETENTION);
+    let is_cut = map.is_cut_by_command.unwrap_or(looks_commanded);
     let longer = poll.replacements_retention().filter(|&own| own > map.retention && !is_cut);
     carried.retention = longer.or(carried.retention);
     let retention = poll.winner(|flags| flags.retention, &mut carried.retention, map.retention);
@@ -35,6 +36,7 @@ pub(super) fn count(map: &mut Map, roster: &mut Roster, now: Duration) {
             map.ranges_per_writer,
         ),
     };
+    map.is_cut_by_command = Some(is_cut && won.retention.is_none_or(|own| own <= map.retention));
     let delete_before = (!map.is_founded()).then_some(Timestamp::MIN);
     if shortens(map, &won) && delete_before.is_none() {
         tracing::warn!("flags never shorten the retention: run `treering settings --retention`");
@@ -105,17 +107,11 @@ pub(super) fn check(map: &Map, change: &SettingsChange) -> Result<()> {
     change.settings.check()
 }
 
-/// Only a command leaves the retention below the flag that last won.
-fn is_cut_by_command(retention: Duration, carried: &Settings) -> bool {
-    retention < carried.retention.unwrap_or(DEFAULT_RETENTION)
-}
-
 /// Returns the time before which the operator wants records gone at once.
 pub(super) fn obey(map: &mut Map, change: &SettingsChange) -> Option<Timestamp> {
     apply(map, change);
-    if change.delete_before.is_some() && !is_cut_by_command(map.retention, &map.votes.carried) {
-        // That flag is no longer than the retention, so it may as well win again.
-        map.votes.carried.retention = Some(Duration::MAX);
+    if change.delete_before.is_some() {
+        map.is_cut_by_command = Some(true);
     }
     change.delete_before
 }

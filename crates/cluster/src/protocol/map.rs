@@ -226,6 +226,10 @@ pub struct Map {
     /// would be accepted. They follow the body, where a node of 0.3.0 does not look.
     #[serde(skip)]
     pub(crate) ended: BTreeMap<DatabaseId, Vec<Lease>>,
+    /// Whether a command has deleted records since flags last lengthened the retention. It follows
+    /// those leases, and is unknown once a coordinator of 0.3.0 has dropped it.
+    #[serde(skip)]
+    pub(crate) is_cut_by_command: Option<bool>,
 }
 
 /// What a map says of one database.
@@ -272,6 +276,7 @@ impl Map {
             exclusive: BTreeSet::new(),
             epochs: Vec::new(),
             ended: BTreeMap::new(),
+            is_cut_by_command: None,
         }
     }
 
@@ -398,9 +403,11 @@ impl Map {
     }
 
     pub(crate) fn encode(&self) -> Bytes {
-        match self.ended.is_empty() {
+        match self.ended.is_empty() && self.is_cut_by_command.is_none() {
             true => layout::encode(layout::MAP_MAGIC, self),
-            false => layout::encode(layout::MAP_MAGIC, &(self, &self.ended)),
+            false => {
+                layout::encode(layout::MAP_MAGIC, &(self, &self.ended, self.is_cut_by_command))
+            }
         }
     }
 
@@ -412,7 +419,11 @@ impl Map {
         }
         match layout::unframe(layout::MAP_MAGIC, bytes).and_then(wire::take)? {
             (map, []) => Ok(map),
-            (map, ended) => Ok(Self { ended: wire::decode(ended)?, ..map }),
+            (map, rest) => {
+                let (ended, rest) = wire::take(rest)?;
+                let is_cut_by_command = if rest.is_empty() { None } else { wire::decode(rest)? };
+                Ok(Self { ended, is_cut_by_command, ..map })
+            }
         }
     }
 

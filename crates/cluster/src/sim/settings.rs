@@ -229,6 +229,48 @@ fn no_fault_lets_one_node_lengthen_the_retention_nor_half_of_them_undo_a_command
     }
 }
 
+impl Cluster {
+    /// Two nodes with a flag of a week, whose retention a command has raised.
+    async fn raised_by_command() -> Self {
+        let cluster =
+            Self::start(0, 2, Config { retention: Some(7 * DAY), ..Config::new("") }).await;
+        cluster.node(0).configure(retention(90 * DAY, None)).await.unwrap();
+        cluster
+    }
+
+    async fn cut_to(&self, kept: Duration) {
+        self.node(0).configure(retention(kept, Some(self.ago(kept)))).await.unwrap();
+    }
+}
+
+#[test]
+fn nor_do_half_undo_a_cut_that_stays_above_the_flag_of_most() {
+    simulate(async {
+        let cluster = Cluster::raised_by_command().await;
+        cluster.cut_to(8 * DAY).await;
+        let longer = Config { retention: Some(400 * DAY), ..Config::new("") };
+        (2..4).for_each(|machine| _ = cluster.world.boot_with(machine, longer.clone()));
+        sleep(seconds(10)).await;
+        cluster.world.hosts()[..2].iter().for_each(|host| host.kill());
+        sleep(seconds(20)).await;
+        assert_eq!(in_force(&cluster.world).0, 8 * DAY);
+    });
+}
+
+#[test]
+fn an_unchanged_flag_undoes_no_cuts_that_were_made_while_a_node_was_down() {
+    simulate(async {
+        let cluster = Cluster::raised_by_command().await;
+        cluster.world.hosts()[1].kill();
+        sleep(seconds(10)).await;
+        cluster.cut_to(30 * DAY).await;
+        cluster.cut_to(DAY).await;
+        cluster.world.boot(1);
+        sleep(seconds(20)).await;
+        assert_eq!(in_force(&cluster.world).0, DAY);
+    });
+}
+
 #[test]
 fn a_command_that_is_sent_again_undoes_no_later_one() {
     for seed in 0..SEEDS {
