@@ -13,6 +13,6 @@ the deputy says that it can be called. Like any other node that cannot call, it 
 
 **Cost.** None.
 
-**Still open** with two nodes, where no third can tell which is at fault: the coordinator cordons the sound one, and takes its databases.
+**Still open** with two nodes, where no third can tell which is at fault: the coordinator cordons the sound one, and takes its databases. `known_issue_and_so_does_one_of_two_nodes` is expected to fail.
 
 **Rejected without building.** Standing down with no such check. Two nodes with a wrong `--advertise` would then [lock the sound one out](bug-uncallable-coordinator-locks-out.md).

@@ -163,6 +163,18 @@ fn a_coordinator_that_can_call_nobody_gives_way() {
 }
 
 #[test]
+#[should_panic(expected = "the sound node is cordoned")]
+fn known_issue_and_so_does_one_of_two_nodes() {
+    simulate(async {
+        let cluster = Cluster::start(0, 2, Config::new("")).await;
+        let sound = cluster.other_than_coordinator().machine;
+        cluster.world.mute.lock().insert(1 - sound);
+        sleep(seconds(30)).await;
+        cluster.node(sound).ready().expect("the sound node is cordoned");
+    });
+}
+
+#[test]
 fn but_not_to_members_that_nobody_can_call() {
     simulate(async {
         let cluster = Cluster::start(0, 3, Config::new("")).await;
