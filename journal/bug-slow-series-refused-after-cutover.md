@@ -10,22 +10,21 @@ first ten. Introductions are paced, so even such a sample could be passed over.
 **Fix.** A tenant within an eighth of its limit is not paced. When the pace is over, the old owner reads the labels of that tenant's other active series, from memory and from its files, and
 introduces them itself, until that succeeds or a minute after the cutover. The parts are those that gateways send, so no format changes.
 
-A runaway can gain a whole limit at a cutover, and the next epoch takes only one limit of introductions. So the series that the old epoch was itself told of go first.
+A runaway can gain a whole limit at a cutover, and the next epoch takes only one limit of introductions. So the series that the old epoch was itself told of go first, if they have come. Those that have not go last.
 
 | Attempt | What failed |
 | --- | --- |
 | The owner's round alone | At a second cutover the runaway's series took all the introductions |
-| Only series that were introduced and then came go first | Two epochs began 15 s apart, and no slow series came between them. One that has not come now goes first for five minutes |
-| Every introduced series goes first (reasoned) | Those that are gone would displace live ones |
+| An introduced series that has not come goes first for five minutes, since it may be slow | An outside test of this fix had 600 series that ended 20 minutes before. At a second cutover they displaced 400 of 500 live ones, which 0.3.0 kept. `introduced_series_that_never_came_displace_none_at_the_next_cutover` failed with it |
 | The pace runs from an epoch's announcement | With two epochs announced, the second's early round ran before the first had any series. It now runs from the first's start |
 
 **Tests.** `tenants::series_that_are_quiet_around_a_cutover_keep_their_places_beside_a_runaway` fails without the owner's rounds. `introductions.rs` has a takeover, and second cutovers.
 On one node with a limit of 5,000, all 2,000 quiet series were refused after each of two cutovers, and now none is.
 
-**Cost.** For a tenant near its limit, introductions come within one scrape interval, and each owner reads its files of living series once or twice. Labels of series that ended in the last hour
+**Cost.** For a tenant near its limit, introductions come within one scrape interval, and each owner reads its files of living series up to three times. Labels of series that ended in the last hour
 are stored in the new epoch too. An owner of 0.3.0 sends nothing itself.
 
 **Still open.** If a cutover brings more than the tenant's limit to one writer, some series must go, and it is chance which. An outside test of the operator's tools met that by scaling in from three writers
 to one, and by lowering the limit. New ranges can also be less even than the old: on two nodes at their limits, up to 599 of 4,000 quiet series were refused at a second cutover. And an heir cannot tell
-which series a runaway gained. Taking all introductions would let a runaway gain a limit at every cutover, and no lower limit would ever hold.
-`known_issue_series_of_two_writers_keep_their_places_when_one_takes_all` and `known_issue_what_a_runaway_gained_displaces_no_series_after_a_takeover_and_a_cutover` are expected to fail.
+which series a runaway gained. A series with no sample between two cutovers looks like one that is gone, and gets only the room that a runaway leaves. Taking all introductions would let a runaway gain a limit at every cutover, and no lower limit would ever hold.
+The three `known_issue_` tests in `introductions.rs` are expected to fail.

@@ -221,13 +221,15 @@ pub trait Table: Send + Sync + 'static {
     }
 }
 
-/// When an owner introduces series itself.
+/// The turns in which an owner introduces series itself. The next epoch may have no room for later ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Round {
-    /// While writes are still paced, for series that must be there before others.
-    Early,
-    /// Once writes ask for all introductions.
-    Last,
+    /// While writes are still paced, those that must be there before all others.
+    Seniors,
+    /// Once writes ask for all introductions, any that has had a sample.
+    Sampled,
+    /// Those that were only introduced, and may be long gone.
+    Awaited,
 }
 
 /// A table's unflushed records at one moment, in a type that only its own signal knows.

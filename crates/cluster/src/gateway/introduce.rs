@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{TryStreamExt, future::try_join_all};
+use itertools::Itertools;
 use tokio::time::Instant;
 use treering_core::{Batch, DatabaseId, Result, Round, Timestamp};
 
@@ -21,10 +22,11 @@ use crate::{
     wal::Packed,
 };
 
-/// The share of paced introductions at which the early round begins.
-const EARLY_FROM: f32 = 0.5;
-/// The last round is still tried for so long after a cutover, since its series come seldom.
+/// The share of paced introductions at which the first round begins.
+const FIRST_FROM: f32 = 0.5;
+/// The rounds are still tried for so long after a cutover, since their series come seldom.
 const LAST_UNTIL: Duration = Duration::from_secs(60);
+const ROUNDS: [Round; 3] = [Round::Seniors, Round::Sampled, Round::Awaited];
 const BATCHES_AT_ONCE: usize = 8;
 
 /// One old range's rows go to a few new ones.
@@ -39,14 +41,14 @@ fn parts(next: &Epoch, batch: &dyn Batch, rows: impl Iterator<Item = u32>) -> Ve
     split.finish().filter_map(part).collect()
 }
 
-/// The round that a database has reached, and the epoch after its own.
+/// The last round that is due for a database, and the epoch after its own.
 fn due_round(map: &Map, database: DatabaseId) -> Option<(Round, &Epoch)> {
     let next = map.epoch(database.epoch + 1)?;
     let share = map.share_to_introduce(next.start);
     if share >= 1.0 || (next.start..next.start.plus_nanos(nanos(LAST_UNTIL))).contains(&map.time) {
-        return Some((Round::Last, next));
+        return Some((Round::Awaited, next));
     }
-    (share >= EARLY_FROM).then_some((Round::Early, next))
+    (share >= FIRST_FROM).then_some((Round::Seniors, next))
 }
 
 impl Gateway {
@@ -80,20 +82,22 @@ impl Gateway {
         loop {
             let (map, open) = (self.cx.view.map(), self.writer.open_databases());
             done.retain(|target: &Target, _| map.grants(target.database, target.token));
-            for (target, database) in open {
-                let due = due_round(&map, target.database);
-                let Some((round, next)) = due.filter(|due| done.get(&target) < Some(&due.0)) else {
+            let rounds = [None].into_iter().chain(ROUNDS.map(Some)).zip(ROUNDS);
+            for ((before, round), (target, database)) in rounds.cartesian_product(&open) {
+                let due = due_round(&map, target.database).filter(|due| round <= due.0);
+                let Some((_, next)) = due.filter(|_| done.get(target).copied() == before) else {
                     continue;
                 };
                 let send = async |batch: Box<dyn Batch>| self.deliver_all(next, &*batch).await;
                 let batches = database.quiet_series(round);
                 match batches.try_for_each_concurrent(BATCHES_AT_ONCE, send).await {
-                    Ok(()) => drop(done.insert(target, round)),
+                    Ok(()) => drop(done.insert(*target, round)),
                     Err(error) => {
                         tracing::warn!(database = %target.database, %error, "introductions failed");
                     }
                 }
             }
+            drop(open);
             self.cx.view.until(|newer| newer.generation > map.generation).await;
         }
     }

@@ -284,7 +284,7 @@ impl State {
         let id = Id { family: new.family, group: new.group, ordinal };
         let slot = self.series.push(new.hash, id, first_ms, self.tenants.number(tenant));
         self.store_labels((id, first_ms), tenant, new, out);
-        self.series.hot_mut(slot).set(Hot::AWAITED | Hot::SENIOR, is_awaited);
+        self.series.hot_mut(slot).set(Hot::AWAITED, is_awaited);
         self.series.hot_mut(slot).set(Hot::TOUCHED, true);
         self.series.count_in(&mut self.tenants, slot, 1);
         Ok(slot)

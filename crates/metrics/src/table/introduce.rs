@@ -19,8 +19,6 @@ use super::{
 use crate::{SampleBatch, id::Id, identity::unpack_stored, part::ParsedPart, stored};
 
 const SERIES_AT_ONCE: usize = 4096;
-/// For so long an introduced series that has not come is taken to be slow, and then to be gone.
-const AWAITED_FOR_MS: i64 = 300_000;
 
 /// How a tenant's series will fit in the next epoch.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,15 +26,14 @@ enum Fit {
     Easily,
     /// One that is passed over may find its place taken.
     Barely,
-    /// With the awaited ones they pass its limit, so the seniors must go first.
+    /// They pass its limit, so the seniors must go first.
     NotAll,
 }
 
 impl Fit {
     fn of(tenants: &mut Tenants, tenant: &str) -> Self {
-        let [room, awaited] =
-            [false, true].map(|is_awaited| tenants.room(tenant, is_awaited, None));
-        if room.is_exceeded || room.own < awaited.series {
+        let room = tenants.room(tenant, false, None);
+        if room.is_exceeded {
             Self::NotAll
         } else if room.left() <= room.series / 8 {
             Self::Barely
@@ -90,11 +87,10 @@ impl State {
             let hot = self.series.hot(slot);
             let idle_ms = self.ending.now_ms.saturating_sub(hot.newest_ms());
             let is_awaited = hot.has(Hot::AWAITED);
-            let is_senior = hot.has(Hot::SENIOR) && (!is_awaited || idle_ms < AWAITED_FOR_MS);
             let is_due = match (fits.get(self.series.cold(slot).tenant as usize), round) {
-                (Some(Fit::Barely), Round::Last) => true,
-                (Some(Fit::NotAll), Round::Last) => is_senior || !is_awaited,
-                (Some(Fit::NotAll), Round::Early) => is_senior,
+                (Some(Fit::NotAll), Round::Seniors) => hot.has(Hot::SENIOR),
+                (Some(Fit::Barely | Fit::NotAll), Round::Sampled) => !is_awaited,
+                (Some(Fit::Barely | Fit::NotAll), Round::Awaited) => is_awaited,
                 _ => false,
             };
             is_due && idle_ms < ACTIVE_MS && !hot.has(Hot::INTRODUCED)

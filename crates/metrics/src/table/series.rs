@@ -57,7 +57,7 @@ impl Hot {
     pub const NEEDS_LABELS: u16 = 1 << 7;
     /// It may only have been introduced, and is counted apart until its next sample.
     pub const AWAITED: u16 = 1 << 8;
-    /// It was introduced to this database, or is known to have been active under an earlier owner.
+    /// It has had a sample since it was introduced, or under an earlier owner.
     pub const SENIOR: u16 = 1 << 9;
 
     #[inline]
