@@ -247,7 +247,9 @@ impl Entry {
         let (has, wanted) = (self.known.steps(), task.steps());
         if !self.known.has(&wanted) {
             return Ok(None);
-        } else if has == wanted {
+        }
+        shard.query.record(|stats| stats.merge(self.known.reach()));
+        if has == wanted {
             return Ok(Some(self.reply.clone()));
         }
         splice(shard, task, &[Piece::of(&self.reply, &has, wanted.clone(), wanted.start)])

@@ -133,6 +133,11 @@ impl Known {
         })
     }
 
+    /// What another node must know to keep these steps.
+    pub fn reach(&self) -> Stats {
+        Stats { margin_nanos: self.margin_nanos, young_from: self.young_from, ..Stats::default() }
+    }
+
     /// These steps have been computed since the last [`Self::update`].
     pub fn learn(&mut self, steps: Range<i64>, stats: &Stats) {
         self.set(steps, true);

@@ -33,3 +33,19 @@ async fn a_slow_pairs_sample_that_showed_only_while_it_was_young_is_not_kept() {
     tokio::time::sleep(Duration::from_millis(5100)).await;
     assert_eq!(ask(&keeping).await, ask(&local).await);
 }
+
+/// A node that has others compute some steps keeps them by what those report.
+#[tokio::test]
+async fn a_kept_result_reports_how_far_around_it_a_pair_was_read() {
+    let replica = |name| {
+        let samples = (0..100).map(|tick| (tick * 15_000, Sample::Float(1.0)));
+        (Labels::from_pairs([("__name__", "x"), ("__replica__", name)]), samples.collect())
+    };
+    let keeping = store(&["a", "b"].map(replica).into(), Layout::Head).await.reusing_results();
+    for is_kept in [false, true] {
+        let query = Query::default();
+        evaluate(&keeping, &query, "x", Timing::range(600_000, 900_000, 60_000)).await.unwrap();
+        let stats = query.stats();
+        assert_eq!((stats.records_scanned == 0, stats.margin_nanos), (is_kept, 600_000_000_000));
+    }
+}
