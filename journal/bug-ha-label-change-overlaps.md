@@ -3,12 +3,12 @@
 **Found by** an outside test of clients, with two healthy Prometheus servers. 0.3.0 has it too.
 
 **How it showed.** The version in `build_info` changed four times. Each replica had one series at all 161 steps. The pair had two at 30, so a `group_left` join with it got 422.
-If the second replica restarted just then, the old series stayed for the whole lookback.
+If either replica restarted just then, the old series stayed for the whole lookback.
 
 **Cause.** Each series is merged alone. A stale marker was hidden by any other replica's value from before it, so the old series ended with the last replica. The new one began with the first.
 
 **Fix.** A marker now shows if the other replica's next sample is a marker too. For a later replica's marker, that must be over half an interval away, which is just when its first sample of
-the new series shows. A marker also shows once a later replica's next sample is overdue. That rests on the clock, so no step of the last five minutes is kept, now also in the hour after a cutover.
+the new series shows. A marker also shows once the other replica's next sample is overdue. At first that held only for a later replica, and a test of the fix found the mirror case. That rests on the clock, so no step of the last five minutes is kept, now also in the hour after a cutover.
 
 Hiding the later replica's early first sample would also do. But it looks the same as one that fills a missed first scrape, which must show.
 

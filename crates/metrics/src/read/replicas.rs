@@ -151,7 +151,7 @@ fn carries_on(marker: &Point, steps: Option<&Steps>, rival: &Rival<'_>, now_ms: 
         Some(ending) => rival.is_better && is_imminent(ending),
         None => {
             let may_come = now_ms - marker.time_ms < NEAR_MS.min(2 * interval + SENT_WITHIN_MS);
-            rival.is_better || value.is_some_and(is_in_step) || may_come
+            value.is_some_and(is_in_step) || may_come
         }
     }
 }

@@ -48,11 +48,11 @@ async fn a_series_and_its_successor_take_turns_whichever_replica_sees_the_change
 }
 
 #[tokio::test]
-async fn a_series_ends_although_the_second_replica_was_down_for_that() {
-    for start in [0, now() - 420] {
-        let second = scrapes(15, 420).into_iter().filter(|secs| !(290..350).contains(secs));
-        let live = live(start, [scrapes(0, 420), second.collect()]).await;
-        assert_eq!(live[30..], [1; 570], "from {start}");
+async fn a_series_ends_although_one_replica_was_down_for_that() {
+    for (start, down) in itertools::iproduct!([0, now() - 420], 0..2) {
+        let mut both = [scrapes(15, 420), scrapes(0, 420)];
+        both[down].retain(|secs| !(300..350).contains(secs));
+        assert_eq!(live(start, both).await[30..], [1; 570], "from {start}, without replica {down}");
     }
 }
 
