@@ -10,10 +10,11 @@
 `quantile` that is in pieces shortens them, or nested ones would multiply their attempts.
 
 The first attempt tried again at once. The failed piece's cancelled tasks still held their memory, so every shorter piece failed too. It now waits 50 ms.
+An outside test of the fix then got 422 for `quantile(0.9, m) / avg(m)` in 4 of 12 tries, since the other operand was charged during a piece that was too long. Operands beside a `quantile` are now read one at a time.
 
-**Test.** `choosing::a_quantile_of_more_points_than_fit_is_exact`, which failed before.
+**Tests.** `choosing::a_quantile_of_more_points_than_fit_is_exact` and `no_operand_is_read_beside_a_quantile`, which failed before.
 
-**Cost.** Such a query reads its series once for each piece, so it can reach its time limit where it got 422 at once. One that cannot fit at all is tried up to 11 times.
+**Cost.** Those operands' times add up. A query in pieces reads its series once for each piece, so it can reach its time limit where it got 422 at once. One that cannot fit at all is tried up to 11 times.
 
 **Still open.** One step of all series must fit, with their labels: `known_issue_a_quantile_answers_where_one_step_of_its_series_does_not_fit` is expected to fail.
 [LogQL's second reading](log-quantiles.md) would cure that. It needs a new task on the shards, and was not built.

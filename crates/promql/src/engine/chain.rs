@@ -9,7 +9,7 @@ use crate::{
     notes::Notes,
     operator::Operation,
     scan::{Reduce, Step},
-    syntax::{Expr, Link, Operator, Position, Type},
+    syntax::{Expr, Kind, Link, Operator, Position, Reduction, Type},
     values::{Series, describes_metric, drop_names},
 };
 
@@ -50,8 +50,13 @@ impl Engine<'_> {
                 }
             });
         }
-        let operands: Vec<_> =
-            stream::iter(reads).buffered(OPERANDS_IN_FLIGHT).try_collect().await?;
+        // A quantile learns how much fits by failing, and would fail the others with it.
+        let is_quantile =
+            |own: &Expr| matches!(own.kind, Kind::Aggregate(_, Reduction::Quantile, ..));
+        let all = [first].into_iter().chain(links.iter().map(|link| &link.operand));
+        let at_once =
+            if all.flat_map(Expr::walk).any(is_quantile) { 1 } else { OPERANDS_IN_FLIGHT };
+        let operands: Vec<_> = stream::iter(reads).buffered(at_once).try_collect().await?;
         let mut operands = operands.into_iter();
         let mut flow = operands.next().expect("the start is the first operand");
         for (link, operand) in rest.iter().zip(operands) {

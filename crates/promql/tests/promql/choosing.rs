@@ -1,6 +1,9 @@
 //! The aggregations that choose among series, rank them or count their values need no memory for all of them.
 
-use treering_core::{Labels, Query, QueryLimits, Tenant, local::Local};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytes::Bytes;
+use treering_core::{Backend, Labels, Query, QueryLimits, Result, Scope, Tenant, local::Local};
 use treering_promql::{Timing, evaluate};
 
 use crate::store::{Data, LAYOUTS, Layout, Sample, store};
@@ -96,5 +99,33 @@ async fn shards_give_what_the_querier_does() {
                 assert!(answer.starts_with("Matrix([Points") && answer == expected, "{text}");
             }
         }
+    }
+}
+
+/// Notes whether two scans ever ran at once.
+struct Watched {
+    local: Local,
+    running: tokio::sync::Mutex<()>,
+    have_met: AtomicBool,
+}
+
+#[async_trait::async_trait]
+impl Backend for Watched {
+    async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
+        let alone = self.running.try_lock();
+        self.have_met.fetch_or(alone.is_err(), Relaxed);
+        tokio::task::yield_now().await;
+        self.local.scatter(query, scope, task).await
+    }
+}
+
+/// A piece that is too long takes all the query's memory, and would fail whatever ran beside it.
+#[tokio::test]
+async fn no_operand_is_read_beside_a_quantile() {
+    for (text, may_meet) in [("max(m) / avg(m)", true), ("avg(m) / -quantile(0.9, m)", false)] {
+        let local = store(&pods(10, |pod, _| pod), Layout::Flushed).await;
+        let watched = Watched { local, running: Default::default(), have_met: false.into() };
+        evaluate(&watched, &Query::default(), text, Timing::instant(2_400_000)).await.unwrap();
+        assert_eq!(watched.have_met.into_inner(), may_meet, "{text}");
     }
 }
