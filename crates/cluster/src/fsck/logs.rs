@@ -139,7 +139,10 @@ impl Logs<'_> {
         let mut list: Vec<_> = listed.filter(|file| engine.is_dictionary(file)).cloned().collect();
         let copies = list.iter().filter(|file| file.size > 0).map(|file| async {
             let bytes = self.checker.bucket.download(&self.files.path(file), None).await?;
-            Ok::<_, Error>(memory.put(&scratch.path(file), bytes.into()).await?)
+            memory.put(&scratch.path(file), bytes.into()).await?;
+            // An error about the copy would not give the object's folder.
+            let differs = Error::Corrupt("it differs from its manifest entry".into());
+            scratch.verify(file).await.map_err(|_| self.files.blame(file, differs))
         });
         try_join_all(copies).await?;
         let out = scratch.writer("unflushed".into());

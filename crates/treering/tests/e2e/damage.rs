@@ -80,6 +80,24 @@ fn fsck_checks_the_log_past_labels_that_were_given_up() {
 }
 
 #[test]
+fn fsck_names_labels_that_are_cut_short_in_full_when_it_checks_the_log() {
+    let now = now_millis() - 2000;
+    let (cluster, labels, sound) = lose_labels(now - HOUR_MS);
+    let url = cluster.url(0);
+    write(url, now - 1, 2.0);
+    eventually("an answer about new samples", || (ask(url, now).0 == 200).then_some(()));
+    restore(&cluster, &labels, sound[..sound.len() / 2].to_vec());
+    let of_log = eventually("a check while the log has a sample", || {
+        write(url, now_millis(), 3.0);
+        let report: serde_json::Value =
+            HTTP.post(format!("{url}/admin/fsck")).send().unwrap().json().unwrap();
+        let mut problems = report["problems"].as_array()?.iter().filter_map(|own| own.as_str());
+        problems.find(|problem| problem.contains("in the log")).map(String::from)
+    });
+    assert!(of_log.contains(&object(&labels)), "{of_log}");
+}
+
+#[test]
 fn a_sample_that_a_lost_file_may_contradict_waits_until_the_file_is_back() {
     let now = now_millis() - 2000;
     let (cluster, labels, lost) = lose_labels(now - HOUR_MS);
