@@ -31,5 +31,15 @@ and probes in their buckets showed why.
 The first costs a read of its probes at each look. A sender that gets through in no part of that minute can have an alert resolved that holds. Trusting the end of the first outage was dropped on paper,
 since the next may begin a moment later.
 
-**Still open,** for a rule that stays in its group. Outages of over 15 s with no write between them count as one, since senders may not have got through, and nothing ends until 60 s after the last.
+**Still open.** With those fixes, one run of each seed on a busy machine:
+
+| Seed | Slowest ending without a fault | Alerts past 100 s |
+| --- | --- | --- |
+| 3 | **124 s** | One. It fired 5 s before a rename and 7 s before a pause, and went 105 s after the last fault, so it may have lapsed. |
+| 4 | **106 s** | Three. Two had ended in the outage of 260 s. |
+| 7391 | 71 s | None |
+
+Those four have not been traced. No alert was missed, or resolved while it held. Timing decides much: seed 3 passed once before these fixes, with 72 s.
+
+One cause is known, for a rule that stays in its group. Outages of over 15 s with no write between them count as one, since senders may not have got through, and nothing ends until 60 s after the last.
 `known_issue_an_ended_alert_goes_while_its_node_is_stopped_again_and_again` is expected to fail.

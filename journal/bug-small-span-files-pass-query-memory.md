@@ -10,4 +10,5 @@
 
 **Test.** `files_that_are_small_only_when_compressed_are_not_all_read_at_once`, which failed before. The two tests of reading files together still pass.
 
-**Cost.** None known. If the cache drops those blocks before they are decoded, they are fetched twice.
+**Cost.** Files past 256 KiB are not fetched ahead. Over 32 cold files of 350 KiB, an outside test measured 4.0 s for a tag's values and 2.8 s for a search, where they had taken 0.7 and 1.0 s.
+0.3.0 takes 10.5 and 3.9 s. Fetching by the size of only the columns that a query reads was not tried.
