@@ -36,5 +36,9 @@ An equal or new sample is stored. Matching by id would miss a series that has en
 `lost_objects::a_second_value_for_a_sample_behind_a_lost_slot_is_not_acknowledged`, fail without it. While a gap in samples lasts, each opening reads its slots and the
 files of labels once more, and the owner keeps its samples in memory.
 
+**That stopped writes** on a nearly full writer, as an outside test of the fix showed: the gap took about 110 bytes a series, 480,000 series then filled all 128 MiB, and every write got 503. A writer whose tables would stay tight
+after a flush now lets the gap's samples go, and logs that. Until its next opening a second value is then acknowledged again.
+`sim::gaps::a_gaps_samples_are_kept_in_memory_only_while_they_leave_room_for_writes` has both cases.
+
 **Two gaps.** The files of all restored gaps have the sequence 0. If two contradict each other, the one that is restored first wins, or the later if the first has been merged by then.
 Reads and merges order them alike: `gaps::no_compaction_changes_which_of_two_restored_gaps_wins` passed with no change.

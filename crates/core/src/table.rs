@@ -172,6 +172,11 @@ pub trait Table: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Frees what [`Self::withhold`] gave, and returns whether there was any.
+    fn forget_withheld(&self) -> bool {
+        false
+    }
+
     /// Sets aside everything applied so far, for the next flush. It stays visible. Not called
     /// again until that flush is committed.
     fn freeze(&self);

@@ -122,6 +122,22 @@ impl Database {
         Ok(())
     }
 
+    /// For a writer that would otherwise have no room for new records.
+    pub fn forget_withheld(&self) {
+        for (index, entry) in self.manifest().tables.iter().enumerate() {
+            if !entry.gaps.is_empty() && self.tables[index].forget_withheld() {
+                tracing::warn!(database = %self.target.database, "no memory is left to compare new records with a gap's");
+                self.measure_memory();
+                let held_bytes = self.memory_bytes.lock()[index];
+                self.state.update(|state| {
+                    let table = &mut state.tables[index];
+                    table.resident_bytes = table.resident_bytes.min(held_bytes);
+                    table.emptied_bytes = table.emptied_bytes.min(held_bytes);
+                });
+            }
+        }
+    }
+
     /// Replays nothing while the slot that the gap names is still lost, so that a look is cheap.
     async fn look_into(&self, signal: Signal, gap: &Gap) -> Result<Result<Mended, Lost>> {
         let slots = gap.needed_slots(&self.cx.data, self.target.database).await?;

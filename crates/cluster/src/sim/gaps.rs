@@ -403,3 +403,21 @@ fn failed_takeovers_leave_nothing_behind() {
         assert!(logs.len() <= 5 && cluster.objects_with("ends/") <= 1, "{logs:?}");
     });
 }
+
+#[test]
+fn a_gaps_samples_are_kept_in_memory_only_while_they_leave_room_for_writes() {
+    for (withheld_bytes, is_kept) in [(3_000_000, true), (12_000_000, false)] {
+        simulate(async {
+            super::toy::WITHHELD_BYTES.set(withheld_bytes);
+            let config = Config { memory_bytes: 10_000_000, ..Config::new("") };
+            let cluster = Cluster::start(1, 1, config).await;
+            cluster.send_now(Signal::Metrics, 3).await;
+            let (slot, _) = cluster.world.store.find("/log/").remove(0);
+            cluster.restart_with(&slot, None).await;
+            let write = cluster.send_now(Signal::Metrics, 3);
+            tokio::time::timeout(seconds(30), write).await.expect("new samples are taken");
+            let held: u64 = cluster.node(0).counters().memory_bytes.iter().sum();
+            assert_eq!(held >= withheld_bytes as u64, is_kept, "{held}");
+        });
+    }
+}

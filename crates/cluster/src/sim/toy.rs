@@ -28,6 +28,8 @@ thread_local! {
     pub static LOAD_SECONDS: Cell<u64> = const { Cell::new(0) };
     /// How long a compaction computes.
     pub static COMPACT_SECONDS: Cell<u64> = const { Cell::new(0) };
+    /// What a table holds for a gap.
+    pub static WITHHELD_BYTES: Cell<usize> = const { Cell::new(0) };
     /// How long `fsck` takes for a record.
     pub static VERIFY_MILLIS: Cell<u64> = const { Cell::new(0) };
     /// What a table of metrics holds for its series, if it has files.
@@ -248,6 +250,7 @@ struct Head {
     applied: BTreeSet<Bytes>,
     open: Vec<Record>,
     frozen: Vec<Record>,
+    withheld_bytes: usize,
 }
 
 #[async_trait]
@@ -318,9 +321,19 @@ impl Table for ToyTable {
         Ok(futures::future::try_join_all(looks).await.is_err())
     }
 
+    async fn withhold(&self, _: FileList, _: Vec<Bytes>, _: treering_core::Error) -> Result<()> {
+        self.0.lock().withheld_bytes += WITHHELD_BYTES.get();
+        Ok(())
+    }
+
+    fn forget_withheld(&self) -> bool {
+        std::mem::take(&mut self.0.lock().withheld_bytes) > 0
+    }
+
     fn memory_bytes(&self) -> usize {
         let head = self.0.lock();
-        (head.open.len() + head.frozen.len()) * RECORD_BYTES.get()
+        head.withheld_bytes
+            + (head.open.len() + head.frozen.len()) * RECORD_BYTES.get()
             + head.known.len() * size_of::<Key>()
             + head.list.first().filter(|_| self.1).map_or(0, |file| series_bytes(file.time.start))
     }

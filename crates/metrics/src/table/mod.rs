@@ -333,6 +333,14 @@ impl Table for SampleTable {
         Ok(())
     }
 
+    fn forget_withheld(&self) -> bool {
+        let mut state = self.state.lock();
+        let withheld = std::mem::take(&mut state.withheld);
+        self.measure(&state);
+        drop(state);
+        !withheld.is_empty()
+    }
+
     fn freeze(&self) {
         let mut guard = self.state.lock();
         let (state, frozen) = (&mut *guard, self.generations.load_full());

@@ -233,6 +233,8 @@ async fn a_row_is_deferred_only_if_it_differs_from_a_sample_in_a_later_slot_of_a
         let (repeat, new) = (scrape(1..2, 3000, 3000.0), [other(0, 3500), other(7, 3000)].concat());
         let rows = [other(0, 3000), other(3, 3000), other(3, 4000), repeat, new].concat();
         assert_eq!(deferred(&heir, &rows, &slot).await, [0, 1, 2], "{hours_since} hours");
+        let held = heir.table.memory_bytes();
+        assert!(heir.table.forget_withheld() && heir.table.memory_bytes() < held);
     }
 }
 
