@@ -24,6 +24,8 @@ before. Another checks that a flush lost with its spare still fails.
 a span of the trace, and in the other it has not. What is left in the bucket is the same, and the right answers differ, for a search too,
 since it gives the trace's root, duration and counts. Those queries fail by name.
 
+A filter of each slot's trace keys in later footers could spare most look-ups, for slots that are yet to be written and are not a log's last. It would grow every footer, and was not built.
+
 **Cost.** One more PUT and one more entry in the manifest for each flush of spans.
 
 **Still open,** for those two cases. `tests/known-issues/lost_slot_fails_new_traces.py` shows the slot's, and is expected to fail.

@@ -396,3 +396,22 @@ Seed 7103 was stopped to free its cores. Seed 7104, on MinIO, stalled for minute
 `alerts` with seed 4 reported 25 times that a tail fell silent. It was the check's fault: writes failed for 260 s while reads worked, no line was acknowledged, and so no tail had
 anything to send. Silence now counts if the tail's lines were acknowledged in ten different seconds of it. `a_tail_may_be_silent_only_while_no_lines_are_stored` has both cases.
 That let a tail pass that sent nothing while a few lines came. So silence also counts if it never sent a line that was acknowledged over 70 s before its end.
+
+## Damage, cures and old buckets once more
+
+All are of release builds but the last. A seed fixes the faults but not their timing, so a later run of it may damage other objects.
+
+| Scenario | Seed | Commit | Rounds | Result |
+| --- | --- | --- | --- | --- |
+| `damage`, with rules and traces | 8101 | `1f9c913` | 8 | **Failed:** [a hole in recorded series](bug-damage-leaves-hole-in-recorded-series.md) |
+| The same | 8101 | `5e22431` | 7 | Every promise held |
+| `damage` of the map, manifests, slots, logs and files, on MinIO | 8103 | `1f9c913` | 4 | Every promise held |
+| `loss` on MinIO | 8104 | `1f9c913` | 3 | Every promise held |
+| `upgrade` from c2538e2 | 8106 | `1f9c913` | | Every promise held |
+| `upgrade` from d01889f | 8105 | `1f9c913` | | **Failed,** as below |
+| `rolling-upgrade` from d01889f | 8107 | `1f9c913` | | Every promise held |
+| `damage`, with rules and traces | 8102 | `5e22431` | | **Failed:** [`fsck` gave half a name](bug-fsck-names-file-without-folder.md) |
+| The same | 8102 | `5e22431` and later fixes, with that one | 7 | Every promise held |
+
+`upgrade` takes the old release to be of format 1, whose lines never count again. d01889f itself counted whole-second lines again that were resent in other batches, from 25 s before the upgrade.
+The same history was judged again with the rule that `rolling-upgrade` has for that release, and every promise held. Both old binaries give the version 0.2.0, so the check cannot tell them apart by that.
