@@ -1,6 +1,6 @@
 //! Writers that are short of cores, and senders that never give up.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
@@ -9,6 +9,7 @@ use treering_core::{Signal, Sink, Tenant};
 use super::{
     cluster::{Cluster, seconds},
     simulate,
+    toy::ToyBatch,
     world::Host,
 };
 use crate::Config;
@@ -146,4 +147,39 @@ fn and_a_long_one_none_after_half_a_minute() {
         let taken = time_after_a_want_of_cores(seconds(lasts), seconds(1), true);
         assert!(taken < seconds(20), "after an idle second, writes took {taken:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the pace outlasts its cause")]
+fn known_issue_nor_for_senders_that_leave_after_four_seconds() {
+    simulate(async {
+        let cluster = Cluster::start(0, 1, Config::new("")).await;
+        let (Cluster { world, clients }, host) = (&cluster, &cluster.world.hosts()[0]);
+        let (queue, failed_at) = (tokio::sync::Mutex::new(()), Cell::new(Duration::ZERO));
+        let attempt = async || {
+            let place = queue.lock().await;
+            let is_admitted = is_admitted(host, Signal::Logs).await;
+            drop(place);
+            let records = clients.records(1, 64, world.now());
+            // Not in a task of its own, so that it ends when its sender leaves.
+            is_admitted && cluster.node(0).write(ToyBatch::new(Signal::Logs, records)).await.is_ok()
+        };
+        let sender = async |_| {
+            loop {
+                sleep(world.millis(500..1500)).await;
+                if timeout(seconds(4), attempt()).await != Ok(true) {
+                    failed_at.set(world.elapsed());
+                }
+            }
+        };
+        let mut senders = Box::pin(join_all((0..200).map(sender)));
+        *host.write_delay.lock() = seconds(1);
+        let _ = timeout(seconds(30), &mut senders).await;
+        *host.write_delay.lock() = Duration::ZERO;
+        world.store.faults.lock().slow.insert(0, (500..700, false));
+        let ended_at = world.elapsed();
+        let _ = timeout(seconds(60), senders).await;
+        let late = failed_at.get().saturating_sub(ended_at);
+        assert!(late < seconds(20), "the pace outlasts its cause by {late:?}");
+    });
 }
