@@ -176,10 +176,11 @@ fn known_issue_nor_for_senders_that_leave_after_four_seconds() {
         *host.write_delay.lock() = seconds(1);
         let _ = timeout(seconds(30), &mut senders).await;
         *host.write_delay.lock() = Duration::ZERO;
-        world.store.faults.lock().slow.insert(0, (500..700, false));
+        world.store.faults.lock().slow.insert(0, (700..1100, false));
         let ended_at = world.elapsed();
         let _ = timeout(seconds(60), senders).await;
         let late = failed_at.get().saturating_sub(ended_at);
-        assert!(late < seconds(20), "the pace outlasts its cause by {late:?}");
+        // Patient senders need about 13 s.
+        assert!(late < seconds(15), "the pace outlasts its cause by {late:?}");
     });
 }
