@@ -35,11 +35,12 @@ since the next may begin a moment later.
 
 | Seed | Slowest ending without a fault | Alerts past 100 s |
 | --- | --- | --- |
-| 3 | **124 s** | One. It fired 5 s before a rename and 7 s before a pause, and went 105 s after the last fault, so it may have lapsed. |
+| 3 | **124 s** | One. It was [never resolved](bug-unheard-ending-dropped-with-rule.md), which has since been fixed. |
 | 4 | **106 s** | Three. Two had ended in the outage of 260 s. |
 | 7391 | 71 s | None |
 
-Those four have not been traced. No alert was missed, or resolved while it held. Timing decides much: seed 3 passed once before these fixes, with 72 s.
+In seed 4, two alerts' rule stayed in its group through three outages, and waited 60 s more once it was removed. The third's groups were edited again just after a kill of all nodes. A removed rule's
+wait counts from its group's last change, so it began anew. Keeping each rule's own time of removal was not tried. No alert was missed, or resolved while it held. Timing decides much: seed 3 passed once before these fixes, with 72 s.
 
-One cause is known, for a rule that stays in its group. Outages of over 15 s with no write between them count as one, since senders may not have got through, and nothing ends until 60 s after the last.
+A rule that stays in its group has no such cure. Outages of over 15 s with no write between them count as one, since senders may not have got through, and nothing ends until 60 s after the last.
 `known_issue_an_ended_alert_goes_while_its_node_is_stopped_again_and_again` is expected to fail.

@@ -10,4 +10,7 @@
 
 **Test.** `an_alert_that_began_in_times_which_are_skipped_goes_on_firing`, which failed before.
 
+**Second fix.** An outside reading of that fix found that an alert which no longer held, but which `keep_firing_for` kept, was still resolved early. It is now taken from those looks too.
+`an_alert_that_fired_only_in_skipped_times_keeps_firing_as_its_rule_says` failed before.
+
 **Cost.** None. A group that also moves to another node before that time still begins `for` again, since those looks are not stored.

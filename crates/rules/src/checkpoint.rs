@@ -88,6 +88,9 @@ pub struct RuleState {
     pub definition: Option<u64>,
     /// The time of its last samples.
     pub sampled_ms: Option<i64>,
+    /// From this time on, its evaluations were too late for Alertmanagers to hear of.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unsent_ms: Option<i64>,
     #[serde(skip_serializing_if = "Alerts::is_empty")]
     pub alerts: Arc<Alerts>,
     /// [`Self::worst`], while the alerts are in the overflow.
@@ -104,6 +107,17 @@ pub struct RuleState {
 }
 
 impl RuleState {
+    /// As Alertmanagers may know it: the alerts whose ends they have not heard still fire.
+    pub fn as_heard(&self) -> Self {
+        let mut heard = self.clone();
+        if let Some(unsent_ms) = self.unsent_ms {
+            for alert in Arc::make_mut(&mut heard.alerts).values_mut() {
+                alert.resolved_at.take_if(|time| *time >= unsent_ms);
+            }
+        }
+        heard
+    }
+
     /// Empty if it gives nothing.
     pub fn name(&self) -> &str {
         let alert = self.alerts.keys().next().and_then(|labels| labels.get(NAME_LABEL));

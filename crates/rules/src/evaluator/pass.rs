@@ -3,7 +3,7 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use metrics::{counter, histogram};
 use tokio::time::Instant;
 use treering_core::{Error, Labels, METRIC_NAME, Result};
@@ -240,9 +240,16 @@ impl Evaluator {
             }
             alert::inherit(Arc::make_mut(&mut before), &outcomes, &starts);
         }
-        let starts = self.skipped_starts(id, pass.time);
-        if !starts.is_empty() {
-            alert::inherit(Arc::make_mut(&mut before), &outcomes, &starts);
+        let mut skipped = self.begun_in_skipped_times(id, pass.time);
+        if !skipped.is_empty() {
+            let before = Arc::make_mut(&mut before);
+            let starts = skipped.iter().map(|(labels, own)| (labels.clone(), own.active_at));
+            alert::inherit(before, &outcomes, &starts.collect());
+            skipped.retain(|labels, own| {
+                own.keep_firing_since.is_some_and(|since| since <= pass.time)
+                    && before.get(labels).and_then(Alert::state).is_none()
+            });
+            before.append(&mut skipped);
         }
         let after = alert::advance(&before, alerting, outcomes, pass.time);
         match self.check_room(&state.alerts, &after, pass.grown_bytes) {
@@ -269,17 +276,18 @@ impl Evaluator {
             }
         }
         state.alerts = Arc::new(after);
+        state.unsent_ms = state.unsent_ms.or(Some(pass.time)).filter(|_| !pass.is_news);
         Ok(Ok(()))
     }
 
     /// If times before this one are left out, only previews have seen which alerts began in them.
-    fn skipped_starts(&self, id: u64, time: i64) -> HashMap<Labels, i64> {
+    fn begun_in_skipped_times(&self, id: u64, time: i64) -> Alerts {
         let has_skipped = self.state.time_ms < Some(time - self.stored.group.interval_ms());
         let previewed =
             self.preview.as_ref().filter(|_| has_skipped).and_then(|own| own.1.get(&id));
         let alerts = previewed.into_iter().flat_map(|alerts| alerts.iter());
         let active = alerts.filter(|(_, alert)| alert.state().is_some() && alert.active_at <= time);
-        active.map(|(labels, alert)| (labels.clone(), alert.active_at)).collect()
+        active.map(|(labels, alert)| (labels.clone(), alert.clone())).collect()
     }
 
     /// Returns what a rule's alerts grow by, if the node has room for that.

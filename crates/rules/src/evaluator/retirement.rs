@@ -73,7 +73,7 @@ impl Evaluator {
             let heirs = Vec::from_iter(heirs);
             let may_end = heirs.iter().any(|heir| heir.has_twin(state))
                 || !may_still_move && !self.is_moving_on(state.name());
-            if may_end && self.retire(id, state, &heirs, is_late).await? {
+            if may_end && self.retire(id, &state.as_heard(), &heirs, is_late).await? {
                 self.announcer.forget(id);
                 next.rules.remove(&id);
                 has_ended = true;

@@ -368,3 +368,21 @@ async fn an_alert_that_began_in_times_which_are_skipped_goes_on_firing() {
     assert_eq!(cluster.alertmanager.ended(), NONE);
     assert_eq!(cluster.alerts().await[0]["state"], "firing");
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_that_fired_only_in_skipped_times_keeps_firing_as_its_rule_says() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([{"alert": "Kept", "expr": between(100, 120), "keep_firing_for": "10m"}]);
+    cluster.store("ns", &group("g", "1s", rules).to_string()).await;
+    cluster.wait(30).await;
+    cluster.faults.writes.store(true, Relaxed);
+    cluster.wait(330).await;
+    cluster.faults.writes.store(false, Relaxed);
+    cluster.wait(350).await;
+    assert_eq!(
+        (cluster.alertmanager.is_firing("Kept"), cluster.alertmanager.ended()),
+        (true, vec![])
+    );
+    cluster.wait(20).await;
+    assert_eq!(cluster.alertmanager.firing(), NONE);
+}

@@ -574,6 +574,12 @@ async fn a_pause_of_all_nodes_ends_nothing() {
     assert_eq!((cluster.alertmanager.ended(), cluster.alertmanager.firing().len()), (vec![], 6));
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "sender")]
+async fn known_issue_rules_wait_for_senders_that_could_reach_no_gateway() {
+    assert_nothing_is_missed("5s", [140, 140], async |_, _| {}).await;
+}
+
 /// Writes fail from second 40 to 80. A series of `dead` has stopped, so its readers wait in full.
 async fn after_an_outage_with_a_dead_series(groups: Vec<serde_json::Value>) -> Cluster {
     let cluster = Cluster::start(1).await;

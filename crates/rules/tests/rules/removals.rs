@@ -507,3 +507,24 @@ async fn an_unstored_alert_is_found_again_although_its_rule_failed_at_another_ti
     cluster.wait(120).await;
     assert_eq!(cluster.alertmanager.firing(), NONE);
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_that_ends_in_the_last_times_of_a_deleted_group_is_resolved() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.alertmanager.state.lock().lists_nothing = true;
+    let over = json!({"alert": "Over", "expr": between(30, 40)});
+    let rules = json!([over, {"record": "waits", "expr": "absent({job='any'})"}]);
+    cluster.store("ns", &file([group("g", "2s", rules)])).await;
+    cluster.wait(20).await;
+    cluster.faults.writes.store(true, Relaxed);
+    cluster.wait(18).await;
+    assert_eq!(cluster.alertmanager.firing(), [OVER]);
+    cluster.stop("a");
+    cluster.wait(40).await;
+    cluster.faults.writes.store(false, Relaxed);
+    cluster.start_node("a");
+    cluster.wait(30).await;
+    assert_eq!(cluster.call("DELETE", "/config/v1/rules/ns", "").await.0, 202);
+    cluster.wait(130).await;
+    assert_eq!(cluster.alertmanager.firing(), NONE);
+}
