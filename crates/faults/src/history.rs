@@ -302,6 +302,8 @@ pub enum Event {
     Damage(Vec<String>),
     /// When each of those had been written, by the store's clock, which may give whole seconds.
     Written(BTreeMap<String, i64>),
+    /// Those of them of which nothing was left.
+    Deleted(Vec<String>),
     /// The operator copied the last spare over the map.
     SpareRestored,
     /// One run of `treering accept-loss`, and what it said that it gave up.

@@ -136,7 +136,12 @@ pub fn check(history: &[Entry], damages: &Damages, report: &mut Report) {
         }
         // Nothing that is left gives the name of a deleted spare map.
         let mut damaged = damages.between(entry.start_us, entry.end_us);
-        if damaged.any(|object| object.starts_with("spare/")) {
+        let was_deleted = |object| {
+            history
+                .iter()
+                .any(|it| matches!(&it.event, Event::Deleted(all) if all.contains(object)))
+        };
+        if damaged.any(|object| object.starts_with("spare/") && was_deleted(object)) {
             problems.retain(|problem| !problem.contains("has no spare map"));
         }
         if let Some(problem) = problems.iter().find(|problem| !damages.are_named(entry, problem)) {

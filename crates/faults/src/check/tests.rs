@@ -396,17 +396,20 @@ fn fsck_names_the_objects_that_requests_name_and_no_sound_one() {
 }
 
 #[test]
-fn fsck_may_miss_a_spare_map_only_if_one_was_damaged() {
-    let after = |object: &str| {
-        let mut story = Story::new(Signal::Logs).then(Event::Damage(vec![object.into()]));
+fn fsck_may_miss_a_spare_map_only_if_one_was_deleted() {
+    let after = |object: &str, is_deleted: bool| {
+        let deleted = Event::Deleted(Vec::from_iter(is_deleted.then(|| object.into())));
+        let mut story =
+            Story::new(Signal::Logs).then(deleted).then(Event::Damage(vec![object.into()]));
         story.entries.last_mut().unwrap().end_us += 10_000_000;
         story.then(Event::Fsck {
             is_clean: false,
             output: "problem: folder spare has no spare map".into(),
         })
     };
-    after("spare/map-1").breaks(&[]);
-    after("db/0-0/manifest-spare").breaks(&[Damaged]);
+    after("spare/map-1", true).breaks(&[]);
+    after("spare/map-1", false).breaks(&[Damaged]);
+    after("db/0-0/manifest-spare", true).breaks(&[Damaged]);
 }
 
 #[test]

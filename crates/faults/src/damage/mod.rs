@@ -95,6 +95,10 @@ pub async fn play(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
         client.history.record(start_us, Some(victim), Event::Fault(text));
         let written = harms.iter().map(|harm| (harm.path.to_string(), harm.written_ms));
         client.history.note(None, Event::Written(written.collect()));
+        let deleted = harms.iter().filter(|harm| harm.manner == Manner::Deleted);
+        client
+            .history
+            .note(None, Event::Deleted(deleted.map(|harm| harm.path.to_string()).collect()));
 
         let random = StdRng::from_rng(&mut nemesis.random).into();
         let survey = Survey { client, workload: &workload, damaged: damaged.clone(), random };
