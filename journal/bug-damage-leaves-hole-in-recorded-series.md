@@ -11,6 +11,9 @@ a damaged object is not.
 
 **Test.** `outages::so_are_those_that_met_damage_once_it_is_cured` had a hole in both cases before.
 
-**Cost.** While the damage lasts, such a group makes one more evaluation every 10 s, and its later arrears wait behind that one.
+**Second fix.** An outside test of that fix stopped the node for 125 s. The group's sound rule then kept a hole, since all later arrears waited behind the time that met damage. They are now
+evaluated once meanwhile, and stay owed. `a_rule_that_meets_damage_keeps_back_no_skipped_time_of_the_others` failed before. They still wait behind a [missing file](bug-lost-file-holds-whole-group.md), which looks like an overload.
+
+**Cost.** While the damage lasts, such a group evaluates its recording rules twice at each time, and once more every 10 s.
 
 **Limits.** `ALERTS` is not made up for.

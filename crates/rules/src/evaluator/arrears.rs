@@ -18,11 +18,24 @@ use crate::{
 const MAX_OWED_TIMES: i64 = 120;
 const RETRY_AFTER_MS: i64 = 10_000;
 
+type States = BTreeMap<u64, RuleState>;
+
 #[derive(Default)]
 pub struct Arrears {
     /// The time that this node last made up, and its rules' series.
-    last: Option<(i64, BTreeMap<u64, RuleState>)>,
+    last: Option<(i64, States)>,
     retry_at: i64,
+    /// Whether that waits for damage to be cured. The sound rules then go ahead.
+    is_damaged: bool,
+    /// How far they have got.
+    ahead: Option<(i64, States)>,
+}
+
+#[derive(PartialEq)]
+enum Attempt {
+    Stored,
+    MetDamage,
+    Refused,
 }
 
 impl Evaluator {
@@ -38,7 +51,7 @@ impl Evaluator {
     pub async fn make_up(&mut self) -> Result<bool> {
         let Some(owed) = self.state.owed_ms.clone() else { return Ok(false) };
         let (interval, now) = (self.stored.group.interval_ms(), self.ruler.now_millis());
-        let (first, mut states) = match &self.arrears.last {
+        let (first, states) = match &self.arrears.last {
             Some((time, states)) if *time == owed.start => (time + interval, states.clone()),
             _ => (owed.start, BTreeMap::new()),
         };
@@ -48,12 +61,35 @@ impl Evaluator {
         if time >= owed.end || self.stored.is_deleted {
             (self.state.owed_ms, self.arrears) = Default::default();
             return Ok(false);
-        } else if Some(time) > self.state.time_ms
-            || now < self.arrears.retry_at
+        }
+        let is_ahead = now < self.arrears.retry_at;
+        let (time, mut states) = match &self.arrears.ahead {
+            Some((done, states)) if is_ahead && *done >= time => (done + interval, states.clone()),
+            _ => (time, states),
+        };
+        if Some(time) > self.state.time_ms
+            || is_ahead && (!self.arrears.is_damaged || time >= owed.end)
             || self.trust(time) != Trust::Full
         {
             return Ok(false);
         }
+        match self.record_past(time, &mut states).await? {
+            Attempt::Stored | Attempt::MetDamage if is_ahead => {
+                self.arrears.ahead = Some((time, states));
+            }
+            Attempt::Stored => {
+                (self.state.owed_ms, self.arrears.last) =
+                    (Some(time..owed.end), Some((time, states)));
+            }
+            attempt => {
+                self.arrears.is_damaged = attempt == Attempt::MetDamage;
+                self.arrears.retry_at = self.ruler.now_millis() + RETRY_AFTER_MS;
+            }
+        }
+        Ok(true)
+    }
+
+    async fn record_past(&self, time: i64, states: &mut States) -> Result<Attempt> {
         let mut pass = self.pass(time, false);
         for (place, (id, rule)) in self.rules.iter().enumerate() {
             let Some(rule) = rule.as_ref().ok().filter(|own| own.alerting.is_none()) else {
@@ -64,22 +100,12 @@ impl Evaluator {
                 Ok(Found::All(all)) => {
                     self.record(&mut pass, *id, rule, all, states.entry(*id).or_default()).await?;
                 }
-                Err(error) if error.is_transient() => return Ok(self.put_off()),
+                Err(error) if error.is_transient() => return Ok(Attempt::Refused),
                 Err(Error::Corrupt(_)) => pass.output.met_damage = true,
                 Ok(Found::TooMany(_)) | Err(_) => {}
             }
         }
         self.store(&mut pass.output, self.rules.len()).await?;
-        if pass.output.met_damage {
-            return Ok(self.put_off());
-        }
-        (self.state.owed_ms, self.arrears.last) = (Some(time..owed.end), Some((time, states)));
-        Ok(true)
-    }
-
-    /// Leaves the time owed, and says that it was tried.
-    fn put_off(&mut self) -> bool {
-        self.arrears.retry_at = self.ruler.now_millis() + RETRY_AFTER_MS;
-        true
+        Ok(if pass.output.met_damage { Attempt::MetDamage } else { Attempt::Stored })
     }
 }

@@ -114,3 +114,24 @@ async fn rules_that_take_over_an_interval_to_miss_a_file_leave_no_hole_in_the_ot
     let sound = cluster.samples("sound").await;
     assert!(sound.len() > 35 && steps(&sound) == [15_000], "{sound:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_meets_damage_keeps_back_no_skipped_time_of_the_others() {
+    let mut cluster = Cluster::start(1).await;
+    let rules = json!([
+        {"record": "copy", "expr": "up or vector(1)"},
+        {"record": "sound", "expr": "vector(1)"},
+    ]);
+    cluster.store("ns", &group("g", "1s", rules).to_string()).await;
+    cluster.wait(20).await;
+    cluster.faults.damaged_reads.store(true, Relaxed);
+    cluster.wait(20).await;
+    cluster.stop("a");
+    cluster.wait(125).await;
+    cluster.start_node("a");
+    cluster.wait(600).await;
+    cluster.faults.damaged_reads.store(false, Relaxed);
+    assert_eq!(steps(&cluster.samples("sound").await), [1000]);
+    cluster.wait(1500).await;
+    assert_eq!(steps(&cluster.samples("copy").await), [1000]);
+}
