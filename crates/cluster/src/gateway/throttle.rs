@@ -22,6 +22,8 @@ const LONGEST_GAP: Duration = Duration::from_secs(10);
 const QUICK: Duration = Duration::from_millis(1500);
 /// Up to this it grows a quarter as fast, since the delay may be a slow store's.
 const IN_TIME: Duration = Duration::from_secs(3);
+/// A request whose sender leaves early hears no refusal, so only a long lack of them says anything.
+const CALM_AFTER: Duration = Duration::from_secs(8);
 const FORGET_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
@@ -110,7 +112,11 @@ impl Drop for Attempt<'_> {
             return pace.into_iter().for_each(|pace| pace.note_stored(now - began));
         }
         if *busy_at < Some(began) {
-            return;
+            // It had waited so long for its turn that its sender left. If only stored requests raised
+            // the rate, all would go on waiting that long.
+            let is_calm = busy_at.is_none_or(|at| now >= at + CALM_AFTER);
+            let pace = pace.filter(|_| is_calm && now < began + QUICK);
+            return pace.into_iter().for_each(|pace| pace.note_stored(now - began));
         }
         failures.retain(|_, (_, last)| now < *last + LONGEST_LULL);
         let (first, last) = failures.entry(flow).or_insert((now, now));

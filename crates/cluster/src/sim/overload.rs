@@ -150,8 +150,7 @@ fn and_a_long_one_none_after_half_a_minute() {
 }
 
 #[test]
-#[should_panic(expected = "the pace outlasts its cause")]
-fn known_issue_nor_for_senders_that_leave_after_four_seconds() {
+fn nor_for_senders_that_leave_after_four_seconds() {
     simulate(async {
         let cluster = Cluster::start(0, 1, Config::new("")).await;
         let (Cluster { world, clients }, host) = (&cluster, &cluster.world.hosts()[0]);
