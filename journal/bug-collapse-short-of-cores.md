@@ -37,7 +37,7 @@ The light load was carried as before once the surge was over. These were optimiz
 
 **Tests,** in `sim::overload`. `a_backlog_that_is_too_much_for_the_writers_cores_is_worked_off` fails without it. `and_a_long_one_none_after_half_a_minute` bounds its cost.
 
-**Cost.** If the want of cores ends at a stroke, writes take up to 20 s to regain their rate: 12 to 17 s for 200 requests in simulation. Idle time shortens that only after 30 s. It takes [longer if senders time out early](bug-pace-outlasts-its-cause.md). Each request takes a lock three more times, which was not measured.
+**Cost.** If the want of cores ends at a stroke, writes take up to 20 s to regain their rate: 12 to 17 s for 200 requests in simulation. Idle time shortens that only after 30 s. It takes [about 25 s if senders time out early](bug-pace-outlasts-its-cause.md). Each request takes a lock three more times, which was not measured.
 
 **Left.**
 

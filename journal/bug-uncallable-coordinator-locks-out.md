@@ -13,7 +13,8 @@
 **Cost.** None.
 
 **Still open** if the node with the wrong address starts first. So it is, as the outside test of this fix showed, if it can call itself though no other can, as behind a firewall, and has
-[lifted its cordon](bug-cordoned-survivor-never-serves.md) while alone. It serves, and later nodes are not admitted until it stops. `known_issue_so_does_one_that_started_first_and_was_never_cordoned` is expected to fail.
+[lifted its cordon](bug-cordoned-survivor-never-serves.md) while alone. It serves, and later nodes are not admitted until it stops. `known_issue_so_does_one_that_started_first_and_was_never_cordoned` and
+`known_issue_and_one_that_has_lifted_its_cordon_by_calling_itself` are expected to fail.
 
 **Rejected without building.**
 

@@ -146,6 +146,20 @@ fn known_issue_so_does_one_that_started_first_and_was_never_cordoned() {
 }
 
 #[test]
+#[should_panic(expected = "it never serves")]
+fn known_issue_and_one_that_has_lifted_its_cordon_by_calling_itself() {
+    simulate(async {
+        let (cluster, survivor) = left_uncallable(0).await;
+        // For as long as it is alone, this is the same as a firewall that lets its own calls in.
+        cluster.world.firewalled.lock().clear();
+        sleep(seconds(20)).await;
+        cluster.world.firewalled.lock().insert(survivor);
+        cluster.world.boot(1 - survivor);
+        until_it_serves(&cluster, 1 - survivor).await;
+    });
+}
+
+#[test]
 fn a_coordinator_that_can_call_nobody_gives_way() {
     let scenario = async |seed| {
         let cluster = Cluster::start(seed, 3, Config::new("")).await;
