@@ -11,7 +11,10 @@ the deputy says that it can be called. Like any other node that cannot call, it 
 
 **Tests,** in `sim::links`. `a_coordinator_that_can_call_nobody_gives_way` failed before. `but_not_to_members_that_nobody_can_call` guards the control.
 
-**Cost.** None.
+**At first even the only writer stood down,** which the outside test of this fix showed to stop all writes. Others must now have its roles of writer, gateway and querier.
+`unless_it_is_the_only_writer` failed then.
+
+**Cost.** One that alone has such a role stays in office, as before.
 
 **Still open** with two nodes, where no third can tell which is at fault: the coordinator cordons the sound one, and takes its databases. `known_issue_and_so_does_one_of_two_nodes` is expected to fail.
 

@@ -13,7 +13,7 @@ use treering_core::{Error, Result};
 
 use super::{Coordinator, roster::Peer};
 use crate::{
-    Cordon, Lane, MemberId,
+    Cordon, Lane, MemberId, Roles,
     context::Context,
     layout,
     protocol::{
@@ -54,6 +54,17 @@ fn reports_trouble(peer: &Peer) -> bool {
     peer.last.put_latency > SLOW_PUT || peer.last.map_age > FRESH_FOR
 }
 
+/// A node that cannot call is dropped once it is not the coordinator, though it serves others' calls.
+fn others_have_its_roles(cx: &Context) -> bool {
+    let (map, own) = (cx.view.map(), cx.config.roles);
+    let others = || map.members.iter().filter(|(id, other)| **id != cx.id && !other.leaving);
+    let is_covered =
+        |has: fn(Roles) -> bool| !has(own) || others().any(|(_, other)| has(other.roles));
+    is_covered(|roles| roles.writer)
+        && is_covered(|roles| roles.gateway)
+        && is_covered(|roles| roles.querier)
+}
+
 impl Coordinator {
     /// Returns only if this node itself should be cordoned, which is for its successor to do.
     pub(super) async fn keep_checking_health(
@@ -88,7 +99,9 @@ impl Coordinator {
                 };
                 if roster.cordons.contains_key(&cx.id) {
                     Err(Error::Unavailable("the object store is slow for this node alone".into()))
-                } else if roster.peers.get(&deputy.member).is_some_and(is_reached_by_others_only) {
+                } else if roster.peers.get(&deputy.member).is_some_and(is_reached_by_others_only)
+                    && others_have_its_roles(cx)
+                {
                     Err(Error::Unavailable("this node cannot call the others".into()))
                 } else {
                     Ok(())

@@ -10,7 +10,7 @@ use super::{
     cluster::{Cluster, DAY, seconds, worst_of},
     simulate,
 };
-use crate::{Config, Holding, Scaling, protocol::message};
+use crate::{Config, Holding, Roles, Scaling, protocol::message};
 
 /// Two members that keep their leases, since neither is the coordinator.
 fn two_others(cluster: &Cluster) -> [usize; 2] {
@@ -185,6 +185,24 @@ fn known_issue_and_so_does_one_of_two_nodes() {
         cluster.world.mute.lock().insert(1 - sound);
         sleep(seconds(30)).await;
         cluster.node(sound).ready().expect("the sound node is cordoned");
+    });
+}
+
+#[test]
+fn unless_it_is_the_only_writer() {
+    simulate(async {
+        let (cluster, config) = (Cluster::start(0, 1, Config::new("")).await, Config::new(""));
+        let (world, roles) = (&cluster.world, Roles { writer: false, ..Roles::ALL });
+        (1..3).for_each(|machine| _ = world.boot_with(machine, Config { roles, ..config.clone() }));
+        sleep(seconds(10)).await;
+        let fault = async {
+            world.mute.lock().insert(0);
+            sleep(seconds(40)).await;
+            world.mute.lock().clear();
+        };
+        let wait = cluster.longest_wait(fault).await;
+        assert!(wait < seconds(2), "writes waited {wait:?}");
+        cluster.audit(1).await;
     });
 }
 
