@@ -40,5 +40,8 @@ files of labels once more, and the owner keeps its samples in memory.
 after a flush now lets the gap's samples go, and logs that. Until its next opening a second value is then acknowledged again.
 `sim::gaps::a_gaps_samples_are_kept_in_memory_only_while_they_leave_room_for_writes` has both cases.
 
+Another outside test found that an opening loaded every gap before any was let go: five took a node of 512 MiB to 908. It now loads no further gap once memory is tight.
+`an_opening_loads_no_further_gap_once_memory_is_tight` failed before.
+
 **Two gaps.** The files of all restored gaps have the sequence 0. If two contradict each other, the one that is restored first wins, or the later if the first has been merged by then.
 Reads and merges order them alike: `gaps::no_compaction_changes_which_of_two_restored_gaps_wins` passed with no change.

@@ -16,5 +16,7 @@ Of 600 generated idle gauges with right clocks, 19 had holes, of up to 330 s.
 
 **Test.** `lone::a_spike_that_one_replica_missed_leaves_an_idle_gauges_gap_filled`, which failed before.
 
+**Still open** for a dip that only one replica saw, as [a gauge that moves like a counter](bug-ha-gauge-named-like-a-counter-vanishes.md): 7 of 600 random such gauges had holes, and 9 in 0.3.0.
+
 **Cost.** A counter with a gauge's name, which is reset right after its only rise, has no guard against a lag for ten minutes. A gauge with a counter's name
 [still has the holes](bug-ha-gauge-named-like-a-counter-vanishes.md).

@@ -105,7 +105,11 @@ impl Database {
 
     /// Shows a table what can still be read of its gaps, so that it acknowledges nothing that they would hide.
     pub(super) async fn withhold_gaps(&self, signal: Signal) -> Result<()> {
-        for gap in self.manifest().table(signal).unfilled_gaps() {
+        for (loaded, gap) in self.manifest().table(signal).unfilled_gaps().enumerate() {
+            if loaded > 0 && self.shared.budget.is_tight() {
+                tracing::warn!(database = %self.target.database, "no memory is left to load further gaps");
+                break;
+            }
             let slots = match gap.needed_slots(&self.cx.data, self.target.database).await {
                 Err(Error::Stale(_) | Error::Corrupt(_)) => continue,
                 slots => slots?,

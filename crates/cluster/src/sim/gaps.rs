@@ -421,3 +421,23 @@ fn a_gaps_samples_are_kept_in_memory_only_while_they_leave_room_for_writes() {
         });
     }
 }
+
+#[test]
+fn an_opening_loads_no_further_gap_once_memory_is_tight() {
+    for (withheld_bytes, loaded) in [(1_000_000, 3), (12_000_000, 1)] {
+        simulate(async {
+            super::toy::WITHHELD_BYTES.set(withheld_bytes);
+            super::toy::MOST_WITHHELD_BYTES.set(0);
+            let config = Config { memory_bytes: 10_000_000, ..Config::new("") };
+            let cluster = Cluster::start(1, 1, config).await;
+            for _ in 0..3 {
+                let before = cluster.world.store.find("/log/");
+                cluster.send_now(Signal::Metrics, 3).await;
+                let mut slots = cluster.world.store.find("/log/").into_iter();
+                let (slot, _) = slots.find(|own| !before.contains(own)).unwrap();
+                cluster.restart_with(&slot, None).await;
+            }
+            assert_eq!(super::toy::MOST_WITHHELD_BYTES.get(), loaded * withheld_bytes);
+        });
+    }
+}

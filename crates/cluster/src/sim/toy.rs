@@ -30,6 +30,8 @@ thread_local! {
     pub static COMPACT_SECONDS: Cell<u64> = const { Cell::new(0) };
     /// What a table holds for a gap.
     pub static WITHHELD_BYTES: Cell<usize> = const { Cell::new(0) };
+    /// The most that a table has held for gaps.
+    pub static MOST_WITHHELD_BYTES: Cell<usize> = const { Cell::new(0) };
     /// How long `fsck` takes for a record.
     pub static VERIFY_MILLIS: Cell<u64> = const { Cell::new(0) };
     /// What a table of metrics holds for its series, if it has files.
@@ -322,7 +324,9 @@ impl Table for ToyTable {
     }
 
     async fn withhold(&self, _: FileList, _: Vec<Bytes>, _: treering_core::Error) -> Result<()> {
-        self.0.lock().withheld_bytes += WITHHELD_BYTES.get();
+        let mut head = self.0.lock();
+        head.withheld_bytes += WITHHELD_BYTES.get();
+        MOST_WITHHELD_BYTES.set(MOST_WITHHELD_BYTES.get().max(head.withheld_bytes));
         Ok(())
     }
 

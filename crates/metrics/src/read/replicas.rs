@@ -30,6 +30,8 @@ const PACED_MS: i64 = 315_000;
 const JITTER_MS: i64 = 5000;
 /// How long a healthy replica may take to send a sample.
 const SENT_WITHIN_MS: i64 = 30_000;
+/// How far a sender's clock may be behind a node's, if each is 90 s wrong.
+const SKEW_MS: i64 = 180_000;
 
 /// Each is compared with every other.
 const MAX_REPLICAS: usize = 1000;
@@ -143,14 +145,20 @@ fn is_imminent((distance, interval): (i64, i64)) -> bool {
 /// Whether a series goes on past a stale marker. If a label changed, the series must end just where
 /// the first sample of its successor is shown.
 fn carries_on(marker: &Point, steps: Option<&Steps>, rival: &Rival<'_>, now_ms: i64) -> bool {
-    let [before, value] = rival.around(marker, steps, false);
+    // The rival's values may be further apart than those of the marker's own replica.
+    let theirs =
+        rival.passed.checked_sub(1).and_then(|at| Steps::around(rival.points, at, NEAR_MS));
+    let slower =
+        theirs.as_ref().filter(|own| steps.is_some_and(|s| own.median_ms() > s.median_ms()));
+    let [before, value] = rival.around(marker, slower.or(steps), false);
     let Some((distance, interval)) = before.filter(|&own| is_in_step(own)) else { return false };
     let [_, ending] = rival.around(marker, steps, true);
     match ending.filter(|&own| is_in_step(own)) {
         _ if distance == 0 => true,
         Some(ending) => rival.is_better && is_imminent(ending),
         None => {
-            let may_come = now_ms - marker.time_ms < NEAR_MS.min(2 * interval + SENT_WITHIN_MS);
+            let due_ms = NEAR_MS.min(2 * interval + SENT_WITHIN_MS + SKEW_MS);
+            let may_come = now_ms - marker.time_ms < due_ms;
             value.is_some_and(is_in_step) || may_come
         }
     }

@@ -49,10 +49,48 @@ async fn a_series_and_its_successor_take_turns_whichever_replica_sees_the_change
 
 #[tokio::test]
 async fn a_series_ends_although_one_replica_was_down_for_that() {
-    for (start, down) in itertools::iproduct!([0, now() - 420], 0..2) {
+    for (start, down) in itertools::iproduct!([0, now() - 590], 0..2) {
         let mut both = [scrapes(15, 420), scrapes(0, 420)];
         both[down].retain(|secs| !(300..350).contains(secs));
         assert_eq!(live(start, both).await[30..], [1; 570], "from {start}, without replica {down}");
+    }
+}
+
+/// Whether a series shows no end, if replica `failing` alone loses it at `marker`.
+async fn goes_on(scrapes: [Vec<i64>; 2], failing: usize, marker: i64) -> bool {
+    let mut rows = Vec::new();
+    for (rank, (replica, times)) in ["a", "b"].into_iter().zip(scrapes).enumerate() {
+        let series = labels(&format!("load,__replica__={replica}"));
+        let is_sent = |&&secs: &&i64| rank != failing || secs < marker;
+        rows.extend(
+            times.iter().filter(is_sent).map(|secs| (series.clone(), secs * 1000, float(1.0))),
+        );
+        rows.extend((rank == failing).then(|| (series, marker * 1000, float(STALE_NAN))));
+    }
+    let local = local().await;
+    write(&local, &rows).await;
+    let all = read_all(&local).await;
+    let mut values = all.values().flat_map(|own| own.values());
+    !all.is_empty() && values.all(|own| *own != Value::Float(STALE_NAN.to_bits()))
+}
+
+#[tokio::test]
+async fn one_replicas_failed_scrape_ends_no_series_although_clocks_are_wrong() {
+    for (failing, behind) in itertools::iproduct!(0..2, [90, 180]) {
+        let marker = now() - behind;
+        let mut both = [(); 2].map(|()| Vec::from_iter((1..10).map(|n| marker + 5 - n * INTERVAL)));
+        both[failing] = (1..10).map(|n| marker - n * INTERVAL).collect();
+        both.iter_mut().for_each(|times| times.reverse());
+        assert!(goes_on(both, failing, marker).await, "replica {failing}, {behind} s behind");
+    }
+}
+
+#[tokio::test]
+async fn nor_although_it_scrapes_more_often_than_the_other() {
+    for (failing, phase) in itertools::iproduct!(0..2, 0..60) {
+        let mut both = [(); 2].map(|()| Vec::from_iter((phase..900).step_by(60)));
+        both[failing] = scrapes(0, 900);
+        assert!(goes_on(both, failing, 420).await, "replica {failing}, at {phase} s");
     }
 }
 

@@ -276,36 +276,32 @@ async fn cut_over(both: [&Stepped; 2], sent: &[Range<i64>], time_ms: i64) {
 }
 
 /// How many of 20 slow series are refused after two cutovers, if a runaway took so many places between.
-async fn refused_after_two_cutovers(have_come_between: bool, taken: i64) -> u64 {
+async fn refused_after_two_cutovers(come_between: i64, taken: i64) -> u64 {
     let [_, second, third] = epochs().await;
     send(&second, introduction(0..20)).await;
     store(&second, &scrape(1000..1000 + taken, START_MS + 1, 1.0)).await;
-    if have_come_between {
-        store(&second, &scrape(0..20, START_MS + 1, 1.0)).await;
+    if come_between > 0 {
+        store(&second, &scrape(0..come_between, START_MS + 1, 1.0)).await;
     }
-    cut_over(
-        [&second, &third],
-        &[1000..1000 + taken, 0..10 * i64::from(have_come_between)],
-        START_MS + 2,
-    )
-    .await;
+    cut_over([&second, &third], &[1000..1000 + taken, 0..come_between.min(10)], START_MS + 2).await;
     refused_beside_a_runaway(&third, START_MS + 5).await
 }
 
 #[tokio::test]
 async fn what_a_runaway_gained_at_one_cutover_displaces_no_series_at_the_next() {
-    assert_eq!(refused_after_two_cutovers(true, 100).await, 0);
+    assert_eq!(refused_after_two_cutovers(20, 100).await, 0);
 }
 
 #[tokio::test]
 async fn series_that_have_not_come_since_a_cutover_get_the_room_that_is_left_at_the_next() {
-    assert_eq!(refused_after_two_cutovers(false, 90).await, 10);
+    assert_eq!(refused_after_two_cutovers(0, 90).await, 10);
+    assert_eq!(refused_after_two_cutovers(10, 100).await, 10);
 }
 
 #[tokio::test]
 #[should_panic = "established series were refused"]
 async fn known_issue_series_that_have_not_come_since_a_cutover_keep_their_places_at_the_next() {
-    assert_eq!(refused_after_two_cutovers(false, 100).await, 0, "established series were refused");
+    assert_eq!(refused_after_two_cutovers(0, 100).await, 0, "established series were refused");
 }
 
 #[tokio::test]
