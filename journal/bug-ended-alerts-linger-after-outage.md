@@ -29,17 +29,18 @@ and probes in their buckets showed why.
 | Seed 7391: an alert that only Alertmanager knew of had no definition, so it never found its rule among the heirs, and waited for renames to stop | It takes that of the group's newest rule of its name | `an_alert_that_only_alertmanager_knows_of_goes_while_its_rule_keeps_moving` |
 
 The first costs a read of its probes at each look. A sender that gets through in no part of that minute can have an alert resolved that holds. Trusting the end of the first outage was dropped on paper,
-since the next may begin a moment later.
+since the next may begin a moment later. At first gaps of up to 15 s between probes counted in part, so a store that failed for 11.5 s in every 13 passed for working, as an outside test showed.
+Now only those of up to 8 s do: `probes_that_get_through_a_flapping_store_show_no_time_of_work` failed before. That test's [alert can still be resolved](bug-flapping-store-resolves-renamed-alert.md).
 
-**Still open.** With those fixes, one run of each seed on a busy machine:
+**Still open.** The slowest ending, in time without a fault, in one run each on a busy machine. None was made after the change to gaps.
 
-| Seed | Slowest ending without a fault | Alerts past 100 s |
+| Seed | With those fixes | And with [that of unheard endings](bug-unheard-ending-dropped-with-rule.md) |
 | --- | --- | --- |
-| 3 | **124 s** | One. It was [never resolved](bug-unheard-ending-dropped-with-rule.md), which has since been fixed. |
-| 4 | **106 s** | Three. Two had ended in the outage of 260 s. |
-| 7391 | 71 s | None |
+| 3 | **124 s** | 86 s |
+| 4 | **106 s** | **106 s** |
+| 7391 | 71 s | 74 s |
 
-In seed 4, two alerts' rule stayed in its group through three outages, and waited 60 s more once it was removed. The third's groups were edited again just after a kill of all nodes. A removed rule's
+In the first run of seed 4, two alerts' rule stayed in its group through three outages, and waited 60 s more once it was removed. The third's groups were edited again just after a kill of all nodes. A removed rule's
 wait counts from its group's last change, so it began anew. Keeping each rule's own time of removal was not tried. No alert was missed, or resolved while it held. Timing decides much: seed 3 passed once before these fixes, with 72 s.
 
 A rule that stays in its group has no such cure. Outages of over 15 s with no write between them count as one, since senders may not have got through, and nothing ends until 60 s after the last.

@@ -19,6 +19,8 @@ const LOOK_EVERY_MS: i64 = 1500;
 const MINUTE_MS: i64 = 60_000;
 /// The samples of a longer outage are too many to count, so its senders get their whole time.
 const MAX_COUNTED_MS: i64 = 300_000;
+/// A removed rule probes about every 6 s. A longer gap than this may hide an outage.
+const STEADY_PROBES_MS: i64 = 2 * SHORTEST_MS;
 const MAX_RETRACED_MS: i64 = 15 * MINUTE_MS;
 
 #[derive(Default)]
@@ -75,13 +77,7 @@ impl Evaluator {
     pub(super) async fn resent_by_now(&self, since: i64) -> Result<Option<i64>> {
         let now = self.ruler.now_millis();
         let probes = self.probes(since.max(now - MAX_RETRACED_MS), now).await?;
-        let mut worked_ms = 0;
-        let reached = probes.windows(2).rev().find(|pair| {
-            let gap = pair[1] - pair[0];
-            worked_ms += if gap < LOST_TIME_MS { gap.min(2 * SHORTEST_MS) } else { 0 };
-            worked_ms >= SETTLE_MS
-        });
-        Ok(reached.map(|pair| pair[0]))
+        Ok(last_minute_of_work(&probes))
     }
 
     /// Shows a later evaluator that writes worked while this one waited. It does not show that
@@ -213,4 +209,26 @@ fn retrace(known: Range<i64>, probes: &[i64], now: i64) -> Outages {
         worked_at = at;
     }
     outages
+}
+
+fn last_minute_of_work(probes: &[i64]) -> Option<i64> {
+    let mut worked_ms = 0;
+    let reached = probes.windows(2).rev().find(|pair| {
+        let gap = pair[1] - pair[0];
+        worked_ms += if gap <= STEADY_PROBES_MS { gap } else { 0 };
+        worked_ms >= SETTLE_MS
+    });
+    reached.map(|pair| pair[0])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn probes_that_get_through_a_flapping_store_show_no_time_of_work() {
+        let probes = |gap_ms: i64| Vec::from_iter((0..=20).map(|n| n * gap_ms));
+        assert_eq!(last_minute_of_work(&probes(6000)), Some(60_000));
+        assert_eq!(last_minute_of_work(&probes(13_000)), None);
+    }
 }

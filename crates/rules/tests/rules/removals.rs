@@ -528,3 +528,28 @@ async fn an_alert_that_ends_in_the_last_times_of_a_deleted_group_is_resolved() {
     cluster.wait(130).await;
     assert_eq!(cluster.alertmanager.firing(), NONE);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it held")]
+async fn known_issue_a_renamed_alert_outlasts_a_flapping_store_and_a_slow_sender() {
+    for rename_at in [29, 35, 45, 60, 66, 70, 78] {
+        let cluster = Cluster::start(1).await;
+        let rules = json!([{"alert": "On", "expr": "max_over_time(beat[10s])"}]);
+        let mut backlog = Vec::new();
+        for second in 0..260 {
+            let flaps = (80..170).contains(&second) && (second - 80) % 13 < 11;
+            cluster.faults.writes.store((30..65).contains(&second) || flaps, Relaxed);
+            backlog.push((cluster.now_ms(), 1.0));
+            if !(30..215).contains(&second) {
+                cluster.write(&[("__name__", "beat")], &std::mem::take(&mut backlog)).await;
+            }
+            if [0, rename_at].contains(&second) {
+                cluster
+                    .store("ns", &file([group(&format!("g{second}"), "5s", rules.clone())]))
+                    .await;
+            }
+            cluster.wait(1).await;
+        }
+        assert_eq!(cluster.alertmanager.ended(), NONE, "it held");
+    }
+}
