@@ -415,3 +415,24 @@ All are of release builds but the last. A seed fixes the faults but not their ti
 
 `upgrade` takes the old release to be of format 1, whose lines never count again. d01889f itself counted whole-second lines again that were resent in other batches, from 25 s before the upgrade.
 The same history was judged again with the rule that `rolling-upgrade` has for that release, and every promise held. Both old binaries give the version 0.2.0, so the check cannot tell them apart by that.
+
+## Every scenario on one commit
+
+On `27691c6`, up to seven at once on 18 cores, beside builds. Every promise held in each, at its first run. Those in bold had all probes.
+
+| Seed | Scenario | Minutes of faults |
+| --- | --- | --- |
+| **81001**, **81002** | `mixed` at `--rate 10`, and with six nodes, split roles and TLS | 6, 5 |
+| **81003** | `cutovers --crowd 30000` | 5 |
+| 81004, **81005**, **81006**, 81007 | `churn`, `zombie`, `late-records`, `long-absence` | 4 each |
+| 81008, **81009** | `cut-links`, `exodus` | 3 each |
+| 81010, 81011 | `upgrade` from `c2538e2`, and `rolling-upgrade` from `d01889f` | 3, 4 |
+| **81012**, **81013**, 81014 | `elastic`, `frozen`, `minority` | 4, 3, 3 |
+| 81015, 81016 | `deletion`, `damage` | 4 each |
+| 81017, 81018 | `recovery`, `leases` | Their own |
+
+On `60783bd`, `treering bench` ran an incident at a hundredth of Larkspur for six minutes. Three nodes joined three, two cutovers followed, and a node was killed.
+The audit found exactly 25,203,400 samples, 2,092,945 lines and 3,420,273 spans, and `fsck` was clean. The machine was overloaded, so its timings do not count.
+
+An outside checker of the core reported about 200 stale answers a run at the edge of the retention. It took the map's floor for the only edge, while nodes also hide what is past the retention when the floor lags.
+With that allowed it reported none, and still caught records that were hidden 3 s early.

@@ -94,3 +94,15 @@ A second reader, who wrote none of them, compared every test and checker that ch
 | `a_tenant_past_its_rate_waits_and_others_do_not`, the gauge that is named like a bucket, and the backlog beside a flood | More cases. The last two were expected to fail | Stricter |
 | The outside check's damage of rules | Also deletes their objects | Stricter |
 | `cold_trace_queries_outwait_a_restart.py` | Asks a search of whole traces, not a look-up | It follows what is still open. The look-up has a test that passes. |
+
+Five more readers compared the tests that changed after `e6f78c2`, by reading only. Those that are not listed were as strict or stricter.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `a_short_want_of_cores_holds_up_no_writes_once_it_is_over` | Its idle second had become a load, which helps a pace to relax | **Weaker, and restored** as further cases |
+| The outside check of a silent tail | A dead tail passed if lines came in under ten seconds | **Looser than need be, and narrowed** |
+| The outside check of `fsck` | "No spare map" was excused after any damage to a spare | **Looser than need be, and narrowed** to its deletion |
+| Rules that wait for senders who reach no gateway | An expected failure was deleted with a fix of part of it | **Restored** |
+| `what_a_runaway_gained_at_one_cutover_displaces_no_series_at_the_next` | Of three cases one is left, with an easier set-up | Weaker. Series that do not come between two cutovers are an expected failure. The third case is back, and shows that ten such are refused. |
+| `a_series_that_both_replicas_end_ends_with_the_first` | Expects both markers | As exact, for a rule that was changed on purpose |
+| The page's "values of any size and spread are drawn" | It pooled the ticks of two graphs, and so failed now and then. It asks at fixed times | As strict |
