@@ -14,3 +14,4 @@ it says that the database could not be checked to the end, and names no object.
 **Cost.** One more read of the manifest after a third attempt.
 
 **What is left.** Files of samples, or of spans, are decoded together, to count repeats once. If that outlasts the deletion of one of them three times, `fsck` fails with those words until the database takes no writes.
+`known_issue_a_long_check_of_live_spans_ends` is expected to fail.

@@ -20,3 +20,4 @@ together, even past its next time. So the group gained nothing, and skipped time
 that failed last time, once one has been refused again. One that reaches the present is no longer judged by how far behind it was before. `rules_that_take_over_an_interval_to_miss_a_file_leave_no_hole_in_the_others` failed before.
 
 **Their cost.** A rule that could be answered again waits until its group reaches the present. It then owes those times. Alerting rules are never left out, so a group whose alerting rules take over an interval to fail still skips times. Times that the group skips for another reason are made up only once the file is back.
+`known_issue_nor_does_one_that_needs_a_missing_file` is expected to fail.

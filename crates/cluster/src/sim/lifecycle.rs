@@ -350,29 +350,40 @@ fn fsck_finds_no_fault_in_a_cluster_that_is_flushing_and_compacting() {
     });
 }
 
+/// What a slow `fsck` says of a database that keeps taking writes.
+async fn problems_after_a_long_check(signal: Signal) -> String {
+    let cluster = Cluster::start(13, 1, hurried(DAY)).await;
+    let clients = &cluster.clients;
+    clients.send(signal, clients.records(5000, 64, cluster.world.now())).await;
+    let trickle = async {
+        loop {
+            cluster.send_now(signal, 1).await;
+            sleep(seconds(1)).await;
+        }
+    };
+    toy::VERIFY_MILLIS.set(20);
+    let check = async {
+        sleep(seconds(600)).await;
+        cluster.problems().await
+    };
+    tokio::select! { biased; problems = check => problems, () = trickle => unreachable!() }
+}
+
 #[test]
 fn nor_does_it_call_a_file_missing_that_was_replaced_during_a_long_check() {
     let outrun = "database 0-0 could not be checked to the end";
     for (signal, said) in [(Signal::Logs, None), (Signal::Traces, Some(outrun))] {
         simulate(async {
-            let cluster = Cluster::start(13, 1, hurried(DAY)).await;
-            let clients = &cluster.clients;
-            clients.send(signal, clients.records(5000, 64, cluster.world.now())).await;
-            let trickle = async {
-                loop {
-                    cluster.send_now(signal, 1).await;
-                    sleep(seconds(1)).await;
-                }
-            };
-            toy::VERIFY_MILLIS.set(20);
-            let check = async {
-                sleep(seconds(600)).await;
-                cluster.problems().await
-            };
-            let problems = tokio::select! { biased; problems = check => problems, () = trickle => unreachable!() };
+            let problems = problems_after_a_long_check(signal).await;
             assert_eq!(problems.split(',').next(), Some(said.unwrap_or_default()));
         });
     }
+}
+
+#[test]
+#[should_panic(expected = "could not be checked to the end")]
+fn known_issue_a_long_check_of_live_spans_ends() {
+    simulate(async { assert_eq!(problems_after_a_long_check(Signal::Traces).await, "") });
 }
 
 #[test]

@@ -135,3 +135,22 @@ async fn a_rule_that_meets_damage_keeps_back_no_skipped_time_of_the_others() {
     cluster.wait(1500).await;
     assert_eq!(steps(&cluster.samples("copy").await), [1000]);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a sound rule has a hole")]
+async fn known_issue_nor_does_one_that_needs_a_missing_file() {
+    let mut cluster = Cluster::start(1).await;
+    let rules = json!([
+        {"record": "long", "expr": "rate(x[2d])"},
+        {"record": "sound", "expr": "vector(1)"},
+    ]);
+    cluster.store("ns", &group("g", "1s", rules).to_string()).await;
+    cluster.wait(20).await;
+    *cluster.faults.lost.lock() = Some((Signal::Metrics, START_MS - 3_600_000));
+    cluster.wait(20).await;
+    cluster.stop("a");
+    cluster.wait(125).await;
+    cluster.start_node("a");
+    cluster.wait(600).await;
+    assert_eq!(steps(&cluster.samples("sound").await), [1000], "a sound rule has a hole");
+}
