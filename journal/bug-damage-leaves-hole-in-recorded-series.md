@@ -16,4 +16,8 @@ evaluated once meanwhile, and stay owed. `a_rule_that_meets_damage_keeps_back_no
 
 **Cost.** While the damage lasts, such a group evaluates its recording rules twice at each time, and once more every 10 s.
 
+**A regression,** found by an outside test of the fix. Owed times were evaluated with the present rules, so a sound rule whose labels were edited during the damage was recorded again in the past, and its sums doubled for good.
+A rule is now left out at times before its group lost a rule of that name. `losses::a_rule_that_is_edited_during_damage_is_not_recorded_again_in_the_past` failed before. So an edit leaves that name's earlier holes unfilled.
+By reading, a rule that moves in from another group can still be recorded at such times. That was not tried.
+
 **Limits.** `ALERTS` is not made up for.

@@ -14,12 +14,15 @@ Hiding the later replica's early first sample would also do. But it looks the sa
 
 **Tests.** `endings.rs` tries every pair of phases, and the restart. Both failed before. `reading::a_series_that_both_replicas_end_ends_with_the_first` had asked for the later marker alone, and now asks for both.
 
-**Cost.** If one replica loses its target while the other's samples are over two intervals and 210 s late, less what clocks are wrong by, the series is absent until they arrive. It had stayed for the lookback.
+**Cost.** If one replica loses its target while the other's samples are late, as below, the series is absent until they arrive. It had stayed for the lookback.
 
 **Two regressions,** found by an outside test of the fix. A marker was overdue after two intervals and 30 s, so with a clock 90 s wrong one failed scrape ended a live series: `count` gave 22 to 24 of 30.
 It now allows 180 s more. If a replica is down as a label changes, queries of the present show both series for that much longer, and `a_series_ends_although_one_replica_was_down_for_that` asks
 after 275 s and not 105. And the other replica was judged by the marker's interval, so one that scraped twice as often ended the other's healthy series in 30 of 59 phases. The slower interval now counts.
 `one_replicas_failed_scrape_ends_no_series_although_clocks_are_wrong` and `nor_although_it_scrapes_more_often_than_the_other` both failed before.
+
+A further outside test measured that cost. With one replica down for 45 s, the present shows both series for 235 to 265 s, where it was 55 to 145, and 235 to 280 in 0.3.0. It also found an older case, which is open:
+if the healthy replica alone is over 1.5 intervals late or slow, the other's failed scrape ends the series until its samples arrive. A cure would lengthen that overlap, and was not tried. `endings.rs` has an expected failure for each.
 
 **No fix is possible until the other replica's next sample arrives.** A marker from one replica is the same whether a label changed or its scrape failed, and in the second case the series must go on.
 So a query of the last interval can still see both. `known_issue_a_series_and_its_successor_take_turns_before_the_other_replica_has_seen_it` is expected to fail.

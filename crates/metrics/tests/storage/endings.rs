@@ -96,6 +96,22 @@ async fn nor_although_it_scrapes_more_often_than_the_other() {
 
 #[tokio::test]
 #[should_panic = "known issue"]
+async fn known_issue_nor_although_only_the_others_clock_is_slow() {
+    let marker = now();
+    let until = |end: i64| Vec::from_iter((end - 9 * INTERVAL..end).step_by(INTERVAL as usize));
+    assert!(goes_on([until(marker), until(marker - 90)], 0, marker).await, "known issue");
+}
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn known_issue_a_series_ends_within_two_minutes_although_one_replica_was_down_for_that() {
+    let mut both = [scrapes(15, 420), scrapes(0, 420)];
+    both[0].retain(|secs| !(300..350).contains(secs));
+    assert_eq!(live(now() - 420, both).await[419], 1, "known issue");
+}
+
+#[tokio::test]
+#[should_panic = "known issue"]
 async fn known_issue_a_series_and_its_successor_take_turns_before_the_other_replica_has_seen_it() {
     // A marker that is dated ahead stays recent, however slowly this runs.
     let live = live(now(), [scrapes(0, 301), scrapes(15, 301)]).await;

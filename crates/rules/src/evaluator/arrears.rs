@@ -95,6 +95,9 @@ impl Evaluator {
             let Some(rule) = rule.as_ref().ok().filter(|own| own.alerting.is_none()) else {
                 continue;
             };
+            if self.stored.recorded_otherwise(&rule.name, time) {
+                continue;
+            }
             self.store_inputs(&mut pass, rule, place).await?;
             match self.ask(rule, time, Patience::Brief).await? {
                 Ok(Found::All(all)) => {

@@ -154,3 +154,27 @@ async fn known_issue_nor_does_one_that_needs_a_missing_file() {
     cluster.wait(600).await;
     assert_eq!(steps(&cluster.samples("sound").await), [1000], "a sound rule has a hole");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_is_edited_during_damage_is_not_recorded_again_in_the_past() {
+    let cluster = Cluster::start(1).await;
+    let with_team = |team| {
+        let rules = json!([
+            {"record": "copy", "expr": "up or vector(1)"},
+            {"record": "sound", "expr": "vector(1)", "labels": {"team": team}},
+        ]);
+        group("g", "1s", rules).to_string()
+    };
+    cluster.store("ns", &with_team("a")).await;
+    cluster.wait(20).await;
+    cluster.faults.damaged_reads.store(true, Relaxed);
+    cluster.wait(40).await;
+    let edited_ms = cluster.now_ms();
+    cluster.store("ns", &with_team("b")).await;
+    cluster.wait(60).await;
+    cluster.faults.damaged_reads.store(false, Relaxed);
+    cluster.wait(300).await;
+    let first_ms = cluster.samples(r#"sound{team="b"}"#).await[0].0;
+    assert!(first_ms >= edited_ms - 1000, "{} ms before the edit", edited_ms - first_ms);
+    assert_eq!(steps(&cluster.samples("copy").await), [1000]);
+}
