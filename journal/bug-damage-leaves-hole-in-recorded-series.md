@@ -18,6 +18,6 @@ evaluated once meanwhile, and stay owed. `a_rule_that_meets_damage_keeps_back_no
 
 **A regression,** found by an outside test of the fix. Owed times were evaluated with the present rules, so a sound rule whose labels were edited during the damage was recorded again in the past, and its sums doubled for good.
 A rule is now left out at times before its group lost a rule of that name. `losses::a_rule_that_is_edited_during_damage_is_not_recorded_again_in_the_past` failed before. So an edit leaves that name's earlier holes unfilled.
-By reading, a rule that moves in from another group can still be recorded at such times. That was not tried.
+That missed a rule that moves in from another group, as `nor_is_one_that_moves_in_from_another_group` showed. A checkpoint now notes when each rule joined its group, and none owes an earlier time.
 
 **Limits.** `ALERTS` is not made up for.

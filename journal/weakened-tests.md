@@ -106,3 +106,4 @@ Five more readers compared the tests that changed after `e6f78c2`, by reading on
 | `what_a_runaway_gained_at_one_cutover_displaces_no_series_at_the_next` | Of three cases one is left, with an easier set-up | Weaker. Series that do not come between two cutovers are an expected failure. The third case is back, and shows that ten such are refused. |
 | `a_series_that_both_replicas_end_ends_with_the_first` | Expects both markers | As exact, for a rule that was changed on purpose |
 | The page's "values of any size and spread are drawn" | It pooled the ticks of two graphs, and so failed now and then. It asks at fixed times | As strict |
+| `a_series_ends_although_one_replica_was_down_for_that` | Asks after 275 s, not 105, to allow for wrong clocks | **Weaker.** The old case is an expected failure. |

@@ -86,6 +86,9 @@ pub struct RuleState {
     pub is_silent: bool,
     /// [`crate::group::Group::fingerprint`]. Release 0.3.0 wrote none.
     pub definition: Option<u64>,
+    /// When it joined a group that was running. It owes no earlier time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub added_ms: Option<i64>,
     /// The time of its last samples.
     pub sampled_ms: Option<i64>,
     /// From this time on, its evaluations were too late for Alertmanagers to hear of.

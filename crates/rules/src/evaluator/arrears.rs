@@ -89,13 +89,20 @@ impl Evaluator {
         Ok(true)
     }
 
+    pub(super) fn added_ms(&self, id: u64) -> Option<i64> {
+        match self.state.rules.get(&id) {
+            Some(state) => state.added_ms,
+            None => self.state.time_ms.map(|_| self.stored.changed_ms),
+        }
+    }
+
     async fn record_past(&self, time: i64, states: &mut States) -> Result<Attempt> {
         let mut pass = self.pass(time, false);
         for (place, (id, rule)) in self.rules.iter().enumerate() {
             let Some(rule) = rule.as_ref().ok().filter(|own| own.alerting.is_none()) else {
                 continue;
             };
-            if self.stored.recorded_otherwise(&rule.name, time) {
+            if Some(time) < self.added_ms(*id) || self.stored.recorded_otherwise(&rule.name, time) {
                 continue;
             }
             self.store_inputs(&mut pass, rule, place).await?;

@@ -67,6 +67,7 @@ impl Evaluator {
         for (place, (id, rule)) in self.rules.iter().enumerate() {
             let (started, state) = (Instant::now(), next.rules.entry(*id).or_default());
             let group = &self.stored.group;
+            state.added_ms = self.added_ms(*id);
             state.definition.get_or_insert_with(|| group.fingerprint(&group.rules[place]));
             state.error = match rule {
                 // Failures take time too, and would make the group skip. The present asks it again.

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use serde_json::json;
 use treering_core::Signal;
 
-use crate::{NONE, START_MS, between, cluster::Cluster, group, steps};
+use crate::{NONE, START_MS, between, cluster::Cluster, file, group, steps};
 
 #[tokio::test(start_paused = true)]
 async fn rules_that_need_a_lost_file_hold_their_group_no_longer_than_one_of_them() {
@@ -176,5 +176,25 @@ async fn a_rule_that_is_edited_during_damage_is_not_recorded_again_in_the_past()
     cluster.wait(300).await;
     let first_ms = cluster.samples(r#"sound{team="b"}"#).await[0].0;
     assert!(first_ms >= edited_ms - 1000, "{} ms before the edit", edited_ms - first_ms);
+    assert_eq!(steps(&cluster.samples("copy").await), [1000]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_is_one_that_moves_in_from_another_group() {
+    let cluster = Cluster::start(1).await;
+    let copy = json!({"record": "copy", "expr": "up or vector(1)"});
+    let sound = |team| json!({"record": "sound", "expr": "vector(1)", "labels": {"team": team}});
+    let apart = [group("g", "1s", json!([copy])), group("h", "1s", json!([sound("a")]))];
+    cluster.store("ns", &file(apart)).await;
+    cluster.wait(20).await;
+    cluster.faults.damaged_reads.store(true, Relaxed);
+    cluster.wait(40).await;
+    let moved_ms = cluster.now_ms();
+    cluster.store("ns", &file([group("g", "1s", json!([copy, sound("b")]))])).await;
+    cluster.wait(60).await;
+    cluster.faults.damaged_reads.store(false, Relaxed);
+    cluster.wait(300).await;
+    let first_ms = cluster.samples(r#"sound{team="b"}"#).await[0].0;
+    assert!(first_ms >= moved_ms - 1000, "{} ms before the move", moved_ms - first_ms);
     assert_eq!(steps(&cluster.samples("copy").await), [1000]);
 }
