@@ -55,17 +55,32 @@ Tried without a fall in sight too, it made an hour of four quiet counters at 250
 An outside test of the fourth fix found it a gain on the whole: among random pairs 15 holes went and 3 came. But with scrapes of 500 ms, a drift of 500 ppm and a restart nearby, an outage stays unfilled in 25 of 25 phases,
 where it did in 3. And an hour of one quiet gauge at 250 ms, with a lag of 3 s and 5% missed, takes 23 to over 30 s of CPU, where it took 6 to 9 s and miscounted changes.
 
-**What remains.** A lag cannot be measured if the replicas do not overlap, if it changes, or if they scrape over four times a second, where the work would grow with the square of the rate. Without overlap no rule is right. Let the first
+**Fifth fix.** A fit asked that the times give the order of every reading, which drift or jitter of half a step rules out. (The 3 of 25 were luck: that drift happened to suit lags a second apart.)
+But the argument needs only some order that keeps each replica's own. So readings within a second of each other now go by their values, and what that order puts outside the gap is hidden.
+Lags are a second apart again, which undoes the fourth fix's cost. Scrapes of over 6 s are judged as before.
+
+| Wrong answers, on real nodes | Before | After |
+| --- | --- | --- |
+| The outside test's drifting pairs | 25 of 25 | 0 |
+| 256 generated pairs: scrapes of 100 ms to 15 s, lags, drift, jitter, missed scrapes, outages, and up to four restarts | 11 invented resets, 12 holes | 1 hole, at 15 s, which both have |
+
+The quiet gauge takes 4.7 s of CPU in a test build, where it took 23 s in a release build.
+`drift::drift_neither_adds_a_fall_nor_leaves_a_longer_hole_than_the_lag` failed before in 25 of its 500 pairs. The tests of ten scrapes a second and of scrapes at nearly one instant were expected to fail, and now pass.
+
+**Its cost.** A lag of a pair that scrapes every 750 ms or faster is measured only if 32 steps overlap, where 4 did. For scrapes of up to 6 s, a search that fails is made twice.
+
+**What remains.** A lag cannot be measured if the replicas do not overlap, or if it jumps. Without overlap no rule is right. Let the first
 replica see a reset at 550 s and stop at 600 s, and the second begin then and see one at 750 s. That is two resets with right clocks, or one with a lag of 200 s, and showing all would
 then invent one. The fillers stay hidden: `known_issue_a_reset_has_its_gap_filled_though_the_replicas_never_overlap` is expected to fail.
 Overlapping replicas with right clocks can meet it too, mostly if both are down in turn around a fall: 9 of 4,200 generated pairs had a hole, of up to 330 s.
 
-No lag fits either if the replicas scrape within their jitter of each other, so that their order keeps changing. The fourth fix's test found that, in 3 of 120 pairs, and so keeps them 10 ms apart.
-With scrapes under 5 ms apart and 10 ms of jitter, 31 of 60 lagging pairs were wrong, before that fix and after. At ten scrapes a second 16 of 60 are, where 31 were.
-Both are expected to fail, as `known_issue_a_lag_is_measured_if_…`.
+No lag fits either if the replicas scrape less often than every 6 s and within their jitter of each other, so that their order keeps changing. With scrapes of 15 s, under 5 ms apart and with 10 ms of jitter,
+27 of 60 lagging pairs are wrong: `known_issue_a_lag_is_measured_if_slow_scrapes_come_at_nearly_one_instant` is expected to fail.
 
 | Attempt, undone | What it mended | What failed |
 | --- | --- | --- |
 | For replicas that are down in turn: take a lag of zero that four shared steps bear out, though others fit too | None of the 8 holes in 1,500 such pairs with right clocks | |
 | Take a lag of zero whenever it fits | All 8, and the pair that never overlaps | 6 generated crash loops came out of order, which invents a reset |
 | For scrapes at one instant: if no lag fits, try every second reading | 20 of the 31 | 61 generated histories came out of order, and a gauge had a hole |
+| Order by values at any interval, if 12 steps overlap | All 27 | Fits by chance: 6 more of 80,000 crash loops came out of order, and 5 of 600 gauges of random zeros and ones had a hole |
+| The same with 32 steps | 26 of the 27 | 1 more of 80,000, and 3 of 1,200 |

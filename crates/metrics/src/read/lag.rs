@@ -2,7 +2,7 @@
 //!
 //! Two readings are in a known order if one replica made both, or if they are dated over
 //! [`MAX_LAG_MS`] apart. The readings that fill a gap and are nearer than that to its edge make a
-//! *stretch*. Where [`align`] can measure the lag, only those that it puts outside the gap are hidden.
+//! *stretch*. Where the lag can be measured, only those that its [`Order`] puts outside the gap are hidden.
 //! Elsewhere only such are shown as lie in order between the readings on either side, so that they
 //! add no fall but one that the better replica cannot have seen.
 
@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use itertools::Itertools;
 
-use super::{align, replicas::Point};
+use super::{align::Order, replicas::Point};
 
 /// How far one replica's readings may lag behind another's. Two clocks can each be 90 s wrong.
 const MAX_LAG_MS: i64 = 200_000;
@@ -116,11 +116,12 @@ impl<'a> Stretch<'a> {
         if !is_shown.contains(&true) || !is_counter && (self.is_flag() || self.has_spike()) {
             return;
         }
-        if let Some(lag_ms) = self.lag_ms() {
+        if let Some(order) = self.order() {
+            let [after, before] = self.switches;
+            let first_ms = if after { order.first_after_ms(self.time_ms.start) } else { i64::MIN };
+            let end_ms = if before { order.first_after_ms(self.time_ms.end) } else { i64::MAX };
             for (is_shown, point) in is_shown.iter_mut().zip(self.points) {
-                let read_ms = point.time_ms - lag_ms;
-                let is_outside = [read_ms < self.time_ms.start, read_ms >= self.time_ms.end];
-                *is_shown &= !(0..2).any(|end| self.switches[end] && is_outside[end]);
+                *is_shown &= (first_ms..end_ms).contains(&point.time_ms);
             }
             return;
         }
@@ -200,12 +201,12 @@ impl<'a> Stretch<'a> {
     }
 
     /// The far edge of a long gap is left to the stretch that lies there.
-    fn lag_ms(&self) -> Option<i64> {
+    fn order(&self) -> Option<Order<'a>> {
         let first_ms = if self.switches[0] { i64::MIN } else { self.time_ms.start };
         let last_ms = if self.switches[1] { i64::MAX } else { self.time_ms.end };
         let theirs = &self.theirs[between(self.theirs, first_ms, last_ms)];
         let is_gauge = self.own.iter().chain(theirs).any(|point| point.is_gauge);
-        if is_gauge { None } else { align::lag_ms(self.own, theirs, MAX_LAG_MS) }
+        if is_gauge { None } else { Order::find(self.own, theirs, MAX_LAG_MS) }
     }
 
     fn side(&self, is_after: bool) -> Side {

@@ -3,6 +3,7 @@
 mod churn;
 mod cutovers;
 mod damage;
+mod drift;
 mod durability;
 mod endings;
 mod gaps;

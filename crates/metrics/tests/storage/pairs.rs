@@ -80,7 +80,7 @@ pub async fn shown(local: &Local, rows: &[Row]) -> Vec<(i64, f64)> {
     readings(read_all(local).await.values().next().unwrap())
 }
 
-fn falls(shown: &[(i64, f64)]) -> usize {
+pub fn falls(shown: &[(i64, f64)]) -> usize {
     shown.windows(2).filter(|pair| pair[1].1 < pair[0].1).count()
 }
 
@@ -512,7 +512,7 @@ async fn a_counter_that_seldom_rises_and_restarts_twice_falls_only_twice() {
     assert!(falls(&shown(&local().await, &rows).await) <= 2, "a fall was invented");
 }
 
-fn longest_step(shown: &[(i64, f64)]) -> i64 {
+pub fn longest_step(shown: &[(i64, f64)]) -> i64 {
     shown.windows(2).map(|pair| pair[1].0 - pair[0].0).max().unwrap()
 }
 
@@ -673,7 +673,9 @@ async fn wrong_fast_pairs(step_ms: i64, phases_ms: Range<i64>) -> usize {
         let mut shown = shown(&local().await, &rows).await;
         shown.retain(|own| (0..2700).contains(&own.0));
         let is_invented = falls(&shown) as i64 > 2_700_000 / run_ms;
-        wrong += usize::from(is_invented || longest_step(&shown) > 3 + lag_ms.abs() / 1000);
+        wrong += usize::from(
+            is_invented || longest_step(&shown) > 3.max(3 * step_ms / 1000) + lag_ms.abs() / 1000,
+        );
     }
     wrong
 }
@@ -685,13 +687,19 @@ async fn a_lag_is_measured_if_the_pair_scrapes_up_to_four_times_a_second() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_lag_is_measured_if_the_pair_scrapes_ten_times_a_second() {
-    assert_eq!(wrong_fast_pairs(100, 10..90).await, 0, "known issue");
+async fn a_lag_is_measured_if_the_pair_scrapes_ten_times_a_second() {
+    assert_eq!(wrong_fast_pairs(100, 10..90).await, 0);
+}
+
+#[tokio::test]
+async fn a_lag_is_measured_if_the_replicas_scrape_at_nearly_one_instant() {
+    for step_ms in [1000, 3000, 5000] {
+        assert_eq!(wrong_fast_pairs(step_ms, 1..5).await, 0, "each {step_ms} ms");
+    }
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
-async fn known_issue_a_lag_is_measured_if_the_replicas_scrape_at_nearly_one_instant() {
-    assert_eq!(wrong_fast_pairs(1000, 1..5).await, 0, "known issue");
+async fn known_issue_a_lag_is_measured_if_slow_scrapes_come_at_nearly_one_instant() {
+    assert_eq!(wrong_fast_pairs(15_000, 1..5).await, 0, "known issue");
 }
