@@ -46,3 +46,6 @@ pub const STALE_NAN: f64 = f64::from_bits(STALE_NAN_BITS);
 pub fn is_stale(value: f64) -> bool {
     value.to_bits() == STALE_NAN_BITS
 }
+
+/// The label by which an OTLP series and its `target_info` name their resource.
+pub const RESOURCE_ID: &str = "otel_resource_id";

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use treering_core::{Labels, LabelsRef, METRIC_NAME, Result, proto::Fields};
+use treering_metrics::RESOURCE_ID;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::value::{attribute_hash, push_identifying, spelling_hash, text_hash, write_text};
@@ -14,7 +15,6 @@ use crate::{
     lines::field_text,
 };
 
-const RESOURCE_ID: &str = "otel_resource_id";
 /// What begins the `instance` of a resource that states none, best first.
 const PLACES: [&str; 2] = ["k8s_pod_name", "host_name"];
 const INSTANCE: &str = "instance";

@@ -1,10 +1,14 @@
 //! `info`, which adds the labels of info series with the same `instance` and `job`.
+//!
+//! An OTLP point may have an `instance` of its own, and resources may share one. So a series that
+//! names its resource takes that resource's `target_info`, and no other's.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use treering_core::{Error, Labels, METRIC_NAME, MatchOp, Matcher, Result, re2::MatchPacer};
 use treering_eval::{Column, Grid, Grouping, Groups, Pacer, merge_duplicates};
+use treering_metrics::RESOURCE_ID;
 
 use super::{Engine, Flow, Frame};
 use crate::{
@@ -14,6 +18,8 @@ use crate::{
 };
 
 const IDENTIFYING_LABELS: [&str; 2] = ["instance", "job"];
+const TARGET_INFO: &str = "target_info";
+const RESOURCE_LABELS: [&str; 2] = ["job", RESOURCE_ID];
 
 impl Engine<'_> {
     pub(super) async fn info(
@@ -27,7 +33,7 @@ impl Engine<'_> {
         let (mut names, wanted): (Vec<_>, Vec<_>) =
             given.into_iter().flatten().partition(|matcher| matcher.name() == METRIC_NAME);
         if names.is_empty() {
-            names.push(Matcher::equal(METRIC_NAME, "target_info"));
+            names.push(Matcher::equal(METRIC_NAME, TARGET_INFO));
         } else if names
             .iter()
             .all(|name| matches!(name.op(), MatchOp::NotEqual | MatchOp::NotRegex))
@@ -40,22 +46,27 @@ impl Engine<'_> {
             if is_info { results.push(series) } else { bases.push(series) }
         }
 
-        let matchers = names.iter().chain(&wanted).cloned().collect();
+        let mut matchers = Vec::from_iter(names.iter().chain(&wanted).cloned());
         let ends = self.first_selector_times(&arguments[0], frame.grid).unwrap_or(frame.grid);
-        let infos = self.info_series(&bases, matchers, ends).await?;
-        let identity = Grouping::By(IDENTIFYING_LABELS.map(String::from).into());
-        let mut by_identity = Groups::<Vec<&Series>>::default();
-        for info in &infos {
-            by_identity.group(&identity, info.labels.iter(), Vec::new).push(info);
-        }
+        let all = Vec::from_iter(&bases);
+        let infos = self.info_series(&all, IDENTIFYING_LABELS, &matchers, ends).await?;
+        matchers.push(Matcher::equal(METRIC_NAME, TARGET_INFO));
+        let of_resources = Vec::from_iter(bases.iter().filter(|base| has_resource(base)));
+        let resources = self.info_series(&of_resources, RESOURCE_LABELS, &matchers, ends).await?;
+        let mut by_identity = Index::new(IDENTIFYING_LABELS, &infos);
+        let mut by_resource = Index::new(RESOURCE_LABELS, &resources);
         let optional = wanted.iter().all(|matcher| matcher.matches(""));
         let mut pacer = Pacer::default();
         for base in bases {
-            let candidates = by_identity.group(&identity, base.labels.iter(), Vec::new);
+            let mut candidates = by_identity.matches(&base).to_vec();
+            if has_resource(&base) {
+                candidates.retain(|info| metric_name(&info.labels.iter()) != TARGET_INFO);
+                candidates.extend(by_resource.matches(&base));
+            }
             let mut last_sources = None;
             for step in (0..frame.grid.len).filter(|&step| base.values.has(step)) {
                 pacer.series(candidates.len()).await;
-                let sources = newest_of_each_metric(candidates, step)?;
+                let sources = newest_of_each_metric(&candidates, step)?;
                 if sources.is_empty() && !optional {
                     continue;
                 }
@@ -88,12 +99,13 @@ impl Engine<'_> {
     /// The info series that may concern `bases`, with the times of their samples as values.
     async fn info_series(
         &self,
-        bases: &[Series],
-        matchers: Vec<Matcher>,
+        bases: &[&Series],
+        labels: [&str; 2],
+        matchers: &[Matcher],
         ends: Grid,
     ) -> Result<Vec<Series>> {
         let mut identities = Vec::new();
-        for name in IDENTIFYING_LABELS {
+        for name in labels {
             let values: BTreeSet<_> =
                 bases.iter().filter_map(|base| base.labels.get(name)).collect();
             if !values.is_empty() {
@@ -105,11 +117,32 @@ impl Engine<'_> {
             return Ok(Vec::new());
         }
         let extent = Extent { ends, width: self.timing.lookback, edges: Edges::Plain, lookback: 0 };
-        let (matchers, read) = ([matchers, identities].concat(), Read::InfoTime(extent));
+        let (matchers, read) = ([matchers, &identities].concat(), Read::InfoTime(extent));
         let scan =
             Scan { source: Source { matchers, read, totals_only: false }, stages: Vec::new() };
         self.reduce(Flow::Pending(Box::new(scan)), Reduce::default()).await
     }
+}
+
+/// Info series by some of their labels.
+struct Index<'a>(Grouping, Groups<Vec<&'a Series>>);
+
+impl<'a> Index<'a> {
+    fn new(labels: [&str; 2], infos: &'a [Series]) -> Self {
+        let mut index = Self(Grouping::By(labels.map(String::from).into()), Groups::default());
+        infos
+            .iter()
+            .for_each(|info| index.1.group(&index.0, info.labels.iter(), Vec::new).push(info));
+        index
+    }
+
+    fn matches(&mut self, base: &Series) -> &[&'a Series] {
+        self.1.group(&self.0, base.labels.iter(), Vec::new)
+    }
+}
+
+fn has_resource(series: &Series) -> bool {
+    ["instance", RESOURCE_ID].iter().all(|name| series.labels.get(name).is_some())
 }
 
 /// When an info series' labels change, the old and the new one overlap until the old goes stale.

@@ -348,6 +348,26 @@ fn deltas_in_one_millisecond_all_count_once_however_they_are_resent() {
 }
 
 #[test]
+fn info_adds_the_labels_of_a_series_own_resource_whatever_its_instance() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, now) = (cluster.url(0), now_millis());
+    let pod = |name: &str, id, instance, value| {
+        let points = [(attributes(&[("instance", instance)]), value)];
+        let pairs = [("service.name", "shop"), ("service.instance.id", id), ("pod", name)];
+        // No two are at one time, so that the newest `target_info` is another's.
+        resource(&pairs, json!([gauge("keys", now - value, &points)]))
+    };
+    let pods = [("", "redis"), ("", "redis"), ("", ""), ("shared", ""), ("shared", "")];
+    let pods = (1..).zip(pods).map(|(n, (id, instance))| pod(&n.to_string(), id, instance, n));
+    export(url, pods.collect());
+    for n in 1..=5 {
+        let keys = promql(url, &format!(r#"info(keys, {{pod="{n}"}})"#), now);
+        assert_eq!(only_value(&keys), f64::from(n));
+        assert_eq!(promql(url, &format!("info(keys == {n})"), now), keys);
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_a_point_with_an_instance_of_its_own_joins_target_info() {
     let cluster = Cluster::start(1, &[]);
