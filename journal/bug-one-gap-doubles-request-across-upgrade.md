@@ -20,4 +20,7 @@ without them is its alias ([origins](../docs/format/logs.md#origins)).
 | Two requests of whole seconds are the same but for bytes that are not UTF-8 | The lines with such bytes all count. The others count once, as in [two requests with the very same lines](bug-identical-lines-merged.md). | To tell them apart and keep the alias, every line of such a request would give up bits of its request's hash, and could merge with a line of any neighbouring request. |
 | One request has lines of one instant that differ only in such bytes, and is resent across the upgrade | By the code, the second of them can count twice. | 32010e1 numbered them as identical lines. |
 
+**Tried for the first, and undone.** The gaps went into the hash of the lines' order only, which the aliases of 0.3.0 do not use. All four lines of the test then counted.
+But a resend across an upgrade from 32010e1 doubled again: `an_unchanged_resend_counts_once_across_an_upgrade_in_either_order` counted 3 for 2.
+
 `known_issue_whole_seconds_all_count_in_requests_that_differ_only_in_another_lines_gaps` shows the first, and is expected to fail.

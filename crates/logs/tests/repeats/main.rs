@@ -181,24 +181,18 @@ async fn assert_once_after_a_compaction_of_format_2(copies: [Arc<dyn Batch>; 2])
     }
     assert_eq!(count().await, 1);
     local.compact(Phase::Closed).await.unwrap();
-    assert_eq!(
-        count().await,
-        1,
-        "known issue: one compaction's files are trusted to have no repeats"
-    );
+    assert_eq!((local.verify().await.unwrap(), count().await, count().await), (2, 1, 1));
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_resend_counts_once_although_a_node_of_format_2_compacts_both_copies() {
+async fn a_resend_counts_once_although_a_node_of_format_2_compacts_both_copies() {
     let request = [(0, 1000, 2)];
     assert_once_after_a_compaction_of_format_2([earlier::format_2(&request), today(&request)])
         .await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_so_it_does_if_both_gateways_are_new_and_only_one_knows_its_clock() {
+async fn so_it_does_if_both_gateways_are_new_and_only_one_knows_its_clock() {
     let (request, knowing) = ([(0, 1000, 2)], FineClocks::default());
     through(&knowing, &[(0, 1, 1)]);
     assert_once_after_a_compaction_of_format_2([through(&knowing, &request), today(&request)])
