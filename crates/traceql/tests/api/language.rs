@@ -195,7 +195,7 @@ pub async fn series(server: &Server, query: &str) -> Vec<String> {
 #[tokio::test]
 async fn metrics_count_each_span_in_the_step_that_ends_at_or_after_its_start() {
     let server = shop().await;
-    let cases: [(&str, &[&str]); 14] = [
+    let cases: [(&str, &[&str]); 17] = [
         ("{} | rate()", &["rate: 0 1000 1000"]),
         ("{ false } | count_over_time()", &["count_over_time: 0 0 0"]),
         (
@@ -219,6 +219,9 @@ async fn metrics_count_each_span_in_the_step_that_ends_at_or_after_its_start() {
         ),
         ("{} | max_over_time(duration) > 10ms", &["max_over_time: 0.1"]),
         ("{ event.type != nil } | count_over_time() by (event:name)", &["exception: 0 1 0"]),
+        ("{ name = `load` } | count_over_time() by (event:name)", &["retry: 0 1 0"]),
+        ("{ name = `load` } | count_over_time() by (event.type)", &["Timeout: 0 1 0"]),
+        ("{} | sum_over_time(name)", &[]),
     ];
     for (query, expected) in cases {
         assert_eq!(series(&server, query).await, expected, "{query}");
