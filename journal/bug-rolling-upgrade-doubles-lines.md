@@ -38,3 +38,4 @@ or a re-batched resend doubles. Equality cannot give both.
 | A gateway that starts copies a peer's clocks | Two gateways still differ for a stream that only one has seen. And the cluster would never forget a stream that has turned coarse, whose lone twins are lost while it is taken for fine |
 
 `treering-faults run --scenario rolling-upgrade` allows copies through gateways of both versions, and can fail for two new ones. It needs a build of d01889f, so CI does not run it.
+`known_issue_a_querier_of_format_2_can_tell_that_two_new_gateways_copies_are_one` is expected to fail.

@@ -199,6 +199,16 @@ async fn so_it_does_if_both_gateways_are_new_and_only_one_knows_its_clock() {
         .await;
 }
 
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_querier_of_format_2_can_tell_that_two_new_gateways_copies_are_one() {
+    let (request, knowing) = ([(0, 1000, 2)], FineClocks::default());
+    through(&knowing, &[(0, 1, 1)]);
+    let [one, other] =
+        [through(&knowing, &request), today(&request)].map(|own| own.encode(&[0], &[]));
+    assert_eq!(one, other, "known issue: it knows no aliases, and needs equal origins");
+}
+
 #[tokio::test]
 async fn a_log_that_goes_on_across_the_upgrade_from_format_2_counts_exactly() {
     let log = access_log();
