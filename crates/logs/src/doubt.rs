@@ -99,8 +99,10 @@ mod tests {
         stream::{Stream, StreamId},
     };
 
+    type Run<'a> = &'a [(i64, Origin, &'a str)];
+
     /// One stream's blocks, as a writer of 0.3.0 sends them. Each is a list of runs.
-    fn reply_of_format_2(blocks: &[&[&[(i64, Origin, &str)]]]) -> bytes::Bytes {
+    fn reply_of_format_2(blocks: &[&[Run<'_>]]) -> bytes::Bytes {
         let (tenant, labels) = (Tenant::default(), Labels::from_pairs([("pod", "p")]));
         let stream = Stream { id: StreamId::new(tenant.seed(), &labels.iter()), tenant, labels };
         let (mut builder, mut held) = (IndexBuilder::default(), Vec::new());
