@@ -211,14 +211,16 @@ impl Database {
     }
 
     pub fn usage(&self) -> Usage {
-        let (load_bytes_per_second, files) =
-            (self.load_bytes_per_second(), self.manifest().usage());
-        self.state.read(|state| Usage {
-            unflushed_bytes: state.tables.iter().map(TableState::unflushed_bytes).sum(),
-            compaction_backlog_bytes: state.tables.iter().map(|table| table.backlog_bytes).sum(),
-            load_bytes_per_second,
-            ..files
-        })
+        let mut usage = self.manifest().usage();
+        usage.load_bytes_per_second = self.load_bytes_per_second();
+        self.state.read(|state| {
+            for table in &state.tables {
+                usage.unflushed_bytes += table.unflushed_bytes();
+                usage.compaction_backlog_bytes += table.backlog_bytes;
+                usage.damage.extend(table.closed_by.as_ref().map(Error::to_string));
+            }
+        });
+        usage
     }
 
     /// Runs one of the database's tasks. If it fails, so does the database.

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use treering_core::{Phase, Result};
+use treering_core::{Error, Phase, Result};
 
 use super::{
     fill::Replayed,
@@ -61,6 +61,8 @@ pub(super) struct TableState {
     pub settled_version: Option<u64>,
     /// It lacks records that are in no gap of the manifest, so its replay point must stay.
     pub is_damaged: bool,
+    /// Why its files cannot be loaded.
+    pub closed_by: Option<Error>,
     /// The last changes to its list of files, each with the version that it was made to.
     pub deltas: VecDeque<(u64, Arc<Delta>)>,
 }
@@ -75,6 +77,7 @@ impl State {
                 flush_at: (*bytes > 0).then_some(Duration::ZERO),
                 last_write: now,
                 is_damaged: damage.is_some() || !gaps.is_empty(),
+                closed_by: damage.clone(),
                 ..TableState::default()
             }
         });

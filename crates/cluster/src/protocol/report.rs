@@ -78,6 +78,8 @@ pub struct Usage {
     pub load_bytes_per_second: u64,
     pub compaction_backlog_bytes: u64,
     pub last_flush: Option<Timestamp>,
+    /// The errors that queries get for its gaps, and for tables that cannot be loaded.
+    pub damage: Vec<String>,
 }
 
 /// One node's totals since it started, then its gauges.

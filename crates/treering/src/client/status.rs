@@ -39,6 +39,11 @@ pub async fn run(Args { json, target }: Args) -> Result<()> {
         };
         print(format_args!("{} is cordoned: {cause}", member.address))?;
     }
+    for database in status.epochs.iter().flat_map(|epoch| &epoch.databases) {
+        for cause in damage(database) {
+            print(format_args!("database {} is damaged: {cause}", database.id))?;
+        }
+    }
     status.epochs.iter().map(describe_epoch).try_for_each(print)
 }
 
@@ -56,11 +61,19 @@ fn describe_epoch(epoch: &EpochStatus) -> String {
     format!("{title}\n{}", table(&headings, epoch.databases.iter().map(row)).trim_fmt())
 }
 
+fn damage(database: &DatabaseStatus) -> &[String] {
+    database.usage.as_ref().map_or(&[], |usage| &usage.damage)
+}
+
 fn row(database: &DatabaseStatus) -> Vec<String> {
+    let state = match database.state {
+        DatabaseState::Serving if !damage(database).is_empty() => "damaged".into(),
+        state => format!("{state:?}").to_lowercase(),
+    };
     let mut row = vec![
         database.id.clone(),
         format!("{:016x}", database.first_key.0),
-        format!("{:?}", database.state).to_lowercase(),
+        state,
         database.owner.clone().unwrap_or_default(),
     ];
     if let Some(usage) = &database.usage {

@@ -102,6 +102,19 @@ fn slots_that_are_restored_under_a_running_node_give_back_every_record() {
 }
 
 #[test]
+fn status_calls_a_database_with_a_gap_damaged_until_its_slots_are_back() {
+    let (cluster, lost) = lose_a_round(now_millis());
+    let status = || treering(&["status", "--url", cluster.url(0)]);
+    let said = status();
+    assert!(said.contains("database 0-0 is damaged: ") && !said.contains("serving"), "{said}");
+    assert!(lost.iter().any(|(file, _)| said.contains(&object(file))), "{said}");
+    lost.into_iter().for_each(|(file, bytes)| restore(&cluster, &file, bytes));
+    eventually("a sound database", || {
+        Some(status()).filter(|said| said.contains("serving") && !said.contains("damaged"))
+    });
+}
+
+#[test]
 fn a_second_value_for_a_sample_behind_a_lost_slot_is_not_acknowledged() {
     let now = now_millis();
     let (cluster, _) = lose_a_round(now);

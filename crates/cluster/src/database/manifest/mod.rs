@@ -5,6 +5,8 @@ mod format1;
 mod gap;
 mod stored;
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 pub(crate) use file_set::{Delta, FileSet};
 pub(crate) use gap::{Gap, advise};
@@ -166,7 +168,10 @@ impl Manifest {
 
     pub fn usage(&self) -> Usage {
         let lists = self.tables.each_ref().map(|table| table.files.list());
+        let gaps = self.tables.iter().flat_map(TableEntry::unfilled_gaps);
+        let damage = BTreeSet::from_iter(gaps.map(|gap| gap.error().to_string()));
         Usage {
+            damage: damage.into_iter().collect(),
             bytes: lists.map(|list| list.iter().map(|file| file.size).sum()),
             records: lists.map(|list| list.iter().map(|file| file.records).sum()),
             files: lists.map(|list| list.len() as u64),
