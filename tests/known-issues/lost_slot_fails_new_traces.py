@@ -1,7 +1,7 @@
 """New records should stay readable while an old slot is damaged.
 
-A node is killed, and the last slot of its log is cut short. A search for a later trace fails,
-since the slot may have held one of its spans.
+A node is killed, and the last slot of its log is damaged at both ends. A search for a later trace
+fails, since the slot may have held one of its spans.
 """
 
 import time
@@ -19,7 +19,7 @@ def trial(lab: Lab) -> tuple[bool, str]:
     # The store keeps its objects' sizes in memory, so it is started anew.
     [store] = lab.processes
     lab.kill(store)
-    slot.write_bytes(slot.read_bytes()[:-5])
+    slot.write_bytes(slot.read_bytes()[1:-5])
     lab.start_store()
 
     [node] = lab.start_nodes(1)

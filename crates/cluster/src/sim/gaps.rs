@@ -311,7 +311,7 @@ fn a_slot_that_no_footer_describes_hides_no_later_times() {
         cluster.kill(0).await;
         cluster.take_away("ends/");
         let (path, sound) = cluster.world.store.find("/log/").pop().unwrap();
-        cluster.restart_with(&path, Some(sound.slice(..sound.len() - 5))).await;
+        cluster.restart_with(&path, Some(sound.slice(1..sound.len() - 5))).await;
         let horizon = cluster.world.store.map().unwrap().horizon;
         for signal in Signal::ALL {
             cluster.clients.send(signal, cluster.clients.records(5, 64, horizon)).await;
@@ -320,6 +320,35 @@ fn a_slot_that_no_footer_describes_hides_no_later_times() {
         }
         cluster.assert_queries_name(&path).await;
     });
+}
+
+#[test]
+fn a_last_slot_that_is_cut_short_hides_only_the_records_that_were_cut() {
+    for (cuts_records, slots) in [(false, 4), (true, 4), (false, 300), (true, 300)] {
+        simulate(async {
+            let cluster = Cluster::start(54, 1, Config::new("")).await;
+            cluster.send_now(Signal::Traces, 1).await;
+            cluster.send_now(Signal::Logs, slots).await;
+            cluster.kill(0).await;
+            cluster.take_away("ends/");
+            let (path, sound) = cluster.world.store.find("/log/").pop().unwrap();
+            let footer = sound.windows(6).rposition(|bytes| bytes == b"TRSLOT").unwrap();
+            let kept = if cuts_records { footer - 1 } else { sound.len() - 5 };
+            cluster.world.store.tamper(&path, Some(sound.slice(..kept)));
+            assert_eq!(cluster.problems().await.contains(path.as_ref()), cuts_records);
+            cluster.world.boot(0);
+            sleep(seconds(20)).await;
+            assert_eq!(count(&cluster, Signal::Traces).await, 5);
+            cluster.assert_new_records_work().await;
+            if cuts_records {
+                cluster.assert_queries_name(&path).await;
+                cluster.put_back(vec![(path, sound)]);
+                sleep(seconds(160)).await;
+            }
+            assert_eq!(cluster.clients.audit(&cluster.world.hosts()[0]).await, slots * 5 + 20);
+            cluster.assert_only_queries_failed();
+        });
+    }
 }
 
 #[test]

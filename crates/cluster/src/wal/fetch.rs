@@ -59,7 +59,8 @@ async fn fetch_sections(
     let Source::Shared { log, .. } = slot.source else {
         return Ok(format1::decode(&whole)?.0.map(Ok));
     };
-    let directory = Footer::decode(&whole, log, slot.number)?.directories.pop().unwrap_or_default();
+    let directory =
+        Footer::of_whole(&whole, log, slot.number)?.directories.pop().unwrap_or_default();
     Ok(cut(&directory.spans(slot.owner), &whole, 0))
 }
 

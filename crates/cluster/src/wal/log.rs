@@ -55,7 +55,6 @@ struct Flight {
 struct Past {
     /// From the last slot that was an index on.
     directories: Vec<Arc<Directory>>,
-    newest: Timestamp,
 }
 
 impl Log {
@@ -125,7 +124,7 @@ impl Log {
     }
 
     async fn send_slots(&self, flights: mpsc::Sender<Flight>) {
-        let mut past = Past { directories: Vec::new(), newest: Timestamp::MIN };
+        let (mut past, mut newest) = (Past { directories: Vec::new() }, Timestamp::MIN);
         loop {
             self.queue.until(Queue::has_work).await;
             self.tick().await;
@@ -134,12 +133,16 @@ impl Log {
             let ((slot, landings), stored_below, needed_from) = self.queue.update(|queue| {
                 (queue.take_slot(self.cx.now()), queue.stored_below, queue.needed_from)
             });
-            let (mut chunks, directory) = encode_sections(&landings);
-            let (directories, newest) = past.add(slot, directory);
-            let log = self.id;
-            let footer =
-                Footer { log, slot, stored_below, needed_from, newest, directories }.encode();
-            chunks.push(footer.clone());
+            let (sections, mut directory) = encode_sections(&landings);
+            let ends = directory.sections.iter().map(|section| section.time.end);
+            newest = ends.fold(newest, Timestamp::max);
+            let (log, directories) = (self.id, vec![Arc::new(directory.clone())]);
+            let mut footer = Footer { log, slot, stored_below, needed_from, newest, directories };
+            let (header, its_section) = footer.encode_as_header();
+            directory.sections.insert(0, its_section);
+            footer.directories = past.add(slot, directory);
+            let footer = footer.encode();
+            let chunks = [header].into_iter().chain(sections).chain([footer.clone()]);
             let body = PutPayload::from_iter(chunks);
             let stored = self.cx.run(Lane::Ingest, store(self.cx.clone(), log, slot, body)).boxed();
             place.send(Flight { landings, footer, needed_from, stored });
@@ -184,17 +187,15 @@ impl Log {
 }
 
 impl Past {
-    /// Returns what the footer of `slot` says.
-    fn add(&mut self, slot: u64, directory: Directory) -> (Vec<Arc<Directory>>, Timestamp) {
-        let ends = directory.sections.iter().map(|section| section.time.end);
-        self.newest = ends.fold(self.newest, Timestamp::max);
+    /// Returns the directories of the footer of `slot`.
+    fn add(&mut self, slot: u64, directory: Directory) -> Vec<Arc<Directory>> {
         self.directories.push(Arc::new(directory));
         let last = self.directories.len() - 1;
         if !slot.is_multiple_of(INDEX_EVERY) {
-            return (self.directories[last - 1..].to_vec(), self.newest);
+            return self.directories[last - 1..].to_vec();
         }
         let own = self.directories[last..].to_vec();
-        (std::mem::replace(&mut self.directories, own), self.newest)
+        std::mem::replace(&mut self.directories, own)
     }
 }
 

@@ -98,7 +98,7 @@ pub(crate) async fn owners_in(bucket: &Bucket, log: LogId) -> Result<BTreeSet<Ta
     let scanner = Scanner::new(bucket.clone(), Source::Shared { log, from: 0 }, Target::NOBODY, 0);
     let Index { directories, needed_from, .. } = scanner.look().await?;
     let sections = directories.range(needed_from..).flat_map(|(_, own)| &own.sections);
-    Ok(sections.map(|section| section.target).collect())
+    Ok(sections.map(|section| section.target).filter(|&own| own != Target::NOBODY).collect())
 }
 
 /// Reads on from where it last stopped. If a call is cancelled, nothing is skipped.
@@ -358,7 +358,12 @@ async fn read_footer(bucket: Bucket, log: LogId, slot: u64, size: u64, is_whole:
         if length > tail.len() as u64 && length <= size {
             tail = last(length).await?;
         }
-        Ok((Arc::new(Footer::decode(&tail, log, slot)?), is_whole.then_some(tail)))
+        let footer = match Footer::decode(&tail, log, slot) {
+            Err(Error::Corrupt(_)) if is_whole => Footer::of_whole(&tail, log, slot),
+            Err(Error::Corrupt(_)) => Footer::of_whole(&last(size).await?, log, slot),
+            other => other,
+        };
+        Ok((Arc::new(footer?), is_whole.then_some(tail)))
     };
     unless_damaged(read.await.map_err(|error: Error| error.in_object(&path)))
 }

@@ -2,7 +2,8 @@
 //!
 //! An heir needs only its own sections, and should not have to open every slot to find them. So
 //! a footer repeats the directory of the slot before, and every [`INDEX_EVERY`]th repeats all
-//! since the last such. A lost slot's contents are therefore known too.
+//! since the last such. A lost slot's contents are therefore known too. Nothing follows a log's
+//! last slot, so each also begins with a header, which stands in for a damaged footer.
 
 use std::{ops::Range, sync::Arc};
 
@@ -39,7 +40,14 @@ pub(super) struct Section {
     pub time: TimeRange,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+impl Section {
+    fn header(length: usize) -> Self {
+        let time = TimeRange::new(Timestamp(0), Timestamp(0));
+        Self { target: Target::NOBODY, signal: Signal::Metrics, length: length as u32, time }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Directory {
     /// As they lie, from the slot's first byte.
     pub sections: Vec<Section>,
@@ -111,6 +119,31 @@ impl Footer {
             )));
         }
         Ok(footer)
+    }
+
+    /// What goes before the slot's sections: a length, and this footer, which must list only those.
+    /// The slot's directory gains it as a section of no database, which every reader passes over.
+    pub fn encode_as_header(&self) -> (Bytes, Section) {
+        let footer = self.encode();
+        let header = Bytes::from([&(footer.len() as u32).to_le_bytes(), &footer[..]].concat());
+        let section = Section::header(header.len());
+        (header, section)
+    }
+
+    /// Reads the footer of a whole slot, or else its header. Older slots have none.
+    pub fn of_whole(whole: &[u8], log: LogId, slot: u64) -> Result<Self> {
+        let header = || {
+            let (length, rest) = whole.split_first_chunk()?;
+            let header = rest.get(..u32::from_le_bytes(*length) as usize)?;
+            let mut footer = Self::decode(header, log, slot).ok()?;
+            let own = Arc::get_mut(footer.directories.last_mut()?)?;
+            own.sections.insert(0, Section::header(length.len() + header.len()));
+            Some(footer)
+        };
+        match Self::decode(whole, log, slot) {
+            Err(damage @ Error::Corrupt(_)) => header().ok_or(damage),
+            other => other,
+        }
     }
 
     /// Each directory, with the number of its slot.
