@@ -9,6 +9,8 @@ use crate::{DatabaseId, TimeRange, Timestamp};
 
 /// Keeps a manifest's share, and an owner's answer, near a kilobyte.
 const MAX_STRETCHES: usize = 64;
+/// No mark starts earlier, unless 0.3.0 made it.
+const EARLIEST: Timestamp = Timestamp(Timestamp::MIN.0 + 1);
 
 /// A point in one database's sequence of writes, which rises across its owners too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -29,6 +31,7 @@ pub struct Changes {
 impl Changes {
     /// The owner with `token` is about to show records within `time`, live or in replay.
     pub fn mark(&mut self, token: u64, time: TimeRange) {
+        let time = TimeRange::new(time.start.max(EARLIEST), time.end);
         if time.is_empty() {
             return;
         }
@@ -61,8 +64,22 @@ impl Changes {
 
     /// The last revision that may have taken records away. Such a change is marked from the start of time.
     pub fn last_removal(&self) -> Revision {
-        let first = self.stretches.first().filter(|(start, _)| *start == Timestamp::MIN);
-        first.map_or_else(Revision::default, |first| first.1)
+        let first = self.stretches.iter().take_while(|(start, _)| *start <= EARLIEST);
+        first.map(|first| first.1).max().unwrap_or_default()
+    }
+
+    /// Whether 0.3.0 has marked all times, as it did when it gave up a file.
+    pub fn has_old_repair(&self) -> bool {
+        let last = self.stretches.iter().rfind(|(start, _)| *start < Timestamp::MAX);
+        self.stretches.first().is_some_and(|(start, _)| *start == Timestamp::MIN)
+            && last.is_some_and(|last| last.1 > Revision::default())
+    }
+
+    /// Every record time stays marked as it was.
+    pub fn forget_old_repair(&mut self) {
+        let earliest = self.stretches.partition_point(|&(start, _)| start <= EARLIEST);
+        let first = (earliest > 0).then(|| (EARLIEST, self.last_removal()));
+        self.stretches.splice(..earliest, first);
     }
 
     fn time_of(&self, index: usize) -> TimeRange {
@@ -144,6 +161,22 @@ mod tests {
         let changed: Vec<_> = changes.since(minute_ago).collect();
         assert_eq!(changed[0], seconds(1000, 1001));
         assert!(changed[1].start >= Timestamp::from_secs(86_320), "{:?}", changed[1]);
+    }
+
+    #[test]
+    fn a_repair_by_the_release_before_shows_until_it_is_forgotten_and_a_later_one_never() {
+        let old = Revision { token: 1, writes: 1 };
+        let stretches = vec![(Timestamp::MIN, old), (Timestamp::MAX, Revision::default())];
+        let mut changes = Changes { stretches, marked: old, visible: old };
+        for is_old in [true, false] {
+            let removal = write(&mut changes, 2, TimeRange::ALL);
+            for now in 0..1000 {
+                write(&mut changes, 2, seconds(now * 2, now * 2 + 1));
+                assert_eq!(changes.has_old_repair(), is_old);
+            }
+            changes.forget_old_repair();
+            assert!(!changes.has_old_repair() && changes.last_removal() >= removal);
+        }
     }
 
     #[test]

@@ -127,6 +127,11 @@ pub trait Engine: Send + Sync + 'static {
         None
     }
 
+    /// The tombstone that `list` needs if an earlier release may have given up any file without one.
+    fn tombstone_of_any(&self, _list: &[FileMeta]) -> Option<FileMeta> {
+        None
+    }
+
     /// The tombstone that a sound `file` of `list` needs, if an earlier release gave up another without one.
     async fn missing_tombstone(
         &self,

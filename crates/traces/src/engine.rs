@@ -161,6 +161,11 @@ impl Engine for SpanEngine {
         index::tombstone(lost)
     }
 
+    fn tombstone_of_any(&self, list: &[FileMeta]) -> Option<FileMeta> {
+        let segment = list.iter().rfind(|file| file.kind != INDEX && file.level > 0)?;
+        Some(index::tombstone_of_all(list, segment)).filter(|all| !list.contains(all))
+    }
+
     async fn missing_tombstone(
         &self,
         files: &Files,

@@ -193,9 +193,9 @@ impl Checker<'_> {
         logs::Logs { checker: self, id, bounds, manifest, files: &files }.check(report).await?;
         drop(turn);
         for signal in Signal::ALL {
-            let (engine, list) =
-                (&*self.engines[signal as usize], manifest.table(signal).files.list());
-            passed.check((engine, &files), database, (list, self.floor), report).await?;
+            let engine = &*self.engines[signal as usize];
+            let list = manifest.table(signal).mended_list(engine);
+            passed.check((engine, &files), database, (&list, self.floor), report).await?;
         }
         Ok(())
     }

@@ -80,7 +80,8 @@ impl Reader {
         let id = database.id;
         let stored = |table: &TableEntry| {
             table.check_whole(selection.time)?;
-            Ok(Contents { list: table.files.list().clone(), ..Contents::default() })
+            let list = table.mended_list(&**self.cx.engine(selection.signal));
+            Ok(Contents { list, ..Contents::default() })
         };
         let owned = |lease, target| self.ask_owner(lease, target, selection, query);
         let Contents { list, unflushed, view } =

@@ -15,7 +15,9 @@ use serde::{Deserialize, Serialize};
 pub(crate) use stored::{
     Listed, Spare, Stored, copy_to_spare, is_spare_whole, listed_logs, spare_version, superseded,
 };
-use treering_core::{Changes, FileMeta, Result, Signal, TimeRange, Timestamp, Weigh};
+use treering_core::{
+    Changes, Engine, FileList, FileMeta, Result, Signal, TimeRange, Timestamp, Weigh,
+};
 
 use crate::{Dormant, Token, Usage, layout, wal::Source};
 
@@ -60,6 +62,15 @@ impl TableEntry {
         self.unfilled_gaps()
             .find(|gap| gap.time.overlaps(time))
             .map_or(Ok(()), |gap| Err(gap.error()))
+    }
+
+    /// Its files, with the tombstone that 0.3.0 may have failed to leave, until an owner has stored that.
+    pub fn mended_list(&self, engine: &dyn Engine) -> FileList {
+        let list = self.files.list();
+        match self.changes.has_old_repair().then(|| engine.tombstone_of_any(list)).flatten() {
+            Some(tombstone) => list.iter().cloned().chain([tombstone]).collect(),
+            None => list.clone(),
+        }
     }
 
     pub fn sets_mut(&mut self) -> impl Iterator<Item = &mut FileSet> {
