@@ -23,7 +23,7 @@ pub(crate) fn damaged_map(cause: impl Display) -> Error {
 }
 
 pub(crate) fn outdated_map() -> Error {
-    let backup = "if a backup has been copied here, empty the prefix and copy it again";
+    let backup = "to go back to a backup, empty the prefix and copy it again";
     damaged_map(format!("it is older than the databases ({backup}, and do nothing else)"))
 }
 

@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, UpdateVersion, path::Path};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_core::{Error, Result, Timestamp};
@@ -14,6 +15,8 @@ use super::{
     view::nanos,
 };
 use crate::{
+    Token,
+    database::manifest::Stored,
     layout,
     store::{Bucket, Object, REFUSES_OWN_TAG, Swap, is_same},
 };
@@ -22,6 +25,7 @@ use crate::{
 const CLOCK_SLACK: Duration = Duration::from_secs(120);
 /// How long a failing store is retried before a command gives up.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
+const MANIFESTS_AT_ONCE: usize = 64;
 
 /// Lays out past epochs, each a start and a number of ranges, in an empty prefix. The first
 /// reaches back for ever, whatever its start.
@@ -52,6 +56,8 @@ pub async fn init(
 pub(crate) struct Evidence {
     newest_epoch: Option<u64>,
     spares: Spares,
+    /// Of any manifest. It is looked for only if a spare has been put back.
+    newest_token: Token,
 }
 
 impl Evidence {
@@ -67,7 +73,9 @@ impl Evidence {
             Ok(None)
         };
         let (newest_epoch, spares) = futures::try_join!(newest_epoch, Spares::read(bucket))?;
-        Ok(Self { newest_epoch, spares })
+        let newest_token =
+            if spares.has_one_put_back() { newest_token(bucket).await? } else { Token::default() };
+        Ok(Self { newest_epoch, spares, newest_token })
     }
 
     /// Returns the spares of a later run that a backup has been copied over.
@@ -76,8 +84,24 @@ impl Evidence {
         if self.newest_epoch > map.epochs.last().map(|last| last.id.into()) {
             return Err(layout::outdated_map());
         }
-        self.spares.check(map)
+        let later_spares = self.spares.check(map)?;
+        // Only part of the backup is back, and the last spare is the cure.
+        if !later_spares.is_empty() && self.newest_token.0 > map.generation {
+            return Err(layout::outdated_map());
+        }
+        Ok(later_spares)
     }
+}
+
+async fn newest_token(bucket: &Bucket) -> Result<Token> {
+    let folders = bucket.subfolders(&layout::databases()).await?;
+    let token = async |id| match Stored::unresolved(bucket, id).await {
+        Err(Error::Stale(_) | Error::Corrupt(_)) => Ok(Token::default()),
+        found => found.map(|found| found.manifest.token),
+    };
+    let ids = Vec::from_iter(folders.iter().filter_map(layout::parse_database));
+    let tokens = stream::iter(ids).map(token).buffered(MANIFESTS_AT_ONCE);
+    tokens.try_fold(Token::default(), async |newest, own| Ok(newest.max(own))).await
 }
 
 /// Reads the map, after creating it if the prefix is empty.

@@ -66,14 +66,20 @@ impl Spares {
         Ok(Self { last: get(&last.location).await?, put_back })
     }
 
+    pub fn has_one_put_back(&self) -> bool {
+        self.put_back.is_some()
+    }
+
     /// A map that was put back with its own spare is a backup's. The later spares are then returned.
+    /// It is still refused if it would delete records that the later run kept.
     pub fn check(&self, map: &Map) -> Result<Vec<Path>> {
         let Err(outdated) = check_map(map, self.last.as_ref()) else { return Ok(Vec::new()) };
         // The last changes before a stop get no spare.
         let is_its_own = |spare: &Map| {
             spare.secret == map.secret && spare.generation <= map.generation + GENERATION_LEAP
         };
-        let own = self.put_back.as_ref().filter(|(spare, _)| is_its_own(spare));
+        let keeps_as_long = self.last.as_ref().is_none_or(|last| last.retention <= map.retention);
+        let own = self.put_back.as_ref().filter(|(spare, _)| keeps_as_long && is_its_own(spare));
         own.map(|(_, later)| later.clone()).ok_or(outdated)
     }
 }

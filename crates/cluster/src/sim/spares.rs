@@ -1,7 +1,7 @@
 //! A map that is lost, rolled back or stored anew, and its cure from the spare.
 
 use bytes::Bytes;
-use object_store::ObjectStoreExt;
+use object_store::{ObjectStoreExt, path::Path};
 use tokio::time::sleep;
 use treering_core::{DatabaseId, Signal};
 
@@ -29,6 +29,14 @@ impl Cluster {
         self.world.store.tamper(&layout::map(), Some(spare));
         self.world.store.faults.lock().unwritable = None;
         sleep(seconds(15)).await;
+    }
+
+    fn copy_from(&self, backup: Vec<(Path, Bytes)>) {
+        let copied_at = chrono::DateTime::from_timestamp_millis(self.world.now().millis()).unwrap();
+        for (path, bytes) in backup {
+            self.world.store.tamper(&path, Some(bytes));
+            self.world.store.objects.lock().get_mut(&path).unwrap().1.last_modified = copied_at;
+        }
     }
 
     async fn send_ahead(&self, lead_seconds: u64) {
@@ -191,17 +199,43 @@ fn a_backup_that_is_copied_over_a_later_run_is_taken_with_its_own_spare() {
             }
             cluster.kill(0).await;
             let (later_spare, _) = world.store.find("spare/").pop().unwrap();
-            for (path, bytes) in backup {
-                world.store.tamper(&path, Some(bytes));
-                let copied_at = chrono::DateTime::from_timestamp_millis(world.now().millis());
-                world.store.objects.lock().get_mut(&path).unwrap().1.last_modified =
-                    copied_at.unwrap();
-            }
+            cluster.copy_from(backup);
             assert_eq!(cluster.problems().await, "");
             world.boot(0);
             sleep(seconds(2)).await;
             assert!(world.store.find("spare/").pop().unwrap().0 < later_spare);
             assert_eq!(cluster.audit(0).await, 20);
+        });
+    }
+}
+
+#[test]
+fn a_backups_map_and_spare_are_refused_without_the_rest_and_the_last_spare_cures_that() {
+    for (restarts, keeps_longer) in [(true, true), (true, false), (false, true)] {
+        simulate(async {
+            let cluster = Cluster::start(47, 1, hurried(30 * DAY)).await;
+            let world = &cluster.world;
+            cluster.send_now(Signal::Logs, 2).await;
+            let mut backup = world.store.find("");
+            if restarts {
+                world.boot(0);
+                sleep(seconds(15)).await;
+            }
+            if keeps_longer {
+                cluster.keep_days(400).await;
+            }
+            cluster.send_aged(if keeps_longer { 100 * DAY } else { DAY }).await;
+            cluster.kill(0).await;
+            world.store.tamper(&layout::map(), None);
+            backup.retain(|(path, _)| !world.store.objects.lock().contains_key(path));
+            cluster.copy_from(backup);
+            assert!(cluster.problems().await.contains("older than"));
+            cluster.assert_no_node_starts().await;
+
+            world.store.tamper(&layout::map(), Some(cluster.last_spare()));
+            world.boot(0);
+            sleep(seconds(200)).await;
+            assert_eq!((cluster.audit(0).await, cluster.problems().await), (20, String::new()));
         });
     }
 }
