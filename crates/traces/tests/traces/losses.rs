@@ -305,10 +305,19 @@ async fn without_later_indexes() -> Database {
 }
 
 #[tokio::test]
-#[should_panic(expected = "stored traces are not found")]
-async fn known_issue_a_segment_whose_later_index_left_no_tombstone_is_found() {
-    let database = without_later_indexes().await;
-    assert_eq!(database.found(0..400).await.unwrap(), 400, "stored traces are not found");
+async fn one_tombstone_stands_for_any_later_indexes_that_left_none() {
+    for engine in [None, Some(SpanEngine::default())] {
+        let mut database = without_later_indexes().await;
+        if let Some(engine) = engine {
+            database.engine = engine;
+            database.compact(None).await;
+        }
+        assert_eq!(database.found(0..400).await.unwrap(), 200);
+        database.list.extend(database.engine.tombstone_of_any(&database.list));
+        assert_eq!(database.engine.tombstone_of_any(&database.list), None);
+        assert_eq!((database.found(0..400).await.unwrap(), database.services().await), (400, 4));
+        assert_eq!(database.verify().await.unwrap(), 400);
+    }
 }
 
 #[tokio::test]

@@ -19,6 +19,8 @@ pub const FORMAT_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/
 const FORMAT_2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-2");
 /// Version 0.2.1 stored one push in it, with a label whose name is empty.
 const EMPTY_NAME: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/empty-name");
+/// In it 0.3.0 gave up the second trace index of a dormant and of a live database, and found 48 of 80 traces.
+const LOST_INDEX: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/lost-index");
 /// Where `treering dev` keeps the bucket's prefix.
 const PREFIX: &str = "store/treering/dev";
 
@@ -105,6 +107,25 @@ fn known_issue_a_line_with_an_empty_label_name_that_format_1_stored_counts_once_
     assert_eq!(deliver(loki_push(url, json!(streams))).0, 204);
     assert_eq!(count("named"), 1.0);
     assert_eq!(count("unnamed"), 1.0, "known issue: format 2 names it `key_`");
+}
+
+#[test]
+fn traces_are_found_although_the_release_before_gave_up_their_index() {
+    let mut dir = tempfile::tempdir().unwrap();
+    copy_objects(Path::new(LOST_INDEX), &dir.path().join(PREFIX));
+    // The second start finds what the first has stored.
+    for _ in 0..2 {
+        let mut cluster = Cluster::start_in(dir, 1, &[]);
+        let url = cluster.url(0);
+        for id in 1..=80 {
+            let trace = get_json(url, &format!("/api/v2/traces/{id:032x}"), &[]);
+            assert!(trace["trace"]["resourceSpans"][0].is_object(), "trace {id}: {trace}");
+        }
+        assert!(treering(&["fsck", "--url", url]).contains("80 spans\nno problems"));
+        dir = std::mem::replace(&mut cluster.dir, tempfile::tempdir().unwrap());
+        drop(cluster);
+        fs::remove_file(dir.path().join("cluster.json")).unwrap();
+    }
 }
 
 fn read_whole_and_write_more(fixture: &Path) {
