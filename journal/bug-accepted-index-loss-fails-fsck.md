@@ -33,4 +33,18 @@ The check of such a segment passed over the spans from before the list's next ex
 It now passes over only those below the map's floor, and `accept-loss` over none. `fsck_names_a_segment_that_was_merged_since_unless_what_no_index_has_is_expired` was seen to fail without that, and the
 outside test now finds all 360. `fsck` looks up every trace of such segments, and after a raised retention it also names those whose index 0.3.0 expired.
 
-**Still open** until that command is run. Once indexes are merged across the hole, the list is that of a sound database, so no look-up can know of it. Mending it unasked would have every upgrade wake every database and read all stored spans. `known_issue_a_segment_whose_later_index_left_no_tombstone_is_found` is expected to fail.
+## Without the command
+
+Until that command was run, look-ups were short with no error. The list cannot show the hole, and it was held that nothing else does. But 0.3.0 marks all times as changed when it gives anything up, to void
+kept results, and that mark's start stays in the manifest for good.
+
+**Fix.** New marks start a nanosecond later, so one from the very start of time is 0.3.0's. A reader of such a manifest adds the tombstone for all segments itself, and so does `fsck`. The next owner
+stores it before it answers, and moves the mark. Nothing is woken, and no span is read.
+
+**Test.** `fixture::traces_are_found_although_the_release_before_gave_up_their_index` starts on a bucket that d01889f left so, in a dormant and a live database. Both that release and the code before this found 48 of its 80 traces.
+
+**Cost.** 0.3.0 left the same mark when it gave up any other object of spans, restored a manifest from its spare, or replayed spans of format 1. Look-ups in such a database also ask each
+segment that it had at the upgrade, until those expire. While a node of 0.3.0 owns the database, look-ups are as short as before, and once it has the tombstone that node cannot merge its indexes.
+
+**Still open,** by a reading: 0.3.0 marked nothing when an index expired. If that was not the oldest, and the retention is then raised over spans that a later segment has kept, those take the command.
+`known_issue_a_segment_whose_later_index_left_no_tombstone_is_found` is expected to fail.

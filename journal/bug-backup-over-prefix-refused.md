@@ -15,5 +15,4 @@ says to empty the prefix and copy the backup again.
 
 **What did not work.** Asking for the spare of the map's last change. A cluster that is stopped with SIGTERM writes none, so the usual backup was still refused.
 
-**Cost.** A map and its spare that are put back without the rest are taken too, with their older settings. A database that only the later run opened keeps
-that run's records, so the manual says to empty the prefix first.
+**Cost.** A map and its spare that were put back without the rest were taken too, which [deleted history](bug-old-map-deletes-history.md).

@@ -304,6 +304,14 @@ async fn without_later_indexes() -> Database {
     database
 }
 
+/// An index that it let expire left no mark in the manifest either.
+#[tokio::test]
+#[should_panic(expected = "stored traces are not found")]
+async fn known_issue_a_segment_whose_later_index_left_no_tombstone_is_found() {
+    let database = without_later_indexes().await;
+    assert_eq!(database.found(0..400).await.unwrap(), 400, "stored traces are not found");
+}
+
 #[tokio::test]
 async fn one_tombstone_stands_for_any_later_indexes_that_left_none() {
     for engine in [None, Some(SpanEngine::default())] {
