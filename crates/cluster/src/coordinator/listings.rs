@@ -61,7 +61,8 @@ impl Coordinator {
                 None => false,
             };
             failures = if has_failed { failures + 1 } else { 0 };
-            self.with_peer(id, |peer, _| peer.cannot_list = has_failed)?;
+            // One may be chance, in a store whose listings vary for all.
+            self.with_peer(id, |peer, _| peer.cannot_list = failures > 1)?;
             if failures >= SLOW_ROUNDS {
                 self.set_cordon(id, Cordon::Store, true)?;
             }
