@@ -68,6 +68,16 @@ impl Changes {
         first.map(|first| first.1).max().unwrap_or_default()
     }
 
+    /// About the time below which the last removal may have taken records, even if the floor has fallen since.
+    pub fn removed_below(&self) -> Timestamp {
+        let removal = self.last_removal();
+        if removal == Revision::default() {
+            return Timestamp::MIN;
+        }
+        let mut later = self.stretches.iter().filter(|(start, _)| *start > EARLIEST);
+        later.find(|own| own.1 < removal).map_or(Timestamp::MAX, |own| own.0)
+    }
+
     /// Whether 0.3.0 has marked all times, as it did when it gave up a file.
     pub fn has_old_repair(&self) -> bool {
         let last = self.stretches.iter().rfind(|(start, _)| *start < Timestamp::MAX);
@@ -177,6 +187,17 @@ mod tests {
             changes.forget_old_repair();
             assert!(!changes.has_old_repair() && changes.last_removal() >= removal);
         }
+    }
+
+    #[test]
+    fn a_removals_end_outlasts_writes_below_it() {
+        let (mut changes, floor) = (Changes::default(), Timestamp::from_secs(50));
+        write(&mut changes, 1, seconds(0, 100));
+        assert_eq!(changes.removed_below(), Timestamp::MIN);
+        write(&mut changes, 1, TimeRange::new(Timestamp::MIN, floor));
+        write(&mut changes, 1, seconds(10, 20));
+        write(&mut changes, 1, seconds(100, 200));
+        assert_eq!(changes.removed_below(), floor);
     }
 
     #[test]

@@ -100,7 +100,7 @@ pub trait Engine: Send + Sync + 'static {
     /// Decodes every file, checks that each record lies within `bounds`, and counts the records.
     async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64>;
 
-    /// The same, in a list that an earlier release may have expired up to `floor`.
+    /// The same, in a list that may have been expired up to `floor`.
     async fn verify_at(
         &self,
         files: &Files,

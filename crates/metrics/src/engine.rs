@@ -150,8 +150,18 @@ impl Engine for MetricsEngine {
     }
 
     async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {
+        self.verify_at(files, list, bounds, Timestamp::MIN).await
+    }
+
+    async fn verify_at(
+        &self,
+        files: &Files,
+        list: &[FileMeta],
+        bounds: Bounds,
+        floor: Timestamp,
+    ) -> Result<u64> {
         files.check_kinds(list, KINDS)?;
-        verify(files, list, bounds).await
+        verify(files, list, bounds, floor).await
     }
 }
 

@@ -16,8 +16,13 @@ use crate::{
 
 const BLOCKS_AT_ONCE: usize = 256;
 
-/// Returns the number of samples.
-pub async fn verify(files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {
+/// Returns the number of samples. Those below the `floor` may have outlasted their labels.
+pub async fn verify(
+    files: &Files,
+    list: &[FileMeta],
+    bounds: Bounds,
+    floor: Timestamp,
+) -> Result<u64> {
     let marks = Marks::read(files, list).await?;
     // A series' labels can be in two flushes, and in a restored gap's.
     let mut lives = HashMap::<Id, (u128, Millis)>::new();
@@ -46,8 +51,10 @@ pub async fn verify(files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<
     };
     let placed = |id, times: &[i64]| {
         let life = life_of(id);
-        (times.iter())
-            .all(|&ms| life.contains(ms) && bounds.time.contains(Timestamp::from_millis(ms)))
+        times.iter().all(|&ms| {
+            let time = Timestamp::from_millis(ms);
+            (life.contains(ms) || time < floor) && bounds.time.contains(time)
+        })
     };
     let floats = verify_kind(files, list, |run: &Run<'_, f64>| placed(run.id, run.times)).await?;
     let histograms = verify_kind(files, list, |run: &Run<'_, Flat>| {

@@ -74,7 +74,7 @@ impl Replayed {
 }
 
 /// Whether a signal's records name things that earlier ones define, as samples name series.
-pub(super) fn is_sequential(signal: Signal) -> bool {
+pub(crate) fn is_sequential(signal: Signal) -> bool {
     signal == Signal::Metrics
 }
 

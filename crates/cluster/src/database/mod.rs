@@ -32,6 +32,7 @@ pub(crate) use collect::{
     keep_collecting_logs, keep_unpinning, seal_abandoned_logs, seal_dropped_logs,
 };
 pub(crate) use compaction::Compactor;
+pub(crate) use fill::is_sequential;
 use futures::{StreamExt, stream};
 pub(crate) use lost_claims::{
     Unreported, is_unreported, keep_noting_leases, lacks_a_claim, restore_lost_claims,

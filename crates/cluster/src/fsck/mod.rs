@@ -15,7 +15,10 @@ use treering_core::{Cache, DatabaseId, Error, Files, Result, Signal, Timestamp};
 use self::files::Passed;
 use crate::{
     Engines, Holding, Map, Placement,
-    database::manifest::{Manifest, Stored, listed_logs},
+    database::{
+        is_sequential,
+        manifest::{Manifest, Stored, listed_logs},
+    },
     layout,
     protocol::bootstrap::{Evidence, PATIENCE},
     store::{Bucket, FileStore},
@@ -194,8 +197,15 @@ impl Checker<'_> {
         drop(turn);
         for signal in Signal::ALL {
             let engine = &*self.engines[signal as usize];
-            let list = manifest.table(signal).mended_list(engine);
-            passed.check((engine, &files), database, (&list, self.floor), report).await?;
+            let table = manifest.table(signal);
+            // A longer retention does not bring back the labels that a shorter one has deleted.
+            let floor = match is_sequential(signal) {
+                true => self.floor.max(table.changes.removed_below()),
+                false => self.floor,
+            };
+            passed
+                .check((engine, &files), database, (&table.mended_list(engine), floor), report)
+                .await?;
         }
         Ok(())
     }

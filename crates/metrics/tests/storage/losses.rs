@@ -201,6 +201,25 @@ async fn a_new_owner_keeps_the_logged_samples_of_lost_series_for_when_the_file_i
 }
 
 #[tokio::test]
+async fn expired_samples_may_outlast_the_labels_that_were_given_up() {
+    let (bucket, database, labels) = with_two_flushes().await;
+    bucket.remove(&labels).await;
+    let successor = bucket.open(&list(&database)).await;
+    send(&successor, PODS, 3000).await;
+    flush(&successor, 3).await;
+    let successor = bucket.open(&accept(list(&successor), &labels)).await;
+    for sequence in 4..6 {
+        send(&successor, PODS, sequence * HOUR_MS).await;
+        flush(&successor, sequence).await;
+    }
+    let (engine, floor) = (MetricsEngine::default(), millis(HOUR_MS, HOUR_MS).start);
+    let merged = compacted(&successor.files, list(&successor), Phase::Closed, None).await;
+    let (files, kept) = (&successor.files, engine.expire(&merged, floor));
+    assert!(engine.verify(files, &kept, Bounds::ALL).await.is_err());
+    assert_eq!(engine.verify_at(files, &kept, Bounds::ALL, floor).await, Ok(PODS as u64 * 9 / 2));
+}
+
+#[tokio::test]
 async fn a_loss_that_no_owner_noticed_is_accepted_and_its_ids_are_not_used_again() {
     let (bucket, database, labels) = with_two_flushes().await;
     let record = send(&database, PODS, 3000).await;
