@@ -13,6 +13,8 @@ mod syntax;
 mod template;
 mod worker;
 
+use std::collections::BTreeSet;
+
 use treering_core::{
     Backend, Error, Labels, Matcher, Query, QueryLimits, Result, TimeRange, Timestamp,
 };
@@ -26,7 +28,7 @@ pub use self::{
 };
 use self::{
     syntax::{Expr, LogQuery, Metric},
-    worker::{Entries, Source},
+    worker::{Entries, Shape, Source, Streams},
 };
 
 /// The newest `limit` stored lines of the matching streams, newest first, with their streams'
@@ -53,6 +55,27 @@ fn metric_query(text: &str, limits: &QueryLimits) -> Result<Metric> {
 
 pub fn check_metric_query(text: &str, limits: &QueryLimits) -> Result<()> {
     metric_query(text, limits).map(drop)
+}
+
+/// The streams that a metric query selects, and that have a line in `time`.
+pub async fn streams_read(
+    backend: &dyn Backend,
+    query: &Query,
+    text: &str,
+    time: TimeRange,
+) -> Result<BTreeSet<Labels>> {
+    let (mut unseen, mut selectors) = (vec![metric_query(text, query.limits())?], Vec::new());
+    while let Some(metric) = unseen.pop() {
+        match metric {
+            Metric::Scalar(_) | Metric::Vector(_) => {}
+            Metric::Range(range) => selectors.push(range.logs.matchers),
+            Metric::Aggregate { operand, .. } | Metric::LabelReplace(operand, _) => {
+                unseen.push(*operand);
+            }
+            Metric::Binary { operands, .. } => unseen.extend(*operands),
+        }
+    }
+    Streams { selectors, time, shape: Shape::Whole }.fetch(Source { backend, query }).await
 }
 
 /// The series of a metric query at each step.

@@ -36,6 +36,13 @@ pub fn may_select<'a>(
     })
 }
 
+/// The matchers of each of a query's selectors.
+pub fn selectors(text: &str, limits: &QueryLimits) -> Result<Vec<Vec<Matcher>>> {
+    let expr = syntax::parse(text, Timing::instant(0), limits)
+        .map_err(|error| Error::Invalid(error.to_string()))?;
+    Ok(expr.walk().filter_map(Expr::selector).map(|own| own.matchers.clone()).collect())
+}
+
 /// The matchers of a series selector.
 pub fn selector(text: &str, limits: &QueryLimits) -> Result<Vec<Matcher>> {
     syntax::parse_selector(text, limits).map_err(|error| Error::Invalid(error.to_string()))

@@ -19,7 +19,7 @@ mod values;
 pub use api::{ReplicaNames, router};
 pub use engine::{Answer, Data, Points, evaluate};
 pub use histogram::Histogram;
-pub use inspect::{may_select, metrics_read, selector};
+pub use inspect::{may_select, metrics_read, selector, selectors};
 pub use scan::work;
 pub use timing::Timing;
 pub use values::Value;

@@ -143,16 +143,21 @@ impl Announcer {
             .collect()
     }
 
-    /// Takes a rule's alerts as of a past time. Resolves those that had ended by then, unless they
-    /// have been found since.
-    pub fn resolve_ended(&self, id: u64, alerts: &Alerts, time: i64) {
+    /// A rule's firing alerts that no evaluation of this time or a later one has found.
+    pub fn unfound_from(&self, id: u64, time: i64) -> Alerts {
+        let rules = self.rules.lock();
+        let Some(rule) = rules.get(&id) else { return Alerts::new() };
+        let mut alerts = rule.firing();
+        alerts.retain(|labels, _| rule.last_found.get(labels).is_some_and(|&found| found < time));
+        alerts
+    }
+
+    /// Resolves alerts that had ended by a past time.
+    pub fn resolve_ended(&self, id: u64, ended: &Alerts, time: i64) {
         let mut rules = self.rules.lock();
         let Some(rule) = rules.get_mut(&id) else { return };
-        for (labels, _) in rule.last_found.iter().filter(|found| *found.1 < time) {
-            if alerts.get(labels).and_then(Alert::state).is_none()
-                && let Some((notice, sent_at)) = rule.alerts.get_mut(labels)
-                && notice.resolved_at.is_none()
-            {
+        for labels in ended.keys() {
+            if let Some((notice, sent_at)) = rule.alerts.get_mut(labels) {
                 (notice.resolved_at, *sent_at) = (Some(time.max(notice.fired_at)), None);
             }
         }

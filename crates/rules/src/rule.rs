@@ -1,10 +1,15 @@
 //! One rule, compiled, and what it gives at one time.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use foldhash::{HashMap, HashSet};
 use treering_core::{
-    Charge, Error, Labels, METRIC_NAME, Query, QueryLimits, Result, Timestamp, budget::give_way,
+    Charge, Error, Labels, METRIC_NAME, Matcher, Query, QueryLimits, Result, TimeRange, Timestamp,
+    budget::give_way,
 };
 use treering_eval::{Grid, Pacer};
 use treering_logql::{AlertTemplate, Expansion, Queried, Subject};
@@ -130,6 +135,38 @@ impl Rule {
         })
     }
 
+    /// Whether an alert has no label that this series or stream would have given another value.
+    pub fn may_derive(&self, alert: &Labels, input: &Labels) -> bool {
+        let is_set = |name| self.labels.iter().flat_map(Texts::iter).any(|own| own.0 == name);
+        input.iter().all(|(name, value)| {
+            alert.get(name).is_none_or(|own| own == value || name == NAME_LABEL || is_set(name))
+        })
+    }
+
+    /// The series or streams that it selects, which have a record at these times and have not ended.
+    pub async fn live_inputs(
+        &self,
+        config: &Config,
+        query: &Query,
+        millis: Range<i64>,
+    ) -> Result<BTreeSet<Labels>> {
+        let (backend, mut live) = (&*config.backend, BTreeSet::new());
+        if self.language == Language::Logql {
+            let [start, end] = [millis.start, millis.end].map(Timestamp::from_millis);
+            let time = TimeRange::new(start, end);
+            return treering_logql::streams_read(backend, query, &self.expr, time).await;
+        }
+        let timing = Timing { lookback: millis.end - millis.start, ..Timing::instant(millis.end) };
+        let selectors = treering_promql::selectors(&self.expr, query.limits())?;
+        for text in BTreeSet::from_iter(selectors.iter().map(|own| selector_text(own))) {
+            let answer = treering_promql::evaluate(backend, query, &text, timing).await?;
+            if let Data::Vector(all) = answer.data {
+                live.extend(all.into_iter().map(|series| series.0));
+            }
+        }
+        Ok(live)
+    }
+
     pub async fn evaluate(&self, config: &Config, query: &Query, millis: i64) -> Result<Found> {
         let series = self.ask(config, query, &self.expr, millis).await?;
         self.outcomes(config, query, series, millis).await
@@ -246,6 +283,15 @@ impl Rule {
 
 fn merged(labels: &[Texts; 2]) -> BTreeMap<&str, &Arc<str>> {
     labels.iter().flat_map(Texts::iter).collect()
+}
+
+/// A JSON string is a PromQL string too.
+fn selector_text(matchers: &[Matcher]) -> String {
+    let text = |own: &Matcher| {
+        let [name, value] = [own.name(), own.value()].map(serde_json::Value::from);
+        format!("{name}{}{value}", own.op().symbol())
+    };
+    format!("{{{}}}", Vec::from_iter(matchers.iter().map(text)).join(","))
 }
 
 fn is_template(text: &str) -> bool {

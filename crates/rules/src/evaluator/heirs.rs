@@ -3,16 +3,15 @@
 use std::sync::Arc;
 
 use treering_core::Result;
-use treering_eval::Grid;
 
-use super::{Evaluator, Patience, producers::reads_output};
+use super::{Evaluator, producers::reads_output};
 use crate::{
     alert::Alerts,
     catalog::Stored,
     checkpoint::{Checkpoint, RuleState},
     group::Definition,
     outage::Trust,
-    rule::{Found, Rule},
+    rule::Rule,
 };
 
 /// For a changed group to reach its evaluator, and for its first samples to be stored.
@@ -20,7 +19,6 @@ const START_MARGIN_MS: i64 = 20_000;
 /// A group that is changed this long after the removal is not waited for.
 pub const MAX_MOVE_MS: i64 = 300_000;
 const MAX_ASKED_RULES: usize = 16;
-const ASKED_STEPS: i64 = 12;
 
 pub struct Heir {
     stored: Arc<Stored>,
@@ -128,11 +126,10 @@ impl Evaluator {
         let mut rules = Vec::new();
         for heir in heirs {
             let Stored { key, group, .. } = &*heir.stored;
-            let shift = self.stored.group.query_offset_ms() - group.query_offset_ms();
             let own =
                 heir.rules(removed.name()).flat_map(|own| Rule::new(key.language, group, own));
             let own = own.filter(|rule| alerts.keys().any(|labels| rule.may_give(labels)));
-            rules.extend(own.map(|rule| (Arc::new(rule), shift)));
+            rules.extend(own.map(|rule| (Arc::new(rule), group.query_offset_ms())));
         }
         let may_keep = |rule: &Rule| rule.alerting.is_some_and(|own| own.keep_firing_ms > 0);
         // Groups that wait for senders record nothing meanwhile.
@@ -142,23 +139,8 @@ impl Evaluator {
         if rules.len() > MAX_ASKED_RULES || rules.iter().any(|(rule, _)| is_unclear(rule)) {
             return Ok(Alerts::new());
         }
-        // It may have come back since, while the newest records have yet to be resent.
-        let step = ((self.ruler.now_millis() - time) / ASKED_STEPS).max(1);
-        for (rule, shift) in rules {
-            if alerts.is_empty() {
-                break;
-            }
-            let start = self.sample_time(time + shift);
-            let times = Grid { start, step, len: ASKED_STEPS as usize + 1 };
-            let found = self.retrying(Patience::Brief, move |ruler, query| {
-                let rule = rule.clone();
-                async move { rule.evaluate_steps(&ruler.config, &query, times).await }
-            });
-            let Ok(found) = found.await? else { return Ok(Alerts::new()) };
-            for found in found {
-                let Found::All(holding) = found else { return Ok(Alerts::new()) };
-                holding.iter().for_each(|outcome| _ = alerts.remove(&outcome.labels));
-            }
+        for (rule, offset_ms) in rules {
+            self.keep_ended(&mut alerts, (&rule, offset_ms), time, time).await?;
         }
         Ok(alerts)
     }

@@ -1,6 +1,7 @@
 //! One group on its evaluator: its state, and the queries and writes that every step needs.
 
 mod arrears;
+mod endings;
 mod heirs;
 mod inheritance;
 mod pass;

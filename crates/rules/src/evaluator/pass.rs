@@ -231,7 +231,7 @@ impl Evaluator {
         &self,
         pass: &mut Pass,
         id: u64,
-        (rule, alerting): (&Rule, Alerting),
+        (rule, alerting): (&Arc<Rule>, Alerting),
         outcomes: Vec<Outcome>,
         state: &mut RuleState,
     ) -> Result<Result<()>> {
@@ -279,7 +279,7 @@ impl Evaluator {
                 self.announcer.add_missed(id, source, &after, pass.time);
             }
             if self.trust(pass.time) == Trust::Full {
-                self.announcer.resolve_ended(id, &after, pass.time);
+                self.resolve_late((id, rule), &after, pass.time).await?;
             }
         }
         state.alerts = Arc::new(after);

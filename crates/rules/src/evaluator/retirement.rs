@@ -206,14 +206,16 @@ impl Evaluator {
             let since = if is_finishing { removed_ms } else { self.removed_ms(&state) };
             let ceded = self.fired_by_others(&state, since).await?;
             let ended = self.ended_since(&state).await?;
-            self.announcer.cede(id, |own| alert::is_among(own, &ceded) || ended.contains(own));
+            // An end is not repeated, since an heir may have fired the alert again.
+            let is_over = |own: &Labels| ended.contains(own) || !state.alerts.contains_key(own);
+            self.announcer.cede(id, |own| alert::is_among(own, &ceded) || is_over(own));
         }
         self.cede_at = now + LOOK_EVERY_MS[0];
         Ok(())
     }
 
     /// When it ended, and when others will have caught up, if that is still to come.
-    fn last_outage(&self) -> Option<(i64, i64)> {
+    pub(super) fn last_outage(&self) -> Option<(i64, i64)> {
         let now = self.ruler.now_millis();
         [&self.outages, &self.ruler.outages]
             .iter()

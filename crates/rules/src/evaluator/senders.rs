@@ -39,7 +39,10 @@ impl Evaluator {
     pub(super) async fn suspect_outage(&mut self, now: i64) -> Result<()> {
         let Stored { created_ms, revived_ms, ref group, .. } = *self.stored;
         // A group that is back before its deletion has ended anything still has much to lose.
-        let began = if self.state.rules.is_empty() { revived_ms } else { 0 };
+        // After a restart, that includes the alerts which it sent and never stored.
+        let has_unstored = now < self.ruler.started_ms + SETTLE_MS
+            && self.stored.former.iter().any(|own| self.state.changed_ms < Some(own.until_ms));
+        let began = if self.state.rules.is_empty() && !has_unstored { revived_ms } else { 0 };
         let last = self.state.time_ms.unwrap_or(created_ms).max(began);
         let failed =
             self.ruler.failed_writes.lock().clone().filter(|own| now < own.end + SETTLE_MS);

@@ -339,6 +339,14 @@ impl Cluster {
         assert!(self.world.metrics.write(Arc::new(batch)).await.unwrap().is_empty());
     }
 
+    /// Writes a line, whether or not writes fail.
+    pub async fn write_line(&self, labels: &[(&str, &str)], millis: i64, line: &str) {
+        let mut batch = treering_logs::LogBatchBuilder::new(&self.tenant);
+        batch.stream(Labels::from_pairs(labels.iter().copied()).iter());
+        batch.push(Timestamp::from_millis(millis), line, Default::default());
+        assert!(self.world.logs.write(Arc::new(batch.finish())).await.unwrap().is_empty());
+    }
+
     async fn ask(&self, text: &str) -> Data {
         let (query, timing) =
             (query(Tenant::default()), Timing::instant(self.world.time().millis()));

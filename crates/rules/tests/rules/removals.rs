@@ -698,22 +698,12 @@ async fn known_issue_a_renamed_alert_outlasts_a_sender_that_tries_only_while_wri
 
 #[tokio::test(start_paused = true)]
 async fn a_moved_alert_that_has_come_back_is_not_resolved_for_its_earlier_end() {
-    assert_stays_once_back_at(100).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it holds")]
-async fn known_issue_nor_is_one_whose_return_has_yet_to_be_resent() {
-    assert_stays_once_back_at(150).await;
-}
-
-async fn assert_stays_once_back_at(back: u32) {
     for rename_at in [19, 60, 125, 175] {
         let mut cluster = Cluster::start(1).await;
         let rules = json!([{"alert": "On", "expr": "last_over_time(level[10s]) > 0"}]);
         let mut backlog = Vec::new();
         for second in 0..260 {
-            backlog.push((cluster.now_ms(), f64::from(u8::from(!(25..back).contains(&second)))));
+            backlog.push((cluster.now_ms(), f64::from(u8::from(!(25..100).contains(&second)))));
             if second < 20 || (second - 20) % 60 >= 40 {
                 cluster.write(&[("__name__", "level")], &std::mem::take(&mut backlog)).await;
             }
@@ -729,7 +719,7 @@ async fn assert_stays_once_back_at(back: u32) {
             }
             cluster.wait(1).await;
             assert!(
-                second < back.max(130) || cluster.alertmanager.is_firing("On"),
+                second < 130 || cluster.alertmanager.is_firing("On"),
                 "it holds: {rename_at} {second}"
             );
         }

@@ -1,31 +1,110 @@
-//! An alert whose condition ends during a row of outages.
+//! An alert whose condition ends, or comes back, during a row of outages.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{ops::Range, sync::atomic::Ordering::Relaxed};
 
 use serde_json::json;
 
 use crate::{cluster::Cluster, file, group};
 
+#[derive(Clone, Debug, Default)]
+struct Row {
+    kills: Vec<Range<u32>>,
+    failing_writes: Vec<Range<u32>>,
+    /// The sender is back this long after each outage.
+    back_off: u32,
+    /// When its group's name changes, between two.
+    renames: Vec<u32>,
+    /// When the condition does not hold.
+    gap: Range<u32>,
+    is_logql: bool,
+}
+
+impl Row {
+    /// The seconds at which the alert fired and was resolved, in turn.
+    async fn changes(&self) -> Vec<u32> {
+        let (mut cluster, mut sent, mut changes) = (Cluster::start(1).await, 0, Vec::new());
+        let (path, expr) = match self.is_logql {
+            true => ("/loki/api/v1/rules/ns", r#"sum(count_over_time({app="a"} |= "1" [10s]))"#),
+            false => ("/config/v1/rules/ns", "last_over_time(level[10s]) > 0"),
+        };
+        for second in 0..340 {
+            if self.kills.iter().any(|kill| kill.start == second) {
+                cluster.stop("a");
+            } else if self.kills.iter().any(|kill| kill.end == second) {
+                cluster.start_node("a");
+            }
+            let fails = self.failing_writes.iter().any(|outage| outage.contains(&second));
+            cluster.faults.writes.store(fails, Relaxed);
+            let mut outages = self.kills.iter().chain(&self.failing_writes);
+            if !outages.any(|own| (own.start..own.end + self.back_off).contains(&second)) {
+                for at in std::mem::replace(&mut sent, second + 1)..=second {
+                    let millis = crate::START_MS + 1000 * i64::from(at);
+                    let level = f64::from(u8::from(!self.gap.contains(&at)));
+                    cluster.write(&[("__name__", "level")], &[(millis, level)]).await;
+                    cluster.write_line(&[("app", "a")], millis, &level.to_string()).await;
+                }
+            }
+            if let Some(turn) = [0].iter().chain(&self.renames).position(|&at| at == second) {
+                let rules = json!([{"alert": "On", "expr": expr}]);
+                let groups = file([group(&format!("g{}", turn % 2), "5s", rules)]);
+                assert_eq!(cluster.call("POST", path, &groups).await.0, 202);
+            }
+            cluster.wait(1).await;
+            if cluster.alertmanager.is_firing("On") == (changes.len() % 2 == 0) {
+                changes.push(second);
+            }
+        }
+        changes
+    }
+
+    async fn assert_stays_once_back(&self) {
+        let changes = self.changes().await;
+        let last_end = changes.iter().skip(1).step_by(2).next_back();
+        assert!(last_end.is_none_or(|&at| at < self.gap.end), "it holds: {changes:?} {self:?}");
+        let is_back = changes.len() % 2 == 1 && changes[changes.len() - 1] < self.gap.end + 45;
+        assert!(is_back, "it is missing: {changes:?} {self:?}");
+    }
+}
+
+fn outages() -> Vec<Range<u32>> {
+    vec![20..45, 80..105, 140..165, 200..225]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_moved_alert_whose_return_has_yet_to_be_resent_is_not_resolved() {
+    for (rename_at, is_logql) in
+        [19, 60, 125, 175].into_iter().flat_map(|at| [(at, false), (at, true)])
+    {
+        let row = Row { kills: outages(), back_off: 15, gap: 25..150, is_logql, ..Row::default() };
+        Row { renames: vec![rename_at], ..row }.assert_stays_once_back().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_group_repeats_no_end_of_an_alert_that_its_heir_has_fired_again() {
+    let row = Row { failing_writes: outages(), back_off: 15, gap: 25..130, ..Row::default() };
+    Row { renames: vec![125], ..row }.assert_stays_once_back().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_that_catches_up_resolves_no_alert_that_came_back_in_a_later_outage() {
+    for renames in [vec![], vec![60]] {
+        let row = Row { failing_writes: vec![32..65, 109..124], back_off: 14, ..Row::default() };
+        Row { renames, gap: 40..112, ..row }.assert_stays_once_back().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_that_comes_back_with_its_node_resolves_no_alert_that_it_never_stored() {
+    let row = Row { failing_writes: vec![32..64, 140..156], back_off: 12, ..Row::default() };
+    let kills = vec![108..124, 191..213];
+    Row { kills, renames: vec![54, 124, 125], ..row }.assert_stays_once_back().await;
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "it fires again")]
 async fn known_issue_an_ended_alert_stays_resolved_after_its_rule_has_moved_to_and_fro() {
-    let (outages, renames) = ([32..62, 96..116, 140..165, 195..226], [0, 116, 144, 200]);
-    let cluster = Cluster::start(1).await;
-    let rules = json!([{"alert": "Over", "expr": "last_over_time(level[10s]) > 0"}]);
-    let mut backlog = Vec::new();
-    for second in 0..320 {
-        let is_out = outages.iter().any(|outage| outage.contains(&second));
-        cluster.faults.writes.store(is_out, Relaxed);
-        backlog.push((cluster.now_ms(), f64::from(u8::from(second < 150))));
-        if !is_out {
-            cluster.write(&[("__name__", "level")], &std::mem::take(&mut backlog)).await;
-        }
-        if let Some(turn) = renames.iter().position(|&at| at == second) {
-            let name = format!("g{}", turn % 2);
-            cluster.store("ns", &file([group(&name, "5s", rules.clone())])).await;
-        }
-        cluster.wait(1).await;
-        let has_ended = !cluster.alertmanager.ended().is_empty();
-        assert!(!(has_ended && cluster.alertmanager.is_firing("Over")), "it fires again");
-    }
+    let failing_writes = vec![32..62, 96..116, 140..165, 195..226];
+    let row = Row { failing_writes, renames: vec![116, 144, 200], gap: 150..999, ..Row::default() };
+    assert!(row.changes().await.len() <= 2, "it fires again");
 }
