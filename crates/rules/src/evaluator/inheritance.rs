@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use treering_core::Result;
+use treering_core::{Error, Result};
 
 use super::{Evaluator, Patience, heirs::MAX_MOVE_MS, unstored::stray_id};
 use crate::{
     alert::Alerts,
     checkpoint::{Checkpoint, RuleState},
+    outage::SETTLE_MS,
     swap_entries,
 };
 
@@ -60,18 +61,26 @@ impl Evaluator {
                 let (backend, groups) =
                     (&*ruler.config.backend, Vec::from_iter(donors.iter().map(Arc::as_ref)));
                 let found = Checkpoint::current(backend, &query, &groups, changed).await?;
-                let mut alerts = Alerts::new();
+                let (mut alerts, mut is_old) = (Alerts::new(), false);
                 for (donor, state) in groups.iter().zip(found) {
                     let Some(mut state) = state else { continue };
                     let same = |rule: &RuleState| rule.definition == definition && !rule.is_silent;
                     if let Some((&id, _)) = state.rules.iter().find(|rule| same(rule.1)) {
                         state.read_overflow(backend, &query, donor).await?;
                         alerts.extend(Alerts::clone(&state.rules[&id].alerts));
+                        is_old |= state.time_ms < Some(ruler.started_ms);
                     }
                 }
-                Ok(alerts)
+                Ok((alerts, is_old))
             }
         });
-        Ok(answer.await?.unwrap_or_default())
+        let (alerts, is_old) = answer.await?.unwrap_or_default();
+        // A group that began after a restart knows of no outage, and would end them at once.
+        if is_old && self.ruler.now_millis() < self.ruler.started_ms + SETTLE_MS {
+            return Err(Error::Unavailable(
+                "senders may still be catching up after a start".into(),
+            ));
+        }
+        Ok(alerts)
     }
 }

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use crate::{cluster::Cluster, file, group};
 
-#[derive(Clone, Debug, Default)]
+#[derive(Debug, Default)]
 struct Row {
     kills: Vec<Range<u32>>,
     failing_writes: Vec<Range<u32>>,
@@ -17,6 +17,7 @@ struct Row {
     /// When the condition does not hold.
     gap: Range<u32>,
     is_logql: bool,
+    keep_firing_secs: u32,
 }
 
 impl Row {
@@ -27,6 +28,7 @@ impl Row {
             true => ("/loki/api/v1/rules/ns", r#"sum(count_over_time({app="a"} |= "1" [10s]))"#),
             false => ("/config/v1/rules/ns", "last_over_time(level[10s]) > 0"),
         };
+        let keep = format!("{}s", self.keep_firing_secs);
         for second in 0..340 {
             if self.kills.iter().any(|kill| kill.start == second) {
                 cluster.stop("a");
@@ -45,7 +47,7 @@ impl Row {
                 }
             }
             if let Some(turn) = [0].iter().chain(&self.renames).position(|&at| at == second) {
-                let rules = json!([{"alert": "On", "expr": expr}]);
+                let rules = json!([{"alert": "On", "expr": expr, "keep_firing_for": keep}]);
                 let groups = file([group(&format!("g{}", turn % 2), "5s", rules)]);
                 assert_eq!(cluster.call("POST", path, &groups).await.0, 202);
             }
@@ -82,8 +84,8 @@ async fn a_moved_alert_whose_return_has_yet_to_be_resent_is_not_resolved() {
 
 #[tokio::test(start_paused = true)]
 async fn a_deleted_group_repeats_no_end_of_an_alert_that_its_heir_has_fired_again() {
-    let row = Row { failing_writes: outages(), back_off: 15, gap: 25..130, ..Row::default() };
-    Row { renames: vec![125], ..row }.assert_stays_once_back().await;
+    let row = Row { failing_writes: vec![70..100, 107..160], renames: vec![90], ..Row::default() };
+    Row { gap: 55..80, ..row }.assert_stays_once_back().await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -99,6 +101,15 @@ async fn a_group_that_comes_back_with_its_node_resolves_no_alert_that_it_never_s
     let row = Row { failing_writes: vec![32..64, 140..156], back_off: 12, ..Row::default() };
     let kills = vec![108..124, 191..213];
     Row { kills, renames: vec![54, 124, 125], ..row }.assert_stays_once_back().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_kept_alert_inherits_no_end_from_before_its_return() {
+    let row = Row { kills: vec![32..48, 150..172], back_off: 15, gap: 40..75, ..Row::default() };
+    let failing_writes = vec![88..115, 122..149];
+    Row { failing_writes, renames: vec![173], keep_firing_secs: 10, ..row }
+        .assert_stays_once_back()
+        .await;
 }
 
 #[tokio::test(start_paused = true)]
