@@ -20,8 +20,8 @@ pub struct Output {
     pub refusals: HashMap<u64, String>,
     /// The metrics with samples that cannot be stored until an object is restored or given up.
     pub damaged: HashSet<String>,
-    /// The metrics whose rules will record this time only later.
-    pub lacking: HashSet<String>,
+    /// The [`crate::rule::output`]s of the rules that will record this time only later.
+    pub lacking: HashSet<Labels>,
 }
 
 impl Output {

@@ -1,6 +1,7 @@
 //! One rule, compiled, and what it gives at one time.
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
     ops::Range,
     sync::Arc,
@@ -125,6 +126,23 @@ impl Rule {
         match &self.reads {
             Some(names) => metrics.any(|metric| names.iter().any(|name| name == metric)),
             None => treering_promql::may_select(&self.expr, &QueryLimits::default(), metrics),
+        }
+    }
+
+    /// The labels that all series of a recording rule have.
+    pub fn output(&self) -> Labels {
+        output(&self.name, [&self.labels[0], &self.labels[1]])
+    }
+
+    /// Tells whether its expression may select series of the rule that has an [`output`].
+    pub fn may_select(&self) -> impl Fn(&Labels) -> bool {
+        let selectors =
+            LazyCell::new(|| treering_promql::selectors(&self.expr, &Default::default()));
+        move |output| {
+            let passes = |own: &Matcher| output.get(own.name()).is_none_or(|set| own.matches(set));
+            let metric = output.get(METRIC_NAME).unwrap_or_default();
+            self.reads.as_ref().is_none_or(|names| names.iter().any(|name| name == metric))
+                && selectors.iter().flatten().any(|own| own.iter().all(passes))
         }
     }
 
@@ -279,6 +297,12 @@ impl Rule {
             _ => Err(Error::Invalid("the result is neither a vector nor a scalar".into())),
         }
     }
+}
+
+/// A recording rule's metric, with its group's labels and then its own.
+pub fn output(metric: &str, labels: [&Texts; 2]) -> Labels {
+    let set = labels.into_iter().flat_map(Texts::iter).map(|(name, value)| (name, &**value));
+    Labels::from_pairs(set.chain([(METRIC_NAME, metric)]))
 }
 
 fn merged(labels: &[Texts; 2]) -> BTreeMap<&str, &Arc<str>> {

@@ -9,23 +9,23 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
-use treering_core::{Error, Result};
+use treering_core::{Error, Labels, Result};
 
 use super::{Evaluator, Patience, pass::Pass, producers::records, unstored::KNOWN_WITHIN_MS};
 use crate::{
     catalog::Stored,
     checkpoint::{Checkpoint, Ledger, OUTAGE_TOLERANCE_MS, RuleState},
     outage::Trust,
-    rule::{Found, Rule},
+    rule::{Found, Rule, output},
 };
 
 /// A group that is never on time must not owe for ever.
 const MAX_OWED_TIMES: i64 = 120;
 const RETRY_AFTER_MS: i64 = 10_000;
 
-/// By metric, in the time of samples: from when on its rules leave no hole for good, and up to when
+/// By [`output`], in the time of samples: from when on its rules leave no hole for good, and up to when
 /// they have left none.
-type Inputs = BTreeMap<String, Range<i64>>;
+type Inputs = BTreeMap<Labels, Range<i64>>;
 
 #[derive(Default)]
 pub struct Arrears {
@@ -127,14 +127,15 @@ impl Evaluator {
         let mut inputs = self.inputs_of(&owing).await?;
         let (mut ready_until, mut has_given_up) = (HashMap::default(), false);
         for (id, rule) in owing {
-            let read = inputs.iter().filter(|own| rule.expr_may_read([&**own.0].into_iter()));
+            let may_select = rule.may_select();
+            let read = inputs.iter().filter(|own| may_select(own.0));
             let whole = read.fold(i64::MIN..i64::MAX, |whole, own| overlap(&whole, own.1));
             ready_until.insert(id, whole.end.saturating_add(offset));
             if self.sample_time(owed[&id]) < whole.start
                 && let Some(ledger) = self.ledger(id)
             {
                 (ledger.since_ms, has_given_up) = (whole.start + offset, true);
-                narrow(&mut inputs, &rule.name, whole.start..i64::MAX);
+                narrow(&mut inputs, rule.output(), whole.start..i64::MAX);
             }
         }
         // A rule may read one that comes after it.
@@ -154,7 +155,8 @@ impl Evaluator {
         for former in groups.iter().chain([own]).flat_map(|stored| &stored.former) {
             let end = former.until_ms + KNOWN_WITHIN_MS - former.group.query_offset_ms();
             for rule in former.group.rules.iter().filter(|rule| !rule.record.is_empty()) {
-                narrow(&mut inputs, &rule.record, end..i64::MAX);
+                let output = output(&rule.record, [&former.group.labels, &rule.labels]);
+                narrow(&mut inputs, output, end..i64::MAX);
             }
         }
         groups.retain(|other| rules.iter().any(|own| own.1.expr_may_read(records(other))));
@@ -163,18 +165,18 @@ impl Evaluator {
         for other in groups.iter() {
             let state = states.next().flatten().unwrap_or_default();
             let (interval, offset) = (other.group.interval_ms(), other.group.query_offset_ms());
-            for (name, ledger) in ledgers(other, &state.rules) {
+            for (output, ledger) in ledgers(other, &state.rules) {
                 let whole = ledger.zip(state.time_ms).map_or(i64::MIN..i64::MIN, |(own, last)| {
                     let done = own.owed_ms.as_ref().map_or(last, |owed| owed.start);
                     own.since_ms - offset..done.max(own.since_ms) + interval - offset
                 });
-                narrow(&mut inputs, name, whole);
+                narrow(&mut inputs, output, whole);
             }
         }
         // A pass keeps the order of this group's own.
-        for (name, ledger) in ledgers(own, &self.state.rules) {
+        for (output, ledger) in ledgers(own, &self.state.rules) {
             let since = ledger.map(|own| self.sample_time(own.since_ms));
-            narrow(&mut inputs, name, since.map_or(i64::MIN..i64::MIN, |since| since..i64::MAX));
+            narrow(&mut inputs, output, since.map_or(i64::MIN..i64::MIN, |since| since..i64::MAX));
         }
         Ok(inputs)
     }
@@ -188,7 +190,7 @@ impl Evaluator {
             (self.pass(time, false), Vec::new(), HashSet::default());
         let is_ready = |id| self.arrears.ready_until.get(&id) >= owed.get(&id);
         let behind = self.compiled().filter(|(id, _)| owed.get(id).is_some_and(|own| *own < time));
-        pass.output.lacking.extend(behind.map(|(_, rule)| rule.name.clone()));
+        pass.output.lacking.extend(behind.map(|(_, rule)| rule.output()));
         for (place, (id, rule)) in self.rules.iter().enumerate() {
             let Some(rule) = rule.as_ref().ok().filter(|_| owed.get(id) == Some(&time)) else {
                 continue;
@@ -197,7 +199,7 @@ impl Evaluator {
                 || !self.has_inputs(&mut pass, rule, place).await?
                 || rule.expr_may_read(pass.output.damaged.iter().map(String::as_str))
             {
-                pass.output.lacking.insert(rule.name.clone());
+                pass.output.lacking.insert(rule.output());
                 stuck.insert(*id);
                 continue;
             }
@@ -241,19 +243,22 @@ fn overlap(a: &Range<i64>, b: &Range<i64>) -> Range<i64> {
     a.start.max(b.start)..a.end.min(b.end)
 }
 
-fn narrow(inputs: &mut Inputs, metric: &str, times: Range<i64>) {
-    let whole = inputs.entry(metric.into()).or_insert(i64::MIN..i64::MAX);
+fn narrow(inputs: &mut Inputs, output: Labels, times: Range<i64>) {
+    let whole = inputs.entry(output).or_insert(i64::MIN..i64::MAX);
     *whole = overlap(whole, &times);
 }
 
-/// Each recording rule's metric, and its ledger if it has run as it is now.
+/// Each recording rule's [`output`], and its ledger if it has run as it is now.
 pub(super) fn ledgers<'a>(
     Stored { group, .. }: &'a Stored,
     states: &'a BTreeMap<u64, RuleState>,
-) -> impl Iterator<Item = (&'a str, Option<&'a Ledger>)> {
+) -> impl Iterator<Item = (Labels, Option<&'a Ledger>)> {
     let rules = group.rule_ids().into_iter().zip(&group.rules);
     rules.filter(|(_, rule)| !rule.record.is_empty()).map(|(id, rule)| {
         let ledger = states.get(&id).and_then(|own| own.ledger.as_ref());
-        (&*rule.record, ledger.filter(|own| own.recipe == group.recipe(rule)))
+        (
+            output(&rule.record, [&group.labels, &rule.labels]),
+            ledger.filter(|own| own.recipe == group.recipe(rule)),
+        )
     })
 }

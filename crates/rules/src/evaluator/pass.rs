@@ -90,7 +90,7 @@ impl Evaluator {
                 }
                 Ok(rule) if !self.has_inputs(&mut pass, rule, place).await? => {
                     pass.owing.insert(*id);
-                    pass.output.lacking.insert(rule.name.clone());
+                    pass.output.lacking.insert(rule.output());
                     Some(LACKS_INPUTS.into())
                 }
                 Ok(rule) => {
@@ -341,10 +341,7 @@ impl Evaluator {
         if pass.output.unstored_metrics().any(|name| rule.may_read(name)) {
             self.store(&mut pass.output, place).await?;
         }
-        let mut owed = pass.output.lacking.iter().peekable();
-        Ok(rule.alerting.is_some()
-            || owed.peek().is_none()
-            || !rule.expr_may_read(owed.map(String::as_str)))
+        Ok(rule.alerting.is_some() || !pass.output.lacking.iter().any(rule.may_select()))
     }
 
     /// Stores what the rules before this place gave.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use foldhash::HashSet;
-use treering_core::Result;
+use treering_core::{Labels, Result};
 
 use super::{Evaluator, arrears::ledgers, pass::LACKS_INPUTS};
 use crate::{alert::ALERT_METRICS, catalog::Stored, outage::SETTLE_MS, rule::Rule};
@@ -18,8 +18,8 @@ pub struct Producers {
     complete_until: i64,
     /// The end of the last outage that they have got over.
     caught_up_with: i64,
-    /// The metrics that they had yet to record when last seen, and at which times of samples.
-    owed: Vec<(String, Range<i64>)>,
+    /// The outputs that they had yet to record when last seen, and at which times of samples.
+    owed: Vec<(Labels, Range<i64>)>,
     look_at: i64,
 }
 
@@ -55,8 +55,8 @@ impl Evaluator {
         others
     }
 
-    /// The metrics whose groups have passed `time` without recording it.
-    pub(super) fn owed_by_producers(&self, time: i64) -> impl Iterator<Item = String> {
+    /// The outputs whose groups have passed `time` without recording it.
+    pub(super) fn owed_by_producers(&self, time: i64) -> impl Iterator<Item = Labels> {
         let millis = self.sample_time(time);
         let owed = self.producers.owed.iter().filter(move |own| own.1.contains(&millis));
         owed.map(|own| own.0.clone())
@@ -77,9 +77,9 @@ impl Evaluator {
                     state.iter().flat_map(|own| own.rules.clone()).collect::<BTreeMap<_, _>>();
                 // One that fails may never record them.
                 rules.retain(|_, own| own.error.as_deref().is_none_or(|own| own == LACKS_INPUTS));
-                for (name, ledger) in ledgers(other, &rules) {
+                for (output, ledger) in ledgers(other, &rules) {
                     let owed = ledger.and_then(|own| own.owed_ms.as_ref());
-                    let owed = owed.map(|own| (name.into(), own.start - offset..own.end - offset));
+                    let owed = owed.map(|own| (output, own.start - offset..own.end - offset));
                     self.producers.owed.extend(owed);
                 }
             }

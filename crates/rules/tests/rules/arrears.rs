@@ -227,8 +227,7 @@ async fn known_issue_a_reader_that_catches_up_records_no_old_value_of_a_renamed_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has a hole")]
-async fn known_issue_a_new_namesake_of_its_input_leaves_a_rule_no_hole() {
+async fn a_new_namesake_of_its_input_leaves_a_rule_no_hole() {
     let part = |n: &str| json!({"record": "x", "expr": "time()", "labels": {"n": n}});
     let first = group("g", "2s", json!([part("1"), record("y", "x{n='1'}")]));
     let mut cluster = Cluster::start(1).await;
@@ -241,4 +240,22 @@ async fn known_issue_a_new_namesake_of_its_input_leaves_a_rule_no_hole() {
     cluster.wait(600).await;
     assert_eq!(steps(&cluster.samples("x{n='1'}").await), [2000]);
     assert_eq!(steps(&cluster.samples("y").await), [2000], "it has a hole");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_that_fails() {
+    let part = |n: &str, expr| json!({"record": "x", "expr": expr, "labels": {"n": n}});
+    let (failing, sound) = (part("2", "rate(none[2d]) or vector(1)"), part("1", "time()"));
+    let rules = json!([failing, sound, record("y", "x{n!='2'}"), record("both", "count(x)")]);
+    let mut cluster = Cluster::start(1).await;
+    cluster.store("ns", &file([group("g", "2s", rules)])).await;
+    cluster.wait(20).await;
+    *cluster.faults.lost.lock() = Some((Signal::Metrics, START_MS - 3_600_000));
+    cluster.wait(20).await;
+    cluster.stop("a");
+    cluster.wait(400).await;
+    cluster.start_node("a");
+    cluster.wait(900).await;
+    assert_eq!(steps(&cluster.samples("y").await), [2000], "it has a hole");
+    assert_ne!(steps(&cluster.samples("both").await), [2000]);
 }
