@@ -310,7 +310,7 @@ fn merged(labels: &[Texts; 2]) -> BTreeMap<&str, &Arc<str>> {
 }
 
 /// A JSON string is a PromQL string too.
-fn selector_text(matchers: &[Matcher]) -> String {
+pub fn selector_text(matchers: &[Matcher]) -> String {
     let text = |own: &Matcher| {
         let [name, value] = [own.name(), own.value()].map(serde_json::Value::from);
         format!("{name}{}{value}", own.op().symbol())

@@ -70,7 +70,7 @@ impl Evaluator {
         if is_changed && self.reads_records() {
             self.confirm_ending(&mut pass).await?;
         }
-        pass.output.lacking.extend(self.owed_by_producers(time));
+        pass.output.lacking.extend(self.owed_by_producers(time).await?);
         let is_late = self.time_at(self.ruler.now_millis()) > time;
         for (place, (id, rule)) in self.rules.iter().enumerate() {
             let (started, state) = (Instant::now(), next.rules.entry(*id).or_default());

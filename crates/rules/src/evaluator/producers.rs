@@ -3,10 +3,16 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use foldhash::HashSet;
-use treering_core::{Labels, Result};
+use treering_core::{Labels, Matcher, Result};
+use treering_promql::{Data, Timing};
 
 use super::{Evaluator, arrears::ledgers, pass::LACKS_INPUTS};
-use crate::{alert::ALERT_METRICS, catalog::Stored, outage::SETTLE_MS, rule::Rule};
+use crate::{
+    alert::ALERT_METRICS,
+    catalog::{Former, Stored},
+    outage::SETTLE_MS,
+    rule::{Rule, output, selector_text},
+};
 
 /// They wait for senders too, and then have their times to make up.
 const PATIENCE_MS: i64 = 2 * SETTLE_MS;
@@ -20,7 +26,16 @@ pub struct Producers {
     caught_up_with: i64,
     /// The outputs that they had yet to record when last seen, and at which times of samples.
     owed: Vec<(Labels, Range<i64>)>,
+    /// The rules that have left their groups since the outage began, and may have left holes.
+    departed: Vec<Departed>,
     look_at: i64,
+}
+
+struct Departed {
+    output: Labels,
+    /// Of the samples that it may never have recorded.
+    millis: Range<i64>,
+    interval_ms: i64,
 }
 
 impl Evaluator {
@@ -55,11 +70,43 @@ impl Evaluator {
         others
     }
 
-    /// The outputs whose groups have passed `time` without recording it.
-    pub(super) fn owed_by_producers(&self, time: i64) -> impl Iterator<Item = Labels> {
+    /// The outputs whose groups have passed `time`, or lost their rules, without recording it.
+    pub(super) async fn owed_by_producers(&self, time: i64) -> Result<Vec<Labels>> {
         let millis = self.sample_time(time);
-        let owed = self.producers.owed.iter().filter(move |own| own.1.contains(&millis));
-        owed.map(|own| own.0.clone())
+        let owed = self.producers.owed.iter().filter(|own| own.1.contains(&millis));
+        let mut owed = Vec::from_iter(owed.map(|own| own.0.clone()));
+        for gone in self.producers.departed.iter().filter(|own| own.millis.contains(&millis)) {
+            let matchers = gone.output.iter().map(|(name, value)| Matcher::equal(name, value));
+            let (all, window_ms) = (selector_text(&Vec::from_iter(matchers)), 2 * gone.interval_ms);
+            let text = format!("count({all}) unless count(last_over_time({all}[{window_ms}ms]))");
+            let old = self.read(text, Timing::instant(millis)).await?;
+            if matches!(old, Some(Data::Vector(old)) if !old.is_empty()) {
+                owed.push(gone.output.clone());
+            }
+        }
+        Ok(owed)
+    }
+
+    /// Those that this group's recording rules may read.
+    fn departed_since(&self, since_ms: i64) -> Vec<Departed> {
+        let own = &self.stored;
+        let groups = self.ruler.catalog.with_deleted(|other| other.key.tenant == own.key.tenant);
+        let readers = self.compiled().filter(|(_, rule)| rule.alerting.is_none());
+        let readers = Vec::from_iter(readers.map(|(_, rule)| rule.may_select()));
+        let formers = groups.iter().flat_map(|stored| &stored.former);
+        let mut departed = Vec::new();
+        for Former { until_ms, group } in formers.filter(|own| own.until_ms > since_ms) {
+            let (interval_ms, offset_ms) = (group.interval_ms(), group.query_offset_ms());
+            for rule in group.rules.iter().filter(|rule| own.named_inputs().contains(&rule.record))
+            {
+                let output = output(&rule.record, [&group.labels, &rule.labels]);
+                if readers.iter().any(|may_select| may_select(&output)) {
+                    let millis = since_ms - offset_ms..until_ms - offset_ms;
+                    departed.push(Departed { output, millis, interval_ms });
+                }
+            }
+        }
+        departed
     }
 
     /// Whether a group that records what this one reads has yet to reach `time`.
@@ -70,6 +117,7 @@ impl Evaluator {
         if time > self.producers.complete_until && now >= self.producers.look_at {
             let groups = Arc::<[_]>::from(self.producers());
             let states = self.checkpoints(&groups, time.min(outage.start)).await?;
+            self.producers.departed = self.departed_since(outage.start);
             self.producers.owed.clear();
             for (other, state) in groups.iter().zip(&states) {
                 let offset = other.group.query_offset_ms();

@@ -217,8 +217,7 @@ async fn a_rule_that_is_added_during_damage_is_made_up_from_then_on() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "y has old values")]
-async fn known_issue_a_reader_that_catches_up_records_no_old_value_of_a_renamed_group() {
+async fn a_reader_that_catches_up_records_no_old_value_of_a_renamed_group() {
     let [before, after] = ["old", "new"].map(|name| {
         let reader = group("h", "5s", json!([record("y", "x")]));
         file([group(name, "1s", json!([record("x", "time()")])), reader])
@@ -258,4 +257,15 @@ async fn nor_does_one_that_fails() {
     cluster.wait(900).await;
     assert_eq!(steps(&cluster.samples("y").await), [2000], "it has a hole");
     assert_ne!(steps(&cluster.samples("both").await), [2000]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_keeps_no_hole_where_an_input_that_was_edited_has_samples() {
+    let [before, after] = ["time()", "time() + 0"].map(|expr| {
+        let reader = group("h", "5s", json!([record("y", "x")]));
+        file([group("g", "5s", json!([record("x", expr)])), reader])
+    });
+    let cluster = after_a_long_stop(before, 0, after).await;
+    assert_current(&cluster, "y", 5.0, "").await;
+    assert_eq!(steps(&cluster.samples("y").await), [5000]);
 }
