@@ -53,7 +53,14 @@ impl Evaluator {
             };
             let (state, owes) = (next.rules.entry(*id).or_default(), pass.is_owed_by(*id, rule));
             if state.ledger.is_none() && (last.is_none() || !owes || state.series.is_empty()) {
-                let since_ms = if last.is_none() { time.min(self.stored.changed_ms) } else { time };
+                // Release 0.3.0 kept no ledgers.
+                let is_upgraded =
+                    self.state.changed_ms.is_none() && self.state.rules.contains_key(id);
+                let since_ms = match last {
+                    None => time.min(self.stored.changed_ms),
+                    Some(last) if is_upgraded && self.stored.changed_ms <= last => last,
+                    Some(_) => time,
+                };
                 let recipe = group.recipe(definition);
                 state.ledger = Some(Ledger { recipe, since_ms, owed_ms: None });
             }

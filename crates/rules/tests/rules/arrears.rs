@@ -269,3 +269,18 @@ async fn a_reader_keeps_no_hole_where_an_input_that_was_edited_has_samples() {
     assert_current(&cluster, "y", 5.0, "").await;
     assert_eq!(steps(&cluster.samples("y").await), [5000]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn times_that_are_skipped_right_after_an_upgrade_are_recorded() {
+    let mut cluster = Cluster::start(1).await;
+    let rules = json!([record("x", "time()"), record("y", "x")]);
+    cluster.store("ns", &file([group("g", "1s", rules)])).await;
+    cluster.wait(20).await;
+    cluster.stop("a");
+    cluster.date_back_checkpoint().await;
+    cluster.wait(160).await;
+    cluster.start_node("a");
+    cluster.wait(1200).await;
+    assert_current(&cluster, "y", 0.01, "").await;
+    assert_eq!(steps(&cluster.samples("y").await), [1000], "it has a hole");
+}

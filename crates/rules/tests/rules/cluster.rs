@@ -20,9 +20,10 @@ use serde_json::Value;
 use tokio::{task::JoinHandle, time::Instant};
 use tower::ServiceExt;
 use treering_core::{
-    Backend, Batch, Error, Labels, Query, QueryLimits, Reason, Refusals, Result, Scope, Signal,
-    Sink, Tenant, Timestamp, local::Local,
+    Backend, Batch, Error, Labels, Matcher, Query, QueryLimits, Reason, Refusals, Result, Scope,
+    Signal, Sink, Tenant, TimeRange, Timestamp, local::Local,
 };
+use treering_logs::LogBatchBuilder;
 use treering_metrics::{MetricsEngine, SampleBatch};
 use treering_promql::{Data, Timing};
 use treering_rules::{Config, Host, Job, Ruler};
@@ -341,10 +342,31 @@ impl Cluster {
 
     /// Writes a line, whether or not writes fail.
     pub async fn write_line(&self, labels: &[(&str, &str)], millis: i64, line: &str) {
-        let mut batch = treering_logs::LogBatchBuilder::new(&self.tenant);
+        let mut batch = LogBatchBuilder::new(&self.tenant);
         batch.stream(Labels::from_pairs(labels.iter().copied()).iter());
         batch.push(Timestamp::from_millis(millis), line, Default::default());
         assert!(self.world.logs.write(Arc::new(batch.finish())).await.unwrap().is_empty());
+    }
+
+    /// Stores the newest checkpoint of a group of 1 s again, as release 0.3.0 would have.
+    pub async fn date_back_checkpoint(&self) {
+        let query = query(self.tenant.annex("rules"));
+        let (stream, time) =
+            (Matcher::equal("interval", "1000"), TimeRange::new(Timestamp::MIN, Timestamp::MAX));
+        let lines =
+            treering_logql::lines(&*self.world, &query, vec![stream], time, 1).await.unwrap();
+        let (stream, time, line) = &lines[0];
+        let mut state: Value = serde_json::from_str(&line[line.find('{').unwrap()..]).unwrap();
+        state.as_object_mut().unwrap().retain(|name, _| ["time_ms", "rules"].contains(&&**name));
+        for rule in state["rules"].as_object_mut().unwrap().values_mut() {
+            rule.as_object_mut()
+                .unwrap()
+                .retain(|name, _| name != "ledger" && name != "definition");
+        }
+        let mut batch = LogBatchBuilder::new(query.tenant());
+        batch.stream(stream.iter());
+        batch.push(time.plus_nanos(1), &format!("0 0 1 {state}"), Default::default());
+        self.world.logs.write(Arc::new(batch.finish())).await.unwrap();
     }
 
     async fn ask(&self, text: &str) -> Data {

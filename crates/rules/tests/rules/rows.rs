@@ -4,7 +4,7 @@ use std::{ops::Range, sync::atomic::Ordering::Relaxed};
 
 use serde_json::json;
 
-use crate::{cluster::Cluster, file, group};
+use crate::{between, cluster::Cluster, file, group};
 
 #[derive(Debug, Default)]
 struct Row {
@@ -110,6 +110,23 @@ async fn a_kept_alert_inherits_no_end_from_before_its_return() {
     Row { failing_writes, renames: vec![173], keep_firing_secs: 10, ..row }
         .assert_stays_once_back()
         .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_group_probes_steadily_enough_to_end_an_alert_on_a_busy_node() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([{"alert": "Over", "expr": between(0, 40)}]);
+    cluster.store("ns", &file([group("old", "2s", rules.clone())])).await;
+    cluster.wait(20).await;
+    cluster.store("ns", &file([group("new", "1h", rules)])).await;
+    cluster.wait(15).await;
+    cluster.faults.writes.store(true, Relaxed);
+    cluster.wait(30).await;
+    assert!(cluster.alertmanager.is_firing("Over"));
+    cluster.faults.writes.store(false, Relaxed);
+    cluster.faults.late_samples.store(true, Relaxed);
+    cluster.wait(100).await;
+    assert!(!cluster.alertmanager.is_firing("Over"), "it lingers");
 }
 
 #[tokio::test(start_paused = true)]
