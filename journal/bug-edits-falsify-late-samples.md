@@ -19,18 +19,30 @@
 - It records an owed time only after all rules of the metrics that it reads, in any group. It gives up the times before any of those began, changed or went.
 
 **Cost.** About 60 bytes of checkpoint for each recording rule. A group that owes times reads its inputs' checkpoints every 10 s, so rules of two groups that read each other make up a time in 20 s.
-An edit leaves the rule's owed times as a hole, in its readers too. A selector without a metric's name may read any rule's series, so its rule's owed times wait for them all. Rules of one metric count as one input, whatever their labels.
+An edit leaves the rule's owed times as a hole, in its readers too. A selector without a metric's name may read any rule's series, so its rule's owed times wait for them all.
 
 **A regression,** found by an outside test of the fix. A rule was also held while one that it might read failed. One lost file then stopped the readers of a sound namesake, and an alert on them was resolved after 5 minutes.
 That part is undone: `a_rule_that_fails_stops_no_reader_of_its_metric_and_ends_no_alert` failed before. Going by labels would not do, since `sum by (window)` reads both and its alert may need only one.
 A rule that was added during damage was not made up, as `a_rule_that_is_added_during_damage_is_made_up_from_then_on` showed.
 
-**Still open.** While a rule fails, its readers record its last sample for 5 minutes and then go on without it, as in Prometheus. They keep that when it is made up.
-`known_issue_a_rule_records_no_old_value_of_one_that_is_refused` is expected to fail. That test found three more cases, for which no fix has been tried:
+**Later fixes,** of three more cases that the same outside test found.
 
-- A group that catches up without skipping takes a renamed input's new group to be complete before its creation, and records old values: `known_issue_a_reader_that_catches_up_records_no_old_value_of_a_renamed_group`.
-- Inputs go by their metric alone, so a new or failing namesake that a reader's matchers rule out still leaves it a hole: `known_issue_a_new_namesake_of_its_input_leaves_a_rule_no_hole`. Matching the rules' labels would cure that.
-- A checkpoint of 0.3.0 has no ledger, so times that are skipped right after the upgrade stay a hole, as they did in 0.3.0.
+| How it showed | Fix | Test, which failed before |
+| --- | --- | --- |
+| Inputs went by their metric alone, so a new or failing namesake that a reader's matchers rule out left it a hole. This was a regression. | An input is a metric with the labels that its rule and group set, and a selector must let those pass | `a_new_namesake_of_its_input_leaves_a_rule_no_hole`, `nor_does_one_that_fails` |
+| A group that caught up took a renamed input's new group to be complete before its creation, and recorded old values | From an outage's start until an input left its group, the reader keeps a hole where that input has only samples older than two of its intervals | `a_reader_that_catches_up_records_no_old_value_of_a_renamed_group` |
+| A checkpoint of 0.3.0 has no ledger, so times that were skipped right after the upgrade stayed a hole | Its rules' ledgers begin at its time, unless the group has changed since | `times_that_are_skipped_right_after_an_upgrade_are_recorded` |
+
+RESULTS
+
+The second costs a query for each such input at each of those times. The reader keeps its hole even if the deleted group records the time later. Labels that only an expression sets tell no namesakes apart.
+
+**Still open.** While a rule fails, its readers record its last sample for 5 minutes and then go on without it. PROM They keep that when it is made up.
+`known_issue_a_rule_records_no_old_value_of_one_that_is_refused` is expected to fail.
+
+A narrower hold was built: a reader owed a time only if every rule that it may read owed it too. That test then passed, and sound namesakes were left alone. But the held reader stopped too, so an alert on
+its `avg_over_time(y[1m])` was resolved while it held, and a recorded `absent(x)` would never say that `x` has gone. That is worse, so it was dropped. `a_rule_that_fails_leaves_its_readers_and_their_alerts_as_in_prometheus` failed with it.
+Recording now and again later is no way out, since a stored sample cannot be replaced.
 
 **What did not work.** Leaving out a rule at times before its group had lost one of that name, and then also at times before it had joined. Each missed other edits, and the first left holes that readers recorded.
 Dropped on paper: keeping the old definition for its owed times. Its late samples would lie after the markers that ended it, beside its successor's.

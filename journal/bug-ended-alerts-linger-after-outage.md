@@ -40,19 +40,13 @@ Now only those of up to 8 s do: `probes_that_get_through_a_flapping_store_show_n
 | A deleted group resolved nothing for the 2 minutes that it has for its last times | It tells Alertmanagers meanwhile, and leaves the series to those times | `nor_until_its_deleted_group_has_evaluated_its_last_times` |
 | An alert that ended in those times was left to an heir that was waiting | It is judged as Alertmanagers know it | `an_ending_that_a_deleted_group_kept_to_itself_is_told_while_its_heir_waits` |
 | After a later edit and a move, a removed rule fired again what its heir had resolved | It looks for its heirs' samples from its own removal on | `a_later_edit_and_a_restart_fire_nothing_that_an_heir_has_resolved` |
-| A deleted group slept 5 s between looks, so on a busy node its probes were over 8 s apart and did not count | It wakes each second while it holds alerts | None |
+| A deleted group slept 5 s between looks, so on a busy node its probes were over 8 s apart and did not count | It wakes each second while it holds alerts | `a_deleted_group_probes_steadily_enough_to_end_an_alert_on_a_busy_node` |
 
 A rule that reads what rules record is no longer judged so, since those wait too and it resolved alerts that held: `a_moved_alert_outlasts_the_outages_that_hold_back_the_series_it_reads` fails without that.
 
 An outside test of those fixes found two regressions. An alert that had ended and come back was resolved for its earlier end, since the newest records were late. Its heirs are now asked at 13 times from that end
 to the present: `a_moved_alert_that_has_come_back_is_not_resolved_for_its_earlier_end`. What a deleted group had resolved fired again after a restart. Its checkpoint now marks those, as `nor_until_its_deleted_group_has_evaluated_its_last_times` checks.
-On real nodes, 3 of that test's 10 such alerts are still resolved for 6 to 8 s, against 4 to 6 before this and 1 before the third fixes. They came back in an outage whose records had yet to be resent.
-Waiting for those would begin the wait anew at each outage. `known_issue_nor_is_one_whose_return_has_yet_to_be_resent` is expected to fail.
-That test also saw two older faults in a row of outages, which have not been traced: a waiting heir renewed for 23 s what the removed rule had resolved, and an unedited alert that had come back was resolved for 7 to 44 s.
-`known_issue_an_ended_alert_stays_resolved_after_its_rule_has_moved_to_and_fro` shows the first. The second has no test: about 200 schedules in simulated time gave at most a gap of one second, and none can pause a node.
-On a real node it took a rule of 10 s whose condition failed from 40 to 75 s, kills at 32 to 48 and 150 to 172 s, pauses at 88 to 115 and 197 to 218 s, and a sender that backs off for up to 16 s. It was resolved at 178 s.
-A further outside test, with a wider set of such alerts, counted 12 faults before the third fixes, 88 after them, and 19 with this one. With failing PUTs, it also saw a renamed alert that had fired again
-resolved 60 s after its old end, for 15 to 59 s. That is older than those fixes, and has no test.
+On real nodes, 15 of 24 alerts that came back in an outage were still resolved for 6 to 22 s, against 3 or 4 before the third fixes. That [has been fixed](bug-late-end-resolves-returned-alert.md) since.
 
 The slowest ending, in time without a fault, in one run each. All but the first row are of unoptimised builds, two or three at once on four cores. No alert was missed, or resolved while it held.
 
@@ -71,3 +65,8 @@ The machine's load average was over 100, on 32 cores. Nothing has changed that c
 **Still open.** A rule that stays in its group has no such cure. Outages of over 15 s with no write between them count as one, since senders may not have got through, and nothing ends until 60 s after the last.
 A sender that backs off for 45 s can miss every shorter time between outages, and its records are then those of one that has stopped. So any earlier ending would resolve some alerts that hold, and no fix is possible.
 `known_issue_an_ended_alert_goes_while_its_node_is_stopped_again_and_again` is expected to fail.
+
+A moved alert that has ended can also fire again, until the group that sent it last has caught up. In 200 random rows of outages and renames in simulated time, 26 of 600 ended alerts did, most for 1 to 4 s. On real nodes it has lasted 93 s.
+Traces showed two causes. A waiting heir renews what it found in a preview, after the removed rule has resolved it. Or the old group renews its stored alert, or sends it after a restart, though an heir has resolved it.
+Neither hears of the other's word, since a waiting group stores nothing. Not renewing what a preview fails to find would let an alert that holds lapse in a long outage, so that was not built.
+`known_issue_an_ended_alert_stays_resolved_after_its_rule_has_moved_to_and_fro` is expected to fail.

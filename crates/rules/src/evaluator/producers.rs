@@ -33,7 +33,7 @@ pub struct Producers {
 
 struct Departed {
     output: Labels,
-    /// Of the samples that it may never have recorded.
+    /// Of the samples that it may never have recorded, and up to an heir's first.
     millis: Range<i64>,
     interval_ms: i64,
 }
@@ -101,7 +101,7 @@ impl Evaluator {
             {
                 let output = output(&rule.record, [&group.labels, &rule.labels]);
                 if readers.iter().any(|may_select| may_select(&output)) {
-                    let millis = since_ms - offset_ms..until_ms - offset_ms;
+                    let millis = since_ms - offset_ms..until_ms + interval_ms - offset_ms;
                     departed.push(Departed { output, millis, interval_ms });
                 }
             }

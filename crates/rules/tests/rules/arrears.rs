@@ -284,3 +284,23 @@ async fn times_that_are_skipped_right_after_an_upgrade_are_recorded() {
     assert_current(&cluster, "y", 0.01, "").await;
     assert_eq!(steps(&cluster.samples("y").await), [1000], "it has a hole");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_fails_leaves_its_readers_and_their_alerts_as_in_prometheus() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([
+        record("x", "rate(none[2d]) or vector(1)"),
+        record("y", "x"),
+        record("gone", "absent(x)"),
+        {"alert": "High", "expr": "y > 0"},
+        {"alert": "Lately", "expr": "avg_over_time(y[1m]) > 0"},
+        {"alert": "Gone", "expr": "gone"},
+    ]);
+    cluster.store("ns", &group("g", "5s", rules).to_string()).await;
+    cluster.wait(20).await;
+    *cluster.faults.lost.lock() = Some((Signal::Metrics, START_MS - 3_600_000));
+    cluster.wait(280).await;
+    assert_eq!(cluster.alertmanager.ended(), crate::NONE);
+    cluster.wait(60).await;
+    assert!(cluster.alertmanager.is_firing("Gone"));
+}

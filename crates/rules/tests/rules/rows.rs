@@ -16,6 +16,8 @@ struct Row {
     renames: Vec<u32>,
     /// When the condition does not hold.
     gap: Range<u32>,
+    /// Whether it has no records then.
+    is_silent: bool,
     is_logql: bool,
     keep_firing_secs: u32,
 }
@@ -39,7 +41,8 @@ impl Row {
             cluster.faults.writes.store(fails, Relaxed);
             let mut outages = self.kills.iter().chain(&self.failing_writes);
             if !outages.any(|own| (own.start..own.end + self.back_off).contains(&second)) {
-                for at in std::mem::replace(&mut sent, second + 1)..=second {
+                let unsent = std::mem::replace(&mut sent, second + 1)..=second;
+                for at in unsent.filter(|at| !(self.is_silent && self.gap.contains(at))) {
                     let millis = crate::START_MS + 1000 * i64::from(at);
                     let level = f64::from(u8::from(!self.gap.contains(&at)));
                     cluster.write(&[("__name__", "level")], &[(millis, level)]).await;
@@ -80,6 +83,13 @@ async fn a_moved_alert_whose_return_has_yet_to_be_resent_is_not_resolved() {
         let row = Row { kills: outages(), back_off: 15, gap: 25..150, is_logql, ..Row::default() };
         Row { renames: vec![rename_at], ..row }.assert_stays_once_back().await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it holds")]
+async fn known_issue_nor_is_one_whose_series_had_stopped() {
+    let row = Row { kills: outages(), back_off: 15, gap: 25..150, ..Row::default() };
+    Row { renames: vec![175], is_silent: true, ..row }.assert_stays_once_back().await;
 }
 
 #[tokio::test(start_paused = true)]
