@@ -33,11 +33,9 @@ A rule that was added during damage was not made up, as `a_rule_that_is_added_du
 | A group that caught up took a renamed input's new group to be complete before its creation, and recorded old values | From an outage's start until an input left its group, the reader keeps a hole where that input has only samples older than two of its intervals | `a_reader_that_catches_up_records_no_old_value_of_a_renamed_group` |
 | A checkpoint of 0.3.0 has no ledger, so times that were skipped right after the upgrade stayed a hole | Its rules' ledgers begin at its time, unless the group has changed since | `times_that_are_skipped_right_after_an_upgrade_are_recorded` |
 
-RESULTS
-
 The second costs a query for each such input at each of those times. The reader keeps its hole even if the deleted group records the time later. Labels that only an expression sets tell no namesakes apart.
 
-**Still open.** While a rule fails, its readers record its last sample for 5 minutes and then go on without it. PROM They keep that when it is made up.
+**Still open.** While a rule fails, its readers record its last sample for 5 minutes and then go on without it. Prometheus 2.42 did the same, for 300 s. They keep that when it is made up.
 `known_issue_a_rule_records_no_old_value_of_one_that_is_refused` is expected to fail.
 
 A narrower hold was built: a reader owed a time only if every rule that it may read owed it too. That test then passed, and sound namesakes were left alone. But the held reader stopped too, so an alert on

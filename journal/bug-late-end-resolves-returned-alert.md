@@ -16,7 +16,11 @@ Alertmanager heard the old end while the alert held, and had it as resolved for 
 The first test replaces one that was expected to fail. That one wanted the alert to fire from the second of its return, which no node can know of in an outage.
 The new one wants no end to be sent from that second on, and the alert to fire once its records are there.
 
-RESULTS
+| Alerts that were resolved while they held, on real nodes | Before | After |
+| --- | --- | --- |
+| Four kills, with 288 alerts | 15 | 0, in two runs |
+| Three outages of PUTs and a kill | 9 | 0, in two runs |
+| A random row of kills, pauses and failing PUTs, with 240 | 9 | 0 |
 
 **Cost.** After an outage, an end waits up to 48 s more if a series or stream that fits its labels has stopped within the last minute of work. That takes two reads of each of the rule's selectors at each look.
 A group that catches up makes one more query for a rule's ends at each time.
