@@ -13,7 +13,7 @@ knows no aliases, so it put both into one file, and a file was trusted to have n
 (`logs/doubt.rs`), by readers and by compaction. A block whose origins are all old is done with once its times have been read, and the cached index remembers that.
 
 On real nodes, with an old writer and compactor, 40,000 whole-second lines that were resent through a new gateway counted 80,000 after the upgrade. They now count 40,000, in listings, counts, sizes and
-stats. So do the other two cases, and so they do during the upgrade if a new node runs the query. Seed 91011 passed in one run, which may not have met the case.
+stats. So do the other two cases, and so they do during the upgrade if a new node runs the query. Seed 91011 passed in two runs, which may not have met the case.
 
 **Tests.** `a_resend_counts_once_although_a_node_of_format_2_compacts_both_copies` and `so_it_does_if_both_gateways_are_new_and_only_one_knows_its_clock` were expected to fail.
 Those in `doubt.rs` cover one run, two runs, two blocks and a crowd.

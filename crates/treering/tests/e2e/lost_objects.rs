@@ -29,7 +29,7 @@ pub fn slots(dir: &Path) -> Vec<PathBuf> {
 
 /// Writes three rounds of ten, two days ago, and loses the second. Returns where its slots were,
 /// with their bytes, after checking that new records can be written and read.
-fn lose_a_round(now: i64) -> (Cluster, Vec<(PathBuf, Vec<u8>)>) {
+pub fn lose_a_round(now: i64) -> (Cluster, Vec<(PathBuf, Vec<u8>)>) {
     let (mut cluster, mut counts) = (Cluster::start(1, &[]), Vec::new());
     for round in 0..3 {
         write_all_signals(cluster.url(0), round * 10..round * 10 + 10, now - 48 * HOUR_MILLIS);

@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 
 use crate::{
     harness::{Cluster, HTTP, client, now_millis, output, skip, write_file},
+    lost_objects::lose_a_round,
     senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, span},
 };
 
@@ -64,6 +65,13 @@ fn the_page_says_what_is_failing_while_the_store_is_down() {
     let Some(mut browser) = browser("outage.js") else { return };
     let cluster = Cluster::start(2, &[]);
     output(browser.args([cluster.url(0), &cluster.nodes[0].env["AWS_ENDPOINT"]]));
+}
+
+#[test]
+fn the_page_calls_a_database_with_a_gap_damaged() {
+    let Some(mut browser) = browser("damage.js") else { return };
+    let (cluster, _) = lose_a_round(now_millis());
+    output(browser.arg(cluster.url(0)));
 }
 
 #[test]

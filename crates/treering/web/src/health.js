@@ -4,6 +4,7 @@
 /** @import { Status } from "./types.js" */
 import { byId, element } from "./dom.js";
 import { count, host } from "./format.js";
+import { stateOf } from "./map.js";
 
 /** @typedef {{ level: "good" | "warn" | "bad" | "idle", word: string, detail: string }} Verdict */
 
@@ -148,7 +149,9 @@ function store(meter, status) {
  */
 function databases(meter, status, failure) {
   const all = status?.epochs.flatMap((epoch) => epoch.databases) ?? [];
-  const faults = all.flatMap(({ id, state, owner }) => {
+  const faults = all.flatMap((database) => {
+    const { id, owner } = database;
+    const state = stateOf(database);
     if (!WELL_STATES.includes(state)) return [`${id} is ${state.replace("_", " ")}`];
     const member = status?.members.find(({ address }) => address === owner);
     return member && storeFault(meter, member.id) ? [`${id} is cut off from the store`] : [];

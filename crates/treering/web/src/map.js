@@ -83,12 +83,19 @@ function heading({ id, start, databases }, status) {
 }
 
 /**
+ * Its state, in which damage that its owner reports comes before serving.
+ * @param {Database} database
+ */
+export const stateOf = ({ state, usage }) => (usage?.damage?.length ? "damaged" : state);
+
+/**
  * @param {Database} database
  * @param {number} owner Its place in the palette.
  * @param {number} heat Its share of the busiest database's load.
  */
 function cell(database, owner, heat) {
-  const { id, state, first_key, last_key } = database;
+  const { id, first_key, last_key } = database;
+  const state = stateOf(database);
   /** @param {number} value */
   const known = (value) => bytes(database.usage ? value : Number.NaN);
   const lines = [`${id} · ${known(sizeOf(database))}`, state.replace("_", " ")];
@@ -113,12 +120,15 @@ function describe(database) {
 }
 
 /** @param {Database} database */
-function facts({ id, state, owner, usage }) {
-  const name = `Database ${id} is ${state.replace("_", " ")}${owner ? ` on ${host(owner)}` : ""}`;
+function facts(database) {
+  const { id, owner, usage } = database;
+  const state = stateOf(database).replace("_", " ");
+  const name = `Database ${id} is ${state}${owner ? ` on ${host(owner)}` : ""}`;
   if (!usage) return [name];
   const [samples, lines, spans] = usage.records.map(count);
   return [
     name,
+    ...(usage.damage ?? []),
     `${bytes(usage.load_bytes_per_second)}/s`,
     `${bytes(sum(usage.bytes))} in files (${samples} samples, ${lines} lines, ${spans} spans)`,
     `${bytes(usage.unflushed_bytes)} unflushed`,

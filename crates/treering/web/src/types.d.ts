@@ -41,6 +41,7 @@ export interface Database {
     unflushed_bytes: number;
     load_bytes_per_second: number;
     compaction_backlog_bytes: number;
+    damage?: string[];
   } | null;
 }
 
