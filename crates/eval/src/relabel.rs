@@ -31,7 +31,8 @@ impl LabelReplace {
     /// see [`crate::merge_duplicates`].
     pub fn apply(&self, labels: &Labels) -> Option<Labels> {
         let text = labels.get(&self.source).unwrap_or_default();
-        let value = self.regex.captures(text)?.interpolate_string(text, &self.replacement);
+        let mut value = String::new();
+        re2::expand(&self.replacement, &self.regex.captures(text)?, text, &mut value);
         Some(labels.with(&self.target, &value))
     }
 }

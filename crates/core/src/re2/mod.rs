@@ -4,13 +4,14 @@
 //! are Unicode, a stray brace is an error, classes nest, and `\Q..\E` and octal are missing.
 
 mod compiled;
+mod expand;
 mod pace;
 mod tally;
 
 use std::fmt::Write;
 
 use self::compiled::Form;
-pub use self::{compiled::Regex, pace::MatchPacer, tally::Tally};
+pub use self::{compiled::Regex, expand::expand, pace::MatchPacer, tally::Tally};
 use crate::{Error, Result};
 
 /// How many Unicode classes and wide ranges one query may have. Each takes kilobytes before any

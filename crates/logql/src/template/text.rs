@@ -3,6 +3,7 @@
 use base64::{Engine, engine::general_purpose};
 use itertools::Itertools;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use treering_core::re2;
 
 use super::{Outcome, functions::Call, print::print, value::Value};
 
@@ -109,7 +110,7 @@ pub fn replace_matches<'a>(call: &Call<'_, 'a>, expands: bool) -> Outcome<Value<
         call.record.room_for(out.len() + references * whole.len())?;
         out.push_str(&text[copied..whole.start()]);
         if expands {
-            captures.interpolate_string_into(text, new, &mut out)
+            re2::expand(new, &captures, text, &mut out)
         } else {
             out.push_str(new)
         }
