@@ -217,7 +217,7 @@ impl Ingest {
             if is_large && let Some(turn) = &mut *turn.lock() {
                 turn.limit();
             }
-            let decoded =
+            let mut decoded =
                 apart_if(is_large, || self.decode(format, plain, (&mut judge, &moves), permit))?;
             if judge.is_settled() && (decoded.claims.is_empty() || !moves.is_empty()) {
                 return Ok(decoded);
@@ -229,7 +229,7 @@ impl Ingest {
                 judge.settle().await.map_err(|error| Error::Unavailable(error.to_string()))?;
             } else {
                 let write = |claims| self.write(Some(claims));
-                moves = otlp::settle(permit.tenant(), &decoded.claims, write).await?;
+                moves = otlp::settle(permit.tenant(), &mut decoded.claims, write).await?;
                 if moves.is_empty() {
                     return Ok(decoded);
                 }

@@ -5,10 +5,14 @@
 //! sample of a hidden series. A retry finds its own fingerprint there. Another point gets a
 //! conflict, and tries an earlier millisecond that its fingerprint chooses. Claims never change, so
 //! a point ends in the same place however often and with whatever neighbours it is sent.
+//!
+//! Replicas with one resource and aligned intervals send equal deltas that are no retries. But a retry
+//! never contradicts its original, so an export that loses any claim is another replica's, and all
+//! its deltas go by the whole export. It loses that claim again whenever it is resent.
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use treering_core::{Batch, Labels, METRIC_NAME, Reason, Refusals, Result, Tenant, annex};
 use treering_metrics::SampleBatch;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -26,6 +30,8 @@ pub(crate) struct Claim {
     pub series: u128,
     pub millis: i64,
     pub fingerprint: u32,
+    /// The number of its resource in the request, if another replica may send the same delta.
+    pub export: Option<u32>,
 }
 
 /// The deltas that did not get their own millisecond, by their number in the request.
@@ -58,7 +64,7 @@ impl Claim {
 /// Stores the claims, and returns the points that have to move.
 pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
     tenant: &Tenant,
-    claims: &[Claim],
+    claims: &mut [Claim],
     write: impl Fn(Arc<dyn Batch>) -> F,
 ) -> Result<Moves> {
     let (mut moves, mut pending) = (Moves::default(), Vec::from_iter(0..claims.len()));
@@ -88,10 +94,43 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
             };
             moves.0.insert(delta, Err((reason, cause.into())));
         }
+        if attempt == 0 {
+            let others = part_replicas(claims, &lost);
+            lost.extend(others.into_iter().filter(|&delta| moves.of(delta).is_none()));
+        }
         lost.sort_unstable();
         pending = lost;
     }
     Ok(moves)
+}
+
+/// Gives new fingerprints to the deltas that may only look like others, and returns those.
+fn part_replicas(claims: &mut [Claim], lost: &[usize]) -> Vec<usize> {
+    let rivals = lost.iter().filter_map(|&delta| claims[delta].export);
+    let mut hashes = HashMap::from_iter(rivals.map(|export| (export, 0u64)));
+    let mut places = HashSet::default();
+    for claim in &*claims {
+        let Some(export) = claim.export else { continue };
+        let Some(hash) = hashes.get_mut(&export) else { continue };
+        // A sum, because senders order points freely.
+        let own = xxh3_64_with_seed(&claim.series.to_le_bytes(), claim.fingerprint.into());
+        *hash = hash.wrapping_add(own);
+        // A collector has joined several exports, and may join them otherwise in a resend.
+        if !places.insert((export, claim.series, claim.millis)) {
+            hashes.remove(&export);
+        }
+    }
+    let (mut copies, mut changed) = (HashMap::<_, u32>::default(), Vec::new());
+    for (delta, claim) in claims.iter_mut().enumerate() {
+        let Some(export) = claim.export else { continue };
+        let mix = |&hash| xxh3_64_with_seed(&claim.fingerprint.to_le_bytes(), hash) as u32;
+        let mixed = hashes.get(&export).map(mix);
+        let fingerprint = mixed.unwrap_or(claim.fingerprint);
+        let copies = copies.entry((claim.series, claim.millis, fingerprint)).or_default();
+        changed.extend((mixed.is_some() || *copies > 0).then_some(delta));
+        claim.fingerprint = fingerprint.wrapping_add(std::mem::replace(copies, *copies + 1));
+    }
+    changed
 }
 
 #[cfg(test)]
@@ -100,7 +139,7 @@ mod tests {
 
     #[tokio::test]
     async fn only_a_conflict_moves_a_delta() {
-        let claim = |series| Claim { name: 0, series, millis: 5000, fingerprint: 1 };
+        let claim = |series| Claim { name: 0, series, millis: 5000, fingerprint: 1, export: None };
         let write = async |batch: Arc<dyn Batch>| {
             let mut refusals = Refusals::default();
             if batch.places()[0].1.millis() == 5000 {
@@ -110,7 +149,7 @@ mod tests {
             }
             Ok(refusals)
         };
-        let moves = settle(&Tenant::default(), &[0, 1, 2, 3].map(claim), write).await.unwrap();
+        let moves = settle(&Tenant::default(), &mut [0, 1, 2, 3].map(claim), write).await.unwrap();
         let outcome = |delta| moves.of(delta).map(|own| own.clone().map_err(|refused| refused.0));
         let moved = Ok(claim(1).millis_at(1));
         let expected =
@@ -124,8 +163,13 @@ mod tests {
     async fn known_issue_deltas_keep_their_places_when_their_claims_are_gone() {
         let mut places = std::collections::BTreeSet::new();
         for order in [[1, 2], [2, 1]] {
-            let claims =
-                order.map(|own| Claim { name: 0, series: 0, millis: 5000, fingerprint: own });
+            let mut claims = order.map(|own| Claim {
+                name: 0,
+                series: 0,
+                millis: 5000,
+                fingerprint: own,
+                export: None,
+            });
             // With no claim stored, the first to come gets the millisecond.
             let write = async |batch: Arc<dyn Batch>| {
                 let mut refusals = Refusals::default();
@@ -134,7 +178,7 @@ mod tests {
                 }
                 Ok(refusals)
             };
-            let moves = settle(&Tenant::default(), &claims, write).await.unwrap();
+            let moves = settle(&Tenant::default(), &mut claims, write).await.unwrap();
             places.extend([0, 1].map(|at| moves.of(at).map_or(5000, |own| own.clone().unwrap())));
         }
         assert_eq!(places.len(), 2, "a resend has a third place");

@@ -337,13 +337,17 @@ impl<'a> Points<'a> {
         // With a coarse clock and no interval, equal points in one request are separate events.
         // So are those of replicas whose intervals are aligned.
         let is_aligned = [start, end].iter().all(|nanos| nanos % 1_000_000_000 == 0);
-        if is_aligned || end % 1_000_000 == 0 && (start == 0 || start == end) {
+        let is_instant = start == 0 || start == end;
+        let is_shared = is_aligned && !is_instant && !self.source.has_own_instance;
+        let export = is_shared.then_some(self.source.number);
+        // Those of an export are numbered once the first claims have shown whose they are.
+        if export.is_none() && (is_aligned || end % 1_000_000 == 0 && is_instant) {
             let copies = self.copies.entry((series, fingerprint)).or_default();
             fingerprint = fingerprint.wrapping_add(std::mem::replace(copies, *copies + 1));
         }
         let (moved, fingerprint) = (self.context.moves.of(self.claims.len()), fingerprint as u32);
-        self.claims.push(Claim { name, series, millis: self.millis, fingerprint });
-        self.samples.expand(2 * BYTES_PER_STREAM)?;
+        self.claims.push(Claim { name, series, millis: self.millis, fingerprint, export });
+        self.samples.expand((2 + usize::from(is_shared)) * BYTES_PER_STREAM)?;
         Ok(moved.cloned().map_or(Ok(()), |moved| moved.map(|millis| self.millis = millis)))
     }
 

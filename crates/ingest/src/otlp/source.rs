@@ -25,7 +25,9 @@ const SCHEMA: &str = "otel_scope_schema_url";
 pub(super) struct Source {
     job: String,
     instance: String,
-    has_own_instance: bool,
+    pub has_own_instance: bool,
+    /// How many resources have been read.
+    pub number: u32,
     /// Empty where job and instance say all.
     resource_id: String,
     attributes: LabelSet,
@@ -47,7 +49,7 @@ impl Source {
     pub fn read_resource(&mut self, resource: &[u8], promote: &[String]) -> Result<()> {
         let [mut namespace, mut service, mut instance] = [const { String::new() }; 3];
         let mut hash = 0u64;
-        self.typed_hash = 0;
+        (self.number, self.typed_hash) = (self.number + 1, 0);
         self.attributes.clear();
         self.promoted.clear();
         for attribute in Fields(resource).repeated(1) {

@@ -175,6 +175,59 @@ fn the_deltas_of_a_hundred_aligned_replicas_all_find_a_millisecond() {
     }
 }
 
+/// Sends one request with each replica's counts by kind, and gives the total.
+fn export_replicas(url: &str, end: i64, replicas: &[&[(&str, i64)]]) -> f64 {
+    let point = |&(kind, value): &(&str, i64)| {
+        let (start, attributes) = (nanos(end - 60_000), [text("kind", kind)]);
+        json!({"startTimeUnixNano": start, "timeUnixNano": nanos(end), "attributes": attributes, "asInt": value})
+    };
+    let replica = |counts: &&[_]| {
+        let sum = json!({"aggregationTemporality": 1, "dataPoints": Value::from_iter(counts.iter().map(point))});
+        json!({"scopeMetrics": [{"metrics": [{"name": "jobs", "sum": sum}]}]})
+    };
+    let body = json!({"resourceMetrics": Value::from_iter(replicas.iter().map(replica))});
+    assert_eq!(deliver(HTTP.post(format!("{url}/v1/metrics")).json(&body)), (200, "{}".into()));
+    only_value(&promql(url, "sum(sum_over_time(jobs[1m]))", end))
+}
+
+#[test]
+fn aligned_replicas_that_differ_in_any_delta_all_count_once_in_any_requests() {
+    let cluster = Cluster::start(2, &[]);
+    let end = now_millis() / 60_000 * 60_000;
+    let send = |node, replicas: &[&[_]]| export_replicas(cluster.url(node), end, replicas);
+    let [a, b, c] =
+        [[100, 10, 1], [100, 20, 1], [100, 20, 2]].map(|[x, y, z]| [("x", x), ("y", y), ("z", z)]);
+    assert_eq!(send(0, &[&a]), 111.0);
+    assert_eq!(send(1, &[&b]), 232.0);
+    assert_eq!(send(0, &[&c]), 354.0);
+    assert_eq!(send(1, &[&[c[2], c[0], c[1]], &a, &b]), 354.0);
+    assert_eq!(send(0, &[&b]), 354.0);
+    // The first to come, as a lone sender always is, may be resent in any pieces.
+    assert_eq!(send(1, &[&a[..1], &a[1..]]), 354.0);
+    assert_eq!(send(0, &[&b, &a, &b, &a]), 586.0);
+    assert_eq!(send(1, &[&a, &a, &b, &b]), 586.0);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_later_aligned_replica_counts_once_if_it_is_resent_in_pieces() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, end) = (cluster.url(0), now_millis() / 60_000 * 60_000);
+    let (first, later) = ([("x", 1), ("y", 1)], [("x", 2), ("y", 2)]);
+    assert_eq!(export_replicas(url, end, &[&first, &later]), 6.0);
+    assert_eq!(export_replicas(url, end, &[&later[..1]]), 6.0, "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_later_aligned_replica_that_format_2_stored_counts_once_when_it_is_resent() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, end) = (cluster.url(0), now_millis() / 60_000 * 60_000);
+    // Joined in one resource, they get the places that 0.3.0 gave them.
+    assert_eq!(export_replicas(url, end, &[&[("x", 1), ("x", 2)]]), 3.0);
+    assert_eq!(export_replicas(url, end, &[&[("x", 2)]]), 3.0, "known issue");
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_equal_deltas_of_aligned_intervals_all_count_in_separate_requests() {
