@@ -276,7 +276,7 @@ impl Engine<'_> {
                 for Series { labels, mut values } in all {
                     pacer.series(values.steps()).await;
                     reduce.add(self.query, labels.iter(), &mut values, &mut notes)?;
-                    if reduce.is_due_to_shrink() {
+                    if reduce.is_due_to_shrink(self.query) {
                         reduce.shrink(self.query).await?;
                     }
                 }

@@ -92,7 +92,7 @@ impl Job {
                     stage.apply(&series.labels, values, context).await?;
                 }
                 seat.add(query, &series)?;
-                if seat.reduce.is_due_to_shrink() {
+                if seat.reduce.is_due_to_shrink(query) {
                     seat.reduce.shrink(query).await?;
                 }
             }

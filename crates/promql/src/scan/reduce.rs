@@ -20,8 +20,10 @@ use crate::{
     values::{Series, Value, Values, describes_metric, label_bytes},
 };
 
-/// At least this many series are gathered before some are dropped.
+/// This many series are gathered before some are dropped, or fewer that take a part of a query's memory.
 const TOP_BATCH: usize = 512;
+/// A query has many partial results at once.
+const BATCH_PART: usize = 512;
 /// The groups that one task keeps to itself: about what stays in a core's cache.
 const PRIVATE_BYTES: usize = 512 << 10;
 
@@ -184,8 +186,10 @@ impl Reduce {
     }
 
     #[inline]
-    pub fn is_due_to_shrink(&self) -> bool {
-        !matches!(self.keep, Keep::All) && self.series.len() > 2 * self.survivors + TOP_BATCH
+    pub fn is_due_to_shrink(&self, query: &Query) -> bool {
+        let batch = |last| query.limits().memory_bytes as usize / BATCH_PART / series_bytes(last);
+        let is_due = |last| self.series.len() > 2 * self.survivors + TOP_BATCH.min(batch(last));
+        !matches!(self.keep, Keep::All) && self.series.last().is_some_and(is_due)
     }
 
     /// A shard's reply. A node of 0.3.0 reads and writes only its first two parts.

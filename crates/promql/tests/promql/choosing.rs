@@ -49,6 +49,41 @@ async fn they_answer_where_their_series_do_not_fit() {
 }
 
 #[tokio::test]
+async fn they_gather_few_series_at_a_time_if_each_has_many_steps() {
+    let local = store(&pods(3000, |pod, _| pod % 2), Layout::Flushed).await;
+    let timing = Timing::range(0, 3_000_000, 1000);
+    for text in ["topk(2, $)", "limitk(2, $)", "count_values('v', $)"] {
+        let expected = ask(&local, &on_the_querier(text), timing, 1 << 30).await;
+        let answer = ask(&local, &text.replace('$', "m"), timing, 8 << 20).await;
+        assert!(
+            answer.starts_with("Matrix([Points") && answer == expected,
+            "{text}: {answer:.200}"
+        );
+    }
+}
+
+async fn check_two_metrics_fit(text: &str) {
+    let mut data = pods(6000, |pod, _| pod);
+    data.iter_mut().step_by(2).for_each(|own| own.0 = own.0.with("__name__", "n"));
+    let (local, timing) = (store(&data, Layout::Flushed).await, Timing::range(0, 3_000_000, 5000));
+    let ask = |text| ask(&local, text, timing, 8 << 20);
+    assert!(ask("sum(count_over_time({zone!=''}[5m]))").await.starts_with("Matrix([Points"));
+    assert!(!ask(text).await.contains("--query-memory"), "known issue");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_sum_by_dropped_names_needs_no_memory_for_its_series() {
+    check_two_metrics_fit("sum by (__name__) (count_over_time({zone!=''}[5m]))").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_sum_of_a_subquery_of_two_metrics_needs_no_memory_for_its_series() {
+    check_two_metrics_fit("sum(max_over_time({zone!=''}[5m:5s]))").await;
+}
+
+#[tokio::test]
 async fn a_quantile_of_more_points_than_fit_is_exact() {
     let local = store(&pods(4000, |pod, at| (pod * 7919 + at * at) % 1009), Layout::Flushed).await;
     let timing = Timing::range(0, 3_000_000, 1000);
