@@ -235,6 +235,15 @@ fn memory_in_use(signal: Signal) -> Error {
     ))
 }
 
+/// Waiting may never help, but another node may have room, and a sender drops what gets a 413.
+fn too_large_now(signal: Signal) -> Error {
+    let signal = signal.as_str();
+    Error::Overloaded(format!(
+        "overloaded: this node's memory for {signal} requests is in use (--memory), and this one \
+         needs much of it: if that lasts, send smaller batches"
+    ))
+}
+
 impl Permit {
     pub fn tenant(&self) -> &Tenant {
         &self.flow.0
@@ -271,6 +280,8 @@ impl Permit {
         let is_large = wanted > budget_bytes / LARGE_FRACTION;
         if !self.is_large && *held.account(self) + bytes <= free * times {
             held.replace(self, 0, bytes);
+        } else if is_large && bytes as u64 > headroom.bytes() {
+            return Err(too_large_now(self.signal()));
         } else if bytes as u64 > headroom.bytes() || !(self.is_large || is_large && !held.has_large)
         {
             return Err(memory_in_use(self.signal()));

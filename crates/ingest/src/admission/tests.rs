@@ -47,6 +47,26 @@ fn one_large_request_at_a_time_gets_through_a_storm_if_the_process_has_room() {
     second.grow(19_000).unwrap();
 }
 
+#[test]
+fn a_large_request_that_finds_no_headroom_is_told_to_shrink() {
+    let admission = admission();
+    admission.headroom.set(100);
+    let refusal = |bytes| permit(&admission, "a", Signal::Metrics).grow(bytes).unwrap_err();
+    assert!(refusal(20_000).is_transient());
+    assert!(refusal(20_000).to_string().contains("smaller batches"));
+    assert!(!refusal(200).to_string().contains("smaller batches"));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_an_idle_node_takes_a_large_request_or_refuses_it_for_good() {
+    let admission = admission();
+    // The program and its series leave so much, however long a sender waits.
+    admission.headroom.set(15_000);
+    let outcome = permit(&admission, "a", Signal::Metrics).grow(20_000);
+    assert!(!outcome.is_err_and(|error| error.is_transient()), "known issue");
+}
+
 #[tokio::test(start_paused = true)]
 async fn flows_take_turns_at_the_cores_and_a_request_that_gets_none_is_refused() {
     let (admission, began, served) = (admission(), Instant::now(), Mutex::new(Vec::new()));
