@@ -9,7 +9,6 @@
 **Tried, and undone.** A hash of the names as sent went into the origin, as that of [bad bytes](bug-lines-merge-in-bytes-that-are-no-text.md) does. Both lines then counted.
 But it changes the origin of every line that has `_` in a metadata name, such as `trace_id`. A request of 100 such lines, sent to a node of 0.3.0 and resent through a new gateway,
 then counted 200 for good, where it counts 100 without the change: [an old writer knows no aliases](bug-rolling-upgrade-doubles-lines.md).
-New nodes have since learnt to find such copies, but old queriers would still double nearly every OTLP line that is resent during an upgrade.
 
 | Also weighed | Why not |
 | --- | --- |

@@ -32,4 +32,4 @@ parts byte by byte. The outside check's `access-log` probe now has a late line i
 
 **Cost.** A re-batched resend of such a log now doubles whole, where it doubled a second of each batch: 12,000 for 6,000 in the test, and
 6,350 before. [That cannot be had together](bug-rebatched-whole-seconds-double.md) with losing nothing. While old and new nodes run together, an old
-one knows no aliases, so [its answers](bug-rolling-upgrade-doubles-lines.md) can count a resend twice.
+writer or compactor knows no aliases, so a resend whose two copies came through different releases can still count twice.

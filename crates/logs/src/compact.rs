@@ -41,7 +41,7 @@ pub(crate) async fn compact(
 
 pub(crate) async fn sources_of(files: &Files, file: &FileMeta) -> Result<Vec<Arc<Source>>> {
     let summary = Summary::of(file).map_err(|error| files.blame(file, error))?;
-    Source::of_file(files, file, &summary.partitions, summary.repeats).await
+    Source::of_file(files, file, &summary.partitions).await
 }
 
 pub(crate) fn count_repeats(repeats: u64) {

@@ -12,9 +12,7 @@ use treering_core::{Result, budget::give_way};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
-    doubt,
     ordinal::Seen,
-    overlap::Among,
     piece::Piece,
     rows::{Columns, Rows},
 };
@@ -27,13 +25,12 @@ const BLOCKS_AT_ONCE: usize = 32;
 pub(crate) struct Crowd {
     /// In source order.
     members: Vec<Piece>,
-    among: Among,
     repeats: OnceCell<Vec<Vec<u32>>>,
 }
 
 impl Crowd {
-    pub fn new(members: Vec<Piece>, among: Among) -> Arc<Self> {
-        Arc::new(Self { members, among, repeats: OnceCell::new() })
+    pub fn new(members: Vec<Piece>) -> Arc<Self> {
+        Arc::new(Self { members, repeats: OnceCell::new() })
     }
 
     /// The rows of a member that an earlier one also has, rising.
@@ -45,9 +42,6 @@ impl Crowd {
         let runs = self.members.iter().flat_map(Piece::runs);
         let rounds = runs.map(|run| run.count as usize).sum::<usize>().div_ceil(ROUND_ROWS) as u64;
         let mut repeats = vec![Vec::new(); self.members.len()];
-        if self.among == Among::Siblings && !self.shows_aliases().await? {
-            return Ok(repeats);
-        }
         for round in 0..rounds {
             let is_due = |instant: u64| ((instant >> 32) * rounds) >> 32 == round;
             let mut all = Vec::new();
@@ -80,18 +74,6 @@ impl Crowd {
         }
         repeats.iter_mut().for_each(|rows| rows.sort_unstable());
         Ok(repeats)
-    }
-
-    async fn shows_aliases(&self) -> Result<bool> {
-        let mut found = false;
-        if self.members.iter().any(doubt::is_doubted) {
-            self.each_block(Columns::TIMES, |_, _, rows| {
-                found |= doubt::shows_aliases(rows);
-                Ok(())
-            })
-            .await?;
-        }
-        Ok(found)
     }
 
     async fn each_block(

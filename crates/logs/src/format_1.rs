@@ -8,7 +8,6 @@ use treering_core::{Extent, Result, Weigh, wire};
 
 use crate::{
     block::TEXT,
-    doubt::Repeats,
     index::{BlockEntry, Index, RunEntry, columns, decode_extents},
     rows::{Times, sum_steps},
     summary::{Partition, Summary},
@@ -31,7 +30,6 @@ pub(crate) fn summary(stored: &[u8]) -> Result<Summary> {
         partitions: vec![Partition { index, first_service, last_service }],
         index_memory_bytes: u64::from(index.length) * INDEX_EXPANSION,
         directory: None,
-        repeats: Repeats::None,
     })
 }
 

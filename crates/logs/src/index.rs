@@ -6,7 +6,7 @@ use std::{
     ops::Range,
     sync::{
         OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicU64, Ordering},
     },
 };
 
@@ -51,8 +51,6 @@ pub(crate) struct Derived {
     /// For each block, the rivals with which it was last found to share no entry. Requests that
     /// pass each other make many runs overlap, and few of them hold a repeat.
     pub cleared: Vec<AtomicU64>,
-    /// For each block, whether it has been found to have no origin with aliases.
-    pub plain: Vec<AtomicBool>,
     label_bytes: usize,
     signatures: OnceLock<Vec<u128>>,
 }
@@ -60,8 +58,8 @@ pub(crate) struct Derived {
 impl Default for Derived {
     fn default() -> Self {
         let (services, service_span, serial, cleared, label_bytes, signatures) = Default::default();
-        let (time, plain) = (TimeRange::EMPTY, Vec::new());
-        Self { services, service_span, time, serial, cleared, plain, label_bytes, signatures }
+        let time = TimeRange::EMPTY;
+        Self { services, service_span, time, serial, cleared, label_bytes, signatures }
     }
 }
 
@@ -145,7 +143,6 @@ impl Index {
             time: self.runs.iter().map(RunEntry::time).fold(TimeRange::EMPTY, TimeRange::hull),
             serial: SERIALS.fetch_add(1, Ordering::Relaxed),
             cleared: self.blocks.iter().map(|_| AtomicU64::new(0)).collect(),
-            plain: self.blocks.iter().map(|_| AtomicBool::new(false)).collect(),
             label_bytes: streams.iter().map(|stream| stream.labels.packed().len()).sum(),
             signatures: OnceLock::new(),
         };

@@ -5,7 +5,7 @@
 //! calls [`scan`], which reads both alike.
 //!
 //! An entry's identity is its tenant, stream, nanosecond, line, metadata and ordinal. No file holds
-//! an entry twice, unless 0.3.0 wrote it (`doubt`). Between files, and between files and unflushed data, `overlap` finds repeats
+//! an entry twice. Between files, and between files and unflushed data, `overlap` finds repeats
 //! for readers and for compaction alike.
 
 mod active;
@@ -17,7 +17,6 @@ mod catalog;
 mod chunk;
 mod compact;
 mod crowd;
-mod doubt;
 mod engine;
 mod entry;
 mod fine_clocks;

@@ -207,11 +207,6 @@ fn split(ordinal: u64) -> (Origin, u32) {
     (Origin(ordinal >> COUNT_BITS), (ordinal % (1 << COUNT_BITS)) as u32)
 }
 
-/// Whether a line can be a repeat of one with another origin. No ordinal that 0.3.0 gave is such.
-pub(crate) fn has_aliases(ordinal: u64) -> bool {
-    split(ordinal).0.aliases()[0].is_some()
-}
-
 impl<K: Hash + Eq> Seen<K> {
     pub fn is_empty(&self) -> bool {
         self.firsts.is_empty()

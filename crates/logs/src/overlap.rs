@@ -14,7 +14,6 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
     crowd::Crowd,
-    doubt::{self, Repeats},
     ordinal::Seen,
     piece::{Pick, Piece, Rival},
     rows::{Columns, Rows},
@@ -71,38 +70,11 @@ struct Suspect {
     pick: usize,
 }
 
-/// Which blocks are compared.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Among {
-    /// Those that were written apart.
-    Sources,
-    /// Those that a node of 0.3.0 wrote together. Only [aliases](crate::doubt) are left there.
-    Siblings,
-}
-
 /// Notes each piece's rivals, or its place in a crowd. The pieces are of one database, in source
 /// order, and numbered below `stream_count`.
 pub(crate) async fn find_rivals(pieces: &mut [Piece], stream_count: usize) {
-    let mut crowds = vec![(Among::Sources, pair_up(pieces, stream_count, Among::Sources).await)];
-    if pieces.iter().any(doubt::is_doubted) {
-        crowds.push((Among::Siblings, pair_up(pieces, stream_count, Among::Siblings).await));
-    }
-    for piece in pieces.iter_mut() {
-        if doubt::is_doubted(piece) {
-            piece.picks.iter_mut().for_each(|pick| pick.contested = true);
-        } else if !piece.rivals.is_empty()
-            && piece.cleared().load(Ordering::Relaxed) == fingerprint(&piece.rivals)
-        {
-            piece.acquit();
-        }
-    }
-    crowds.into_iter().for_each(|(among, crowded)| form_crowd(pieces, crowded, among));
-}
-
-/// Notes rivals. Returns the piece and pick of each run whose stream has too many.
-async fn pair_up(pieces: &mut [Piece], stream_count: usize, among: Among) -> Vec<(usize, usize)> {
     let mut crowded = Vec::new();
-    for runs in suspects(pieces, stream_count, among).await.chunk_by(|a, b| a.stream == b.stream) {
+    for runs in suspects(pieces, stream_count).await.chunk_by(|a, b| a.stream == b.stream) {
         give_way().await;
         let pairs = runs.iter().enumerate().flat_map(|(at, run)| {
             let later = runs[at + 1..].iter().take_while(|other| other.time.start < run.time.end);
@@ -112,11 +84,11 @@ async fn pair_up(pieces: &mut [Piece], stream_count: usize, among: Among) -> Vec
             crowded.extend(runs.iter().map(|run| (run.piece, run.pick)));
             continue;
         }
-        for mut pair in pairs.filter(|[a, b]| a.piece != b.piece) {
+        for mut pair in pairs {
             pair.sort_unstable_by_key(|run| run.piece);
             let [earlier, later] = pair;
             let theirs = &pieces[earlier.piece];
-            if theirs.source.is_sibling(&pieces[later.piece].source) == (among == Among::Siblings) {
+            if !theirs.source.is_sibling(&pieces[later.piece].source) {
                 let (source, block) = (theirs.source.clone(), theirs.block);
                 let (run, own) = (theirs.picks[earlier.pick].run, &mut pieces[later.piece]);
                 own.picks[later.pick].contested = true;
@@ -124,10 +96,13 @@ async fn pair_up(pieces: &mut [Piece], stream_count: usize, among: Among) -> Vec
             }
         }
     }
-    crowded
-}
 
-fn form_crowd(pieces: &mut [Piece], mut crowded: Vec<(usize, usize)>, among: Among) {
+    for piece in pieces.iter_mut().filter(|piece| !piece.rivals.is_empty()) {
+        if piece.cleared().load(Ordering::Relaxed) == fingerprint(&piece.rivals) {
+            piece.acquit();
+        }
+    }
+
     crowded.sort_unstable();
     let by_piece = || crowded.chunk_by(|a, b| a.0 == b.0);
     let members = by_piece().map(|runs| {
@@ -135,9 +110,9 @@ fn form_crowd(pieces: &mut [Piece], mut crowded: Vec<(usize, usize)>, among: Amo
         runs.iter().for_each(|&(_, pick)| piece.picks[pick].contested = true);
         Piece::new(&piece.source, piece.block, runs.iter().map(|run| piece.picks[run.1]).collect())
     });
-    let crowd = Crowd::new(members.collect(), among);
+    let crowd = Crowd::new(members.collect());
     for (member, runs) in by_piece().enumerate() {
-        pieces[runs[0].0].crowds.push((crowd.clone(), member));
+        pieces[runs[0].0].crowd = Some((crowd.clone(), member));
     }
 }
 
@@ -154,15 +129,10 @@ fn fingerprint(rivals: &[Rival]) -> u64 {
 }
 
 /// By stream and start. A stream that is sent in order has none, and costs no sorting.
-async fn suspects(pieces: &[Piece], stream_count: usize, among: Among) -> Vec<Suspect> {
-    let takes_part =
-        |piece: &Piece| among == Among::Sources || piece.source.repeats != Repeats::None;
-    let are_one = |a: &Piece, b: &Piece| {
-        among == Among::Sources && (a.shares_source(b) || a.source.is_sibling(&b.source))
-    };
+async fn suspects(pieces: &[Piece], stream_count: usize) -> Vec<Suspect> {
     let mut earlier = vec![TimeRange::EMPTY; stream_count];
     let mut shared = earlier.clone();
-    for own in pieces.chunk_by(are_one).filter(|own| takes_part(&own[0])) {
+    for own in pieces.chunk_by(|a, b| a.shares_source(b) || a.source.is_sibling(&b.source)) {
         give_way().await;
         let runs = own.iter().flat_map(|piece| {
             piece.picks.iter().map(|pick| (pick.stream as usize, piece.run(pick).time()))
@@ -173,7 +143,7 @@ async fn suspects(pieces: &[Piece], stream_count: usize, among: Among) -> Vec<Su
         runs.for_each(|(stream, time)| earlier[stream] = earlier[stream].hull(time));
     }
     let mut suspects = Vec::new();
-    for (at, piece) in pieces.iter().enumerate().filter(|(_, piece)| takes_part(piece)) {
+    for (at, piece) in pieces.iter().enumerate() {
         for (pick, own) in piece.picks.iter().enumerate() {
             let time = piece.run(own).time();
             if shared[own.stream as usize].overlaps(time) {
@@ -185,16 +155,10 @@ async fn suspects(pieces: &[Piece], stream_count: usize, among: Among) -> Vec<Su
     suspects
 }
 
-/// An open block, and those of its rows that an earlier block or row has, rising.
+/// An open block, and those of its rows that an earlier source has, rising.
 pub(crate) struct Opened {
     pub rows: Rows,
     pub repeats: Vec<u32>,
-}
-
-impl Opened {
-    fn add(&mut self, repeats: impl IntoIterator<Item = u32>) {
-        self.repeats = self.repeats.iter().copied().merge(repeats).dedup().collect();
-    }
 }
 
 /// Opens pieces of one source. Only those that nothing contests may have rounded times.
@@ -206,9 +170,8 @@ pub(crate) async fn open(pieces: &[&Piece], columns: Columns) -> Result<Vec<Open
 
     let mut contests = Vec::new();
     for (at, piece) in pieces.iter().enumerate() {
-        opened[at].repeats = doubt::repeats_within(piece, &opened[at].rows).await?;
-        for (crowd, member) in &piece.crowds {
-            opened[at].add(crowd.repeats_of(*member).await?.iter().copied());
+        if let Some((crowd, member)) = &piece.crowd {
+            opened[at].repeats = crowd.repeats_of(*member).await?.to_vec();
         }
         // One very late entry stretches a run over many others, none of which need be opened.
         let is_reached = |rival: &&Rival| {
@@ -230,11 +193,6 @@ pub(crate) async fn open(pieces: &[&Piece], columns: Columns) -> Result<Vec<Open
                 for contests in contests.chunk_by(|a, b| a.1 == b.1) {
                     let (rival, at) = contests[0];
                     let sides = [(&*first.source, &opened[at].rows), (&**source, theirs)];
-                    if source.is_sibling(&first.source)
-                        && !sides.iter().any(|(_, rows)| doubt::shows_aliases(rows))
-                    {
-                        continue;
-                    }
                     let ties = ties(sides, contests.iter().map(|contest| contest.0));
                     tied.extend((!ties[0].is_empty()).then_some((at, rival.block, ties)));
                 }
@@ -253,7 +211,8 @@ pub(crate) async fn open(pieces: &[&Piece], columns: Columns) -> Result<Vec<Open
                 for (at, block, ties) in tied {
                     let sides =
                         [(&*first.source, &own[&pieces[at].block]), (&**source, &theirs[&block])];
-                    opened[at].add(shared_rows(sides, ties)?);
+                    let (known, more) = (&mut opened[at].repeats, shared_rows(sides, ties)?);
+                    *known = known.iter().copied().merge(more).dedup().collect();
                     give_way().await;
                 }
             }

@@ -10,7 +10,6 @@ use treering_core::{Labels, Result, Tenant, budget::give_way};
 
 use crate::{
     block::{Draft, Finished, Room},
-    doubt::Repeats,
     entry::sort_and_deduplicate,
     index::IndexBuilder,
     part::{Body, Section, Service},
@@ -145,7 +144,7 @@ impl Packer {
             let blocks: usize = held.iter().map(Held::memory_bytes).sum();
             // Labels are counted where they are made.
             self.packed.memory_bytes += blocks + builder.index.own_bytes();
-            self.packed.sources.push(Source::in_memory(builder.index, held, Repeats::None));
+            self.packed.sources.push(Source::in_memory(builder.index, held));
         }
     }
 }

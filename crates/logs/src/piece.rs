@@ -12,8 +12,8 @@ pub(crate) struct Piece {
     /// In row order.
     pub picks: Vec<Pick>,
     pub rivals: Vec<Rival>,
-    /// The crowds that have some of its runs, and its number in each.
-    pub crowds: Vec<(Arc<Crowd>, usize)>,
+    /// The crowd that has some of its runs, and its number there.
+    pub crowd: Option<(Arc<Crowd>, usize)>,
 }
 
 #[derive(Clone, Copy)]
@@ -22,11 +22,11 @@ pub(crate) struct Pick {
     pub run: u32,
     /// The same for one stream in every source.
     pub stream: u32,
-    /// Whether it has a rival, is in a crowd, or is in a [doubted](crate::doubt) block.
+    /// Whether it has a rival or is in a crowd.
     pub contested: bool,
 }
 
-/// A run in an earlier block, of the same stream as one of a piece's own, at overlapping times.
+/// A run in an earlier source, of the same stream as one of a piece's own, at overlapping times.
 pub(crate) struct Rival {
     pub source: Arc<Source>,
     pub block: usize,
@@ -36,7 +36,7 @@ pub(crate) struct Rival {
 
 impl Piece {
     pub fn new(source: &Arc<Source>, block: usize, picks: Vec<Pick>) -> Self {
-        Self { source: source.clone(), block, picks, rivals: Vec::new(), crowds: Vec::new() }
+        Self { source: source.clone(), block, picks, rivals: Vec::new(), crowd: None }
     }
 
     pub fn cleared(&self) -> &AtomicU64 {
@@ -45,7 +45,7 @@ impl Piece {
 
     /// It is known to hold no repeat.
     pub fn acquit(&mut self) {
-        (self.rivals, self.crowds) = Default::default();
+        (self.rivals, self.crowd) = Default::default();
         self.picks.iter_mut().for_each(|pick| pick.contested = false);
     }
 

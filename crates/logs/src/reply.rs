@@ -6,7 +6,6 @@ use bytes::Bytes;
 use treering_core::{Charge, Query, Result, Selection, wire};
 
 use crate::{
-    doubt::{MARK, Repeats},
     head::Head,
     index::{Index, IndexBuilder},
     piece::Piece,
@@ -35,12 +34,11 @@ pub(crate) async fn encode(head: Head, selection: &Selection, query: &Query) -> 
         }
         sent.push((index.index, held));
     }
-    Ok(if sent.is_empty() { Bytes::new() } else { wire::encode(&(sent, MARK)) })
+    Ok(if sent.is_empty() { Bytes::new() } else { wire::encode(&sent) })
 }
 
 pub(crate) fn decode(reply: &[u8]) -> Result<Vec<Arc<Source>>> {
-    let (sent, rest): (Vec<(Index, Vec<Held>)>, _) =
-        if reply.is_empty() { Default::default() } else { wire::take(reply)? };
-    let source = |(index, held)| Source::in_memory(index, held, Repeats::by_mark(rest));
-    Ok(sent.into_iter().map(source).collect())
+    let sent: Vec<(Index, Vec<Held>)> =
+        if reply.is_empty() { Vec::new() } else { wire::decode(reply)? };
+    Ok(sent.into_iter().map(|(index, held)| Source::in_memory(index, held)).collect())
 }

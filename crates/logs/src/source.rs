@@ -9,7 +9,6 @@ use treering_core::{Error, Extent, FileMeta, Files, Result, budget::give_way};
 
 use crate::{
     block::{COLUMNS, LEVELS, TEXT, TIMES},
-    doubt::Repeats,
     format_1,
     index::{Index, RunEntry},
     levels::Levels,
@@ -18,10 +17,9 @@ use crate::{
     summary::Partition,
 };
 
-/// Blocks that were written together.
+/// Blocks that hold no entry twice.
 pub(crate) struct Source {
     pub index: Arc<Index>,
-    pub repeats: Repeats,
     home: Home,
 }
 
@@ -85,23 +83,21 @@ impl Source {
         files: &Files,
         file: &FileMeta,
         partitions: &[Partition],
-        repeats: Repeats,
     ) -> Result<Vec<Arc<Self>>> {
         let extents: Vec<_> = partitions.iter().map(|partition| partition.index).collect();
         let decode = if file.kind == format_1::KIND { format_1::index } else { Index::decode };
         let indexes = files.decoded_many(file, &extents, |_, stored| decode(&stored)).await?;
         let file = Arc::new(file.clone());
-        let source = |index| {
-            Arc::new(Self { index, repeats, home: Home::File(files.clone(), file.clone()) })
-        };
+        let source =
+            |index| Arc::new(Self { index, home: Home::File(files.clone(), file.clone()) });
         Ok(indexes.into_iter().map(source).collect())
     }
 
-    pub fn in_memory(index: Index, blocks: Vec<Held>, repeats: Repeats) -> Arc<Self> {
-        Arc::new(Self { index: Arc::new(index.for_readers()), repeats, home: Home::Memory(blocks) })
+    pub fn in_memory(index: Index, blocks: Vec<Held>) -> Arc<Self> {
+        Arc::new(Self { index: Arc::new(index.for_readers()), home: Home::Memory(blocks) })
     }
 
-    /// Whether the two were written together, and so share no entry that their writer could see.
+    /// Whether the two are known to share no entry, having been written together.
     pub fn is_sibling(&self, other: &Self) -> bool {
         match (&self.home, &other.home) {
             (Home::File(_, own), Home::File(_, other)) => own.stem() == other.stem(),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use treering_columns::Filter;
 use treering_core::{Error, Extent, FileMeta, Result, Weigh, wire};
 
-use crate::{doubt::Repeats, format_1, index::Index, stream::label_key};
+use crate::{format_1, index::Index, stream::label_key};
 
 /// The [`FileMeta::kind`] of this layout.
 pub(crate) const KIND: u8 = 2;
@@ -22,9 +22,6 @@ pub(crate) struct Summary {
     pub index_memory_bytes: u64,
     /// Only the last file of a flush or compaction has one.
     pub directory: Option<Extent>,
-    /// It follows the rest, where a node of 0.3.0 does not look.
-    #[serde(skip)]
-    pub repeats: Repeats,
 }
 
 /// The index of some blocks in a row.
@@ -38,10 +35,7 @@ pub(crate) struct Partition {
 impl Summary {
     pub fn of(file: &FileMeta) -> Result<Self> {
         match file.kind {
-            KIND => {
-                let (summary, rest) = wire::take(&file.summary)?;
-                Ok(Self { repeats: Repeats::by_mark(rest), ..summary })
-            }
+            KIND => wire::decode(&file.summary),
             format_1::KIND => format_1::summary(&file.summary),
             kind => Err(Error::Newer(format!("kind {kind}"))),
         }

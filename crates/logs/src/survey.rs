@@ -97,8 +97,7 @@ impl Survey {
             let (search, query) = (self.search.clone(), self.query.clone());
             let partitions: Vec<_> = partitions.iter().map(|&at| summary.partitions[at]).collect();
             budget::spawn(async move {
-                let file = &list[place.position];
-                let sources = Source::of_file(&files, file, &partitions, summary.repeats).await?;
+                let sources = Source::of_file(&files, &list[place.position], &partitions).await?;
                 let pieces = search.pieces_of(&sources, time).await?;
                 let blocks: usize = sources.iter().map(|source| source.index.blocks.len()).sum();
                 query.record(|stats| stats.blocks_pruned += (blocks - pieces.len()) as u64);

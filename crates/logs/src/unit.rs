@@ -99,7 +99,7 @@ impl Unit {
     }
 
     /// Compares the times of contested blocks, so that those without a repeat can be tallied.
-    pub async fn settle_contests(&mut self) -> Result<()> {
+    pub(crate) async fn settle_contests(&mut self) -> Result<()> {
         let mut contested: Vec<_> =
             self.pieces.iter_mut().filter(|own| own.is_contested()).collect();
         let opened =

@@ -16,7 +16,6 @@ use treering_core::{
 
 use crate::{
     block::{Draft, Encoded, Finished, Room, TEXT},
-    doubt::{MARK, Repeats},
     index::IndexBuilder,
     part::Service,
     summary::{Directory, KIND, Partition, Summary},
@@ -153,8 +152,6 @@ impl<'a> SegmentWriter<'a> {
         self.directory.push((id, filters));
         let directory = is_last.then(|| bytes.push(&Directory::encode(&self.directory)));
         let index_memory_bytes = indexes.iter().map(|index| index.weight_bytes() as u64).sum();
-        let summary =
-            Summary { id, partitions, index_memory_bytes, directory, repeats: Repeats::None };
         let runs = indexes.iter().flat_map(|index| &index.runs);
         let meta = FileMeta {
             kind: KIND,
@@ -164,7 +161,7 @@ impl<'a> SegmentWriter<'a> {
                 .map(|index| index.derived.time)
                 .fold(TimeRange::EMPTY, TimeRange::hull),
             records: runs.map(|run| u64::from(run.count)).sum(),
-            summary: wire::encode(&(summary, MARK)),
+            summary: wire::encode(&Summary { id, partitions, index_memory_bytes, directory }),
             ..self.meta.clone()
         };
         drop(indexes);

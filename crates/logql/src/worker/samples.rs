@@ -226,10 +226,6 @@ impl Plan {
         let mut scratch = Scratch { group: String::with_capacity(64), ..Scratch::default() };
         scratch.room_bytes = self.unit_room_bytes;
         let mut counter = Counter::new(&self.query, self.windows, unit.time());
-        if self.by_labels && self.measure != Measure::One && !self.pipeline.tests_line() {
-            // Without a tally, the sizes of lines take their text.
-            unit.settle_contests().await?;
-        }
         unit.take_tallies(|tally| self.take_tally(tally, &mut counter));
         for block in unit.read().await? {
             let block = block?;

@@ -117,8 +117,6 @@ impl Engine for Format2Compactor {
             let written = self.0.compact(&alone, files, out).await?;
             run.extend(written.into_iter().map(|file| FileMeta { level, sequence, ..file }));
         }
-        // It writes no mark after a summary.
-        run.iter_mut().for_each(|file| file.summary.truncate(file.summary.len() - 1));
         Ok(run)
     }
 
