@@ -34,7 +34,7 @@ Further PUTs could narrow it a little more, but GCS and R2 take one write a seco
 | --- | --- |
 | A note after each slot, before its acknowledgment | Built and undone: see below |
 | A note beside each slot | It may land without its slot, so ordinary crashes would make false gaps |
-| A full copy beside each slot | Closes it for one lost object. Doubles the PUTs and every byte uploaded, on links that an incident already fills |
+| A full copy beside each slot | Would close it for one lost object. Its writing was built and undone: see below |
 | An empty slot once the log is idle | Says nothing if two slots or the folder go |
 | Heartbeats carry the end into the map | No request, but a new layout of the map, which would stop a rolling upgrade, and the same window |
 
@@ -56,3 +56,18 @@ It was undone, because seven of the simulation's tests of waits, requests and le
 
 Notes that overlap would do better under faults, but no form of it can keep both the wait and the count. An acknowledgment takes a tick and two PUTs of up to 200 ms, so 500 ms leave a tick of 100,
 and that is 20 PUTs a second where 7.3 are promised. It would also need an object for each note on GCS and R2.
+
+## A copy beside each slot
+
+A copy that lands without its slot can stand in for it, so it makes no false gap, and its PUT adds no round trip. Only its writing was built, to learn the least that it costs. Three tests of the simulation then failed.
+
+| In the simulation | Without | With | Allowed |
+| --- | --- | --- | --- |
+| Acknowledgment p99, with 48 ranges on 3 writers | 461 ms | 466 ms | 500 |
+| PUTs and LISTs a second for each of them | 4.5 | 8.1 | 6 |
+| The same with late data in 480 databases | 5.5 | 9.2 | 8 |
+| A store that takes a third of the PUTs: bytes uploaded, against the usual | 1.88 times | 3.48 times | 2 |
+| And its p99 | 3.9 s | 36 s | 10 |
+
+Any fix must store two objects for each acknowledgment, and a tick of over 300 ms misses the 500. So none makes under 6.7 PUTs a second. Other nodes could remember the end instead,
+but while any runs, an heir reads the log within seconds. The loss comes when all are down.
