@@ -13,6 +13,9 @@ so one pod's value showed under another's name. If they sent in one millisecond 
 **Fix, for `info()`.** A series that has `instance` and `otel_resource_id` takes the `target_info` with its `job` and that id, and no other. Other info metrics still go by `job` and `instance`.
 Nothing stored changes, so it holds for the series of 0.3.0 too, and no resend is affected. `info_adds_the_labels_of_a_series_own_resource_whatever_its_instance` failed before.
 
+**A regression,** found by an outside test of that fix. A service with a fixed `service.instance.id` restarted with a new version. Five minutes later its old resource had no `target_info`, so `info(increase(x[1h]), {…})` gave 1,050 of 6,000.
+Where its own has ended, a series now goes by `job` and `instance` again, as in Prometheus. `info_gives_a_resource_that_has_ended_the_labels_of_its_instance` failed before.
+
 **Cost.** `info()` of such series reads `target_info` twice.
 
 **An attempt for the join, not kept.** A second `target_info` was stored under the point's `instance`. To try it, those series were sent to a real node by remote write.

@@ -1,7 +1,7 @@
 //! `info`, which adds the labels of info series with the same `instance` and `job`.
 //!
 //! An OTLP point may have an `instance` of its own, and resources may share one. So a series that
-//! names its resource takes that resource's `target_info`, and no other's.
+//! names its resource takes that resource's `target_info`, and no other's while that goes on.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -46,27 +46,33 @@ impl Engine<'_> {
             if is_info { results.push(series) } else { bases.push(series) }
         }
 
-        let mut matchers = Vec::from_iter(names.iter().chain(&wanted).cloned());
+        let matchers = Vec::from_iter(names.iter().chain(&wanted).cloned());
         let ends = self.first_selector_times(&arguments[0], frame.grid).unwrap_or(frame.grid);
         let all = Vec::from_iter(&bases);
         let infos = self.info_series(&all, IDENTIFYING_LABELS, &matchers, ends).await?;
-        matchers.push(Matcher::equal(METRIC_NAME, TARGET_INFO));
+        // One that is not wanted still keeps the others away.
+        names.push(Matcher::equal(METRIC_NAME, TARGET_INFO));
         let of_resources = Vec::from_iter(bases.iter().filter(|base| has_resource(base)));
-        let resources = self.info_series(&of_resources, RESOURCE_LABELS, &matchers, ends).await?;
+        let resources = self.info_series(&of_resources, RESOURCE_LABELS, &names, ends).await?;
         let mut by_identity = Index::new(IDENTIFYING_LABELS, &infos);
         let mut by_resource = Index::new(RESOURCE_LABELS, &resources);
         let optional = wanted.iter().all(|matcher| matcher.matches(""));
         let mut pacer = Pacer::default();
         for base in bases {
-            let mut candidates = by_identity.matches(&base).to_vec();
-            if has_resource(&base) {
-                candidates.retain(|info| metric_name(&info.labels.iter()) != TARGET_INFO);
-                candidates.extend(by_resource.matches(&base));
+            let of_identity = by_identity.matches(&base);
+            let own = if has_resource(&base) { by_resource.matches(&base) } else { &[] };
+            let mut with_own = of_identity.to_vec();
+            with_own.retain(|info| metric_name(&info.labels.iter()) != TARGET_INFO);
+            for &info in own {
+                with_own
+                    .extend(tests.all_match(&wanted, &info.labels.iter()).await.then_some(info));
             }
             let mut last_sources = None;
             for step in (0..frame.grid.len).filter(|&step| base.values.has(step)) {
-                pacer.series(candidates.len()).await;
-                let sources = newest_of_each_metric(&candidates, step)?;
+                pacer.series(of_identity.len() + own.len()).await;
+                let has_own = own.iter().any(|info| info.values.has(step));
+                let candidates = if has_own { &with_own } else { of_identity };
+                let sources = newest_of_each_metric(candidates, step)?;
                 if sources.is_empty() && !optional {
                     continue;
                 }

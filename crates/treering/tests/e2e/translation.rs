@@ -368,6 +368,27 @@ fn info_adds_the_labels_of_a_series_own_resource_whatever_its_instance() {
 }
 
 #[test]
+fn info_gives_a_resource_that_has_ended_the_labels_of_its_instance() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, now) = (cluster.url(0), now_millis());
+    for (version, millis, value) in [("1", now - 600_000, 10), ("2", now, 1)] {
+        let pairs = [
+            ("service.name", "shop"),
+            ("service.instance.id", "i"),
+            ("version", version),
+            ("zone", "eu"),
+        ];
+        export(
+            url,
+            json!([resource(&pairs, json!([gauge("keys", millis, &[(json!([]), value)])]))]),
+        );
+    }
+    let sum =
+        |at| only_value(&promql(url, r#"sum(info(last_over_time(keys[1h]), {zone="eu"}))"#, at));
+    assert_eq!([now - 600_000, now].map(sum), [10.0, 11.0]);
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_a_point_with_an_instance_of_its_own_joins_target_info() {
     let cluster = Cluster::start(1, &[]);
