@@ -43,8 +43,10 @@ stores it before it answers, and moves the mark. Nothing is woken, and no span i
 
 **Test.** `fixture::traces_are_found_although_the_release_before_gave_up_their_index` starts on a bucket that d01889f left so, in a dormant and a live database. Both that release and the code before this found 48 of its 80 traces.
 
-**Cost.** 0.3.0 left the same mark when it gave up any other object of spans, restored a manifest from its spare, or replayed spans of format 1. Look-ups in such a database also ask each
+**Cost.** 0.3.0 left the same mark when it gave up any other object of spans, or restored a manifest from its spare. Look-ups in such a database also ask each
 segment that it had at the upgrade, until those expire. While a node of 0.3.0 owns the database, look-ups are as short as before, and once it has the tombstone that node cannot merge its indexes.
+
+[A lost segment then fails new traces too](bug-old-mark-spreads-lost-file.md).
 
 **Still open,** by a reading: 0.3.0 marked nothing when an index expired. If that was not the oldest, and the retention is then raised over spans that a later segment has kept, those take the command.
 `known_issue_a_segment_whose_later_index_left_no_tombstone_is_found` is expected to fail.

@@ -78,10 +78,13 @@ impl Changes {
         later.find(|own| own.1 < removal).map_or(Timestamp::MAX, |own| own.0)
     }
 
-    /// Whether 0.3.0 has marked all times, as it did when it gave up a file.
+    /// Whether 0.3.0 has marked all times, as it did twice when it gave up a file. Its replay of
+    /// a log of format 1 did so once, before any other mark.
     pub fn has_old_repair(&self) -> bool {
         let last = self.stretches.iter().rfind(|(start, _)| *start < Timestamp::MAX);
-        self.stretches.first().is_some_and(|(start, _)| *start == Timestamp::MIN)
+        self.stretches
+            .first()
+            .is_some_and(|(start, own)| *start == Timestamp::MIN && own.writes > 1)
             && last.is_some_and(|last| last.1 > Revision::default())
     }
 
@@ -175,9 +178,12 @@ mod tests {
 
     #[test]
     fn a_repair_by_the_release_before_shows_until_it_is_forgotten_and_a_later_one_never() {
-        let old = Revision { token: 1, writes: 1 };
-        let stretches = vec![(Timestamp::MIN, old), (Timestamp::MAX, Revision::default())];
-        let mut changes = Changes { stretches, marked: old, visible: old };
+        let [replayed, mut changes] = [1, 2].map(|writes| {
+            let old = Revision { token: 1, writes };
+            let stretches = vec![(Timestamp::MIN, old), (Timestamp::MAX, Revision::default())];
+            Changes { stretches, marked: old, visible: old }
+        });
+        assert!(!replayed.has_old_repair());
         for is_old in [true, false] {
             let removal = write(&mut changes, 2, TimeRange::ALL);
             for now in 0..1000 {

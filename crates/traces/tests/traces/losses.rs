@@ -328,6 +328,19 @@ async fn one_tombstone_stands_for_any_later_indexes_that_left_none() {
     }
 }
 
+/// A manifest that d01889f restored from its spare gets this tombstone too.
+#[tokio::test]
+#[should_panic(expected = "a new trace needs the lost segment")]
+async fn known_issue_a_needless_tombstone_lets_a_lost_segment_fail_no_new_trace() {
+    let mut database = Database::default();
+    database.flush(0..100).await;
+    database.compact(None).await;
+    database.list.extend(database.engine.tombstone_of_any(&database.list));
+    database.lose(&database.of_kind(SEGMENT)[0]).await;
+    database.flush(100..200).await;
+    assert_eq!(database.found(100..200).await, Ok(100), "a new trace needs the lost segment");
+}
+
 #[tokio::test]
 async fn fsck_names_a_segment_that_was_merged_since_unless_what_no_index_has_is_expired() {
     let mut database = without_later_indexes().await;
