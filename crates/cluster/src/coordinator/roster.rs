@@ -9,7 +9,7 @@ use std::{
 
 use treering_core::{DatabaseId, Timestamp};
 
-use super::{drains::Drains, loads::Loads, wakes::Sleepers};
+use super::{drains::Drains, loads::Loads, time::MemberTimes, wakes::Sleepers};
 use crate::{
     Cordon, Lease, Map, Member, MemberId, SettingsChange, Token,
     protocol::{
@@ -295,14 +295,15 @@ impl Roster {
         demands.get(demands.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
     }
 
-    /// A time that most members' clocks have reached, if most have been heard.
-    pub fn majority_time(&self, map: &Map, now: Duration) -> Option<Timestamp> {
+    /// What the clocks of most members have reached, and of half, if most have been heard.
+    pub fn member_times(&self, map: &Map, now: Duration) -> Option<MemberTimes> {
         let peers = map.members.keys().filter_map(|id| self.peers.get(id));
         let wall =
             |peer: &Peer| peer.last.wall.plus_nanos(nanos(now.saturating_sub(peer.heard_at)));
         let mut times: Vec<_> = peers.map(wall).collect();
-        times.sort_unstable();
-        times.into_iter().rev().nth(map.members.len() / 2)
+        times.sort_unstable_by(|a, b| b.cmp(a));
+        let most = *times.get(map.members.len() / 2)?;
+        Some(MemberTimes { most, half: times[(map.members.len() - 1) / 2] })
     }
 
     /// How far ahead of `time` senders' records have lately been.

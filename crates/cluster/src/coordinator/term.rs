@@ -194,7 +194,7 @@ impl Coordinator {
             let clocks = time::Clocks {
                 elapsed: now - std::mem::replace(&mut term.stepped_at, now),
                 store,
-                members: roster.majority_time(&map, now),
+                members: roster.member_times(&map, now),
                 senders_lead: roster.senders_lead(map.time.max(store), now),
                 delete_before,
                 kept_for,

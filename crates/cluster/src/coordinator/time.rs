@@ -13,7 +13,7 @@ use crate::{
 
 /// The store's clock is followed while it stays this close to what elapsed time predicts.
 pub(super) const TRUSTED_DRIFT: Duration = Duration::from_secs(60);
-/// How far a jump may go past the clocks of most members.
+/// How far a jump may go past the clocks of half of the members, which with the store's are most.
 const MEMBER_SKEW: Duration = Duration::from_secs(120);
 
 /// The horizon stays this far ahead, unless a sender's clock is faster: enough to introduce every
@@ -23,13 +23,19 @@ pub(super) const USUAL_LEAD: Duration = Duration::from_secs(120);
 const YOUNG_LEAD: Duration = Duration::from_secs(30);
 const YOUNG_FOR: Duration = Duration::from_secs(600);
 
+/// What the clocks of so many members have reached.
+#[derive(Clone, Copy)]
+pub(super) struct MemberTimes {
+    pub most: Timestamp,
+    pub half: Timestamp,
+}
+
 #[derive(Default)]
 pub(super) struct Clocks {
     /// On the coordinator's monotonic clock, since it last wrote the map.
     pub elapsed: Duration,
     pub store: Timestamp,
-    /// What most members' clocks have reached.
-    pub members: Option<Timestamp>,
+    pub members: Option<MemberTimes>,
     /// How far ahead records have lately been.
     pub senders_lead: Duration,
     /// Where an operator wants the floor, by a clock of their own.
@@ -76,7 +82,7 @@ pub(super) fn advance(map: &mut Map, clocks: Clocks, spared: Option<&Map>) {
         clocks;
     let (is_first, unspared_from) = (!map.is_founded(), unspared_from(map, spared));
     let expected = map.time.plus_nanos(nanos(elapsed));
-    let agreed = members.map(|members| store.min(members.plus_nanos(nanos(MEMBER_SKEW))));
+    let agreed = members.map(|members| store.min(members.half.plus_nanos(nanos(MEMBER_SKEW))));
     map.time = match agreed {
         _ if store.0.abs_diff(expected.0) <= nanos(TRUSTED_DRIFT) as u64 => store.max(map.time),
         Some(agreed) => agreed.max(expected),
@@ -94,7 +100,7 @@ pub(super) fn advance(map: &mut Map, clocks: Clocks, spared: Option<&Map>) {
     let wanted = step_after(map.time.plus_nanos(nanos(lead)));
     map.horizon = map.horizon.max(wanted.min(unspared_from.unwrap_or(wanted)));
 
-    let retention = nanos(map.retention);
+    let (retention, members) = (nanos(map.retention), members.map(|members| members.most));
     let is_store_ahead = store > map.time.plus_nanos(nanos(TRUSTED_DRIFT));
     let reached = members.filter(|_| is_store_ahead).unwrap_or(store).min(map.time);
     let wanted = reached.plus_nanos(-retention);
@@ -136,10 +142,15 @@ mod tests {
     /// The time, horizon and floor, in seconds from `NOW`, a second after a map was right.
     fn after_a_second(store: i64, members: Option<i64>) -> [i64; 3] {
         let at = |seconds| Timestamp::from_secs(NOW + seconds);
+        let all_at = |seconds| MemberTimes { most: at(seconds), half: at(seconds) };
         let mut map = Map::empty(0, [0; 32]);
-        advance(&mut map, Clocks { store: at(0), members: Some(at(0)), ..Clocks::default() }, None);
+        advance(
+            &mut map,
+            Clocks { store: at(0), members: Some(all_at(0)), ..Clocks::default() },
+            None,
+        );
         map.young_until = Timestamp::MIN;
-        let (elapsed, store, members) = (Duration::from_secs(1), at(store), members.map(at));
+        let (elapsed, store, members) = (Duration::from_secs(1), at(store), members.map(all_at));
         advance(&mut map, Clocks { elapsed, store, members, ..Clocks::default() }, None);
         [map.time, map.horizon, map.floor].map(|time| time.millis() / 1000 - NOW)
     }

@@ -426,3 +426,21 @@ fn a_garbled_request_is_answered_without_a_panic() {
         }
     });
 }
+
+#[test]
+fn a_slow_clock_on_one_of_two_nodes_stops_no_writes_after_a_stop() {
+    for (seed, slow_by) in (0..).zip([600, 600, 86_400 * 365, 86_400 * 365]) {
+        simulate(async {
+            let cluster = Cluster::start(seed, 2, Config::new("")).await;
+            let (world, slow) = (&cluster.world, seed as usize % 2);
+            *world.hosts()[slow].skew_nanos.lock() = -slow_by * 1_000_000_000;
+            cluster.send_now(Signal::Logs, 1).await;
+            world.hosts().iter().for_each(|host| host.kill());
+            sleep(seconds(1000)).await;
+            (0..2).for_each(|machine| _ = world.boot(machine));
+            let write = tokio::time::timeout(seconds(15), cluster.send_now(Signal::Logs, 1));
+            write.await.expect("a current record is taken");
+            assert_eq!(cluster.audit(slow).await, 10);
+        });
+    }
+}
