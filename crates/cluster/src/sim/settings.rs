@@ -391,6 +391,34 @@ fn a_command_outlasts_the_death_of_the_coordinator() {
 }
 
 #[test]
+fn and_one_that_follows_a_change_of_leases() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let cluster = Cluster::start(seed, 4, Config::new("")).await;
+            let world = &cluster.world;
+            let (coordinator, given_at) =
+                (world.coordinator().unwrap(), cluster.other_than_coordinator());
+            let is_third = |at: &usize| ![coordinator.machine, given_at.machine].contains(at);
+            let third = (0..4).find(is_third).unwrap();
+            let (node, changed) = (given_at.node().unwrap(), world.store.map().unwrap().changed);
+            world.hosts()[third].kill();
+            sleep(seconds(1)).await;
+            // The commands are still on their way when the leases have moved.
+            world.cuts.lock().insert((given_at.machine, coordinator.machine));
+            let kill = async {
+                while world.store.map().unwrap().changed == changed {
+                    sleep(Duration::from_millis(10)).await;
+                }
+                coordinator.kill();
+            };
+            let (longer, more) = (retention(40 * DAY, None), Scaling::Fixed(7));
+            let (set, scaled, ()) = futures::join!(node.configure(longer), node.scale(more), kill);
+            assert_eq!((set.unwrap().retention, scaled.unwrap().scaling), (40 * DAY, more));
+        });
+    }
+}
+
+#[test]
 fn a_command_deletes_nothing_early_on_the_operators_or_the_stores_wrong_clock() {
     for (operator_days, store_days) in [(365, 0), (0, 365), (365, 365)] {
         simulate(async {
