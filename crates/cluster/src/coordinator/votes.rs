@@ -86,7 +86,12 @@ pub(super) fn count(map: &mut Map, roster: &mut Roster, addresses: &mut Addresse
 /// They may be too few to put it in force. But they may be right, and a deletion cannot be undone.
 pub(super) fn unheeded_retention(map: &Map, roster: &Roster) -> Duration {
     let voters = map.members.iter().filter(|(_, member)| member.roles.coordinator);
-    let flags = voters.filter_map(|(id, _)| Some(roster.peers.get(id)?.last.flags.retention));
+    let mut voters = Vec::from_iter(voters.filter_map(|(id, _)| roster.peers.get(id)));
+    if voters.is_empty() {
+        // The last one still writes the map by which it leaves.
+        voters.extend(map.coordinator.and_then(|own| roster.peers.get(&own.member)));
+    }
+    let flags = voters.iter().map(|peer| peer.last.flags.retention);
     let is_unheeded = |&flag: &Duration| Some(flag) != map.votes.carried.retention;
     let mut flags = Vec::from_iter(flags.map(|flag| flag.filter(is_unheeded).unwrap_or_default()));
     flags.sort_unstable();

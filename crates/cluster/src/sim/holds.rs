@@ -54,6 +54,21 @@ fn records_that_most_running_nodes_would_keep_are_hidden_and_refused_but_not_del
 }
 
 #[test]
+fn nor_by_the_last_map_of_a_node_that_stops() {
+    simulate(async {
+        let cluster = Cluster::with_an_unheeded_flag().await;
+        let (world, floor) = (&cluster.world, || cluster.world.store.map().unwrap().floor);
+        sleep(seconds(30)).await;
+        let (held, node) = (floor(), cluster.node(1));
+        world.hosts()[1].run(async move { node.shutdown().await }).await;
+        assert!(world.store.map().unwrap().members.is_empty());
+        world.boot_with(1, hurried(DAY));
+        sleep(seconds(30)).await;
+        assert_eq!(floor(), held);
+    });
+}
+
+#[test]
 fn until_a_command_deletes_them_or_those_nodes_are_no_longer_most() {
     for is_commanded in [false, true] {
         simulate(async {
