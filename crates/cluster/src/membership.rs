@@ -34,6 +34,8 @@ struct State {
     is_gone: bool,
     wake: BTreeSet<DatabaseId>,
     waiting_record: Option<Timestamp>,
+    /// The last coordinator that has answered.
+    answered_by: Option<Lease>,
     /// The coordinator that the next three are about.
     coordinator: Option<Lease>,
     /// When the first heartbeat was sent that has had no reply.
@@ -128,6 +130,12 @@ impl Membership {
         (now.saturating_sub(since.unwrap_or(now)), state.lapses.patience(now))
     }
 
+    /// Whether the coordinator on the map has ever answered in this term.
+    pub fn has_been_answered(&self) -> bool {
+        let coordinator = self.cx.view.map().coordinator;
+        self.state.lock().answered_by == coordinator
+    }
+
     /// What this node would say now, with no request in it.
     pub fn describe(&self) -> Heartbeat {
         let (cx, config) = (&self.cx, &self.cx.config);
@@ -192,7 +200,9 @@ impl Membership {
                 let beat = self.clone().beat(coordinator, address.to_owned(), heartbeat);
                 cx.spawn(Lane::Control, beat);
             }
-            if map.coordinator.is_none() {
+            // A candidate must know when a coordinator that has just fallen silent last wrote.
+            if map.coordinator.is_none() || (HEARTBEAT_EVERY / 2..LEASE).contains(&self.silence().0)
+            {
                 cx.view.poll_soon();
             }
             sleep_until(started + HEARTBEAT_GAP).await;
@@ -226,6 +236,7 @@ impl Membership {
         let renewal = read_leases.request.and_then(renew);
         let mut state = self.state.lock();
         if state.coordinator == Some(coordinator) {
+            state.answered_by = Some(coordinator);
             // A new deputy's first renewal is awaited.
             if std::mem::replace(&mut state.renewal, renewal).is_none() && renewal.is_some() {
                 self.writer.news.notify_one();

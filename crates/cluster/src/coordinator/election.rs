@@ -174,11 +174,11 @@ impl Coordinator {
             // It last answered up to a heartbeat before the first that it did not.
             let silent_since = cx.now().saturating_sub(silence + HEARTBEAT_EVERY);
             let incumbent = first.coordinator.map(|lease| lease.member);
-            // An outsider counts the coordinator too, so that two equal sides do not take turns.
+            // An outsider counts the coordinator too, so that two equal sides do not take turns. So
+            // does a member that it has never answered, which a cut of one direction lets back in.
+            let is_estranged = rank >= OUTSIDER || !self.membership.has_been_answered();
             let rest = seen.map.members.keys().filter(|&&id| {
-                id != cx.id
-                    && !supporters.contains(&id)
-                    && (Some(id) != incumbent || rank >= OUTSIDER)
+                id != cx.id && !supporters.contains(&id) && (Some(id) != incumbent || is_estranged)
             });
             let is_majority = 1 + supporters.len() > rest.count();
             let lost_at = silent_since + patience;
@@ -209,6 +209,8 @@ impl Coordinator {
                     // A deputy that has just started then spares its grants a whole wait.
                     cx.sleep_until(cx.view.settled_from()).await;
                 }
+                // It may have run on, and written the map after its last answer.
+                cx.sleep_until(seen.unchanged_since + MAP_WRITE_GAP).await;
                 let is_silent = self.membership.silence().0 >= silence;
                 return is_silent.then_some((seen, roster));
             }

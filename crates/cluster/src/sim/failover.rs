@@ -10,7 +10,9 @@ use super::{
     simulate,
     world::{Host, World},
 };
-use crate::{Config, Cordon, DEFAULT_RANGES_PER_WRITER, Lease, Roles, Scaling};
+use crate::{
+    Config, Cordon, DEFAULT_RANGES_PER_WRITER, Lease, Roles, Scaling, protocol::timers::GRANT_WAIT,
+};
 
 const FAILOVER: Duration = Duration::from_millis(3500);
 
@@ -340,4 +342,54 @@ fn the_map_is_written_seldom_and_never_twice_in_a_second() {
         }
         assert_eq!(world.store.traffic.lock().early_map_writes, 0);
     });
+}
+
+/// Two equal sides, of which one hears the other and is not heard. Returns when the office last
+/// changed hands, and how many writes of the map came too soon.
+async fn halved_one_way(seed: u64) -> (Duration, u64) {
+    let size = [2, 4, 6][seed as usize / 6 % 3];
+    let cluster = Cluster::usual(seed, size).await;
+    let (world, first) = (&cluster.world, cluster.victim(seed).machine);
+    world.store.faults.lock().paces_the_map = true;
+    sleep(seconds(5) + world.millis(0..3000)).await;
+    let (near, far) = (0..size / 2, size / 2..size);
+    let pairs =
+        itertools::iproduct!(near, far).map(|(a, b)| ((first + a) % size, (first + b) % size));
+    world
+        .cuts
+        .lock()
+        .extend(pairs.map(|(a, b)| if seed.is_multiple_of(2) { (a, b) } else { (b, a) }));
+    let office = || world.store.map().unwrap().coordinator;
+    let (began, mut holder, mut elected_after) = (world.elapsed(), office(), Duration::ZERO);
+    while world.elapsed() < began + seconds(30) {
+        sleep(Duration::from_millis(100)).await;
+        if std::mem::replace(&mut holder, office()) != holder {
+            elected_after = world.elapsed() - began;
+        }
+    }
+    (elected_after, world.store.traffic.lock().early_map_writes)
+}
+
+fn last_election_of_halves() -> Duration {
+    (0..SEEDS * 3).map(|seed| simulate(halved_one_way(seed)).0).max().unwrap()
+}
+
+#[test]
+fn halves_that_are_cut_off_one_way_do_not_take_turns() {
+    let last = last_election_of_halves();
+    assert!(last <= seconds(7), "one is elected after {last:?}");
+}
+
+/// The first winner can take so long to drop the other half that this elects its own.
+#[test]
+#[should_panic(expected = "writes wait over 7 s")]
+fn known_issue_and_one_goes_on_within_7_s() {
+    assert!(last_election_of_halves() + GRANT_WAIT <= seconds(7), "writes wait over 7 s");
+}
+
+#[test]
+fn nor_does_their_election_write_the_map_within_a_second_of_the_last_write() {
+    for seed in 0..SEEDS * 3 {
+        assert_eq!(simulate(halved_one_way(seed)).1, 0, "seed {seed}");
+    }
 }
