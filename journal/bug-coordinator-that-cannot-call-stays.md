@@ -23,3 +23,4 @@ a read that needs it now fails with both addresses, unless the bucket alone can 
 **Still open** with two nodes, where no third can tell which is at fault: the coordinator cordons the sound one, and takes its databases. `known_issue_and_so_does_one_of_two_nodes` is expected to fail.
 
 **Rejected without building.** Standing down with no such check. Two nodes with a wrong `--advertise` would then [lock the sound one out](bug-uncallable-coordinator-locks-out.md).
+Nor does [a call to its own address](bug-uncallable-coordinator-locks-out.md) settle it for two nodes. A sound node behind a NAT fails that too, and would be locked out by a peer behind a firewall. And one node would serve, as now.

@@ -10,6 +10,6 @@
 
 **Test.** `sim::links::and_takes_them_again_if_it_is_the_only_coordinator_left` failed before. The survivor now serves within 7.5 s of the healing, over 20 seeds.
 
-**Cost.** None. A survivor that cannot call its own address stays cordoned until another node comes.
+**Cost.** None.
 
-**An attempt that was dropped.** Lifting the cordon with no test would let an uncallable node [lock sound ones out](bug-uncallable-coordinator-locks-out.md).
+**At first** a survivor that could not call its own address stayed cordoned, since it would have [locked sound nodes out](bug-uncallable-coordinator-locks-out.md). Newcomers can now knock, so one that can serve alone lifts its cordon with no test.

@@ -46,6 +46,11 @@ pub(crate) fn probe(nonce: u64) -> Path {
     scratch().join(format!("probe-{nonce:016x}"))
 }
 
+/// The address of the last newcomer that a lone coordinator has not answered.
+pub(crate) fn knock() -> Path {
+    scratch().join("knock")
+}
+
 pub(crate) fn databases() -> Path {
     Path::from("db")
 }

@@ -113,7 +113,9 @@ impl Coordinator {
                 && !map.members.contains_key(&cx.id)
                 && self.membership.silence().0 >= LEASE + DROPPED_WITHIN
         };
-        let is_vacant = map.coordinator.is_none_or(|own| is_predecessor(own) || is_shut_off(own));
+        let is_vacant = map
+            .coordinator
+            .is_none_or(|own| is_predecessor(own) || is_shut_off(own) || self.is_invited(own));
         let gap = if map.members.is_empty() { Duration::ZERO } else { MAP_WRITE_GAP };
         if seen.damage.is_some() || now >= seen.confirmed_at + FRESH_FOR {
             None

@@ -56,13 +56,9 @@ fn reports_trouble(peer: &Peer) -> bool {
 
 /// A node that cannot call is dropped once it is not the coordinator, though it serves others' calls.
 fn others_have_its_roles(cx: &Context) -> bool {
-    let (map, own) = (cx.view.map(), cx.config.roles);
-    let others = || map.members.iter().filter(|(id, other)| **id != cx.id && !other.leaving);
-    let is_covered =
-        |has: fn(Roles) -> bool| !has(own) || others().any(|(_, other)| has(other.roles));
-    is_covered(|roles| roles.writer)
-        && is_covered(|roles| roles.gateway)
-        && is_covered(|roles| roles.querier)
+    let map = cx.view.map();
+    let others = map.members.iter().filter(|(id, other)| **id != cx.id && !other.leaving);
+    cx.config.roles.are_among(others.map(|(_, other)| other.roles))
 }
 
 impl Coordinator {
@@ -181,7 +177,11 @@ impl Coordinator {
             // As its own relay, it calls its advertised address over the network.
             let relays = cx.go_betweens(&map, address).into_iter().chain([&cx.config.address]);
             let pings = Vec::from_iter(relays.map(|relay| self.ping(Some(relay), address)));
-            answers = if join_all(pings).await.contains(&true) { answers + 1 } else { 0 };
+            // If it can do all the work alone it needs no calls, and a newcomer can knock.
+            let is_whole = Roles::ALL.are_among([cx.config.roles].into_iter());
+            let may_serve =
+                is_whole && map.members.len() == 1 || join_all(pings).await.contains(&true);
+            answers = if may_serve { answers + 1 } else { 0 };
             if answers == PINGS_TO_RETURN {
                 self.set_cordon(cx.id, Cordon::Unreachable, false)?;
             }

@@ -12,6 +12,7 @@ mod election;
 mod health;
 mod heirs;
 mod janitor;
+mod knocks;
 mod leases;
 mod listings;
 mod loads;
@@ -56,13 +57,14 @@ pub(crate) struct Coordinator {
     /// Until then another candidate, which is ahead of this one in line, is at work.
     defers_until: Mutex<Duration>,
     addresses: Mutex<votes::Addresses>,
+    knocks: Mutex<knocks::Knocks>,
 }
 
 impl Coordinator {
     pub fn new(cx: Arc<Context>, membership: Arc<Membership>) -> Self {
-        let (office, news, defers_until) = Default::default();
+        let (office, news, defers_until, knocks) = Default::default();
         let addresses = votes::Addresses::of(&cx.view.map(), cx.now()).into();
-        Self { cx, membership, office, news, defers_until, addresses }
+        Self { cx, membership, office, news, defers_until, addresses, knocks }
     }
 
     pub fn hear(self: &Arc<Self>, heartbeat: Heartbeat) -> Result<HeartbeatReply> {

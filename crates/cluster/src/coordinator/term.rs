@@ -71,6 +71,7 @@ impl Coordinator {
         self.with_roster(|roster, now| roster.begin_term(now))?;
         cx.spawn_until(&in_office, Lane::Control, self.clone().keep_warning_heirs());
         cx.spawn_until(&in_office, Lane::Control, self.clone().keep_shunning());
+        cx.spawn_until(&in_office, Lane::Control, self.clone().keep_listening(lease));
         cx.spawn_until(
             &in_office,
             Lane::Compaction,

@@ -133,7 +133,8 @@ impl Node {
         cx.spawn(Lane::Flush, keep_unpinning(writer.shared.clone()));
         cx.spawn(Lane::Control, writer.keep_relieving_memory());
         if cx.config.roles.coordinator {
-            cx.spawn(Lane::Control, coordinator.keep_standing());
+            cx.spawn(Lane::Control, coordinator.clone().keep_standing());
+            cx.spawn(Lane::Control, coordinator.keep_knocking());
         }
         Ok(Self(parts))
     }
@@ -252,6 +253,9 @@ impl Parts {
             }
             Request::Heartbeat(heartbeat) => reply(self.coordinator.hear(*heartbeat)),
             Request::Canvass { rank } => reply(Ok(self.coordinator.vote(rank))),
+            Request::Invite { term, answers_itself } => {
+                reply(self.coordinator.consider_invitation(term, answers_itself).await)
+            }
             Request::Hint(hint) => {
                 self.cx.view.take_hint(self.cx.id, hint, &tail);
                 reply(Ok(()))

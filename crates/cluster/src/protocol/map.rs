@@ -58,6 +58,14 @@ pub struct Roles {
 impl Roles {
     pub const ALL: Self =
         Self { gateway: true, writer: true, querier: true, compactor: true, coordinator: true };
+
+    /// Whether nodes with the `others` can take all the writes and queries that one with these can.
+    pub(crate) fn are_among(self, others: impl Iterator<Item = Self> + Clone) -> bool {
+        let is_covered = |has: fn(Self) -> bool| !has(self) || others.clone().any(has);
+        is_covered(|roles| roles.writer)
+            && is_covered(|roles| roles.gateway)
+            && is_covered(|roles| roles.querier)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

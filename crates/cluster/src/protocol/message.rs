@@ -16,7 +16,7 @@ use treering_core::{
 
 use super::{heartbeat::Heartbeat, settings::SettingsChange};
 use crate::{
-    Counters, Dormant, MemberId, Scaling, Token, Usage,
+    Counters, Dormant, Lease, MemberId, Scaling, Token, Usage,
     safeguard::{self, Safeguard},
 };
 
@@ -92,6 +92,9 @@ pub(crate) enum Request {
     /// From a gateway whose PUTs fail: store what follows if the object is as `expected`, or absent.
     /// Gives its new [`Tags`].
     Swap { path: String, expected: Option<Tags> },
+    /// From a lone coordinator to a newcomer that has knocked, with whether its own calls to its
+    /// address get through. Gives `()`.
+    Invite { term: Lease, answers_itself: bool },
 }
 
 /// An object's ETag and version.
@@ -115,12 +118,15 @@ impl Vouched {
 impl Request {
     /// Whether it may go to a node that is not on the map, and does no harm at a stranger.
     pub fn is_for_anyone(&self) -> bool {
-        use Request::{Canvass, FindProbe, Heartbeat, Hint, Ping, ProbeStore, Relay, Sample};
+        use Request::{
+            Canvass, FindProbe, Heartbeat, Hint, Invite, Ping, ProbeStore, Relay, Sample,
+        };
         matches!(
             self,
             Heartbeat(_)
                 | Canvass { .. }
                 | Hint(_)
+                | Invite { .. }
                 | Ping
                 | ProbeStore
                 | FindProbe(_)

@@ -134,30 +134,102 @@ fn and_gives_the_office_to_a_newcomer_if_nobody_can_call_it_still() {
     assert!(worst_of("a newcomer finds a cordoned coordinator", scenario) <= seconds(20));
 }
 
+/// Adds newcomers to a lone node, which must make way for them and join them.
+async fn until_they_serve(cluster: &Cluster, lone: usize, newcomers: &[usize]) -> Duration {
+    let world = &cluster.world;
+    newcomers.iter().for_each(|&machine| _ = world.boot(machine));
+    let wait = until_it_serves(cluster, newcomers[0]).await;
+    sleep(seconds(10)).await;
+    let map = world.store.map().unwrap();
+    assert_eq!(map.members.len(), 1 + newcomers.len());
+    assert!(cluster.node(lone).ready().is_err_and(|own| own.to_string().contains("--advertise")));
+    sleep(seconds(60)).await;
+    assert_eq!(world.store.map().unwrap().coordinator, map.coordinator, "they take turns");
+    wait
+}
+
 #[test]
-#[should_panic(expected = "it never serves")]
-fn known_issue_so_does_one_that_started_first_and_was_never_cordoned() {
-    simulate(async {
-        let cluster = Cluster::start(0, 1, Config::new("")).await;
+fn so_does_one_that_started_first_and_was_never_cordoned() {
+    let scenario = async |seed| {
+        let cluster = Cluster::start(seed, 1, Config::new("")).await;
         cluster.send_now(Signal::Logs, 1).await;
         cluster.world.firewalled.lock().insert(0);
-        cluster.world.add_machines(2);
-        until_it_serves(&cluster, 1).await;
+        until_they_serve(&cluster, 0, &[1, 2, 3][..=seed as usize % 3]).await
+    };
+    assert!(worst_of("newcomers find an uncallable coordinator", scenario) <= seconds(25));
+}
+
+#[test]
+fn and_it_serves_again_once_the_newcomer_is_gone() {
+    simulate(async {
+        let cluster = Cluster::start(0, 1, Config::new("")).await;
+        cluster.world.firewalled.lock().insert(0);
+        cluster.world.boot(1);
+        sleep(seconds(40)).await;
+        cluster.send_now(Signal::Logs, 1).await;
+        assert!(cluster.node(0).ready().is_err());
+        cluster.world.hosts()[1].kill();
+        assert!(until_it_serves(&cluster, 0).await <= seconds(12));
+    });
+}
+
+/// Left alone behind a firewall that lets its own calls in.
+async fn left_calling_itself(seed: u64) -> (Cluster, usize) {
+    let (cluster, survivor) = left_uncallable(seed).await;
+    cluster.world.fenced.lock().insert(survivor);
+    cluster.world.firewalled.lock().clear();
+    sleep(seconds(20)).await;
+    assert_eq!(cluster.node(survivor).ready(), Ok(()));
+    (cluster, survivor)
+}
+
+#[test]
+fn and_one_that_can_call_itself_gives_it_to_one_of_two_newcomers() {
+    let scenario = async |seed| {
+        let (cluster, survivor) = left_calling_itself(seed).await;
+        until_they_serve(&cluster, survivor, &[1 - survivor, 2]).await
+    };
+    assert!(worst_of("newcomers find a coordinator behind a firewall", scenario) <= seconds(40));
+}
+
+/// It looks the same as a newcomer that can call nobody but itself.
+#[test]
+#[should_panic(expected = "it never serves")]
+fn known_issue_and_to_a_single_one() {
+    simulate(async {
+        let (cluster, survivor) = left_calling_itself(0).await;
+        until_they_serve(&cluster, survivor, &[1 - survivor]).await;
     });
 }
 
 #[test]
-#[should_panic(expected = "it never serves")]
-fn known_issue_and_one_that_has_lifted_its_cordon_by_calling_itself() {
-    simulate(async {
-        let (cluster, survivor) = left_uncallable(0).await;
-        // For as long as it is alone, this is the same as a firewall that lets its own calls in.
-        cluster.world.firewalled.lock().clear();
-        sleep(seconds(20)).await;
-        cluster.world.firewalled.lock().insert(survivor);
-        cluster.world.boot(1 - survivor);
-        until_it_serves(&cluster, 1 - survivor).await;
-    });
+fn a_lone_node_keeps_the_office_from_newcomers_that_would_serve_worse() {
+    for fault in ["mute", "mute, and it behind a NAT", "split", "one link", "no writers"] {
+        simulate(async {
+            let cluster = Cluster::start(0, 1, Config::new("")).await;
+            let (world, mut config, mut newcomers) = (&cluster.world, Config::new(""), 1..3);
+            let before = world.store.map().unwrap().coordinator;
+            match fault {
+                "mute" => world.mute.lock().extend([1, 2]),
+                "mute, and it behind a NAT" => {
+                    world.mute.lock().extend([1, 2]);
+                    world.cuts.lock().insert((0, 0));
+                }
+                "split" => world.cuts.lock().extend([(0, 1), (1, 0), (0, 2), (2, 0)]),
+                "one link" => {
+                    world.cuts.lock().insert((1, 0));
+                    newcomers = 1..2;
+                }
+                _ => {
+                    world.firewalled.lock().insert(0);
+                    config.roles.writer = false;
+                }
+            }
+            newcomers.for_each(|machine| _ = world.boot_with(machine, config.clone()));
+            sleep(seconds(120)).await;
+            assert_eq!(world.store.map().unwrap().coordinator, before, "{fault}");
+        });
+    }
 }
 
 #[test]

@@ -50,6 +50,8 @@ pub struct World {
     pub cuts: Mutex<BTreeSet<(usize, usize)>>,
     /// Machines to which requests vanish, although their own are answered.
     pub firewalled: Mutex<BTreeSet<usize>>,
+    /// The same, but for the requests that they send to themselves.
+    pub fenced: Mutex<BTreeSet<usize>>,
     /// Machines whose requests vanish, although they answer others'.
     pub mute: Mutex<BTreeSet<usize>>,
     /// The chance that a message is held up for seconds.
@@ -179,6 +181,7 @@ impl World {
             hosts,
             cuts,
             firewalled,
+            fenced: Mutex::default(),
             mute,
             straggler_rate,
             write_messages,
@@ -332,7 +335,9 @@ impl Transport for Link {
         let exchange = async move {
             world.travel(from, world.host_at(&address).machine).await;
             let host = world.host_at(&address);
-            if world.firewalled.lock().contains(&host.machine) || world.mute.lock().contains(&from)
+            if world.firewalled.lock().contains(&host.machine)
+                || world.mute.lock().contains(&from)
+                || from != host.machine && world.fenced.lock().contains(&host.machine)
             {
                 pending().await
             }
