@@ -233,6 +233,8 @@ fn the_cure_of_a_lost_map_loads_no_database_that_is_at_rest() {
         cluster.audit(0).await;
         cluster.clients.send(Signal::Logs, vec![late[4]]).await;
         store.tamper(&layout::map(), Some(spare));
+        // It must still be the last spare when the node finds it, or it is rightly refused.
+        cluster.node(0).refresh_map().await.unwrap();
         store.faults.lock().unwritable = None;
         for _ in 0..20 {
             sleep(seconds(1)).await;
