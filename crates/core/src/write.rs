@@ -46,6 +46,15 @@ pub trait Sink: Send + Sync + 'static {
     fn check_room(&self, _tenant: &Tenant, _signal: Signal) -> Result<()> {
         Ok(())
     }
+
+    /// The time from which records take the identity of format 3. A record dated before it keeps
+    /// the identity that 0.4.0 gave it, so that a resend which spans the upgrade counts once.
+    ///
+    /// It is the same on every node, it never changes, and all that earlier versions stored is
+    /// dated before it. It is [`Timestamp::MIN`] in a bucket that no earlier version has used.
+    fn identity_switch(&self) -> Timestamp {
+        Timestamp::MIN
+    }
 }
 
 /// Why a record is refused for good.
