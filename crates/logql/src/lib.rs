@@ -1,16 +1,14 @@
 //! LogQL and the Loki query API.
 //!
 //! A query is parsed (`syntax`) on the node that takes it. Its selectors and pipelines
-//! (`pipeline`, `template`) are sent to the shards (`worker`), which return a limit's worth of
+//! (`pipeline`) are sent to the shards (`worker`), which return a limit's worth of
 //! lines or partial aggregates (`panes`). `evaluate` finishes metric queries, and `api` replies.
 
 mod api;
-mod convert;
 mod evaluate;
 mod panes;
 mod pipeline;
 mod syntax;
-mod template;
 mod worker;
 
 use std::collections::BTreeSet;
@@ -20,10 +18,10 @@ use treering_core::{
 };
 use treering_eval::{Column, Grid};
 use treering_logs::Order;
+use treering_template::convert;
 
 pub use self::{
     api::{Permission, Tails, router},
-    template::alert::{AlertTemplate, Expansion, Queried, Subject},
     worker::work,
 };
 use self::{

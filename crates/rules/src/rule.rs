@@ -13,8 +13,8 @@ use treering_core::{
     budget::give_way,
 };
 use treering_eval::{Grid, Pacer};
-use treering_logql::{AlertTemplate, Expansion, Queried, Subject};
 use treering_promql::{Data, Points, Timing, Value};
+use treering_template::alert::{AlertTemplate, Expansion, Queried, Subject};
 
 use crate::{
     Config,

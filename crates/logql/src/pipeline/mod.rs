@@ -9,14 +9,13 @@ mod logfmt;
 pub mod outline;
 mod pattern;
 mod prefilter;
-mod record;
 mod scanner;
 mod step;
-mod work;
 
 use itertools::Itertools;
 use treering_core::{Error, Result};
 use treering_logs::Prefilter;
+use treering_template::{record, work};
 
 use self::line_filter::LineTest;
 pub use self::{

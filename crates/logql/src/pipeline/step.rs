@@ -5,6 +5,7 @@ use std::{borrow::Cow, sync::LazyLock};
 use bumpalo::collections::Vec as ArenaVec;
 use itertools::Itertools;
 use treering_core::{Matcher, Result, re2::Regex};
+use treering_template::Template;
 
 use super::{
     extract::{Stop, Wanted, finish, label_name, store},
@@ -19,7 +20,6 @@ use super::{
 use crate::{
     convert::{self, Unit},
     syntax::{LabelChoice, LabelSource, Stage},
-    template::Template,
 };
 
 /// Terminal control sequences: CSI, and OSC up to its bell.

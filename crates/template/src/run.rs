@@ -6,7 +6,7 @@ use bumpalo::collections::{String as ArenaString, Vec as ArenaVec};
 use treering_core::Error;
 
 use super::{Node, Outcome, Template, Term, functions::Call, value::Value};
-use crate::pipeline::Record;
+use crate::record::Record;
 
 struct Run<'r, 'a> {
     record: &'r Record<'a>,

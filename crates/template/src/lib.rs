@@ -1,18 +1,21 @@
-//! Go's `text/template`, with Loki's functions, for `line_format` and `label_format`.
+//! Go's `text/template`, for LogQL's `line_format` and `label_format` and for alerts.
 
 pub mod alert;
+pub mod convert;
 mod functions;
 mod parse;
 mod print;
+pub mod record;
 mod run;
 mod text;
 mod time;
 mod value;
+pub mod work;
 
 use treering_core::{Error, Result};
 
 use self::{functions::Function, value::Constant};
-use crate::pipeline::Record;
+use crate::record::Record;
 
 #[derive(Clone, Debug)]
 pub struct Template {

@@ -11,7 +11,7 @@ use super::{
     time::Time,
     value::Value::{self, Bool, Float, Int, List, Map, Text},
 };
-use crate::{convert, pipeline::Record};
+use crate::{convert, record::Record};
 
 const VARIABLES: &str = "{{$labels := .Labels}}{{$value := .Value}}\
                          {{$externalLabels := .ExternalLabels}}{{$externalURL := .ExternalURL}}";

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     convert::{self, Unit},
-    pipeline::Record,
+    record::Record,
 };
 
 pub type Body = for<'a> fn(&Call<'_, 'a>) -> Outcome<Value<'a>>;
