@@ -20,6 +20,7 @@ mod matcher;
 mod overrides;
 pub mod proto;
 mod query;
+mod rate;
 pub mod re2;
 pub mod results;
 mod shard;
@@ -44,11 +45,12 @@ pub use labels::{Labels, LabelsRef, METRIC_NAME, SERVICE_NAME};
 pub use matcher::{MatchOp, Matcher};
 pub use overrides::{Overrides, TenantLimits};
 pub use query::{Charge, Query, QueryLimits, Stats};
+pub use rate::Rate;
 pub use shard::{Backend, DatabaseId, Databases, Scope, Selection, Shard, Snapshot, Worker};
 pub use table::{
     Bounds, Engine, Job, Log, Outcome, Phase, Replay, Round, Signal, Table, View, with_flushed,
 };
 pub use tenant::Tenant;
-pub use time::{TimeRange, Timestamp};
+pub use time::{TimeRange, Timestamp, nanos};
 pub use treering_budget::{self as budget, Headroom};
 pub use write::{Batch, Reason, Refusal, Refusals, Sink};

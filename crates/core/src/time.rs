@@ -1,5 +1,7 @@
 //! Record time. Nothing here reads a clock.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 /// Nanoseconds since the Unix epoch.
@@ -89,4 +91,9 @@ impl TimeRange {
     pub fn hull(self, other: Self) -> Self {
         Self::new(self.start.min(other.start), self.end.max(other.end))
     }
+}
+
+/// Converts a duration for [`Timestamp::plus_nanos`], saturating at 292 years.
+pub fn nanos(duration: Duration) -> i64 {
+    i64::try_from(duration.as_nanos()).unwrap_or(i64::MAX)
 }

@@ -1,6 +1,6 @@
 //! Exhaustive models of the protocol in `docs/protocol.md`. The crate holds only tests.
 //!
-//! Each model follows `treering-cluster` step by step, and names the code that a step stands for.
+//! Each model follows the product step by step, and names the code that a step stands for.
 //! No model has a crash: a node that is never scheduled again has crashed, and one that is
 //! scheduled late was paused.
 

@@ -20,7 +20,7 @@ use serde::{
     de::{DeserializeOwned, IgnoredAny},
 };
 use tokio::time::{Instant, sleep, timeout};
-use treering_cluster::{Bucket, Object, Swap};
+use treering_bucket::{Bucket, Object, Swap};
 use treering_core::{Error, Result};
 
 use crate::{

@@ -14,8 +14,8 @@ use futures::future;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use tokio::process::{Child, Command};
-use treering_cluster::{DEFAULT_RANGES_PER_WRITER, ranges_for};
 use treering_core::Timestamp;
+use treering_map::{DEFAULT_RANGES_PER_WRITER, ranges_for};
 
 use crate::{
     bucket::{Bucket, Traffic},
@@ -153,7 +153,7 @@ impl Cluster {
         let bucket = BUCKET.parse::<Bucket>()?.with_variables(variables);
         let plain = [(Timestamp::MIN, ranges_for(args.nodes.into(), args.ranges_per_writer))];
         let history = if args.history.is_empty() { &plain[..] } else { &args.history };
-        if !treering_cluster::init(bucket.connect(Traffic::Command)?, history, rand::random())
+        if !treering_database::init(bucket.connect(Traffic::Command)?, history, rand::random())
             .await?
             && !args.history.is_empty()
         {

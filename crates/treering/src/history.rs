@@ -1,8 +1,8 @@
 //! `treering init`: past epochs, laid out before a backfill.
 
 use anyhow::{Context, Result, ensure};
-use treering_cluster::MAX_RANGES;
 use treering_core::Timestamp;
+use treering_map::MAX_RANGES;
 
 use crate::bucket::{Bucket, Traffic};
 
@@ -19,7 +19,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let store = args.store.connect(Traffic::Command)?;
     args.store.probe(&store).await?;
-    let created = treering_cluster::init(store, &args.history, rand::random()).await?;
+    let created = treering_database::init(store, &args.history, rand::random()).await?;
     ensure!(created, "{} already holds a cluster: choose an empty prefix", args.store);
     println!("Laid out {} epochs in {}.", args.history.len(), args.store);
     Ok(())

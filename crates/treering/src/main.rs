@@ -5,7 +5,6 @@ mod bucket;
 mod client;
 mod dev;
 mod history;
-mod query;
 mod serve;
 mod signals;
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use treering_cluster::Engines;
+use treering_context::Engines;
 use treering_core::{Signal, Worker};
 use treering_logs::LogEngine;
 use treering_metrics::MetricsEngine;

@@ -21,7 +21,7 @@ use reqwest::{
     dns::{Addrs, Name, Resolve, Resolving},
 };
 use tokio::runtime::Handle;
-use treering_cluster::Progress;
+use treering_bucket::Progress;
 
 use super::{bulk_delete, watched::Watched};
 

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use object_store::ObjectStore;
-use treering_cluster::{Engines, FsckReport};
+use treering_context::Engines;
 use treering_core::Result;
+use treering_database::FsckReport;
 use treering_ingest::{SPELLINGS_FOLDER, check_spellings};
 use treering_rules::{GROUPS_FOLDER, check_groups, missing_groups};
 
@@ -14,7 +15,7 @@ pub async fn run(
     memory_bytes: u64,
 ) -> Result<FsckReport> {
     let others = [(GROUPS_FOLDER, check_groups as _), (SPELLINGS_FOLDER, check_spellings as _)];
-    let mut report = treering_cluster::fsck(store.clone(), engines, &others, memory_bytes).await?;
+    let mut report = treering_database::fsck(store.clone(), engines, &others, memory_bytes).await?;
     report.problems.extend(missing_groups(store).await?);
     Ok(report)
 }

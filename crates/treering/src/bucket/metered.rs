@@ -154,7 +154,7 @@ mod tests {
     use axum::{Router, body::Body};
     use metrics_exporter_prometheus::PrometheusBuilder;
     use tokio::{net::TcpListener, time::sleep};
-    use treering_cluster::Bucket as Retried;
+    use treering_bucket::Bucket as Retried;
 
     use super::*;
     use crate::bucket::{Bucket, Traffic};

@@ -12,7 +12,7 @@ use object_store::client::{
     HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody, HttpService,
 };
 use tokio::time::timeout;
-use treering_cluster::{Direction, Progress};
+use treering_bucket::{Direction, Progress};
 
 /// The connection takes an upload in pieces of this size, and a smaller upload at once.
 const PIECE_BYTES: usize = 16 << 10;

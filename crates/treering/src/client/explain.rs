@@ -6,9 +6,9 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use serde_json::json;
 use treering_core::Stats;
+use treering_query::STATS_HEADER;
 
 use super::{print, question::Question, table};
-use crate::query::STATS_HEADER;
 
 /// S3's list price. Queries only read.
 const DOLLARS_PER_MILLION_GETS: f64 = 0.4;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use reqwest::Method;
-use treering_cluster::FsckReport;
+use treering_database::FsckReport;
 
 use super::{Target, print};
 use crate::{

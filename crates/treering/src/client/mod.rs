@@ -26,8 +26,8 @@ use reqwest::{
     header::{CONTENT_TYPE, LOCATION},
     redirect::Policy,
 };
-use treering_cluster::Status;
 use treering_core::Timestamp;
+use treering_map::Status;
 use url::Url;
 
 /// Which node to ask, and as whom.

@@ -3,8 +3,8 @@
 use anyhow::{Context, Result};
 use reqwest::Method;
 use serde::{Deserialize, Serialize};
-use treering_cluster::Scaling;
 use treering_core::Timestamp;
+use treering_map::Scaling;
 
 use super::{Target, print, show_time};
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use humantime::parse_duration;
 use reqwest::Method;
-use treering_cluster::{Settings, SettingsChange, Status};
 use treering_core::Timestamp;
+use treering_map::{Settings, SettingsChange, Status};
 
 use super::{Target, print, show_time};
 

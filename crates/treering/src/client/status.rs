@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use treering_cluster::{Cordon, DatabaseState, DatabaseStatus, EpochStatus};
+use treering_map::{Cordon, DatabaseState, DatabaseStatus, EpochStatus};
 
 use super::{Target, print, settings, show_time, table};
 

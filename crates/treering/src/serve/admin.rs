@@ -10,8 +10,10 @@ use axum::{
     routing::{get, post},
 };
 use serde::Serialize;
-use treering_cluster::{Env, Lane, Node, Scaling, SettingsChange};
+use treering_context::{Env, Lane};
 use treering_core::{Error, Result, budget::Budget};
+use treering_map::{Scaling, SettingsChange};
+use treering_node::Node;
 
 use super::{page::MEMBER_HEADER, telemetry::Telemetry};
 

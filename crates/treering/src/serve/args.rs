@@ -6,8 +6,8 @@ use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::{ArgAction, ValueEnum};
 use humantime::parse_duration;
-use treering_cluster::Roles;
 use treering_core::{Headroom, QueryLimits};
+use treering_map::Roles;
 
 use super::{caches::DiskArgs, default_memory_bytes};
 use crate::bucket::Bucket;
@@ -238,10 +238,10 @@ impl Args {
         &self,
         bound: SocketAddr,
         shares: &Shares,
-    ) -> Result<treering_cluster::Config> {
-        let defaults = treering_cluster::Config::new(self.own_url(bound)?);
+    ) -> Result<treering_context::Config> {
+        let defaults = treering_context::Config::new(self.own_url(bound)?);
         let affordable_compactions = (shares.total / BYTES_PER_COMPACTION).max(1) as usize;
-        Ok(treering_cluster::Config {
+        Ok(treering_context::Config {
             roles: self.roles(),
             retention: self.retention,
             max_future: self.max_future,

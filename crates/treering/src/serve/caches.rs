@@ -1,27 +1,16 @@
-//! A node's caches as users meet them: their flags, the header that skips remembered results, and
-//! the endpoint that empties them.
+//! A node's caches as users meet them: their flags, and the endpoint that empties them.
 
 use std::{path::PathBuf, sync::Arc};
 
 use anyhow::Result;
-use axum::{
-    Router,
-    extract::{Query, Request},
-    http::{StatusCode, header::CACHE_CONTROL},
-    middleware::{self, Next},
-    routing::post,
-};
+use axum::{Router, extract::Query, http::StatusCode, routing::post};
 use bytesize::ByteSize;
 use serde::Deserialize;
 use tokio::runtime::Handle;
-use treering_cluster::Node;
 use treering_core::{Cache, results::Results};
+use treering_node::Node;
 
 use super::{args::Shares, disk_cache::DiskCache};
-
-tokio::task_local! {
-    static MAY_REUSE_RESULTS: bool;
-}
 
 #[derive(clap::Args)]
 pub struct DiskArgs {
@@ -82,19 +71,4 @@ impl Caches {
         };
         Router::new().route("/admin/empty-caches", post(empty))
     }
-}
-
-/// Lets these routes' queries use remembered results, unless they say `Cache-Control: no-store`.
-pub fn reusing_results(routes: Router) -> Router {
-    routes.route_layer(middleware::from_fn(|request: Request, next: Next| {
-        let mut values = request.headers().get_all(CACHE_CONTROL).iter();
-        let refuses =
-            values.any(|value| value.to_str().is_ok_and(|text| text.contains("no-store")));
-        MAY_REUSE_RESULTS.scope(!refuses, next.run(request))
-    }))
-}
-
-/// False outside a request, as in a live tail, whose polls never repeat.
-pub fn may_reuse_results() -> bool {
-    MAY_REUSE_RESULTS.try_get().unwrap_or(false)
 }

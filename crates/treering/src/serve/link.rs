@@ -5,8 +5,8 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, TryFutureExt, future::select_ok};
 use tokio::time::{Instant, sleep, timeout};
-use treering_cluster::Node;
 use treering_core::budget::Budget;
+use treering_node::Node;
 use treering_rpc::Client;
 
 use crate::bucket::Bucket;

@@ -24,32 +24,28 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use axum::{Extension, Router};
-use treering_cluster::{Clock, Engines, Env, Node, SystemClock};
+use treering_context::{Clock, Engines, Env, SystemClock};
 use treering_core::{Backend, Cache, Overrides, Timestamp};
 use treering_ingest::{Ingest, Ledger};
 use treering_logs::LogEngine;
 use treering_metrics::MetricsEngine;
+use treering_node::Node;
 use treering_promql::ReplicaNames;
+use treering_query::{Frontend, Scatter, Worker, reusing_results};
 use treering_rpc::Client;
 
-pub use self::{
-    access::TENANT_HEADER, args::Args, caches::may_reuse_results, memory::default_memory_bytes,
-};
+pub use self::{access::TENANT_HEADER, args::Args, memory::default_memory_bytes};
 use self::{
     access::{Access, Right},
     admin::Admin,
     args::Shares,
-    caches::{Caches, reusing_results},
+    caches::Caches,
     listener::Listener,
     peers::{Incoming, Outgoing},
     telemetry::Telemetry,
     threads::Threads,
 };
-use crate::{
-    bucket::Traffic,
-    query::{Frontend, Scatter, Worker},
-    signals,
-};
+use crate::{bucket::Traffic, signals};
 
 pub fn run(args: Args) -> Result<()> {
     ensure!(
@@ -101,8 +97,12 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     ));
     caches.attach_disk(disk, &node);
 
-    let worker =
-        Worker { node: node.clone(), peers: peers.clone(), results: caches.results.clone() };
+    let worker = Worker {
+        node: node.clone(),
+        peers: peers.clone(),
+        results: caches.results.clone(),
+        language: signals::worker,
+    };
     let scatter = Arc::new(Scatter(worker.clone()));
     let admin =
         Admin::new(node.clone(), env.clone(), threads.budget.clone(), telemetry, shares.fsck);

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, path::Path, time::Duration};
 use anyhow::Result;
 use axum::{Json, Router, http::header, routing::get};
 use futures::future::join_all;
-use treering_cluster::Node;
+use treering_node::Node;
 
 macro_rules! assets {
     ($($path:literal),* $(,)?) => { [$(($path, include_str!(concat!("../../web/", $path)))),*] };

@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use treering_cluster::{Node, Transport};
+use treering_context::Transport;
 use treering_core::{Query, Result};
+use treering_node::Node;
+use treering_query::Worker;
 use treering_rpc::{Channel, Client, Handler};
-
-use crate::query::Worker;
 
 pub struct Outgoing {
     client: Arc<Client>,

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use anyhow::Result;
 use async_trait::async_trait;
 use object_store::ObjectStore;
-use treering_cluster::Node;
 use treering_core::{Backend, Batch, Error, Refusals, Sink, Tenant, Timestamp};
+use treering_node::Node;
+use treering_query::Frontend;
 use treering_rules::{Config, Host, Job, Ruler};
 use url::Url;
 
 use super::args::Shares;
-use crate::{client::parse_url, query::Frontend};
+use crate::client::parse_url;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Rules")]

@@ -5,11 +5,11 @@ use std::{fmt::Write, time::Duration};
 use anyhow::Result;
 use metrics::{counter, describe_counter, describe_gauge, describe_histogram, gauge, histogram};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
-use treering_cluster::Counters;
 use treering_core::{
     Reason, Signal,
     budget::{Budget, Class},
 };
+use treering_map::Counters;
 
 const DURATION_BUCKETS_SECS: [f64; 15] =
     [0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 0.35, 0.5, 0.75, 1.0, 2.0, 5.0, 10.0, 30.0, 120.0];

@@ -11,10 +11,10 @@ use axum::{
 use bytesize::ByteSize;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use treering_cluster::Node;
 use treering_core::{Overrides, Tenant, TenantLimits};
 use treering_ingest::{Ledger, TenantUsage};
 use treering_metrics::MetricsEngine;
+use treering_node::Node;
 
 const OWN_PATH: &str = "/admin/tenants/own";
 const ASK_TIMEOUT: Duration = Duration::from_secs(2);

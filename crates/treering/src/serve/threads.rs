@@ -4,7 +4,7 @@ use std::io;
 
 use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Runtime};
-use treering_cluster::{Lane, Spawner};
+use treering_context::{Lane, Spawner};
 use treering_core::budget::{self, Account, Budget, Class, Rank, WriteThreads};
 
 use super::args::Shares;

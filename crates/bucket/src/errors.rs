@@ -1,0 +1,105 @@
+//! What the store's errors mean.
+
+use std::{error::Error as StdError, iter::successors};
+
+use object_store::{Error as StoreError, RetryError};
+use treering_core::Error;
+
+/// How S3 and GCS, and Azure, say that a bucket has no such object.
+const NO_SUCH_OBJECT: [&str; 2] = ["NoSuchKey", "BlobNotFound"];
+const RANGE_NOT_SATISFIABLE: u16 = 416;
+
+pub(super) fn unavailable(error: StoreError) -> Error {
+    Error::Unavailable(format!("object store: {error}"))
+}
+
+/// The HTTP reply behind an error.
+fn reply(error: &StoreError) -> Option<&RetryError> {
+    let first: &(dyn StdError + 'static) = error;
+    successors(Some(first), |&error| error.source()).find_map(|error| error.downcast_ref())
+}
+
+/// Whether the bucket itself says that it has no such object. A missing bucket answers 404 too, and
+/// so does a proxy with no backend.
+pub(super) fn is_absent(error: &StoreError) -> bool {
+    let names_the_object = |reply: &RetryError| {
+        reply.body().is_some_and(|body| NO_SUCH_OBJECT.iter().any(|code| body.contains(code)))
+    };
+    matches!(error, StoreError::NotFound { .. }) && reply(error).is_none_or(names_the_object)
+}
+
+/// Whether the object ends before the range that was asked for begins.
+pub(super) fn is_past_end(error: &StoreError) -> bool {
+    let status = reply(error).and_then(RetryError::status);
+    status.is_some_and(|status| status.as_u16() == RANGE_NOT_SATISFIABLE)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{sync::Arc, time::Duration};
+
+    use async_trait::async_trait;
+    use object_store::{
+        ClientOptions, ObjectStoreExt, RetryConfig,
+        aws::AmazonS3Builder,
+        client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService},
+        path::Path,
+    };
+
+    use super::*;
+    use crate::{Bucket, FileStore};
+
+    /// Gives every request this status and body.
+    #[derive(Clone, Debug)]
+    struct Always(u16, &'static str);
+
+    #[async_trait]
+    impl HttpService for Always {
+        async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+            let body = if request.method() == "HEAD" { "" } else { self.1 };
+            let mut reply = HttpResponse::new(body.to_owned().into());
+            *reply.status_mut() = self.0.try_into().unwrap();
+            Ok(reply)
+        }
+    }
+
+    impl HttpConnector for Always {
+        fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+            Ok(HttpClient::new(self.clone()))
+        }
+    }
+
+    fn bucket(answer: Always) -> Bucket {
+        let store = AmazonS3Builder::new().with_bucket_name("b").with_skip_signature(true);
+        let store = store.with_endpoint("http://127.0.0.1").with_allow_http(true);
+        let store = store.with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        let store = store.with_http_connector(answer).build().unwrap();
+        Bucket::data(Arc::new(store)).giving_up_after(Duration::from_secs(5))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_bucket_can_say_that_an_object_is_absent() {
+        let path = Path::from("a");
+        for (body, is_absent) in [
+            ("<Error><Code>NoSuchKey</Code></Error>", true),
+            ("<Error><Code>BlobNotFound</Code></Error>", true),
+            ("<Error><Code>NoSuchBucket</Code></Error>", false),
+            ("404 page not found", false),
+            ("", false),
+        ] {
+            let bucket = bucket(Always(404, body));
+            assert_eq!(matches!(bucket.get(&path).await, Ok(None)), is_absent, "{body}");
+            let files = FileStore::new(&bucket);
+            for error in [files.get(&path).await.unwrap_err(), files.head(&path).await.unwrap_err()]
+            {
+                assert_eq!(matches!(error, StoreError::NotFound { .. }), is_absent, "{body}");
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_range_past_the_end_is_not_asked_for_again() {
+        let found = bucket(Always(416, "")).download(&Path::from("a"), Some(99..200)).await;
+        assert!(matches!(found, Err(Error::Corrupt(_))), "{found:?}");
+    }
+}

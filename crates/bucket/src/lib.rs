@@ -1,0 +1,262 @@
+//! The store's client: the one layer that retries and hedges requests, until their outcome is known.
+
+mod congestion;
+mod errors;
+mod files;
+mod hedge;
+mod progress;
+mod retry;
+#[cfg(test)]
+mod slow_link;
+
+use std::{collections::BTreeSet, iter::once, ops::Range, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use congestion::RetryBudget;
+use errors::{is_absent, is_past_end, unavailable};
+pub use files::FileStore;
+use futures::{StreamExt, TryStreamExt, stream};
+use hedge::Hedger;
+use object_store::{
+    Error as StoreError, GetOptions, ObjectMeta, ObjectStore, PutMode, PutPayload, UpdateVersion,
+    path::Path,
+};
+pub use progress::{Direction, Progress};
+use retry::{Effort, Transfer};
+use tokio::time::timeout;
+use treering_core::{Error, Result, Timestamp};
+
+/// As do servers that compare a quoted ETag with a bare one.
+pub const REFUSES_OWN_TAG: &str = "refuses If-Match although the ETag is the object's own";
+
+pub struct Object {
+    pub bytes: Bytes,
+    pub version: UpdateVersion,
+    /// By the store's clock.
+    pub modified: Timestamp,
+}
+
+pub enum Swap {
+    Done(UpdateVersion),
+    /// The object holds other bytes. Ours may have been there before them.
+    Lost(Object),
+}
+
+/// Each kind of traffic has its own, so that none waits for another's hedges or retries.
+#[derive(Clone, Debug)]
+pub struct Bucket {
+    store: Arc<dyn ObjectStore>,
+    pub effort: Arc<Effort>,
+    reads: Arc<Hedger>,
+    writes: Arc<Hedger>,
+    retries: Arc<RetryBudget>,
+    /// How long an attempt may be silent.
+    attempt_timeout: Duration,
+    /// How long to keep retrying.
+    patience: Duration,
+}
+
+impl Bucket {
+    fn new(store: Arc<dyn ObjectStore>, attempt_seconds: u64, max_retry_cost: Duration) -> Self {
+        Self {
+            store,
+            effort: Arc::default(),
+            reads: Arc::new(Hedger::of_reads()),
+            writes: Arc::new(Hedger::of_writes()),
+            retries: Arc::new(RetryBudget::new(max_retry_cost)),
+            attempt_timeout: Duration::from_secs(attempt_seconds),
+            patience: Duration::MAX,
+        }
+    }
+
+    /// For the map and other small objects. It never gives up.
+    pub fn control(store: Arc<dyn ObjectStore>) -> Self {
+        Self::new(store, 3, Duration::ZERO)
+    }
+
+    /// For logs and manifests. It never gives up.
+    pub fn data(store: Arc<dyn ObjectStore>) -> Self {
+        Self::new(store, 10, Duration::from_millis(1500))
+    }
+
+    /// A handle that returns the last error once `patience` has passed.
+    pub fn giving_up_after(&self, patience: Duration) -> Self {
+        Self { patience, ..self.clone() }
+    }
+
+    /// Reads a small object.
+    pub async fn get(&self, path: &Path) -> Result<Option<Object>> {
+        self.persist(Transfer::Read(0), || self.get_once(path, None)).await
+    }
+
+    /// Reads all or part of an object that must exist, and may be large.
+    pub async fn download(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes> {
+        let transfer =
+            range.as_ref().map_or(Transfer::Long, |own| Transfer::Read(own.end - own.start));
+        let found = self.persist(transfer, || self.get_once(path, range.clone())).await?;
+        let missing = || Error::Stale(format!("object {path} is missing"));
+        found.map(|object| object.bytes).ok_or_else(missing)
+    }
+
+    async fn get_once(&self, path: &Path, range: Option<Range<u64>>) -> Result<Option<Object>> {
+        let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
+        let reply = match self.store.get_opts(path, options).await {
+            Err(error) if is_absent(&error) => return Ok(None),
+            Err(error) if is_past_end(&error) => {
+                return Err(Error::Corrupt("it is cut short".into()));
+            }
+            reply => reply.map_err(unavailable)?,
+        };
+        let modified = Timestamp::from_millis(reply.meta.last_modified.timestamp_millis());
+        let (e_tag, version) = (reply.meta.e_tag.clone(), reply.meta.version.clone());
+        let bytes = reply.bytes().await.map_err(unavailable)?;
+        Ok(Some(Object { bytes, version: UpdateVersion { e_tag, version }, modified }))
+    }
+
+    /// Writes `body` if the object is at version `expected`, or is absent if that is `None`.
+    ///
+    /// A refused attempt may follow one of ours that succeeded unseen, so the object is read
+    /// back. No other writer may ever produce the same bytes, unless either's would do.
+    pub async fn swap(
+        &self,
+        path: &Path,
+        expected: Option<&UpdateVersion>,
+        body: PutPayload,
+    ) -> Result<Swap> {
+        let _began = self.effort.conditional_writes.begin();
+        let attempt = || async {
+            let mode = expected.cloned().map_or(PutMode::Create, PutMode::Update);
+            let refusal = match self.store.put_opts(path, body.clone(), mode.into()).await {
+                Ok(stored) => return Ok(Swap::Done(stored.into())),
+                Err(error @ StoreError::AlreadyExists { .. }) => error,
+                Err(error @ StoreError::Precondition { .. }) => error,
+                Err(error) => return Err(unavailable(error)),
+            };
+            let is_mismatch = matches!(refusal, StoreError::Precondition { .. });
+            match self.get_once(path, None).await? {
+                Some(found) if holds(&found.bytes, &body) => Ok(Swap::Done(found.version)),
+                Some(found) if !expected.is_some_and(|old| is_same(old, &found.version)) => {
+                    Ok(Swap::Lost(found))
+                }
+                None if expected.is_some() => Err(Error::Stale(format!("object {path} is gone"))),
+                Some(_) if is_mismatch => Err(Error::Unavailable(REFUSES_OWN_TAG.into())),
+                // A 409 between two attempts in flight can leave the object as it was.
+                _ => Err(unavailable(refusal)),
+            }
+        };
+        self.persist(Transfer::Write(body.content_length() as u64), attempt).await
+    }
+
+    /// Writes `body` unless the object exists, and does not say which it was. After a conflict
+    /// with another write in flight, neither may have been stored.
+    pub async fn put_if_absent(&self, path: &Path, body: PutPayload) -> Result<()> {
+        let attempt = || async {
+            match self.store.put_opts(path, body.clone(), PutMode::Create.into()).await {
+                Ok(_) | Err(StoreError::AlreadyExists { .. }) => Ok(()),
+                Err(error) => Err(unavailable(error)),
+            }
+        };
+        self.persist(Transfer::Write(body.content_length() as u64), attempt).await
+    }
+
+    /// Tries once to write a small object that nothing waits for, and returns whether it is stored.
+    pub async fn try_put(&self, path: &Path, body: PutPayload) -> bool {
+        let put = self.store.put_opts(path, body, PutMode::Overwrite.into());
+        matches!(timeout(self.attempt_timeout, put).await, Ok(Ok(_)))
+    }
+
+    /// The objects under `folder` whose paths sort after `after`, which must be inside it:
+    /// SeaweedFS lists nothing after the folder's own name.
+    pub async fn list_after(&self, folder: &Path, after: Option<&Path>) -> Result<Vec<ObjectMeta>> {
+        let _began = self.effort.listings.begin();
+        let attempt = || async {
+            let listing = match after {
+                Some(after) => self.store.list_with_offset(Some(folder), after),
+                None => self.store.list(Some(folder)),
+            };
+            listing.try_collect().await.map_err(unavailable)
+        };
+        self.persist(Transfer::Long, attempt).await
+    }
+
+    pub async fn list(&self, folder: &Path) -> Result<Vec<ObjectMeta>> {
+        self.list_after(folder, None).await
+    }
+
+    pub async fn has_objects(&self, folder: &Path) -> Result<bool> {
+        let _began = self.effort.listings.begin();
+        let attempt =
+            || async { self.store.list(Some(folder)).try_next().await.map_err(unavailable) };
+        Ok(self.persist(Transfer::Long, attempt).await?.is_some())
+    }
+
+    /// With versioning, MinIO also lists those whose objects have all been deleted.
+    pub async fn subfolders(&self, folder: &Path) -> Result<Vec<Path>> {
+        let _began = self.effort.listings.begin();
+        let attempt = || async {
+            let listing = self.store.list_with_delimiter(Some(folder)).await;
+            Ok(listing.map_err(unavailable)?.common_prefixes)
+        };
+        self.persist(Transfer::Long, attempt).await
+    }
+
+    /// Tries once, for a minute at most, and returns those that may be left.
+    pub async fn delete(&self, mut paths: Vec<Path>) -> Vec<Path> {
+        if paths.is_empty() {
+            return paths;
+        }
+        let mut results = self.store.delete_stream(stream::iter(paths.clone()).map(Ok).boxed());
+        let mut left = BTreeSet::from_iter(paths.iter().map(Path::to_string));
+        let mut failure = None;
+        let strike_off = async {
+            while let Some(result) = results.next().await {
+                match &result {
+                    Ok(path) => _ = left.remove(path.as_ref()),
+                    // S3 answers that it deleted an absent object, and GCS and Azure that they did
+                    // not. Their name for it begins with the bucket's prefix.
+                    Err(error @ StoreError::NotFound { path, .. }) if is_absent(error) => {
+                        let ends = path.match_indices('/').map(|(at, _)| &path[at + 1..]);
+                        once(path.as_str()).chain(ends).any(|end| left.remove(end));
+                    }
+                    Err(error) => failure = Some(error.to_string()),
+                }
+            }
+        };
+        if timeout(self.attempt_timeout * 6, strike_off).await.is_err() {
+            failure.get_or_insert_with(|| "the object store is too slow".into());
+        }
+        if let Some(error) = failure {
+            tracing::warn!(%error, "cannot delete garbage: if this lasts, the bucket will only grow");
+        }
+        paths.retain(|path| left.contains(path.as_ref()));
+        paths
+    }
+}
+
+/// Where versioning is suspended, S3 gives a version id with a read and none with a write.
+pub fn is_same(a: &UpdateVersion, b: &UpdateVersion) -> bool {
+    a.e_tag == b.e_tag && a.version.as_ref().zip(b.version.as_ref()).is_none_or(|(a, b)| a == b)
+}
+
+fn holds(mut stored: &[u8], body: &PutPayload) -> bool {
+    let matches =
+        |chunk: &Bytes| stored.strip_prefix(&chunk[..]).map(|rest| stored = rest).is_some();
+    body.iter().all(matches) && stored.is_empty()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_version_id_that_only_reads_give_is_no_change() {
+        let of = |e_tag: &str, id: Option<&str>| UpdateVersion {
+            e_tag: Some(e_tag.into()),
+            version: id.map(Into::into),
+        };
+        assert!(is_same(&of("a", None), &of("a", Some("null"))));
+        assert!(!is_same(&of("a", None), &of("b", Some("null"))));
+        // GCS compares the generation, which changes even if the bytes do not.
+        assert!(!is_same(&of("a", Some("1")), &of("a", Some("2"))));
+    }
+}

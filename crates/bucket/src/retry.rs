@@ -1,0 +1,288 @@
+//! Making attempts at one request until its outcome is known.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use tokio::time::{Instant, sleep_until};
+use treering_core::{Error, Result};
+
+use super::{
+    Bucket,
+    congestion::Congestion,
+    progress::{Cut, Direction, Link, Race},
+};
+
+/// Listings take several pages, and a whole object's size is not known beforehand.
+const HEDGE_LONG_AFTER: Duration = Duration::from_secs(1);
+const MAX_ATTEMPTS_IN_FLIGHT: usize = 3;
+/// Lone failures are retried at once. A run of them means throttling or an outage.
+const IMMEDIATE_RETRIES: u32 = 2;
+const FIRST_BACKOFF: Duration = Duration::from_millis(25);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// Of an upload whose progress a proxy hides, with the attempts that are lost on finding that out.
+const SLOWEST_BYTES_PER_SECOND: u64 = 50_000;
+const WARN_AFTER_FAILURES: u32 = 8;
+
+#[derive(Clone, Copy)]
+pub(super) enum Transfer {
+    /// Of so many bytes.
+    Read(u64),
+    Write(u64),
+    /// A read of unknown length.
+    Long,
+    /// A write of a file, for which nobody is waiting.
+    Upload(u64),
+}
+
+/// What a node's requests have in common.
+#[derive(Debug, Default)]
+pub struct Effort {
+    pub hedges: AtomicU64,
+    pub retries: AtomicU64,
+    congestion: Congestion,
+    link: Arc<Link>,
+    pub(super) conditional_writes: UnderWay,
+    pub(super) listings: UnderWay,
+    /// The state of a generator for jitter, which a simulation must be able to replay.
+    jitter: AtomicU64,
+}
+
+/// When each request of one kind began.
+#[derive(Debug, Default)]
+pub(super) struct UnderWay(Mutex<VecDeque<Weak<Instant>>>);
+
+impl UnderWay {
+    /// It is under way until the result is dropped.
+    pub fn begin(&self) -> Arc<Instant> {
+        let (mut all, began) = (self.0.lock(), Arc::new(Instant::now()));
+        all.retain(|other| other.strong_count() > 0);
+        all.push_back(Arc::downgrade(&began));
+        began
+    }
+
+    fn oldest(&self) -> Option<Duration> {
+        self.0.lock().iter().find_map(Weak::upgrade).map(|began| began.elapsed())
+    }
+}
+
+impl Bucket {
+    /// So that nodes do not back off in step.
+    pub fn seeded(self, seed: u64) -> Self {
+        self.effort.jitter.store(seed, Ordering::Relaxed);
+        self
+    }
+
+    /// How many times longer a log's tick should be, because writes are being refused.
+    pub fn slowdown(&self) -> u32 {
+        self.effort.congestion.slowdown() as u32
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.slowdown() > 1
+    }
+
+    /// Whether the link to the store would need over `time` for an upload of so many bytes.
+    pub fn upload_outlasts(&self, bytes: usize, time: Duration) -> bool {
+        let pace = self.effort.link.pace(Direction::Up);
+        pace.is_some_and(|pace| bytes as f64 > pace * time.as_secs_f64())
+    }
+
+    /// The age of the oldest conditional write that is under way, and at least a second
+    /// while writes are being refused, however few are then sent.
+    pub fn latency(&self) -> Duration {
+        let oldest = self.effort.conditional_writes.oldest();
+        oldest.max(self.is_failing().then_some(Duration::from_secs(1))).unwrap_or_default()
+    }
+
+    /// The age of the oldest listing that is under way.
+    pub fn list_latency(&self) -> Duration {
+        self.effort.listings.oldest().unwrap_or_default()
+    }
+
+    fn backoff(&self, failures: u32, is_write: bool) -> Duration {
+        let doubled = |times: u32| FIRST_BACKOFF * (1 << times.min(8));
+        let usual = match failures.checked_sub(IMMEDIATE_RETRIES + 1) {
+            _ if is_write && self.is_failing() => doubled(failures) * self.slowdown(),
+            Some(doublings) => doubled(doublings),
+            None => return Duration::ZERO,
+        };
+        let usual = usual.min(MAX_BACKOFF);
+        let seed = self.effort.jitter.fetch_add(1, Ordering::Relaxed);
+        usual.mul_f64(StdRng::seed_from_u64(seed).random_range(0.5..1.5))
+    }
+
+    /// Makes attempts, several at once if they are silent, until one gives anything but
+    /// [`Error::Unavailable`]. One that moves is neither copied nor cut off, however slow it is.
+    ///
+    /// One attempt at a time may be silent for twice as long as the last such, so that it gets to
+    /// finish behind a proxy that hides its progress, while the others keep probing for a recovery.
+    pub(super) async fn persist<T, F>(
+        &self,
+        transfer: Transfer,
+        attempt: impl Fn() -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let (hedger, hedge_after, upload) = match transfer {
+            Transfer::Read(bytes) => (&self.reads, self.reads.hedge_after(bytes), None),
+            Transfer::Long => (&self.reads, HEDGE_LONG_AFTER, None),
+            Transfer::Write(bytes) => (&self.writes, self.writes.hedge_after(bytes), Some(bytes)),
+            Transfer::Upload(bytes) => {
+                (&self.writes, self.writes.hedge_after(bytes) * 6, Some(bytes))
+            }
+        };
+        let (started, congestion) = (Instant::now(), &self.effort.congestion);
+        let race = Race::new(self.effort.link.clone());
+        let mut running = FuturesUnordered::new();
+        let (mut failures, mut turn_to_hedge, mut troubled_since) = (0, None, started);
+        let usual_limit = self.attempt_timeout.max(hedge_after * 4);
+        let (mut idle_long_limit, mut number) = (Some(usual_limit), 0);
+        loop {
+            number += 1;
+            let long_limit = idle_long_limit.take();
+            let limited = race.run(number, long_limit.unwrap_or(usual_limit), attempt());
+            running.push(limited.map(move |finished| (finished, long_limit)));
+            let mut next_at = Instant::now() + hedge_after * running.len() as u32;
+            loop {
+                let has_room = running.len() < MAX_ATTEMPTS_IN_FLIGHT;
+                let is_copy = !running.is_empty();
+                let due = async {
+                    sleep_until(next_at).await;
+                    loop {
+                        while let Some(until) = race.is_well_until(hedge_after) {
+                            turn_to_hedge = None;
+                            // It may be found to straggle meanwhile.
+                            sleep_until(until.min(Instant::now() + hedge_after)).await;
+                        }
+                        if is_copy && turn_to_hedge.is_none() {
+                            turn_to_hedge = hedger.turns.acquire().await.ok();
+                        }
+                        if let Some(bytes) = upload {
+                            self.retries.spend(bytes, congestion).await;
+                        }
+                        if race.is_well_until(hedge_after).is_none() {
+                            break;
+                        }
+                    }
+                };
+                let ((finished, moved_at), long_limit) = tokio::select! {
+                    biased;
+                    Some(finished) = running.next() => finished,
+                    () = due, if has_room => break,
+                };
+                let is_silent = matches!(finished, Err(Cut::Silent));
+                let growth = if is_silent { 2 } else { 1 };
+                idle_long_limit = idle_long_limit.or(long_limit.map(|limit| limit * growth));
+                let cause = match finished {
+                    Ok(Err(Error::Unavailable(cause))) => cause,
+                    Ok(outcome) => {
+                        self.note_outcome(transfer, (failures == 0).then(|| started.elapsed()));
+                        return outcome;
+                    }
+                    Err(Cut::Outrun) => continue,
+                    Err(Cut::Silent) => "the object store did not answer".into(),
+                };
+                upload.inspect(|_| congestion.note_failure());
+                failures += 1;
+                if failures == 1 {
+                    troubled_since = moved_at.unwrap_or(started);
+                }
+                if failures == WARN_AFTER_FAILURES {
+                    tracing::warn!(%cause, "a store request keeps failing");
+                }
+                // A file that is computed again would be as slow, and get the first limits again.
+                let unseen_for = match transfer {
+                    Transfer::Upload(bytes) if is_silent => bytes / SLOWEST_BYTES_PER_SECOND,
+                    _ => 0,
+                };
+                if troubled_since.elapsed()
+                    >= self.patience.saturating_add(Duration::from_secs(unseen_for))
+                    && !race.has_moved_within(self.patience.min(self.attempt_timeout))
+                {
+                    return Err(Error::Unavailable(cause));
+                }
+                next_at = Instant::now() + self.backoff(failures, upload.is_some());
+            }
+            let counter = if failures == 0 { &self.effort.hedges } else { &self.effort.retries };
+            counter.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    /// With how long it `took`, if no attempt failed.
+    fn note_outcome(&self, transfer: Transfer, took: Option<Duration>) {
+        if let Transfer::Write(bytes) | Transfer::Upload(bytes) = transfer {
+            self.effort.congestion.note_success();
+            self.retries.note_success(bytes);
+        }
+        match (transfer, took) {
+            (Transfer::Read(bytes), Some(took)) => self.reads.observe(bytes, took),
+            (Transfer::Write(bytes), Some(took)) => self.writes.observe(bytes, took),
+            _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use object_store::memory::InMemory;
+    use tokio::time::sleep;
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+
+    /// Makes 2,000 reads, one after another. Returns the 99th percentile of the last half, and the
+    /// requests that were sent for that half.
+    async fn read(latency_millis: fn(u64) -> u64) -> (Duration, u64) {
+        let (bucket, sent) = (Bucket::data(Arc::new(InMemory::new())), AtomicU64::new(0));
+        let attempt = || async {
+            let draw = xxh3_64(&sent.fetch_add(1, Ordering::Relaxed).to_le_bytes());
+            sleep(Duration::from_millis(latency_millis(draw))).await;
+            Ok(())
+        };
+        let (mut times, mut before) = (Vec::new(), 0);
+        for number in 0..2000 {
+            before = if number == 1000 { sent.load(Ordering::Relaxed) } else { before };
+            let started = Instant::now();
+            bucket.persist(Transfer::Read(0), attempt).await.unwrap();
+            times.push(started.elapsed());
+        }
+        times[1000..].sort();
+        (times[1989], sent.load(Ordering::Relaxed) - before)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_fast_store_with_a_long_tail_is_hedged_early() {
+        let (p99, requests) = read(|draw| if draw % 50 == 0 { 2000 } else { 15 + draw % 23 }).await;
+        assert!(p99 < Duration::from_millis(150) && requests < 1050);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_is_slow_for_all_is_not_sent_everything_twice() {
+        assert!(read(|draw| 20 + draw % 180).await.1 < 1010);
+        assert!(read(|draw| 400 + draw % 400).await.1 < 1010);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_turns_slow_for_all_gets_few_hedges() {
+        let (bucket, attempts) = (Bucket::data(Arc::new(InMemory::new())), AtomicU64::new(0));
+        let attempt = || async {
+            attempts.fetch_add(1, Ordering::Relaxed);
+            sleep(Duration::from_secs(2)).await;
+            Ok(())
+        };
+        let outcomes = join_all((0..400).map(|_| bucket.persist(Transfer::Read(0), attempt))).await;
+        assert!(outcomes.iter().all(Result::is_ok));
+        assert!((401..450).contains(&attempts.load(Ordering::Relaxed)), "{attempts:?}");
+    }
+}

@@ -1,0 +1,70 @@
+//! What an operator may set on a node. The protocol's own timers are in `timers.rs`.
+
+use std::time::Duration;
+
+use treering_core::Headroom;
+use treering_map::{Roles, Settings};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// What other nodes give their [`crate::Transport`] to reach this one. No two share one.
+    pub address: String,
+    pub roles: Roles,
+    /// This and the next two are votes on the cluster's [`Settings`].
+    pub retention: Option<Duration>,
+    pub max_future: Option<Duration>,
+    pub ranges_per_writer: Option<u32>,
+    /// How many it may keep busy, which sets the wanted number of writers.
+    pub cores: usize,
+    /// A writer with data to write starts one log PUT each time this passes.
+    pub log_interval: Duration,
+    /// A table is flushed once it has this much in the log, which bounds a successor's replay.
+    pub flush_bytes: u64,
+    /// A table is also flushed once its oldest unflushed record has waited this long.
+    pub flush_interval: Duration,
+    /// What this node's tables and log queues may hold before writes are refused.
+    pub memory_bytes: u64,
+    /// As this runs out, compactions wait, tables flush early, and then writes are refused.
+    pub headroom: Headroom,
+    /// How many compactions this node computes at once.
+    pub compactions: usize,
+    /// How long a file outlives its manifest entry. Longer than any query may run.
+    pub delete_after: Duration,
+    /// How long a table goes without writes before it is compacted as if closed. A database of
+    /// an ended epoch is closed once all its tables have.
+    pub quiet_after: Duration,
+    /// The usual load for one writer, in bytes of parts. Far smaller loads are not balanced.
+    pub writer_bytes_per_second: u64,
+}
+
+impl Config {
+    pub fn settings(&self) -> Settings {
+        let Self { retention, max_future, ranges_per_writer, .. } = *self;
+        Settings { retention, max_future, ranges_per_writer }
+    }
+
+    /// About how long a database of an ended epoch stays open after its last write.
+    pub fn turn(&self) -> Duration {
+        self.quiet_after + self.delete_after
+    }
+
+    pub fn new(address: impl Into<String>) -> Self {
+        Self {
+            address: address.into(),
+            roles: Roles::ALL,
+            retention: None,
+            max_future: None,
+            ranges_per_writer: None,
+            cores: 1,
+            log_interval: Duration::from_millis(275),
+            flush_bytes: 128 << 20,
+            flush_interval: Duration::from_secs(300),
+            memory_bytes: 2 << 30,
+            headroom: Headroom::default(),
+            compactions: 2,
+            delete_after: Duration::from_secs(150),
+            quiet_after: Duration::from_secs(120),
+            writer_bytes_per_second: 16 << 20,
+        }
+    }
+}

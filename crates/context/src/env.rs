@@ -1,0 +1,93 @@
+//! Everything that a node takes from outside, so that the same code runs in a simulation.
+
+use std::{sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use object_store::ObjectStore;
+use rustix::time::{ClockId, clock_gettime};
+use treering_core::{Cache, Engine, Result, Timestamp};
+
+/// One engine for each signal, in the order of [`treering_core::Signal::ALL`].
+pub type Engines = [Arc<dyn Engine>; 3];
+
+#[derive(Clone)]
+pub struct Env {
+    pub store: Arc<dyn ObjectStore>,
+    /// The same bucket on a client of its own, so that data traffic cannot starve the map.
+    pub control_store: Arc<dyn ObjectStore>,
+    pub transport: Arc<dyn Transport>,
+    pub clock: Arc<dyn Clock>,
+    pub spawner: Arc<dyn Spawner>,
+    /// Seeds the member id, nonces and a new cluster's secret. Random for each process.
+    pub seed: [u8; 32],
+    pub cache: Cache,
+    pub engines: Engines,
+}
+
+/// Carries a request to another node's `Node::handle`.
+#[async_trait]
+pub trait Transport: Send + Sync + 'static {
+    /// Sends the chunks as one body. The caller sets deadlines, by dropping the future.
+    async fn call(&self, address: &str, request: Vec<Bytes>) -> Result<Bytes>;
+
+    /// The same, for the steady flow of writes, which no other request may have to wait behind.
+    async fn call_writer(&self, address: &str, request: Vec<Bytes>) -> Result<Bytes> {
+        self.call(address, request).await
+    }
+}
+
+pub trait Clock: Send + Sync + 'static {
+    /// Time since any fixed moment, which also counts while the machine is suspended.
+    fn monotonic(&self) -> Duration;
+
+    /// The time of day, which may be wrong.
+    fn wall(&self) -> Timestamp;
+
+    /// What all of this process's threads have used.
+    fn cpu_time(&self) -> Duration {
+        let used = clock_gettime(ClockId::ProcessCPUTime);
+        Duration::new(used.tv_sec as u64, used.tv_nsec as u32)
+    }
+}
+
+/// The operating system's clocks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SystemClock;
+
+impl Clock for SystemClock {
+    fn monotonic(&self) -> Duration {
+        // Linux's CLOCK_MONOTONIC, behind `Instant`, stops during suspension.
+        #[cfg(target_os = "linux")]
+        let now = clock_gettime(ClockId::Boottime);
+        #[cfg(not(target_os = "linux"))]
+        let now = clock_gettime(ClockId::Monotonic);
+        Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
+    }
+
+    fn wall(&self) -> Timestamp {
+        let now = clock_gettime(ClockId::Realtime);
+        Timestamp::from_secs(now.tv_sec).plus_nanos(now.tv_nsec)
+    }
+}
+
+/// Kinds of task, in the order in which they get a core.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Map polls, heartbeats and the coordinator: little work, but a delay of seconds costs leases.
+    Control,
+    /// Checking parts, the log, and messages to writers. No poll may take more than milliseconds.
+    Ingest,
+    /// Opening databases, and replaying their logs.
+    Takeover,
+    Flush,
+    /// Encoding unflushed records for a reader, on its query's account.
+    Queries,
+    /// Compactions, and other work that can wait.
+    Compaction,
+}
+
+pub trait Spawner: Send + Sync + 'static {
+    fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>);
+}

@@ -1,0 +1,129 @@
+//! The spare map, which can be copied over a map that is lost.
+//!
+//! A spare has no leases, so every database is claimed anew, and its tokens are above any that the
+//! lost map can have granted. It is written after the map that it stands for. So a new epoch, a
+//! lower floor and a far horizon take effect only once a spare allows for them.
+
+use std::time::Duration;
+
+use object_store::path::Path;
+use treering_bucket::Bucket;
+use treering_core::Result;
+use treering_map::{Holding, Map, layout};
+
+/// More generations than a century has seconds.
+const GENERATION_LEAP: u64 = 1 << 32;
+/// A spare allows for a horizon this far ahead, or so many times as far as its own.
+const LEAST_REACH: Duration = Duration::from_secs(3600);
+const REACH_PER_LEAD: u32 = 16;
+
+fn of(map: &Map) -> Map {
+    let mut spare = Map { generation: map.generation + GENERATION_LEAP, ..map.clone() };
+    (spare.coordinator, spare.deputy, spare.changed) = (None, None, spare.generation);
+    spare.floor = map.lowest_floor();
+    spare.unheard.clear();
+    spare.exclusive.clear();
+    spare.members.clear();
+    for epoch in &mut spare.epochs {
+        for (holding, version) in epoch.holdings.iter_mut().zip(&mut epoch.woken_from) {
+            if let Holding::Dormant(dormant) = std::mem::replace(holding, Holding::Vacant) {
+                *version = dormant.manifest_version.max(*version);
+            }
+        }
+    }
+    spare
+}
+
+/// Stores the spare of a map that has been committed. Any node may.
+pub async fn write(bucket: &Bucket, map: &Map) -> Result<Path> {
+    let spare = of(map);
+    let path = layout::spare(spare.generation);
+    bucket.swap(&path, None, spare.encode().into()).await?;
+    Ok(path)
+}
+
+pub struct Spares {
+    /// The newest, unless that is damaged or has just been replaced.
+    pub last: Option<Map>,
+    /// An earlier one that was stored after it, as a backup's is, and the paths of all that follow that.
+    put_back: Option<(Map, Vec<Path>)>,
+}
+
+impl Spares {
+    pub async fn read(bucket: &Bucket) -> Result<Self> {
+        let mut all = bucket.list(&layout::spares()).await?;
+        all.sort_by(|a, b| a.location.cmp(&b.location));
+        let Some(last) = all.last() else { return Ok(Self { last: None, put_back: None }) };
+        let get = async |path| {
+            let object = bucket.get(path).await?;
+            Result::<_>::Ok(object.and_then(|object| Map::decode(&object.bytes).ok()))
+        };
+        let mut put_back = None;
+        if let Some(at) = all.iter().rposition(|own| own.last_modified > last.last_modified) {
+            let later = all[at + 1..].iter().map(|own| own.location.clone()).collect();
+            put_back = get(&all[at].location).await?.map(|spare| (spare, later));
+        }
+        Ok(Self { last: get(&last.location).await?, put_back })
+    }
+
+    pub fn has_one_put_back(&self) -> bool {
+        self.put_back.is_some()
+    }
+
+    /// A map that was put back with its own spare is a backup's. The later spares are then returned.
+    /// It is still refused if it would delete records that the later run kept.
+    pub fn check(&self, map: &Map) -> Result<Vec<Path>> {
+        let Err(outdated) = check_map(map, self.last.as_ref()) else { return Ok(Vec::new()) };
+        // The last changes before a stop get no spare.
+        let is_its_own = |spare: &Map| {
+            spare.secret == map.secret && spare.generation <= map.generation + GENERATION_LEAP
+        };
+        let keeps_as_long = self.last.as_ref().is_none_or(|last| last.retention <= map.retention);
+        let own = self.put_back.as_ref().filter(|(spare, _)| keeps_as_long && is_its_own(spare));
+        own.map(|(_, later)| later.clone()).ok_or(outdated)
+    }
+}
+
+/// Whether a spare has been restored between two generations.
+pub fn is_leap(from: u64, to: u64) -> bool {
+    to.saturating_sub(from) > GENERATION_LEAP / 2
+}
+
+/// Refuses a map that was rolled back behind the `last` spare, or is an earlier spare.
+pub(crate) fn check_map(map: &Map, last: Option<&Map>) -> Result<()> {
+    let Some(last) = last.filter(|last| last.secret == map.secret) else { return Ok(()) };
+    let is_earlier_spare =
+        map.generation < last.generation && !is_leap(map.generation, last.generation);
+    if is_earlier_spare || map.generation + GENERATION_LEAP < last.generation {
+        return Err(layout::outdated_map());
+    }
+    Ok(())
+}
+
+/// Whether no coordinator has written the map since a spare was copied over it, or that cannot be ruled out.
+pub async fn is_restored(bucket: &Bucket, map: &Map) -> bool {
+    // Only a map that a coordinator has written follows the one that the last spare stands for.
+    let follows = |last: Map| {
+        last.secret == map.secret
+            && is_leap(map.generation, last.generation)
+            && last.generation < map.generation + GENERATION_LEAP
+            && last.horizon <= map.horizon
+    };
+    is_like_a_spare(map)
+        && !Spares::read(bucket).await.is_ok_and(|all| all.last.is_some_and(follows))
+}
+
+/// So is the map of a cluster that was restored earlier, and has since been shut down. That gets no spare of its
+/// own, so that the two can be told apart.
+pub fn is_like_a_spare(map: &Map) -> bool {
+    map.generation > GENERATION_LEAP
+        && map.changed == map.generation
+        && map.members.is_empty()
+        && map.databases().all(|database| database.holding == Holding::Vacant)
+}
+
+/// How far ahead of the present a fast sender may take the horizon while this map's spare is the last.
+pub fn reach(map: &Map) -> Duration {
+    let lead = Duration::from_nanos(map.horizon.0.saturating_sub(map.time.0).max(0) as u64);
+    (lead * REACH_PER_LEAD).max(LEAST_REACH).min(map.max_future)
+}

@@ -1,0 +1,241 @@
+//! A node's copy of the map, how recently the bucket confirmed it, and the store's clock.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use object_store::UpdateVersion;
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep_until, timeout_at},
+};
+use treering_bucket::{Bucket, Object, is_same};
+use treering_core::{Error, Result, TimeRange};
+use treering_map::{
+    Map, MemberId, layout,
+    message::Hint,
+    timers::{FRESH_FOR, GRANT_WAIT, POLL_EVERY, POLL_GAP, STALL},
+};
+
+use crate::{Clock, spare, store_clock::StoreClock, watched::Watched};
+
+#[derive(Clone)]
+pub struct Seen {
+    pub map: Arc<Map>,
+    pub version: UpdateVersion,
+    /// When the newest request was sent that found no later map than this.
+    pub confirmed_at: Duration,
+    /// Since when this node has watched, without a gap, and seen no change.
+    pub unchanged_since: Duration,
+    /// What the last poll found in place of a later map. Nothing is served meanwhile.
+    pub damage: Option<Error>,
+}
+
+pub struct View {
+    clock: Arc<dyn Clock>,
+    seen: Watched<Seen>,
+    /// Maps with the moments that they were first seen, back to one that is a grant wait old.
+    recent: Mutex<VecDeque<(Duration, Arc<Map>)>>,
+    store_clock: Mutex<StoreClock>,
+    poll_wanted: Notify,
+}
+
+impl View {
+    /// Starts from the answer to a request that was sent at `sent_at`.
+    pub fn new(
+        clock: Arc<dyn Clock>,
+        store_clock: StoreClock,
+        object: &Object,
+        sent_at: Duration,
+    ) -> Result<Self> {
+        let (map, now) = (Arc::new(Map::decode(&object.bytes)?), clock.monotonic());
+        let recent = Mutex::new([(now, map.clone())].into());
+        // So that a cluster that has long been down elects at once. Timestamps are whole seconds.
+        let age = store_clock.at(now).start.0.saturating_sub(object.modified.0) - 1_000_000_000;
+        let seen = Watched::new(Seen {
+            map,
+            version: object.version.clone(),
+            confirmed_at: sent_at,
+            unchanged_since: now.saturating_sub(Duration::from_nanos(age.max(0) as u64)),
+            damage: None,
+        });
+        let (store_clock, poll_wanted) = (store_clock.into(), Notify::new());
+        Ok(Self { clock, seen, recent, store_clock, poll_wanted })
+    }
+
+    pub fn seen(&self) -> Seen {
+        self.seen.read(Seen::clone)
+    }
+
+    /// The newest map such that no node can still answer from an older one.
+    pub fn settled(&self) -> Option<Arc<Map>> {
+        let (now, recent) = (self.clock.monotonic(), self.recent.lock());
+        recent.iter().rfind(|(at, _)| *at + GRANT_WAIT <= now).map(|(_, map)| map.clone())
+    }
+
+    /// From when there is such a map.
+    pub fn settled_from(&self) -> Duration {
+        self.recent.lock().front().map_or(Duration::ZERO, |(at, _)| *at + GRANT_WAIT)
+    }
+
+    pub fn map(&self) -> Arc<Map> {
+        self.seen.read(|seen| seen.map.clone())
+    }
+
+    pub fn age(&self) -> Duration {
+        let confirmed_at = self.seen.read(|seen| seen.confirmed_at);
+        self.clock.monotonic().saturating_sub(confirmed_at)
+    }
+
+    /// Waits for a map on which reads may be answered.
+    pub async fn fresh(&self) -> Arc<Map> {
+        self.younger_than(FRESH_FOR).await
+    }
+
+    pub async fn younger_than(&self, age: Duration) -> Arc<Map> {
+        let is_young = |seen: &Seen| self.clock.monotonic() < seen.confirmed_at + age;
+        self.poll_until(|seen| seen.damage.is_none() && is_young(seen)).await
+    }
+
+    pub fn damage(&self) -> Option<Error> {
+        self.seen.read(|seen| seen.damage.clone())
+    }
+
+    /// Waits for a map that holds every change committed before this call.
+    pub async fn refreshed(&self) -> Arc<Map> {
+        let asked_at = self.clock.monotonic();
+        self.poll_until(|seen| seen.confirmed_at >= asked_at).await
+    }
+
+    /// Polls without rest until `suffices`, which a new enough map must satisfy.
+    pub async fn poll_until(&self, suffices: impl Fn(&Seen) -> bool) -> Arc<Map> {
+        let look = |seen: &Seen| {
+            let found = suffices(seen).then(|| seen.map.clone());
+            if found.is_none() {
+                self.poll_soon();
+            }
+            found
+        };
+        self.seen.find(look).await
+    }
+
+    /// Waits, asking for no extra poll, until `look` finds something.
+    pub async fn find<R>(&self, look: impl FnMut(&Seen) -> Option<R>) -> R {
+        self.seen.find(look).await
+    }
+
+    pub async fn until(&self, mut holds: impl FnMut(&Map) -> bool) -> Arc<Map> {
+        self.seen.find(|seen| holds(&seen.map).then(|| seen.map.clone())).await
+    }
+
+    /// Makes every waiter look again, for those whose condition rests on more than the map.
+    pub fn wake_waiters(&self) {
+        self.seen.update(|_| ());
+    }
+
+    pub fn poll_soon(&self) {
+        self.poll_wanted.notify_one();
+    }
+
+    /// Takes in a map that was the newest at some moment after `sent_at`.
+    pub fn install(&self, map: Arc<Map>, version: UpdateVersion, sent_at: Duration) {
+        self.seen.update(|seen| {
+            let now = self.clock.monotonic();
+            if map.generation > seen.map.generation || now > seen.confirmed_at + STALL {
+                seen.unchanged_since = now;
+            }
+            if map.generation > seen.map.generation {
+                let mut recent = self.recent.lock();
+                while recent.get(1).is_some_and(|(at, _)| *at + GRANT_WAIT <= now) {
+                    recent.pop_front();
+                }
+                recent.push_back((now, map.clone()));
+                (seen.map, seen.version) = (map, version);
+            } else if map.generation == seen.map.generation && sent_at >= seen.confirmed_at {
+                // The same bytes get a new tag if they are stored again, as when they are encrypted.
+                seen.version = version;
+            }
+            seen.confirmed_at = seen.confirmed_at.max(sent_at);
+        });
+    }
+
+    /// Takes in the answer to a request that was sent when generation `known` had been seen.
+    pub fn install_object(&self, object: Object, sent_at: Duration, known: u64) -> Result<()> {
+        let map = self.decode(&object, known)?;
+        // A poll takes in a restored spare, once it has found that to be the last.
+        if !spare::is_leap(known, map.generation) {
+            self.install_decoded(map, object, sent_at);
+        }
+        Ok(())
+    }
+
+    fn install_decoded(&self, map: Arc<Map>, object: Object, sent_at: Duration) {
+        self.store_clock.lock().note(object.modified, sent_at, self.clock.monotonic());
+        self.install(map, object.version, sent_at);
+    }
+
+    /// Fails with [`Error::Invalid`] if the map is another cluster's, which nothing can cure.
+    fn decode(&self, object: &Object, known: u64) -> Result<Arc<Map>> {
+        let Seen { map, version, .. } = self.seen();
+        let is_known = is_same(&version, &object.version);
+        let map = if is_known { map } else { Arc::new(Map::decode(&object.bytes)?) };
+        if map.secret != self.map().secret {
+            let cause = "another cluster has replaced this node's in the bucket: restart the node";
+            return Err(Error::Invalid(cause.into()));
+        }
+        if map.generation < known {
+            let cause = format!("its generation fell from {known} to {}", map.generation);
+            return Err(layout::damaged_map(cause));
+        }
+        Ok(map)
+    }
+
+    /// Takes in the coordinator's word of a new generation, and the map itself if it is enclosed.
+    pub fn take_hint(&self, own: MemberId, hint: Hint, enclosed: &[u8]) {
+        if hint.generation <= self.map().generation {
+            return;
+        }
+        // One that does not list this process may come from another copy of the bucket.
+        match Map::decode(enclosed).ok().filter(|map| map.members.contains_key(&own)) {
+            Some(map) => {
+                let version = UpdateVersion { e_tag: hint.e_tag, version: hint.version };
+                self.install(Arc::new(map), version, Duration::ZERO);
+            }
+            None => self.poll_soon(),
+        }
+    }
+
+    /// The earliest and latest that the store's clock can now show.
+    pub fn store_time(&self) -> TimeRange {
+        self.store_clock.lock().at(self.clock.monotonic())
+    }
+
+    /// Returns only if the bucket has come to hold another cluster.
+    pub async fn keep_polling(&self, bucket: &Bucket, polled: impl Fn()) {
+        loop {
+            let started = Instant::now();
+            let damage = self.poll(bucket).await.err();
+            if damage != self.damage() {
+                damage.iter().for_each(|error| tracing::error!(%error, "cannot use the map"));
+                self.seen.update(|seen| seen.damage.clone_from(&damage));
+            }
+            if let Some(Error::Invalid(_)) = damage {
+                return;
+            }
+            polled();
+            sleep_until(started + POLL_GAP).await;
+            let _ = timeout_at(started + POLL_EVERY, self.poll_wanted.notified()).await;
+        }
+    }
+
+    pub async fn poll(&self, bucket: &Bucket) -> Result<()> {
+        let (sent_at, known) = (self.clock.monotonic(), self.map().generation);
+        let missing = || layout::damaged_map("it has been deleted");
+        let object = bucket.get(&layout::map()).await?.ok_or_else(missing)?;
+        let map = self.decode(&object, known)?;
+        if spare::is_leap(known, map.generation) {
+            spare::check_map(&map, spare::Spares::read(bucket).await?.last.as_ref())?;
+        }
+        self.install_decoded(map, object, sent_at);
+        Ok(())
+    }
+}

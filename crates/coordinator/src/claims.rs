@@ -1,0 +1,94 @@
+//! Leases that end before the map has learnt whether they were used.
+//!
+//! The map accepts a manifest from before their claims, so it lists them for their heirs.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, StreamExt, stream};
+use treering_context::Lane;
+use treering_core::DatabaseId;
+use treering_database::{
+    is_unreported,
+    manifest::{Manifest, spare_version},
+    restore_lost_claims,
+};
+use treering_map::{Lease, Map};
+
+use super::Coordinator;
+
+/// Every write may be waiting for the election.
+const BEFORE_ELECTION: Duration = Duration::from_secs(3);
+/// Nothing waits for this.
+const IN_OFFICE: Duration = Duration::from_secs(60);
+const AT_ONCE: usize = 32;
+/// For each database. Holders that keep dying before they report must not bloat the map.
+const MOST_ENDED: usize = 16;
+
+fn unreported(map: &Map) -> impl Iterator<Item = (DatabaseId, Lease)> {
+    let last = map.databases().filter_map(|own| Some((own.id, own.holding.leases().last()?)));
+    last.filter(|&(id, lease)| is_unreported(map, id, lease.token))
+}
+
+/// Adds the unreported leases that `map` ends, and drops those that a later report has overtaken.
+pub(super) fn list_ended_leases(map: &mut Map, base: &Map) {
+    let mut ended = std::mem::take(&mut map.ended);
+    for database in base.databases() {
+        for lease in database.holding.leases().filter(|own| !map.grants(database.id, own.token)) {
+            let leases = ended.entry(database.id).or_default();
+            leases.retain(|earlier| earlier.member != lease.member);
+            leases.push(lease);
+        }
+    }
+    ended.retain(|&id, leases| {
+        leases.retain(|lease| map.holding(id).is_some() && is_unreported(map, id, lease.token));
+        // The first may be what keeps the others from opening it, and the last may have done so.
+        while leases.len() > MOST_ENDED {
+            leases.remove(MOST_ENDED / 2);
+        }
+        !leases.is_empty()
+    });
+    map.ended = ended;
+}
+
+impl Coordinator {
+    /// After the death of every node, any log may have a claim that no coordinator has looked for.
+    pub(super) async fn check_all_claims(&self, map: &Map) {
+        let leases = Vec::from_iter(unreported(map));
+        restore_lost_claims(&self.cx, map, &leases, |_| true, BEFORE_ELECTION).await;
+    }
+
+    /// Notes the spares that were written under the leases that `new` ends, and restores any claim
+    /// that is lost already, unless an heir is quicker.
+    pub(super) fn check_ended_claims(self: &Arc<Self>, old: &Map, new: Arc<Map>) {
+        let has_ended = |&(id, lease): &(DatabaseId, Lease)| {
+            new.holding(id).is_some()
+                && !new.grants(id, lease.token)
+                && is_unreported(&new, id, lease.token)
+        };
+        let (ended, own) = (Vec::from_iter(unreported(old).filter(has_ended)), self.clone());
+        if ended.is_empty() {
+            return;
+        }
+        self.cx.spawn(Lane::Takeover, async move {
+            let notes = Vec::from_iter(ended.iter().map(|&(id, lease)| own.note_spare(id, lease)));
+            let notes = stream::iter(notes).buffer_unordered(AT_ONCE).count().boxed();
+            let is_holder = |member| ended.iter().any(|(_, lease)| lease.member == member);
+            let restore = restore_lost_claims(&own.cx, &new, &ended, is_holder, IN_OFFICE).boxed();
+            let _ = futures::join!(tokio::time::timeout(IN_OFFICE, notes), restore);
+        });
+    }
+
+    /// An owner acknowledges nothing before it has written the spare.
+    async fn note_spare(&self, id: DatabaseId, lease: Lease) {
+        let claimed = Manifest::first_version(lease.token);
+        if spare_version(&self.cx.data, id).await.is_ok_and(|version| version >= claimed) {
+            let map = self.cx.view.map();
+            let _ = self.with_roster(|roster, _| {
+                let spares = &mut roster.found_spares;
+                spares.retain(|&id, own| map.holding(id).is_some() && map.least_version(id) < *own);
+                let noted = spares.entry(id).or_default();
+                *noted = claimed.max(*noted);
+            });
+        }
+    }
+}

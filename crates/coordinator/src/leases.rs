@@ -1,0 +1,197 @@
+//! Who owns which database: takeovers, releases, wake-ups, and the ends of planned handoffs.
+
+use std::time::Duration;
+
+use treering_core::{DatabaseId, Timestamp, nanos};
+use treering_map::{Dormant, Holding, Lease, Map, MemberId, Token, message::Progress};
+
+use super::{balance::Balancer, roster::Roster, wakes::Room};
+
+/// A dormant database is woken for retention when this share of the retention has passed since
+/// its first file expired, so that it is not woken for every file.
+const EXPIRY_SLACK_SHARE: u32 = 30;
+
+/// Brings every holding up to date. `map` already has its new generation and members.
+pub(super) fn deal(
+    map: &mut Map,
+    roster: &mut Roster,
+    usual_load: u64,
+    is_gathered: bool,
+    now: Duration,
+) {
+    let mut loads = std::mem::take(&mut roster.loads);
+    loads.update(map, roster, now);
+    let is_uneven = loads.take_lasting_imbalance(map, roster, now);
+    roster.loads = loads;
+    let mut sleepers = std::mem::take(&mut roster.sleepers);
+    sleepers.update(map, roster, now);
+    roster.sleepers = sleepers;
+    roster.sleepers.light = Room::new(map, roster).light;
+    if !is_gathered {
+        return settle_all(map, roster);
+    }
+    let mut balancer = regrant(map, roster, usual_load, now);
+    for index in 0..map.epochs.len() {
+        if map.epoch_time(index).end > map.time {
+            balancer.rebalance(map, index, is_uneven);
+        }
+    }
+}
+
+/// The databases that can hold records from before `floor`. One that was never opened holds none.
+pub(super) fn straddling(map: &Map, floor: Timestamp) -> impl Iterator<Item = DatabaseId> {
+    let older = map.databases().take_while(move |database| database.bounds.time.start < floor);
+    let opened = older.filter(|database| database.holding != Holding::Dormant(Dormant::default()));
+    opened.map(|database| database.id)
+}
+
+/// Has every database that reaches below `floor` opened anew, when the floor has jumped to or from it.
+///
+/// After a rise, an opening deletes what lies below. After a fall, it fences out a deletion that is
+/// still on its way, and clears what tables remember of deleted records, whose resends they would
+/// take for repeats. So under one token the floor never falls.
+pub(super) fn renew_tokens(map: &mut Map, floor: Timestamp) {
+    let token = Token(map.generation);
+    let older = map.epochs.iter_mut().take_while(|epoch| epoch.start < floor);
+    for holding in older.flat_map(|epoch| &mut epoch.holdings) {
+        if let Holding::Owned { lease, .. } = *holding {
+            *holding = Holding::Owned { lease: Lease { token, ..lease }, successor: None };
+        }
+    }
+}
+
+/// Finds an owner for each database that needs one.
+pub(super) fn regrant<'a>(
+    map: &mut Map,
+    roster: &'a Roster,
+    usual_load: u64,
+    now: Duration,
+) -> Balancer<'a> {
+    settle_all(map, roster);
+    let mut balancer = Balancer::new(map, roster, usual_load, now);
+    (0..map.epochs.len()).rev().for_each(|index| balancer.fill(map, index));
+    balancer
+}
+
+fn settle_all(map: &mut Map, roster: &Roster) {
+    let expired_below = map.floor.plus_nanos(-nanos(map.retention / EXPIRY_SLACK_SHARE));
+    let mut wanted = Vec::new();
+    for index in 0..map.epochs.len() {
+        let time = map.epoch_time(index);
+        let is_live =
+            time.end > map.time && roster.unspared_from.is_none_or(|from| time.start < from);
+        let epoch = &mut map.epochs[index];
+        if time.start > map.time && matches!(epoch.holdings[0], Holding::Dormant(_)) {
+            // An introduction to a database that has no owner yet would be lost.
+            epoch.announced = epoch.announced.max(map.time);
+        }
+        for range in 0..map.epochs[index].holdings.len() {
+            let database = map.placement(index, range);
+            let reports =
+                database.holding.leases().filter_map(|own| roster.report(database.id, own));
+            let reached = &mut map.epochs[index].woken_from[range];
+            let found = roster.found_spares.get(&database.id).copied();
+            *reached = reports.map(|own| own.spare_version).chain(found).fold(*reached, u64::max);
+            // Records go first, since retention can wait.
+            let is_wanted = |dormant: Dormant| match roster.requests.wake.is_empty() {
+                true => dormant.expires.is_some_and(|expires| expires <= expired_below),
+                false => roster.requests.wake.contains(&database.id),
+            };
+            let holding = settle(map, roster, database.id, database.holding);
+            map.epochs[index].holdings[range] = holding;
+            let Holding::Dormant(dormant) = holding else { continue };
+            let asked_since = roster.sleepers.asked_since(database.id);
+            if is_live
+                || roster.requests.cut.contains(&database.id)
+                || is_wanted(dormant) && time.end > map.time
+            {
+                wake(map, index, range, dormant);
+            } else if time.end <= map.time && (is_wanted(dormant) || asked_since.is_some()) {
+                wanted.push((asked_since.unwrap_or(Duration::MAX), index, range, dormant));
+            }
+        }
+    }
+    // The longest waiting has the first claim to any room.
+    wanted.sort_by_key(|&(since, ..)| since);
+    let mut room = Room::new(map, roster);
+    for (_, index, range, dormant) in wanted {
+        if room.take(map, index, map.placement(index, range).id) {
+            wake(map, index, range, dormant);
+        }
+    }
+}
+
+fn wake(map: &mut Map, index: usize, range: usize, dormant: Dormant) {
+    let epoch = &mut map.epochs[index];
+    (epoch.holdings[range], epoch.woken_from[range]) = (Holding::Vacant, dormant.manifest_version);
+}
+
+pub(super) fn progress(map: &Map, roster: &Roster, id: DatabaseId, lease: Lease) -> Progress {
+    if map.members.get(&lease.member).is_none_or(|member| member.cordon.is_some()) {
+        return Progress::Failed;
+    }
+    match roster.report(id, lease) {
+        Some(report) if report.is_loading && roster.shunned.contains(&lease.member) => {
+            Progress::Failed
+        }
+        report => report.map_or(Progress::Opening, |report| report.progress),
+    }
+}
+
+/// What a holding becomes, given what its members report.
+fn settle(map: &Map, roster: &Roster, database: DatabaseId, holding: Holding) -> Holding {
+    use Progress::{Failed, HandedOver, Opening, Released, Serving, Stuck};
+    let Holding::Owned { lease, successor } = holding else { return holding };
+    let owner = progress(map, roster, database, lease);
+    let Some(successor) = successor else {
+        return match owner {
+            Released(dormant) => Holding::Dormant(dormant),
+            Failed | HandedOver => Holding::Vacant,
+            Opening | Stuck | Serving => holding,
+        };
+    };
+    match (owner, progress(map, roster, database, successor)) {
+        // The owner may have stopped for good, so even it needs a new token.
+        (Serving | HandedOver, Failed) if !map.members[&lease.member].leaving => Holding::Owned {
+            lease: Lease { token: Token(map.generation), ..lease },
+            successor: None,
+        },
+        (_, Failed) => Holding::Vacant,
+        (Opening | Serving | HandedOver, Opening) => holding,
+        _ => Holding::Owned { lease: successor, successor: None },
+    }
+}
+
+/// Marks the new owners that need no grant wait: each node that `base` let answer `has_stopped`,
+/// and no map from before the last owner's grant is still fresh. A successor that already serves
+/// has made sure of both, which its own heir may need to know.
+pub(super) fn mark_exclusive(
+    map: &mut Map,
+    base: &Map,
+    settled: Option<&Map>,
+    roster: &Roster,
+    has_stopped: impl Fn(MemberId) -> bool,
+) {
+    let owner = |map: &Map, id| map.holding(id).and_then(|holding| holding.leases().next());
+    let is_settled = |id, lease| settled.is_some_and(|settled| owner(settled, id) == Some(lease));
+    let mut exclusive = std::mem::take(&mut map.exclusive);
+    exclusive.retain(|&(id, token)| {
+        owner(map, id).is_some_and(|lease| lease.token == token && !is_settled(id, lease))
+    });
+    for database in base.databases() {
+        let (id, old) = (database.id, database.holding);
+        let (Some(last), Some(new)) = (old.leases().next(), owner(map, id)) else { continue };
+        let is_out = |member| map.members.get(&member).is_none_or(|found| found.cordon.is_some());
+        // A node's own last lease ends when it sees this map.
+        let mut replaced = old.leases().filter(|lease| lease.member != new.member);
+        let is_handed_over = progress(map, roster, id, new) == Progress::Serving;
+        if last != new
+            && (is_handed_over
+                || (base.exclusive.contains(&(id, last.token)) || is_settled(id, last))
+                    && replaced.all(|lease| is_out(lease.member) && has_stopped(lease.member)))
+        {
+            exclusive.insert((id, new.token));
+        }
+    }
+    map.exclusive = exclusive;
+}

@@ -1,0 +1,371 @@
+//! What the coordinator has heard from members, and whom it therefore keeps on the map.
+//!
+//! Expiry is elapsed time on the coordinator's own clock, less any time that it did not run.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use treering_core::{DatabaseId, Timestamp, nanos};
+use treering_map::{
+    Cordon, Lease, Map, Member, MemberId, SettingsChange, Token,
+    heartbeat::{Heartbeat, Lapses},
+    message::{LeaseReport, ScaleRequest, Target},
+    timers::{FRESH_FOR, HEARTBEAT_EVERY, LEASE, LONGEST_LEASE, SUSPECT_AFTER},
+};
+
+use super::{drains::Drains, loads::Loads, time::MemberTimes, wakes::Sleepers};
+
+/// A member that nobody has told needs a poll to find a new coordinator.
+const FINDING_TIME: Duration = Duration::from_millis(1300);
+/// The roster is looked at far more often, so a longer gap is this node's own pause.
+const OWN_STALL: Duration = Duration::from_millis(300);
+const LATE_AFTER: Duration = Duration::from_millis(450);
+/// A little under the time between two heartbeats.
+const DEAF_AFTER: Duration = Duration::from_millis(200);
+/// Most members falling silent together may mean that this node is cut off. They get this long to
+/// elect another.
+const MAJORITY_GRACE: Duration = Duration::from_millis(1500);
+/// With nothing owned yet, grants wait until no writer has joined for this long.
+const GATHER_GAP: Duration = Duration::from_millis(1000);
+const GATHER_AT_MOST: Duration = Duration::from_secs(5);
+/// For so long the horizon keeps ahead of a sender whose clock was seen to be fast.
+const LEAD_MEMORY: Duration = Duration::from_secs(600);
+
+pub(super) struct Peer {
+    pub last: Heartbeat,
+    pub heard_at: Duration,
+    /// When its last heartbeat came, though that may not have counted.
+    arrived_at: Duration,
+    /// Since when its heartbeats have said that they get no reply.
+    deaf_since: Option<Duration>,
+    /// Since when it has been heard without losing its lease.
+    pub steady_since: Duration,
+    pub lapses: Lapses,
+    /// A call to it has got through.
+    pub is_reachable: bool,
+    /// Since when calls to it have failed with no go-between to ask.
+    pub unreached_since: Option<Duration>,
+    /// The tests that it is failing, by [`Cordon`]. Its read lease is left to run out meanwhile.
+    pub failing: [bool; 2],
+    /// Its last probe of listings failed, and its controls' did not.
+    pub cannot_list: bool,
+}
+
+impl Peer {
+    fn is_failing(&self) -> bool {
+        self.failing.contains(&true)
+    }
+}
+
+/// What members and operators have asked for.
+#[derive(Default)]
+pub(super) struct Requests {
+    /// Asked for again until there is room.
+    pub wake: BTreeSet<DatabaseId>,
+    /// Those that a cut of the retention goes through, which are asked for only once.
+    pub cut: BTreeSet<DatabaseId>,
+    /// The latest time of a record that waits for the horizon.
+    waiting_record: Option<Timestamp>,
+    pub scale: Option<ScaleRequest>,
+    pub settings: Vec<SettingsChange>,
+    /// The newest in which a member has met a damaged database.
+    pub damaged_epoch: Option<u32>,
+}
+
+#[derive(Default)]
+pub(super) struct Roster {
+    pub peers: BTreeMap<MemberId, Peer>,
+    /// Since when each member has been silent that has never been heard.
+    absent_since: BTreeMap<MemberId, Duration>,
+    /// The same, for those that have not been asked either.
+    unasked_since: Duration,
+    running_at: Duration,
+    /// Until it is elected, if this node is a member of a cluster at work.
+    pub is_failover: bool,
+    pub cordons: BTreeMap<MemberId, Cordon>,
+    /// Writers that cannot list, and so get no databases to open.
+    pub shunned: BTreeSet<MemberId>,
+    /// The members that have been told to expect a database.
+    pub heirs: BTreeMap<DatabaseId, MemberId>,
+    /// The versions that spares had reached under leases that ended unreported.
+    pub found_spares: BTreeMap<DatabaseId, u64>,
+    pub loads: Loads,
+    pub sleepers: Sleepers,
+    drains: Drains,
+    pub requests: Requests,
+    /// Flags that are not in force hold the floor back.
+    pub is_holding: bool,
+    /// Since when all members' flags have agreed with the map.
+    pub unanimous_since: Option<Duration>,
+    /// Epochs that start then or later are not in the spare map yet, and so get no owners.
+    pub unspared_from: Option<Timestamp>,
+    /// No writer can acknowledge a record for an epoch with a lower id.
+    pub sealed_below: u32,
+    /// How far ahead of the cluster a record has been, and when.
+    senders_lead: (Duration, Duration),
+}
+
+impl Roster {
+    pub fn new(map: &Map, now: Duration) -> Self {
+        let cordons = map.members.iter().filter_map(|(&id, member)| Some((id, member.cordon?)));
+        Self { cordons: cordons.collect(), running_at: now, ..Self::default() }
+    }
+
+    /// Readies a candidate's roster for the write that would elect it.
+    pub fn resume(&mut self, now: Duration) {
+        (self.running_at, self.unasked_since) = (now, now);
+    }
+
+    /// Members that voted, or were not asked, can only now learn where to send their heartbeats.
+    pub fn begin_term(&mut self, now: Duration) {
+        (self.unasked_since, self.is_failover) = (now + FINDING_TIME, false);
+        self.peers.values_mut().for_each(|peer| peer.heard_at = now);
+        self.absent_since.values_mut().for_each(|since| *since = now.min(*since + HEARTBEAT_EVERY));
+    }
+
+    /// Takes this node's own pauses off everyone's silence.
+    pub fn note_running(&mut self, now: Duration) {
+        let gap = now.saturating_sub(std::mem::replace(&mut self.running_at, now));
+        if let Some(stall) = gap.checked_sub(OWN_STALL) {
+            let heard = self.peers.values_mut().map(|peer| &mut peer.heard_at);
+            for since in heard.chain(self.absent_since.values_mut()) {
+                *since = now.min(*since + stall);
+            }
+            self.unasked_since += stall;
+        }
+    }
+
+    /// Returns whether the member's read lease may be renewed.
+    pub fn hear(&mut self, heartbeat: Heartbeat, now: Duration) -> bool {
+        let from = heartbeat.from;
+        self.requests.wake.extend(&heartbeat.wake);
+        if let Some(time) = heartbeat.waiting_record {
+            self.requests.waiting_record = self.requests.waiting_record.max(Some(time));
+        }
+        // A member that steadily sends heartbeats and hears no replies can serve nobody. After a
+        // pause on either side they look the same, but only for a moment.
+        if let Some(peer) = self.peers.get_mut(&from) {
+            let gap = now.saturating_sub(std::mem::replace(&mut peer.arrived_at, now));
+            let is_deaf = heartbeat.unanswered_for >= DEAF_AFTER;
+            let since = peer.deaf_since.filter(|_| gap < LATE_AFTER).unwrap_or(now);
+            peer.deaf_since = is_deaf.then_some(since);
+            if is_deaf && now >= since + DEAF_AFTER {
+                return false;
+            }
+        }
+        !self.admit(heartbeat, now).is_failing() && !self.cordons.contains_key(&from)
+    }
+
+    /// Takes in what a member said when it was called.
+    pub fn hear_ballot(&mut self, heartbeat: Heartbeat, now: Duration) {
+        self.admit(heartbeat, now).is_reachable = true;
+    }
+
+    fn admit(&mut self, heartbeat: Heartbeat, now: Duration) -> &mut Peer {
+        self.absent_since.remove(&heartbeat.from);
+        let peer = self.peers.entry(heartbeat.from).or_insert_with(|| Peer {
+            last: heartbeat.clone(),
+            heard_at: now,
+            arrived_at: now,
+            deaf_since: None,
+            steady_since: now,
+            lapses: Lapses::default(),
+            is_reachable: false,
+            unreached_since: None,
+            failing: [false; 2],
+            cannot_list: false,
+        });
+        if peer.last.sent_at <= heartbeat.sent_at {
+            let silence = now.saturating_sub(peer.heard_at);
+            if silence >= peer.lapses.patience(now) {
+                peer.steady_since = now;
+            }
+            peer.lapses.note(silence, now);
+            (peer.last, peer.heard_at) = (heartbeat, now);
+        }
+        peer
+    }
+
+    pub fn note_absent(&mut self, id: MemberId, since: Duration) {
+        if !self.peers.contains_key(&id) {
+            let known = self.absent_since.entry(id).or_insert(since);
+            *known = since.min(*known);
+        }
+    }
+
+    /// For each member on the map, since when it has been silent and when it will count as lost.
+    fn silences<'a>(
+        &'a self,
+        map: &'a Map,
+        now: Duration,
+    ) -> impl Iterator<Item = (MemberId, Duration, Duration)> + 'a {
+        let own = map.coordinator.map(|lease| lease.member);
+        map.members.keys().filter(move |&&id| Some(id) != own).map(move |&id| {
+            let (since, patience) = match self.peers.get(&id) {
+                Some(peer) => (peer.heard_at, peer.lapses.patience(now)),
+                None => (self.absent_since.get(&id).copied().unwrap_or(self.unasked_since), LEASE),
+            };
+            (id, since, since + patience)
+        })
+    }
+
+    /// The members that have been silent long enough for their heirs to get ready.
+    pub fn suspects(&self, map: &Map, now: Duration) -> BTreeSet<MemberId> {
+        let is_near = |lost_at| now + LEASE >= lost_at + SUSPECT_AFTER;
+        let silent = self.silences(map, now).filter(|&(_, _, lost_at)| is_near(lost_at));
+        let failing = self.peers.iter().filter(|(_, peer)| peer.is_failing()).map(|(&id, _)| id);
+        silent.map(|(id, ..)| id).chain(failing).collect()
+    }
+
+    /// How long the next write should wait for late members to be heard or lost, and whether one is
+    /// lost already, which bounds the wait.
+    pub fn hold(&self, map: &Map, now: Duration) -> (Duration, bool) {
+        let late = self.silences(map, now).filter(|&(_, since, _)| now >= since + LATE_AFTER);
+        let ends: Vec<_> = late.map(|(_, _, lost_at)| lost_at).collect();
+        let (Some(&first), Some(&last)) = (ends.iter().min(), ends.iter().max()) else {
+            return (Duration::ZERO, false);
+        };
+        // Members that fail together were last heard up to a heartbeat apart.
+        let until = if ends.len() > 1 && ends.len() * 2 >= map.members.len() {
+            first + MAJORITY_GRACE
+        } else {
+            last.min(first + HEARTBEAT_EVERY)
+        };
+        (until.saturating_sub(now), first <= now)
+    }
+
+    /// Whether a member has been heard from lately, and had itself heard from the bucket.
+    fn is_well(&self, id: MemberId, now: Duration) -> bool {
+        self.peers.get(&id).is_some_and(|peer| {
+            now <= peer.heard_at + SUSPECT_AFTER && peer.last.map_age < FRESH_FOR && !peer.last.gone
+        })
+    }
+
+    /// The members that may be given work, each with how long it has been steady.
+    pub fn available<'a>(
+        &'a self,
+        map: &'a Map,
+        now: Duration,
+    ) -> impl Iterator<Item = (MemberId, &'a Member, Duration)> + 'a {
+        map.members.iter().filter_map(move |(&id, member)| {
+            let peer =
+                self.peers.get(&id).filter(|peer| peer.is_reachable && !peer.is_failing())?;
+            let steady_for = now.saturating_sub(peer.steady_since);
+            (!member.leaving && self.is_well(id, now)).then_some((id, member, steady_for))
+        })
+    }
+
+    /// Whether the nodes that start together have all been heard, so that the first does not get
+    /// every database, nor set the cluster's settings alone.
+    pub fn is_gathered(&self, map: &Map, now: Duration) -> bool {
+        let writers = self.peers.values().filter(|peer| peer.last.member.roles.writer);
+        let stays: Vec<_> = writers.map(|peer| now.saturating_sub(peer.steady_since)).collect();
+        let is_quiet = stays.iter().min() >= Some(&GATHER_GAP) && now >= self.unasked_since;
+        self.is_failover
+            || is_quiet
+            || stays.iter().max() >= Some(&GATHER_AT_MOST)
+            || map.databases().any(|database| {
+                database.holding.owner().is_some_and(|owner| self.peers.contains_key(&owner))
+            })
+    }
+
+    pub fn report(&self, database: DatabaseId, lease: Lease) -> Option<LeaseReport> {
+        let reports = &self.peers.get(&lease.member)?.last.leases;
+        let target = Target { database, token: lease.token };
+        Some(reports[reports.binary_search_by_key(&target, |report| report.target).ok()?])
+    }
+
+    /// Each writer's work, as a multiple of what it should usually have, in rising order.
+    pub fn demands(&self, map: &Map) -> Vec<f32> {
+        let writers = map.members.iter().filter(|(_, member)| member.roles.writer);
+        let demands = writers.filter_map(|(id, _)| Some(self.peers.get(id)?.last.demand));
+        let mut demands: Vec<_> = demands.collect();
+        demands.sort_unstable_by(f32::total_cmp);
+        demands
+    }
+
+    /// At 3, half of the writers have no core to spare.
+    pub fn median_demand(&self, map: &Map) -> f32 {
+        let demands = self.demands(map);
+        demands.get(demands.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
+    }
+
+    /// What the clocks of most members have reached, and of half, if most have been heard.
+    pub fn member_times(&self, map: &Map, now: Duration) -> Option<MemberTimes> {
+        let peers = map.members.keys().filter_map(|id| self.peers.get(id));
+        let wall =
+            |peer: &Peer| peer.last.wall.plus_nanos(nanos(now.saturating_sub(peer.heard_at)));
+        let mut times: Vec<_> = peers.map(wall).collect();
+        times.sort_unstable_by(|a, b| b.cmp(a));
+        let most = *times.get(map.members.len() / 2)?;
+        Some(MemberTimes { most, half: times[(map.members.len() - 1) / 2] })
+    }
+
+    /// How far ahead of `time` senders' records have lately been.
+    pub fn senders_lead(&mut self, time: Timestamp, now: Duration) -> Duration {
+        if now >= self.senders_lead.1 + LEAD_MEMORY {
+            self.senders_lead.0 = Duration::ZERO;
+        }
+        if let Some(waiting) = self.requests.waiting_record.take() {
+            let lead = Duration::from_nanos(waiting.0.saturating_sub(time.0).max(0) as u64);
+            self.senders_lead = self.senders_lead.max((lead, now));
+        }
+        self.senders_lead.0
+    }
+
+    /// Takes the lost off the map, puts the newly heard on it, and sees that there is a deputy.
+    pub fn update_members(&mut self, map: &mut Map, own: MemberId, now: Duration) {
+        let lost = self.silences(map, now).filter(|&(_, _, lost_at)| now >= lost_at);
+        for id in lost.map(|(id, ..)| id).collect::<Vec<_>>() {
+            tracing::warn!(address = map.address(id), "a member has lost its leases");
+            map.members.remove(&id);
+        }
+
+        let mut drains = std::mem::take(&mut self.drains);
+        drains.update(map, self, now);
+        self.drains = drains;
+
+        // Of two processes at one address, the one that was heard first has ended.
+        let mut newest = BTreeMap::new();
+        let is_listed = |id: MemberId| self.is_well(id, now) || map.members.contains_key(&id);
+        for (&id, peer) in self.peers.iter().filter(|(id, peer)| is_listed(**id) && !peer.last.gone)
+        {
+            let rank = (id == own, peer.heard_at, id);
+            let best = newest.entry(peer.last.member.address.as_str()).or_insert(rank);
+            *best = rank.max(*best);
+        }
+        map.members.retain(|id, member| {
+            newest.get(member.address.as_str()).is_none_or(|(_, _, newest)| newest == id)
+                && self.peers.get(id).is_none_or(|peer| !peer.last.gone)
+        });
+        let has_writer = newest.values().any(|(_, _, id)| {
+            let member = &self.peers[id].last.member;
+            member.roles.writer && !member.leaving && !self.cordons.contains_key(id)
+        });
+        // A slow writer is better than none.
+        self.cordons.retain(|_, cordon| has_writer || *cordon != Cordon::Store);
+        for (_, _, id) in newest.into_values() {
+            let (member, cordon) = (&self.peers[&id].last.member, self.cordons.get(&id).copied());
+            let leaving = member.leaving || cordon.is_some() || self.drains.includes(id);
+            map.members.insert(id, Member { leaving, cordon, ..member.clone() });
+        }
+        map.unheard =
+            map.members.keys().filter(|id| !self.peers.contains_key(id)).copied().collect();
+        self.peers
+            .retain(|id, peer| map.members.contains_key(id) || now < peer.heard_at + LONGEST_LEASE);
+        self.cordons.retain(|id, _| map.members.contains_key(id) || self.peers.contains_key(id));
+
+        let may_stand =
+            |id, member: &Member| id != own && member.roles.coordinator && !member.leaving;
+        let stays = |deputy: &Lease| {
+            map.members.get(&deputy.member).is_some_and(|member| may_stand(deputy.member, member))
+        };
+        // The longest steady is the least likely to leave when the cluster shrinks.
+        let candidates = self.available(map, now).filter(|&(id, member, _)| may_stand(id, member));
+        let next = candidates.max_by_key(|&(_, _, steady_for)| steady_for);
+        let next = next.map(|(member, ..)| Lease { member, token: Token(map.generation) });
+        map.deputy = map.deputy.filter(stays).or(next);
+    }
+}

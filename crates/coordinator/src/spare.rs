@@ -1,0 +1,70 @@
+//! Keeps the spare map up to date, and says which map it stands for.
+
+use std::{sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use treering_context::{Context, Lane, spare, view::Seen};
+use treering_core::{Result, nanos};
+use treering_map::{Map, layout, timers::HORIZON_STEP};
+
+use super::time::USUAL_LEAD;
+
+/// Even with no other change, so that a restored floor is not far behind.
+const RENEW_EVERY: Duration = Duration::from_secs(3600);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+/// The last map whose spare this term has stored.
+#[derive(Clone, Default)]
+pub(super) struct Spared(Arc<Mutex<Option<Arc<Map>>>>);
+
+impl Spared {
+    pub fn get(&self) -> Option<Arc<Map>> {
+        self.0.lock().clone()
+    }
+
+    pub async fn keep_renewing(self, cx: Arc<Context>) {
+        loop {
+            let is_sound = |seen: &Seen| {
+                seen.damage.is_none()
+                    && !seen.map.epochs.is_empty()
+                    && !spare::is_like_a_spare(&seen.map)
+            };
+            let map = cx.view.find(|seen| is_sound(seen).then(|| seen.map.clone())).await;
+            let renewed = tokio::select! {
+                biased;
+                // The last spare may be on its way over the map, and a later one would undo that cure.
+                damage = cx.view.find(|seen| seen.damage.clone()) => Err(damage),
+                renewed = self.renew(&cx, &map) => renewed,
+            };
+            if let Err(error) = renewed {
+                tracing::warn!(%error, "cannot write a spare map");
+                sleep(RETRY_AFTER).await;
+                continue;
+            }
+            let _ = timeout(RENEW_EVERY, cx.view.until(|newer| outdates(newer, &map))).await;
+        }
+    }
+
+    async fn renew(&self, cx: &Arc<Context>, map: &Arc<Map>) -> Result<()> {
+        let path = spare::write(&cx.control, map).await?;
+        *self.0.lock() = Some(map.clone());
+        let own = cx.clone();
+        // Apart, so that a store that is slow to delete holds up no later spare.
+        cx.spawn(Lane::Compaction, async move {
+            let bucket = own.data.giving_up_after(RETRY_AFTER);
+            let spares = bucket.list(&layout::spares()).await.into_iter().flatten();
+            let older = spares.map(|spare| spare.location).filter(|other| *other < path);
+            own.delete(older.collect()).await;
+        });
+        Ok(())
+    }
+}
+
+/// Whether going back to `spared` could hide a record. Its spare also shows that up at a start.
+fn outdates(map: &Map, spared: &Map) -> bool {
+    let is_far = map.horizon > map.time.plus_nanos(nanos(USUAL_LEAD + HORIZON_STEP));
+    map.changed > spared.generation
+        || map.young_until != spared.young_until
+        || is_far && map.horizon > spared.horizon
+}

@@ -1,0 +1,174 @@
+//! Cluster time, and the horizon and floor that follow it.
+//!
+//! A wrong clock may never delete data or block scaling, so no single clock can make either jump.
+
+use std::time::Duration;
+
+use treering_context::spare;
+use treering_core::{Timestamp, nanos};
+use treering_map::{Epoch, Map, timers::HORIZON_STEP};
+
+/// The store's clock is followed while it stays this close to what elapsed time predicts.
+pub(super) const TRUSTED_DRIFT: Duration = Duration::from_secs(60);
+/// How far a jump may go past the clocks of half of the members, which with the store's are most.
+const MEMBER_SKEW: Duration = Duration::from_secs(120);
+
+/// The horizon stays this far ahead, unless a sender's clock is faster: enough to introduce every
+/// series to a new epoch, and for writes to outlast a missing coordinator.
+pub(super) const USUAL_LEAD: Duration = Duration::from_secs(120);
+/// Or this far, until the cluster has had a load to cut its ranges by, or for `YOUNG_FOR`.
+const YOUNG_LEAD: Duration = Duration::from_secs(30);
+const YOUNG_FOR: Duration = Duration::from_secs(600);
+
+/// What the clocks of so many members have reached.
+#[derive(Clone, Copy)]
+pub(super) struct MemberTimes {
+    pub most: Timestamp,
+    pub half: Timestamp,
+}
+
+#[derive(Default)]
+pub(super) struct Clocks {
+    /// On the coordinator's monotonic clock, since it last wrote the map.
+    pub elapsed: Duration,
+    pub store: Timestamp,
+    pub members: Option<MemberTimes>,
+    /// How far ahead records have lately been.
+    pub senders_lead: Duration,
+    /// Where an operator wants the floor, by a clock of their own.
+    pub delete_before: Option<Timestamp>,
+    /// A longer retention that is not in force, within which only a command deletes.
+    pub kept_for: Duration,
+    /// The epochs with lower ids have no writers left.
+    pub sealed_below: u32,
+}
+
+/// Puts a restored spare's horizon past any that the lost map can have had.
+///
+/// The `store` time is no earlier than the spare's copying, which came after the loss.
+pub(super) fn lift_horizon(map: &mut Map, store: Timestamp) {
+    let lead = spare::reach(map).max(USUAL_LEAD.min(map.max_future)) + TRUSTED_DRIFT;
+    map.horizon = map.horizon.max(step_after(map.time.max(store).plus_nanos(nanos(lead))));
+}
+
+/// Whether a command has raised the floor, and not only the passing of time.
+pub(super) fn is_cut(old: &Map, new: &Map) -> bool {
+    let passed = new.time.0.saturating_sub(old.time.0).saturating_add(nanos(TRUSTED_DRIFT));
+    let most = if new.retention < old.retention { 0 } else { passed.saturating_mul(2) };
+    old.is_founded() && new.floor > old.floor.plus_nanos(most)
+}
+
+fn step_after(time: Timestamp) -> Timestamp {
+    let next = time.plus_nanos(nanos(HORIZON_STEP));
+    next.plus_nanos(-next.0.rem_euclid(nanos(HORIZON_STEP)))
+}
+
+/// The start of the first epoch that the horizon has yet to pass, and that the spare lacks.
+pub(super) fn unspared_from(map: &Map, spared: Option<&Map>) -> Option<Timestamp> {
+    let is_unspared = |epoch: &&Epoch| {
+        epoch.start >= map.horizon && spared.is_none_or(|spared| spared.epoch(epoch.id).is_none())
+    };
+    map.epochs.iter().find(is_unspared).filter(|_| map.is_founded()).map(|epoch| epoch.start)
+}
+
+/// Moves the time, horizon and floor on, and drops the epochs that lie below the floor.
+///
+/// It admits no record that restoring the spare of `spared` would hide or delete.
+pub(super) fn advance(map: &mut Map, clocks: Clocks, spared: Option<&Map>) {
+    let Clocks { elapsed, store, members, senders_lead, delete_before, kept_for, sealed_below } =
+        clocks;
+    let (is_first, unspared_from) = (!map.is_founded(), unspared_from(map, spared));
+    let expected = map.time.plus_nanos(nanos(elapsed));
+    let agreed = members.map(|members| store.min(members.half.plus_nanos(nanos(MEMBER_SKEW))));
+    map.time = match agreed {
+        _ if store.0.abs_diff(expected.0) <= nanos(TRUSTED_DRIFT) as u64 => store.max(map.time),
+        Some(agreed) => agreed.max(expected),
+        None if is_first => return,
+        None => expected,
+    };
+
+    if is_first {
+        map.young_until = map.time.plus_nanos(nanos(YOUNG_FOR));
+    }
+
+    let lead = if map.time < map.young_until { YOUNG_LEAD } else { USUAL_LEAD };
+    let reach = spared.map_or(Duration::ZERO, spare::reach);
+    let lead = lead.max((senders_lead + HORIZON_STEP).min(reach)).min(map.max_future);
+    let wanted = step_after(map.time.plus_nanos(nanos(lead)));
+    map.horizon = map.horizon.max(wanted.min(unspared_from.unwrap_or(wanted)));
+
+    let (retention, members) = (nanos(map.retention), members.map(|members| members.most));
+    let is_store_ahead = store > map.time.plus_nanos(nanos(TRUSTED_DRIFT));
+    let reached = members.filter(|_| is_store_ahead).unwrap_or(store).min(map.time);
+    let wanted = reached.plus_nanos(-retention);
+    let paced = |floor: Timestamp| floor.plus_nanos(nanos(elapsed * 2));
+    let unheld = paced(map.unheld_floor.unwrap_or(map.floor)).min(wanted);
+    let kept_from = reached.plus_nanos(-nanos(kept_for));
+    let most = if is_first { wanted } else { paced(map.floor).min(kept_from) };
+    let by_members = members.map(|members| members.plus_nanos(-retention));
+    let most = most.max(delete_before.min(by_members).unwrap_or(most));
+    map.floor = map.floor.max(wanted.min(most));
+    map.unheld_floor = Some(unheld).filter(|&unheld| unheld > map.floor);
+
+    // After the retention was raised. An expired epoch's times pass to the oldest that is left,
+    // but not while a writer may still take records for the expired one.
+    let kept_from = map.time.plus_nanos(-retention);
+    if let Some(oldest) = map.epochs.first_mut().filter(|_| kept_from < map.floor) {
+        if kept_from < oldest.start && oldest.id <= sealed_below {
+            oldest.start = Timestamp::MIN;
+        }
+        let oldest_id = oldest.id;
+        let spared = spared.filter(|spared| spared.epochs[0].id == oldest_id);
+        let spared_floor = spared.map_or(Timestamp::MAX, Map::lowest_floor);
+        map.floor = map.lowest_floor().max(spared_floor).min(map.floor);
+    }
+
+    let expired = map.epoch_at(map.floor).unwrap_or(0);
+    if map.epochs.drain(..expired).len() > 0 {
+        map.expired_at = map.time;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DAY: i64 = 86_400;
+    const NOW: i64 = 1_800_000_000;
+
+    /// The time, horizon and floor, in seconds from `NOW`, a second after a map was right.
+    fn after_a_second(store: i64, members: Option<i64>) -> [i64; 3] {
+        let at = |seconds| Timestamp::from_secs(NOW + seconds);
+        let all_at = |seconds| MemberTimes { most: at(seconds), half: at(seconds) };
+        let mut map = Map::empty(0, [0; 32]);
+        advance(
+            &mut map,
+            Clocks { store: at(0), members: Some(all_at(0)), ..Clocks::default() },
+            None,
+        );
+        map.young_until = Timestamp::MIN;
+        let (elapsed, store, members) = (Duration::from_secs(1), at(store), members.map(all_at));
+        advance(&mut map, Clocks { elapsed, store, members, ..Clocks::default() }, None);
+        [map.time, map.horizon, map.floor].map(|time| time.millis() / 1000 - NOW)
+    }
+
+    #[test]
+    fn the_members_clocks_alone_move_nothing() {
+        for members in [None, Some(365 * DAY), Some(-365 * DAY)] {
+            assert_eq!(after_a_second(1, members), [1, 135, 1 - 30 * DAY]);
+        }
+    }
+
+    #[test]
+    fn a_wrong_store_clock_neither_stops_time_nor_takes_it_far() {
+        assert_eq!(after_a_second(365 * DAY, Some(1)), [121, 255, 1 - 30 * DAY]);
+        assert_eq!(after_a_second(365 * DAY, None), [1, 135, 1 - 30 * DAY]);
+        assert_eq!(after_a_second(-365 * DAY, Some(1)), [1, 135, -30 * DAY]);
+    }
+
+    #[test]
+    fn after_a_weekend_the_horizon_jumps_but_the_floor_only_doubles_its_pace() {
+        let monday = 3 * DAY;
+        assert_eq!(after_a_second(monday, Some(monday - 90)), [monday, monday + 135, 2 - 30 * DAY]);
+    }
+}

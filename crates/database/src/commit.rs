@@ -1,0 +1,160 @@
+//! Changing an open database's manifest and its spare, and telling readers what has changed.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use tokio::sync::{Mutex, MutexGuard};
+use treering_bucket::Swap;
+use treering_core::{Result, Signal};
+use treering_map::{
+    layout,
+    message::Target,
+    safeguard::{self, Safeguard},
+};
+
+use super::{
+    Database, State,
+    manifest::{Delta, Manifest, TableEntry, superseded},
+};
+
+/// A reader whose list is older than these is sent all of it.
+const KEPT_DELTAS: usize = 256;
+
+impl Database {
+    async fn lock_unless_held<'a, T>(&self, lock: &'a Mutex<T>) -> MutexGuard<'a, T> {
+        loop {
+            self.state.until(|state| !state.is_held).await;
+            let guard = lock.lock().await;
+            if !self.state.read(|state| state.is_held) {
+                return guard;
+            }
+        }
+    }
+
+    /// Changes the manifest, then shows the change to readers, then to the tables.
+    ///
+    /// An error leaves the outcome unknown, and must end the database.
+    pub(super) async fn commit(
+        &self,
+        change: impl FnOnce(&mut Manifest),
+        flushed: Option<Signal>,
+    ) -> Result<()> {
+        let mut stored = self.lock_unless_held(&self.stored).await;
+        let (id, old) = (self.target.database, stored.manifest.clone());
+        let mut next = Manifest::clone(&old);
+        change(&mut next);
+        next.version += 1;
+        next.drop_flushed_logs();
+        let (mut deltas, mut stems) = ([None, None, None], Vec::new());
+        for (index, (table, old)) in next.tables.iter_mut().zip(&old.tables).enumerate() {
+            table.changes = self.changes[index].lock().clone();
+            if !Arc::ptr_eq(table.files.list(), old.files.list()) {
+                let delta = Delta::between(old.files.list(), table.files.list());
+                (deltas[index], table.version) =
+                    (Some((old.version, Arc::new(delta))), next.version);
+            }
+            if table.files.needs_new_base() {
+                let stem = self.take_stem();
+                table.files.write_base(&self.cx.data, &layout::segments(id), &stem).await?;
+                stems.push(stem);
+            }
+        }
+        let (path, body) = (layout::manifest(id), next.encode());
+        stored.version = Some(loop {
+            match self.cx.data.swap(&path, stored.version.as_ref(), body.clone().into()).await? {
+                Swap::Done(version) => break version,
+                Swap::Lost(_) if safeguard::holds(Safeguard::ManifestToken) => {
+                    return Err(superseded(self.target));
+                }
+                Swap::Lost(found) => stored.version = Some(found.version),
+            }
+        });
+        let (dropped, now) = (dropped_files(&old, &next), self.cx.now());
+        stored.manifest = Arc::new(next);
+        self.state.update(|state| {
+            state.manifest = stored.manifest.clone();
+            state.dead.extend(dropped.into_iter().map(|name| (name, now)));
+            state.stems_in_use.retain(|stem| !stems.contains(stem));
+            for (table, delta) in state.tables.iter_mut().zip(deltas) {
+                table.deltas.extend(delta);
+                table.deltas.drain(..table.deltas.len().saturating_sub(KEPT_DELTAS));
+            }
+        });
+        for (signal, entry) in Signal::ALL.into_iter().zip(&stored.manifest.tables) {
+            let flushed = flushed == Some(signal);
+            if flushed || entry.version == stored.manifest.version {
+                self.tables[signal as usize].committed(entry.files.list().clone(), flushed);
+            }
+        }
+        Ok(())
+    }
+
+    /// Brings the spare up to date.
+    pub(super) async fn write_spare(&self) -> Result<Arc<Manifest>> {
+        let (mut spare, manifest) = (self.lock_unless_held(&self.spare).await, self.manifest());
+        spare.write(&self.cx.data, self.target, manifest.clone()).await?;
+        self.state.update(|state| state.spare = manifest.clone());
+        Ok(manifest)
+    }
+
+    /// A version that its manifest and its spare have both reached.
+    pub fn spare_version(&self) -> u64 {
+        self.state.read(|state| state.spare.version)
+    }
+
+    /// Lets go of the slots that only an older spare needs, once the map would refuse that spare.
+    /// The log cannot tell its next owner that they had records.
+    pub(super) async fn keep_freeing_slots(self: Arc<Self>) -> Result<()> {
+        let (Target { database, token }, mut freed_by) = (self.target, 0);
+        loop {
+            let newer =
+                |state: &State| (state.spare.version > freed_by).then(|| state.spare.clone());
+            let spare = self.state.find(newer).await;
+            self.cx.view.until(|map| map.least_version(database) >= spare.version).await;
+            self.stream.note_flushed(spare.first_needed(token));
+            freed_by = spare.version;
+        }
+    }
+
+    /// What turns the list of version `known` into `table`'s, if that is still kept.
+    pub fn deltas_since(
+        &self,
+        signal: Signal,
+        known: u64,
+        table: &TableEntry,
+    ) -> Option<Vec<Arc<Delta>>> {
+        if known == table.version {
+            return Some(Vec::new());
+        }
+        self.state.read(|state| {
+            let deltas = &state.tables[signal as usize].deltas;
+            let first =
+                deltas.iter().position(|(from, _)| *from == known && known < table.version)?;
+            let wanted = deltas.range(first..).take_while(|(from, _)| *from < table.version);
+            Some(wanted.map(|(_, delta)| delta.clone()).collect())
+        })
+    }
+
+    /// A name for new files, which sweeps spare until `release_stem`.
+    pub(super) fn take_stem(&self) -> String {
+        self.state.update(|state| {
+            let stem = format!("{}-{}", self.target.token.0, state.next_stem);
+            state.next_stem += 1;
+            state.stems_in_use.insert(stem.clone());
+            stem
+        })
+    }
+
+    /// Called only once the stem's files are committed, or are known never to be.
+    pub(super) fn release_stem(&self, stem: &str, is_committed: bool) {
+        self.state.update(|state| {
+            state.stems_in_use.remove(stem);
+            state.is_littered |= !is_committed;
+        });
+    }
+}
+
+fn dropped_files(old: &Manifest, next: &Manifest) -> Vec<String> {
+    let mut dropped: BTreeSet<_> = old.needed_files().collect();
+    next.needed_files().for_each(|name| _ = dropped.remove(name));
+    dropped.into_iter().map(String::from).collect()
+}

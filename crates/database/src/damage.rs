@@ -1,0 +1,237 @@
+//! An owner's side of `accept-loss`. It looks at the object again, and gives up only what needs it.
+
+use itertools::Itertools;
+use object_store::path::Path;
+use treering_core::{DatabaseId, Error, FileMeta, Result, Signal, TimeRange, Timestamp};
+use treering_map::{Holding, layout};
+
+use super::{
+    Database,
+    manifest::{FileSet, Gap, Manifest, Stored, TableEntry},
+    mend::reopen_if_sequential,
+};
+
+/// Whether a database's own objects are at fault. An outdated map must open no epoch.
+pub fn is_damage(error: &Error) -> bool {
+    matches!(error, Error::Corrupt(_)) && *error != layout::outdated_map()
+}
+
+pub fn is_sound(object: &Path) -> Error {
+    Error::Invalid(format!("object {object} is sound"))
+}
+
+/// What became of an object that one signal needed.
+enum Verdict {
+    Sound {
+        was_missed: bool,
+    },
+    GivenUp(TimeRange),
+    /// It is sound, but needed another that was given up earlier.
+    Mended,
+}
+
+impl Database {
+    /// Gives up a file or slot that is missing or damaged, and says what went with it.
+    pub async fn accept_loss(&self, object: &Path) -> Result<Vec<String>> {
+        self.confirmed().await?;
+        let database = self.target.database;
+        if *object == layout::manifest(database) {
+            return self.write_manifest_anew().await;
+        }
+        let _turn = self.mending.lock().await;
+        // What is given up may be sent again.
+        self.stream.forget_records();
+        let (mut losses, mut is_needed, mut goes_on) = (Vec::new(), false, Ok(()));
+        let give_up = async {
+            for signal in Signal::ALL {
+                let verdict = match self.give_up_slot(signal, object).await? {
+                    None => self.give_up_file(signal, object).await?,
+                    verdict => verdict,
+                };
+                is_needed |= verdict.is_some();
+                if let None | Some(Verdict::Sound { was_missed: false }) = verdict {
+                    continue;
+                }
+                if let Some(Verdict::GivenUp(time)) = verdict {
+                    losses.push(describe_loss(signal, database, time));
+                    let signal = signal.as_str();
+                    tracing::warn!(%database, %object, signal, "a loss has been accepted");
+                }
+                if let Some(Verdict::Mended) = verdict {
+                    let signal = signal.as_str();
+                    losses.push(format!(
+                        "nothing: all {signal} of database {database} are found again"
+                    ));
+                }
+                self.or_fail(self.write_spare().await)?;
+                goes_on = goes_on.clone().and(reopen_if_sequential(signal));
+                if self.state.read(|state| state.tables[signal as usize].is_damaged) {
+                    goes_on = Err(Error::Stale("a table must load without the lost file".into()));
+                }
+            }
+            if is_needed { Err(is_sound(object)) } else { Ok(Vec::new()) }
+        };
+        let rest = give_up.await;
+        let _ = self.or_fail(goes_on);
+        gather_losses(vec![Ok(losses), rest])
+    }
+
+    /// For a commit, whose outcome an error leaves unknown.
+    fn or_fail<T>(&self, outcome: Result<T>) -> Result<T> {
+        outcome.inspect_err(|error| self.fail(error.clone()))
+    }
+
+    /// Whatever can be read of its gap is kept.
+    async fn give_up_slot(&self, signal: Signal, object: &Path) -> Result<Option<Verdict>> {
+        let (manifest, database) = (self.manifest(), self.target.database);
+        let mut gaps = manifest.table(signal).unfilled_gaps();
+        let has_it = |gap: &&Gap| {
+            gap.object == object.as_ref() || gap.slots(database).any(|slot| slot.path() == *object)
+        };
+        let Some(gap) = gaps.find(has_it) else {
+            return Ok(None);
+        };
+        let slots = gap.needed_slots(&self.cx.data, database).await?;
+        let salvage = self.salvage(signal, gap, slots).await?;
+        let verdict = match salvage.lost.clone() {
+            // More of its log may be on the way, which the next looks will tell.
+            None if gap.open_ends().next().is_some() => {
+                return Ok(Some(Verdict::Sound { was_missed: false }));
+            }
+            None => Verdict::Sound { was_missed: true },
+            Some((lost, _)) if lost == object.as_ref() => Verdict::GivenUp(gap.time),
+            Some((lost, cause)) => {
+                self.or_fail(self.rename_gap(signal, gap, lost, &cause).await)?;
+                let waits = format!("database {database} is not waiting for object {object}");
+                return Err(Error::Invalid(format!("{waits}, but {cause}")));
+            }
+        };
+        let written = self.write_salvage(salvage).await?;
+        self.or_fail(self.close_gap(signal, gap, (written, None)).await)?;
+        Ok(Some(verdict))
+    }
+
+    async fn give_up_file(&self, signal: Signal, object: &Path) -> Result<Option<Verdict>> {
+        let (manifest, files) = (self.manifest(), self.cx.files(self.target.database));
+        let table = manifest.table(signal);
+        let sets = [&table.files].into_iter().chain(table.gaps.iter().map(|gap| &gap.files));
+        let mut listed = sets.flat_map(|set| set.list().iter());
+        let Some(file) = listed.find(|own| own.size > 0 && files.path(own) == *object) else {
+            return Ok(None);
+        };
+        match files.verify(file).await {
+            Ok(()) => return self.add_missing_tombstone(signal, file).await.map(Some),
+            Err(Error::Stale(_) | Error::Corrupt(_)) => {}
+            Err(error) => return Err(error),
+        }
+        let keep = |own: &FileMeta| match own.name == file.name {
+            true => self.cx.engine(signal).tombstone(own),
+            false => Some(own.clone()),
+        };
+        let drop_from = |set: &mut FileSet| set.set(set.list().iter().filter_map(keep).collect());
+        let let_go = |next: &mut Manifest| {
+            let table = &mut next.tables[signal as usize];
+            drop_from(&mut table.files);
+            table.gaps.iter_mut().for_each(|gap| drop_from(&mut gap.files));
+        };
+        self.or_fail(self.commit_repair(signal, Timestamp::MAX, let_go).await)?;
+        // Its own times end with the records that could be read, and a gap's may need it too.
+        let needs_it = |gap: &&Gap| {
+            self.cx.engine(signal).is_dictionary(file)
+                && gap.files.list().iter().any(|own| own.name == file.name)
+        };
+        let gaps = table.unfilled_gaps().filter(needs_it);
+        Ok(Some(Verdict::GivenUp(gaps.fold(file.time, |all, gap| all.hull(gap.time)))))
+    }
+
+    /// Stores what readers of the manifest have been adding, before any other commit or any read.
+    pub(super) async fn mend_old_repair(&self, signal: Signal) -> Result<()> {
+        let manifest = self.manifest();
+        let (table, changes) = (manifest.table(signal), &self.changes[signal as usize]);
+        let mended = table.mended_list(&**self.cx.engine(signal));
+        changes.lock().forget_old_repair();
+        if mended.len() == table.files.list().len() {
+            return Ok(());
+        }
+        let (database, name) = (self.target.database, signal.as_str());
+        tracing::warn!(%database, signal = name, "0.3.0 may have given up an index, so look-ups will ask every segment");
+        let add = |next: &mut Manifest| next.tables[signal as usize].files.set(mended);
+        self.commit_repair(signal, Timestamp::MAX, add).await
+    }
+
+    async fn add_missing_tombstone(&self, signal: Signal, sound: &FileMeta) -> Result<Verdict> {
+        let (manifest, files) = (self.manifest(), self.cx.files(self.target.database));
+        let list = manifest.table(signal).files.list();
+        let Some(missing) = self.cx.engine(signal).missing_tombstone(&files, list, sound).await?
+        else {
+            return Ok(Verdict::Sound { was_missed: false });
+        };
+        let add = |next: &mut Manifest| {
+            let set = &mut next.tables[signal as usize].files;
+            set.set(set.list().iter().cloned().chain([missing]).collect());
+        };
+        self.or_fail(self.commit_repair(signal, Timestamp::MAX, add).await)?;
+        Ok(Verdict::Mended)
+    }
+
+    /// Writes a lost manifest and spare, or their lists, from memory. If the bucket has a manifest after all, it may
+    /// not list this owner's log, so the owner stops.
+    async fn write_manifest_anew(&self) -> Result<Vec<String>> {
+        let (cx, database) = (&self.cx, self.target.database);
+        let mut stored = self.stored.lock().await;
+        let found = cx.data.get(&layout::manifest(database)).await?.map(|found| found.version);
+        let loaded = Stored::load(&cx.data, database, cx.view.map().least_version(database)).await;
+        // Read after the loss was seen, so no successor can have claimed the manifest before it.
+        let is_alone = matches!(
+            cx.view.refreshed().await.holding(database),
+            Some(Holding::Owned { lease, successor: None }) if lease.token == self.target.token
+        );
+        if !(is_alone && matches!(loaded, Err(Error::Corrupt(_) | Error::Stale(_)))) {
+            return self.or_fail(Err(self.target.moved()));
+        }
+        stored.version = found;
+        drop(stored);
+        let drop_bases = |next: &mut Manifest| {
+            next.tables.iter_mut().flat_map(TableEntry::sets_mut).for_each(FileSet::drop_base);
+        };
+        self.or_fail(self.commit(drop_bases, None).await)?;
+        self.or_fail(self.write_spare().await)?;
+        Ok(vec![format!("nothing: the owner of database {database} has written its manifest anew")])
+    }
+}
+
+/// No refusal or failure may hide what has been given up elsewhere: a slot may be sound in part.
+pub fn gather_losses(answers: Vec<Result<Vec<String>>>) -> Result<Vec<String>> {
+    let (losses, errors): (Vec<_>, Vec<_>) = answers.into_iter().partition_result();
+    let (losses, is_refusal) = (losses.concat(), |own: &Error| matches!(own, Error::Invalid(_)));
+    let (mut refusals, failures): (Vec<_>, Vec<_>) = errors.into_iter().partition(is_refusal);
+    match (&failures[..], losses.is_empty()) {
+        ([], true) => refusals.pop().map_or(Ok(losses), Err),
+        ([], false) => Ok(losses),
+        ([only], true) => Err(only.clone()),
+        _ => {
+            let gone = losses.iter().map(|loss| format!("already given up: {loss}"));
+            Err(Error::Unavailable(failures.iter().map(Error::to_string).chain(gone).join("; ")))
+        }
+    }
+}
+
+pub fn describe_loss(signal: Signal, id: DatabaseId, time: TimeRange) -> String {
+    let (signal, [from, to]) = (signal.as_str(), [time.start, time.end].map(Timestamp::millis));
+    format!("{signal} of database {id}, between {from} and {to} ms")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_owners_failure_hides_nothing_that_others_gave_up() {
+        let (busy, lost) = (Error::Stale("it is opening".into()), |own: &str| Ok(vec![own.into()]));
+        let of_one = gather_losses(vec![lost("the first"), Err(busy.clone())]);
+        let error = gather_losses(vec![of_one, lost("the second")]).unwrap_err();
+        let says = |text| error.to_string().contains(text);
+        assert!(error.is_transient() && ["opening", "first", "second"].into_iter().all(says));
+        assert_eq!(gather_losses(vec![Ok(Vec::new()), Err(busy.clone())]), Err(busy));
+    }
+}

@@ -1,0 +1,151 @@
+//! Checks the records of a database that are not yet in files.
+//!
+//! Only an engine can read a record, so the logs are replayed and flushed into memory, as a new
+//! owner would, and the files that this gives are verified like any others.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use object_store::{ObjectStoreExt, memory::InMemory, path::Path};
+use treering_core::{Bounds, Cache, DatabaseId, Error, Files, Result, Signal, Table};
+use treering_log::{Record, Scanner, Slot};
+use treering_map::message::Target;
+
+use super::{Checker, FsckReport};
+use crate::manifest::{Gap, LogEntry, Manifest, advise};
+
+/// Logs are read one at a time, so each needs more requests in flight than a list of files.
+const PARALLEL_SLOTS: usize = 64;
+
+#[derive(Default)]
+enum Replayed {
+    #[default]
+    Nothing,
+    Open(Arc<dyn Table>),
+    /// A record was lost, and later ones may build on it.
+    Broken,
+}
+
+pub(super) struct Logs<'a> {
+    pub checker: &'a Checker<'a>,
+    pub id: DatabaseId,
+    pub bounds: Bounds,
+    pub manifest: &'a Manifest,
+    pub files: &'a Files,
+}
+
+impl Logs<'_> {
+    pub async fn check(&self, report: &mut FsckReport) -> Result<()> {
+        for signal in Signal::ALL {
+            for gap in self.manifest.table(signal).unfilled_gaps() {
+                self.check_gap(signal, gap, report).await?;
+            }
+        }
+        let mut tables = <[Replayed; 3]>::default();
+        for &log in &self.manifest.logs {
+            self.check_log(log, &mut tables, report).await?;
+        }
+        for (signal, table) in Signal::ALL.into_iter().zip(tables) {
+            let Replayed::Open(table) = table else { continue };
+            table.freeze();
+            let verified = self.verify_frozen(signal, &*table).await;
+            let part = format!("{} in the log of database {}", signal.as_str(), self.id);
+            report.note(verified.map_err(|error| super::within(&part, error)))?;
+        }
+        Ok(())
+    }
+
+    /// Names every slot of a gap that is lost now, which the manifest may not know yet.
+    async fn check_gap(&self, signal: Signal, gap: &Gap, report: &mut FsckReport) -> Result<()> {
+        let (bucket, wanted) = (&self.checker.bucket, Signal::ALL.map(|own| own == signal));
+        let look = |slot: Slot| async move {
+            let cause =
+                treering_log::fetch(bucket, &slot, wanted).await?[signal as usize].clone().err();
+            Result::<_>::Ok(cause.map(|cause| advise(&cause, slot.path())))
+        };
+        let looks = stream::iter(gap.needed_slots(bucket, self.id).await?).map(look);
+        let looks = looks.buffered(PARALLEL_SLOTS).try_collect::<Vec<_>>().await;
+        let lost = Vec::from_iter(report.note(looks)?.into_iter().flatten().flatten());
+        if lost.is_empty() {
+            let (signal, id, cause) = (signal.as_str(), self.id, &gap.cause);
+            let state = format!("{signal} of database {id} have a gap whose slots are all there");
+            report
+                .problems
+                .push(format!("{state}, and its owner will look again. It last found: {cause}"));
+        }
+        report.problems.extend(lost.iter().map(Error::to_string));
+        Ok(())
+    }
+
+    async fn check_log(
+        &self,
+        LogEntry { token, source }: LogEntry,
+        tables: &mut [Replayed; 3],
+        report: &mut FsckReport,
+    ) -> Result<()> {
+        let (bucket, first_needed) = (&self.checker.bucket, self.manifest.first_needed(token));
+        let (owner, from) = (Target { database: self.id, token }, first_needed.into_iter().min());
+        let slots = Scanner::new(bucket.clone(), source, owner, from.unwrap_or(0)).read_on().await;
+        let read = |slot: Slot| async move {
+            let wanted = first_needed.map(|first| slot.reaches(first));
+            treering_log::fetch(bucket, &slot, wanted).await.map(|found| (slot, found))
+        };
+        let mut reads = stream::iter(report.note(slots)?.unwrap_or_default())
+            .map(read)
+            .buffered(PARALLEL_SLOTS);
+        while let Some((slot, found)) = reads.try_next().await? {
+            report.log_slots += 1;
+            for ((signal, table), records) in Signal::ALL.into_iter().zip(&mut *tables).zip(found) {
+                let applied = match records {
+                    Ok(records) => self.apply(signal, table, records).await,
+                    Err(lost) => {
+                        report.note::<()>(Err(lost))?;
+                        *table = Replayed::Broken;
+                        continue;
+                    }
+                };
+                if report.note(applied.map_err(|error| error.in_object(slot.path())))?.is_none() {
+                    *table = Replayed::Broken;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn apply(
+        &self,
+        signal: Signal,
+        table: &mut Replayed,
+        records: Vec<Record>,
+    ) -> Result<()> {
+        if matches!(table, Replayed::Nothing) && !records.is_empty() {
+            let (engine, list) =
+                (&self.checker.engines[signal as usize], self.manifest.table(signal).files.list());
+            *table = match engine.open(self.files.clone(), list.clone()).await {
+                // The check of its files will name the object.
+                Err(Error::Stale(_) | Error::Corrupt(_)) => Replayed::Broken,
+                opened => Replayed::Open(opened?),
+            };
+        }
+        let Replayed::Open(table) = table else { return Ok(()) };
+        records.iter().try_for_each(|record| table.apply(record.packed.open()?))
+    }
+
+    async fn verify_frozen(&self, signal: Signal, table: &dyn Table) -> Result<u64> {
+        let (engine, memory) = (&self.checker.engines[signal as usize], Arc::new(InMemory::new()));
+        let scratch = Files::new(memory.clone(), Cache::new(0), Path::default());
+        let listed = self.manifest.table(signal).files.list().iter();
+        let mut list: Vec<_> = listed.filter(|file| engine.is_dictionary(file)).cloned().collect();
+        let copies = list.iter().filter(|file| file.size > 0).map(|file| async {
+            let bytes = self.checker.bucket.download(&self.files.path(file), None).await?;
+            memory.put(&scratch.path(file), bytes.into()).await?;
+            // An error about the copy would not give the object's folder.
+            let differs = Error::Corrupt("it differs from its manifest entry".into());
+            scratch.verify(file).await.map_err(|_| self.files.blame(file, differs))
+        });
+        try_join_all(copies).await?;
+        let out = scratch.writer("unflushed".into());
+        list.extend(table.flush(self.manifest.next_sequence, &out).await?);
+        engine.verify(&scratch, &list, self.bounds).await
+    }
+}

@@ -1,0 +1,210 @@
+//! Checks a bucket against the promises, reading nothing else and writing nothing.
+
+mod files;
+mod logs;
+mod spares;
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::{ObjectStore, path::Path};
+use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
+use treering_bucket::{Bucket, FileStore};
+use treering_context::Engines;
+use treering_core::{Cache, DatabaseId, Error, Files, Result, Signal, Timestamp};
+use treering_map::{Holding, Map, Placement, layout};
+
+use self::files::Passed;
+use crate::{
+    bootstrap::{Evidence, PATIENCE},
+    is_sequential,
+    manifest::{Manifest, Stored, listed_logs},
+};
+
+const PARALLEL_DATABASES: u64 = 8;
+/// About what the check of one database's files holds, with its part of the cache.
+const DATABASE_BYTES: u64 = 64 << 20;
+const PARALLEL_SMALL_OBJECTS: usize = 64;
+/// A running owner may delete what the manifest in hand lists, and then the check starts over.
+const ATTEMPTS: usize = 3;
+
+/// Fails unless an object's bytes are sound.
+type Check = fn(&[u8]) -> Result<()>;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FsckReport {
+    pub generation: u64,
+    pub databases: u64,
+    pub files: u64,
+    pub bytes: u64,
+    /// In files, by signal.
+    pub records: [u64; 3],
+    pub log_slots: u64,
+    /// Each names its object. Empty if the bucket is sound.
+    pub problems: Vec<String>,
+}
+
+impl FsckReport {
+    /// Notes damage. A store that does not answer ends the whole check instead.
+    fn note<T>(&mut self, result: Result<T>) -> Result<Option<T>> {
+        match result {
+            Ok(value) => return Ok(Some(value)),
+            Err(error @ Error::Unavailable(_)) => return Err(error),
+            Err(error) => self.problems.push(error.to_string()),
+        }
+        Ok(None)
+    }
+
+    async fn check_each(&mut self, bucket: &Bucket, folder: &Path, check: Check) -> Result<()> {
+        let read = |path: Path| async move {
+            let Some(object) = bucket.get(&path).await? else { return Ok(()) };
+            check(&object.bytes).map_err(|error| error.in_object(path))
+        };
+        let paths = Vec::from_iter(bucket.list(folder).await?.into_iter().map(|own| own.location));
+        let mut checks = stream::iter(paths).map(read).buffered(PARALLEL_SMALL_OBJECTS);
+        while let Some(checked) = checks.next().await {
+            self.note(checked)?;
+        }
+        Ok(())
+    }
+
+    /// Such a file was rightly deleted, but the check is still not complete.
+    fn blame_no_replaced_file(&mut self, id: DatabaseId, checked: &Manifest, newest: &Manifest) {
+        let (listed, count) = (BTreeSet::from_iter(newest.needed_files()), self.problems.len());
+        for name in checked.needed_files().filter(|name| !listed.contains(name)) {
+            let object = format!("{} ", layout::segments(id).join(name));
+            self.problems.retain(|problem| !problem.contains(&object));
+        }
+        if self.problems.len() < count {
+            let cause = "since its files kept being replaced (try again once it takes no writes)";
+            self.problems.push(format!("database {id} could not be checked to the end, {cause}"));
+        }
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.databases += other.databases;
+        self.files += other.files;
+        self.bytes += other.bytes;
+        self.records.iter_mut().zip(other.records).for_each(|(own, other)| *own += other);
+        self.log_slots += other.log_slots;
+        self.problems.extend(other.problems);
+    }
+}
+
+/// Verifies every checksum, that every named object exists,
+/// and that every record, in a file or a log, lies in its database's keys and times.
+/// `others` are the folders that the cluster does not write itself. With less `memory_bytes` it
+/// checks fewer databases at once.
+pub async fn fsck(
+    store: Arc<dyn ObjectStore>,
+    engines: &Engines,
+    others: &[(&str, Check)],
+    memory_bytes: u64,
+) -> Result<FsckReport> {
+    let bucket = Bucket::data(store).giving_up_after(PATIENCE);
+    let no_cluster = || Error::Invalid("there is no map here: check the bucket and prefix".into());
+    let evidence = Evidence::gather(&bucket).await?;
+    let object = bucket.get(&layout::map()).await?.ok_or_else(no_cluster)?;
+    let mut report = FsckReport::default();
+    let Some(map) = report.note(Map::decode(&object.bytes))? else { return Ok(report) };
+    report.generation = map.generation;
+    report.note(evidence.check(&map))?;
+    report.check_spare_map(&bucket, &map).await?;
+
+    report.check_each(&bucket, &layout::spares(), |bytes| Map::unframe(bytes).map(drop)).await?;
+    for &(folder, check) in others {
+        report.check_each(&bucket, &folder.into(), check).await?;
+    }
+
+    let at_once = (memory_bytes / DATABASE_BYTES).clamp(1, PARALLEL_DATABASES);
+    let cache = Cache::new(at_once * DATABASE_BYTES / 2);
+    let checker = Checker { floor: map.floor, bucket, engines, cache, replaying: Mutex::default() };
+    let mut checks = stream::iter(map.databases().collect::<Vec<_>>())
+        .map(|database| checker.check(database, map.least_version(database.id)))
+        .buffered(at_once as usize);
+    while let Some(found) = checks.try_next().await? {
+        report.merge(found);
+    }
+    Ok(report)
+}
+
+/// Says in which part of the bucket a fault was found.
+fn within(part: &str, error: Error) -> Error {
+    match error {
+        Error::Unavailable(_) => error,
+        _ => Error::Corrupt(format!("{part}: {error}")),
+    }
+}
+
+struct Checker<'a> {
+    bucket: Bucket,
+    engines: &'a Engines,
+    cache: Cache,
+    floor: Timestamp,
+    /// One database at a time, since its tables take as much memory as its owner's.
+    replaying: Mutex<()>,
+}
+
+impl Checker<'_> {
+    async fn check(&self, database: Placement, least_version: u64) -> Result<FsckReport> {
+        let mut stored = Stored::load(&self.bucket, database.id, least_version).await;
+        let (mut attempts, mut passed) = (0, Passed::default());
+        loop {
+            attempts += 1;
+            let mut report = FsckReport { databases: 1, ..FsckReport::default() };
+            let Some(found) = report.note(stored)? else { return Ok(report) };
+            report.check_copies(&self.bucket, (database.id, least_version), &found).await?;
+            let Stored { manifest, version, damage, .. } = found;
+            let cure = |damage| format!("{damage} (its spare will do until it is next opened)");
+            match damage {
+                Some(damage) => report.problems.push(cure(damage)),
+                None if version.is_none() => {}
+                None => _ = report.note(listed_logs(&self.bucket, database.id, 0).await)?,
+            }
+            self.check_manifest(database, &manifest, &mut passed, &mut report).await?;
+            report.problems.dedup();
+            if report.problems.is_empty() {
+                return Ok(report);
+            }
+            stored = Stored::load(&self.bucket, database.id, least_version).await;
+            if stored.as_ref().is_ok_and(|stored| stored.version == version) {
+                return Ok(report);
+            }
+            if attempts == ATTEMPTS {
+                let newest = stored.as_ref().map_or(&manifest, |stored| &stored.manifest);
+                report.blame_no_replaced_file(database.id, &manifest, newest);
+                return Ok(report);
+            }
+        }
+    }
+
+    async fn check_manifest(
+        &self,
+        database @ Placement { id, bounds, holding }: Placement,
+        manifest: &Manifest,
+        passed: &mut Passed,
+        report: &mut FsckReport,
+    ) -> Result<()> {
+        let files =
+            Files::new(FileStore::new(&self.bucket), self.cache.clone(), layout::segments(id));
+        // First, because a running owner keeps files for longer than slots.
+        let is_owned = !matches!(holding, Holding::Dormant(_));
+        let turn = if is_owned { Some(self.replaying.lock().await) } else { None };
+        logs::Logs { checker: self, id, bounds, manifest, files: &files }.check(report).await?;
+        drop(turn);
+        for signal in Signal::ALL {
+            let engine = &*self.engines[signal as usize];
+            let table = manifest.table(signal);
+            // A longer retention does not bring back the labels that a shorter one has deleted.
+            let floor = match is_sequential(signal) {
+                true => self.floor.max(table.changes.removed_below()),
+                false => self.floor,
+            };
+            passed
+                .check((engine, &files), database, (&table.mended_list(engine), floor), report)
+                .await?;
+        }
+        Ok(())
+    }
+}

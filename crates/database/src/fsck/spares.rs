@@ -1,0 +1,45 @@
+//! Checks for the second copies, whose loss no query shows.
+
+use treering_bucket::Bucket;
+use treering_core::{DatabaseId, Result, Signal};
+use treering_map::{Map, Token, layout};
+
+use super::FsckReport;
+use crate::manifest::{Manifest, Stored};
+
+/// A map learns a version only once a spare has it, but format 1 had no spares.
+fn has_been_spared(least_version: u64) -> bool {
+    least_version >= Manifest::first_version(Token(1))
+}
+
+impl FsckReport {
+    /// No database is opened before a spare map has its epoch.
+    pub(super) async fn check_spare_map(&mut self, bucket: &Bucket, map: &Map) -> Result<()> {
+        let folder = layout::spares();
+        let is_due = map.databases().any(|own| has_been_spared(map.least_version(own.id)));
+        if is_due && bucket.list(&folder).await?.is_empty() {
+            let cure = "a running cluster writes one within an hour, or when a node joins";
+            self.problems.push(format!("folder {folder} has no spare map ({cure})"));
+        }
+        Ok(())
+    }
+
+    pub(super) async fn check_copies(
+        &mut self,
+        bucket: &Bucket,
+        (id, least_version): (DatabaseId, u64),
+        stored: &Stored,
+    ) -> Result<()> {
+        if stored.spare_version.is_none() && has_been_spared(least_version) {
+            let spare = layout::spare_manifest(id);
+            self.problems.push(format!("object {spare} is missing (copy its manifest to it)"));
+        }
+        let folder = layout::segments(id);
+        for table in Signal::ALL.map(|signal| stored.manifest.table(signal)) {
+            for set in table.gaps.iter().map(|gap| &gap.files).chain([&table.files]) {
+                self.note(set.check_base(bucket, &folder).await)?;
+            }
+        }
+        Ok(())
+    }
+}

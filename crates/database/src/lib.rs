@@ -1,0 +1,255 @@
+//! One open database under one token: three tables over a manifest and its writer's log.
+//!
+//! Durability rests on conditional writes alone. Nothing here trusts a lease or a clock.
+
+pub mod bootstrap;
+mod closed;
+mod collect;
+mod commit;
+mod compaction;
+pub mod damage;
+mod expiry;
+mod fill;
+mod flush;
+mod fsck;
+mod handoff;
+mod lost_claims;
+pub mod manifest;
+mod memory;
+mod mend;
+mod open;
+mod patience;
+mod replay;
+mod rest;
+mod spares;
+mod state;
+mod sweep;
+mod withhold;
+mod write;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+pub use bootstrap::init;
+use bytes::Bytes;
+pub use collect::{keep_collecting_logs, keep_unpinning, seal_abandoned_logs, seal_dropped_logs};
+pub use compaction::Compactor;
+pub(crate) use fill::is_sequential;
+pub use fsck::{FsckReport, fsck};
+use futures::{StreamExt, stream};
+pub use lost_claims::{is_unreported, keep_noting_leases, lacks_a_claim, restore_lost_claims};
+use manifest::{Manifest, Position, Spare, Stored};
+pub use memory::Budget;
+pub use open::{Opening, explain};
+use parking_lot::Mutex;
+pub use replay::Replay;
+pub use rest::rest_after_restore;
+pub use spares::add_missing_spares;
+use state::{State, TableState};
+use tokio_util::sync::CancellationToken;
+use treering_context::{Context, Lane, watched::Watched};
+use treering_core::{
+    Batch, Changes, Error, Query, Rate, Result, Round, Selection, Signal, Table, View,
+};
+use treering_log::{Heirs, LogId, Stream, Wal};
+use treering_map::{Dormant, Usage, message::Target};
+
+/// What a node's databases have in common.
+pub struct Shared {
+    pub cx: Arc<Context>,
+    pub wal: Wal,
+    heirs: Heirs,
+    pub budget: Arc<Budget>,
+    pub compactor: Compactor,
+    /// When the next flush that only its age calls for may start.
+    timed_flush_at: tokio::sync::Mutex<Duration>,
+    /// How many slots of a lost log are back, and since when.
+    restored_logs: Mutex<BTreeMap<LogId, (usize, Duration)>>,
+    gap_room: withhold::GapRoom,
+}
+
+impl Shared {
+    pub fn new(cx: Arc<Context>) -> Self {
+        Self {
+            wal: Wal::new(cx.clone()),
+            heirs: Heirs::default(),
+            budget: Arc::new(Budget::new(cx.config.memory_bytes, cx.config.headroom.clone())),
+            compactor: Compactor::new(cx.clone()),
+            restored_logs: Mutex::default(),
+            gap_room: withhold::GapRoom::new(cx.config.memory_bytes),
+            timed_flush_at: Default::default(),
+            cx,
+        }
+    }
+}
+
+pub struct Database {
+    cx: Arc<Context>,
+    shared: Arc<Shared>,
+    target: Target,
+    opened_at: Duration,
+    /// Ends this database's tasks.
+    stop: CancellationToken,
+    tables: Vec<Arc<dyn Table>>,
+    changes: [Mutex<Changes>; 3],
+    stream: Stream,
+    /// Held while any table applies or freezes.
+    applied: Mutex<write::Applied>,
+    /// Held for the whole of a commit.
+    stored: tokio::sync::Mutex<Stored>,
+    /// Held while it is written, and while garbage is judged by it.
+    spare: tokio::sync::Mutex<Spare>,
+    /// Held while a gap is looked into, or a loss accepted.
+    mending: tokio::sync::Mutex<()>,
+    state: Watched<State>,
+    /// What the budget has been told that each table holds.
+    memory_bytes: Mutex<[u64; 3]>,
+    load: Mutex<Rate>,
+    weighted_load: Mutex<Rate>,
+}
+
+impl Database {
+    /// Waits until the database may show and acknowledge records.
+    pub async fn confirmed(&self) -> Result<()> {
+        let look = |state: &State| match state.is_confirmed {
+            true => Some(Ok(())),
+            false => state.is_abandoned.then(|| Err(self.target.moved())),
+        };
+        self.state.find(look).await
+    }
+
+    /// The manifest must be read after this or [`Self::view`], so that a flush hides nothing.
+    pub async fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes> {
+        self.tables[selection.signal as usize].unflushed(selection, query).await
+    }
+
+    pub fn view(&self, signal: Signal) -> Option<View> {
+        self.tables[signal as usize].view()
+    }
+
+    pub fn manifest(&self) -> Arc<Manifest> {
+        self.state.read(|state| state.manifest.clone())
+    }
+
+    pub fn changes(&self, signal: Signal) -> Changes {
+        self.changes[signal as usize].lock().clone()
+    }
+
+    pub fn pace_introductions(&self, share: f32) {
+        self.tables.iter().for_each(|table| table.pace_introductions(share));
+    }
+
+    pub fn quiet_series(&self, round: Round) -> impl stream::Stream<Item = Result<Box<dyn Batch>>> {
+        let epoch = self.target.database.epoch;
+        stream::iter(self.tables.iter().map(move |own| own.quiet_series(epoch, round))).flatten()
+    }
+
+    /// Releases its log and flushes, so that the manifest alone holds every record.
+    pub async fn close(&self) -> Result<Dormant> {
+        self.drain().await;
+        self.flush_all().await;
+        let are_sound = self.state.read(|state| state.tables.each_ref().map(|own| !own.is_damaged));
+        let end_logs = |next: &mut Manifest| {
+            let sound = next.tables.iter_mut().zip(are_sound).filter(|pair| pair.1);
+            sound.for_each(|(table, _)| table.replay_from = Position::after(self.target.token));
+        };
+        self.commit(end_logs, None).await?;
+        Ok(self.write_spare().await?.dormant())
+    }
+
+    /// Takes no more writes after the next tick, and waits until those taken are applied.
+    async fn drain(&self) {
+        self.stream.release();
+        self.state.until(|state| state.is_drained).await;
+    }
+
+    /// Waits until the database fails, or is ready to become dormant.
+    pub async fn finished(&self) -> Result<()> {
+        self.state.find(|state| state.end.clone()).await
+    }
+
+    pub async fn failure(&self) -> Error {
+        self.state.find(|state| state.end.clone()?.err()).await
+    }
+
+    /// Ends every task, and fails the writes that are waiting.
+    pub fn abandon(&self) {
+        self.stop.cancel();
+        self.stream.release();
+        self.state.update(|state| state.is_abandoned = true);
+    }
+
+    fn fail(&self, error: Error) {
+        self.state.update(|state| state.end = Some(Err(error)));
+        self.abandon();
+    }
+
+    pub fn has_had_its_turn(&self) -> bool {
+        self.cx.now() >= self.opened_at + self.cx.config.turn() && !self.state.read(State::has_gaps)
+    }
+
+    /// Whether it has a gap, or for any other reason has stayed open long after its last write.
+    pub fn cannot_sleep(&self) -> bool {
+        let (now, limit) = (self.cx.now(), self.cx.config.turn() * 2);
+        self.state.read(|state| {
+            state.has_gaps() || state.tables.iter().all(|table| now >= table.last_write + limit)
+        })
+    }
+
+    pub fn weighted_load(&self) -> u64 {
+        self.weighted_load.lock().per_second_so_far(self.cx.now())
+    }
+
+    fn load_bytes_per_second(&self) -> u64 {
+        self.load.lock().per_second_so_far(self.cx.now())
+    }
+
+    /// What flushes leave in its largest table, as a dictionary of dead series does.
+    pub fn resident_bytes(&self) -> u64 {
+        self.state
+            .read(|state| state.tables.iter().map(|own| own.resident_bytes).max().unwrap_or(0))
+    }
+
+    pub fn usage(&self) -> Usage {
+        let mut usage = self.manifest().usage();
+        usage.load_bytes_per_second = self.load_bytes_per_second();
+        self.state.read(|state| {
+            for table in &state.tables {
+                usage.unflushed_bytes += table.unflushed_bytes();
+                usage.compaction_backlog_bytes += table.backlog_bytes;
+                usage.damage.extend(table.closed_by.as_ref().map(Error::to_string));
+            }
+        });
+        usage
+    }
+
+    /// Runs one of the database's tasks. If it fails, so does the database.
+    fn spawn(
+        self: &Arc<Self>,
+        lane: Lane,
+        task: impl Future<Output = Result<()>> + Send + 'static,
+    ) {
+        // Unboxed, it would take room twice: as a capture, and while it is awaited.
+        let (database, task) = (self.clone(), Box::pin(task));
+        self.cx.spawn_until(&self.stop, lane, async move {
+            if let Err(error) = task.await {
+                database.fail(error);
+            }
+        });
+    }
+
+    fn measure_memory(&self) {
+        let mut told = self.memory_bytes.lock();
+        for (signal, told) in Signal::ALL.into_iter().zip(told.iter_mut()) {
+            let held = self.tables[signal as usize].memory_bytes() as u64;
+            self.shared.budget.replace(signal, std::mem::replace(told, held), held);
+        }
+    }
+}
+
+impl Drop for Database {
+    fn drop(&mut self) {
+        for (signal, told) in Signal::ALL.into_iter().zip(*self.memory_bytes.get_mut()) {
+            self.shared.budget.replace(signal, told, 0);
+        }
+    }
+}

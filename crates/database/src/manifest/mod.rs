@@ -1,0 +1,202 @@
+//! A database's manifest: its files, its logs, and the token of the only node that may change it.
+
+mod file_set;
+mod format1;
+mod gap;
+mod stored;
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+pub use file_set::{Delta, FileSet};
+pub use gap::Gap;
+pub(crate) use gap::advise;
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+pub use stored::{Listed, Spare, Stored, is_spare_whole, spare_version};
+pub(crate) use stored::{copy_to_spare, listed_logs, superseded};
+use treering_core::{
+    Changes, Engine, FileList, FileMeta, Result, Signal, TimeRange, Timestamp, Weigh,
+};
+use treering_log::Source;
+use treering_map::{Dormant, Token, Usage, layout};
+
+const MAGIC: &layout::Magic = b"TRMANI\x02\x00";
+/// A version's low bits count one token's commits.
+const VERSION_BITS: u32 = 24;
+
+/// A place in the chain of a database's logs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub token: Token,
+    pub slot: u64,
+}
+
+impl Position {
+    /// Past all that `token` logs.
+    pub fn after(token: Token) -> Self {
+        Self { token, slot: u64::MAX }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    pub token: Token,
+    pub source: Source,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TableEntry {
+    pub files: FileSet,
+    /// The manifest version that last changed `files`.
+    pub version: u64,
+    /// The signal's records before this are in `files` or `gaps`. The rest are replayed.
+    pub replay_from: Position,
+    pub gaps: Vec<Gap>,
+    pub changes: Changes,
+}
+
+impl TableEntry {
+    /// Fails, naming the lost object, if records of these times may be missing.
+    pub fn check_whole(&self, time: TimeRange) -> Result<()> {
+        self.unfilled_gaps()
+            .find(|gap| gap.time.overlaps(time))
+            .map_or(Ok(()), |gap| Err(gap.error()))
+    }
+
+    /// Its files, with the tombstone that 0.3.0 may have failed to leave, until an owner has stored that.
+    pub fn mended_list(&self, engine: &dyn Engine) -> FileList {
+        let list = self.files.list();
+        match self.changes.has_old_repair().then(|| engine.tombstone_of_any(list)).flatten() {
+            Some(tombstone) => list.iter().cloned().chain([tombstone]).collect(),
+            None => list.clone(),
+        }
+    }
+
+    pub fn sets_mut(&mut self) -> impl Iterator<Item = &mut FileSet> {
+        self.gaps.iter_mut().map(|gap| &mut gap.files).chain([&mut self.files])
+    }
+
+    pub fn unfilled_gaps(&self) -> impl Iterator<Item = &Gap> {
+        self.gaps.iter().filter(|gap| !gap.is_filled())
+    }
+}
+
+/// No two writes carry the same `version`, so it serves as a nonce.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub version: u64,
+    pub token: Token,
+    /// The logs that may hold unflushed records, oldest first.
+    pub logs: Vec<LogEntry>,
+    pub tables: [TableEntry; 3],
+    /// Above the sequence of every committed flush.
+    pub next_sequence: u64,
+    pub last_flush: Option<Timestamp>,
+}
+
+impl Manifest {
+    pub fn encode(&self) -> Bytes {
+        layout::encode(MAGIC, self)
+    }
+
+    /// Its lists of files are left for [`FileSet::resolve`].
+    fn decode(bytes: &[u8], at: &Path) -> Result<Self> {
+        match bytes.starts_with(format1::MAGIC) {
+            true => format1::decode(bytes, at),
+            false => layout::decode(MAGIC, bytes, at),
+        }
+    }
+
+    /// Above every version that an earlier owner wrote, even in a manifest that is now lost.
+    pub fn first_version(token: Token) -> u64 {
+        token.0 << VERSION_BITS
+    }
+
+    /// The token under which a version was written.
+    pub fn token_of(version: u64) -> Token {
+        Token(version >> VERSION_BITS)
+    }
+
+    /// Whether `token`, or a later one, has claimed it.
+    pub fn follows_claim_of(&self, token: Token) -> bool {
+        self.version >= Self::first_version(token)
+    }
+
+    pub fn table(&self, signal: Signal) -> &TableEntry {
+        &self.tables[signal as usize]
+    }
+
+    /// The first slot of a token's log that each signal needs, or `u64::MAX` if it needs none.
+    pub fn first_needed(&self, token: Token) -> [u64; 3] {
+        let start = Position { token, slot: 0 };
+        self.tables
+            .each_ref()
+            .map(|table| table.replay_from.clamp(start, Position::after(token)).slot)
+    }
+
+    pub fn drop_flushed_logs(&mut self) {
+        let from = self.tables.iter().map(|table| table.replay_from).min().unwrap_or_default();
+        self.logs.retain(|log| from < Position::after(log.token));
+    }
+
+    pub fn gaps(&self) -> impl Iterator<Item = &Gap> {
+        self.tables.iter().flat_map(|table| &table.gaps)
+    }
+
+    /// Every log that must be kept, some perhaps more than once.
+    pub fn needed_logs(&self) -> impl Iterator<Item = LogEntry> {
+        let of_gaps = self.gaps().flat_map(|gap| &gap.slots).map(|(log, _)| *log);
+        self.logs.iter().copied().chain(of_gaps)
+    }
+
+    /// The name of every object in the folder of files that must be kept.
+    pub fn needed_files(&self) -> impl Iterator<Item = &str> {
+        let sets = self.tables.iter().map(|table| &table.files);
+        sets.chain(self.gaps().map(|gap| &gap.files)).flat_map(FileSet::objects)
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = &FileMeta> {
+        self.tables.iter().flat_map(|table| table.files.list().iter())
+    }
+
+    /// The floor at which retention can drop a file or a gap.
+    pub fn expires(&self) -> Option<Timestamp> {
+        self.files().map(|file| file.time.end).chain(self.gaps().map(|gap| gap.time.end)).min()
+    }
+
+    /// One that still needs a log asks to be woken at once, since only an owner can mend it.
+    pub fn dormant(&self) -> Dormant {
+        let expires = self.needed_logs().next().map(|_| Timestamp::MIN).or_else(|| self.expires());
+        Dormant { manifest_version: self.version, expires }
+    }
+
+    /// Whether its files have all records, as a map with `dormant` takes them to. If not, it has been
+    /// woken since that map, which may have been put back from a copy and so never get to know.
+    pub fn is_at_rest(&self, dormant: Dormant) -> bool {
+        self.version == dormant.manifest_version || self.logs.is_empty()
+    }
+
+    pub fn usage(&self) -> Usage {
+        let lists = self.tables.each_ref().map(|table| table.files.list());
+        let gaps = self.tables.iter().flat_map(TableEntry::unfilled_gaps);
+        let damage = BTreeSet::from_iter(gaps.map(|gap| gap.error().to_string()));
+        Usage {
+            damage: damage.into_iter().collect(),
+            bytes: lists.map(|list| list.iter().map(|file| file.size).sum()),
+            records: lists.map(|list| list.iter().map(|file| file.records).sum()),
+            files: lists.map(|list| list.len() as u64),
+            last_flush: self.last_flush,
+            ..Usage::default()
+        }
+    }
+}
+
+impl Weigh for Manifest {
+    /// A list is held twice: as it is, and as its base or its delta.
+    fn weight_bytes(&self) -> usize {
+        let listed =
+            self.files().map(|file| size_of_val(file) + file.name.len() + file.summary.len());
+        size_of::<Self>() + 2 * listed.sum::<usize>()
+    }
+}

@@ -1,0 +1,274 @@
+//! Reading and claiming a manifest, and its spare.
+//!
+//! The spare is a copy that lags by a few commits. Nothing that it needs is deleted, so it can
+//! stand in for a manifest that is lost, damaged or rolled back, at the price of a longer replay.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use object_store::{UpdateVersion, path::Path};
+use treering_bucket::{Bucket, Swap};
+use treering_core::{DatabaseId, Error, Result, TimeRange};
+use treering_log::Source;
+use treering_map::{
+    layout,
+    message::Target,
+    safeguard::{self, Safeguard},
+};
+
+use super::{LogEntry, Manifest, TableEntry};
+
+/// A manifest, and the versions of the objects that were last seen to hold it and its spare.
+#[derive(Clone, Default)]
+pub struct Stored {
+    pub manifest: Arc<Manifest>,
+    pub version: Option<UpdateVersion>,
+    pub spare_version: Option<UpdateVersion>,
+    /// What is wrong with the object, if `manifest` is the spare's.
+    pub damage: Option<Error>,
+}
+
+/// What an owner last wrote as the spare.
+#[derive(Default)]
+pub struct Spare {
+    pub manifest: Arc<Manifest>,
+    pub version: Option<UpdateVersion>,
+}
+
+/// `None` if there is no such object.
+type Copy = Option<(Result<Manifest>, UpdateVersion)>;
+
+async fn read(bucket: &Bucket, path: Path) -> Result<Copy> {
+    Ok(bucket.get(&path).await?.map(|found| (Manifest::decode(&found.bytes, &path), found.version)))
+}
+
+async fn read_both(bucket: &Bucket, id: DatabaseId) -> Result<(Copy, Copy)> {
+    futures::try_join!(read(bucket, layout::manifest(id)), read(bucket, layout::spare_manifest(id)))
+}
+
+async fn resolve(mut manifest: Manifest, bucket: &Bucket, id: DatabaseId) -> Result<Arc<Manifest>> {
+    let folder = layout::segments(id);
+    let sets = manifest.tables.iter_mut().flat_map(TableEntry::sets_mut);
+    try_join_all(sets.map(|set| set.resolve(bucket, &folder))).await?;
+    Ok(Arc::new(manifest))
+}
+
+/// The logs that a database's manifest or its spare needs.
+pub struct Listed {
+    pub logs: Vec<LogEntry>,
+    /// The spare's. A map that has not reached it accepts older copies, which may need others.
+    pub version: u64,
+}
+
+/// Fails if they cannot be known, as it
+/// cannot without a manifest of at least `least_version`.
+pub(crate) async fn listed_logs(
+    bucket: &Bucket,
+    id: DatabaseId,
+    least_version: u64,
+) -> Result<Listed> {
+    let (own, spare) = read_both(bucket, id).await?;
+    let (own, spare) =
+        (own.ok_or_else(|| out_of_date(id))?.0?, spare.map(|own| own.0).transpose()?);
+    if own.version < least_version {
+        return Err(out_of_date(id));
+    }
+    let logs = [&own].into_iter().chain(&spare).flat_map(Manifest::needed_logs).collect();
+    Ok(Listed { logs, version: spare.unwrap_or(own).version })
+}
+
+/// Zero if there is no spare.
+pub async fn spare_version(bucket: &Bucket, id: DatabaseId) -> Result<u64> {
+    read(bucket, layout::spare_manifest(id)).await?.map_or(Ok(0), |(own, _)| Ok(own?.version))
+}
+
+/// Whether the spare could stand in for a manifest of at least this version.
+pub async fn is_spare_whole(bucket: &Bucket, id: DatabaseId, version: u64) -> Result<bool> {
+    match read(bucket, layout::spare_manifest(id)).await? {
+        Some((Ok(own), _)) if own.version >= version => match resolve(own, bucket, id).await {
+            Err(Error::Corrupt(_) | Error::Stale(_)) => Ok(false),
+            resolved => resolved.map(|_| true),
+        },
+        _ => Ok(false),
+    }
+}
+
+/// Copies a manifest of at least this version, unless it has a spare.
+pub(crate) async fn copy_to_spare(bucket: &Bucket, id: DatabaseId, version: u64) -> Result<()> {
+    let spare = layout::spare_manifest(id);
+    if bucket.get(&spare).await?.is_some() {
+        return Ok(());
+    }
+    let path = layout::manifest(id);
+    let bytes = bucket.get(&path).await?.ok_or_else(|| out_of_date(id))?.bytes;
+    if Manifest::decode(&bytes, &path)?.version < version {
+        return Err(out_of_date(id));
+    }
+    bucket.put_if_absent(&spare, bytes.into()).await
+}
+
+impl Stored {
+    /// Fails if the manifest and its spare are both missing or out of date. `least_version` is from a
+    /// map that was read before this call.
+    ///
+    /// Only a database of which neither the map nor the bucket has any trace is new. It has an empty
+    /// manifest, of version zero.
+    pub async fn load(bucket: &Bucket, id: DatabaseId, least_version: u64) -> Result<Self> {
+        let (mut found, mut least_version) = (Self::as_found(bucket, id).await?, least_version);
+        if found.manifest.version.max(least_version) == 0 && Self::has_trace(bucket, id).await? {
+            // Its first owner may have written all of that since.
+            (found, least_version) = (Self::as_found(bucket, id).await?, 1);
+        }
+        if found.manifest.version >= least_version { Ok(found) } else { Err(out_of_date(id)) }
+    }
+
+    async fn has_trace(bucket: &Bucket, id: DatabaseId) -> Result<bool> {
+        let folder = layout::database(id);
+        Ok(!bucket.subfolders(&folder).await?.is_empty() && bucket.has_objects(&folder).await?)
+    }
+
+    /// The newer of the two copies, however old that is, or an empty manifest if there is neither.
+    pub async fn as_found(bucket: &Bucket, id: DatabaseId) -> Result<Self> {
+        let found = Self::unresolved(bucket, id).await?;
+        let manifest = resolve(Arc::unwrap_or_clone(found.manifest), bucket, id).await?;
+        Ok(Self { manifest, ..found })
+    }
+
+    /// The same, with its lists of files left for [`FileSet::resolve`](super::FileSet::resolve).
+    pub async fn unresolved(bucket: &Bucket, id: DatabaseId) -> Result<Self> {
+        let (own, spare) = read_both(bucket, id).await?;
+        let ((own, version), (spare, spare_version)) = (own.unzip(), spare.unzip());
+        let (manifest, damage) = match (own, spare) {
+            (Some(Err(newer @ Error::Newer(_))), _) => return Err(newer),
+            (Some(Ok(own)), Some(Ok(spare)))
+                if own.version >= spare.version || !safeguard::holds(Safeguard::ManifestToken) =>
+            {
+                (own, None)
+            }
+            (own, Some(Ok(spare))) => {
+                (spare, Some(own.and_then(Result::err).unwrap_or_else(|| out_of_date(id))))
+            }
+            (Some(own), _) => (own?, None),
+            (None, Some(Err(_))) => return Err(out_of_date(id)),
+            (None, None) => Default::default(),
+        };
+        Ok(Self { manifest: Arc::new(manifest), version, spare_version, damage })
+    }
+
+    /// A manifest of at least this version, in one request unless it is damaged.
+    pub async fn at_least(bucket: &Bucket, id: DatabaseId, version: u64) -> Result<Arc<Manifest>> {
+        match read(bucket, layout::manifest(id)).await? {
+            Some((Ok(own), _)) if own.version >= version => resolve(own, bucket, id).await,
+            None if version == 0 => Ok(Arc::default()),
+            _ => Ok(Self::load(bucket, id, version).await?.manifest),
+        }
+    }
+
+    /// Swaps a new owner's token and log into the manifest. It may be repeated.
+    pub async fn claim(
+        mut self,
+        bucket: &Bucket,
+        (owner, source): (Target, Source),
+        least_version: u64,
+    ) -> Result<Self> {
+        let Target { database, token } = owner;
+        // One that has been seen cannot turn out never to have been written.
+        let least_version = least_version.max(self.manifest.version.min(1));
+        let seen = self.manifest.token;
+        if self.manifest.version < least_version {
+            self = Self::load(bucket, database, least_version).await?;
+        }
+        loop {
+            // The next opening looks for the claim that it has lost.
+            if self.manifest.token < seen && safeguard::holds(Safeguard::ManifestToken) {
+                return Err(Error::Stale(format!(
+                    "the manifest of database {database} has gone back"
+                )));
+            }
+            if self.manifest.token > token && safeguard::holds(Safeguard::ManifestToken) {
+                return Err(superseded(owner));
+            }
+            let mut next = Manifest::clone(&self.manifest);
+            if next.token != token {
+                next.version = Manifest::first_version(token).max(next.version + 1);
+                next.token = token;
+                next.logs.push(LogEntry { token, source });
+            } else if next.logs.iter().all(|log| log.source.log() != source.log()) {
+                // A map that was rolled back has granted this token again.
+                return Err(superseded(owner));
+            } else if self.damage.is_none() {
+                return Ok(self);
+            }
+            if let Some(damage) = self.damage.take() {
+                tracing::warn!(%database, %damage, "restoring a manifest from its spare");
+                next.tables
+                    .iter_mut()
+                    .for_each(|table| table.changes.mark(token.0, TimeRange::ALL));
+                // First, or its last owner could go on to delete what this one is about to replay.
+                let (path, expected) =
+                    (layout::spare_manifest(database), self.spare_version.as_ref());
+                let Swap::Done(version) =
+                    bucket.swap(&path, expected, next.encode().into()).await?
+                else {
+                    self = Self::load(bucket, database, least_version).await?;
+                    continue;
+                };
+                self.spare_version = Some(version);
+            }
+            let (path, expected) = (layout::manifest(database), self.version.as_ref());
+            match bucket.swap(&path, expected, next.encode().into()).await {
+                Ok(Swap::Done(version)) => {
+                    return Ok(Self { manifest: Arc::new(next), version: Some(version), ..self });
+                }
+                Ok(Swap::Lost(_)) | Err(Error::Stale(_)) => {
+                    self = Self::load(bucket, database, least_version).await?
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+impl Spare {
+    /// Success also proves that no later owner has deleted anything yet.
+    pub async fn write(
+        &mut self,
+        bucket: &Bucket,
+        owner: Target,
+        next: Arc<Manifest>,
+    ) -> Result<()> {
+        let (path, body) = (layout::spare_manifest(owner.database), next.encode());
+        // One from an owner whose log is not listed here has records that this manifest lacks.
+        let is_forebear = |found: Manifest| {
+            found.token == owner.token || next.logs.iter().any(|log| log.token == found.token)
+        };
+        loop {
+            match bucket.swap(&path, self.version.as_ref(), body.clone().into()).await {
+                Ok(Swap::Done(version)) => {
+                    *self = Self { manifest: next, version: Some(version) };
+                    return Ok(());
+                }
+                Ok(Swap::Lost(found)) => {
+                    match Manifest::decode(&found.bytes, &path).map(is_forebear) {
+                        Ok(true) | Err(Error::Corrupt(_)) => self.version = Some(found.version),
+                        _ if safeguard::holds(Safeguard::ManifestToken) => {
+                            return Err(superseded(owner));
+                        }
+                        _ => self.version = Some(found.version),
+                    }
+                }
+                Err(Error::Stale(_)) => self.version = None,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+fn out_of_date(id: DatabaseId) -> Error {
+    let cause = "it is missing or out of date: restore its newest version";
+    Error::Corrupt(cause.into()).in_object(layout::manifest(id))
+}
+
+pub(crate) fn superseded(owner: Target) -> Error {
+    Error::Stale(format!("a successor has claimed database {}", owner.database))
+}

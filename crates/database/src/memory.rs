@@ -1,0 +1,164 @@
+//! A writer's memory budget, shared so that no signal's or tenant's storm can starve the others.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use treering_core::{Error, Headroom, Rate, Result, Signal};
+
+/// A part on its way to the log is held as it came, as a record, and in the HTTP client.
+const PART_COPIES: u64 = 2;
+/// Tenants that have gone quiet are forgotten this often.
+const FORGET_EVERY: Duration = Duration::from_secs(60);
+
+pub struct Budget {
+    limit_bytes: u64,
+    headroom: Headroom,
+    /// By signal: what the tables hold, and the parts that are not yet durable.
+    held_bytes: Mutex<[u64; 3]>,
+    tenants: [Mutex<Tenants>; 3],
+}
+
+/// Who has lately filled one signal's tables.
+#[derive(Default)]
+struct Tenants {
+    by_seed: BTreeMap<u64, Rate>,
+    /// All rates decay alike, so only an addition can change which is the highest.
+    highest: Rate,
+    forgot_at: Duration,
+}
+
+/// A part's share of the budget, returned on drop.
+pub struct Admitted {
+    budget: Arc<Budget>,
+    signal: Signal,
+    bytes: u64,
+    /// From 0 for the signal's busiest tenant to 1 for an idle one.
+    pub leeway: f64,
+}
+
+impl Tenants {
+    fn leeway(&self, seed: u64, now: Duration) -> f64 {
+        let own = self.by_seed.get(&seed).map_or(0.0, |rate| rate.decayed(now));
+        1.0 - (own / self.highest.decayed(now).max(f64::MIN_POSITIVE)).min(1.0)
+    }
+
+    fn add(&mut self, seed: u64, bytes: u64, now: Duration) {
+        if now > self.forgot_at + FORGET_EVERY {
+            self.by_seed.retain(|_, rate| rate.per_second(now) > 0);
+            self.forgot_at = now;
+        }
+        let rate = self.by_seed.entry(seed).or_default();
+        rate.add(bytes, now);
+        if rate.decayed(now) > self.highest.decayed(now) {
+            self.highest = *rate;
+        }
+    }
+}
+
+impl Budget {
+    pub fn new(limit_bytes: u64, headroom: Headroom) -> Self {
+        Self { limit_bytes, headroom, held_bytes: Mutex::default(), tenants: Default::default() }
+    }
+
+    /// Every signal may always hold an eighth of the limit. Past that, logs and traces are
+    /// refused at three quarters full, which leaves the rest for the metrics that alerts need, and
+    /// their annexes.
+    /// A tenant may go up to an eighth further, the less it sends beside the busiest.
+    pub fn admit(
+        self: &Arc<Self>,
+        signal: Signal,
+        is_annex: bool,
+        tenant: u64,
+        part_bytes: usize,
+        now: Duration,
+    ) -> Result<Admitted> {
+        let mut tenants = self.tenants[signal as usize].lock();
+        let leeway = tenants.leeway(tenant, now);
+        let mut held = self.held_bytes.lock();
+        let total = held.iter().sum::<u64>();
+        let eighth = self.present_limit(total) / 8;
+        let ceiling = if signal == Signal::Metrics || is_annex { 8 * eighth } else { 6 * eighth };
+        let extra = (eighth as f64 * leeway) as u64;
+        if held[signal as usize] >= eighth + extra && total >= ceiling + extra {
+            return Err(Error::Overloaded(format!(
+                "overloaded: a writer has used its {} MiB for unflushed data, {} MiB of it on {} \
+                 (--memory): add writers or memory if this lasts",
+                total >> 20,
+                held[signal as usize] >> 20,
+                signal.as_str()
+            )));
+        }
+        let bytes = part_bytes as u64 * PART_COPIES;
+        held[signal as usize] += bytes;
+        tenants.add(tenant, bytes, now);
+        Ok(Admitted { budget: self.clone(), signal, bytes, leeway })
+    }
+
+    /// The limit, or less if the process has no room to reach it.
+    fn present_limit(&self, held_bytes: u64) -> u64 {
+        self.limit_bytes.min(held_bytes.saturating_add(self.headroom.bytes()))
+    }
+
+    pub fn replace(&self, signal: Signal, old_bytes: u64, new_bytes: u64) {
+        let held = &mut self.held_bytes.lock()[signal as usize];
+        *held = *held - old_bytes + new_bytes;
+    }
+
+    pub fn held_bytes(&self) -> [u64; 3] {
+        *self.held_bytes.lock()
+    }
+
+    /// Whether tables should flush early, before anything has to be refused.
+    pub fn is_tight(&self) -> bool {
+        self.is_tight_at(u64::MAX)
+    }
+
+    /// Whether it would be so if they held at most this much.
+    pub fn is_tight_at(&self, most_bytes: u64) -> bool {
+        let total: u64 = self.held_bytes().iter().sum();
+        total.min(most_bytes) >= self.present_limit(total) / 8 * 5
+    }
+}
+
+impl Drop for Admitted {
+    fn drop(&mut self) {
+        self.budget.replace(self.signal, self.bytes, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fill(budget: &Arc<Budget>, signal: Signal, tenant: u64) -> Vec<Admitted> {
+        std::iter::from_fn(|| budget.admit(signal, false, tenant, 50, Duration::ZERO).ok())
+            .collect()
+    }
+
+    #[test]
+    fn a_log_storm_leaves_room_for_metrics_and_traces() {
+        let budget = Arc::new(Budget::new(8000, Headroom::default()));
+        let held = [Signal::Logs, Signal::Metrics, Signal::Traces].map(|s| fill(&budget, s, 0));
+        assert_eq!(budget.held_bytes(), [2000, 6000, 1000]);
+        drop(held);
+        assert_eq!(budget.held_bytes(), [0; 3]);
+    }
+
+    #[test]
+    fn storms_leave_room_for_a_quiet_tenant_of_the_same_signal() {
+        let budget = Arc::new(Budget::new(80_000, Headroom::default()));
+        let held = [1, 2, 3].map(|tenant| fill(&budget, Signal::Logs, tenant));
+        assert_eq!(held.each_ref().map(Vec::len), [600, 86, 12]);
+    }
+
+    #[test]
+    fn a_process_that_is_short_of_memory_flushes_and_refuses_sooner() {
+        let budget = Arc::new(Budget::new(8000, Headroom::default()));
+        budget.replace(Signal::Logs, 0, 4000);
+        assert!(!budget.is_tight());
+        budget.headroom.set(1000);
+        assert!(budget.is_tight());
+        assert_eq!(fill(&budget, Signal::Logs, 0).len(), 1);
+        assert!(!fill(&budget, Signal::Metrics, 0).is_empty());
+    }
+}

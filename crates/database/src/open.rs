@@ -1,0 +1,245 @@
+//! Opening a database: claim its manifest, replay its earlier logs to their ends, and start it.
+
+use std::{fmt::Write, sync::Arc, time::Duration};
+
+use tokio_util::sync::CancellationToken;
+use treering_context::{Context, Lane, watched::Watched};
+use treering_core::{DatabaseId, Error, Rate, Result, Signal};
+use treering_log::{Landings, Stream};
+use treering_map::{layout, message::Target, timers::POLL_GAP};
+
+use super::{
+    Database, Replay, Shared,
+    damage::is_damage,
+    fill::{Replayed, is_sequential},
+    handoff::Handed,
+    lost_claims::restore_claims_before,
+    manifest::{Spare, Stored},
+    state::State,
+    write::mark,
+};
+
+/// Long enough for the writes that waited out a failover to arrive, and for their second trips.
+const HURRY_FOR: Duration = Duration::from_millis(400);
+
+/// A database on its way to being open. Any step may be cancelled, and its work is then kept.
+pub struct Opening {
+    pub(super) shared: Arc<Shared>,
+    pub(super) target: Target,
+    pub replay: Option<Replay>,
+    stream: Option<(Stream, Landings)>,
+    pub(super) claimed: Option<Stored>,
+    /// Present if the last owner has handed over all its records. The spare is then written already.
+    pub(super) handed: Option<Handed>,
+}
+
+impl Opening {
+    pub fn new(shared: Arc<Shared>, target: Target) -> Self {
+        let (replay, stream, claimed, handed) = Default::default();
+        Self { shared, target, replay, stream, claimed, handed }
+    }
+
+    /// Claims the manifest, and leaves a replay that fits it. If it `seals`, it does so meanwhile.
+    pub(super) async fn claim(&mut self, seals: bool) -> Result<&mut Replay> {
+        let (cx, target @ Target { database, token }) = (&self.shared.cx, self.target);
+        let replay = match &mut self.replay {
+            Some(replay) => replay,
+            absent => absent.insert(Replay::start(&self.shared, database).await?),
+        };
+        if self.claimed.is_none() {
+            let (known, least_version) =
+                (replay.stored.clone(), cx.view.map().least_version(database));
+            let source = self.stream.get_or_insert_with(|| self.shared.wal.attach(target)).0.source;
+            let seal = async { if seals { replay.seal(database).await } else { Ok(()) } };
+            let claim = async {
+                let known = restore_claims_before(cx, target, known).await?;
+                known.claim(&cx.data, (target, source), least_version).await
+            };
+            let (claimed, ()) = futures::try_join!(claim, seal)?;
+            if !replay.fits(&claimed.manifest, token) {
+                *replay = Replay::over(&self.shared, database, claimed.clone(), Some(token));
+            }
+            self.claimed = Some(claimed);
+        }
+        Ok(replay)
+    }
+
+    /// Takes the database without its last owner's help.
+    pub async fn take_over(&mut self) -> Result<()> {
+        let database = self.target.database;
+        self.claim(true).await?.seal(database).await
+    }
+
+    /// Waits for the replay. The database takes writes at once, but acknowledges, shows and flushes
+    /// nothing before `exclusive_from`.
+    pub async fn finish(
+        self,
+        exclusive_from: Duration,
+        stop: CancellationToken,
+    ) -> Result<Arc<Database>> {
+        let Self { shared, target, handed, .. } = self;
+        let (Some(replay), Some((stream, landings)), Some(stored)) =
+            (self.replay, self.stream, self.claimed)
+        else {
+            unreachable!("a takeover or a handoff comes first")
+        };
+        let (cx, is_direct, started_at) = (shared.cx.clone(), handed.is_some(), replay.started_at);
+        let has_history = stored.manifest.logs.len() > 1;
+        let mut spare =
+            Spare { manifest: stored.manifest.clone(), version: stored.spare_version.clone() };
+        // Only now, since it proves that no later owner was deleting slots while they were listed.
+        let confirm = cx.run(Lane::Ingest, {
+            let (cx, manifest) = (cx.clone(), stored.manifest.clone());
+            async move {
+                if !is_direct {
+                    let trace = leave_trace(&cx, target.database);
+                    let listed = check_listed(&cx, target);
+                    futures::try_join!(spare.write(&cx.data, target, manifest), trace, listed)?;
+                }
+                cx.sleep_until(exclusive_from).await;
+                Ok(spare)
+            }
+        });
+        let mut tables = replay.finish().await?;
+        let mut changes = stored.manifest.tables.each_ref().map(|table| table.changes.clone());
+        for (index, replayed) in tables.iter_mut().enumerate() {
+            if let Some(failure) = replayed.damage.take() {
+                match explain(&cx, target, failure).await {
+                    damage if is_damage(&damage) => *replayed = Replayed::closed(damage, cx.now()),
+                    other => return Err(other),
+                }
+            }
+            let gaps = stored.manifest.tables[index].gaps.iter().chain(&replayed.gaps);
+            gaps.for_each(|gap| replayed.table.skip_ids(gap.bytes));
+            mark(&mut changes[index], target.token, std::mem::take(&mut replayed.times));
+            changes[index].publish();
+        }
+        let phases = describe(&tables, started_at);
+        tracing::info!(database = %target.database, token = target.token.0, is_direct, %phases, "opened");
+
+        let loads = handed.as_ref().map(|own| [own.load_bytes_per_second, own.weighted_load]);
+        let [load, weighted_load] = loads.unwrap_or_default().map(|own| Rate::of(own, cx.now()));
+        // A backup that is put back repeats tokens, and the files that were made after it may remain.
+        let next_stem = cx.view.map().time.millis().unsigned_abs();
+        let state = State { next_stem, ..State::new(stored.manifest.clone(), &tables, cx.now()) };
+        let database = Arc::new(Database {
+            tables: tables.iter().map(|replayed| replayed.table.clone()).collect(),
+            changes: handed.map_or(changes, |own| own.changes).map(Into::into),
+            state: Watched::new(state),
+            stored: stored.into(),
+            spare: Default::default(),
+            mending: Default::default(),
+            applied: Default::default(),
+            memory_bytes: Default::default(),
+            load: load.into(),
+            weighted_load: weighted_load.into(),
+            opened_at: cx.now(),
+            cx,
+            shared,
+            target,
+            stop,
+            stream,
+        });
+        database.measure_memory();
+        for signal in Signal::ALL {
+            database.mend_old_repair(signal).await?;
+        }
+        // Before any write, whose record a later replay could not tell from those left out.
+        for (signal, mut replayed) in Signal::ALL.into_iter().zip(tables) {
+            if !replayed.gaps.is_empty() {
+                let horizon = database.cx.view.refreshed().await.horizon;
+                replayed.gaps.iter_mut().for_each(|gap| gap.bound_by(horizon));
+                database.flush_with_gaps(signal, replayed.gaps).await?;
+            }
+        }
+        for signal in Signal::ALL.into_iter().filter(|&signal| is_sequential(signal)) {
+            database.withhold_gaps(signal).await?;
+        }
+        if has_history && !is_direct {
+            database.stream.hurry(database.cx.now().max(exclusive_from) + HURRY_FOR);
+        }
+        database.spawn(Lane::Ingest, database.clone().keep_applying(landings));
+        database.spawn(Lane::Ingest, database.clone().start_once_confirmed(confirm));
+        Ok(database)
+    }
+}
+
+impl Database {
+    async fn start_once_confirmed(
+        self: Arc<Self>,
+        confirm: impl Future<Output = Result<Spare>>,
+    ) -> Result<()> {
+        let spare = confirm.await?;
+        let spared = spare.manifest.clone();
+        *self.spare.lock().await = spare;
+        self.state.update(|state| (state.is_confirmed, state.spare) = (true, spared));
+        self.spawn(Lane::Flush, self.clone().keep_freeing_slots());
+        self.spawn(Lane::Flush, self.clone().keep_sweeping());
+        for signal in Signal::ALL {
+            if self.state.read(|state| state.tables[signal as usize].is_damaged) {
+                self.spawn(Lane::Flush, self.clone().await_repair(signal));
+                continue;
+            }
+            self.spawn(Lane::Flush, self.clone().keep_flushing(signal));
+            self.spawn(Lane::Flush, self.clone().keep_tidying(signal));
+            self.spawn(Lane::Flush, self.clone().keep_auditing(signal));
+            self.spawn(Lane::Flush, self.clone().keep_compacting(signal));
+            self.spawn(Lane::Flush, self.clone().keep_mending(signal));
+        }
+        Ok(())
+    }
+}
+
+/// When each table had loaded and replayed, from the start of the replay.
+fn describe(tables: &[Replayed], started_at: Duration) -> String {
+    let mut text = String::new();
+    for (signal, table) in Signal::ALL.map(Signal::as_str).into_iter().zip(tables) {
+        let [loaded, done] =
+            [table.loaded_at, table.done_at].map(|at| at.saturating_sub(started_at).as_millis());
+        let _ = write!(
+            text,
+            "{signal} loaded {loaded} ms, {} MiB replayed {done} ms; ",
+            table.bytes >> 20
+        );
+    }
+    text
+}
+
+/// So that a database is not taken for new if its manifest and spare are lost before the map knows of them.
+async fn leave_trace(cx: &Context, id: DatabaseId) -> Result<()> {
+    match cx.view.map().least_version(id) {
+        0 => cx.data.put_if_absent(&layout::opened(id), "opened".into()).await,
+        _ => Ok(()),
+    }
+}
+
+/// Once its epoch is dropped, a database's logs are sealed. A claim that came later would escape that.
+async fn check_listed(cx: &Context, target: Target) -> Result<()> {
+    loop {
+        match cx.current_map().await {
+            Ok(map) => {
+                return map.database(target.database).map(drop).ok_or_else(|| target.moved());
+            }
+            Err(_) => tokio::time::sleep(POLL_GAP).await,
+        }
+    }
+}
+
+/// Tells damage from being replaced, which both show at first as [`Error::Stale`].
+pub async fn explain(cx: &Context, target: Target, error: Error) -> Error {
+    let Error::Stale(cause) = &error else { return error };
+    let least_version = cx.view.map().least_version(target.database);
+    let token = match Stored::load(&cx.data, target.database, least_version).await {
+        Ok(stored) => stored.manifest.token,
+        Err(Error::Stale(cause)) => return Error::Corrupt(cause),
+        Err(damaged) => return damaged,
+    };
+    if token == target.token {
+        // Only a later owner could rightly have deleted anything that this one needs.
+        Error::Corrupt(format!("database {} cannot be opened: {cause}", target.database))
+    } else if token.0 > cx.view.refreshed().await.generation {
+        layout::outdated_map()
+    } else {
+        error
+    }
+}

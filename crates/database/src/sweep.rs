@@ -1,0 +1,147 @@
+//! A database's housekeeping: its spare manifest, when to expire records, deleting what is dead, and noticing
+//! that it is done.
+//!
+//! Commits say which files are dead. A listing finds whatever a crash or a late PUT leaves behind.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use treering_core::Result;
+use treering_map::layout;
+
+use super::{Database, State, TableState, expiry::Purge};
+
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// Even with no sign of litter. A long list of files takes many requests.
+const LIST_EVERY: Duration = Duration::from_secs(6 * 3600);
+/// Bounds the replay from a spare, however fast the database is written.
+const FLUSHES_PER_SPARE: u64 = 4;
+
+impl Database {
+    pub(super) async fn keep_sweeping(self: Arc<Self>) -> Result<()> {
+        let config = &self.cx.config;
+        // So that waiting for the spare seldom keeps a file for longer.
+        let spare_every = config.delete_after.min(config.flush_interval) * 4 / 5;
+        let (mut spared_at, mut spared_bytes) = (self.cx.now(), 0);
+        let (mut swept_at, mut listed_at) = (self.cx.now(), self.cx.now());
+        let (mut was_current, purge) = (false, Purge::below(self.cx.view.map().floor));
+        loop {
+            tokio::time::sleep(LOOK_EVERY).await;
+            // Fresh, in case the bucket was emptied and another cluster now uses these names.
+            let (map, now) = (self.cx.view.fresh().await, self.cx.now());
+            let Some(placement) = map.database(self.target.database) else { continue };
+            let has_ended = placement.bounds.time.end <= map.time;
+            let is_current = placement.is_current(&map);
+            if std::mem::replace(&mut was_current, is_current) && !is_current {
+                // Its records would only hold memory, and lengthen a failover.
+                self.flush_larger_than(config.flush_bytes / 32);
+            }
+            let (is_done, flushed_bytes) = self.state.update(|state| {
+                state.note_quiet(has_ended, now.saturating_sub(config.quiet_after));
+                (state.is_done(), state.tables.iter().map(|table| table.flushed_bytes).sum::<u64>())
+            });
+
+            let (manifest, spare) = (self.manifest(), self.spare.lock().await.manifest.clone());
+            let is_far_behind = now >= spared_at + spare_every
+                || flushed_bytes >= spared_bytes + FLUSHES_PER_SPARE * config.flush_bytes
+                || !spare.needed_logs().eq(manifest.needed_logs());
+            if spare.version != manifest.version && is_far_behind {
+                Box::pin(self.write_spare()).await?;
+                (spared_at, spared_bytes) = (now, flushed_bytes);
+            }
+            self.delete_dead().await;
+
+            let may_end = is_done && self.state.read(|state| state.dead.is_empty());
+            if now < swept_at + config.delete_after && !may_end {
+                continue;
+            }
+            Box::pin(self.expire()).await?;
+            let may_end = self.go_on_purging(&purge) && may_end;
+            let version = self.manifest().version;
+            if may_end
+                || now >= listed_at + LIST_EVERY
+                || self.state.read(|state| state.is_littered)
+            {
+                Box::pin(self.find_litter()).await?;
+                listed_at = now;
+            }
+            swept_at = now;
+            let is_clean = |state: &State| state.dead.is_empty() && !state.is_littered;
+            if may_end
+                && self.state.read(|s| s.is_done() && s.manifest.version == version && is_clean(s))
+            {
+                self.state.update(|state| state.end = state.end.take().or(Some(Ok(()))));
+                return Ok(());
+            }
+        }
+    }
+
+    /// Deletes the files that have been dead for long enough, unless the spare still lists them.
+    ///
+    /// This is safe even in a node that was fenced out long ago. Later manifests list only files
+    /// of the one in hand, of its spare, of stems in use, or of higher tokens.
+    async fn delete_dead(&self) {
+        let due_from = self.cx.now().saturating_sub(self.cx.config.delete_after);
+        let mut due: BTreeSet<String> = self.state.read(|state| {
+            state
+                .dead
+                .iter()
+                .filter(|(_, since)| **since <= due_from)
+                .map(|own| own.0.clone())
+                .collect()
+        });
+        if due.is_empty() {
+            return;
+        }
+        self.spare.lock().await.manifest.needed_files().for_each(|name| _ = due.remove(name));
+        let folder = layout::segments(self.target.database);
+        let paths = due.iter().map(|name| folder.clone().join(name.as_str())).collect();
+        let left = self.cx.delete_some(paths).await;
+        left.iter().filter_map(|path| path.filename()).for_each(|name| _ = due.remove(name));
+        self.state.update(|state| state.dead.retain(|name, _| !due.contains(name)));
+    }
+
+    /// Notes the files that nothing lists, and deletes the logs of format 1 once they are flushed.
+    async fn find_litter(&self) -> Result<()> {
+        self.state.update(|state| state.is_littered = false);
+        let id = self.target.database;
+        let objects = self.cx.data.list(&layout::database(id)).await?;
+        let (manifest, stems) =
+            self.state.read(|state| (state.manifest.clone(), state.stems_in_use.clone()));
+        let (listed, segments) =
+            (BTreeSet::from_iter(manifest.needed_files()), layout::segments(id));
+        let files =
+            objects.iter().map(|own| &own.location).filter(|path| path.prefix_matches(&segments));
+        let own = files
+            .filter(|path| layout::leading_number(path).is_some_and(|n| n <= self.target.token.0));
+        let is_dead = |name: &&str| {
+            !listed.contains(name)
+                && name.rsplit_once('-').is_some_and(|(stem, _)| !stems.contains(stem))
+        };
+        let (dead, now) =
+            (Vec::from_iter(own.filter_map(|path| path.filename()).filter(is_dead)), self.cx.now());
+
+        let slots = objects.iter().filter(|own| layout::parse_slot(&own.location).is_some());
+        // The seals stay, or a paused writer could wake and acknowledge into their place.
+        let slots = Vec::from_iter(
+            slots.filter(|own| !treering_log::is_seal(own)).map(|own| own.location.clone()),
+        );
+        let spare = self.spare.lock().await.manifest.clone();
+        let are_needed = spare.needed_logs().any(|log| log.source.log().is_none());
+        let are_gone = slots.is_empty() || !are_needed && self.cx.delete(slots).await;
+        self.state.update(|state| {
+            dead.into_iter().for_each(|name| _ = state.dead.entry(name.into()).or_insert(now));
+            state.is_littered |= !are_gone;
+        });
+        Ok(())
+    }
+}
+
+impl State {
+    fn note_quiet(&mut self, has_ended: bool, quiet_before: Duration) {
+        self.tables.iter_mut().for_each(|table| table.is_quiet = table.last_write <= quiet_before);
+        self.is_closed = has_ended && self.tables.iter().all(|table| table.is_quiet);
+        if self.is_closed {
+            self.tables.iter_mut().for_each(TableState::flush_now);
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! A part's way through a database: checked by its table, logged, and then applied.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use treering_context::within;
+use treering_core::{Bounds, Changes, Error, Log, Outcome, Result, Signal, TimeRange};
+use treering_log::{Landing, Landings, Packed, Record};
+use treering_map::{Token, message::load_of, timers::WRITE_DEADLINE};
+
+use super::{Database, fill::is_sequential};
+
+/// Writes are refused once a table's flushes are this many behind, which bounds a replay.
+const MAX_FLUSHES_BEHIND: f64 = 3.0;
+
+#[derive(Default)]
+pub(super) struct Applied {
+    /// Every record in a slot before this is applied, and no other.
+    pub below: u64,
+    /// Kept for a successor.
+    pub tail: Option<Tail>,
+}
+
+pub(super) struct Tail {
+    /// It has every record in a slot from this on.
+    pub from: u64,
+    /// By signal, each with its slot.
+    pub records: [VecDeque<(u64, Record)>; 3],
+}
+
+/// The log as one table sees it.
+struct Appender<'a> {
+    database: &'a Database,
+    signal: Signal,
+    /// The part being written, which most tables log as it is, and the form in which it came.
+    part: Bytes,
+    packed: Packed,
+    has_logged: AtomicBool,
+}
+
+impl Log for Appender<'_> {
+    fn append(&self, record: Bytes, time: TimeRange) -> BoxFuture<'static, Result<()>> {
+        let packed = match self.packed.is_compressed {
+            true => std::ptr::eq(&*record, &*self.part).then(|| self.packed.clone()),
+            false => Some(Packed::plain(record.clone())),
+        };
+        self.has_logged.store(true, Ordering::Relaxed);
+        let is_idempotent = !is_sequential(self.signal);
+        self.database.stream.append(self.signal, (record, packed), time, is_idempotent)
+    }
+
+    fn epoch(&self) -> u32 {
+        self.database.target.database.epoch
+    }
+}
+
+/// A record's size as flushes count it. Never zero, so that a count of bytes shows any record.
+pub(super) fn weight(record: &Bytes) -> u64 {
+    record.len() as u64 + 4
+}
+
+/// Marks ranges that overlap together, but a late record's apart from the live ones'.
+pub(super) fn mark(changes: &mut Changes, token: Token, mut times: Vec<TimeRange>) {
+    times.retain(|time| !time.is_empty());
+    times.sort_unstable_by_key(|time| time.start);
+    times.dedup_by(|next, joined| {
+        let touches = next.start <= joined.end;
+        *joined = if touches { joined.hull(*next) } else { *joined };
+        touches
+    });
+    times.into_iter().for_each(|time| changes.mark(token.0, time));
+}
+
+impl Database {
+    /// A tenant may go up to one flush further behind, by its `leeway` from 0 to 1.
+    pub async fn write(
+        &self,
+        signal: Signal,
+        packed: Packed,
+        bounds: Bounds,
+        leeway: f64,
+    ) -> Result<Outcome> {
+        let (index, now) = (signal as usize, self.cx.now());
+        let (unflushed, is_held) =
+            self.state.read(|state| (state.tables[index].unflushed_bytes(), state.is_held));
+        let flushes_behind = unflushed as f64 / self.cx.config.flush_bytes as f64;
+        let room = if flushes_behind >= MAX_FLUSHES_BEHIND + leeway && !is_held {
+            let (signal, database) = (signal.as_str(), self.target.database);
+            Err(Error::Overloaded(format!("flushes of {signal} in database {database} are behind")))
+        } else {
+            self.stream.check_room(now)
+        };
+        if room.as_ref().is_err_and(|error| matches!(error, Error::Overloaded(_))) {
+            self.cx.count(|counters| counters.overload_refusals += 1);
+        }
+        room?;
+        let part = packed.open()?;
+        self.load.lock().add(part.len() as u64, now);
+        self.weighted_load.lock().add(load_of(signal, part.len()), now);
+        let has_logged = AtomicBool::new(false);
+        let log = Appender { database: self, signal, part: part.clone(), packed, has_logged };
+        let outcome = self.tables[index].write(part, bounds, &log).await?;
+        if outcome.incomplete.is_empty() {
+            self.confirmed().await?;
+            if !log.has_logged.into_inner() {
+                self.check_granted().await?;
+            }
+        }
+        Ok(outcome)
+    }
+
+    /// No seal stops a part that needs no slot, and an heir may have deleted what it repeats.
+    pub(super) async fn check_granted(&self) -> Result<()> {
+        let map = within(WRITE_DEADLINE, "the map", self.cx.current_map()).await??;
+        let is_granted = map.grants(self.target.database, self.target.token);
+        is_granted.then_some(()).ok_or_else(|| self.target.moved())
+    }
+
+    pub(super) async fn keep_applying(self: Arc<Self>, mut landings: Landings) -> Result<()> {
+        loop {
+            let landing = landings.recv().await.unwrap_or_else(|| Err(self.target.moved()))?;
+            self.apply(&landing)?;
+            let waiters = landing.records.into_iter().flatten().map(|record| record.waiter);
+            waiters.chain(landing.repeats).for_each(|waiter| _ = waiter.send(()));
+            self.measure_memory();
+            if landing.is_last {
+                self.state.update(|state| state.is_drained = true);
+                return Ok(());
+            }
+        }
+    }
+
+    /// Makes one slot's records visible.
+    fn apply(&self, Landing { slot, records, .. }: &Landing) -> Result<()> {
+        let mut applied = self.applied.lock();
+        for (index, records) in records.iter().enumerate().filter(|(_, own)| !own.is_empty()) {
+            let times = records.iter().map(|record| record.time).collect();
+            mark(&mut self.changes[index].lock(), self.target.token, times);
+            records.iter().try_for_each(|record| self.tables[index].apply(record.plain.clone()))?;
+            self.changes[index].lock().publish();
+            if let Some(tail) = &mut applied.tail {
+                tail.records[index].extend(records.iter().map(|queued| (*slot, queued.record())));
+            }
+        }
+        applied.below = slot + 1;
+        let now = self.cx.now();
+        let weights =
+            records.each_ref().map(|own| own.iter().map(|r| weight(&r.plain)).sum::<u64>());
+        self.state.update(|state| {
+            for (table, bytes) in state.tables.iter_mut().zip(weights).filter(|pair| pair.1 > 0) {
+                table.applied_bytes += bytes;
+                (table.last_write, table.is_quiet) = (now, false);
+                table.flush_at.get_or_insert(now + self.cx.config.flush_interval);
+            }
+        });
+        Ok(())
+    }
+}

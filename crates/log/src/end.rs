@@ -1,0 +1,69 @@
+//! How far a log is known to be stored.
+//!
+//! Only a later write can vouch for a slot, so nothing in a log vouches for its last. Its writer
+//! therefore copies the last stored footer to an object outside the log. Only the noticing of damage
+//! rests on that copy, which may be behind or absent.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::time::{sleep, timeout};
+use treering_bucket::Bucket;
+use treering_core::Result;
+use treering_map::layout;
+
+use super::{Log, LogId, slot::Footer};
+
+const MAGIC: &layout::Magic = b"TRLEND\x01\x00";
+/// A log that has stored nothing for this many ticks is idle. Noting its end then never takes more
+/// PUTs than a busy log makes.
+const IDLE_TICKS: u32 = 2;
+/// A log that has not become idle in this time is noted as it is.
+const BUSY_AFTER: Duration = Duration::from_secs(1);
+/// GCS and R2 take one write a second to an object.
+const LEAST_GAP: Duration = Duration::from_secs(1);
+
+pub(super) struct End {
+    /// Of a slot that was stored, with all before it.
+    pub footer: Footer,
+    /// If not, more slots have probably followed.
+    pub is_idle: bool,
+}
+
+impl Log {
+    pub(super) async fn keep_noting_end(&self) {
+        let (mut noted_below, mut was_idle) = (0, true);
+        let slot_from = |first| self.queue.until(move |queue| queue.stored_below > first);
+        loop {
+            if was_idle {
+                slot_from(noted_below).await;
+            }
+            let idle = async {
+                let next_slot = || slot_from(self.queue.read(|queue| queue.stored_below));
+                while timeout(self.interval() * IDLE_TICKS, next_slot()).await.is_ok() {}
+            };
+            let is_idle = timeout(BUSY_AFTER, idle).await.is_ok();
+            // It would take a slot's turn.
+            if self.cx.data.is_failing() {
+                continue;
+            }
+            let (stored_below, footer) =
+                self.queue.read(|queue| (queue.stored_below, queue.last_footer.clone()));
+            let is_idle = is_idle && self.queue.read(|queue| queue.in_flight.is_empty());
+            let body = layout::encode(MAGIC, &(is_idle, footer));
+            if self.cx.data.try_put(&self.id.end(), body.into()).await {
+                (noted_below, was_idle) = (stored_below, is_idle);
+            }
+            sleep(LEAST_GAP).await;
+        }
+    }
+}
+
+pub(super) async fn read(bucket: &Bucket, log: LogId) -> Result<Option<End>> {
+    let decode = |bytes: &[u8]| {
+        let (is_idle, footer): (_, Bytes) = layout::decode(MAGIC, bytes, &log.end()).ok()?;
+        let footer = Footer::decode_any(&footer).ok().filter(|footer| footer.log == log)?;
+        Some(End { footer, is_idle })
+    };
+    Ok(bucket.get(&log.end()).await?.and_then(|found| decode(&found.bytes)))
+}

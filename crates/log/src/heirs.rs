@@ -1,0 +1,69 @@
+//! What the replays on one node share of a log. A writer with a hundred databases has as many heirs,
+//! which all need the same slots at the same time.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use treering_core::{Joint, Result, WeakJoint};
+
+use super::{LogId, slot::Footer};
+
+/// A slot's footer, and all of the slot if that was asked for. `None` if it is gone or damaged.
+pub(super) type Found = Result<Option<(Arc<Footer>, Option<Bytes>)>>;
+
+/// By a slot's number, and whether all of it is read.
+type Reads = Mutex<BTreeMap<(u64, bool), WeakJoint<Found>>>;
+
+#[derive(Default)]
+pub struct Heirs(Mutex<BTreeMap<LogId, Weak<Reads>>>);
+
+/// What it has read is offered to the others until it is dropped.
+pub struct Heir {
+    reads: Arc<Reads>,
+    offered: Mutex<Vec<Joint<Found>>>,
+}
+
+impl Heirs {
+    pub fn join(&self, log: LogId) -> Heir {
+        let mut logs = self.0.lock();
+        logs.retain(|_, reads| reads.strong_count() > 0);
+        let reads = logs.get(&log).and_then(Weak::upgrade).unwrap_or_default();
+        logs.insert(log, Arc::downgrade(&reads));
+        Heir { reads, offered: Mutex::default() }
+    }
+}
+
+impl Heir {
+    /// With this one.
+    pub(super) fn count(&self) -> u64 {
+        Arc::strong_count(&self.reads) as u64
+    }
+
+    /// A slot never changes, so a sound one may come from any read. That it is lost counts only from
+    /// a read that follows this heir's own listing.
+    pub(super) async fn read(
+        &self,
+        key: (u64, bool),
+        own: impl Future<Output = Found> + Send + 'static,
+    ) -> Found {
+        let other = self.reads.lock().get(&key).and_then(WeakJoint::upgrade);
+        if let Some(other) = other
+            && let sound @ Ok(Some(_)) = self.wait_for(other).await
+        {
+            return sound;
+        }
+        let own = Joint::new(own);
+        self.reads.lock().insert(key, own.downgrade());
+        self.wait_for(own).await
+    }
+
+    async fn wait_for(&self, read: Joint<Found>) -> Found {
+        let found = read.clone().wait().await;
+        self.offered.lock().push(read);
+        found
+    }
+}

@@ -1,0 +1,135 @@
+//! A writer's write-ahead log, which all its databases share. `docs/log.md` describes it.
+//!
+//! Durability rests on conditional writes alone. Nothing here trusts a lease or a clock.
+
+mod end;
+mod fetch;
+mod format1;
+mod heirs;
+mod log;
+mod pace;
+mod packed;
+mod queue;
+mod recent;
+mod scan;
+mod slot;
+mod stream;
+
+use std::{fmt, sync::Arc};
+
+pub use fetch::fetch;
+pub use heirs::Heirs;
+use log::Log;
+pub use log::MAX_SLOTS_IN_FLIGHT;
+use object_store::path::Path;
+use pace::Pace;
+pub use packed::{Packed, is_text};
+use parking_lot::Mutex;
+pub use queue::Landing;
+pub use scan::{Scanner, Slot, is_seal, owners_in};
+use serde::{Deserialize, Serialize};
+pub use slot::Record;
+pub use stream::{Landings, Stream};
+use treering_context::Context;
+use treering_map::{MemberId, layout, message::Target};
+
+/// A process starts a new log whenever its last has been sealed or has no open database.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogId {
+    pub member: MemberId,
+    pub number: u32,
+}
+
+impl LogId {
+    pub fn folder(self) -> Path {
+        layout::writers().join(self.to_string()).join("log")
+    }
+
+    pub fn end(self) -> Path {
+        layout::log_ends().join(self.to_string())
+    }
+
+    /// The log whose folder lies in `writer`, or whose end that is.
+    pub fn parse(writer: &Path) -> Option<Self> {
+        let (member, number) = writer.filename()?.split_once('-')?;
+        let member = MemberId(u64::from_str_radix(member, 16).ok()?);
+        Some(Self { member, number: number.parse().ok()? })
+    }
+}
+
+impl fmt::Display for LogId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.member, self.number)
+    }
+}
+
+/// Where one owner of a database logged its records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    /// None lies before slot `from`.
+    Shared { log: LogId, from: u64 },
+    /// A log of its own, with the slot of its seal if that is known.
+    Format1 { end: Option<u64> },
+}
+
+impl Source {
+    pub fn folder(self, owner: Target) -> Path {
+        match self {
+            Self::Shared { log, .. } => log.folder(),
+            Self::Format1 { .. } => format1::folder(owner),
+        }
+    }
+
+    pub fn log(self) -> Option<LogId> {
+        if let Self::Shared { log, .. } = self { Some(log) } else { None }
+    }
+}
+
+/// This node's logs. Only the last takes new databases.
+pub struct Wal {
+    cx: Arc<Context>,
+    pub pace: Arc<Pace>,
+    /// With the number of the next.
+    logs: Mutex<(Vec<Arc<Log>>, u32)>,
+}
+
+impl Wal {
+    pub fn new(cx: Arc<Context>) -> Self {
+        Self { pace: Arc::new(Pace::new(cx.config.log_interval)), cx, logs: Mutex::default() }
+    }
+
+    /// Gives a database its place. It may append once its manifest lists [`Stream::source`].
+    pub fn attach(&self, target: Target) -> (Stream, Landings) {
+        let (logs, next) = &mut *self.logs.lock();
+        // A log whose databases were all taken away has probably been sealed unnoticed.
+        if let Some(stream) = logs.last().and_then(|log| log.attach(target)) {
+            return stream;
+        }
+        logs.retain(|log| !log.queue.read(|queue| queue.is_finished()));
+        let (log, stream) = Log::start(self, LogId { member: self.cx.id, number: *next }, target);
+        logs.push(log);
+        *next += 1;
+        stream
+    }
+
+    fn all(&self) -> Vec<Arc<Log>> {
+        self.logs.lock().0.clone()
+    }
+
+    /// The databases that have been released, and whose slots are kept for their heirs.
+    pub fn released(&self) -> Vec<Target> {
+        self.all().iter().flat_map(|log| log.queue.read(|queue| queue.released())).collect()
+    }
+
+    /// No manifest lists a released database's part of the log any more.
+    pub fn forget(&self, target: Target) {
+        self.all().iter().for_each(|log| log.queue.update(|queue| queue.forget(target)));
+    }
+
+    /// Waits until a database's release is stored, or never can be.
+    pub async fn until_released(&self, target: Target) {
+        for log in self.all() {
+            log.queue.until(|queue| !queue.awaits_release(target)).await;
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! Writing one log.
+//!
+//! Records queue until the next tick, and then go out as one slot while earlier slots may still
+//! be in flight. Slots are handed to their databases strictly in order.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::BoxFuture};
+use object_store::PutPayload;
+use tokio::{
+    sync::mpsc,
+    time::{sleep, timeout},
+};
+use treering_bucket::Swap;
+use treering_context::{Context, Lane, watched::Watched};
+use treering_core::{Error, Result, Signal, TimeRange, Timestamp, nanos};
+use treering_map::{
+    layout,
+    message::Target,
+    safeguard::{self, Safeguard},
+};
+
+use super::{
+    Landing, Landings, LogId, Pace, Record, Source, Stream, Wal,
+    queue::{FULL_SLOT_BYTES, Queue, Queued},
+    slot::{Directory, Footer, INDEX_EVERY, Section},
+};
+
+/// How far the log may run ahead of its stored prefix. An heir takes any longer gap for a lost
+/// slot, so raising this changes the format.
+pub const MAX_SLOTS_IN_FLIGHT: usize = 8;
+/// Between slots that do not wait for a tick.
+const HURRIED_INTERVAL: Duration = Duration::from_millis(40);
+/// No slot joins those in flight if the link needs longer for them.
+const LONGEST_QUEUE: Duration = Duration::from_secs(2);
+const TRIM_EVERY: Duration = Duration::from_secs(2);
+
+pub(super) struct Log {
+    pub(super) cx: Arc<Context>,
+    pace: Arc<Pace>,
+    pub(super) id: LogId,
+    pub queue: Watched<Queue>,
+}
+
+struct Flight {
+    landings: BTreeMap<Target, Landing>,
+    footer: bytes::Bytes,
+    needed_from: u64,
+    stored: BoxFuture<'static, Result<()>>,
+}
+
+/// What the next slot's footer repeats of earlier ones.
+struct Past {
+    /// From the last slot that was an index on.
+    directories: Vec<Arc<Directory>>,
+}
+
+impl Log {
+    pub fn start(
+        Wal { cx, pace, .. }: &Wal,
+        id: LogId,
+        first: Target,
+    ) -> (Arc<Self>, (Stream, Landings)) {
+        let log =
+            Arc::new(Self { cx: cx.clone(), pace: pace.clone(), id, queue: Watched::default() });
+        let stream = log.queue.update(|queue| log.stream(queue, first));
+        let writing = log.clone();
+        cx.spawn(Lane::Ingest, async move {
+            let (flights, landings) = mpsc::channel(MAX_SLOTS_IN_FLIGHT - 1);
+            tokio::select! {
+                biased;
+                Err(error) = writing.land_slots(landings) => {
+                    // What is left in the bucket is for `keep_collecting_logs`.
+                    writing.queue.update(|queue| queue.fail(&error));
+                }
+                () = writing.send_slots(flights) => {}
+                () = writing.keep_trimming() => {}
+                () = writing.keep_noting_end() => {}
+            }
+        });
+        (log, stream)
+    }
+
+    /// Gives `None` if no other database is open here.
+    pub fn attach(self: &Arc<Self>, target: Target) -> Option<(Stream, Landings)> {
+        self.queue.update(|queue| queue.has_open_database().then(|| self.stream(queue, target)))
+    }
+
+    fn stream(self: &Arc<Self>, queue: &mut Queue, target: Target) -> (Stream, Landings) {
+        let (sender, landings) = mpsc::unbounded_channel();
+        queue.attach(target, sender);
+        let source = Source::Shared { log: self.id, from: queue.stored_below };
+        (Stream { source, log: self.clone(), target }, landings)
+    }
+
+    /// A store that throttles is sent fewer, larger slots. Gateways need not know.
+    pub(super) fn interval(&self) -> Duration {
+        self.pace.interval(self.cx.now()) * self.cx.data.slowdown()
+    }
+
+    /// Ticks follow the time of day, so that writers with good clocks tick together and a request
+    /// that spans many logs waits for one tick, not the latest of many. Only speed rests on this.
+    async fn tick(&self) {
+        let interval = nanos(self.interval()).max(1);
+        let wait = (interval - self.cx.env.clock.wall().0.rem_euclid(interval)) as u64;
+        let is_hurried = |queue: &Queue| self.cx.now() < queue.hurry_until;
+        let early = async {
+            self.queue.until(|queue| queue.bytes >= FULL_SLOT_BYTES || is_hurried(queue)).await;
+            if self.queue.read(|queue| queue.bytes < FULL_SLOT_BYTES) {
+                sleep(HURRIED_INTERVAL).await;
+            }
+        };
+        let _ = timeout(Duration::from_nanos(wait), early).await;
+    }
+
+    /// Nothing can be acknowledged before the oldest slot, so in a store that fails or on a link that
+    /// is full, others would only compete with it.
+    fn has_room(&self, queue: &Queue) -> bool {
+        let (bytes, data) = (queue.in_flight.iter().map(|slot| slot.1).sum(), &self.cx.data);
+        let is_full = bytes >= FULL_SLOT_BYTES && data.upload_outlasts(bytes, LONGEST_QUEUE);
+        queue.in_flight.is_empty() || !(is_full || data.is_failing())
+    }
+
+    async fn send_slots(&self, flights: mpsc::Sender<Flight>) {
+        let (mut past, mut newest) = (Past { directories: Vec::new() }, Timestamp::MIN);
+        loop {
+            self.queue.until(Queue::has_work).await;
+            self.tick().await;
+            self.queue.until(|queue| self.has_room(queue)).await;
+            let Ok(place) = flights.reserve().await else { return };
+            let ((slot, landings), stored_below, needed_from) = self.queue.update(|queue| {
+                (queue.take_slot(self.cx.now()), queue.stored_below, queue.needed_from)
+            });
+            let (sections, mut directory) = encode_sections(&landings);
+            let ends = directory.sections.iter().map(|section| section.time.end);
+            newest = ends.fold(newest, Timestamp::max);
+            let (log, directories) = (self.id, vec![Arc::new(directory.clone())]);
+            let mut footer = Footer { log, slot, stored_below, needed_from, newest, directories };
+            let (header, its_section) = footer.encode_as_header();
+            directory.sections.insert(0, its_section);
+            footer.directories = past.add(slot, directory);
+            let footer = footer.encode();
+            let chunks = [header].into_iter().chain(sections).chain([footer.clone()]);
+            let body = PutPayload::from_iter(chunks);
+            let stored = self.cx.run(Lane::Ingest, store(self.cx.clone(), log, slot, body)).boxed();
+            place.send(Flight { landings, footer, needed_from, stored });
+        }
+    }
+
+    async fn land_slots(&self, mut flights: mpsc::Receiver<Flight>) -> Result<()> {
+        while let Some(Flight { landings, footer, needed_from, stored }) = flights.recv().await {
+            if safeguard::holds(Safeguard::StoredPrefix) {
+                stored.await?;
+            } else {
+                self.cx.spawn(Lane::Ingest, stored.map(drop));
+            }
+            self.queue.update(|queue| queue.land(landings, footer, needed_from));
+        }
+        Ok(())
+    }
+
+    /// Deletes the slots that a stored one says are not needed. An heir of an idle database learns
+    /// only from that slot that they were not lost. Returns once no manifest lists the log.
+    async fn keep_trimming(&self) {
+        let (folder, mut due_below, mut due) = (self.id.folder(), 0, Vec::new());
+        loop {
+            sleep(TRIM_EVERY).await;
+            let (trim_below, is_finished) = self.queue.update(|queue| {
+                if queue.is_finished() {
+                    queue.has_news = false;
+                    return (queue.stored_below, queue.in_flight.is_empty());
+                }
+                queue.has_news |= queue.first_needed() > queue.needed_from + 1;
+                (queue.trim_below, false)
+            });
+            due.extend((due_below..trim_below).map(|slot| layout::slot(&folder, slot)));
+            due_below = due_below.max(trim_below);
+            let end = Some(self.id.end()).filter(|end| is_finished && !due.contains(end));
+            due = self.cx.delete_some(end.into_iter().chain(due).collect()).await;
+            if is_finished && due.is_empty() {
+                return;
+            }
+        }
+    }
+}
+
+impl Past {
+    /// Returns the directories of the footer of `slot`.
+    fn add(&mut self, slot: u64, directory: Directory) -> Vec<Arc<Directory>> {
+        self.directories.push(Arc::new(directory));
+        let last = self.directories.len() - 1;
+        if !slot.is_multiple_of(INDEX_EVERY) {
+            return self.directories[last - 1..].to_vec();
+        }
+        let own = self.directories[last..].to_vec();
+        std::mem::replace(&mut self.directories, own)
+    }
+}
+
+fn encode_sections(landings: &BTreeMap<Target, Landing>) -> (Vec<bytes::Bytes>, Directory) {
+    let (mut chunks, mut directory) = (Vec::new(), Directory::default());
+    for (&target, landing) in landings {
+        for (signal, queued) in Signal::ALL.into_iter().zip(&landing.records) {
+            if queued.is_empty() {
+                continue;
+            }
+            let records = Vec::from_iter(queued.iter().map(Queued::record));
+            let time = records.iter().fold(TimeRange::EMPTY, |all, record| all.hull(record.time));
+            let length = Record::encode_all(&records, &mut chunks);
+            directory.sections.push(Section { target, signal, length, time });
+        }
+        directory.released.extend(landing.is_last.then_some(target));
+    }
+    (chunks, directory)
+}
+
+async fn store(cx: Arc<Context>, log: LogId, slot: u64, body: PutPayload) -> Result<()> {
+    let path = layout::slot(&log.folder(), slot);
+    cx.count(|counters| {
+        counters.log_slots += 1;
+        counters.log_bytes += body.content_length() as u64;
+    });
+    match cx.data.swap(&path, None, body).await? {
+        Swap::Done(_) => Ok(()),
+        Swap::Lost(_) => Err(Error::Stale(format!("an heir has sealed {path}"))),
+    }
+}

@@ -1,0 +1,115 @@
+//! One database's handle on its writer's log.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tokio::sync::{mpsc::UnboundedReceiver, oneshot};
+use treering_core::{Error, Result, Signal, TimeRange};
+use treering_map::message::Target;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{
+    Landing, Log, Packed, Source,
+    queue::{FULL_SLOT_BYTES, Queued},
+};
+
+/// A record that is yet to be compressed counts as this many times smaller.
+const USUAL_SHRINKAGE: usize = 4;
+/// Writes are refused while a slot has been in flight this long and this many bytes wait with
+/// it. Otherwise every write would outwait its sender, and the log would carry only retries.
+const BEHIND_AFTER: Duration = Duration::from_millis(1500);
+const BEHIND_BYTES: usize = 32 << 20;
+
+/// Gives a database its share of each stored slot, or the error that ended the log. Dropping it
+/// fails the records that are not yet applied.
+pub type Landings = UnboundedReceiver<Result<Landing>>;
+
+/// Dropping it releases the database.
+pub struct Stream {
+    pub source: Source,
+    pub(super) log: Arc<Log>,
+    pub(super) target: Target,
+}
+
+impl Stream {
+    /// Fails unless a record that is appended now can be expected to be stored soon.
+    pub fn check_room(&self, now: Duration) -> Result<()> {
+        self.log.queue.read(|queue| {
+            if !queue.takes_records(self.target) {
+                return Err(self.target.moved());
+            }
+            let bytes =
+                || queue.in_flight.iter().map(|flight| flight.1).sum::<usize>() + queue.bytes;
+            let is_slow =
+                queue.in_flight.front().is_some_and(|flight| now > flight.0 + BEHIND_AFTER);
+            if is_slow && bytes() > BEHIND_BYTES {
+                let cause =
+                    "a writer's log is behind: the object store, or the link to it, is slow";
+                return Err(Error::Overloaded(cause.into()));
+            }
+            Ok(())
+        })
+    }
+
+    /// Gives a record its place. It is compressed unless it is given `packed`. The future ends when
+    /// the record's [`Landing`] has been applied. If it `is_idempotent`, a repeat may be left out.
+    pub fn append(
+        &self,
+        signal: Signal,
+        (plain, packed): (Bytes, Option<Packed>),
+        time: TimeRange,
+        is_idempotent: bool,
+    ) -> BoxFuture<'static, Result<()>> {
+        let hash = is_idempotent.then(|| xxh3_128(&plain));
+        let bytes = packed.as_ref().map_or(plain.len() / USUAL_SHRINKAGE, |own| own.bytes.len());
+        let packed = Arc::new(packed.map_or_else(OnceLock::new, OnceLock::from));
+        let ((waiter, applied), target) = (oneshot::channel(), self.target);
+        let queued = Queued { plain: plain.clone(), packed: packed.clone(), time, waiter };
+        self.log.queue.update_quietly_unless(|queue| {
+            let was_idle = !queue.has_work();
+            queue.push((target, signal), queued, bytes, hash, self.log.cx.now());
+            was_idle || queue.bytes >= FULL_SLOT_BYTES
+        });
+        Box::pin(async move {
+            packed.get_or_init(|| Packed::compressed(&plain));
+            drop((packed, plain));
+            applied.await.map_err(|_| target.moved())
+        })
+    }
+
+    /// Repeats of the records so far are stored again.
+    pub fn forget_records(&self) {
+        self.log.queue.update(|queue| queue.forget_records(self.target));
+    }
+
+    /// So are those of one signal's records before `slot`.
+    pub fn forget_records_below(&self, signal: Signal, slot: u64) {
+        self.log.queue.update(|queue| queue.forget_records_below((self.target, signal), slot));
+    }
+
+    /// Takes records until the next tick, whose slot is then the last. A successor that is handed
+    /// that slot catches the tick after, so that no write waits longer than usual.
+    pub fn release(&self) {
+        self.log.queue.update(|queue| queue.close(self.target));
+    }
+
+    /// Neither the manifest nor its spare needs these slots any more, by signal.
+    pub fn note_flushed(&self, below: [u64; 3]) {
+        self.log.queue.update(|queue| queue.note_flushed(self.target, below));
+    }
+
+    /// Until then slots leave without waiting for a tick, for writes that have waited already.
+    pub fn hurry(&self, until: Duration) {
+        self.log.queue.update(|queue| queue.hurry_until = until);
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        self.release();
+    }
+}

@@ -1,0 +1,78 @@
+//! The map as format 1 stored it.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use serde::Deserialize;
+use treering_core::{Key, Timestamp};
+
+use crate::{Holding, Lease, MemberId, Roles, Scaling, Secret, Votes, layout::Magic, map};
+
+pub(super) const MAP_MAGIC: &Magic = b"TRMAP\0\x01\x00";
+/// It delayed every new writer's work, which is why it was so short.
+const DEFAULT_MAX_FUTURE: Duration = Duration::from_secs(120);
+
+#[derive(Deserialize)]
+struct Member {
+    address: String,
+    roles: Roles,
+    leaving: bool,
+}
+
+#[derive(Deserialize)]
+struct Epoch {
+    id: u32,
+    start: Timestamp,
+    firsts: Vec<Key>,
+    holdings: Vec<Holding>,
+    woken_from: Vec<u64>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Map {
+    generation: u64,
+    nonce: u64,
+    secret: Secret,
+    time: Timestamp,
+    horizon: Timestamp,
+    floor: Timestamp,
+    retention: Duration,
+    max_future: Duration,
+    scaling: Scaling,
+    wanted_writers: u32,
+    coordinator: Option<Lease>,
+    members: BTreeMap<MemberId, Member>,
+    epochs: Vec<Epoch>,
+}
+
+impl From<Map> for map::Map {
+    fn from(old: Map) -> Self {
+        let member = |(id, Member { address, roles, leaving })| {
+            (id, map::Member { address, roles, leaving, cordon: None })
+        };
+        let epoch = |Epoch { id, start, firsts, holdings, woken_from }| map::Epoch {
+            holdings,
+            woken_from,
+            ..map::Epoch::new(id, start, firsts)
+        };
+        // A cluster that was stopped lists no members, but it had a range for each.
+        let newest = old.epochs.last().filter(|_| old.scaling == Scaling::Automatic);
+        let electorate = newest.map_or(old.members.len(), |epoch| epoch.firsts.len()) as u32;
+        let new = Self::empty(old.nonce, old.secret.0);
+        let is_default = old.max_future == DEFAULT_MAX_FUTURE;
+        Self {
+            generation: old.generation,
+            time: old.time,
+            horizon: old.horizon,
+            floor: old.floor,
+            retention: old.retention,
+            max_future: if is_default { new.max_future } else { old.max_future },
+            votes: Votes { electorate, ..Votes::default() },
+            scaling: old.scaling,
+            wanted_writers: old.wanted_writers,
+            coordinator: old.coordinator,
+            members: old.members.into_iter().map(member).collect(),
+            epochs: old.epochs.into_iter().map(epoch).collect(),
+            ..new
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! What a member tells the coordinator four times a second, and how long it may fail to.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use treering_core::{DatabaseId, Timestamp};
+
+use crate::{
+    Lease, Member, MemberId, Settings,
+    lease::ReadLease,
+    message::LeaseReport,
+    timers::{HEARTBEAT_EVERY, LEASE, LONGEST_LEASE},
+};
+
+/// A longer silence was a fault, and says nothing about load.
+const LONGEST_LAPSE: Duration = Duration::from_secs(3);
+const LAPSE_MEMORY: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub from: MemberId,
+    /// The coordinator on its map.
+    pub to: Option<Lease>,
+    /// On the sender's own clock, so that a delayed heartbeat cannot undo a later one.
+    pub sent_at: Duration,
+    #[serde(default)]
+    pub uptime: Option<Duration>,
+    /// Since it sent the first heartbeat that has had no reply.
+    pub unanswered_for: Duration,
+    pub member: Member,
+    /// It holds nothing any more, and wants to be taken off the map.
+    pub gone: bool,
+    pub wall: Timestamp,
+    /// How long ago the bucket last answered it.
+    pub map_age: Duration,
+    /// How long its log's PUTs take, or have taken so far.
+    pub put_latency: Duration,
+    /// The same for its listings.
+    #[serde(default)]
+    pub list_latency: Duration,
+    /// Its parts are waiting long for a core.
+    #[serde(default)]
+    pub is_late: bool,
+    /// Another member has just called it, at the coordinator's asking.
+    #[serde(default)]
+    pub is_callable: bool,
+    /// How many nodes like it its present work calls for.
+    pub demand: f32,
+    pub flags: Settings,
+    pub leases: Vec<LeaseReport>,
+    /// Dormant databases that records are waiting for.
+    pub wake: Vec<DatabaseId>,
+    /// The time of a record that is waiting for the horizon.
+    pub waiting_record: Option<Timestamp>,
+    pub read_leases: ReadLeaseExchange,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeartbeatReply {
+    /// [`super::map::Map::changed`].
+    pub changed: u64,
+    /// A dormant database has long waited for room, so those that have had their turn should end it.
+    #[serde(default)]
+    pub is_wake_overdue: bool,
+    /// But not these, which are too small to be in its way.
+    #[serde(default)]
+    pub light: BTreeSet<DatabaseId>,
+    /// The coordinator can call neither it nor any go-between, and asks whether others can call it.
+    #[serde(default)]
+    pub is_unreached: bool,
+    pub read_leases: ReadLeaseExchange,
+}
+
+/// Members ask the coordinator for their read leases, and it asks its deputy for its own.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ReadLeaseExchange {
+    pub request: Option<ReadLease>,
+    pub renewal: Option<ReadLease>,
+}
+
+/// A member's answer to a candidate for coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ballot {
+    pub heartbeat: Heartbeat,
+    pub is_in_office: bool,
+}
+
+/// A failure detector that grows more patient with a node whose messages have lately been late, so
+/// that load costs no lease, while a crash of a punctual node is found soon.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Lapses {
+    worst: Duration,
+    at: Duration,
+}
+
+impl Lapses {
+    /// Takes in a silence that has just ended.
+    pub fn note(&mut self, silence: Duration, now: Duration) {
+        if silence <= LONGEST_LAPSE && silence >= self.worst(now) * 3 / 4 {
+            *self = Self { worst: silence.max(self.worst(now)), at: now };
+        }
+    }
+
+    fn worst(&self, now: Duration) -> Duration {
+        if now < self.at + LAPSE_MEMORY { self.worst } else { Duration::ZERO }
+    }
+
+    /// The silence after which the node counts as lost.
+    pub fn patience(&self, now: Duration) -> Duration {
+        (LEASE + self.worst(now).saturating_sub(HEARTBEAT_EVERY * 2) * 3).min(LONGEST_LEASE)
+    }
+}

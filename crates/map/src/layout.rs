@@ -1,0 +1,144 @@
+//! Where objects lie in the bucket, and the frame around the small ones.
+
+use std::fmt::Display;
+
+use bytes::Bytes;
+use object_store::path::Path;
+use serde::{Serialize, de::DeserializeOwned};
+use treering_core::{DatabaseId, Error, Result, wire};
+
+/// Six bytes of name, then the format's version as a little-endian `u16`.
+pub type Magic = [u8; 8];
+
+pub(crate) const MAP_MAGIC: &Magic = b"TRMAP\0\x02\x00";
+
+pub fn map() -> Path {
+    Path::from("map")
+}
+
+/// Says what is wrong with the map, and how to replace it.
+pub fn damaged_map(cause: impl Display) -> Error {
+    let cure = format!("to recover, copy the last object in {}/ over it", spares());
+    Error::Corrupt(format!("{cause}; {cure}")).in_object(map())
+}
+
+pub fn outdated_map() -> Error {
+    let backup = "to go back to a backup, empty the prefix and copy it again";
+    damaged_map(format!("it is older than the databases ({backup}, and do nothing else)"))
+}
+
+/// Holds what can stand in for a lost map.
+pub fn spares() -> Path {
+    Path::from("spare")
+}
+
+/// Padded, so that the newest is listed last.
+pub fn spare(generation: u64) -> Path {
+    spares().join(format!("map-{generation:020}"))
+}
+
+/// Holds probes of the store, which nothing needs for long.
+pub fn scratch() -> Path {
+    Path::from("scratch")
+}
+
+pub fn probe(nonce: u64) -> Path {
+    scratch().join(format!("probe-{nonce:016x}"))
+}
+
+/// The address of the last newcomer that a lone coordinator has not answered.
+pub fn knock() -> Path {
+    scratch().join("knock")
+}
+
+pub fn databases() -> Path {
+    Path::from("db")
+}
+
+pub fn database(id: DatabaseId) -> Path {
+    databases().join(id.to_string())
+}
+
+pub fn manifest(id: DatabaseId) -> Path {
+    database(id).join("manifest")
+}
+
+pub fn spare_manifest(id: DatabaseId) -> Path {
+    database(id).join("manifest-spare")
+}
+
+/// Shows that a database has had a manifest, as its folder of files does after the first flush.
+pub fn opened(id: DatabaseId) -> Path {
+    database(id).join("opened").join("once")
+}
+
+pub fn segments(id: DatabaseId) -> Path {
+    database(id).join("segments")
+}
+
+/// Holds a folder for each earlier owner's log, if the database was written in format 1.
+pub fn format1_logs(id: DatabaseId) -> Path {
+    database(id).join("log")
+}
+
+/// Holds a folder for each log.
+pub fn writers() -> Path {
+    Path::from("writer")
+}
+
+/// Holds each log's last footer, where the loss of the log's folder does not take it along.
+pub fn log_ends() -> Path {
+    Path::from("ends")
+}
+
+/// Padded, so that a listing is in slot order.
+pub fn slot(log: &Path, slot: u64) -> Path {
+    log.clone().join(format!("{slot:012}"))
+}
+
+/// The number of the slot at `path`, if it is one.
+pub fn parse_slot(path: &Path) -> Option<u64> {
+    path.as_ref().contains("/log/").then(|| path.filename()?.parse().ok())?
+}
+
+/// The database in whose folder `path` lies.
+pub fn parse_database(path: &Path) -> Option<DatabaseId> {
+    let folder = path.prefix_match(&databases())?.next()?;
+    let (epoch, range) = folder.as_ref().split_once('-')?;
+    Some(DatabaseId { epoch: epoch.parse().ok()?, range: range.parse().ok()? })
+}
+
+/// The number that opens a path's last part: a segment's token, or a database's epoch.
+pub fn leading_number(path: &Path) -> Option<u64> {
+    path.filename()?.split_once('-')?.0.parse().ok()
+}
+
+/// Puts `magic` before `body` and a CRC-32 of both after.
+pub fn frame(magic: &Magic, body: &[u8]) -> Bytes {
+    let mut framed = [magic, body].concat();
+    framed.extend(crc32fast::hash(&framed).to_le_bytes());
+    framed.into()
+}
+
+pub fn unframe<'a>(magic: &Magic, framed: &'a [u8]) -> Result<&'a [u8]> {
+    let damaged = |cause: &str| Error::Corrupt(cause.into());
+    let (checked, sum) = framed.split_last_chunk().ok_or_else(|| damaged("it is too short"))?;
+    if crc32fast::hash(checked).to_le_bytes() != *sum {
+        return Err(damaged("it fails its checksum"));
+    }
+    match checked.split_first_chunk::<8>() {
+        Some((found, body)) if found == magic => Ok(body),
+        Some((&[ref name @ .., low, high], _)) if *name == magic[..6] => {
+            Err(Error::Newer(format!("format version {}", u16::from_le_bytes([low, high]))))
+        }
+        _ => Err(damaged("it is another kind of object")),
+    }
+}
+
+pub fn encode<T: Serialize>(magic: &Magic, value: &T) -> Bytes {
+    frame(magic, &wire::encode(value))
+}
+
+pub fn decode<T: DeserializeOwned>(magic: &Magic, framed: &[u8], at: &Path) -> Result<T> {
+    unframe(magic, framed).and_then(wire::decode).map_err(|error| error.in_object(at))
+}

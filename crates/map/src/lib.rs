@@ -1,0 +1,27 @@
+//! What nodes agree on and say to each other: the map, its settings, the messages between nodes,
+//! and where objects lie in the bucket. `docs/protocol.md` describes the protocol.
+//!
+//! This crate does no I/O, and routing reads no clock ([`Map`]).
+
+mod format1;
+pub mod heartbeat;
+pub mod layout;
+pub mod lease;
+mod map;
+pub mod message;
+mod report;
+pub mod safeguard;
+mod settings;
+pub mod timers;
+
+pub use map::{
+    Cordon, DEFAULT_RETENTION, Dormant, Epoch, Holding, Lease, Map, Member, MemberId, Placement,
+    Roles, Scaling, Secret, Token,
+};
+pub use report::{
+    Counters, DatabaseState, DatabaseStatus, EpochStatus, MemberStatus, Status, Usage,
+};
+pub use settings::{
+    DEFAULT_RANGES_PER_WRITER, MAX_RANGES, Settings, SettingsChange, Votes, check_ranges,
+    ranges_for,
+};

@@ -1,0 +1,468 @@
+//! The map: the one object that says where every record belongs and who owns each database.
+//!
+//! Nothing here reads a clock. Any two maps that can route a record route it alike.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use treering_core::{
+    Bounds, DatabaseId, Error, Key, KeyRange, KeySet, Result, TimeRange, Timestamp, nanos, wire,
+};
+
+use crate::{
+    DEFAULT_RANGES_PER_WRITER, Settings, Votes, format1, layout,
+    safeguard::{self, Safeguard},
+};
+
+pub const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
+const DEFAULT_MAX_FUTURE: Duration = Duration::from_secs(600);
+/// Introductions end this share of their time before a cutover, so that a series that is seldom
+/// scraped has one more chance, and the labels' last flush does not meet the first samples.
+const INTRODUCTIONS_LEAD: f32 = 0.2;
+
+/// One run of one process. A restarted process is a new member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MemberId(pub u64);
+
+impl fmt::Display for MemberId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// A fence token: the generation of the map that granted a lease.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Token(pub u64);
+
+/// The kinds of work that a node takes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roles {
+    pub gateway: bool,
+    pub writer: bool,
+    pub querier: bool,
+    pub compactor: bool,
+    /// May be elected to write the map. A cluster needs at least one such node.
+    pub coordinator: bool,
+}
+
+impl Roles {
+    pub const ALL: Self =
+        Self { gateway: true, writer: true, querier: true, compactor: true, coordinator: true };
+
+    /// Whether nodes with the `others` can take all the writes and queries that one with these can.
+    pub fn are_among(self, others: impl Iterator<Item = Self> + Clone) -> bool {
+        let is_covered = |has: fn(Self) -> bool| !has(self) || others.clone().any(has);
+        is_covered(|roles| roles.writer)
+            && is_covered(|roles| roles.gateway)
+            && is_covered(|roles| roles.querier)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub address: String,
+    pub roles: Roles,
+    /// It is shutting down, drained or cordoned, and should be given no new work.
+    pub leaving: bool,
+    pub cordon: Option<Cordon>,
+}
+
+/// Why a live member may own nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cordon {
+    /// No other member can call it.
+    Unreachable,
+    /// The object store is slow for it, or fails it, and not for others.
+    Store,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    pub member: MemberId,
+    pub token: Token,
+}
+
+/// A database that nobody owns, whose manifest lists all of its records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dormant {
+    /// Zero if it has never been opened, and so has no manifest.
+    pub manifest_version: u64,
+    /// The floor at which retention can drop its first file.
+    pub expires: Option<Timestamp>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holding {
+    Dormant(Dormant),
+    /// It needs an owner, and no writer can take it.
+    Vacant,
+    /// During a planned handoff the owner serves until its `successor` asks it to stop.
+    Owned {
+        lease: Lease,
+        successor: Option<Lease>,
+    },
+}
+
+impl Holding {
+    /// The owner's lease, then its successor's.
+    pub fn leases(self) -> impl Iterator<Item = Lease> {
+        let leases = match self {
+            Self::Owned { lease, successor } => [Some(lease), successor],
+            Self::Dormant(_) | Self::Vacant => [None, None],
+        };
+        leases.into_iter().flatten()
+    }
+
+    pub fn owner(self) -> Option<MemberId> {
+        self.leases().next().map(|lease| lease.member)
+    }
+}
+
+/// A split of the key space, in force from `start` until the next epoch's start.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    pub id: u32,
+    pub start: Timestamp,
+    /// From then until `start`, series are introduced to it.
+    pub announced: Timestamp,
+    /// The first key of each range, rising from zero.
+    pub firsts: Vec<Key>,
+    /// The state of each range's database: with `woken_from`, all of an epoch that ever changes.
+    pub holdings: Vec<Holding>,
+    /// For each range, a version that its manifest had reached when it was last woken, or that its
+    /// owners have since reported.
+    pub woken_from: Vec<u64>,
+}
+
+impl Epoch {
+    /// An epoch of new, empty databases.
+    pub fn new(id: u32, start: Timestamp, firsts: Vec<Key>) -> Self {
+        let holdings = vec![Holding::Dormant(Dormant::default()); firsts.len()];
+        Self { id, start, announced: start, woken_from: vec![0; firsts.len()], firsts, holdings }
+    }
+
+    /// The first keys of ranges of equal width.
+    pub fn even_firsts(ranges: u32) -> Vec<Key> {
+        (0..u128::from(ranges)).map(|n| Key(((n << 64) / u128::from(ranges)) as u64)).collect()
+    }
+
+    /// Whether they differ in no more than versions of manifests, for which no node is waiting.
+    pub fn is_held_like(&self, other: &Self) -> bool {
+        let Self { id, start, announced, firsts, holdings, woken_from: _ } = self;
+        (id, start, announced, firsts, holdings)
+            == (&other.id, &other.start, &other.announced, &other.firsts, &other.holdings)
+    }
+
+    pub fn keys(&self, range: usize) -> KeyRange {
+        let last = self.firsts.get(range + 1).map_or(u64::MAX, |next| next.0 - 1);
+        KeyRange::new(self.firsts[range], Key(last))
+    }
+
+    #[inline]
+    pub fn range_of(&self, key: Key) -> usize {
+        self.firsts.partition_point(|&first| first <= key) - 1
+    }
+}
+
+/// Who decides the number of ranges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Scaling {
+    /// It follows the number of writers.
+    Automatic,
+    Fixed(u32),
+}
+
+/// The key with which nodes authenticate each other.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Secret(pub [u8; 32]);
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("(hidden)")
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Map {
+    pub generation: u64,
+    /// The last generation that changed the epochs, a lease or a setting, or made the floor jump.
+    pub changed: u64,
+    /// Tells a writer whose reply was lost whether this version is its own.
+    pub nonce: u64,
+    pub secret: Secret,
+    /// Cluster time when this version was written. It never falls.
+    pub time: Timestamp,
+    /// Routing is final for times below this, and no record at or past it is accepted.
+    pub horizon: Timestamp,
+    /// Records below this are refused, hidden and in time deleted. It falls only when the
+    /// retention is raised.
+    pub floor: Timestamp,
+    /// When an epoch last expired.
+    pub expired_at: Timestamp,
+    /// Until then the horizon keeps close, so that the first load can soon cut the ranges anew.
+    pub young_until: Timestamp,
+    pub retention: Duration,
+    pub max_future: Duration,
+    pub ranges_per_writer: u32,
+    pub votes: Votes,
+    pub scaling: Scaling,
+    /// The number of writers that the present load calls for.
+    pub wanted_writers: u32,
+    /// The coordinator, with the generation that elected it.
+    pub coordinator: Option<Lease>,
+    /// The first in line for that office, with the generation that appointed it.
+    pub deputy: Option<Lease>,
+    pub members: BTreeMap<MemberId, Member>,
+    /// The members that the coordinator has not heard, which may use another copy of the bucket.
+    pub unheard: BTreeSet<MemberId>,
+    /// New grants that need no wait, because no other node can still answer for the database.
+    pub exclusive: BTreeSet<(DatabaseId, Token)>,
+    /// Oldest first, with consecutive ids. Empty only until the first coordinator has met its peers.
+    pub epochs: Vec<Epoch>,
+    /// Each member's last lease that has ended, oldest first, while a manifest that lacks its claim
+    /// would be accepted. They follow the body, where a node of 0.3.0 does not look.
+    #[serde(skip)]
+    pub ended: BTreeMap<DatabaseId, Vec<Lease>>,
+    /// Whether a command has deleted records since flags last lengthened the retention. It follows
+    /// those leases, and is unknown once a coordinator of 0.3.0 has dropped it.
+    #[serde(skip)]
+    pub is_cut_by_command: Option<bool>,
+    /// Where the floor would be, while flags that are not in force hold it back or it catches up.
+    /// What lies between is hidden and refused, but kept. It comes last, and only while it is set.
+    #[serde(skip)]
+    pub unheld_floor: Option<Timestamp>,
+}
+
+/// What a map says of one database.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Placement {
+    pub id: DatabaseId,
+    /// Its keys, and its epoch's times, whatever the floor and horizon.
+    pub bounds: Bounds,
+    pub holding: Holding,
+}
+
+impl Placement {
+    /// Whether senders that keep up are writing to it. The map's time and theirs both lag.
+    pub fn is_current(&self, map: &Map) -> bool {
+        const SECOND: i64 = 1_000_000_000;
+        let present =
+            TimeRange::new(map.time.plus_nanos(-10 * SECOND), map.time.plus_nanos(8 * SECOND));
+        self.bounds.time.overlaps(present)
+    }
+}
+
+impl Map {
+    pub fn empty(nonce: u64, secret: [u8; 32]) -> Self {
+        Self {
+            generation: 1,
+            changed: 0,
+            nonce,
+            secret: Secret(secret),
+            time: Timestamp::MIN,
+            horizon: Timestamp::MIN,
+            floor: Timestamp::MIN,
+            expired_at: Timestamp::MIN,
+            young_until: Timestamp::MIN,
+            retention: DEFAULT_RETENTION,
+            max_future: DEFAULT_MAX_FUTURE,
+            ranges_per_writer: DEFAULT_RANGES_PER_WRITER,
+            votes: Votes::default(),
+            scaling: Scaling::Automatic,
+            wanted_writers: 1,
+            coordinator: None,
+            deputy: None,
+            members: BTreeMap::new(),
+            unheard: BTreeSet::new(),
+            exclusive: BTreeSet::new(),
+            epochs: Vec::new(),
+            ended: BTreeMap::new(),
+            is_cut_by_command: None,
+            unheld_floor: None,
+        }
+    }
+
+    /// Whether a coordinator has met its peers, and set the time.
+    pub fn is_founded(&self) -> bool {
+        self.time > Timestamp::MIN
+    }
+
+    pub fn settings(&self) -> (Duration, Duration, u32) {
+        (self.retention, self.max_future, self.ranges_per_writer)
+    }
+
+    pub fn has_settings(&self, settings: &Settings) -> bool {
+        settings.retention.is_none_or(|given| given == self.retention)
+            && settings.max_future.is_none_or(|given| given == self.max_future)
+            && settings.ranges_per_writer.is_none_or(|given| given == self.ranges_per_writer)
+    }
+
+    /// Where the floor falls to after the retention was raised, as far as the epochs reach back.
+    pub fn lowest_floor(&self) -> Timestamp {
+        let kept_from = self.time.plus_nanos(-nanos(self.retention));
+        self.epochs.first().map_or(self.floor, |oldest| self.floor.min(kept_from.max(oldest.start)))
+    }
+
+    /// The id of the oldest epoch that has not been dropped.
+    pub fn first_epoch(&self) -> u32 {
+        self.epochs.first().map_or(0, |epoch| epoch.id)
+    }
+
+    /// Who renews a member's read lease.
+    pub(crate) fn grantor(&self, member: MemberId) -> Option<Lease> {
+        let coordinator = self.coordinator?;
+        if coordinator.member == member { self.deputy } else { Some(coordinator) }
+    }
+
+    /// How many of a database's series should by now be known to the epoch that starts at `end`.
+    pub fn share_to_introduce(&self, end: Timestamp) -> f32 {
+        let next = self.epochs.iter().rfind(|next| next.start == end && self.time < end);
+        next.map_or(0.0, |next| {
+            // An epoch may be announced before the one that it follows has any series.
+            let earlier = self.epochs.iter().map(|own| own.start).filter(|&start| start < end);
+            let from = earlier.fold(next.announced, Timestamp::max);
+            let [passed, all] = [self.time, end].map(|to| to.0.saturating_sub(from.0));
+            (passed as f32 / all.max(1) as f32 / (1.0 - INTRODUCTIONS_LEAD)).clamp(0.0, 1.0)
+        })
+    }
+
+    /// The times of the epoch at `index`. The newest has no end yet.
+    pub fn epoch_time(&self, index: usize) -> TimeRange {
+        let end = self.epochs.get(index + 1).map_or(Timestamp::MAX, |next| next.start);
+        TimeRange::new(self.epochs[index].start, end)
+    }
+
+    /// The index of the epoch in force at `time`.
+    pub fn epoch_at(&self, time: Timestamp) -> Option<usize> {
+        self.epochs.partition_point(|epoch| epoch.start <= time).checked_sub(1)
+    }
+
+    /// The times of the records that may be written on this map.
+    pub fn writable(&self) -> TimeRange {
+        let end = if safeguard::holds(Safeguard::Horizon) { self.horizon } else { Timestamp::MAX };
+        TimeRange::new(self.floor, end)
+    }
+
+    fn index_of(&self, epoch: u32) -> Option<usize> {
+        let index = epoch.checked_sub(self.epochs.first()?.id)? as usize;
+        (index < self.epochs.len()).then_some(index)
+    }
+
+    /// An epoch, unless it is yet to be planned or retention has dropped it.
+    pub fn epoch(&self, id: u32) -> Option<&Epoch> {
+        self.index_of(id).map(|index| &self.epochs[index])
+    }
+
+    pub fn database(&self, id: DatabaseId) -> Option<Placement> {
+        let (index, range) = (self.index_of(id.epoch)?, id.range as usize);
+        (range < self.epochs[index].firsts.len()).then(|| self.placement(index, range))
+    }
+
+    /// Every database, oldest epoch first.
+    pub fn databases(&self) -> impl Iterator<Item = Placement> + '_ {
+        (0..self.epochs.len()).flat_map(|index| self.databases_of(index))
+    }
+
+    /// The databases of the epoch at `index`, in key order.
+    pub fn databases_of(&self, index: usize) -> impl Iterator<Item = Placement> + '_ {
+        (0..self.epochs[index].firsts.len()).map(move |range| self.placement(index, range))
+    }
+
+    /// The databases that can hold records of these keys and times, oldest epoch first.
+    pub fn overlapping<'a>(
+        &'a self,
+        keys: &'a KeySet,
+        time: TimeRange,
+    ) -> impl Iterator<Item = Placement> + 'a {
+        let time = time.intersect(TimeRange::new(self.floor, Timestamp::MAX));
+        (0..self.epochs.len())
+            .filter(move |&index| self.epoch_time(index).overlaps(time))
+            .flat_map(|index| self.databases_of(index))
+            .filter(|database| keys.overlaps(database.bounds.keys))
+    }
+
+    pub fn address(&self, member: MemberId) -> Option<&str> {
+        self.members.get(&member).map(|member| member.address.as_str())
+    }
+
+    /// A database's state, or `None` once retention has dropped it.
+    pub fn holding(&self, id: DatabaseId) -> Option<Holding> {
+        self.database(id).map(|database| database.holding)
+    }
+
+    /// A version that a database's manifest is known to have reached.
+    pub fn least_version(&self, id: DatabaseId) -> u64 {
+        match (self.epoch(id.epoch), self.holding(id)) {
+            (_, Some(Holding::Dormant(dormant))) => dormant.manifest_version,
+            (Some(epoch), Some(_)) => epoch.woken_from[id.range as usize],
+            _ => 0,
+        }
+    }
+
+    /// Whether a lease with this token stands, as the owner's or its successor's.
+    pub fn grants(&self, id: DatabaseId, token: Token) -> bool {
+        self.holding(id).is_some_and(|holding| holding.leases().any(|lease| lease.token == token))
+    }
+
+    pub fn encode(&self) -> Bytes {
+        let (magic, ended, is_cut) = (layout::MAP_MAGIC, &self.ended, self.is_cut_by_command);
+        match self.unheld_floor {
+            Some(floor) => layout::encode(magic, &(self, ended, is_cut, floor)),
+            None if ended.is_empty() && is_cut.is_none() => layout::encode(magic, self),
+            None => layout::encode(magic, &(self, ended, is_cut)),
+        }
+    }
+
+    /// Reads either format, and checks only the checksum.
+    pub fn unframe(bytes: &[u8]) -> Result<Self> {
+        if bytes.starts_with(format1::MAP_MAGIC) {
+            let old = layout::unframe(format1::MAP_MAGIC, bytes);
+            return old.and_then(wire::decode::<format1::Map>).map(Self::from);
+        }
+        match layout::unframe(layout::MAP_MAGIC, bytes).and_then(wire::take)? {
+            (map, []) => Ok(map),
+            (map, rest) => {
+                let (ended, rest) = wire::take(rest)?;
+                let (is_cut_by_command, rest) =
+                    if rest.is_empty() { (None, rest) } else { wire::take(rest)? };
+                let unheld_floor = if rest.is_empty() { None } else { Some(wire::take(rest)?.0) };
+                Ok(Self { ended, is_cut_by_command, unheld_floor, ..map })
+            }
+        }
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let map = Self::unframe(bytes).map_err(|error| match error {
+            // Copying a spare over a sound map is no cure.
+            Error::Newer(_) => error.in_object(layout::map()),
+            _ => layout::damaged_map(error),
+        })?;
+        let covers_keys = |epoch: &Epoch| {
+            epoch.firsts.first() == Some(&Key(0))
+                && epoch.firsts.is_sorted_by(|a, b| a < b)
+                && epoch.firsts.len() == epoch.holdings.len()
+                && epoch.firsts.len() == epoch.woken_from.len()
+        };
+        let follows = |a: &Epoch, b: &Epoch| a.start < b.start && a.id.checked_add(1) == Some(b.id);
+        let covers_floor = map.epochs.first().is_none_or(|first| first.start <= map.floor);
+        if covers_floor && map.epochs.iter().all(covers_keys) && map.epochs.is_sorted_by(follows) {
+            return Ok(map);
+        }
+        Err(layout::damaged_map("its epochs leave gaps or overlap"))
+    }
+
+    pub fn placement(&self, index: usize, range: usize) -> Placement {
+        let epoch = &self.epochs[index];
+        Placement {
+            id: DatabaseId { epoch: epoch.id, range: range as u32 },
+            bounds: Bounds { keys: epoch.keys(range), time: self.epoch_time(index) },
+            holding: epoch.holdings[range],
+        }
+    }
+}

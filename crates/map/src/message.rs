@@ -1,0 +1,333 @@
+//! Requests between nodes.
+//!
+//! A message is a version byte, the length of its head, the head, and then bulk bytes that are
+//! never copied into the head. A head's fields are tagged, so a later version may add one that has
+//! a default, or a request that an older node declines. A reply's head is a `Result` of the type named below.
+//!
+//! A request's head may end with the id of the member that it is for, which earlier releases skip.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use treering_core::{
+    DatabaseId, Error, Job, Key, Outcome, Result, Selection, Signal, Timestamp, wire,
+};
+
+use crate::{
+    Counters, Dormant, Lease, MemberId, Scaling, SettingsChange, Token, Usage,
+    heartbeat::Heartbeat,
+    safeguard::{self, Safeguard},
+};
+
+const VERSION: u8 = 2;
+const PREFIX_BYTES: usize = 5;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// The parts' bytes follow, in order. Gives [`Written`].
+    Write(Vec<PartHead>),
+    /// Asks for more of a write's outcomes. Gives [`Written`].
+    Await { ticket: u64 },
+    /// Gives [`Listed`], and the unflushed records after it.
+    Read {
+        target: Target,
+        selection: Selection,
+        known_version: Option<u64>,
+        #[serde(default)]
+        vouched: Vouched,
+    },
+    /// Gives `()`, and the signal's `Changes` after it.
+    Changes {
+        target: Target,
+        signal: Signal,
+        #[serde(default)]
+        vouched: Vouched,
+    },
+    /// Gives whether the database is open here.
+    IsServing(Target),
+    /// From a successor: commit nothing more, and keep the next records for it. Gives `()`.
+    Hold { owner: Target, flushes_first: bool },
+    /// From a successor. Gives `()`, and after it the records from that slot on. If it `releases`,
+    /// they are the last, and the owner has stopped for good.
+    Follow { owner: Target, from_slot: u64, releases: bool },
+    /// From an heir that would otherwise seal this node's log. Gives `()` once it need not.
+    Release(Target),
+    /// From a node that has seen this generation. Gives a line for each table that has lost records.
+    AcceptLoss { generation: u64, object: String },
+    /// Gives the new files, or `None` if the node is busy.
+    Compact(Compaction),
+    /// Gives [`super::heartbeat::HeartbeatReply`].
+    Heartbeat(Box<Heartbeat>),
+    /// From a candidate for coordinator, with its place in line. Gives [`super::heartbeat::Ballot`].
+    Canvass { rank: u32 },
+    /// The map has changed in a way that matters. It follows, if it is small. Gives `()`.
+    Hint(Hint),
+    /// Gives `()`.
+    Ping,
+    /// From the coordinator: write and read the bucket. Gives `()` once both have worked.
+    ProbeStore,
+    /// From the coordinator: list an empty folder. Gives how long that took, or was waited for.
+    ProbeListing,
+    /// Gives `()`.
+    Configure(SettingsChange),
+    /// Gives at most `limit` of [`Sample`].
+    Sample { limit: u32 },
+    /// Gives `()`.
+    Scale(ScaleRequest),
+    /// Gives [`NodeReport`].
+    Report,
+    /// A whole message follows, for the member at `address`. Gives that member's reply.
+    Relay { address: String },
+    /// From the coordinator: its owner is silent, and this node would be next. Gives `()`.
+    StandBy(DatabaseId),
+    /// From a gateway that cannot reach the coordinator: ask it for this. Gives `()`.
+    PassOn(Needs),
+    /// From a node that is starting. Gives whether this node's bucket holds that probe.
+    FindProbe(u64),
+    /// To the coordinator: this epoch has a damaged database. Gives `()`.
+    EndEpoch(u32),
+    /// Gives whether this node is still computing the compaction with that stem.
+    IsCompacting { database: DatabaseId, stem: String },
+    /// From a gateway whose PUTs fail: store what follows if the object is as `expected`, or absent.
+    /// Gives its new [`Tags`].
+    Swap { path: String, expected: Option<Tags> },
+    /// From a lone coordinator to a newcomer that has knocked, with whether its own calls to its
+    /// address get through. Gives `()`.
+    Invite { term: Lease, answers_itself: bool },
+}
+
+/// An object's ETag and version.
+pub type Tags = (Option<String>, Option<String>);
+
+/// Who makes sure that the token which a read names is not out of date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Vouched {
+    /// By its read lease, since an earlier release's querier does not.
+    #[default]
+    ByOwner,
+    ByQuerier,
+}
+
+impl Vouched {
+    pub fn by_own_querier() -> Self {
+        if safeguard::holds(Safeguard::Confirmation) { Self::ByQuerier } else { Self::ByOwner }
+    }
+}
+
+impl Request {
+    /// Whether it may go to a node that is not on the map, and does no harm at a stranger.
+    pub fn is_for_anyone(&self) -> bool {
+        use Request::{
+            Canvass, FindProbe, Heartbeat, Hint, Invite, Ping, ProbeStore, Relay, Sample,
+        };
+        matches!(
+            self,
+            Heartbeat(_)
+                | Canvass { .. }
+                | Hint(_)
+                | Invite { .. }
+                | Ping
+                | ProbeStore
+                | FindProbe(_)
+                | Sample { .. }
+                | Relay { .. }
+        )
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hint {
+    pub generation: u64,
+    /// The store's names for that version.
+    pub e_tag: Option<String>,
+    pub version: Option<String>,
+}
+
+/// What a waiting record needs from the coordinator.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Needs {
+    Owner(DatabaseId),
+    Horizon(Timestamp),
+}
+
+/// A database under one lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Target {
+    pub database: DatabaseId,
+    pub token: Token,
+}
+
+impl Target {
+    /// No lease has its token.
+    pub const NOBODY: Self = Self { database: DatabaseId { epoch: 0, range: 0 }, token: Token(0) };
+
+    /// Tells a gateway or querier to look for the database elsewhere.
+    pub fn moved(self) -> Error {
+        Error::Stale(format!("database {} is changing owner", self.database))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PartHead {
+    pub target: Target,
+    pub signal: Signal,
+    /// The tenant's seed, by which a full writer tells a storm from its neighbours.
+    pub tenant: u64,
+    /// The newest record's time. A writer whose horizon is not past it reads the map again.
+    pub newest: Timestamp,
+    pub length: u64,
+    pub is_compressed: bool,
+    /// Exemplars and metadata are stored as lines, but a request of samples fails without them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_annex: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Written {
+    /// By position in the request.
+    pub outcomes: Vec<(u32, Result<Outcome>)>,
+    /// Present while some parts are still under way.
+    pub ticket: Option<u64>,
+    /// In a message's first reply.
+    pub receipt: Option<Receipt>,
+}
+
+/// What a gateway needs to time its messages by a writer's ticks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The writer's time of day when it had queued the message's parts for its log.
+    pub queued_at: Timestamp,
+    pub log_interval: Duration,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Listed {
+    pub version: u64,
+    /// The `deltas` start from an empty list, and not from the one that the reader has.
+    pub is_whole: bool,
+    pub deltas: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Compaction {
+    pub database: DatabaseId,
+    pub signal: Signal,
+    pub job: Job,
+    pub stem: String,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LeaseReport {
+    pub target: Target,
+    pub progress: Progress,
+    /// By [`load_of`].
+    pub load_bytes_per_second: u64,
+    /// Only a new epoch can free much of the memory that it holds.
+    pub is_bloated: bool,
+    /// A version that its manifest and its spare have both reached.
+    #[serde(default)]
+    pub spare_version: u64,
+    #[serde(default)]
+    pub is_loading: bool,
+    /// What no flush would free, as a share of its writer's memory for tables.
+    #[serde(default)]
+    pub resident_share: f32,
+    /// It would stay open even with no more writes, as for a gap.
+    #[serde(default)]
+    pub cannot_sleep: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Progress {
+    Opening,
+    /// A successor whose handoff failed, and which asks to be made the owner without one.
+    Stuck,
+    Serving,
+    HandedOver,
+    Released(Dormant),
+    Failed,
+}
+
+/// What a part counts for when ranges are cut and dealt. A byte of samples takes about four times
+/// the CPU of a byte of lines or spans, and series also draw most of the memory and the queries.
+pub fn load_of(signal: Signal, plain_bytes: usize) -> u64 {
+    plain_bytes as u64 * if signal == Signal::Metrics { 4 } else { 1 }
+}
+
+/// A key, standing for so many bytes a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Sample {
+    pub key: Key,
+    pub weight: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ScaleRequest {
+    pub scaling: Scaling,
+    /// The newest epoch that the asker knew, so that a repeated request opens no second one.
+    pub after_epoch: u32,
+    /// As in [`SettingsChange`].
+    #[serde(default)]
+    pub given_on: Option<u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub member: MemberId,
+    pub counters: Counters,
+    /// Only the databases that it serves.
+    pub databases: Vec<(Target, Usage)>,
+}
+
+pub fn head<T: Serialize>(value: &T) -> Bytes {
+    addressed_head(value, None)
+}
+
+pub fn addressed_head<T: Serialize>(value: &T, addressee: Option<MemberId>) -> Bytes {
+    let encoded = wire::encode_tagged(value);
+    let addressee = addressee.map(|id| wire::encode_tagged(&id)).unwrap_or_default();
+    let length = (encoded.len() + addressee.len()) as u32;
+    [&[VERSION][..], &length.to_le_bytes(), &encoded, &addressee].concat().into()
+}
+
+/// Decodes a message's head, and returns the bytes after it.
+pub fn split<T: DeserializeOwned>(message: Bytes) -> Result<(T, Bytes)> {
+    let (head, tail) = cut(message)?;
+    Ok((wire::decode_tagged(&head).map_err(|_| unreadable())?, tail))
+}
+
+/// The same for a request, with the member that it is for.
+pub fn split_request(message: Bytes) -> Result<(Request, Option<MemberId>, Bytes)> {
+    let (head, tail) = cut(message)?;
+    let mut rest = &head[..];
+    let request = wire::take_tagged(&mut rest).map_err(|_| unreadable())?;
+    let addressee = (!rest.is_empty()).then(|| wire::take_tagged(&mut rest)).transpose()?;
+    Ok((request, addressee, tail))
+}
+
+fn cut(message: Bytes) -> Result<(Bytes, Bytes)> {
+    let Some(([VERSION, length @ ..], rest)) = message.split_first_chunk::<PREFIX_BYTES>() else {
+        return Err(unreadable());
+    };
+    let head = rest.get(..u32::from_le_bytes(*length) as usize).ok_or_else(unreadable)?;
+    Ok((message.slice_ref(head), message.slice(PREFIX_BYTES + head.len()..)))
+}
+
+fn unreadable() -> Error {
+    let cause = "a message from another node is cut short, or from an incompatible version";
+    Error::Unavailable(cause.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_knows_no_addressees_reads_a_request_that_has_one() {
+        let message = addressed_head(&Request::Await { ticket: 7 }, Some(MemberId(u64::MAX)));
+        assert!(matches!(split(message.clone()), Ok((Request::Await { ticket: 7 }, _))));
+        assert_eq!(split_request(message).unwrap().1, Some(MemberId(u64::MAX)));
+        assert_eq!(split_request(head(&Request::Report)).unwrap().1, None);
+    }
+}

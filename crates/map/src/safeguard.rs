@@ -1,0 +1,44 @@
+//! Lets the simulation remove one safeguard at a time, to show that its checks can fail.
+//!
+//! Without the feature that the simulation turns on, every safeguard holds, and no switch is compiled.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Safeguard {
+    /// A successor seals its predecessor's log.
+    Seal,
+    /// An owner gives up when the manifest names a higher token.
+    ManifestToken,
+    /// No record at or past the horizon is routed.
+    Horizon,
+    /// A new owner acknowledges nothing until every older map has gone stale.
+    Wait,
+    /// An owner without a read lease reads the map again before it answers.
+    ReadLease,
+    /// Beside each read, a querier asks the bucket whether its map is out of date, and it heeds a
+    /// manifest that says so.
+    Confirmation,
+    /// A slot is acknowledged only when all before it are stored.
+    StoredPrefix,
+    /// Readers drop repeats. It belongs to the engines, so only the test engine asks.
+    #[cfg(feature = "removable-safeguards")]
+    Deduplication,
+}
+
+#[cfg(not(feature = "removable-safeguards"))]
+pub const fn holds(_: Safeguard) -> bool {
+    true
+}
+
+#[cfg(feature = "removable-safeguards")]
+thread_local! {
+    pub static REMOVED: std::cell::Cell<Option<Safeguard>> = const { std::cell::Cell::new(None) };
+}
+
+#[cfg(feature = "removable-safeguards")]
+pub fn holds(safeguard: Safeguard) -> bool {
+    use Safeguard::{Confirmation, ReadLease, Wait};
+    // These two guard the reads of earlier releases' nodes, which confirm no map.
+    let is_like_earlier =
+        safeguard == Confirmation && matches!(REMOVED.get(), Some(Wait | ReadLease));
+    REMOVED.get() != Some(safeguard) && !is_like_earlier
+}

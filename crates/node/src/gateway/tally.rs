@@ -1,0 +1,46 @@
+//! Counts one request's parts as their writers answer.
+//!
+//! The answers come one by one, as each log's PUT ends. The request is woken only by the last, or
+//! by one that asks something of it.
+
+use treering_context::watched::Watched;
+use treering_core::{Outcome, Result};
+
+pub(super) struct Tally(Watched<State>);
+
+struct State {
+    is_awaited: Vec<bool>,
+    awaited: usize,
+    unusual: Vec<(usize, Result<Outcome>)>,
+}
+
+impl Tally {
+    pub fn new(parts: usize) -> Self {
+        let is_awaited = vec![true; parts];
+        Self(Watched::new(State { is_awaited, awaited: parts, unusual: Vec::new() }))
+    }
+
+    /// Only a part's first outcome counts.
+    pub fn settle(&self, part: usize, outcome: Result<Outcome>) {
+        self.0.update_quietly_unless(|state| {
+            if !std::mem::take(&mut state.is_awaited[part]) {
+                return false;
+            }
+            state.awaited -= 1;
+            if outcome != Ok(Outcome::default()) {
+                state.unusual.push((part, outcome));
+            }
+            state.awaited == 0 || !state.unusual.is_empty()
+        });
+    }
+
+    pub fn awaited(&self) -> usize {
+        self.0.read(|state| state.awaited)
+    }
+
+    /// Waits for a part that was not simply stored. Gives `None` once there can be no other.
+    pub async fn next_unusual(&self) -> Option<(usize, Result<Outcome>)> {
+        self.0.until(|state| state.awaited == 0 || !state.unusual.is_empty()).await;
+        self.0.update(|state| state.unusual.pop())
+    }
+}

@@ -1,0 +1,146 @@
+//! When a gateway sends to one writer.
+//!
+//! A part that reaches its writer early only waits there for the log's next tick. So it may as well
+//! wait at the gateway, and share a message with the others. Only speed rests on any clock here.
+
+use std::{collections::VecDeque, time::Duration};
+
+use treering_core::{Timestamp, nanos};
+use treering_map::message::Receipt;
+
+/// Messages leave to arrive this long before a tick. The first has most of the parts, and time for
+/// a hiccup or a second trip. The others have what came since, and little is lost if they are late.
+const LEADS: [Duration; 3] =
+    [Duration::from_millis(40), Duration::from_millis(10), Duration::from_millis(3)];
+/// The least pause between two messages grows with the cluster, until it would show in
+/// acknowledgments.
+const GAP_PER_MEMBER: Duration = Duration::from_micros(500);
+const MAX_GAP: Duration = Duration::from_millis(20);
+const GRAINS_PER_GAP: u32 = 4;
+const REMEMBERED_LAGS: usize = 7;
+/// While more than this share of the last parts came back for a second trip, none is held.
+const USUAL_RETURNS: f32 = 0.1;
+const REMEMBERED_PARTS: f32 = 16.0;
+
+/// One moment on a gateway's two clocks.
+#[derive(Clone, Copy)]
+pub(super) struct Moment {
+    pub monotonic: Duration,
+    pub wall: Timestamp,
+}
+
+#[derive(Default)]
+pub(super) struct Timetable {
+    /// The writer's log interval. While it is unknown or zero, parts are sent without delay.
+    interval: Option<Duration>,
+    /// From a message's leaving, on this clock, to its parts' being in the log's queue, on the
+    /// writer's. That covers the network, the writer's backlog, and the clocks' difference.
+    lags_nanos: VecDeque<i64>,
+    median_lag_nanos: i64,
+    returned_share: f32,
+    last_sent: Option<Duration>,
+}
+
+impl Timetable {
+    /// When a part that is ready now should leave, on the monotonic clock.
+    pub fn departure(&self, now: Moment, members: usize, is_urgent: bool) -> Duration {
+        let Some(last_sent) = self.last_sent else { return now.monotonic };
+        let gap = (GAP_PER_MEMBER * members as u32).min(MAX_GAP);
+        let soonest = (last_sent + gap).max(now.monotonic);
+        // After a whole tick without a message, company is unlikely.
+        let interval = self.interval.filter(|&interval| now.monotonic < last_sent + interval);
+        let may_hold = !is_urgent && self.returned_share <= USUAL_RETURNS;
+        let Some(interval) = interval.filter(|_| may_hold) else { return soonest };
+        // Writers that are about as far share a departure, and so one wake-up of this node.
+        let grain = nanos(gap / GRAINS_PER_GAP).max(1);
+        let lag =
+            self.median_lag_nanos.wrapping_add(grain / 2).div_euclid(grain).wrapping_mul(grain);
+        let arrival = now.wall.0.wrapping_add(lag).wrapping_add(nanos(soonest - now.monotonic));
+        let wait = |lead| arrival.wrapping_add(nanos(lead)).wrapping_neg();
+        let waits = LEADS.map(|lead| wait(lead).rem_euclid(nanos(interval).max(1)) as u64);
+        soonest + Duration::from_nanos(waits.into_iter().min().unwrap_or_default())
+    }
+
+    pub fn is_idle_since(&self, moment: Duration) -> bool {
+        self.last_sent.is_none_or(|sent| sent < moment)
+    }
+
+    pub fn note_sent(&mut self, now: Duration) {
+        self.last_sent = Some(now);
+    }
+
+    pub fn note_receipt(&mut self, sent_at: Timestamp, receipt: Receipt) {
+        self.interval = Some(receipt.log_interval);
+        self.lags_nanos.truncate(REMEMBERED_LAGS - 1);
+        self.lags_nanos.push_front(receipt.queued_at.0.wrapping_sub(sent_at.0));
+        let mut sorted = Vec::from(self.lags_nanos.clone());
+        sorted.sort_unstable();
+        self.median_lag_nanos = sorted[sorted.len() / 2];
+    }
+
+    pub fn note_outcome(&mut self, has_returned: bool) {
+        self.returned_share += (f32::from(has_returned) - self.returned_share) / REMEMBERED_PARTS;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(200);
+
+    fn at(millis: u64) -> Moment {
+        let wall = Timestamp::from_millis(1_800_000_000_000 + millis as i64);
+        Moment { monotonic: Duration::from_millis(millis), wall }
+    }
+
+    /// Of a writer that was last sent a message at the tick of 1 s.
+    fn after_lags(lags_millis: &[i64]) -> Timetable {
+        let mut timetable = Timetable::default();
+        timetable.note_sent(at(1000).monotonic);
+        for lag in lags_millis {
+            let queued_at = at(1000).wall.plus_nanos(lag * 1_000_000);
+            timetable.note_receipt(at(1000).wall, Receipt { queued_at, log_interval: TICK });
+        }
+        timetable
+    }
+
+    fn departure(timetable: &Timetable, ready_millis: u64, is_urgent: bool) -> u128 {
+        timetable.departure(at(ready_millis), 48, is_urgent).as_millis()
+    }
+
+    #[test]
+    fn a_part_leaves_in_time_for_the_first_tick_that_it_can_make() {
+        let timetable = after_lags(&[5]);
+        let left = [1001, 1155, 1156, 1186, 1193].map(|ready| departure(&timetable, ready, false));
+        assert_eq!(left, [1155, 1155, 1185, 1192, 1355]);
+    }
+
+    #[test]
+    fn the_writers_clock_counts_however_wrong_and_one_slow_message_does_not() {
+        assert_eq!(departure(&after_lags(&[90_075, 90_075, 93_000]), 1001, false), 1085);
+        assert_eq!(departure(&after_lags(&[-90_025]), 1030, false), 1185);
+        let wild = Receipt { queued_at: Timestamp::MIN, log_interval: Duration::ZERO };
+        let mut timetable = after_lags(&[]);
+        timetable.note_receipt(Timestamp::MAX, wild);
+        assert_eq!(departure(&timetable, 1001, false), 1020);
+    }
+
+    #[test]
+    fn nothing_is_held_that_is_urgent_or_alone_or_for_a_writer_whose_ticks_are_unknown() {
+        assert_eq!(departure(&after_lags(&[5]), 1001, true), 1020);
+        assert_eq!(departure(&after_lags(&[5]), 1201, false), 1201);
+        assert_eq!(departure(&after_lags(&[]), 1050, false), 1050);
+    }
+
+    #[test]
+    fn parts_are_not_held_while_many_need_a_second_trip() {
+        let mut timetable = after_lags(&[5]);
+        timetable.note_outcome(true);
+        assert_eq!(departure(&timetable, 1050, false), 1155);
+        timetable.note_outcome(true);
+        assert_eq!(departure(&timetable, 1050, false), 1050);
+        (0..4).for_each(|_| timetable.note_outcome(false));
+        assert_eq!(departure(&timetable, 1050, false), 1155);
+    }
+}

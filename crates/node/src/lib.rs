@@ -1,0 +1,336 @@
+//! A running node: its roles put together, and the requests that reach them.
+
+mod accept_loss;
+mod commands;
+mod gateway;
+mod helped;
+mod lifecycle;
+mod membership;
+mod owners;
+mod reader;
+mod reads;
+mod status;
+mod writer;
+
+use std::sync::{
+    Arc, OnceLock, Weak,
+    atomic::{AtomicBool, Ordering},
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use serde::Serialize;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use treering_bucket::{Bucket, FileStore};
+use treering_context::{
+    Config, Context, Env, Lane, Links, Transport, store_clock::StoreClock, view::View, within,
+};
+use treering_coordinator::{Candidate, Coordinator};
+use treering_core::{Batch, Query, Refusals, Result, Signal, Sink, Tenant, Timestamp, wire};
+use treering_database::{
+    bootstrap::{self, PATIENCE},
+    keep_noting_leases, keep_unpinning,
+};
+use treering_map::{
+    Counters, Map, MemberId, Status,
+    message::{self, NodeReport, Request},
+    timers::READ_DEADLINE,
+};
+
+use crate::{gateway::Gateway, membership::Membership, reader::Reader, writer::Writer};
+
+pub use reads::{Basis, Reading};
+
+/// A handle on a running node. Its tasks end when the last handle is dropped.
+#[derive(Clone)]
+pub struct Node(Arc<Parts>);
+
+struct Parts {
+    cx: Arc<Context>,
+    writer: Arc<Writer>,
+    membership: Arc<Membership>,
+    coordinator: Arc<Coordinator>,
+    gateway: Arc<Gateway>,
+    reader: Arc<Reader>,
+    was_ready: AtomicBool,
+    _stop_on_drop: DropGuard,
+}
+
+impl Node {
+    /// Proves the store's conditional writes, initialises an empty prefix and joins the cluster.
+    pub async fn start(config: Config, env: Env) -> Result<Self> {
+        config.settings().check()?;
+        let mut random = StdRng::from_seed(env.seed);
+        let control = Bucket::control(env.control_store.clone());
+        let impatient = control.giving_up_after(PATIENCE);
+        let probed_at = env.clock.monotonic();
+        let store_time = bootstrap::prove_conditions(&impatient, &mut random).await?;
+        let sent_at = env.clock.monotonic();
+        let map = bootstrap::load_map(&impatient, &mut random).await?;
+        let store_clock = StoreClock::new(store_time, probed_at, sent_at);
+        let view = View::new(env.clock.clone(), store_clock, &map, sent_at)?;
+
+        let in_force = view.map();
+        if in_force.is_founded() && !in_force.has_settings(&config.settings()) {
+            tracing::warn!(
+                retention = ?in_force.retention,
+                max_future = ?in_force.max_future,
+                in_force.ranges_per_writer,
+                "the cluster keeps its settings until most nodes are started with other ones, and \
+                 only `treering settings` shortens its retention"
+            );
+        }
+
+        let data = Bucket::data(env.store.clone()).seeded(random.random());
+        let cx = Arc::new(Context {
+            id: MemberId(random.random()),
+            segments: FileStore::new(&data),
+            data,
+            unreported: Default::default(),
+            random: Mutex::new(random),
+            counters: Mutex::default(),
+            stop: CancellationToken::new(),
+            loopback: OnceLock::new(),
+            leases: Default::default(),
+            inquiries: Default::default(),
+            links: Links::new(in_force, &config.address),
+            config,
+            env,
+            control,
+            view,
+        });
+        let writer = Arc::new(Writer::new(cx.clone()));
+        let membership = Arc::new(Membership::new(cx.clone(), writer.clone()));
+        let coordinator = Arc::new(Coordinator::new(cx.clone(), membership.clone()));
+        let reader = Arc::new(Reader::new(cx.clone(), writer.clone(), membership.clone()));
+        let gateway =
+            Arc::new(Gateway::new(cx.clone(), writer.clone(), membership.clone(), reader.clone()));
+        let parts = Arc::new(Parts {
+            gateway: gateway.clone(),
+            reader,
+            was_ready: AtomicBool::new(false),
+            _stop_on_drop: cx.stop.clone().drop_guard(),
+            cx: cx.clone(),
+            writer: writer.clone(),
+            membership: membership.clone(),
+            coordinator: coordinator.clone(),
+        });
+        cx.loopback.get_or_init(|| Arc::downgrade(&parts) as Weak<dyn Transport>);
+
+        let poller = cx.clone();
+        cx.spawn(Lane::Control, async move {
+            let polled = || poller.count(|counters| counters.map_polls += 1);
+            poller.view.keep_polling(&poller.control, polled).await;
+            poller.stop.cancel();
+        });
+        cx.spawn(Lane::Control, cx.clone().prove_members());
+        cx.spawn(Lane::Control, cx.clone().keep_mending_links());
+        cx.spawn(Lane::Control, cx.clone().keep_inquiring());
+        cx.spawn(Lane::Control, keep_noting_leases(cx.clone()));
+        cx.spawn(Lane::Control, membership.keep_beating());
+        cx.spawn(Lane::Control, writer.clone().keep_following_map());
+        cx.spawn(Lane::Flush, gateway.keep_introducing());
+        cx.spawn(Lane::Flush, keep_unpinning(writer.shared.clone()));
+        cx.spawn(Lane::Control, writer.keep_relieving_memory());
+        if cx.config.roles.coordinator {
+            cx.spawn(Lane::Control, coordinator.clone().keep_standing());
+            cx.spawn(Lane::Control, coordinator.keep_knocking());
+        }
+        Ok(Self(parts))
+    }
+
+    /// Answers another node's request. Errors travel inside the reply.
+    pub async fn handle(&self, request: Bytes) -> Bytes {
+        self.0.handle(request).await
+    }
+
+    /// Lets the simulation make calls as this node.
+    pub fn context(&self) -> Arc<Context> {
+        self.0.cx.clone()
+    }
+
+    pub fn id(&self) -> MemberId {
+        self.0.cx.id
+    }
+
+    /// The newest map seen, however old.
+    pub fn map(&self) -> Arc<Map> {
+        self.0.cx.view.map()
+    }
+
+    /// A recent time at which a record is accepted, even if this node's clock is wrong.
+    pub fn time(&self) -> Timestamp {
+        self.map().time.max(self.0.cx.surely_reached())
+    }
+
+    /// Where a member can be called without going through this crate.
+    pub fn direct_address(&self, member: MemberId) -> Option<String> {
+        let (map, links) = (self.map(), &self.0.cx.links);
+        map.address(member).filter(|to| links.is_direct(to) && !links.is_cut(to)).map(Into::into)
+    }
+
+    /// Refuses a request that was meant for another node, which had this one's address.
+    pub fn check_addressee(&self, addressee: Option<MemberId>) -> Result<()> {
+        self.0.cx.check_addressee(addressee)
+    }
+
+    /// A map that the bucket has lately confirmed, by this node's clock.
+    pub async fn fresh_map(&self) -> Result<Arc<Map>> {
+        self.0.cx.fresh_map().await
+    }
+
+    /// Reads the map again now, as after a [`treering_core::Error::Stale`].
+    pub async fn refresh_map(&self) -> Result<Arc<Map>> {
+        within(READ_DEADLINE, "the map", self.0.cx.view.refreshed()).await
+    }
+
+    /// The key, shared through the bucket, with which nodes authenticate each other.
+    pub fn secret(&self) -> [u8; 32] {
+        self.map().secret.0
+    }
+
+    /// Goes on without an object that is missing or damaged, and says what is lost with it.
+    pub async fn accept_loss(&self, object: &str) -> Result<Vec<String>> {
+        crate::accept_loss::accept_loss(&self.0.cx, &self.0.membership, object).await
+    }
+
+    /// Shows every change that was made before the call, through any node.
+    pub async fn status(&self) -> Result<Status> {
+        let map = self.refresh_map().await?;
+        Ok(status::gather(&self.0.cx, &self.0.reader, &map).await)
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.0.report().counters
+    }
+}
+
+impl Parts {
+    async fn handle(&self, request: Bytes) -> Bytes {
+        let split = message::split_request(request).and_then(|(request, addressee, tail)| {
+            self.cx.check_addressee(addressee).map(|()| (request, tail))
+        });
+        let (request, tail) = match split {
+            Ok(split) => split,
+            Err(error) => return reply::<()>(Err(error)),
+        };
+        let writer = &self.writer;
+        match request {
+            Request::Write(heads) => reply(writer.write_all(heads, tail).await),
+            Request::Await { ticket } => reply(writer.await_ticket(ticket).await),
+            Request::Read { target, selection, known_version, vouched } => {
+                let read = writer
+                    .read_for_other((target, vouched), selection, known_version, Query::guest())
+                    .await;
+                reply_with_tail(read)
+            }
+            Request::Changes { target, signal, vouched } => {
+                let changes = writer.changes((target, vouched), signal).await;
+                reply_with_tail(changes.map(|changes| ((), wire::encode(&changes))))
+            }
+            Request::Hold { owner, flushes_first } => {
+                reply(writer.hold(owner, flushes_first).await)
+            }
+            Request::Follow { owner, from_slot, releases } => reply_with_tail(
+                writer.hand_over(owner, from_slot, releases).await.map(|tail| ((), tail)),
+            ),
+            Request::IsServing(target) => reply(Ok(writer.is_serving(target))),
+            Request::Release(target) => {
+                writer.release(target).await;
+                reply(Ok(()))
+            }
+            Request::AcceptLoss { generation, object } => {
+                reply(writer.accept_loss(generation, &object.into()).await)
+            }
+            Request::StandBy(database) => {
+                writer.stand_by(database);
+                reply(Ok(()))
+            }
+            Request::Compact(_) if self.membership.is_leaving() => reply(Ok(None::<()>)),
+            Request::Compact(work) => reply(writer.shared.compactor.try_here(work).await),
+            Request::IsCompacting { database, stem } => {
+                reply(Ok(writer.shared.compactor.is_computing(database, stem)))
+            }
+            Request::Heartbeat(heartbeat) => reply(self.coordinator.hear(*heartbeat)),
+            Request::Canvass { rank } => reply(Ok(self.coordinator.vote(rank))),
+            Request::Invite { term, answers_itself } => {
+                reply(self.coordinator.consider_invitation(term, answers_itself).await)
+            }
+            Request::Hint(hint) => {
+                self.cx.view.take_hint(self.cx.id, hint, &tail);
+                reply(Ok(()))
+            }
+            Request::Ping => reply(Ok(())),
+            Request::ProbeListing => reply(Ok(treering_coordinator::probe_listing(&self.cx).await)),
+            Request::ProbeStore => reply(treering_coordinator::probe_store(&self.cx).await),
+            Request::Configure(change) => reply(self.coordinator.request_settings(change)),
+            Request::Sample { limit } => reply(Ok(self.gateway.sample(limit))),
+            Request::Scale(request) => reply(self.coordinator.request_scale(request)),
+            Request::EndEpoch(epoch) => reply(self.coordinator.note_damage(epoch)),
+            Request::PassOn(needs) => {
+                self.membership.add_to_next_heartbeat(needs);
+                reply(Ok(()))
+            }
+            Request::Swap { path, expected } => {
+                reply(helped::swap(&self.cx, &path, expected, tail).await)
+            }
+            Request::Report => reply(Ok(self.report())),
+            Request::FindProbe(probe) => reply(self.cx.finds_probe(probe).await),
+            Request::Relay { address } => {
+                self.cx.relay(&address, tail).await.unwrap_or_else(|error| reply::<()>(Err(error)))
+            }
+        }
+    }
+
+    fn report(&self) -> NodeReport {
+        let (cx, map, databases) = (&self.cx, self.cx.view.map(), self.writer.usage());
+        let efforts = [&cx.control.effort, &cx.data.effort];
+        let usages = || databases.iter().map(|(_, usage)| usage);
+        let totals = cx.counters.lock().clone();
+        let counters = Counters {
+            hedges: efforts.iter().map(|effort| effort.hedges.load(Ordering::Relaxed)).sum(),
+            store_retries: efforts.iter().map(|e| e.retries.load(Ordering::Relaxed)).sum(),
+            generation: map.generation,
+            map_age_millis: cx.view.age().as_millis() as u64,
+            is_coordinator: map.coordinator.is_some_and(|lease| lease.member == cx.id),
+            wanted_writers: map.wanted_writers,
+            databases_owned: databases.len() as u64,
+            memory_bytes: self.writer.shared.budget.held_bytes(),
+            unflushed_bytes: usages().map(|usage| usage.unflushed_bytes).sum(),
+            compaction_backlog_bytes: usages().map(|usage| usage.compaction_backlog_bytes).sum(),
+            ..totals
+        };
+        NodeReport { member: cx.id, counters, databases }
+    }
+}
+
+fn reply<T: Serialize>(result: Result<T>) -> Bytes {
+    message::head(&result)
+}
+
+fn reply_with_tail<T: Serialize>(result: Result<(T, Bytes)>) -> Bytes {
+    match result {
+        Ok((head, tail)) => [reply(Ok(head)), tail].concat().into(),
+        Err(error) => reply::<()>(Err(error)),
+    }
+}
+
+#[async_trait]
+impl Transport for Parts {
+    async fn call(&self, _: &str, request: Vec<Bytes>) -> Result<Bytes> {
+        Ok(self.handle(request.concat().into()).await)
+    }
+}
+
+#[async_trait]
+impl Sink for Node {
+    async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
+        self.0.gateway.write(&*batch).await
+    }
+
+    fn check_room(&self, tenant: &Tenant, signal: Signal) -> Result<()> {
+        self.0.gateway.check_room(tenant, signal)
+    }
+}

@@ -1,0 +1,108 @@
+//! When a node is ready, and how it leaves.
+
+use std::{sync::atomic::Ordering, time::Duration};
+
+use tokio::time::timeout;
+use treering_coordinator::Candidate;
+use treering_core::{Error, Result};
+use treering_map::{
+    Cordon, Holding, Lease, Map, Placement, Roles,
+    timers::{POLL_EVERY, STORE_LEASE, SUSPECT_AFTER, WRITABLE_FOR},
+};
+
+use super::{Node, Parts};
+
+/// Generations come at least a second apart, so a lease this many old has served its wait.
+const OPENING_GENERATIONS: u64 = 3;
+/// The steps of a shutdown, which together fit the 30 s that Kubernetes allows by default.
+const HAND_OVER_WITHIN: Duration = Duration::from_secs(16);
+/// But an owner that is killed while it waits for a successor costs little more than one that
+/// gives up on it, so that wait may go on for this much longer.
+const AWAIT_HANDOFFS_FOR: Duration = Duration::from_secs(80);
+const FLUSH_WITHIN: Duration = Duration::from_secs(5);
+const LEAVE_WITHIN: Duration = Duration::from_secs(3);
+
+impl Node {
+    /// Whether this node can take writes and reads now, or else why not.
+    pub fn ready(&self) -> Result<()> {
+        let (cx, map) = (&self.0.cx, self.map());
+        if let Some(damage) = cx.view.damage() {
+            return Err(Error::Unavailable(format!("the node is not ready: {damage}")));
+        }
+        let current = map.epoch_at(map.time).map(|index| map.databases_of(index));
+        // Only at first, or every takeover would take every node out of its load balancer.
+        let (was_ready, settled) = (self.0.was_ready.load(Ordering::Relaxed), cx.view.settled());
+        let is_open = |database: Placement| {
+            database.holding.leases().next().is_some_and(|Lease { token, .. }| {
+                was_ready
+                    || token.0 + OPENING_GENERATIONS <= map.generation
+                    || settled.as_ref().is_some_and(|settled| settled.grants(database.id, token))
+            })
+        };
+        let cordon = map.members.get(&cx.id).and_then(|member| member.cordon);
+        // A short outage of the whole store must not take every node out of its load balancer.
+        let is_alone = cordon.is_some() || self.0.membership.silence().0 > SUSPECT_AFTER;
+        let obstacle = if self.0.membership.is_leaving() {
+            "it is shutting down"
+        } else if cordon == Some(Cordon::Unreachable) {
+            "no other node can call it: check --advertise, and any firewall"
+        } else if cx.view.age() > if is_alone { STORE_LEASE } else { WRITABLE_FOR } {
+            "it cannot read the map from the object store"
+        } else if cordon == Some(Cordon::Store) && others_serve(&map, cx.config.roles) {
+            "the object store fails its requests, or is slow for them, and not for other nodes"
+        } else if !map.members.contains_key(&cx.id) {
+            "no coordinator has admitted it yet"
+        } else if !cx.links.are_all_proven(&map) {
+            "the map lists a member that has not been seen to use this bucket"
+        } else if !current.is_some_and(|mut databases| databases.all(is_open)) {
+            "the current epoch has a range whose writer is missing or still opening it"
+        } else if map.horizon <= self.0.cx.surely_reached() {
+            "the horizon is behind: most nodes' clocks must agree with the object store's"
+        } else {
+            self.0.was_ready.store(true, Ordering::Relaxed);
+            return Ok(());
+        };
+        Err(Error::Unavailable(format!("the node is not ready: {obstacle}")))
+    }
+
+    /// Hands over every database and leaves the map. Keep calling `handle` until it returns.
+    ///
+    /// The node can still route writes and reads afterwards, so that its last requests finish.
+    pub async fn shutdown(&self) {
+        let Parts { cx, writer, membership, .. } = &*self.0;
+        membership.start_leaving();
+        let has_handed_over = |map: &Map| {
+            let mut leases = map.databases().flat_map(|database| database.holding.leases());
+            let mut members = map.members.values();
+            let is_marked = map.members.get(&cx.id).is_none_or(|member| member.leaving);
+            is_marked
+                && (leases.all(|lease| lease.member != cx.id)
+                    || members.all(|member| member.leaving || !member.roles.writer))
+        };
+        let _ = timeout(HAND_OVER_WITHIN, cx.view.until(has_handed_over)).await;
+        // A successor that went away would cost the owner its lease too.
+        let is_moving = |holding: Holding| {
+            holding.leases().count() > 1 && holding.leases().any(|lease| lease.member == cx.id)
+        };
+        let is_awaited =
+            |map: &Map| !has_handed_over(map) && map.databases().any(|d| is_moving(d.holding));
+        let handoffs = async {
+            while cx.view.age() < STORE_LEASE && is_awaited(&cx.view.map()) {
+                let _ = timeout(POLL_EVERY, cx.view.until(|map| !is_awaited(map))).await;
+            }
+        };
+        let _ = timeout(AWAIT_HANDOFFS_FOR, handoffs).await;
+        let _ = timeout(FLUSH_WITHIN, writer.close_all()).await;
+        membership.finish_leaving();
+        let has_left = |map: &Map| !map.members.contains_key(&cx.id);
+        let _ = timeout(LEAVE_WITHIN, cx.view.until(has_left)).await;
+    }
+}
+
+/// Whether members that are well take the requests that a node of these roles would.
+fn others_serve(map: &Map, own: Roles) -> bool {
+    let well = || map.members.values().filter(|member| !member.leaving).map(|member| member.roles);
+    own.gateway
+        && well().any(|roles| roles.gateway)
+        && (!own.querier || well().any(|roles| roles.querier))
+}

@@ -1,0 +1,260 @@
+//! Heartbeats: everything that a member tells the coordinator, and what it hears back.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use treering_context::{Context, Lane};
+use treering_coordinator::Candidate;
+use treering_core::{DatabaseId, Error, Timestamp};
+use treering_map::{
+    Lease, Map, Member,
+    heartbeat::{Heartbeat, HeartbeatReply, Lapses, ReadLeaseExchange},
+    lease::ReadLease,
+    message::{Needs, Request},
+    timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, LEASE, PING_TIMEOUT, SUSPECT_AFTER},
+};
+
+use crate::writer::Writer;
+
+/// The least time between heartbeats, however much news there is.
+const HEARTBEAT_GAP: Duration = Duration::from_millis(20);
+const ASK_FOR_CALL_EVERY: Duration = Duration::from_secs(1);
+/// A writer should usually use this share of its cores, so that it rides a tripled load until new
+/// ones have joined.
+const USUAL_CPU_SHARE: f64 = 1.0 / 3.0;
+/// And this share of the memory that its tables may have.
+const USUAL_MEMORY_SHARE: f64 = 0.7;
+const CPU_MEMORY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct State {
+    is_leaving: bool,
+    is_gone: bool,
+    wake: BTreeSet<DatabaseId>,
+    waiting_record: Option<Timestamp>,
+    /// The last coordinator that has answered.
+    answered_by: Option<Lease>,
+    /// The coordinator that the next three are about.
+    coordinator: Option<Lease>,
+    /// When the first heartbeat was sent that has had no reply.
+    unanswered_since: Option<Duration>,
+    lapses: Lapses,
+    /// Of the coordinator's read lease, if this node is its deputy.
+    renewal: Option<ReadLease>,
+    /// When it last asked another member to call it, and when such a call last came through.
+    asked_for_call_at: Duration,
+    called_at: Option<Duration>,
+    /// When the process's CPU time was last read, that time, and a moving average of busy cores.
+    cpu: (Duration, Duration, f64),
+}
+
+pub(crate) struct Membership {
+    cx: Arc<Context>,
+    writer: Arc<Writer>,
+    started_at: Duration,
+    state: Mutex<State>,
+}
+
+impl Membership {
+    pub fn new(cx: Arc<Context>, writer: Arc<Writer>) -> Self {
+        let state = State { cpu: (cx.now(), cx.env.clock.cpu_time(), 0.0), ..State::default() };
+        Self { started_at: cx.now(), cx, writer, state: Mutex::new(state) }
+    }
+
+    pub fn ask_to_wake(&self, database: DatabaseId) {
+        self.ask_for(Needs::Owner(database));
+    }
+
+    /// Has the horizon moved past a record that lies within max-future.
+    pub fn ask_for_horizon(&self, time: Timestamp) {
+        self.ask_for(Needs::Horizon(time));
+    }
+
+    fn ask_for(&self, needs: Needs) {
+        let (cx, map) = (&self.cx, self.cx.view.map());
+        if self.add_to_next_heartbeat(needs)
+            && self.silence().0 >= SUSPECT_AFTER
+            && let Some(coordinator) = map.coordinator.and_then(|lease| map.address(lease.member))
+        {
+            // This node's own heartbeats are not getting through.
+            for other in cx.go_betweens(&map, coordinator) {
+                let (caller, other) = (cx.clone(), other.clone());
+                cx.spawn(Lane::Control, async move {
+                    let _ = caller.call::<()>(&other, &Request::PassOn(needs), CALL_TIMEOUT).await;
+                });
+            }
+        }
+    }
+
+    /// Returns whether that was not there already.
+    pub fn add_to_next_heartbeat(&self, needs: Needs) -> bool {
+        let mut state = self.state.lock();
+        let is_new = match needs {
+            Needs::Owner(database) => state.wake.insert(database),
+            Needs::Horizon(time) => {
+                let newest = state.waiting_record.max(Some(time));
+                std::mem::replace(&mut state.waiting_record, newest).is_none()
+            }
+        };
+        if is_new {
+            self.writer.news.notify_one();
+        }
+        is_new
+    }
+
+    pub fn start_leaving(&self) {
+        self.state.lock().is_leaving = true;
+        self.writer.news.notify_one();
+    }
+
+    pub fn finish_leaving(&self) {
+        self.state.lock().is_gone = true;
+        self.writer.news.notify_one();
+    }
+
+    /// By whichever is scarcer: cores, which count queries and compactions too, or memory.
+    fn demand(&self) -> f64 {
+        let (cx, now) = (&self.cx, self.cx.now());
+        let held: u64 = self.writer.shared.budget.held_bytes().iter().sum();
+        let (read_at, cpu_time, busy) = &mut self.state.lock().cpu;
+        let elapsed = now.saturating_sub(std::mem::replace(read_at, now));
+        let before = std::mem::replace(cpu_time, cx.env.clock.cpu_time());
+        *busy *= (-elapsed.div_duration_f64(CPU_MEMORY)).exp();
+        *busy += cpu_time.saturating_sub(before).div_duration_f64(CPU_MEMORY);
+        let by_memory = held as f64 / cx.config.memory_bytes.max(1) as f64 / USUAL_MEMORY_SHARE;
+        (*busy / cx.config.cores.max(1) as f64 / USUAL_CPU_SHARE).max(by_memory)
+    }
+
+    /// Sends each heartbeat without waiting for the last, so that one slow reply delays no other.
+    pub async fn keep_beating(self: Arc<Self>) {
+        let cx = &self.cx;
+        let is_deputy = |map: &Map| map.deputy.is_some_and(|deputy| deputy.member == cx.id);
+        loop {
+            let (started, map) = (Instant::now(), cx.view.map());
+            if let Some(coordinator) = map.coordinator
+                && let Some(address) = map.address(coordinator.member)
+            {
+                let mut heartbeat = Heartbeat { to: map.coordinator, ..self.describe() };
+                let mut state = self.state.lock();
+                if state.coordinator.replace(coordinator) != Some(coordinator) {
+                    (state.unanswered_since, state.renewal) = (None, None);
+                }
+                state.unanswered_since.get_or_insert(cx.now());
+                heartbeat.wake.extend(std::mem::take(&mut state.wake));
+                heartbeat.waiting_record = state.waiting_record.take();
+                let request = ReadLease::request(&map, cx.id, cx.now());
+                heartbeat.read_leases = ReadLeaseExchange { request, renewal: state.renewal };
+                drop(state);
+                let beat = self.clone().beat(coordinator, address.to_owned(), heartbeat);
+                cx.spawn(Lane::Control, beat);
+            }
+            // A candidate must know when a coordinator that has just fallen silent last wrote.
+            if map.coordinator.is_none() || (HEARTBEAT_EVERY / 2..LEASE).contains(&self.silence().0)
+            {
+                cx.view.poll_soon();
+            }
+            sleep_until(started + HEARTBEAT_GAP).await;
+            let news = async {
+                tokio::select! {
+                    biased;
+                    () = self.writer.news.notified() => {}
+                    _ = cx.view.until(|newer| newer.coordinator != map.coordinator || is_deputy(newer) != is_deputy(&map)) => {}
+                }
+            };
+            let _ = timeout_at(started + HEARTBEAT_EVERY, news).await;
+        }
+    }
+
+    async fn beat(self: Arc<Self>, coordinator: Lease, address: String, heartbeat: Heartbeat) {
+        let (cx, request) = (&self.cx, Request::Heartbeat(Box::new(heartbeat)));
+        let HeartbeatReply { changed, is_wake_overdue, light, is_unreached, read_leases } =
+            match cx.call(&address, &request, LEASE).await {
+                Ok(reply) => reply,
+                Err(Error::Unavailable(_)) => return cx.view.poll_soon(),
+                Err(_) => return,
+            };
+        let (map, now) = (cx.view.map(), cx.now());
+        *self.writer.others_wait.lock() = is_wake_overdue.then_some(light);
+        if changed > map.generation {
+            cx.view.poll_soon();
+        }
+        read_leases.renewal.inspect(|&renewal| cx.accept_lease(renewal));
+        let parties = (cx.id, coordinator.member);
+        let renew = |request| cx.leases.renew(parties, request, true, &map, now);
+        let renewal = read_leases.request.and_then(renew);
+        let mut state = self.state.lock();
+        if state.coordinator == Some(coordinator) {
+            state.answered_by = Some(coordinator);
+            // A new deputy's first renewal is awaited.
+            if std::mem::replace(&mut state.renewal, renewal).is_none() && renewal.is_some() {
+                self.writer.news.notify_one();
+            }
+            let since = state.unanswered_since.take().unwrap_or(now);
+            state.lapses.note(now.saturating_sub(since) + HEARTBEAT_EVERY, now);
+        }
+        if is_unreached && now >= state.asked_for_call_at + ASK_FOR_CALL_EVERY {
+            state.asked_for_call_at = now;
+            cx.spawn(Lane::Control, self.clone().ask_for_call(address));
+        }
+    }
+
+    /// Has a member other than the `coordinator` call this one.
+    async fn ask_for_call(self: Arc<Self>, coordinator: String) {
+        let (cx, map) = (&self.cx, self.cx.view.map());
+        let Some(&relay) = cx.go_betweens(&map, &coordinator).first() else { return };
+        let ping = cx.exchange_through::<()>(relay, &cx.config.address, &Request::Ping, None);
+        if let Ok(Ok(_)) = timeout(PING_TIMEOUT, ping).await {
+            self.state.lock().called_at = Some(cx.now());
+        }
+    }
+}
+
+impl Candidate for Membership {
+    fn is_leaving(&self) -> bool {
+        self.state.lock().is_leaving
+    }
+
+    fn is_gone(&self) -> bool {
+        self.state.lock().is_gone
+    }
+
+    fn silence(&self) -> (Duration, Duration) {
+        let (coordinator, now) = (self.cx.view.map().coordinator, self.cx.now());
+        let state = self.state.lock();
+        let since = state.unanswered_since.filter(|_| state.coordinator == coordinator);
+        (now.saturating_sub(since.unwrap_or(now)), state.lapses.patience(now))
+    }
+
+    fn has_been_answered(&self) -> bool {
+        let coordinator = self.cx.view.map().coordinator;
+        self.state.lock().answered_by == coordinator
+    }
+
+    fn describe(&self) -> Heartbeat {
+        let (cx, config) = (&self.cx, &self.cx.config);
+        let (leaving, address) = (self.is_leaving(), config.address.clone());
+        let called_at = self.state.lock().called_at;
+        Heartbeat {
+            from: cx.id,
+            to: cx.view.map().coordinator,
+            sent_at: cx.now(),
+            uptime: Some(cx.now().saturating_sub(self.started_at)),
+            unanswered_for: self.silence().0,
+            member: Member { address, roles: config.roles, leaving, cordon: None },
+            gone: self.is_gone(),
+            wall: cx.env.clock.wall(),
+            map_age: cx.view.age(),
+            put_latency: self.writer.put_latency(),
+            list_latency: cx.data.list_latency(),
+            is_late: self.writer.is_late(),
+            is_callable: called_at.is_some_and(|at| cx.now() < at + ASK_FOR_CALL_EVERY * 2),
+            demand: self.demand() as f32,
+            flags: config.settings(),
+            leases: self.writer.lease_reports(),
+            wake: Vec::new(),
+            waiting_record: None,
+            read_leases: ReadLeaseExchange::default(),
+        }
+    }
+}

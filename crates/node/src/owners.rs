@@ -1,0 +1,60 @@
+//! Reaching a database's owner through takeovers and handoffs, for writes and reads alike.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+use treering_context::Context;
+use treering_core::{DatabaseId, Error, Result};
+use treering_map::{Holding, Lease, Map, message::Target};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
+const LAST_PAUSE: Duration = Duration::from_millis(800);
+
+/// One request's attempts on one database. Its deadline and the growing pauses bound them.
+pub(crate) struct Attempts<'a> {
+    cx: &'a Context,
+    database: DatabaseId,
+    failed: Option<Lease>,
+    pause: Duration,
+}
+
+impl<'a> Attempts<'a> {
+    pub fn new(cx: &'a Context, database: DatabaseId) -> Self {
+        Self { cx, database, failed: None, pause: FIRST_PAUSE }
+    }
+
+    /// Asks the owner that `map` names, or its successor if the owner has just declined.
+    ///
+    /// Gives `None`, after a pause, if the caller should try again on the newest map.
+    pub async fn ask<T, F: Future<Output = Result<T>>>(
+        &mut self,
+        map: &Map,
+        request: impl FnOnce(Lease, Target) -> F,
+    ) -> Result<Option<T>> {
+        let (view, database) = (&self.cx.view, self.database);
+        let holding = map.holding(database);
+        if let Some(Holding::Owned { lease: owner, successor }) = holding {
+            let lease = successor.filter(|_| self.failed == Some(owner)).unwrap_or(owner);
+            let target = Target { database, token: lease.token };
+            let outcome = tokio::select! {
+                biased;
+                outcome = request(lease, target) => outcome,
+                // A paused owner never answers.
+                _ = view.until(|map| !map.grants(database, lease.token)) => Err(target.moved()),
+            };
+            match outcome {
+                Err(Error::Stale(cause)) => tracing::debug!(%database, %cause, "rerouting"),
+                outcome => return outcome.map(Some),
+            }
+            self.cx.count(|counters| counters.reroutes += 1);
+            self.failed = Some(lease);
+            if successor.is_some() && lease == owner {
+                return Ok(None);
+            }
+            view.poll_soon();
+        }
+        let _ = timeout(self.pause, view.until(|map| map.holding(database) != holding)).await;
+        self.pause = (self.pause * 2).min(LAST_PAUSE);
+        Ok(None)
+    }
+}

@@ -1,0 +1,274 @@
+//! The querier's side of a read: a snapshot of each database, from its owner or from the bucket.
+
+mod ownerless;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+pub(crate) use ownerless::{is_served, until_not_worth_awaiting};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use treering_context::{Context, Lane};
+use treering_core::{
+    Bounds, Changes, DatabaseId, Error, Extent, FileList, Query, Result, Scope, Selection, Signal,
+    Snapshot, Survey, TimeRange, Timestamp, wire,
+};
+use treering_database::manifest::{Delta, Manifest, Stored, TableEntry};
+use treering_map::{
+    Holding, Lease, Map, Placement,
+    message::{Listed, Request, Target, Vouched},
+    safeguard::{self, Safeguard},
+    timers::READ_DEADLINE,
+};
+
+use crate::{
+    membership::Membership,
+    owners::Attempts,
+    writer::{Contents, Writer},
+};
+
+const PARALLEL_DATABASES: usize = 128;
+const CUT_CHECK: Duration = Duration::from_millis(500);
+
+/// Each signal's last file list from a database's owner, with its version.
+type Lists = [Option<(u64, FileList)>; 3];
+
+pub(crate) struct Reader {
+    cx: Arc<Context>,
+    writer: Arc<Writer>,
+    membership: Arc<Membership>,
+    /// With the generation of the map by which it was last pruned.
+    known: Mutex<(u64, BTreeMap<DatabaseId, Lists>)>,
+    ownerless: ownerless::Looks,
+}
+
+impl Reader {
+    pub fn new(cx: Arc<Context>, writer: Arc<Writer>, membership: Arc<Membership>) -> Self {
+        Self { cx, writer, membership, known: Mutex::default(), ownerless: Default::default() }
+    }
+
+    pub async fn snapshots(
+        &self,
+        query: &Query,
+        mut selection: Selection,
+    ) -> Result<Vec<Snapshot>> {
+        let map = self.cx.fresh_map().await?;
+        let retained = TimeRange::new(self.cx.retained_from(&map), Timestamp::MAX);
+        query.record(|stats| stats.note_floor(retained.start));
+        // An owner may send only some of the records that match, and none of those may be expired.
+        selection.time = selection.time.intersect(retained);
+        self.forget_unowned(&map);
+        let databases: Vec<_> = map.overlapping(&selection.keys, selection.time).collect();
+        query.record(|stats| stats.databases.extend(databases.iter().map(|found| found.id)));
+        let snapshots: Vec<Snapshot> = stream::iter(databases)
+            .map(|database| self.snapshot(query, &selection, database, retained))
+            .buffered(PARALLEL_DATABASES)
+            .try_collect()
+            .await?;
+        // From here on each engine charges what it keeps.
+        query.release(snapshots.iter().map(|snapshot| snapshot.unflushed.len()).sum());
+        Ok(snapshots)
+    }
+
+    async fn snapshot(
+        &self,
+        query: &Query,
+        selection: &Selection,
+        database: Placement,
+        retained: TimeRange,
+    ) -> Result<Snapshot> {
+        let id = database.id;
+        let stored = |table: &TableEntry| {
+            table.check_whole(selection.time)?;
+            let list = table.mended_list(&**self.cx.engine(selection.signal));
+            Ok(Contents { list, ..Contents::default() })
+        };
+        let owned = |lease, target| self.ask_owner(lease, target, selection, query);
+        let Contents { list, unflushed, view } =
+            self.ask(Some(query), id, (selection.signal, selection.time), stored, owned).await?;
+        query.charge(unflushed.len())?;
+        // Readers of files never see the selection, and learn of the floor from this alone.
+        let time = database.bounds.time.intersect(retained);
+        let (bounds, files) = (Bounds { time, ..database.bounds }, self.cx.files(id));
+        Ok(Snapshot { database: id, bounds, files: files.for_query(query), list, unflushed, view })
+    }
+
+    pub async fn changes(&self, query: &Query, scope: &Scope) -> Result<Survey> {
+        let of = move |id| async move {
+            Result::<_>::Ok((
+                id,
+                self.changes_of(Some(query), id, (scope.signal, scope.time)).await?,
+            ))
+        };
+        let map = self.cx.fresh_map().await?;
+        let ids = Vec::from_iter(map.overlapping(&scope.keys, scope.time).map(|found| found.id));
+        let databases =
+            stream::iter(ids).map(of).buffered(PARALLEL_DATABASES).try_collect().await?;
+        let first_epoch = map.epochs.first().map_or(0, |epoch| epoch.id);
+        Ok(Survey { floor: self.cx.retained_from(&map), first_epoch, databases })
+    }
+
+    /// As of this node's map or a later one. It wakes no database that is rightly dormant.
+    pub async fn changes_of(
+        &self,
+        query: Option<&Query>,
+        id: DatabaseId,
+        wanted @ (signal, _): (Signal, TimeRange),
+    ) -> Result<Changes> {
+        let owned = move |lease: Lease, target| async move {
+            let vouched = Vouched::by_own_querier();
+            if lease.member == self.cx.id {
+                return self.writer.changes((target, vouched), signal).await;
+            }
+            let request = Request::Changes { target, signal, vouched };
+            let ((), changes) =
+                self.cx.exchange(&self.address(lease, target)?, &request, None).await?;
+            wire::decode::<Changes>(&changes)
+        };
+        self.ask(query, id, wanted, |table| Ok(table.changes.clone()), owned).await
+    }
+
+    /// Asks a database's owner, unless its manifest has all the `wanted` records.
+    ///
+    /// The caller has seen a fresh map since the query began, so any later map will do as well.
+    async fn ask<T, F: Future<Output = Result<T>>>(
+        &self,
+        query: Option<&Query>,
+        id: DatabaseId,
+        wanted: (Signal, TimeRange),
+        stored: impl Fn(&TableEntry) -> Result<T>,
+        owned: impl Fn(Lease, Target) -> F,
+    ) -> Result<T> {
+        // A request may be lost with its link, and the next can take another way.
+        let attempt = |lease, target: Target| {
+            timeout(READ_DEADLINE, owned(lease, target))
+                .map(move |own| own.unwrap_or(Err(target.moved())))
+        };
+        let usual = async {
+            let mut attempts = Attempts::new(&self.cx, id);
+            loop {
+                let map = self.cx.view.map();
+                match map.holding(id) {
+                    Some(Holding::Dormant(dormant)) => {
+                        let manifest = self.manifest(id, dormant.manifest_version, query).await?;
+                        if manifest.is_at_rest(dormant)
+                            || !safeguard::holds(Safeguard::Confirmation)
+                        {
+                            return stored(manifest.table(wanted.0));
+                        }
+                        self.membership.ask_to_wake(id);
+                    }
+                    None => return stored(&TableEntry::default()),
+                    Some(Holding::Vacant | Holding::Owned { .. }) => {}
+                }
+                if let Some(answer) = attempts.ask(&map, &attempt).await? {
+                    return Ok(answer);
+                }
+            }
+        };
+        let without_owner = async {
+            match self.ownerless.manifest_with(&self.cx, id, wanted).await {
+                Some(manifest) => stored(manifest.table(wanted.0)),
+                None => Err(self.until_cut_from_owner(id).await),
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = usual => answer,
+            answer = without_owner => answer,
+        }
+    }
+
+    /// Others hear such an owner, so no takeover will come. Another node may run the query.
+    async fn until_cut_from_owner(&self, id: DatabaseId) -> Error {
+        loop {
+            sleep(CUT_CHECK).await;
+            let map = self.cx.view.map();
+            let address = map.holding(id).and_then(|holding| map.address(holding.owner()?));
+            if let Some(address) = address.filter(|address| self.cx.links.is_cut(address)) {
+                let own = &self.cx.config.address;
+                return Error::Unavailable(format!(
+                    "{own} cannot call {address}, which owns database {id}"
+                ));
+            }
+        }
+    }
+
+    fn address(&self, lease: Lease, target: Target) -> Result<String> {
+        self.cx.view.map().address(lease.member).map(Into::into).ok_or_else(|| target.moved())
+    }
+
+    async fn ask_owner(
+        &self,
+        lease: Lease,
+        target: Target,
+        selection: &Selection,
+        query: &Query,
+    ) -> Result<Contents> {
+        if lease.member == self.cx.id {
+            return self.writer.read(target, selection, query).await;
+        }
+        let (id, signal, selection) = (target.database, selection.signal, selection.clone());
+        let (known_version, known) = self.with_list(id, signal, |list| list.clone()).unzip();
+        let request =
+            Request::Read { target, selection, known_version, vouched: Vouched::by_own_querier() };
+        let (Listed { version, is_whole, deltas }, unflushed) =
+            self.cx.exchange(&self.address(lease, target)?, &request, None).await?;
+        // Another query may have brought it up to date meanwhile.
+        let latest = self.with_list(id, signal, |list| list.clone().filter(|own| own.0 == version));
+        let list = match latest {
+            Some((_, list)) => list,
+            None => {
+                let (deltas, old) =
+                    (wire::decode::<Vec<Delta>>(&deltas)?, known.filter(|_| !is_whole));
+                let list =
+                    deltas.iter().try_fold(old.unwrap_or_default(), |old, own| own.apply(&old))?;
+                self.with_list(id, signal, |known| *known = Some((version, list.clone())));
+                list
+            }
+        };
+        Ok(Contents { list, unflushed, view: None })
+    }
+
+    /// A dormant database's manifest. If it has been woken meanwhile a later version is found.
+    pub async fn manifest(
+        &self,
+        id: DatabaseId,
+        version: u64,
+        query: Option<&Query>,
+    ) -> Result<Arc<Manifest>> {
+        // Never on disk: a bucket that is restored from a copy gives versions new meanings.
+        let identity =
+            u128::from(id.epoch) << 96 | u128::from(id.range) << 64 | u128::from(version);
+        if let Some(manifest) = self.cx.env.cache.get(identity, Extent::default()) {
+            return Ok(manifest);
+        }
+        let (cx, query) = (self.cx.clone(), query.cloned());
+        // Apart from the query, which may wait long for a core while others wait for this.
+        let shared = async move {
+            let load = async {
+                query.inspect(|query| query.record(|stats| stats.requests += 1));
+                Stored::at_least(&cx.data, id, version).await.map(Arc::unwrap_or_clone)
+            };
+            cx.env.cache.get_or_load(identity, Extent::default(), load).await
+        };
+        self.cx.run(Lane::Takeover, shared).await
+    }
+
+    fn with_list<R>(
+        &self,
+        id: DatabaseId,
+        signal: Signal,
+        action: impl FnOnce(&mut Option<(u64, FileList)>) -> R,
+    ) -> R {
+        action(&mut self.known.lock().1.entry(id).or_default()[signal as usize])
+    }
+
+    fn forget_unowned(&self, map: &Map) {
+        let (pruned_by, known) = &mut *self.known.lock();
+        if map.generation > *pruned_by {
+            known.retain(|&id, _| map.holding(id).and_then(Holding::owner).is_some());
+            *pruned_by = map.generation;
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! Reading a database whose owner does not answer, if none of its unflushed records is wanted.
+//!
+//! Every acknowledged record is in a file or a stored slot, and the slots' footers give their
+//! times. So the bucket alone can show that the files are enough, whoever owns them.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared, join_all, try_join_all},
+};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use treering_context::{Context, Lane};
+use treering_core::{DatabaseId, Error, Result, Signal, TimeRange, nanos};
+use treering_database::{
+    lacks_a_claim,
+    manifest::{LogEntry, Manifest, Stored},
+};
+use treering_log::Scanner;
+use treering_map::{
+    Holding, Map, MemberId,
+    message::{Request, Target},
+};
+
+/// After this a query wonders whether the owner is there.
+const SILENCE: Duration = Duration::from_millis(150);
+/// An owner that serves says so within this, however long its queries are waiting.
+const PROBE_WITHIN: Duration = Duration::from_millis(250);
+/// The least time between two looks at one database, each of which may take dozens of requests.
+const LOOK_GAP: Duration = Duration::from_secs(1);
+/// Records this recent are nearly sure to be unflushed, so looking would only cost requests.
+const RECENT: Duration = Duration::from_secs(30);
+/// So are those that were this long ago.
+const STAYS_UNFLUSHED_FOR: Duration = Duration::from_secs(10);
+
+/// By signal, the times of the records that a database's files lack.
+type Unflushed = Arc<[Vec<TimeRange>; 3]>;
+type Look = Result<(Arc<Manifest>, Unflushed)>;
+
+#[derive(Default)]
+struct Looking {
+    /// It has yet to begin, and so will see all that has been acknowledged by now.
+    next: Option<Shared<BoxFuture<'static, Look>>>,
+    began_at: Option<Duration>,
+    last_found: Option<(Duration, Unflushed)>,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Looks(Arc<Mutex<BTreeMap<DatabaseId, Looking>>>);
+
+impl Looks {
+    /// If the owner is absent, a manifest whose files have all the `wanted` records.
+    pub async fn manifest_with(
+        &self,
+        cx: &Arc<Context>,
+        id: DatabaseId,
+        (signal, time): (Signal, TimeRange),
+    ) -> Option<Arc<Manifest>> {
+        let map = cx.view.map();
+        let database =
+            map.database(id).filter(|own| !matches!(own.holding, Holding::Dormant(_)))?;
+        let time = time.intersect(database.bounds.time);
+        if is_recent(time, &map) {
+            return None;
+        }
+        sleep(SILENCE).await;
+        let is_needed =
+            |found: &Unflushed| found[signal as usize].iter().any(|own| own.overlaps(time));
+        let look = {
+            let (mut all, now) = (self.0.lock(), cx.now());
+            let is_recent = |at: Duration| now < at + STAYS_UNFLUSHED_FOR;
+            all.retain(|_, own| own.next.is_some() || own.began_at.is_some_and(is_recent));
+            let looking = all.entry(id).or_default();
+            if looking
+                .last_found
+                .as_ref()
+                .is_some_and(|(at, found)| is_recent(*at) && is_needed(found))
+            {
+                return None;
+            }
+            let due_at = looking.began_at.map_or(now, |at| at + LOOK_GAP);
+            let start = || cx.run(Lane::Takeover, self.clone().look_at(cx.clone(), id, due_at));
+            looking.next.get_or_insert_with(|| start().boxed().shared()).clone()
+        };
+        let (manifest, unflushed) = look.await.ok()?;
+        (!is_needed(&unflushed)).then_some(manifest)
+    }
+
+    async fn look_at(self, cx: Arc<Context>, id: DatabaseId, due_at: Duration) -> Look {
+        cx.sleep_until(due_at).await;
+        let is_served = is_served(&cx, id).await;
+        let _keeps_this_running = self.0.lock().get_mut(&id).and_then(|looking| {
+            looking.began_at = Some(cx.now());
+            looking.next.take()
+        });
+        // A slow owner's node is busy, and the store may be too. Looking would only add to that.
+        if is_served {
+            return Err(Error::Stale("the owner is there".into()));
+        }
+        let (manifest, unflushed) = look(&cx, id).await?;
+        self.0.lock().entry(id).or_default().last_found = Some((cx.now(), unflushed.clone()));
+        Ok((manifest, unflushed))
+    }
+}
+
+fn is_recent(time: TimeRange, map: &Map) -> bool {
+    time.end.plus_nanos(nanos(RECENT)) > map.time
+}
+
+/// Ends if `member` falls silent while another node could read `time` without it.
+pub(crate) async fn until_not_worth_awaiting(cx: &Context, member: MemberId, time: TimeRange) {
+    if is_recent(time, &cx.view.map()) {
+        return std::future::pending().await;
+    }
+    sleep(SILENCE).await;
+    while let Some(address) = cx.view.map().address(member)
+        && cx.call::<()>(address, &Request::Ping, PROBE_WITHIN).await.is_ok()
+    {
+        sleep(PROBE_WITHIN).await;
+    }
+}
+
+/// Whether the owner or its successor answers, and has the database open.
+pub(crate) async fn is_served(cx: &Context, database: DatabaseId) -> bool {
+    let map = cx.view.map();
+    let leases = map.holding(database).into_iter().flat_map(Holding::leases);
+    let probes = leases.filter_map(|lease| Some((map.address(lease.member)?, lease.token)));
+    let probe = async |(address, token)| {
+        let request = Request::IsServing(Target { database, token });
+        cx.call::<bool>(address, &request, PROBE_WITHIN).await == Ok(true)
+    };
+    join_all(Vec::from_iter(probes).into_iter().map(probe)).await.contains(&true)
+}
+
+async fn look(cx: &Context, database: DatabaseId) -> Look {
+    let load = || Stored::load(&cx.data, database, cx.view.map().least_version(database));
+    let Stored { manifest, damage, .. } = load().await?;
+    let scan = async |&LogEntry { token, source }| {
+        let from = manifest.first_needed(token).into_iter().min().unwrap_or_default();
+        Scanner::new(cx.data.clone(), source, Target { database, token }, from).read_on().await
+    };
+    let scans = try_join_all(manifest.logs.iter().map(scan));
+    let (slots, is_behind) = futures::try_join!(scans, lacks_a_claim(cx, database, &manifest))?;
+    let slots = slots.concat();
+    // No slot that it needs can have been trimmed while it stood.
+    let later = load().await?.manifest;
+    let stood =
+        manifest.tables.iter().zip(&later.tables).all(|(a, b)| a.replay_from == b.replay_from);
+    // After a crash of every node, the election may yet find a claim that this manifest has lost.
+    let map = cx.view.map();
+    let mut leases = map.holding(database).into_iter().flat_map(Holding::leases);
+    let is_doubtful = !map.members.contains_key(&cx.id)
+        && leases.any(|lease| !manifest.follows_claim_of(lease.token));
+    if !stood || is_behind || is_doubtful || damage.is_some() || manifest.version == 0 {
+        return Err(Error::Stale("the manifest has changed".into()));
+    }
+    let unflushed = Signal::ALL.map(|signal| {
+        let first = |token| manifest.first_needed(token)[signal as usize];
+        let needed = slots.iter().filter(|slot| slot.reaches(first(slot.owner.token)));
+        needed.filter_map(|slot| Some(slot.extent(signal)?.0)).collect()
+    });
+    Ok((manifest, Arc::new(unflushed)))
+}

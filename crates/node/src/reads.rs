@@ -1,0 +1,89 @@
+//! A query's way to the databases. Its querier has the bucket confirm a map, and its workers, on
+//! any nodes, read on that or a later one.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+use treering_context::within;
+use treering_core::{Databases, Query, Result, Scope, Selection, Snapshot, Survey, TimeRange};
+use treering_map::{Map, MemberId, timers::READ_DEADLINE};
+
+use super::Node;
+use crate::reader;
+
+/// The generation from which maps have all that a query must see.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Basis(u64);
+
+/// The databases, on a node whose map has reached a query's [`Basis`].
+pub struct Reading(Node);
+
+impl Node {
+    /// Runs `read`, perhaps twice, so that it sees all that was acknowledged before `query` came.
+    pub async fn read<T, F: Future<Output = Result<T>>>(
+        &self,
+        query: &Query,
+        read: impl Fn(Basis) -> F,
+    ) -> Result<T> {
+        if let Some(&confirmed) = query.confirmed_generation().get() {
+            return read(Basis(confirmed)).await;
+        }
+        let read = |map: Arc<Map>| {
+            let reading = read(Basis(map.changed));
+            async move { Ok((reading.await?, map.changed)) }
+        };
+        let (outcome, confirmed) = self.0.cx.on_current_map(read).await?;
+        query.confirmed_generation().get_or_init(|| confirmed);
+        Ok(outcome)
+    }
+
+    /// Ends if `worker` falls silent, and a task about `time` need not wait for its databases' heirs.
+    pub async fn until_not_worth_awaiting(&self, worker: MemberId, time: TimeRange) {
+        reader::until_not_worth_awaiting(&self.0.cx, worker, time).await;
+    }
+
+    pub async fn reading(&self, Basis(generation): Basis) -> Result<Reading> {
+        let reached = self.0.cx.view.poll_until(|seen| seen.map.generation >= generation);
+        within(READ_DEADLINE, "the map that the querier has", reached).await?;
+        Ok(Reading(self.clone()))
+    }
+}
+
+impl Reading {
+    /// On this, another node sees all that this one has seen so far, which may be more than the
+    /// query must. Kept results, and queries that share its run, rest on that.
+    pub fn basis(&self) -> Basis {
+        Basis(self.0.map().changed)
+    }
+}
+
+#[async_trait]
+impl Databases for Reading {
+    async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
+        self.0.0.reader.snapshots(query, selection).await
+    }
+
+    async fn changes(&self, query: &Query, scope: &Scope) -> Result<Option<Survey>> {
+        self.0.0.reader.changes(query, scope).await.map(Some)
+    }
+}
+
+#[async_trait]
+impl Databases for Node {
+    async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
+        let selection = &selection;
+        let read = |basis| async move {
+            self.reading(basis).await?.snapshots(query, selection.clone()).await
+        };
+        self.read(query, read).await
+    }
+
+    async fn changes(&self, query: &Query, scope: &Scope) -> Result<Option<Survey>> {
+        self.read(
+            query,
+            |basis| async move { self.reading(basis).await?.changes(query, scope).await },
+        )
+        .await
+    }
+}

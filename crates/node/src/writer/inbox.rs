@@ -1,0 +1,129 @@
+//! Answers a gateway's message of many parts, without making quick parts wait for slow ones.
+//!
+//! A part that must be sent again is known at once, and one for a database that is opening may
+//! take seconds. So a reply holds the outcomes that are ready, and a ticket for the rest.
+
+use std::{collections::BTreeMap, sync::Arc, task::Poll, time::Duration};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+use treering_context::{Lane, watched::Watched, within};
+use treering_core::{Error, Outcome, Result, Signal};
+use treering_map::{
+    message::{PartHead, Receipt, Written},
+    timers::WRITE_DEADLINE,
+};
+
+use super::Writer;
+
+/// Parts in one slot finish together, give or take the scheduler.
+const GATHER_FOR: Duration = Duration::from_millis(3);
+
+/// What has become of one message, and is not yet in a reply.
+struct Progress {
+    receipt: Option<Receipt>,
+    outcomes: Vec<(u32, Result<Outcome>)>,
+    unfinished: usize,
+}
+
+type Pending = Arc<Watched<Progress>>;
+
+/// The messages still under way, by ticket, with when each ticket was issued.
+#[derive(Default)]
+pub(super) struct Inbox(Mutex<BTreeMap<u64, (Duration, Pending)>>);
+
+impl Writer {
+    pub async fn write_all(
+        self: &Arc<Self>,
+        heads: Vec<PartHead>,
+        mut tail: Bytes,
+    ) -> Result<Written> {
+        let mut parts = Vec::with_capacity(heads.len());
+        for head in heads {
+            if head.length > tail.len() as u64 {
+                return Err(Error::Unavailable("a write from another node is cut short".into()));
+            }
+            let mut part = tail.split_to(head.length as usize);
+            if !head.is_compressed && head.signal != Signal::Metrics {
+                // A table keeps lines and spans as they came, and a slice would keep the whole
+                // message alive until they are flushed.
+                part = Bytes::copy_from_slice(&part);
+            }
+            parts.push((head, part));
+        }
+        self.write_parts(parts).await
+    }
+
+    /// Writes the parts in one task, which runs to its end even if this future is dropped.
+    pub async fn write_parts(self: &Arc<Self>, parts: Vec<(PartHead, Bytes)>) -> Result<Written> {
+        let (unfinished, now) = (parts.len(), self.cx.now());
+        let outcomes = Vec::with_capacity(unfinished);
+        let pending = Arc::new(Watched::new(Progress { receipt: None, outcomes, unfinished }));
+        let write = |((head, part), position)| {
+            let (first, writer, progress) =
+                (self.write(head, part, now), self.clone(), pending.clone());
+            async move {
+                let mut outcome = first.await;
+                while let Some(rest) = outcome.as_mut().ok().and_then(|own| own.rest.take()) {
+                    progress.update(|progress| progress.outcomes.push((position, outcome)));
+                    let head = PartHead { length: rest.len() as u64, is_compressed: false, ..head };
+                    // It may have waited for its database, which is no wait for a core.
+                    outcome = writer.write(head, rest, writer.cx.now()).await;
+                }
+                (position, outcome)
+            }
+        };
+        let writes: FuturesUnordered<_> = parts.into_iter().zip(0..).map(write).collect();
+        let (writer, progress) = (self.clone(), pending.clone());
+        self.cx.spawn(Lane::Ingest, async move {
+            let mut batches = writes.ready_chunks(unfinished.max(1));
+            // One poll takes each part as far as the log's queue, unless it has to wait.
+            let first = futures::poll!(batches.next());
+            let receipt = writer.receipt();
+            progress.update_quietly_unless(|progress| {
+                progress.receipt = Some(receipt);
+                false
+            });
+            let mut batch =
+                if let Poll::Ready(batch) = first { batch } else { batches.next().await };
+            while let Some(finished) = batch {
+                progress.update(|progress| {
+                    progress.unfinished -= finished.len();
+                    progress.outcomes.extend(finished);
+                });
+                batch = batches.next().await;
+            }
+        });
+        self.gather(pending).await
+    }
+
+    fn receipt(&self) -> Receipt {
+        let log_interval = self.shared.wal.pace.announced(self.cx.now());
+        Receipt { queued_at: self.cx.env.clock.wall(), log_interval }
+    }
+
+    pub async fn await_ticket(&self, ticket: u64) -> Result<Written> {
+        let found = self.inbox.0.lock().remove(&ticket);
+        self.gather(found.ok_or_else(|| Error::Stale("a write was forgotten".into()))?.1).await
+    }
+
+    async fn gather(&self, pending: Pending) -> Result<Written> {
+        let has_news =
+            |progress: &Progress| !progress.outcomes.is_empty() || progress.unfinished == 0;
+        within(WRITE_DEADLINE, "the log", pending.until(has_news)).await?;
+        let _ = timeout(GATHER_FOR, pending.until(|progress| progress.unfinished == 0)).await;
+        let (outcomes, receipt, unfinished) = pending.update(|progress| {
+            (std::mem::take(&mut progress.outcomes), progress.receipt.take(), progress.unfinished)
+        });
+        // Random, so that a restarted process at the same address cannot mistake one.
+        let ticket = (unfinished > 0).then(|| self.cx.random());
+        if let Some(ticket) = ticket {
+            let (mut tickets, now) = (self.inbox.0.lock(), self.cx.now());
+            tickets.retain(|_, (issued, _)| now < *issued + WRITE_DEADLINE);
+            tickets.insert(ticket, (now, pending));
+        }
+        Ok(Written { outcomes, ticket, receipt })
+    }
+}

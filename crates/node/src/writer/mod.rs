@@ -1,0 +1,259 @@
+//! The writer role: opens the databases that the map grants, and serves their writes and reads.
+
+mod arrivals;
+mod inbox;
+mod requests;
+mod standby;
+mod tenure;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use arrivals::Arrivals;
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+pub(crate) use requests::Contents;
+use tenure::Tenure;
+use tokio::sync::Notify;
+use treering_context::{Context, Lane, within};
+use treering_core::{Bounds, DatabaseId, Error, Outcome, Result, Timestamp, nanos};
+use treering_database::{Database, Shared};
+use treering_log::Packed;
+use treering_map::{
+    Map, Usage,
+    message::{LeaseReport, PartHead, Target},
+    timers::{WRITABLE_FOR, WRITE_DEADLINE},
+};
+
+/// A part that waited this long for a core is refused, which brakes its flow at the gateway. With
+/// a longer queue, senders would time out and add their retries to it.
+const MAX_QUEUE_TIME: Duration = Duration::from_millis(750);
+/// Gateways know that refusal by its text, which older writers give too.
+pub(crate) const CORES_ARE_BUSY: &str = "overloaded: a writer's cores are busy";
+/// One that waited this long has missed its tick, and held up a whole request.
+const LATE_QUEUE_TIME: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+struct Tenures {
+    /// Of the newest map that has been acted on.
+    generation: u64,
+    by_target: BTreeMap<Target, Arc<Tenure>>,
+}
+
+pub(crate) struct Writer {
+    cx: Arc<Context>,
+    pub shared: Arc<Shared>,
+    /// Notified when the coordinator should hear from this node before the next heartbeat is due.
+    pub news: Notify,
+    /// Dormant databases have long waited for room, which all but these open ones are taking.
+    pub others_wait: Mutex<Option<BTreeSet<DatabaseId>>>,
+    /// When a part last waited long for a core.
+    late_at: Mutex<Option<Duration>>,
+    tenures: Mutex<Tenures>,
+    arrivals: Arrivals,
+    standbys: standby::Standbys,
+    inbox: inbox::Inbox,
+}
+
+impl Writer {
+    pub fn new(cx: Arc<Context>) -> Self {
+        Self {
+            shared: Arc::new(Shared::new(cx.clone())),
+            arrivals: Arrivals::new(&cx.config),
+            news: Notify::new(),
+            others_wait: Mutex::default(),
+            late_at: Mutex::default(),
+            tenures: Mutex::default(),
+            standbys: standby::Standbys::default(),
+            inbox: inbox::Inbox::default(),
+            cx,
+        }
+    }
+
+    pub async fn keep_following_map(self: Arc<Self>) {
+        loop {
+            let map = self.cx.view.map();
+            self.follow(&map);
+            self.cx.view.until(|newer| newer.generation > map.generation).await;
+        }
+    }
+
+    /// Starts a tenure for each new lease, and ends those whose lease is gone.
+    fn follow(self: &Arc<Self>, map: &Map) {
+        let mut tenures = self.tenures.lock();
+        if map.generation <= tenures.generation {
+            return;
+        }
+        tenures.generation = map.generation;
+        let mut old = std::mem::take(&mut tenures.by_target);
+        for database in map.databases() {
+            for lease in database.holding.leases().filter(|lease| lease.member == self.cx.id) {
+                let target = Target { database: database.id, token: lease.token };
+                let tenure = old.remove(&target).unwrap_or_else(|| {
+                    let tenure = Arc::new(Tenure::new(target, self.cx.stop.child_token()));
+                    let run = tenure.clone().run(self.clone());
+                    self.cx.spawn_until(&tenure.stop, Lane::Takeover, run);
+                    tenure
+                });
+                if let Some(open) = tenure.database() {
+                    open.pace_introductions(map.share_to_introduce(database.bounds.time.end));
+                }
+                tenures.by_target.insert(target, tenure);
+            }
+        }
+        old.values().for_each(|tenure| tenure.revoke());
+    }
+
+    /// The tenure that a sender means, who may have seen its grant before this node did.
+    async fn tenure(self: &Arc<Self>, target: Target) -> Result<Arc<Tenure>> {
+        let map = self.cx.view.poll_until(|seen| seen.map.generation >= target.token.0).await;
+        self.follow(&map);
+        self.tenures.lock().by_target.get(&target).cloned().ok_or_else(|| target.moved())
+    }
+
+    /// Whether writes are waiting, or soon will be, for a database that has no other owner.
+    fn is_taking_over(&self) -> bool {
+        let map = self.cx.view.map();
+        self.all_tenures().iter().any(|tenure| {
+            let Some(database) = map.database(tenure.target.database) else { return false };
+            let is_owner = database.holding.owner() == Some(self.cx.id);
+            is_owner && database.is_current(&map) && tenure.is_opening()
+        })
+    }
+
+    fn all_tenures(&self) -> Vec<Arc<Tenure>> {
+        self.tenures.lock().by_target.values().cloned().collect()
+    }
+
+    pub fn open_databases(&self) -> Vec<(Target, Arc<Database>)> {
+        let open = |tenure: &Arc<Tenure>| Some((tenure.target, tenure.database()?));
+        self.all_tenures().iter().filter_map(open).collect()
+    }
+
+    /// Takes a part's share of the budget at once, and writes it when polled.
+    fn write(
+        self: &Arc<Self>,
+        head: PartHead,
+        part: Bytes,
+        arrived_at: Duration,
+    ) -> impl Future<Output = Result<Outcome>> + use<> {
+        let part = Packed { bytes: part, is_compressed: head.is_compressed };
+        let admitted = self.shared.budget.admit(
+            head.signal,
+            head.is_annex,
+            head.tenant,
+            part.plain_length(),
+            arrived_at,
+        );
+        // A refused part's bytes are freed now, since no budget covers them.
+        let (writer, admitted) = (self.clone(), admitted.map(|admitted| (admitted, part)));
+        async move {
+            let waited = writer.cx.now().saturating_sub(arrived_at);
+            if waited >= LATE_QUEUE_TIME {
+                *writer.late_at.lock() = Some(writer.cx.now());
+            }
+            let refusal = match admitted {
+                Ok((admitted, part)) if waited < MAX_QUEUE_TIME => {
+                    return writer.store(head, part, admitted.leeway).await;
+                }
+                Ok(_) => Error::Overloaded(CORES_ARE_BUSY.into()),
+                Err(error) => error,
+            };
+            writer.cx.count(|counters| counters.overload_refusals += 1);
+            Err(refusal)
+        }
+    }
+
+    async fn store(self: &Arc<Self>, head: PartHead, part: Packed, leeway: f64) -> Result<Outcome> {
+        let ready = async {
+            let tenure = self.tenure(head.target).await?;
+            let database = tenure.serving_records(head.newest > Timestamp::MIN).await?;
+            self.cx.view.younger_than(WRITABLE_FOR).await;
+            let map = self.cx.view.poll_until(|seen| head.newest < seen.map.writable().end).await;
+            // A floor that has fallen comes with a new token, and is not for this one's tables.
+            let Target { database: id, token } = head.target;
+            let placement = map.database(id).filter(|_| map.grants(id, token));
+            let placement = placement.ok_or_else(|| head.target.moved())?;
+            let ended_for = map.time.0.saturating_sub(placement.bounds.time.end.0);
+            // Without writes it goes dormant, and its senders then wait their turn too.
+            if self.others_wait.lock().as_ref().is_some_and(|light| !light.contains(&id))
+                && ended_for >= nanos(self.cx.config.turn())
+                && database.has_had_its_turn()
+            {
+                return Err(head.target.moved());
+            }
+            let time = placement.bounds.time.intersect(map.writable());
+            Result::<_>::Ok((database, Bounds { time, ..placement.bounds }))
+        };
+        let (database, bounds) = within(WRITE_DEADLINE, "a database to open", ready).await??;
+        database.write(head.signal, part, bounds, leeway).await
+    }
+
+    /// Flushes the larger tables early while memory is tight.
+    pub async fn keep_relieving_memory(self: Arc<Self>) {
+        let config = &self.cx.config;
+        let worthwhile_bytes = (config.flush_bytes / 8).min(config.memory_bytes / 64).max(1);
+        let mut was_tight = false;
+        loop {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            let is_tight = self.shared.budget.is_tight();
+            if is_tight {
+                // Many small tables, as in a backfill, can fill the budget with none large.
+                let tenures = self.all_tenures();
+                let share = if was_tight { tenures.len().max(1) as u64 } else { 1 };
+                let lasting_bytes = tenures.iter().map(|tenure| tenure.lasting_bytes()).sum();
+                let would_stay_tight = self.shared.budget.is_tight_at(lasting_bytes);
+                for database in tenures.iter().filter_map(|tenure| tenure.database()) {
+                    database.flush_larger_than(worthwhile_bytes / share);
+                    if would_stay_tight {
+                        database.forget_withheld();
+                    }
+                }
+            }
+            was_tight = is_tight;
+        }
+    }
+
+    /// Stops and flushes what no other node took, so that the next start has little to replay.
+    pub async fn close_all(&self) {
+        join_all(self.all_tenures().iter().map(|tenure| tenure.release())).await;
+    }
+
+    /// The age of the oldest write of a slot or a manifest that is not yet stored.
+    pub fn put_latency(&self) -> Duration {
+        self.cx.data.latency()
+    }
+
+    /// Whether a part has been late in the last second.
+    pub fn is_late(&self) -> bool {
+        self.late_at.lock().is_some_and(|at| self.cx.now() < at + Duration::from_secs(1))
+    }
+
+    pub fn lease_reports(&self) -> Vec<LeaseReport> {
+        // Flushes leave a third of the budget in use, between the databases of one epoch.
+        let tenures = self.all_tenures();
+        let newest = tenures.last().map(|tenure| tenure.target.database.epoch);
+        let share = tenures.iter().filter(|own| Some(own.target.database.epoch) == newest).count();
+        let bloated_from = self.cx.config.memory_bytes / 3 / share.max(1) as u64;
+        let report = |tenure: &Arc<Tenure>| LeaseReport {
+            target: tenure.target,
+            progress: tenure.progress(),
+            load_bytes_per_second: tenure.database().map_or(0, |own| own.weighted_load()),
+            spare_version: tenure.database().map_or(0, |own| own.spare_version()),
+            is_loading: tenure.is_opening(),
+            cannot_sleep: tenure.database().is_some_and(|own| own.cannot_sleep()),
+            resident_share: tenure.lasting_bytes() as f32 / self.cx.config.memory_bytes as f32,
+            is_bloated: tenure.database().is_some_and(|own| own.resident_bytes() >= bloated_from),
+        };
+        tenures.iter().map(report).collect()
+    }
+
+    pub fn usage(&self) -> Vec<(Target, Usage)> {
+        let usage = |tenure: &Arc<Tenure>| Some((tenure.target, tenure.database()?.usage()));
+        self.all_tenures().iter().filter_map(usage).collect()
+    }
+}

@@ -1,0 +1,164 @@
+//! What an owner answers to readers, to its databases' next owners, and to operators.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use object_store::path::Path;
+use treering_context::{Lane, stopping};
+use treering_core::{Changes, FileList, Query, Result, Selection, Signal, View, wire};
+use treering_database::{Database, damage::gather_losses, manifest::Delta};
+use treering_map::{
+    layout,
+    message::{Listed, Target, Vouched},
+};
+
+use super::Writer;
+
+/// One database's records of one signal.
+#[derive(Default)]
+pub(crate) struct Contents {
+    pub list: FileList,
+    pub unflushed: Bytes,
+    pub view: Option<View>,
+}
+
+impl Writer {
+    /// Runs `look` so that it sees every record acknowledged before the call, under any token.
+    async fn look<T, F: Future<Output = Result<T>>>(
+        self: &Arc<Self>,
+        (target, vouched): (Target, Vouched),
+        look: impl FnOnce(Arc<Database>) -> F,
+    ) -> Result<T> {
+        let tenure = self.tenure(target).await?;
+        let database = tenure.serving().await?;
+        database.confirmed().await?;
+        let seen = look(database).await;
+        // Both checks come after the look, so that a pause at any point is caught.
+        let map = match vouched {
+            Vouched::ByOwner => self.cx.confirmed_map().await,
+            Vouched::ByQuerier => self.cx.view.map(),
+        };
+        if !map.grants(target.database, target.token) {
+            return Err(target.moved());
+        }
+        tenure.serving().await?;
+        seen
+    }
+
+    async fn unflushed(
+        &self,
+        database: &Arc<Database>,
+        selection: &Selection,
+        query: Query,
+    ) -> Result<Bytes> {
+        let (database, selection) = (database.clone(), selection.clone());
+        self.cx
+            .run(Lane::Queries, async move { database.unflushed(&selection, &query).await })
+            .await
+    }
+
+    /// For a reader in this process.
+    pub async fn read(
+        self: &Arc<Self>,
+        target: Target,
+        selection: &Selection,
+        query: &Query,
+    ) -> Result<Contents> {
+        let read = |database: Arc<Database>| async move {
+            let view = database.view(selection.signal);
+            let unflushed = match view {
+                Some(_) => Bytes::new(),
+                None => self.unflushed(&database, selection, query.clone()).await?,
+            };
+            let manifest = database.manifest();
+            let table = manifest.table(selection.signal);
+            table.check_whole(selection.time)?;
+            Ok(Contents { list: table.files.list().clone(), unflushed, view })
+        };
+        self.look((target, Vouched::by_own_querier()), read).await
+    }
+
+    /// For a reader elsewhere, which may have an earlier version of the list of files.
+    pub async fn read_for_other(
+        self: &Arc<Self>,
+        (target, vouched): (Target, Vouched),
+        selection: Selection,
+        known_version: Option<u64>,
+        query: Query,
+    ) -> Result<(Listed, Bytes)> {
+        let read = |database: Arc<Database>| async move {
+            let unflushed = self.unflushed(&database, &selection, query).await?;
+            let manifest = database.manifest();
+            let table = manifest.table(selection.signal);
+            table.check_whole(selection.time)?;
+            let deltas = known_version
+                .and_then(|known| database.deltas_since(selection.signal, known, table));
+            let is_whole = deltas.is_none();
+            let deltas =
+                deltas.unwrap_or_else(|| vec![Delta::between(&[], table.files.list()).into()]);
+            Ok((
+                Listed { version: table.version, is_whole, deltas: wire::encode(&deltas) },
+                unflushed,
+            ))
+        };
+        self.look((target, vouched), read).await
+    }
+
+    pub async fn changes(
+        self: &Arc<Self>,
+        (target, vouched): (Target, Vouched),
+        signal: Signal,
+    ) -> Result<Changes> {
+        self.look((target, vouched), |database| async move { Ok(database.changes(signal)) }).await
+    }
+
+    pub fn is_serving(&self, target: Target) -> bool {
+        self.tenures.lock().by_target.get(&target).is_some_and(|own| own.database().is_some())
+    }
+
+    pub async fn hold(self: &Arc<Self>, target: Target, flushes_first: bool) -> Result<()> {
+        let tenure = self.tenure(target).await?;
+        let database = tenure.serving().await?;
+        let held = tenure.stop.run_until_cancelled(database.hold(flushes_first));
+        held.await.ok_or_else(|| target.moved())?
+    }
+
+    pub async fn hand_over(
+        self: &Arc<Self>,
+        target: Target,
+        from_slot: u64,
+        releases: bool,
+    ) -> Result<Bytes> {
+        self.tenure(target).await?.hand_over(from_slot, releases).await
+    }
+
+    /// Gives up a database that the map has taken away, so that its heir need not seal the log.
+    pub async fn release(&self, target: Target) {
+        self.tenures.lock().by_target.get(&target).inspect(|tenure| tenure.revoke());
+        self.shared.wal.until_released(target).await;
+    }
+
+    /// Says what went with a lost object, in each of this node's databases that needed it.
+    pub async fn accept_loss(
+        self: &Arc<Self>,
+        generation: u64,
+        object: &Path,
+    ) -> Result<Vec<String>> {
+        let map = self.cx.view.poll_until(|seen| seen.map.generation >= generation).await;
+        self.follow(&map);
+        let (tenures, only) = (self.all_tenures(), layout::parse_database(object));
+        let tenures = tenures.iter().filter(|own| only.is_none_or(|id| id == own.target.database));
+        let losses = tenures.map(|tenure| {
+            let (tenure, object) = (tenure.clone(), object.clone());
+            // To its end even if the caller leaves, since a commit must not be cut short.
+            let (sender, outcome) = tokio::sync::oneshot::channel();
+            self.cx.spawn(Lane::Flush, async move {
+                let accept = async { tenure.serving().await?.accept_loss(&object).await };
+                let _ = sender.send(tenure.stop.run_until_cancelled(accept).await);
+            });
+            async { outcome.await.ok().flatten().unwrap_or_else(|| Err(stopping())) }
+        });
+        gather_losses(join_all(losses).await)
+    }
+}

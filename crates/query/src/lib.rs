@@ -1,0 +1,17 @@
+//! The distributed query engine. The [`Frontend`] gives each request an account and a deadline.
+//! Its language hands tasks to [`Scatter`], which sends them where `placement` says, and a
+//! [`Worker`] runs each beside the data.
+
+mod frontend;
+mod placement;
+mod reuse;
+mod scatter;
+mod task;
+mod worker;
+
+pub use self::{
+    frontend::{Frontend, STATS_HEADER},
+    reuse::reusing_results,
+    scatter::Scatter,
+    worker::Worker,
+};

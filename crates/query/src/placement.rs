@@ -1,0 +1,161 @@
+//! Cuts a query's keys into shards, and picks for each the worker that most likely has its data.
+
+use std::collections::BTreeMap;
+
+use treering_core::{KeyRange, KeySet, Scope};
+use treering_map::{Map, MemberId, Placement};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A query is about history when it meets this many dormant databases for each of its shards.
+const HISTORY_DATABASES_PER_SHARD: usize = 2;
+/// A query about no more than this is left to the owners, who have most of its records in memory.
+const RECENT_NANOS: i64 = 20 * 60 * 1_000_000_000;
+
+/// A querier's address, which outlasts its restarts, and its id.
+type Worker<'a> = (&'a str, MemberId);
+
+/// One worker's part in a query. Without a worker, it is the querier's.
+pub struct Share {
+    pub keys: KeySet,
+    pub worker: Option<MemberId>,
+    pub helpers: Vec<MemberId>,
+}
+
+impl Share {
+    pub fn new(keys: KeySet, worker: Option<MemberId>) -> Self {
+        Self { keys, worker, helpers: Vec::new() }
+    }
+}
+
+/// One for each worker, other than the `failed` ones. They follow the scope's newest epoch.
+pub fn shares(map: &Map, scope: &Scope, failed: &[MemberId]) -> Vec<Share> {
+    if map.epochs.is_empty() {
+        return Vec::new();
+    }
+    let newest = map.epoch_at(scope.time.end.plus_nanos(-1).min(map.time)).unwrap_or(0);
+    let ranges: Vec<_> = map.databases_of(newest).collect();
+    // A leaving owner keeps its shards, or their successors would fetch its files and unflushed
+    // records just when they need their links to take over.
+    let owns = |id| ranges.iter().any(|range| range.holding.owner() == Some(id));
+    let mut workers: Vec<_> = (map.members.iter())
+        .filter(|&(&id, member)| member.roles.querier && (!member.leaving || owns(id)))
+        .filter(|(id, _)| !failed.contains(id))
+        .map(|(&id, member)| (member.address.as_str(), id))
+        .collect();
+    workers.sort_unstable();
+    let dormant = map.overlapping(&scope.keys, scope.time).filter(|d| d.holding.owner().is_none());
+    let mut by_worker = BTreeMap::<_, Vec<KeyRange>>::new();
+    for (keys, worker) in place(&scope.keys, &ranges, &workers, dormant) {
+        by_worker.entry(worker).or_default().extend(keys.ranges());
+    }
+    let share = |(worker, keys)| Share::new(KeySet::from_iter(keys), worker);
+    let mut shares: Vec<_> = by_worker.into_iter().map(share).collect();
+    if scope.time.start < map.time.plus_nanos(-RECENT_NANOS) {
+        deal_helpers(&mut shares, &workers);
+    }
+    shares
+}
+
+/// Deals out the workers that have no share, the same way each time, so that their caches serve again.
+fn deal_helpers(shares: &mut [Share], workers: &[Worker<'_>]) {
+    let is_idle = |&id: &MemberId| shares.iter().all(|share| share.worker != Some(id));
+    let idle: Vec<_> = workers.iter().map(|&(_, id)| id).filter(is_idle).collect();
+    for (helper, at) in idle.into_iter().zip((0..shares.len()).cycle()) {
+        shares[at].helpers.push(helper);
+    }
+}
+
+fn place(
+    keys: &KeySet,
+    ranges: &[Placement],
+    workers: &[Worker<'_>],
+    mut dormant: impl Iterator,
+) -> Vec<(KeySet, Option<MemberId>)> {
+    let is_wide_history = (1..ranges.len()).contains(&workers.len())
+        && ranges.iter().all(|range| keys.overlaps(range.bounds.keys))
+        && dormant.nth(HISTORY_DATABASES_PER_SHARD * ranges.len() - 1).is_some();
+    let shards = ranges.iter().enumerate().filter(|(_, range)| keys.overlaps(range.bounds.keys));
+    let placed = shards.map(|(index, range)| {
+        // Older databases straddle the shards' boundaries. With neighbouring shards on one worker,
+        // few of them are opened twice.
+        let worker = if is_wide_history {
+            workers.get(index * workers.len() / ranges.len())
+        } else {
+            usual_worker(workers, range)
+        };
+        (keys.clip(range.bounds.keys), worker.map(|&(_, id)| id))
+    });
+    placed.collect()
+}
+
+/// A database's owner has its unflushed records, and the files that it wrote in its cache. If it
+/// takes no queries, its successor's cache is the one worth filling. Any other database goes by rendezvous
+/// hashing, so that it meets the same cache each time.
+fn usual_worker<'a>(workers: &'a [Worker<'a>], database: &Placement) -> Option<&'a Worker<'a>> {
+    workers.iter().max_by_key(|&&(address, id)| {
+        let score = xxh3_64_with_seed(address.as_bytes(), database.bounds.keys.first.0);
+        let holds = database.holding.leases().any(|lease| lease.member == id);
+        (database.holding.owner() == Some(id), holds, score)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use treering_core::{Bounds, DatabaseId, Key, Tenant};
+    use treering_map::{Holding, Lease, Token};
+
+    use super::*;
+
+    const WORKERS: [Worker<'_>; 3] = [("a", MemberId(0)), ("b", MemberId(1)), ("c", MemberId(2))];
+
+    /// Each shard's worker, over 16 ranges that were dealt in turn to three members.
+    fn chosen(keys: &KeySet, workers: &[Worker<'_>], dormant: usize) -> Vec<u64> {
+        let range = |range: u64| Placement {
+            id: DatabaseId { epoch: 9, range: range as u32 },
+            bounds: Bounds {
+                keys: KeyRange::new(Key(range << 60), Key(range << 60 | u64::MAX >> 4)),
+                ..Bounds::ALL
+            },
+            holding: Holding::Owned {
+                lease: Lease { member: MemberId(range % 3), token: Token(1) },
+                successor: None,
+            },
+        };
+        let shards = place(keys, &Vec::from_iter((0..16).map(range)), workers, 0..dormant);
+        assert_eq!(shards.iter().fold(KeySet::default(), |all, (own, _)| all.union(own)), *keys);
+        assert!(shards.is_sorted_by(|a, b| a.0.ranges()[0].last < b.0.ranges()[0].first));
+        shards.iter().map(|(_, worker)| worker.unwrap().0).collect()
+    }
+
+    #[test]
+    fn a_wide_query_about_history_puts_neighbouring_shards_together() {
+        let expected = [&[0; 6][..], &[1; 5], &[2; 5]].concat();
+        assert_eq!(chosen(&KeySet::all(), &WORKERS, 100), expected);
+    }
+
+    #[test]
+    fn recent_and_named_queries_go_to_the_owners() {
+        assert_eq!(chosen(&KeySet::all(), &WORKERS, 16), [0, 1, 2].repeat(6)[..16]);
+        let named = KeySet::named(&Tenant::default(), "up");
+        assert_eq!(chosen(&named, &WORKERS, 100), chosen(&named, &WORKERS, 0));
+    }
+
+    #[test]
+    fn the_shards_of_an_owner_that_is_no_worker_go_to_its_successor() {
+        let lease = |member| Lease { member: MemberId(member), token: Token(1) };
+        for successor in 0..3 {
+            let holding = Holding::Owned { lease: lease(9), successor: Some(lease(successor)) };
+            let id = DatabaseId { epoch: 0, range: 0 };
+            let worker = usual_worker(&WORKERS, &Placement { id, bounds: Bounds::ALL, holding });
+            assert_eq!(worker.unwrap().1, MemberId(successor));
+        }
+    }
+
+    #[test]
+    fn the_shards_of_an_owner_that_takes_no_queries_go_to_the_others() {
+        let chosen = chosen(&KeySet::all(), &[WORKERS[0], WORKERS[2]], 0);
+        assert!(
+            chosen.iter().zip(0..).all(|(&id, range)| id != 1 && [1, id].contains(&(range % 3)))
+        );
+    }
+}

@@ -1,0 +1,71 @@
+//! A task and its reply as they travel between nodes.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use treering_core::{Error, KeySet, Query, QueryLimits, Result, Signal, Stats, Tenant, wire};
+use treering_map::{Map, MemberId};
+use treering_node::{Basis, Node};
+use treering_rpc::{Channel, Client};
+
+/// How often a caller looks whether its worker can still be reached, and is well.
+const MEMBERSHIP_CHECK: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Assignment {
+    pub tenant: Tenant,
+    pub limits: QueryLimits,
+    pub signal: Signal,
+    pub keys: KeySet,
+    pub task: Bytes,
+    pub may_reuse_results: bool,
+    /// Nodes with which the worker may share the task, if it proves heavy.
+    pub helpers: Vec<MemberId>,
+    /// Without one, as from an earlier release's querier, the worker has the map confirmed itself.
+    #[serde(default)]
+    pub basis: Option<Basis>,
+    /// The node at its address may by now be another, even one on a copy of the bucket.
+    #[serde(default)]
+    pub addressee: Option<MemberId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Reply {
+    pub result: Result<Bytes>,
+    pub stats: Stats,
+}
+
+/// Whether a worker is cordoned and has lost its databases. It may be unable to read the map or any
+/// file, and gets no new tasks.
+fn is_put_aside(map: &Map, worker: MemberId) -> bool {
+    map.members.get(&worker).is_some_and(|member| member.cordon.is_some())
+        && map.databases().all(|database| database.holding.owner() != Some(worker))
+}
+
+impl Assignment {
+    pub async fn send(
+        &self,
+        node: &Node,
+        peers: &Arc<Client>,
+        worker: MemberId,
+        query: &Query,
+    ) -> Result<Bytes> {
+        let lost = || Error::Unavailable("a query's worker is out of reach".into());
+        let address = node.direct_address(worker).ok_or_else(lost)?;
+        let is_lost = async {
+            loop {
+                tokio::time::sleep(MEMBERSHIP_CHECK).await;
+                if node.direct_address(worker).is_none() || is_put_aside(&node.map(), worker) {
+                    return Err(lost());
+                }
+            }
+        };
+        let request = wire::encode_tagged(&Self { addressee: Some(worker), ..self.clone() });
+        let call = peers.call(&address, Channel::Tasks, vec![request], query);
+        let reply = tokio::select! { biased; reply = call => reply, lost = is_lost => lost }?;
+        let Reply { result, stats } = wire::decode_tagged(&reply)?;
+        query.record(|total| total.merge(stats));
+        result
+    }
+}

@@ -1,0 +1,130 @@
+//! Runs a query's task on this node, for its own querier or another's.
+
+use std::{sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use treering_core::{
+    Databases, Error, Query, Result, Scope, Selection, Shard, Signal, Snapshot, Stats, Survey,
+    budget::Account,
+    results::{Helpers, Results},
+    wire,
+};
+use treering_node::{Basis, Node, Reading};
+use treering_rpc::Client;
+
+use super::task::{Assignment, Reply};
+
+/// How often a task starts over after meeting a deleted file or an outdated map.
+const MAX_RESTARTS: usize = 3;
+/// A task is shared with helpers once its query has used this much here, in CPU or its worth of
+/// fetches. That work is lost, and the helpers' caches are cold.
+const USE_BEFORE_HELP: Duration = Duration::from_secs(1);
+const USE_CHECK: Duration = Duration::from_millis(50);
+
+#[derive(Clone)]
+pub struct Worker {
+    pub node: Node,
+    pub peers: Arc<Client>,
+    pub results: Arc<Results>,
+    /// Gives the code that runs a signal's tasks.
+    pub language: fn(Signal) -> treering_core::Worker,
+}
+
+/// What a task sees of its node.
+struct Surroundings {
+    worker: Worker,
+    reading: Reading,
+    assignment: Assignment,
+}
+
+impl Worker {
+    /// Runs a task that another node sent, on the current account.
+    pub async fn handle(self, request: Bytes) -> Bytes {
+        let assignment = wire::decode_tagged::<Assignment>(&request)
+            .and_then(|own| self.node.check_addressee(own.addressee).map(|()| own));
+        let reply = match assignment {
+            Ok(assignment) => {
+                let (tenant, limits) = (assignment.tenant.clone(), assignment.limits);
+                let query = Query::new(tenant, limits).on(Account::current());
+                // Its querier cancels it, unless that is cut off or paused.
+                let result = query.until_deadline(self.run(query.clone(), assignment)).await;
+                Reply { result: result.flatten(), stats: query.stats() }
+            }
+            Err(error) => Reply { result: Err(error), stats: Stats::default() },
+        };
+        wire::encode_tagged(&reply)
+    }
+
+    pub(super) async fn run(self, query: Query, assignment: Assignment) -> Result<Bytes> {
+        match assignment.basis {
+            Some(basis) => self.run_on(basis, &query, &assignment).await,
+            None => self.node.read(&query, |basis| self.run_on(basis, &query, &assignment)).await,
+        }
+    }
+
+    async fn run_on(&self, basis: Basis, query: &Query, assignment: &Assignment) -> Result<Bytes> {
+        // Before the task can join another's run, which then has that map too.
+        let reading = self.node.reading(basis).await?;
+        let assignment = assignment.clone();
+        let surroundings = Arc::new(Surroundings { worker: self.clone(), reading, assignment });
+        let (Surroundings { worker, assignment, .. }, mut restarts) = (&*surroundings, 0);
+        loop {
+            let (keys, databases) = (assignment.keys.clone(), surroundings.clone());
+            let shard = Shard { query: query.for_task(), keys, databases };
+            let result = (self.language)(assignment.signal)(shard, assignment.task.clone()).await;
+            let stale = matches!(result, Err(Error::Stale(_)));
+            if !stale || restarts == MAX_RESTARTS || worker.node.refresh_map().await.is_err() {
+                return result;
+            }
+            restarts += 1;
+        }
+    }
+}
+
+#[async_trait]
+impl Databases for Surroundings {
+    async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
+        self.reading.snapshots(query, selection).await
+    }
+
+    async fn changes(&self, query: &Query, scope: &Scope) -> Result<Option<Survey>> {
+        self.reading.changes(query, scope).await
+    }
+
+    fn results(&self) -> Option<Arc<Results>> {
+        self.assignment.may_reuse_results.then(|| self.worker.results.clone())
+    }
+
+    fn helpers(&self) -> Option<&dyn Helpers> {
+        Some(self as _).filter(|_| !self.assignment.helpers.is_empty())
+    }
+}
+
+#[async_trait]
+impl Helpers for Surroundings {
+    fn count(&self) -> usize {
+        self.assignment.helpers.len()
+    }
+
+    async fn are_needed(&self, query: &Query) {
+        let before = query.rank().used;
+        while query.rank().used < before + USE_BEFORE_HELP {
+            tokio::time::sleep(USE_CHECK).await;
+        }
+    }
+
+    async fn run(&self, helper: usize, query: &Query, task: Bytes) -> Result<Bytes> {
+        metrics::counter!("treering_query_tasks_shared_total").increment(1);
+        let Self { worker: Worker { node, peers, .. }, reading, assignment } = self;
+        // The whole reply is kept here.
+        let piece = Assignment {
+            task,
+            may_reuse_results: false,
+            helpers: Vec::new(),
+            basis: Some(reading.basis()),
+            ..assignment.clone()
+        };
+        piece.send(node, peers, assignment.helpers[helper], query).await
+    }
+}

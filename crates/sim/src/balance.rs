@@ -1,0 +1,234 @@
+//! Writers that join and leave, and how evenly they share the load.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::future::join_all;
+use tokio::time::sleep;
+use treering_context::Config;
+use treering_core::{Key, Signal};
+use treering_map::Scaling;
+
+use super::{
+    cluster::{Cluster, seconds},
+    simulate,
+    toy::Record,
+};
+
+impl Cluster {
+    /// Half of them lie in the lowest eighth of the key space.
+    fn skewed(&self, count: u64) -> Vec<Record> {
+        let mut records = self.clients.records(count, 1 << 30, self.world.now());
+        records.iter_mut().step_by(2).for_each(|record| record.key = Key(record.key.0 >> 3));
+        records
+    }
+
+    async fn under_skewed_load(&self, action: impl Future) {
+        let load = async {
+            loop {
+                // Ranges are cut by the first records, and a few hundred each would be too noisy.
+                let count = if self.world.elapsed() < seconds(28) { 1000 } else { 200 };
+                let (clients, records) = (self.clients.clone(), self.skewed(count));
+                tokio::spawn(async move { clients.send(Signal::Logs, records).await });
+                sleep(Duration::from_millis(193)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = action => {}
+            () = load => {}
+        }
+    }
+
+    /// How many writers take records now, and the busiest one's load over the mean.
+    fn spread(&self) -> (usize, f64) {
+        let (map, mut shares) = (self.world.store.map().unwrap(), BTreeMap::new());
+        let epoch = &map.epochs[map.epoch_at(self.world.now()).unwrap()];
+        for record in self.skewed(100_000) {
+            *shares.entry(epoch.holdings[epoch.range_of(record.key)].owner()).or_insert(0) += 1;
+        }
+        (shares.len(), f64::from(*shares.values().max().unwrap()) * shares.len() as f64 / 1e5)
+    }
+
+    fn ranges(&self) -> Vec<usize> {
+        self.world.store.map().unwrap().epochs.iter().map(|epoch| epoch.firsts.len()).collect()
+    }
+}
+
+/// So that the toy's thousand records a second count as a real load.
+fn busy(ranges_per_writer: u32) -> Config {
+    let ranges_per_writer = Some(ranges_per_writer);
+    Config { ranges_per_writer, writer_bytes_per_second: 2000, ..Config::new("") }
+}
+
+#[test]
+fn twelve_writers_are_even_in_a_minute_grow_to_48_in_20_s_and_shrink_again() {
+    for seed in 0..3 {
+        simulate(async {
+            let cluster = Cluster::start(seed, 12, busy(4)).await;
+            let (world, clients) = (&cluster.world, &cluster.clients);
+            assert_eq!(cluster.ranges(), [48]);
+            let story = async {
+                sleep(seconds(60)).await;
+                assert_eq!(cluster.ranges(), [48, 48]);
+                assert!(matches!(cluster.spread(), (12, ..1.15)), "{:?}", cluster.spread());
+                sleep(seconds(30)).await;
+                clients.history.lock().waits.clear();
+
+                clients.avoided.lock().extend(12..48);
+                let began = world.elapsed();
+                for _ in 0..36 {
+                    world.add_machines(1);
+                    sleep(world.millis(0..200)).await;
+                }
+                while cluster.spread().0 < 48 {
+                    assert!(world.elapsed() < began + seconds(20), "{:?}", cluster.spread());
+                    sleep(seconds(1)).await;
+                }
+                println!("48 writers share the load after {:?}", world.elapsed() - began);
+                sleep(seconds(60)).await;
+                assert!(matches!(cluster.spread(), (48, ..1.25)), "{:?}", cluster.spread());
+                let taken = (12..48).map(|machine| cluster.node(machine).counters().handoffs);
+                assert_eq!(taken.collect::<Vec<_>>(), [1; 36], "no database moves twice");
+
+                let leave = |host: &std::sync::Arc<super::world::Host>| {
+                    let node = host.node().unwrap();
+                    host.run(async move { node.shutdown().await })
+                };
+                join_all(world.hosts()[12..].iter().map(leave).collect::<Vec<_>>()).await;
+                world.hosts()[12..].iter().for_each(|host| host.kill());
+                sleep(seconds(30)).await;
+                assert!(matches!(cluster.spread(), (12, ..1.2)), "{:?}", cluster.spread());
+            };
+            cluster.under_skewed_load(story).await;
+            let longest = clients.history.lock().waits.iter().copied().max().unwrap();
+            println!("the longest write from 12 writers to 48 and back: {longest:?}");
+            assert!(longest < Duration::from_millis(500));
+            assert_eq!((cluster.ranges(), cluster.client_errors()), (vec![48, 48], 0));
+            cluster.audit(0).await;
+        });
+    }
+}
+
+#[test]
+fn busy_writers_get_no_cutover_and_trade_no_database_until_they_are_calm() {
+    simulate(async {
+        let cluster = Cluster::start(7, 12, busy(4)).await;
+        let hosts = cluster.world.hosts();
+        let keep_busy = |cores| hosts.iter().for_each(|host| *host.busy_cores.lock() = cores);
+        let handoffs = || cluster.total(|counters| counters.handoffs);
+        keep_busy(0.9);
+        cluster.under_skewed_load(sleep(seconds(200))).await;
+        assert_eq!((cluster.ranges(), handoffs()), (vec![48], 0));
+        keep_busy(0.3);
+        cluster.under_skewed_load(sleep(seconds(200))).await;
+        assert!(matches!(cluster.spread(), (12, ..1.35)), "{:?}", cluster.spread());
+        assert_eq!(cluster.ranges(), [48]);
+        cluster.under_skewed_load(sleep(seconds(750))).await;
+        assert_eq!(cluster.ranges(), [48, 48]);
+    });
+}
+
+#[test]
+fn twelve_ranges_become_48_by_a_cutover() {
+    simulate(async {
+        let cluster = Cluster::start(3, 12, busy(1)).await;
+        let story = async {
+            sleep(seconds(70)).await;
+            cluster.clients.avoided.lock().extend(12..48);
+            cluster.world.add_machines(36);
+            sleep(seconds(150)).await;
+        };
+        cluster.under_skewed_load(story).await;
+        assert_eq!((cluster.ranges(), cluster.client_errors()), (vec![12, 12, 48], 0));
+        assert!(matches!(cluster.spread(), (48, ..1.25)), "{:?}", cluster.spread());
+        cluster.audit(0).await;
+    });
+}
+
+#[test]
+fn uneven_ranges_are_dealt_by_their_load_and_then_stay() {
+    simulate(async {
+        let cluster = Cluster::start(4, 4, busy(4)).await;
+        cluster.node(0).scale(Scaling::Fixed(32)).await.unwrap();
+        cluster.under_skewed_load(sleep(seconds(300))).await;
+        assert!(matches!(cluster.spread(), (4, ..1.25)), "{:?}", cluster.spread());
+        let handoffs = cluster.total(|counters| counters.handoffs);
+        cluster.under_skewed_load(sleep(seconds(300))).await;
+        assert_eq!(cluster.total(|counters| counters.handoffs), handoffs);
+    });
+}
+
+#[test]
+fn a_lone_node_has_one_range_and_spare_ones_come_with_a_lasting_growth() {
+    simulate(async {
+        let cluster = Cluster::usual(5, 1).await;
+        sleep(seconds(700)).await;
+        assert_eq!(cluster.ranges(), [1]);
+        cluster.world.add_machines(2);
+        sleep(seconds(200)).await;
+        cluster.world.add_machines(6);
+        sleep(seconds(800)).await;
+        assert_eq!((cluster.ranges(), cluster.spread().0), (vec![1, 12], 9));
+        sleep(seconds(120)).await;
+        assert_eq!(cluster.ranges(), [1, 12, 36]);
+        cluster.world.hosts()[3..].iter().for_each(|host| host.kill());
+        sleep(seconds(450)).await;
+        assert_eq!(cluster.ranges(), [1, 12, 36, 12]);
+    });
+}
+
+#[test]
+fn the_wanted_writers_follow_the_cores_in_use() {
+    simulate(async {
+        let cluster = Cluster::start(6, 12, Config { cores: 3, ..Config::new("") }).await;
+        for (busy_cores, wanted) in [(0.01, 1), (0.95, 12), (2.85, 35)] {
+            cluster.world.hosts().iter().for_each(|host| *host.busy_cores.lock() = busy_cores);
+            sleep(seconds(150)).await;
+            assert_eq!(cluster.node(0).counters().wanted_writers, wanted);
+        }
+    });
+}
+
+#[test]
+fn a_starved_writer_is_drained_but_its_ranges_do_not_tour_a_cluster_that_is_all_late() {
+    simulate(async {
+        let cluster = Cluster::usual(8, 12).await;
+        let (hosts, late) = (cluster.world.hosts(), Duration::from_millis(500));
+        let handoffs = || cluster.total(|counters| counters.handoffs);
+        hosts.iter().for_each(|host| *host.write_delay.lock() = late);
+        cluster.longest_wait(sleep(seconds(20))).await;
+        assert_eq!(handoffs(), 0);
+
+        hosts[1..].iter().for_each(|host| *host.write_delay.lock() = Duration::ZERO);
+        cluster.clients.avoided.lock().insert(0);
+        cluster.longest_wait(sleep(seconds(12))).await;
+        assert_eq!((cluster.node(0).counters().databases_owned, handoffs()), (0, 4));
+        assert!(cluster.longest_wait(sleep(seconds(5))).await < late);
+
+        // As if one of its ranges were the cause.
+        let heir = (1..12).find(|&at| cluster.node(at).counters().handoffs > 0).unwrap();
+        *hosts[heir].write_delay.lock() = late;
+        cluster.longest_wait(sleep(seconds(20))).await;
+        assert_eq!(handoffs(), 4);
+        cluster.audit(1).await;
+    });
+}
+
+#[test]
+fn a_writer_that_joins_during_an_election_gets_its_share() {
+    for seed in 0..12 {
+        simulate(async {
+            let cluster = Cluster::usual(seed, 3).await;
+            sleep(seconds(40)).await;
+            let coordinator = cluster.world.coordinator().unwrap();
+            let node = coordinator.node().unwrap();
+            if seed % 2 == 0 {
+                coordinator.run(async move { node.shutdown().await }).await;
+            }
+            cluster.world.boot(coordinator.machine);
+            sleep(seconds(20)).await;
+            let owned = [0, 1, 2].map(|at| cluster.node(at).counters().databases_owned);
+            assert!(owned.iter().all(|&count| count == owned[0]), "seed {seed}: {owned:?}");
+        });
+    }
+}

@@ -1,0 +1,65 @@
+//! A writer that wakes in mid-flush, after its successor has acknowledged records and died. Random
+//! faults seldom bring that about.
+
+use tokio::{sync::oneshot, time::sleep};
+use treering_core::{DatabaseId, Signal};
+use treering_map::{
+    layout,
+    safeguard::{REMOVED, Safeguard},
+};
+
+use super::{
+    chaos::hurried,
+    cluster::{Cluster, DAY, seconds},
+    simulate,
+};
+
+fn violations_after_a_late_flush(seed: u64) -> Vec<String> {
+    simulate(async {
+        let cluster = Cluster::start(seed, 1, hurried(DAY)).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        let (trap, sprung) = oneshot::channel();
+        world.store.faults.lock().trap = Some(("segments", trap));
+        clients.send(Signal::Logs, clients.records(5, 64, world.now())).await;
+        let sleeper = sprung.await.unwrap();
+        sleeper.pause();
+        clients.avoided.lock().insert(0);
+        sleep(seconds(1)).await;
+        let (trap, sprung) = oneshot::channel();
+        world.store.faults.lock().trap = Some(("manifest", trap));
+        world.add_machines(1);
+        let successor = sprung.await.unwrap();
+        // A map that knew of its manifest would refuse an older one.
+        world.store.faults.lock().unwritable = Some("map");
+        cluster.send_now(Signal::Logs, 1).await;
+        successor.kill();
+        sleep(seconds(1)).await;
+        world.store.faults.lock().unwritable = None;
+        // So that no map tells it of its successor.
+        world.store.faults.lock().cut_off.insert((0, true));
+        sleeper.resume();
+        sleep(seconds(5)).await;
+        sleeper.kill();
+        // It too would show the manifest to be out of date.
+        world.store.tamper(&layout::spare_manifest(DatabaseId { epoch: 0, range: 0 }), None);
+        let reader = world.boot(1);
+        sleep(seconds(20)).await;
+        clients.audit(&reader).await;
+        world.violations()
+    })
+}
+
+#[test]
+fn a_late_flush_overwrites_no_successors_manifest() {
+    (0..8).for_each(|seed| assert_eq!(violations_after_a_late_flush(seed), [""; 0], "seed {seed}"));
+}
+
+#[test]
+fn without_the_manifests_token_it_loses_acknowledged_records() {
+    REMOVED.set(Some(Safeguard::ManifestToken));
+    for seed in 0..8 {
+        let violations = violations_after_a_late_flush(seed);
+        let is_loss = |violation: &String| violation.contains("lacks the acknowledged");
+        assert!(violations.iter().any(is_loss), "seed {seed}: {violations:?}");
+    }
+}

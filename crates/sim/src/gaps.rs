@@ -1,0 +1,500 @@
+//! Gaps in a log: only a lost slot makes one, every lost slot does, and each has a way out.
+
+use bytes::Bytes;
+use object_store::path::Path;
+use tokio::time::sleep;
+use treering_bucket::Bucket;
+use treering_context::Config;
+use treering_core::{DatabaseId, Error, KeySet, Signal, TimeRange, Timestamp};
+use treering_database::manifest::{Gap, Manifest, Stored};
+use treering_log::{Scanner, Slot};
+use treering_map::{Scaling, layout, message::Target};
+
+use super::{
+    chaos::hurried,
+    clients::selection,
+    cluster::{Cluster, DAY, seconds},
+    damage::count,
+    simulate,
+    store::Client,
+};
+
+const FIRST: DatabaseId = DatabaseId { epoch: 0, range: 0 };
+const QUIET: DatabaseId = DatabaseId { epoch: 1, range: 1 };
+
+impl Cluster {
+    fn bucket(&self) -> Bucket {
+        Bucket::data(Client::new(&self.world, None, false))
+    }
+
+    pub(super) async fn manifest(&self, id: DatabaseId) -> Manifest {
+        Manifest::clone(&Stored::load(&self.bucket(), id, 1).await.unwrap().manifest)
+    }
+
+    /// One node with two databases.
+    async fn with_a_quiet_database(seed: u64) -> Self {
+        let cluster = Self::start(seed, 1, hurried(DAY)).await;
+        cluster.node(0).scale(Scaling::Fixed(2)).await.unwrap();
+        sleep(seconds(60)).await;
+        cluster
+    }
+
+    /// Each answer must be whole, or an error.
+    async fn query_each_signal(&self) {
+        for signal in Signal::ALL {
+            let all = selection(signal, KeySet::all(), TimeRange::ALL);
+            let _ = self.clients.query_any_node(all).await;
+        }
+        self.assert_only_queries_failed();
+    }
+
+    async fn keep_the_other_busy(&self, requests: usize) {
+        for _ in 0..requests {
+            self.clients.send(Signal::Logs, self.clients.records(1, 1, self.world.now())).await;
+        }
+    }
+}
+
+#[test]
+fn slots_that_are_trimmed_between_a_listing_and_its_reads_are_not_lost() {
+    simulate(async {
+        let cluster = Cluster::with_a_quiet_database(50).await;
+        cluster.keep_the_other_busy(10).await;
+        let log = cluster.manifest(QUIET).await.logs[0];
+        let owner = Target { database: QUIET, token: log.token };
+        let mut scanner = Scanner::new(cluster.bucket(), log.source, owner, 0);
+        let listed = cluster.world.store.find("/log/");
+        cluster.world.store.faults.lock().slot_transfer = seconds(3600);
+        let trim = async {
+            cluster.keep_the_other_busy(100).await;
+            assert!(listed.iter().all(|(path, _)| cluster.objects_with(path.as_ref()) == 0));
+            cluster.world.store.faults.lock().slot_transfer = seconds(0);
+        };
+        let (slots, ()) = futures::join!(scanner.read_on(), trim);
+        assert_eq!(Vec::from_iter(slots.unwrap().iter().map(Slot::path)), Vec::<Path>::new());
+    });
+}
+
+#[test]
+fn a_gap_that_was_recorded_for_a_trimmed_slot_closes_by_itself() {
+    simulate(async {
+        let cluster = Cluster::with_a_quiet_database(51).await;
+        cluster.keep_the_other_busy(100).await;
+        cluster.kill(0).await;
+        let mut manifest = cluster.manifest(QUIET).await;
+        let log = manifest.logs[0];
+        let path = Slot::at(log.source, Target { database: QUIET, token: log.token }, 3).path();
+        assert_eq!(cluster.objects_with(path.as_ref()), 0);
+        let gap = Gap {
+            object: path.to_string(),
+            cause: format!("object {path} is missing"),
+            slots: vec![(log, 3), (log, 4)],
+            time: TimeRange::ALL,
+            bytes: 100,
+            files: Default::default(),
+        };
+        manifest.tables.iter_mut().for_each(|table| table.gaps.push(gap.clone()));
+        cluster.world.store.tamper(&layout::manifest(QUIET), Some(manifest.encode()));
+        cluster.world.boot(0);
+        sleep(seconds(60)).await;
+        assert_eq!((cluster.audit(0).await, cluster.problems().await), (100, String::new()));
+    });
+}
+
+#[test]
+fn the_loss_of_an_idle_logs_last_slots_is_noticed() {
+    for lost in [1, 2, 9, 12] {
+        simulate(async {
+            let cluster = Cluster::start(52, 1, Config::new("")).await;
+            cluster.send_now(Signal::Logs, 12).await;
+            sleep(seconds(2)).await;
+            cluster.kill(0).await;
+            let slots = cluster.world.store.find("/log/").split_off(12 - lost);
+            slots.iter().for_each(|(path, _)| cluster.world.store.tamper(path, None));
+            assert!(cluster.problems().await.contains(slots[0].0.as_ref()));
+            cluster.world.boot(0);
+            sleep(seconds(600)).await;
+            cluster.assert_queries_name(&slots[0].0).await;
+            cluster.assert_new_records_work().await;
+            cluster.put_back(slots);
+            sleep(seconds(180)).await;
+            assert_eq!(cluster.clients.audit(&cluster.world.hosts()[0]).await, 75);
+            cluster.assert_only_queries_failed();
+        });
+    }
+}
+
+#[test]
+fn so_is_the_loss_of_a_busy_logs_last_three_seconds() {
+    for seed in 0..10 {
+        simulate(async {
+            let cluster = Cluster::start(seed, 1, Config::new("")).await;
+            cluster.under_load(seconds(1) / 10, 5, sleep(seconds(14 + seed))).await;
+            cluster.kill(0).await;
+            let slots = cluster.world.store.find("/log/");
+            slots
+                .iter()
+                .rev()
+                .take(11)
+                .for_each(|(path, _)| cluster.world.store.tamper(path, None));
+            assert!(cluster.problems().await.contains("is missing"), "seed {seed}");
+        });
+    }
+}
+
+/// The bucket is then as if the writer had died just before it stored that slot.
+#[test]
+#[should_panic = "lacks the acknowledged"]
+fn known_issue_the_loss_of_a_slot_just_before_its_writers_death_is_noticed() {
+    simulate(async {
+        let cluster = Cluster::start(52, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 12).await;
+        cluster.kill(0).await;
+        cluster.world.store.tamper(&cluster.world.store.find("/log/").remove(11).0, None);
+        cluster.world.boot(0);
+        sleep(seconds(15)).await;
+        let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
+        let _ = cluster.clients.query_any_node(all).await;
+        cluster.assert_only_queries_failed();
+    });
+}
+
+/// Its last slots were stored after its end was noted, and perhaps after a flush.
+async fn lose_a_busy_log(seed: u64, config: Config) -> (Cluster, Vec<(Path, Bytes)>) {
+    let cluster = Cluster::start(seed, 1, config).await;
+    cluster.under_load(seconds(1) / 10, 5, sleep(seconds(14 + seed))).await;
+    cluster.kill(0).await;
+    let slots = cluster.take_away("writer/");
+    assert!(cluster.problems().await.contains("is missing"));
+    cluster.world.boot(0);
+    sleep(seconds(200)).await;
+    (cluster, slots)
+}
+
+#[test]
+fn a_busy_log_that_is_lost_whole_hides_nothing_and_can_be_restored() {
+    for (seed, config) in (0..8).zip([Config::new(""), hurried(DAY)].into_iter().cycle()) {
+        simulate(async {
+            let (cluster, slots) = lose_a_busy_log(seed, config).await;
+            for (signal, ago) in
+                Signal::ALL.into_iter().flat_map(|own| (195..215).map(move |ago| (own, ago)))
+            {
+                let since = cluster.world.now().plus_nanos(-ago * 1_000_000_000);
+                let recent =
+                    selection(signal, KeySet::all(), TimeRange::new(since, Timestamp::MAX));
+                let _ = cluster.clients.query_any_node(recent).await;
+            }
+            cluster.put_back(slots);
+            sleep(seconds(200)).await;
+            cluster.clients.audit(&cluster.world.hosts()[0]).await;
+            cluster.assert_only_queries_failed();
+            assert_eq!(cluster.problems().await, "");
+        });
+    }
+}
+
+#[test]
+fn a_busy_log_may_be_copied_back_slot_by_slot() {
+    for seed in 0..4 {
+        simulate(async {
+            let (cluster, slots) = lose_a_busy_log(seed, Config::new("")).await;
+            for slot in slots {
+                cluster.put_back(vec![slot]);
+                sleep(seconds(30)).await;
+            }
+            sleep(seconds(135)).await;
+            cluster.clients.audit(&cluster.world.hosts()[0]).await;
+            assert_eq!(cluster.world.violations(), Vec::<String>::new());
+        });
+    }
+}
+
+/// Puts back the slots up to the last that `ends/` knows of, and returns the others.
+async fn restore_in_part(seed: u64) -> (Cluster, Vec<(Path, Bytes)>) {
+    let (cluster, mut slots) = lose_a_busy_log(seed, Config::new("")).await;
+    let rest = slots.split_off(slots.len() - 2);
+    cluster.put_back(slots);
+    (cluster, rest)
+}
+
+#[test]
+fn a_copy_that_pauses_among_the_last_slots_loses_nothing() {
+    for (seed, pause) in [(0, 200), (1, 600), (2, 3000), (3, 200)] {
+        simulate(async {
+            let (cluster, rest) = restore_in_part(seed).await;
+            for slot in rest {
+                sleep(seconds(pause)).await;
+                (seed == 3).then(|| cluster.world.boot(0));
+                cluster.put_back(vec![slot]);
+            }
+            sleep(seconds(160)).await;
+            let records = cluster.clients.audit(&cluster.world.hosts()[0]).await;
+            assert_eq!(cluster.problems().await, "");
+            sleep(seconds(4500)).await;
+            assert_eq!(cluster.manifest(FIRST).await.needed_logs().count(), 1);
+            assert_eq!(cluster.audit(0).await, records);
+        });
+    }
+}
+
+/// The bucket is then as if the log had ended there, and all of it were back.
+#[test]
+#[should_panic = "lacks the acknowledged"]
+fn known_issue_no_answer_is_short_during_a_pause_among_the_last_slots() {
+    simulate(async {
+        let (cluster, _) = restore_in_part(0).await;
+        sleep(seconds(160)).await;
+        cluster.query_each_signal().await;
+    });
+}
+
+#[test]
+fn a_refused_accept_loss_closes_no_gap_while_its_log_is_coming_back() {
+    simulate(async {
+        let (cluster, rest) = restore_in_part(0).await;
+        for gap in cluster.manifest(FIRST).await.gaps() {
+            assert!(cluster.node(0).accept_loss(&gap.object).await.is_err());
+        }
+        sleep(seconds(20)).await;
+        cluster.query_each_signal().await;
+        cluster.put_back(rest);
+        sleep(seconds(160)).await;
+        cluster.clients.audit(&cluster.world.hosts()[0]).await;
+        cluster.assert_only_queries_failed();
+    });
+}
+
+#[test]
+fn a_slot_that_comes_back_just_after_a_look_is_noticed_within_160_s() {
+    for signal in Signal::ALL {
+        simulate(async {
+            let cluster = Cluster::start(58, 1, Config::new("")).await;
+            cluster.send_now(signal, 4).await;
+            let slot = cluster.world.store.find("/log/").remove(1);
+            cluster.restart_with(&slot.0, None).await;
+            sleep(seconds(600)).await;
+            let looks = cluster.node(0).counters().databases_failed;
+            while cluster.node(0).counters().databases_failed == looks {
+                sleep(seconds(1) / 100).await;
+            }
+            cluster.put_back(vec![slot]);
+            sleep(seconds(159)).await;
+            assert_eq!(count(&cluster, signal).await, 20);
+        });
+    }
+}
+
+#[test]
+fn a_whole_log_is_given_up_in_a_few_commands() {
+    simulate(async {
+        let (cluster, _) = lose_a_busy_log(30, Config::new("")).await;
+        let (id, mut commands) = (DatabaseId { epoch: 0, range: 0 }, 0);
+        assert!(cluster.manifest(id).await.gaps().all(|gap| gap.bytes <= 1 << 26));
+        while let Some(gap) = cluster.manifest(id).await.gaps().next() {
+            cluster.node(0).accept_loss(&gap.object).await.unwrap();
+            sleep(seconds(10)).await;
+            commands += 1;
+        }
+        assert!((1..=3).contains(&commands), "{commands}");
+        assert_eq!(cluster.problems().await, "");
+    });
+}
+
+#[test]
+fn a_slot_that_no_footer_describes_hides_no_later_times() {
+    simulate(async {
+        let cluster = Cluster::start(54, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 4).await;
+        cluster.kill(0).await;
+        cluster.take_away("ends/");
+        let (path, sound) = cluster.world.store.find("/log/").pop().unwrap();
+        cluster.restart_with(&path, Some(sound.slice(1..sound.len() - 5))).await;
+        let horizon = cluster.world.store.map().unwrap().horizon;
+        for signal in Signal::ALL {
+            cluster.clients.send(signal, cluster.clients.records(5, 64, horizon)).await;
+            let later = selection(signal, KeySet::all(), TimeRange::new(horizon, Timestamp::MAX));
+            assert_eq!(cluster.clients.query_any_node(later).await, Ok(5));
+        }
+        cluster.assert_queries_name(&path).await;
+    });
+}
+
+#[test]
+fn a_last_slot_that_is_cut_short_hides_only_the_records_that_were_cut() {
+    for (cuts_records, slots) in [(false, 4), (true, 4), (false, 300), (true, 300)] {
+        simulate(async {
+            let cluster = Cluster::start(54, 1, Config::new("")).await;
+            cluster.send_now(Signal::Traces, 1).await;
+            cluster.send_now(Signal::Logs, slots).await;
+            cluster.kill(0).await;
+            cluster.take_away("ends/");
+            let (path, sound) = cluster.world.store.find("/log/").pop().unwrap();
+            let footer = sound.windows(6).rposition(|bytes| bytes == b"TRSLOT").unwrap();
+            let kept = if cuts_records { footer - 1 } else { sound.len() - 5 };
+            cluster.world.store.tamper(&path, Some(sound.slice(..kept)));
+            assert_eq!(cluster.problems().await.contains(path.as_ref()), cuts_records);
+            cluster.world.boot(0);
+            sleep(seconds(20)).await;
+            assert_eq!(count(&cluster, Signal::Traces).await, 5);
+            cluster.assert_new_records_work().await;
+            if cuts_records {
+                cluster.assert_queries_name(&path).await;
+                cluster.put_back(vec![(path, sound)]);
+                sleep(seconds(160)).await;
+            }
+            assert_eq!(cluster.clients.audit(&cluster.world.hosts()[0]).await, slots * 5 + 20);
+            cluster.assert_only_queries_failed();
+        });
+    }
+}
+
+#[test]
+fn a_lost_last_slot_costs_a_planned_handoff_nothing() {
+    for knows_its_end in [true, false] {
+        simulate(async {
+            let cluster = Cluster::start(55, 2, Config::new("")).await;
+            let (world, node) = (&cluster.world, cluster.node(1));
+            cluster.send_now(Signal::Metrics, 12).await;
+            sleep(seconds(3)).await;
+            (!knows_its_end).then(|| cluster.take_away("ends/"));
+            let (last, _) = world.store.find(&format!("writer/{}", node.id())).pop().unwrap();
+            world.store.tamper(&last, None);
+            world.hosts()[1].run(async move { node.shutdown().await }).await;
+            assert_eq!(cluster.audit(0).await, 60);
+        });
+    }
+}
+
+#[test]
+fn the_loss_of_a_slot_that_is_back_is_not_accepted() {
+    for signal in Signal::ALL {
+        simulate(async {
+            let cluster = Cluster::start(56, 1, Config::new("")).await;
+            cluster.send_now(signal, 4).await;
+            let (path, sound) = cluster.world.store.find("/log/").remove(1);
+            cluster.restart_with(&path, None).await;
+            sleep(seconds(400)).await;
+            cluster.world.store.tamper(&path, Some(sound));
+            assert!(!cluster.problems().await.contains("accept-loss"));
+            let refusal = cluster.node(0).accept_loss(path.as_ref()).await;
+            assert!(matches!(refusal, Err(Error::Invalid(_))), "{refusal:?}");
+            assert_eq!((cluster.audit(0).await, cluster.problems().await), (20, String::new()));
+        });
+    }
+}
+
+#[test]
+fn a_second_lost_slot_is_named_and_given_up_without_the_first() {
+    simulate(async {
+        let cluster = Cluster::start(57, 1, Config::new("")).await;
+        cluster.send_now(Signal::Metrics, 8).await;
+        let slots = cluster.world.store.find("/log/");
+        let (first, second) = (slots[2].clone(), &slots[5].0);
+        cluster.world.store.tamper(second, None);
+        cluster.restart_with(&first.0, None).await;
+        assert!(cluster.problems().await.contains(second.as_ref()));
+        cluster.put_back(vec![first.clone()]);
+        assert!(!cluster.problems().await.contains(first.0.as_ref()));
+        sleep(seconds(60)).await;
+        cluster.assert_queries_of(Signal::Metrics, second).await;
+        let refusal = cluster.node(0).accept_loss(first.0.as_ref()).await.unwrap_err();
+        assert!(refusal.to_string().contains(second.as_ref()), "{refusal}");
+        cluster.node(0).accept_loss(second.as_ref()).await.unwrap();
+        assert_eq!(
+            (count(&cluster, Signal::Metrics).await, cluster.problems().await),
+            (25, String::new())
+        );
+    });
+}
+
+#[test]
+fn failed_takeovers_leave_nothing_behind() {
+    simulate(async {
+        let cluster = Cluster::start(24, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 2).await;
+        let slot = cluster.world.store.find("/log/").remove(0);
+        cluster.survives(Signal::Logs, slot, Some(vec![7; 99].into()), 10).await;
+        let id = DatabaseId { epoch: 0, range: 0 };
+        assert_eq!(cluster.manifest(id).await.needed_logs().count(), 1);
+
+        cluster.kill(0).await;
+        let copies = cluster.take_away("0-0/manifest");
+        cluster.world.boot(0);
+        sleep(seconds(600)).await;
+        assert!(cluster.node(0).counters().databases_failed > 20);
+        cluster.put_back(copies);
+        sleep(seconds(600)).await;
+        assert_eq!(cluster.manifest(id).await.needed_logs().count(), 1);
+        let logs = cluster.bucket().subfolders(&layout::writers()).await.unwrap();
+        assert!(logs.len() <= 5 && cluster.objects_with("ends/") <= 1, "{logs:?}");
+    });
+}
+
+#[test]
+fn a_gaps_samples_are_kept_in_memory_only_while_they_leave_room_for_writes() {
+    for (withheld_bytes, is_kept) in [(3_000_000, true), (12_000_000, false)] {
+        simulate(async {
+            super::toy::WITHHELD_BYTES.set(withheld_bytes);
+            let config = Config { memory_bytes: 10_000_000, ..Config::new("") };
+            let cluster = Cluster::start(1, 1, config).await;
+            cluster.send_now(Signal::Metrics, 3).await;
+            let (slot, _) = cluster.world.store.find("/log/").remove(0);
+            cluster.restart_with(&slot, None).await;
+            let write = cluster.send_now(Signal::Metrics, 3);
+            tokio::time::timeout(seconds(30), write).await.expect("new samples are taken");
+            let held: u64 = cluster.node(0).counters().memory_bytes.iter().sum();
+            assert_eq!(held >= withheld_bytes as u64, is_kept, "{held}");
+        });
+    }
+}
+
+#[test]
+fn databases_that_open_together_load_no_more_gaps_than_fill_their_memory() {
+    simulate(async {
+        super::toy::WITHHELD_BYTES.set(1_000_000);
+        super::toy::RECORD_BYTES.set(0);
+        let config = Config { memory_bytes: 1_000_000, ..Config::new("") };
+        let cluster = Cluster::start(1, 1, config).await;
+        cluster.node(0).scale(Scaling::Fixed(4)).await.unwrap();
+        sleep(seconds(300)).await;
+        let mut first = None;
+        for _ in 0..30 {
+            let records = cluster.clients.records(2000, 1024, cluster.world.now());
+            cluster.clients.send(Signal::Metrics, records).await;
+            first = first.or_else(|| cluster.world.store.find("/log/").pop());
+        }
+        cluster.kill(0).await;
+        cluster.world.store.tamper(&first.unwrap().0, None);
+        cluster.world.boot(0);
+        let mut most = 0;
+        for _ in 0..4000 {
+            sleep(seconds(1) / 200).await;
+            most = most.max(cluster.total(|own| own.memory_bytes.iter().sum()));
+        }
+        let mut gaps = 0;
+        for range in 0..4 {
+            gaps += cluster.manifest(DatabaseId { epoch: 1, range }).await.gaps().count();
+        }
+        assert_eq!((gaps, most / 1_000_000), (4, 1));
+    });
+}
+
+#[test]
+fn an_opening_loads_no_further_gap_once_memory_is_tight() {
+    for (withheld_bytes, loaded) in [(1_000_000, 3), (12_000_000, 1)] {
+        simulate(async {
+            super::toy::WITHHELD_BYTES.set(withheld_bytes);
+            super::toy::MOST_WITHHELD_BYTES.set(0);
+            let config = Config { memory_bytes: 10_000_000, ..Config::new("") };
+            let cluster = Cluster::start(1, 1, config).await;
+            for _ in 0..3 {
+                let before = cluster.world.store.find("/log/");
+                cluster.send_now(Signal::Metrics, 3).await;
+                let mut slots = cluster.world.store.find("/log/").into_iter();
+                let (slot, _) = slots.find(|own| !before.contains(own)).unwrap();
+                cluster.restart_with(&slot, None).await;
+            }
+            assert_eq!(super::toy::MOST_WITHHELD_BYTES.get(), loaded * withheld_bytes);
+        });
+    }
+}

@@ -1,0 +1,137 @@
+//! A deterministic simulation of the real cluster code, with a toy engine.
+//!
+//! `TREERING_SEEDS=500` sets how many seeds run, and `TREERING_FIRST_SEED` the first. To replay
+//! one with its log: `TREERING_SEEDS=1 TREERING_FIRST_SEED=7 RUST_LOG=info cargo test -p
+//! treering-sim the_promises -- --nocapture`.
+
+#![cfg(test)]
+
+mod audits;
+mod balance;
+mod bases;
+mod changes;
+mod chaos;
+mod clients;
+mod cluster;
+mod copies;
+mod damage;
+mod drops;
+mod failover;
+mod fencing;
+mod freshness;
+mod gaps;
+mod holds;
+mod housekeeping;
+mod lifecycle;
+mod links;
+mod listings;
+mod log;
+mod lost_manifests;
+mod memory;
+mod mistakes;
+mod openings;
+mod overload;
+mod recovery;
+mod retention;
+mod scale;
+mod settings;
+mod spares;
+mod store;
+mod toy;
+mod turns;
+mod vandal;
+mod wakes;
+mod world;
+
+use std::{
+    fmt,
+    ops::Range,
+    sync::atomic::{AtomicU64, Ordering},
+};
+
+use parking_lot::Mutex;
+use tokio::{runtime, time::Instant};
+use tracing_subscriber::{
+    EnvFilter,
+    fmt::{format::Writer, time::FormatTime},
+};
+use treering_map::safeguard::{REMOVED, Safeguard};
+
+struct SimulatedTime(Instant);
+
+impl FormatTime for SimulatedTime {
+    fn format_time(&self, out: &mut Writer<'_>) -> fmt::Result {
+        write!(out, "{:8.3}", self.0.elapsed().as_secs_f64())
+    }
+}
+
+fn simulate<T>(scenario: impl Future<Output = T>) -> T {
+    let mut builder = runtime::Builder::new_current_thread();
+    builder.enable_time().start_paused(true);
+    builder.build().expect("a runtime starts").block_on(async {
+        let log = tracing_subscriber::fmt().with_timer(SimulatedTime(Instant::now()));
+        let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("off"));
+        let log = log.with_env_filter(filter).with_ansi(false).with_test_writer().finish();
+        let _logging = tracing::subscriber::set_default(log);
+        let outcome = scenario.await;
+        assert_eq!(world::PANICS.take(), 0, "a node's task panicked");
+        outcome
+    })
+}
+
+fn number_from(variable: &str, default: u64) -> u64 {
+    std::env::var(variable).map_or(default, |text| text.parse().expect("a number"))
+}
+
+/// Runs seeds on every core until one breaks a promise, and returns the lowest that did.
+fn first_failure(seeds: Range<u64>, removed: Option<Safeguard>) -> Option<(u64, String)> {
+    let (next, failures) = (AtomicU64::new(seeds.start), Mutex::new(Vec::new()));
+    let work = || {
+        REMOVED.set(removed);
+        while failures.lock().is_empty() {
+            let seed = next.fetch_add(1, Ordering::Relaxed);
+            if seed >= seeds.end {
+                break;
+            }
+            let run = std::panic::catch_unwind(|| simulate(chaos::run(seed)).violations);
+            let violations = run.unwrap_or_else(|_| vec!["a panic".into()]);
+            // A removal counts as caught only once a client has had a wrong answer.
+            let counts = |violation: &String| removed.is_none() || violation.contains("an answer");
+            failures.lock().extend(violations.into_iter().find(counts).map(|first| (seed, first)));
+        }
+    };
+    let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
+    let threads = number_from("TREERING_THREADS", cores.min(8));
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    failures.into_inner().into_iter().min()
+}
+
+#[test]
+fn the_promises_hold_under_random_faults() {
+    let first = number_from("TREERING_FIRST_SEED", 0);
+    assert_eq!(first_failure(first..first + number_from("TREERING_SEEDS", 100), None), None);
+}
+
+#[test]
+fn a_read_begun_after_a_cut_does_not_fail_with_a_get_begun_in_it() {
+    for seed in [307_253, 310_014] {
+        assert_eq!(first_failure(seed..seed + 1, None), None);
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let [first, second] = [(); 2].map(|()| simulate(chaos::run(4)));
+    assert!(first.checked_reads > 100 && first.counters.iter().any(|node| node.compactions > 0));
+    assert_eq!((first.traffic, first.counters), (second.traffic, second.counters));
+}
+
+#[test]
+fn removing_any_safeguard_breaks_a_promise() {
+    use Safeguard::*;
+    for safeguard in [Seal, Horizon, Deduplication, StoredPrefix] {
+        let caught = first_failure(0..2000, Some(safeguard));
+        let (seed, violation) = caught.unwrap_or_else(|| panic!("{safeguard:?} is not missed"));
+        println!("without {safeguard:?}, seed {seed} fails {violation}");
+    }
+}

@@ -1,0 +1,332 @@
+//! What the shared log costs in requests and bytes, what it leaves behind, and who waits for it.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use tokio::time::sleep;
+use treering_context::Config;
+use treering_core::{KeySet, Signal, TimeRange, Timestamp};
+use treering_database::init;
+use treering_log::is_seal;
+use treering_map::Scaling;
+
+use super::{
+    chaos::hurried,
+    clients::selection,
+    cluster::{Cluster, DAY, SEEDS, seconds, worst_of},
+    simulate,
+    store::Client,
+    toy,
+    world::World,
+};
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+impl Cluster {
+    /// The PUTs and LISTs a second for each node, and the 99th percentile of acknowledgment.
+    async fn cost_of(&self, records: u64, action: impl Future) -> (f64, Duration) {
+        let requests = || {
+            let traffic = self.world.store.traffic.lock();
+            (traffic.puts + traffic.lists, self.world.elapsed())
+        };
+        let (before, began) = requests();
+        let waits = self.under_load(97 * MILLISECOND, records, action).await;
+        let (after, ended) = requests();
+        let each = (after - before) as f64 / self.world.hosts().len() as f64;
+        (each / (ended - began).as_secs_f64(), waits[waits.len() * 99 / 100])
+    }
+
+    fn data_slots(&self) -> usize {
+        let objects = self.world.store.objects.lock();
+        objects
+            .values()
+            .filter(|(_, meta)| meta.location.as_ref().contains("/log/") && !is_seal(meta))
+            .count()
+    }
+}
+
+#[test]
+fn requests_that_time_out_and_come_again_are_not_logged_again() {
+    let logged = |put_millis: u64| {
+        simulate(async {
+            let cluster = Cluster::usual(1, 3).await;
+            let (clients, faults) = (&cluster.clients, &cluster.world.store.faults);
+            faults.lock().slow.extend((0..3).map(|at| (at, (put_millis..put_millis + 1, false))));
+            let send = async |number: usize| {
+                let signal = [Signal::Logs, Signal::Traces][number % 2];
+                let records = clients.records(600, 1024, cluster.world.now());
+                clients.expect(signal, &records);
+                // Each attempt has other company, at another node.
+                while clients.try_send(&cluster.world.any_host(), signal, &records).await.is_err() {
+                }
+            };
+            let heal = async {
+                sleep(seconds(40)).await;
+                faults.lock().slow.clear();
+            };
+            join(join_all((0..30).map(send)), heal).await;
+            assert_eq!(cluster.audit(0).await, 30 * 600);
+            cluster.total(|counters| counters.log_bytes)
+        })
+    };
+    let (once, retried) = (logged(0), logged(6000));
+    assert!(retried < once * 5 / 2, "{retried} bytes for {once}");
+}
+
+#[test]
+fn but_those_whose_loss_was_accepted_are() {
+    simulate(async {
+        let cluster = Cluster::start(1, 1, Config { flush_bytes: 2000, ..Config::new("") }).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        let records = clients.records(200, 64, world.now());
+        clients.send(Signal::Logs, records.clone()).await;
+        sleep(seconds(3)).await;
+        let (path, _) = world.store.find("segments").remove(0);
+        world.store.tamper(&path, None);
+        cluster.node(0).accept_loss(path.as_ref()).await.unwrap();
+        clients.send(Signal::Logs, records).await;
+        assert_eq!(cluster.audit(0).await, 200);
+    });
+}
+
+#[test]
+fn a_writer_of_16_ranges_makes_under_8_puts_a_second_even_in_a_cutover() {
+    simulate(async {
+        let config = Config { ranges_per_writer: Some(16), ..Config::new("") };
+        let cluster = Cluster::start(1, 3, config).await;
+        let usual = cluster.cost_of(100, sleep(seconds(400))).await;
+        let cutover = async {
+            cluster.node(0).scale(Scaling::Fixed(48)).await.unwrap();
+            sleep(seconds(900)).await;
+        };
+        let cutover = cluster.cost_of(100, cutover).await;
+        println!(
+            "48 ranges on 3 writers, PUTs each and p99: {usual:.2?}, and {cutover:.2?} in a cutover"
+        );
+        assert!(cluster.world.store.map().unwrap().placement(0, 0).holding.owner().is_none());
+        assert!(usual.0.max(cutover.0) < 6.0 && usual.1.max(cutover.1) < 500 * MILLISECOND);
+        cluster.audit(0).await;
+    });
+}
+
+#[test]
+fn late_data_in_ten_epochs_of_48_ranges_takes_under_8_puts_a_second_a_writer() {
+    simulate(async {
+        let world = World::new(2, Config::new(""), 20..200);
+        let day = |ago: i64| world.now().plus_nanos(-ago * DAY.as_nanos() as i64);
+        let history = Vec::from_iter((0..=10).rev().map(|ago| (day(ago), 48)));
+        init(Client::new(&world, None, false), &history, [0; 32]).await.unwrap();
+        world.add_machines(3);
+        sleep(seconds(15)).await;
+        let cluster =
+            Cluster { clients: super::clients::Clients::new(&world), world: world.clone() };
+        let trickle = async |length| {
+            let until = world.elapsed() + length;
+            while world.elapsed() < until {
+                let (clients, time) = (cluster.clients.clone(), day(world.pick(1..11) as i64));
+                let records = clients.records(10, 1024, time);
+                tokio::spawn(async move { clients.send(clients.any_signal(), records).await });
+                sleep(33 * MILLISECOND).await;
+            }
+        };
+        let waking = cluster.cost_of(10, trickle(seconds(300))).await;
+        let (puts, p99) = cluster.cost_of(10, trickle(seconds(400))).await;
+        println!(
+            "late data in 480 databases on 3 writers: {puts:.2} PUTs each, p99 {p99:?}; at first {waking:.2?}"
+        );
+        assert!(cluster.total(|counters| counters.databases_owned) > 480);
+        assert!(puts < 8.0 && waking.0 < 8.0 && p99 < 500 * MILLISECOND);
+    });
+}
+
+#[test]
+fn the_tick_shortens_while_writes_are_late_and_only_so_far_and_so_long() {
+    simulate(async {
+        let cluster = Cluster::usual(5, 6).await;
+        let measure = async |extra_millis| {
+            let slow = (0..6).map(|machine| (machine, (extra_millis..extra_millis + 1, false)));
+            cluster.world.store.faults.lock().slow = slow.collect();
+            let load = |length| cluster.under_load(3 * MILLISECOND, 24, sleep(seconds(length)));
+            load(15).await;
+            let before = cluster.total(|counters| counters.log_slots);
+            let waits = load(20).await;
+            let slots = cluster.total(|counters| counters.log_slots) - before;
+            (slots as f64 / 6.0 / 20.0, waits[waits.len() * 99 / 100])
+        };
+        let (slow, usual) = (measure(80).await, measure(0).await);
+        println!("slots a second and p99: {slow:.2?} with PUTs 80 ms slower, then {usual:.2?}");
+        assert!(slow.0 < 6.0 && usual.0 < 4.2 && slow.1.max(usual.1) < 490 * MILLISECOND);
+    });
+}
+
+#[test]
+fn no_write_waits_over_500_ms_while_databases_are_handed_to_new_writers() {
+    let scenario = async |seed| {
+        let cluster = Cluster::usual(seed, 2).await;
+        let join = async {
+            sleep(seconds(5)).await;
+            cluster.clients.avoided.lock().extend(2..8);
+            cluster.world.add_machines(6);
+            sleep(seconds(20)).await;
+        };
+        let wait = cluster.longest_wait(join).await;
+        assert!(cluster.total(|counters| counters.handoffs) >= 6);
+        assert!(cluster.world.store.objects.lock().values().all(|(_, meta)| !is_seal(meta)));
+        cluster.audit(0).await;
+        wait
+    };
+    assert!(worst_of("2 writers become 8", scenario) < 500 * MILLISECOND);
+}
+
+#[test]
+fn slots_go_once_every_database_has_flushed_them_whoever_wrote_them() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let config = Config { ranges_per_writer: Some(4), ..hurried(DAY) };
+            let cluster = Cluster::start(seed, 4, config).await;
+            let hosts = cluster.world.hosts();
+            cluster.clients.avoided.lock().extend([2, 3]);
+            let crash_and_leave = async {
+                sleep(seconds(5)).await;
+                hosts[3].kill();
+                sleep(seconds(10)).await;
+                cluster.world.add_machines(1);
+                let node = cluster.node(2);
+                hosts[2].run(async move { node.shutdown().await }).await;
+                hosts[2].kill();
+            };
+            cluster.longest_wait(crash_and_leave).await;
+            sleep(seconds(40)).await;
+            // A live log keeps the slot that says that those before it are not needed.
+            assert!(cluster.data_slots() <= 3 * 2, "seed {seed}: {}", cluster.data_slots());
+            cluster.audit(0).await;
+        });
+    }
+}
+
+/// The bytes uploaded a second while `fault` is on, as a multiple of the usual, and the waits then.
+async fn uploads_under(seed: u64, fault: impl Fn(&World, bool)) -> (f64, Vec<Duration>) {
+    let config = Config { ranges_per_writer: Some(4), flush_bytes: 1 << 20, ..Config::new("") };
+    let cluster = Cluster::start(seed, 4, config).await;
+    let (world, mut marks) = (&cluster.world, Vec::new());
+    let story = async {
+        for is_faulty in [false, false, true] {
+            fault(world, is_faulty);
+            cluster.clients.history.lock().waits.clear();
+            sleep(seconds(40)).await;
+            marks.push(world.store.traffic.lock().uploaded_bytes as f64);
+        }
+        fault(world, false);
+    };
+    let waits = cluster.under_load(250 * MILLISECOND, 2000, story).await;
+    let after = cluster.longest_wait(sleep(seconds(5)));
+    sleep(seconds(5)).await;
+    let after = after.await;
+    assert!(after < seconds(1), "a write waits {after:?} soon after the fault");
+    assert_eq!(world.violations(), Vec::<String>::new());
+    ((marks[2] - marks[1]) / (marks[1] - marks[0]), waits)
+}
+
+#[test]
+fn a_store_that_is_out_is_sent_under_twice_the_usual_bytes() {
+    let (ratio, _) = simulate(uploads_under(1, |world, is| world.store.faults.lock().is_down = is));
+    println!("in an outage, {ratio:.2} times the usual bytes are uploaded");
+    assert!(ratio < 2.0);
+}
+
+#[test]
+fn a_store_that_throttles_gets_fewer_slots_and_under_twice_the_usual_bytes() {
+    let throttle =
+        |world: &World, is: bool| world.store.faults.lock().puts_per_second = is.then_some(5.0);
+    let (ratio, waits) = simulate(uploads_under(1, throttle));
+    let p99 = waits[waits.len() * 99 / 100];
+    println!(
+        "at a third of the PUTs wanted, {ratio:.2} times the usual bytes, and a p99 of {p99:?}"
+    );
+    assert!(ratio < 2.0 && p99 < seconds(10));
+}
+
+#[test]
+fn a_query_waits_for_a_lost_writer_only_if_it_may_need_its_unflushed_records() {
+    let scenario = async |seed| {
+        let cluster =
+            Cluster::start(seed, 3, Config { flush_bytes: 2000, ..Config::new("") }).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        let [old, late] = [7200, 3600].map(|ago: i64| world.now().plus_nanos(-ago * 1_000_000_000));
+        clients.send(Signal::Logs, clients.records(1000, 64, old)).await;
+        sleep(seconds(5)).await;
+        clients.send(Signal::Logs, clients.records(20, 64, late)).await;
+        cluster.send_now(Signal::Logs, 4).await;
+
+        let victim = cluster.other_than_coordinator();
+        clients.avoided.lock().insert(victim.machine);
+        // So that no heir can open it.
+        world.store.faults.lock().is_read_only = true;
+        if seed % 2 == 0 {
+            victim.kill()
+        } else {
+            victim.pause()
+        }
+        let (began, until) = (world.elapsed(), |end| TimeRange::new(Timestamp::MIN, end));
+        let ask = |end| clients.query_any_node(selection(Signal::Logs, KeySet::all(), until(end)));
+        assert_eq!(ask(late).await, Ok(1000));
+        let wait = world.elapsed() - began;
+        let recover = async {
+            sleep(seconds(3)).await;
+            world.store.faults.lock().is_read_only = false;
+        };
+        assert_eq!(futures::join!(ask(late.plus_nanos(1)), recover).0, Ok(1020));
+        assert_eq!(world.violations(), Vec::<String>::new());
+        wait
+    };
+    assert!(worst_of("a query of old records, in a failover", scenario) < 1300 * MILLISECOND);
+}
+
+#[test]
+fn a_sealed_log_costs_its_writer_only_a_moment() {
+    simulate(async {
+        let cluster = Cluster::usual(3, 2).await;
+        let seal = async {
+            sleep(seconds(5)).await;
+            let (last, _) = cluster.world.store.find("/log/").pop().unwrap();
+            let folder = last.parts().take(3).collect();
+            let slot = treering_map::layout::parse_slot(&last).unwrap() + 4;
+            cluster
+                .world
+                .store
+                .tamper(&treering_map::layout::slot(&folder, slot), Some(vec![0; 12].into()));
+            sleep(seconds(15)).await;
+        };
+        assert!(cluster.longest_wait(seal).await < seconds(7));
+        assert_eq!(cluster.total(|counters| counters.databases_failed), 4);
+        cluster.audit(0).await;
+        let report = treering_database::fsck(
+            Client::new(&cluster.world, None, false),
+            &toy::engines(),
+            &[],
+            u64::MAX,
+        )
+        .await;
+        assert_eq!(report.unwrap().problems, Vec::<String>::new());
+    });
+}
+
+#[test]
+fn queries_that_wait_for_a_live_owner_ask_the_store_for_nothing() {
+    simulate(async {
+        let cluster = Cluster::start(4, 2, Config::new("")).await;
+        let (world, old) = (&cluster.world, cluster.world.now().plus_nanos(-3_600_000_000_000));
+        cluster.clients.send(Signal::Logs, cluster.clients.records(20, 64, old)).await;
+        toy::READ_SECONDS.set(2);
+        let lists = world.store.traffic.lock().lists;
+        let ask = async |number| {
+            sleep(MILLISECOND * 50 * number).await;
+            let until = TimeRange::inclusive(Timestamp::MIN, old);
+            cluster.clients.query_any_node(selection(Signal::Logs, KeySet::all(), until)).await
+        };
+        assert!(
+            futures::future::join_all((0..100).map(ask)).await.iter().all(|found| *found == Ok(20))
+        );
+        assert_eq!(world.store.traffic.lock().lists, lists);
+    });
+}

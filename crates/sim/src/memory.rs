@@ -1,0 +1,51 @@
+//! A writer whose memory for unflushed records fills.
+
+use futures::future::join_all;
+use tokio::time::sleep;
+use treering_context::Config;
+use treering_core::{Signal, Sink, Tenant};
+
+use super::{
+    cluster::{Cluster, seconds},
+    simulate,
+    toy::{self, ToyBatch},
+};
+
+/// As with each series' first sample after a flush. Some arrive during a flush.
+#[test]
+fn records_that_take_far_more_memory_than_log_do_not_wait_for_the_timed_flush() {
+    simulate(async {
+        toy::RECORD_BYTES.set(100_000);
+        let config = Config { memory_bytes: 10_000_000, ..Config::new("") };
+        let cluster = Cluster::start(3, 1, config).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        let sender = async |_| {
+            for _ in 0..30 {
+                let began = world.elapsed();
+                clients.send(Signal::Metrics, clients.records(10, 64, world.now())).await;
+                assert!(world.elapsed() - began < seconds(20), "{:?}", world.elapsed() - began);
+                sleep(world.millis(0..100)).await;
+            }
+        };
+        join_all((0..10).map(sender)).await;
+        assert_eq!(cluster.audit(0).await, 3000);
+    });
+}
+
+#[test]
+fn exemplars_share_the_room_that_is_kept_for_samples() {
+    simulate(async {
+        let config = Config { memory_bytes: 4_000_000, ..Config::new("") };
+        let cluster = Cluster::start(9, 1, config).await;
+        let (world, host) = (&cluster.world, cluster.world.any_host());
+        let send = async |tenant: Tenant| {
+            let records = cluster.clients.records(500, 64, world.now());
+            let (node, batch) = (host.node().unwrap(), ToyBatch::of(tenant, Signal::Logs, records));
+            host.run(async move { node.write(batch).await }).await.unwrap().is_ok()
+        };
+        let tenants = (0..400).map(|number| Tenant::from_stored(&format!("t{number}")));
+        let taken = join_all(tenants.chain([Tenant::default().annex("exemplars")]).map(send)).await;
+        assert!(taken[0] && !taken[399], "logs fill the writer");
+        assert!(taken[400]);
+    });
+}

@@ -1,0 +1,185 @@
+//! Writers that are short of cores, and senders that never give up.
+
+use std::{cell::Cell, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+use treering_context::Config;
+use treering_core::{Signal, Sink, Tenant};
+
+use super::{
+    cluster::{Cluster, seconds},
+    simulate,
+    toy::ToyBatch,
+    world::Host,
+};
+
+/// The writers share their cores among all requests in progress, each of which adds this to every wait.
+const DELAY_PER_REQUEST: Duration = Duration::from_millis(10);
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+
+/// As a request waits before it is decoded.
+async fn is_admitted(host: &Host, signal: Signal) -> bool {
+    let (node, tenant) = (host.node().unwrap(), Tenant::default());
+    let room = async {
+        while node.check_room(&tenant, signal).is_err() {
+            sleep(LOOK_EVERY).await;
+        }
+    };
+    timeout(seconds(4), room).await.is_ok()
+}
+
+impl Cluster {
+    /// Sends one request until it is acknowledged, and holds a copy of `in_progress` during each try.
+    async fn insist(&self, in_progress: &Arc<()>) {
+        let (signal, now) = (self.clients.any_signal(), self.world.now());
+        let records = self.clients.records(30, 1024, now);
+        self.clients.expect(signal, &records);
+        loop {
+            sleep(self.world.millis(30..130)).await;
+            let host = self.world.any_host();
+            if is_admitted(&host, signal).await {
+                let _counted = in_progress.clone();
+                if self.clients.try_send(&host, signal, &records).await.is_ok() {
+                    return;
+                }
+            }
+        }
+    }
+
+    async fn share_cores(&self, in_progress: &Arc<()>) {
+        loop {
+            let delay = DELAY_PER_REQUEST * (Arc::strong_count(in_progress) - 1) as u32;
+            self.world.hosts().iter().for_each(|host| *host.write_delay.lock() = delay);
+            sleep(LOOK_EVERY).await;
+        }
+    }
+}
+
+fn work_off_backlog(seed: u64, senders: usize, limit: Duration) {
+    simulate(async {
+        let (cluster, in_progress) = (Cluster::start(seed, 8, Config::new("")).await, Arc::new(()));
+        let sender = async || {
+            for _ in 0..4 {
+                cluster.insist(&in_progress).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            sent = timeout(limit, join_all((0..senders).map(|_| sender()))) => {
+                assert!(sent.is_ok(), "the overload feeds itself");
+            }
+            () = cluster.share_cores(&in_progress) => {}
+        }
+        cluster.world.hosts().iter().for_each(|host| *host.write_delay.lock() = Duration::ZERO);
+        assert_eq!(cluster.audit(0).await, senders * 4 * 30);
+    });
+}
+
+#[test]
+fn a_backlog_that_is_too_much_for_the_writers_cores_is_worked_off() {
+    (0..3).for_each(|seed| work_off_backlog(seed, 150, seconds(90)));
+}
+
+#[test]
+#[should_panic(expected = "the overload feeds itself")]
+fn known_issue_so_is_one_that_delays_the_writers_refusals_past_the_deadline() {
+    work_off_backlog(0, 1000, seconds(300));
+}
+
+#[test]
+fn requests_that_fail_for_another_cause_hold_up_no_others() {
+    simulate(async {
+        let cluster = Cluster::start(0, 3, Config::new("")).await;
+        let hosts = cluster.world.hosts();
+        let outage = async {
+            hosts[1..].iter().for_each(|host| host.pause());
+            sleep(seconds(15)).await;
+            hosts[1..].iter().for_each(|host| host.resume());
+        };
+        cluster.longest_wait(outage).await;
+        assert!(cluster.client_errors() > 0);
+        sleep(seconds(1)).await;
+        for signal in Signal::ALL.repeat(100) {
+            assert_eq!(cluster.node(0).check_room(&Tenant::default(), signal), Ok(()));
+        }
+    });
+}
+
+/// How long 200 requests take, `after` the end of a want of cores that `lasts` so long.
+fn time_after_a_want_of_cores(lasts: Duration, after: Duration, is_idle: bool) -> Duration {
+    simulate(async {
+        let cluster = Cluster::start(0, 3, Config::new("")).await;
+        let (hosts, in_progress) = (cluster.world.hosts(), Arc::new(()));
+        let delay = |by| hosts.iter().for_each(|host| *host.write_delay.lock() = by);
+        let send = |count| join_all((0..count).map(|_| cluster.insist(&in_progress)));
+        delay(seconds(1));
+        let _ = timeout(lasts, send(9)).await;
+        delay(Duration::ZERO);
+        let load = async {
+            loop {
+                if is_idle { sleep(after).await } else { drop(send(30).await) }
+            }
+        };
+        let _ = timeout(after, load).await;
+        let began = cluster.world.elapsed();
+        send(200).await;
+        cluster.world.elapsed() - began
+    })
+}
+
+#[test]
+fn a_short_want_of_cores_holds_up_no_writes_once_it_is_over() {
+    for (lasts, is_idle) in [(6, true), (6, false), (12, true), (12, false)] {
+        let taken = time_after_a_want_of_cores(seconds(lasts), seconds(1), is_idle);
+        assert!(taken < seconds(2), "writes took {taken:?}");
+    }
+}
+
+#[test]
+fn and_a_long_one_none_after_half_a_minute() {
+    for lasts in [20, 60, 300] {
+        // The half minute counts from the last request that was held back, which may be in flight.
+        for (after, is_idle) in [(30, false), (35, true)] {
+            let taken = time_after_a_want_of_cores(seconds(lasts), seconds(after), is_idle);
+            assert!(taken < seconds(2), "writes took {taken:?}");
+        }
+        let taken = time_after_a_want_of_cores(seconds(lasts), seconds(1), true);
+        assert!(taken < seconds(20), "after an idle second, writes took {taken:?}");
+    }
+}
+
+#[test]
+fn nor_for_senders_that_leave_after_four_seconds() {
+    simulate(async {
+        let cluster = Cluster::start(0, 1, Config::new("")).await;
+        let (Cluster { world, clients }, host) = (&cluster, &cluster.world.hosts()[0]);
+        let (queue, failed_at) = (tokio::sync::Mutex::new(()), Cell::new(Duration::ZERO));
+        let attempt = async || {
+            let place = queue.lock().await;
+            let is_admitted = is_admitted(host, Signal::Logs).await;
+            drop(place);
+            let records = clients.records(1, 64, world.now());
+            // Not in a task of its own, so that it ends when its sender leaves.
+            is_admitted && cluster.node(0).write(ToyBatch::new(Signal::Logs, records)).await.is_ok()
+        };
+        let sender = async |_| {
+            loop {
+                sleep(world.millis(500..1500)).await;
+                if timeout(seconds(4), attempt()).await != Ok(true) {
+                    failed_at.set(world.elapsed());
+                }
+            }
+        };
+        let mut senders = Box::pin(join_all((0..200).map(sender)));
+        *host.write_delay.lock() = seconds(1);
+        let _ = timeout(seconds(30), &mut senders).await;
+        *host.write_delay.lock() = Duration::ZERO;
+        world.store.faults.lock().slow.insert(0, (700..1100, false));
+        let ended_at = world.elapsed();
+        let _ = timeout(seconds(60), senders).await;
+        let late = failed_at.get().saturating_sub(ended_at);
+        // Patient senders need about 13 s.
+        assert!(late < seconds(15), "the pace outlasts its cause by {late:?}");
+    });
+}

@@ -1,0 +1,290 @@
+//! Changes of retention, and what is written and read just after them.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
+use treering_context::Config;
+use treering_core::{DatabaseId, KeySet, Signal, Sink, TimeRange, nanos};
+use treering_map::{Roles, Scaling};
+
+use super::{
+    changes::{since, survey},
+    chaos::hurried,
+    clients::selection,
+    cluster::{Cluster, DAY, SEEDS, seconds},
+    settings::retention,
+    simulate, toy,
+};
+
+impl Cluster {
+    async fn with_records_that_expired_in_a_stop() -> Self {
+        let cluster = Self::start(6, 1, hurried(seconds(3600))).await;
+        cluster.send_aged(seconds(3000)).await;
+        cluster.world.any_host().kill();
+        sleep(seconds(1200)).await;
+        cluster.world.boot(0);
+        sleep(seconds(30)).await;
+        cluster
+    }
+
+    pub(super) async fn keep_days(&self, days: u32) {
+        let is_shorter = days * DAY < self.world.store.map().unwrap().retention;
+        let change = retention(days * DAY, is_shorter.then(|| self.ago(days * DAY)));
+        let coordinator = self.world.coordinator().unwrap().machine;
+        self.node(coordinator).configure(change).await.unwrap();
+    }
+}
+
+#[test]
+fn every_node_takes_and_shows_older_records_as_soon_as_a_raise_returns() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let cluster = Cluster::start(seed, 3, Config::new("")).await;
+            let (hosts, clients) = (cluster.world.hosts(), &cluster.clients);
+            cluster.keep_days(400).await;
+            let write_and_read = async |host| {
+                let records = clients.records(10, 64, cluster.ago(100 * DAY));
+                clients.expect(Signal::Logs, &records);
+                clients.try_send(host, Signal::Logs, &records).await.unwrap();
+                let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
+                join_all(hosts.iter().map(|host| clients.query(host, all.clone()))).await;
+            };
+            join_all(hosts.iter().map(write_and_read)).await;
+            assert_eq!(cluster.audit(0).await, 30, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn what_is_sent_again_after_a_raise_is_no_repeat_of_what_was_deleted() {
+    for is_deletion_slow in [false, true] {
+        toy::SKIPS_REPEATS.set(true);
+        simulate(async {
+            let cluster = Cluster::start(1, 1, hurried(30 * DAY)).await;
+            let (clients, faults) = (&cluster.clients, &cluster.world.store.faults);
+            let records = clients.records(10, 64, cluster.ago(20 * DAY));
+            clients.send(Signal::Logs, records.clone()).await;
+            sleep(seconds(20)).await;
+            faults.lock().unwritable = is_deletion_slow.then_some("manifest");
+            cluster.keep_days(7).await;
+            sleep(seconds(10)).await;
+            cluster.keep_days(30).await;
+            let throttling_ends = async {
+                sleep(seconds(3)).await;
+                faults.lock().unwritable = None;
+            };
+            futures::join!(clients.send(Signal::Logs, records), throttling_ends);
+            sleep(seconds(30)).await;
+            assert_eq!(cluster.audit(0).await, 10);
+        });
+    }
+}
+
+#[test]
+fn an_owner_that_was_frozen_acknowledges_no_repeat_of_what_its_heir_deleted() {
+    toy::SKIPS_REPEATS.set(true);
+    simulate(async {
+        let cluster = Cluster::start(5, 1, hurried(30 * DAY)).await;
+        let (world, clients, frozen) = (&cluster.world, &cluster.clients, cluster.world.any_host());
+        let records = clients.records(10, 64, cluster.ago(20 * DAY));
+        clients.send(Signal::Logs, records.clone()).await;
+        frozen.freeze();
+        world.firewalled.lock().insert(0);
+        world.boot(1);
+        sleep(seconds(20)).await;
+        cluster.keep_days(7).await;
+        sleep(seconds(20)).await;
+        clients.forget_expired();
+        cluster.keep_days(30).await;
+        world.store.faults.lock().cut_off.insert((0, true));
+        frozen.resume();
+        clients.expect(Signal::Logs, &records);
+        assert!(clients.try_send(&frozen, Signal::Logs, &records).await.is_err());
+        assert_eq!(cluster.audit(1).await, 0);
+    });
+}
+
+#[test]
+fn a_deletion_is_reported_as_a_change_by_an_owner_and_by_a_dormant_manifest() {
+    for ends_epoch in [false, true] {
+        simulate(async {
+            let cluster = Cluster::start(2, 1, hurried(30 * DAY)).await;
+            let (host, then) = (cluster.world.any_host(), cluster.ago(20 * DAY));
+            cluster.send_aged(20 * DAY).await;
+            if ends_epoch {
+                cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
+            }
+            sleep(seconds(60)).await;
+            let before = survey(&host).await.unwrap();
+            cluster.keep_days(7).await;
+            sleep(seconds(60)).await;
+            cluster.clients.forget_expired();
+            cluster.keep_days(30).await;
+            assert_eq!(cluster.audit(0).await, 0);
+            let (after, &id) = (survey(&host).await.unwrap(), before.keys().next().unwrap());
+            assert!(since(&before, &after, id).iter().any(|time| time.contains(then)));
+        });
+    }
+}
+
+#[test]
+fn a_shorter_retention_deletes_older_records_from_files_that_also_hold_newer_ones() {
+    for ends_epoch in [false, true] {
+        simulate(async {
+            let cluster = Cluster::start(3, 2, hurried(30 * DAY)).await;
+            for age in [20 * DAY, 7 * DAY + seconds(600), 2 * DAY] {
+                cluster.send_aged(age).await;
+            }
+            if ends_epoch {
+                cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
+            }
+            sleep(seconds(60)).await;
+            cluster.keep_days(7).await;
+            sleep(seconds(60)).await;
+            cluster.clients.forget_expired();
+            cluster.keep_days(30).await;
+            assert_eq!(cluster.audit(0).await, 10);
+        });
+    }
+}
+
+#[test]
+fn and_does_so_once_a_dormant_databases_files_can_be_read_again() {
+    simulate(async {
+        let cluster = Cluster::start(3, 1, hurried(30 * DAY)).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        let records = [20 * DAY, 2 * DAY].map(|age| clients.records(10, 64, cluster.ago(age)));
+        clients.send(Signal::Logs, records.concat()).await;
+        cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
+        sleep(seconds(90)).await;
+        *world.opening_reads.lock() = Some(Signal::Logs);
+        world.store.faults.lock().unreadable = Some("/segments".into());
+        world.boot(0);
+        sleep(seconds(15)).await;
+        cluster.keep_days(7).await;
+        sleep(seconds(100)).await;
+        world.store.faults.lock().unreadable = None;
+        sleep(seconds(60)).await;
+        clients.forget_expired();
+        cluster.keep_days(30).await;
+        assert_eq!(cluster.audit(0).await, 10);
+    });
+}
+
+#[test]
+fn an_owner_rewrites_its_files_itself_since_a_compactor_may_know_no_floors() {
+    simulate(async {
+        let cluster = Cluster::start(7, 1, hurried(30 * DAY)).await;
+        let roles = Roles { writer: false, coordinator: false, ..Roles::ALL };
+        cluster.world.boot_with(1, Config { roles, ..hurried(30 * DAY) });
+        futures::join!(cluster.send_aged(20 * DAY), cluster.send_aged(2 * DAY));
+        sleep(seconds(60)).await;
+        let (trap, next_to_write) = oneshot::channel();
+        cluster.world.store.faults.lock().trap = Some(("segments/", trap));
+        cluster.keep_days(7).await;
+        assert_eq!(timeout(seconds(60), next_to_write).await.unwrap().unwrap().machine, 0);
+    });
+}
+
+#[test]
+fn the_longest_retention_and_max_future_stop_no_node() {
+    simulate(async {
+        let cluster = Cluster::start(4, 1, hurried(DAY)).await;
+        let mut change = retention(seconds(u64::MAX), None);
+        change.settings.max_future = Some(seconds(u64::MAX));
+        cluster.node(0).configure(change).await.unwrap();
+        cluster.send_aged(1000 * DAY).await;
+        cluster.world.boot(0);
+        sleep(seconds(60)).await;
+        assert_eq!(cluster.audit(0).await, 10);
+    });
+}
+
+#[test]
+fn what_expired_during_a_stop_is_hidden_within_seconds_of_the_start() {
+    simulate(async {
+        let cluster = Cluster::with_records_that_expired_in_a_stop().await;
+        assert_eq!(cluster.audit(0).await, 0, "expired records are shown");
+        for (age, refused) in [(3605, 5), (3595, 0)] {
+            let records = cluster.clients.records(5, 64, cluster.ago(seconds(age)));
+            let (node, batch) = (cluster.node(0), toy::ToyBatch::new(Signal::Logs, records));
+            let write = cluster.world.any_host().run(async move { node.write(batch).await });
+            assert_eq!(write.await.unwrap().unwrap().count(), refused);
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "expired records are shown")]
+fn known_issue_what_expired_during_a_long_stop_is_hidden_within_seconds_of_the_start() {
+    simulate(async {
+        let cluster = Cluster::start(6, 1, hurried(DAY)).await;
+        cluster.send_aged(seconds(60)).await;
+        cluster.kill(0).await;
+        sleep(2 * DAY).await;
+        cluster.world.boot(0);
+        sleep(seconds(30)).await;
+        assert_eq!(cluster.audit(0).await, 0, "expired records are shown");
+    });
+}
+
+#[test]
+fn clocks_that_are_all_a_year_fast_delete_nothing_and_hide_half_at_most() {
+    simulate(async {
+        let cluster = Cluster::start(9, 1, Config::new("")).await;
+        for age in [DAY, 29 * DAY] {
+            cluster.send_aged(age).await;
+        }
+        let records_with_clocks_ahead = async |skew| {
+            cluster.kill(0).await;
+            cluster.world.store.faults.lock().clock_skew_nanos = nanos(skew);
+            *cluster.world.boot(0).skew_nanos.lock() = nanos(skew);
+            sleep(seconds(600)).await;
+            cluster.clients.audit(&cluster.world.any_host()).await
+        };
+        assert_eq!(records_with_clocks_ahead(365 * DAY).await, 10);
+        assert_eq!(records_with_clocks_ahead(Duration::ZERO).await, 20);
+    });
+}
+
+#[test]
+fn the_same_retention_with_consent_deletes_what_expired_during_a_stop() {
+    simulate(async {
+        let cluster = Cluster::with_records_that_expired_in_a_stop().await;
+        let change = retention(seconds(3600), Some(cluster.ago(seconds(3600))));
+        cluster.node(0).configure(change).await.unwrap();
+        assert_eq!(cluster.audit(0).await, 0);
+    });
+}
+
+#[test]
+fn a_lost_file_holds_up_the_deletion_of_no_other_files_records() {
+    simulate(async {
+        let cluster = Cluster::start(8, 1, hurried(30 * DAY)).await;
+        let (clients, store) = (&cluster.clients, &cluster.world.store);
+        let mut lost = Vec::new();
+        for signal in [Signal::Metrics, Signal::Logs] {
+            lost = store.find("segments/");
+            let ages = [20 * DAY, 2 * DAY];
+            let records = ages.map(|age| clients.records(5, 64, cluster.ago(age))).concat();
+            clients.send(signal, records).await;
+            sleep(seconds(30)).await;
+        }
+        store.tamper(&lost[0].0, None);
+        cluster.keep_days(7).await;
+        sleep(seconds(60)).await;
+        let mixed = async |signal| {
+            let manifest = cluster.manifest(DatabaseId { epoch: 0, range: 0 }).await;
+            let files = manifest.table(signal).files.list().iter();
+            files.filter(|file| file.time.start < cluster.ago(7 * DAY)).count()
+        };
+        assert_eq!([mixed(Signal::Metrics).await, mixed(Signal::Logs).await], [1, 0]);
+        cluster.put_back(lost);
+        sleep(seconds(320)).await;
+        assert_eq!(mixed(Signal::Metrics).await, 0);
+    });
+}

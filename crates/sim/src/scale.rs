@@ -1,0 +1,129 @@
+//! Latency, request counts and the coordinator's load, from Larkspur's size to the design limit.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use treering_context::Config;
+use treering_map::Scaling;
+
+use super::{
+    cluster::{Cluster, seconds},
+    simulate,
+};
+
+/// The median and 99th percentile of acknowledgment, and log PUTs a second for each writer.
+fn acknowledgment(
+    writers: usize,
+    interval_millis: u64,
+    skew_nanos: u64,
+) -> (Duration, Duration, f64) {
+    simulate(async {
+        let config =
+            Config { log_interval: Duration::from_millis(interval_millis), ..Config::new("") };
+        let cluster = Cluster::start(0, writers, config).await;
+        for host in cluster.world.hosts() {
+            *host.skew_nanos.lock() = cluster.world.pick(0..skew_nanos) as i64;
+        }
+        let load =
+            cluster.under_load(Duration::from_millis(23), 4 * writers as u64, sleep(seconds(20)));
+        let waits = load.await;
+        let puts = cluster.total(|counters| counters.log_slots) as f64 / 20.0 / writers as f64;
+        (waits[waits.len() / 2], waits[waits.len() * 99 / 100], puts)
+    })
+}
+
+#[test]
+fn a_request_that_waits_for_48_logs_is_acknowledged_in_time() {
+    let (median, p99, puts) = acknowledgment(48, 250, 2_000_000);
+    println!("48 writers: p50 {median:?}, p99 {p99:?}, {puts:.2} PUTs a second each");
+    assert!(median <= Duration::from_millis(350) && p99 <= Duration::from_millis(500));
+    assert!(puts < 4.2);
+}
+
+/// The median and 99th percentile of acknowledgment, and the messages that a gateway sends one
+/// writer in a tick, when each gateway has nine requests a tick, as Larkspur's have on 48 nodes.
+fn busy_gateways(
+    nodes: usize,
+    log_interval: Duration,
+    skew_nanos: u64,
+) -> (Duration, Duration, f64) {
+    simulate(async {
+        let config = Config { log_interval, ..Config::new("") };
+        let cluster = Cluster::start(0, nodes, config).await;
+        for host in cluster.world.hosts() {
+            *host.skew_nanos.lock() = cluster.world.pick(0..skew_nanos) as i64;
+        }
+        let load = |length| {
+            let gap = log_interval * 11 / 100;
+            let sender = || cluster.under_load(gap, 4 * nodes as u64, sleep(length));
+            futures::future::join_all((0..nodes).map(|_| sender()).collect::<Vec<_>>())
+        };
+        load(seconds(2)).await;
+        *cluster.world.write_messages.lock() = 0;
+        let mut waits = load(log_interval * 25).await.concat();
+        waits.sort_unstable();
+        let messages = *cluster.world.write_messages.lock() as f64;
+        assert_eq!((cluster.client_errors(), cluster.world.violations()), (0, Vec::new()));
+        let pair_ticks = (nodes * (nodes - 1) * 25) as f64;
+        (waits[waits.len() / 2], waits[waits.len() * 99 / 100], messages / pair_ticks)
+    })
+}
+
+#[test]
+fn a_busy_gateway_sends_a_writer_few_messages_whatever_their_clocks_say() {
+    for tick in [Duration::from_millis(200), Config::new("").log_interval] {
+        let [aligned, apart] =
+            [2_000_000, 90_000_000_000].map(|skew| busy_gateways(12, tick, skew));
+        println!("p50, p99 and messages a tick: {aligned:?} with good clocks, {apart:?} with bad");
+        assert!(aligned.2 < 2.5 && apart.2 < 2.5);
+        // With no time lost on the way, the longest wait is a tick and the slowest PUT.
+        assert!(aligned.1.max(apart.1) < tick + Duration::from_millis(225));
+        assert!(aligned.0 < tick + Duration::from_millis(120));
+    }
+}
+
+#[test]
+#[ignore = "a measurement, for journal/log-interval.md"]
+fn the_log_interval_trades_puts_for_latency() {
+    for writers in [12, 48] {
+        for interval in [100, 200, 250, 275, 300] {
+            let [aligned, apart] =
+                [2_000_000, 1_000_000_000].map(|skew| acknowledgment(writers, interval, skew));
+            println!("{writers} writers, {interval} ms: aligned {aligned:?}, apart {apart:?}");
+            assert!(aligned.0 < apart.0);
+        }
+    }
+}
+
+#[test]
+fn the_coordinator_and_map_hold_480_writers() {
+    simulate(async {
+        let config = Config { max_future: Some(seconds(6)), ..Config::new("") };
+        let cluster = Cluster::start(0, 480, config).await;
+        let world = &cluster.world;
+        assert_eq!(cluster.total(|counters| counters.databases_owned), 480);
+
+        let incident = async {
+            cluster.node(0).scale(Scaling::Fixed(480)).await.unwrap();
+            sleep(seconds(22)).await;
+            let coordinator = world.coordinator().unwrap().machine;
+            for machine in (1..20).map(|offset| (coordinator + offset) % 480).chain([coordinator]) {
+                cluster.clients.avoided.lock().insert(machine);
+                world.hosts()[machine].kill();
+            }
+            sleep(seconds(14)).await;
+        };
+        let waits = cluster.under_load(seconds(1), 1000, incident).await;
+        let map = world.store.map().unwrap();
+        assert_eq!(map.members.len(), 460);
+        assert_eq!(cluster.total(|counters| counters.databases_owned), 960);
+        assert!(map.generation <= world.elapsed().as_secs() + 2);
+        cluster.audit(world.coordinator().unwrap().machine).await;
+        println!(
+            "480 writers: a map of {} bytes, median wait {:?}, and {:?} with 20 nodes lost",
+            map.encode().len(),
+            waits[waits.len() / 2],
+            waits[waits.len() - 1]
+        );
+    });
+}

@@ -1,0 +1,341 @@
+//! The smallest engine that exercises every contract: a record is a key, a time and a number.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use treering_context::Engines;
+use treering_core::{
+    Batch, Bounds, Engine, FileBuilder, FileList, FileMeta, FileWriter, Files, Job, Key, Log,
+    Outcome, Phase, Result, Selection, Signal, Snapshot, Table, Tenant, TimeRange, Timestamp, wire,
+};
+use treering_map::safeguard::{self, Safeguard};
+
+const FILES_PER_LEVEL: usize = 3;
+
+thread_local! {
+    /// How long a table of metrics takes to load its files, if it has its node's link to itself.
+    pub static LOAD_SECONDS: Cell<u64> = const { Cell::new(0) };
+    /// How long a compaction computes.
+    pub static COMPACT_SECONDS: Cell<u64> = const { Cell::new(0) };
+    /// What a table holds for a gap.
+    pub static WITHHELD_BYTES: Cell<usize> = const { Cell::new(0) };
+    /// The most that a table has held for gaps.
+    pub static MOST_WITHHELD_BYTES: Cell<usize> = const { Cell::new(0) };
+    /// How long `fsck` takes for a record.
+    pub static VERIFY_MILLIS: Cell<u64> = const { Cell::new(0) };
+    /// What a table of metrics holds for its series, if it has files.
+    pub static SERIES_BYTES: Cell<usize> = const { Cell::new(0) };
+    /// What it holds instead, by the time of its first record.
+    pub static SERIES_BYTES_FROM: RefCell<BTreeMap<Timestamp, usize>> = RefCell::default();
+    /// What a table holds for each unflushed record.
+    pub static RECORD_BYTES: Cell<usize> = const { Cell::new(size_of::<Record>()) };
+    /// How long a reader waits for a core at the owner.
+    pub static READ_SECONDS: Cell<u64> = const { Cell::new(0) };
+    /// Whether a table, like that of real metrics, logs no part that it remembers having applied.
+    pub static SKIPS_REPEATS: Cell<bool> = const { Cell::new(false) };
+    /// Whether a table, like that of real metrics, looks now and then for the files that it lists.
+    pub static AUDITS: Cell<bool> = const { Cell::new(false) };
+    /// Whether parts of metrics are joined too. Each must then have one record.
+    pub static JOINS_METRICS: Cell<bool> = const { Cell::new(false) };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Record {
+    pub time: Timestamp,
+    pub key: Key,
+    pub number: u64,
+}
+
+impl Record {
+    pub fn is_in(&self, selection: &Selection) -> bool {
+        selection.keys.contains(self.key) && selection.time.contains(self.time)
+    }
+}
+
+pub fn engines() -> Engines {
+    engines_where_opening_reads(None)
+}
+
+/// Like real metrics, a table of that signal needs its files in order to open.
+pub fn engines_where_opening_reads(reader: Option<Signal>) -> Engines {
+    Signal::ALL.map(|signal| {
+        Arc::new(ToyEngine(signal, Default::default(), reader == Some(signal))) as Arc<dyn Engine>
+    })
+}
+
+pub struct ToyBatch {
+    tenant: Tenant,
+    signal: Signal,
+    records: Vec<Record>,
+    places: Vec<(Key, Timestamp)>,
+}
+
+impl ToyBatch {
+    pub fn new(signal: Signal, records: Vec<Record>) -> Arc<Self> {
+        Self::of(Tenant::default(), signal, records)
+    }
+
+    pub fn of(tenant: Tenant, signal: Signal, records: Vec<Record>) -> Arc<Self> {
+        let places = records.iter().map(|record| (record.key, record.time)).collect();
+        Arc::new(Self { tenant, signal, records, places })
+    }
+}
+
+impl Batch for ToyBatch {
+    fn tenant(&self) -> &Tenant {
+        &self.tenant
+    }
+
+    fn signal(&self) -> Signal {
+        self.signal
+    }
+
+    fn places(&self) -> &[(Key, Timestamp)] {
+        &self.places
+    }
+
+    /// As with real series, a metric's key must be introduced to each table that has not met it.
+    fn encode(&self, rows: &[u32], complete: &[u32]) -> Bytes {
+        let is_complete = |at| self.signal != Signal::Metrics || complete.contains(&at);
+        let rows =
+            rows.iter().zip(0..).map(|(&row, at)| (self.records[row as usize], is_complete(at)));
+        wire::encode(&rows.collect::<Vec<_>>())
+    }
+}
+
+/// One database's records in a selection. Repeats are dropped within the database only.
+pub async fn read(snapshot: &Snapshot, selection: &Selection) -> Result<Vec<Record>> {
+    let mut files = snapshot.list.to_vec();
+    files.retain(|file| file.time.overlaps(selection.time));
+    let mut records = read_files(&snapshot.files, &files).await?;
+    if !snapshot.unflushed.is_empty() {
+        records.extend(wire::decode::<Vec<Record>>(&snapshot.unflushed)?);
+    }
+    records.retain(|record| record.is_in(selection) && record.time >= snapshot.bounds.time.start);
+    Ok(merged(records))
+}
+
+fn series_bytes(first: Timestamp) -> usize {
+    SERIES_BYTES_FROM.with_borrow(|sizes| sizes.get(&first).copied()).unwrap_or(SERIES_BYTES.get())
+}
+
+fn merged(mut records: Vec<Record>) -> Vec<Record> {
+    records.sort_unstable();
+    if safeguard::holds(Safeguard::Deduplication) {
+        records.dedup();
+    }
+    records
+}
+
+async fn read_files(files: &Files, list: &[FileMeta]) -> Result<Vec<Record>> {
+    async fn read(files: &Files, file: &FileMeta) -> Result<Vec<Record>> {
+        wire::decode::<Vec<Record>>(&files.block(file, wire::decode(&file.summary)?).await?)
+    }
+    Ok(futures::future::try_join_all(list.iter().map(|file| read(files, file))).await?.concat())
+}
+
+async fn write_file(
+    out: &FileWriter,
+    records: Vec<Record>,
+    meta: FileMeta,
+) -> Result<Vec<FileMeta>> {
+    let (records, mut file) = (merged(records), FileBuilder::default());
+    let summary = wire::encode(&file.push(&wire::encode(&records)));
+    // As real series do, they take some room in files too.
+    if let bytes @ 1.. = series_bytes(records[0].time) {
+        file.push(&vec![0; bytes / 20]);
+    }
+    let time = TimeRange::inclusive(records[0].time, records[records.len() - 1].time);
+    Ok(vec![
+        out.put(file, FileMeta { time, summary, records: records.len() as u64, ..meta }).await?,
+    ])
+}
+
+/// With the link that its loading tables share, and whether they read their files.
+struct ToyEngine(Signal, tokio::sync::Mutex<()>, bool);
+
+#[async_trait]
+impl Engine for ToyEngine {
+    fn signal(&self) -> Signal {
+        self.0
+    }
+
+    async fn open(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>> {
+        if self.2 {
+            read_files(&files, &list).await?;
+        }
+        for _ in (0..LOAD_SECONDS.get()).filter(|_| self.0 == Signal::Metrics) {
+            let _link = self.1.lock().await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        Ok(Arc::new(ToyTable(
+            Mutex::new(Head { list, ..Head::default() }),
+            self.0 == Signal::Metrics,
+            files,
+        )))
+    }
+
+    fn join(&self, parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
+        let rows = parts.flat_map(|part| wire::decode::<Vec<(Record, bool)>>(part).unwrap());
+        (self.0 != Signal::Metrics || JOINS_METRICS.get())
+            .then(|| wire::encode(&rows.collect::<Vec<_>>()))
+    }
+
+    fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {
+        let job = |inputs: Vec<FileMeta>| Job { inputs, detail: Bytes::new() };
+        if phase == Phase::Closed {
+            return Vec::from_iter((list.len() > 1).then(|| job(list.to_vec())));
+        }
+        let level = |level| list.iter().filter(|file| file.level == level).cloned().collect();
+        (0..3).map(level).map(job).filter(|job| job.inputs.len() >= FILES_PER_LEVEL).collect()
+    }
+
+    fn plan_expiry(&self, list: &[FileMeta], floor: Timestamp) -> Vec<Job> {
+        let job =
+            |file: &FileMeta| Job { inputs: vec![file.clone()], detail: wire::encode(&floor) };
+        list.iter().filter(|file| file.time.start < floor).map(job).collect()
+    }
+
+    async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
+        if COMPACT_SECONDS.get() > 0 {
+            tokio::time::sleep(Duration::from_secs(COMPACT_SECONDS.get())).await;
+        }
+        let meta = FileMeta { level: job.inputs[0].level + 1, ..job.inputs[0].clone() };
+        let mut records = read_files(files, &job.inputs).await?;
+        let floor = wire::decode(&job.detail).unwrap_or(Timestamp::MIN);
+        records.retain(|record| record.time >= floor);
+        if records.is_empty() {
+            return Ok(Vec::new());
+        }
+        write_file(out, records, meta).await
+    }
+
+    async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {
+        let (mut count, at_once) = (0, if VERIFY_MILLIS.get() > 0 { 1 } else { usize::MAX });
+        for some in list.chunks(at_once) {
+            let records = read_files(files, some).await?;
+            records.iter().try_for_each(|record| bounds.check(record.key, record.time))?;
+            count += records.len() as u64;
+            if VERIFY_MILLIS.get() > 0 {
+                tokio::time::sleep(
+                    Duration::from_millis(VERIFY_MILLIS.get()) * records.len() as u32,
+                )
+                .await;
+            }
+        }
+        Ok(count)
+    }
+
+    fn verifies_apart(&self) -> bool {
+        self.0 == Signal::Logs
+    }
+}
+
+/// With whether it is of metrics.
+struct ToyTable(Mutex<Head>, bool, Files);
+
+#[derive(Default)]
+struct Head {
+    list: FileList,
+    known: BTreeSet<Key>,
+    applied: BTreeSet<Bytes>,
+    open: Vec<Record>,
+    frozen: Vec<Record>,
+    withheld_bytes: usize,
+}
+
+#[async_trait]
+impl Table for ToyTable {
+    async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
+        let rows: Vec<(Record, bool)> = wire::decode(&part)?;
+        let mut incomplete = Vec::new();
+        for (&(record, is_complete), at) in rows.iter().zip(0..) {
+            bounds.check(record.key, record.time)?;
+            if !is_complete && !self.0.lock().known.contains(&record.key) {
+                incomplete.push(at);
+            }
+        }
+        let is_repeat = SKIPS_REPEATS.get() && self.0.lock().applied.contains(&part);
+        if incomplete.is_empty() && !is_repeat {
+            log.append(part.clone(), TimeRange::around(rows.iter().map(|(record, _)| record.time)))
+                .await?;
+            assert!(self.0.lock().applied.contains(&part), "a write waits for its own apply");
+        }
+        let rest = rows.iter().zip(0..).filter(|(_, at)| !incomplete.contains(at));
+        let rest = Vec::from_iter(rest.map(|(row, _)| row));
+        let goes_on = JOINS_METRICS.get() && !incomplete.is_empty() && !rest.is_empty();
+        Ok(Outcome { incomplete, rest: goes_on.then(|| wire::encode(&rest)), ..Outcome::default() })
+    }
+
+    fn apply(&self, record: Bytes) -> Result<()> {
+        let mut head = self.0.lock();
+        for (record, _) in wire::decode::<Vec<(Record, bool)>>(&record)? {
+            head.known.insert(record.key);
+            head.open.push(record);
+        }
+        head.applied.insert(record);
+        Ok(())
+    }
+
+    fn freeze(&self) {
+        let mut head = self.0.lock();
+        assert!(head.frozen.is_empty(), "the last flush is committed before the next freeze");
+        head.frozen = std::mem::take(&mut head.open);
+    }
+
+    async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
+        let records = self.0.lock().frozen.clone();
+        write_file(out, records, FileMeta { sequence, ..FileMeta::default() }).await
+    }
+
+    fn committed(&self, list: FileList, flushed: bool) {
+        let mut head = self.0.lock();
+        if flushed {
+            assert!(head.list[..] == list[..list.len() - 1], "the table knew every earlier file");
+            head.frozen.clear();
+        }
+        head.list = list;
+    }
+
+    async fn unflushed(&self, selection: &Selection, _: &treering_core::Query) -> Result<Bytes> {
+        if READ_SECONDS.get() > 0 {
+            tokio::time::sleep(Duration::from_secs(READ_SECONDS.get())).await;
+        }
+        let head = self.0.lock();
+        let records = head.frozen.iter().chain(&head.open).filter(|record| record.is_in(selection));
+        Ok(wire::encode(&records.collect::<Vec<_>>()))
+    }
+
+    async fn audit(&self) -> Result<bool> {
+        let list = if AUDITS.get() { self.0.lock().list.to_vec() } else { Vec::new() };
+        let looks = list.iter().map(|file| self.2.check_presence(file));
+        Ok(futures::future::try_join_all(looks).await.is_err())
+    }
+
+    async fn withhold(&self, _: FileList, _: Vec<Bytes>, _: treering_core::Error) -> Result<()> {
+        let mut head = self.0.lock();
+        head.withheld_bytes += WITHHELD_BYTES.get();
+        MOST_WITHHELD_BYTES.set(MOST_WITHHELD_BYTES.get().max(head.withheld_bytes));
+        Ok(())
+    }
+
+    fn forget_withheld(&self) -> bool {
+        std::mem::take(&mut self.0.lock().withheld_bytes) > 0
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let head = self.0.lock();
+        head.withheld_bytes
+            + (head.open.len() + head.frozen.len()) * RECORD_BYTES.get()
+            + head.known.len() * size_of::<Key>()
+            + head.list.first().filter(|_| self.1).map_or(0, |file| series_bytes(file.time.start))
+    }
+}
