@@ -43,6 +43,7 @@ use super::{
     connections::{BUFFER_BYTES, Connection, Connections},
     socket::Socket,
     stall,
+    starting::Routes,
 };
 
 /// Every sender reconnects at once when another node stops.
@@ -98,11 +99,9 @@ impl Listener {
 
     /// Serves until `leave` has finished, then lets the requests in flight end. Connections may
     /// hold `room` bytes.
-    pub async fn serve(self, routes: Router, room: usize, leave: impl Future<Output = ()>) {
+    pub async fn serve<T>(self, routes: Routes, room: usize, leave: impl Future<Output = T>) -> T {
         let (connections, stop) = (TaskTracker::new(), CancellationToken::new());
         let open = Connections::new(room);
-        // Readies each route once, and not for each request.
-        let routes = routes.with_state(());
         let accept = async {
             loop {
                 let Ok((stream, peer)) = self.socket.accept().await else {
@@ -110,7 +109,7 @@ impl Listener {
                     continue;
                 };
                 _ = stream.set_nodelay(true);
-                let (routes, end) = (routes.clone(), stop.child_token());
+                let (routes, end) = (routes.for_connection(), stop.child_token());
                 let until = Instant::now() + rand::random_range(self.max_age.clone());
                 let limits = Limits { until, max_stall: self.max_stall };
                 let tls = self.tls.as_ref().map(|tls| tls.acceptor.lock().clone());
@@ -130,11 +129,12 @@ impl Listener {
                 });
             }
         };
-        tokio::select! { () = leave => {}, () = accept => {} }
+        let outcome = tokio::select! { outcome = leave => outcome, never = accept => never };
         drop(self);
         stop.cancel();
         connections.close();
         _ = timeout(DRAIN_TIME, connections.wait()).await;
+        outcome
     }
 }
 
@@ -246,7 +246,7 @@ mod tests {
             listener.max_age = Duration::from_millis(20)..Duration::from_millis(40);
             let node = listener.address().unwrap();
             let routes = Router::new().route("/", post(async |body: String| body));
-            tokio::spawn(listener.serve(routes, 1 << 30, std::future::pending()));
+            tokio::spawn(listener.serve(routes.into(), 1 << 30, std::future::pending::<()>()));
 
             let balancer = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let url = format!("http://{}", balancer.local_addr().unwrap());
@@ -282,9 +282,9 @@ mod tests {
         let kept = Arc::downgrade(&bytes);
         let reply = async move || bytes::Bytes::from_owner(kept.upgrade().unwrap());
         tokio::spawn(listener.serve(
-            Router::new().fallback(reply),
+            Router::new().fallback(reply).into(),
             1 << 30,
-            std::future::pending(),
+            std::future::pending::<()>(),
         ));
         let client = reqwest::Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
 

@@ -16,11 +16,12 @@ mod rules;
 mod slack;
 mod socket;
 mod stall;
+mod starting;
 mod telemetry;
 pub mod tenants;
 mod threads;
 
-use std::{sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use axum::{Extension, Router};
@@ -40,8 +41,9 @@ use self::{
     admin::Admin,
     args::Shares,
     caches::Caches,
-    listener::Listener,
+    listener::{Certificate, Listener},
     peers::{Incoming, Outgoing},
+    starting::{Routes, Switch},
     telemetry::Telemetry,
     threads::Threads,
 };
@@ -62,19 +64,33 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
+    let listener =
+        Listener::bind(args.listen, args.tls_cert.as_deref().zip(args.tls_key.as_deref()))?;
+    let (switch, routes) = Routes::starting();
+    let port = Port { address: listener.address()?, certificate: listener.certificate(), switch };
+    listener.serve(routes, shares.connections as usize, run_node(args, shares, threads, port)).await
+}
+
+/// What a node needs of the listener that serves it.
+struct Port {
+    address: SocketAddr,
+    certificate: Option<Certificate>,
+    switch: Switch,
+}
+
+/// Starts the node, and returns once it has been told to stop and has handed over.
+async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -> Result<()> {
     let stop = crate::stop_requested()?;
     tokio::pin!(stop);
     let telemetry = Telemetry::install()?;
     let access = Access::load(args.credentials.as_deref())?;
-    let listener =
-        Listener::bind(args.listen, args.tls_cert.as_deref().zip(args.tls_key.as_deref()))?;
     let (overrides, ledger) = (Overrides::default(), Ledger::default());
     args.tenant_limits.iter().try_for_each(|path| tenants::load_limits(path, &overrides))?;
-    reload::on_hangup(args, &access, listener.certificate(), &overrides)?;
+    reload::on_hangup(args, &access, port.certificate, &overrides)?;
     let samples = MetricsEngine::new(args.series_limit().with_overrides(overrides.clone()));
     let lines = LogEngine::with_overrides(args.tenant_streams(), overrides.clone());
     let engines = signals::engines(samples.clone(), lines);
-    let config = args.cluster_config(listener.address()?, shares)?;
+    let config = args.cluster_config(port.address, shares)?;
     let url = config.address.clone();
 
     let http = crate::client::http_builder(args.tls_ca.as_deref())?;
@@ -144,12 +160,10 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     }
 
     tracing::info!(%url, store = %args.store, "serving");
-    let leave = async {
-        stop.await;
-        tracing::info!("handing over and stopping");
-        tokio::join!(tails.close(), node.shutdown());
-    };
-    listener.serve(routes, shares.connections as usize, leave).await;
+    port.switch.open(routes);
+    stop.await;
+    tracing::info!("handing over and stopping");
+    tokio::join!(tails.close(), node.shutdown());
     Ok(())
 }
 

@@ -16,7 +16,7 @@ use crate::{
 };
 
 #[test]
-fn a_starting_node_waits_out_throttling_and_dropped_connections() {
+fn a_starting_node_waits_out_throttling_and_dropped_connections_and_is_healthy_meanwhile() {
     let cluster = Cluster::start(1, &[]);
     let rules = [
         json!({"fault": "drop_connection", "key_id": "0"}),
@@ -37,6 +37,13 @@ fn a_starting_node_waits_out_throttling_and_dropped_connections() {
     });
     // Longer than a node waits for an address that takes no connection.
     thread::sleep(Duration::from_secs(20));
+    for (_, url) in &nodes {
+        let probe = |path| HTTP.get(format!("{url}{path}")).send().unwrap();
+        assert_eq!(probe("/-/healthy").status(), 200);
+        let ready = probe("/ready");
+        assert_eq!(ready.status(), 503);
+        assert!(ready.text().unwrap().contains("waiting for the object store"));
+    }
     set_faults(&[]);
     for (node, url) in &mut nodes {
         assert_eq!(node.0.try_wait().unwrap(), None);
