@@ -59,10 +59,11 @@ impl MetricsEngine {
         Self { limit: Arc::new(limit), fetch_budget: FetchBudget::default() }
     }
 
-    /// Each tenant's, in all of this engine's tables.
-    pub fn active_series(&self) -> Vec<(treering_core::Tenant, usize)> {
+    /// Each tenant's series in this engine's tables, once for each epoch that has any, with its id.
+    pub fn active_series(&self) -> Vec<(treering_core::Tenant, usize, u32)> {
+        let tenant = |name: &str| treering_core::Tenant::from_stored(name);
         let counts = self.limit.counts().into_iter();
-        counts.map(|(name, series)| (treering_core::Tenant::from_stored(&name), series)).collect()
+        counts.map(|(epoch, name, series)| (tenant(&name), series, epoch)).collect()
     }
 }
 

@@ -171,16 +171,13 @@ impl SeriesLimit {
         Self { overrides, ..self }
     }
 
-    /// Each tenant's series that are active at its newest sample, in the epoch where it has the most.
-    pub fn counts(&self) -> HashMap<Arc<str>, usize> {
-        let mut most = HashMap::default();
-        for (tenant, census) in self.counts.lock().values().flat_map(|counts| &counts.by_tenant) {
-            let series = census.present();
-            most.entry(tenant.clone())
-                .and_modify(|most| *most = series.max(*most))
-                .or_insert(series);
-        }
-        most
+    /// For each epoch and tenant, the series that are active at the tenant's newest sample there.
+    pub fn counts(&self) -> Vec<(u32, Arc<str>, usize)> {
+        let counts = self.counts.lock();
+        let pools = counts.iter().filter(|(pool, _)| !pool.is_awaited);
+        let tenants =
+            pools.flat_map(|(pool, all)| all.by_tenant.iter().map(|own| (pool.epoch, own)));
+        tenants.map(|(epoch, (name, census))| (epoch, name.clone(), census.present())).collect()
     }
 
     /// New series keep all tenants together under 1.5 times what is affordable, and each under twice

@@ -58,11 +58,40 @@ pub fn load_limits(path: &Path, overrides: &Overrides) -> Result<()> {
     Ok(())
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Report {
     pub tenants: BTreeMap<Tenant, TenantUsage>,
     /// The members that did not answer, and so are left out.
     pub unanswered: Vec<String>,
+}
+
+/// One node's part of a [`Report`].
+#[derive(Serialize, Deserialize)]
+struct OwnReport {
+    tenants: BTreeMap<Tenant, TenantUsage>,
+    /// How many active series a tenant has on the node, and in which epoch.
+    series: Vec<(Tenant, usize, u32)>,
+}
+
+impl Report {
+    /// A series is on one writer in each epoch, and in two epochs around a cutover. So a tenant has
+    /// as many as its fullest epoch has on all writers.
+    fn of(nodes: Vec<OwnReport>, unanswered: Vec<String>) -> Self {
+        let (mut tenants, mut by_epoch) = (BTreeMap::<_, TenantUsage>::new(), BTreeMap::new());
+        for node in nodes {
+            for (tenant, usage) in node.tenants {
+                tenants.entry(tenant).or_default().merge(usage);
+            }
+            for (tenant, series, epoch) in node.series {
+                *by_epoch.entry((tenant, epoch)).or_default() += series;
+            }
+        }
+        for ((tenant, _), series) in by_epoch {
+            let most = &mut tenants.entry(tenant).or_default().active_series;
+            *most = usize::max(*most, series);
+        }
+        Self { tenants, unanswered }
+    }
 }
 
 /// Each member is asked with the caller's own credentials.
@@ -74,11 +103,9 @@ pub fn routes(
 ) -> Result<Router> {
     let client = crate::client::http_builder(authority)?.no_proxy().timeout(ASK_TIMEOUT).build()?;
     let own = async move || {
-        let mut tenants = ledger.usage();
-        for (tenant, series) in engine.active_series().into_iter().filter(|one| !one.0.is_annex()) {
-            tenants.entry(tenant).or_default().active_series = series;
-        }
-        Json(Report { tenants, unanswered: Vec::new() })
+        let mut series = engine.active_series();
+        series.retain(|(tenant, ..)| !tenant.is_annex());
+        Json(OwnReport { tenants: ledger.usage(), series })
     };
     let gather = async move |mut headers: HeaderMap| {
         let credentials = HeaderMap::from_iter(
@@ -87,24 +114,14 @@ pub fn routes(
         let map = node.map();
         let ask = async |address: &String| {
             let request = client.get(format!("{address}{OWN_PATH}")).headers(credentials.clone());
-            request.send().await?.error_for_status()?.json::<Report>().await
+            request.send().await?.error_for_status()?.json::<OwnReport>().await
         };
         let addresses: std::collections::BTreeSet<_> =
             map.members.values().map(|member| &member.address).collect();
-        let mut all = Report::default();
-        for (address, reply) in
-            addresses.iter().zip(join_all(addresses.iter().map(|address| ask(address))).await)
-        {
-            match reply {
-                Ok(Report { tenants, .. }) => {
-                    for (tenant, usage) in tenants {
-                        all.tenants.entry(tenant).or_default().merge(usage);
-                    }
-                }
-                Err(_) => all.unanswered.push((*address).clone()),
-            }
-        }
-        Json(all)
+        let replies = join_all(addresses.iter().map(|address| ask(address))).await;
+        let silent = addresses.iter().zip(&replies).filter(|(_, reply)| reply.is_err());
+        let unanswered = silent.map(|(&address, _)| address.clone()).collect();
+        Json(Report::of(replies.into_iter().flatten().collect(), unanswered))
     };
     Ok(Router::new().route(OWN_PATH, get(own)).route("/admin/tenants", get(gather)))
 }

@@ -132,3 +132,22 @@ fn series_that_are_quiet_around_a_cutover_keep_their_places_beside_a_runaway() {
     eventually("the slow series' places", || (send("slow", 20).0 == 204).then_some(()));
     assert_eq!(send("new", 1).0, 400);
 }
+
+#[test]
+fn a_series_counts_once_although_a_cutover_has_put_it_on_two_writers() {
+    let cluster = Cluster::start(3, &[("TREERING_MAX_FUTURE", "10s")]);
+    let url = cluster.url(0);
+    let json =
+        |command| serde_json::from_str::<Value>(&treering(&[command, "--json", "--url", url]));
+    let send_and_count = || {
+        assert_eq!(deliver(pods(url, "anonymous", 400)).0, 204);
+        assert_eq!(json("tenants").unwrap()["tenants"]["anonymous"]["active_series"], 400);
+    };
+    send_and_count();
+    // One writer then has them all, and the others keep theirs in the ended epoch.
+    treering(&["scale", "1", "--url", url]);
+    let status = json("status").unwrap();
+    let cutover = status["epochs"].as_array().unwrap().last().unwrap()["start"].as_i64().unwrap();
+    eventually("the cutover", || (now_millis() > cutover / 1_000_000).then_some(()));
+    send_and_count();
+}
