@@ -13,6 +13,7 @@ mod lost_claims;
 mod read_leases;
 mod repeats;
 mod retention;
+mod revisions;
 mod shared_log;
 mod spare_map;
 
