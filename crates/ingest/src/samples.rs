@@ -9,7 +9,7 @@ use treering_core::{
     annex::{self, Exemplar, Metadata},
 };
 use treering_logs::LogBatchBuilder;
-use treering_metrics::{Histogram, SampleBatch, list_replica_labels};
+use treering_metrics::{Histogram, RECORDED_BY, Recorder, SampleBatch, list_replica_labels};
 
 use crate::{
     counts::Origins,
@@ -103,6 +103,16 @@ impl<'a> Samples<'a> {
             (Reason::Malformed, format!("the series {} has no {METRIC_NAME}", describe(labels)))
         });
         match check_label_limits(labels, count).and(name) {
+            Ok(())
+                if lengths & length_bit(RECORDED_BY.len()) != 0
+                    && Recorder::label_of(labels).is_some() =>
+            {
+                let cause = format!(
+                    "only recording rules may set {RECORDED_BY}: drop or rename it in {}",
+                    describe(labels)
+                );
+                self.refused = Some((Reason::Malformed, cause));
+            }
             Ok(()) => {
                 self.refused = None;
                 let names = self.context.replica_labels;

@@ -3,7 +3,10 @@
 use treering_core::{Key, KeyRange, KeySet, Labels, LabelsRef, METRIC_NAME, Tenant};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
-use crate::replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels};
+use crate::{
+    recorded::RECORDED_BY,
+    replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels},
+};
 
 const ORDINAL_MASK: u64 = u32::MAX as u64;
 
@@ -52,7 +55,7 @@ impl ShortHash {
 
 pub struct Identity {
     pub hash: u128,
-    /// Leaves out the replica labels, so that the members of an HA pair meet in one shard.
+    /// Leaves out the labels of replicas and recorders, so that what is shown as one series lies in one shard.
     pub key: Key,
 }
 
@@ -84,7 +87,7 @@ impl Hasher {
         for label in LabelsRef::from_packed(packed) {
             match label {
                 (METRIC_NAME, value) => name = value,
-                (REPLICA_LABEL, _) => replica_labels = Some(ReplicaLabels::default()),
+                (RECORDED_BY | REPLICA_LABEL, _) => replica_labels = Some(ReplicaLabels::default()),
                 (REPLICA_LIST_LABEL, list) => replica_labels = Some(ReplicaLabels::of(list)),
                 // Names are sorted, and all of those begin with an underscore.
                 (other, _) if other.as_bytes().first() <= Some(&b'_') => {}
@@ -96,7 +99,7 @@ impl Hasher {
         };
         self.scratch.clear();
         LabelsRef::from_packed(packed)
-            .filter(|(name, _)| !replica_labels.contains(name))
+            .filter(|(name, _)| *name != RECORDED_BY && !replica_labels.contains(name))
             .for_each(|(name, value)| Labels::pack(&mut self.scratch, name, value));
         let merged_hash = xxh3_128(self.scratch.as_bytes()) ^ self.tenant_hash;
         Identity { hash, key: self.key(name, merged_hash) }

@@ -17,6 +17,7 @@ mod identity;
 mod life;
 mod part;
 mod read;
+mod recorded;
 mod replica;
 mod retire;
 mod row;
@@ -35,6 +36,7 @@ pub use read::{
     Needs, Part, Series, SeriesReader, Windows, label_names, label_values, select, selector_keys,
     series,
 };
+pub use recorded::{ENDED_NAN, MAX_REVISIONS, RECORDED_BY, Recorder, WITHDRAWN_NAN};
 pub use replica::{REPLICA_LABEL, ReplicaLabels, list_replica_labels};
 pub use table::SeriesLimit;
 

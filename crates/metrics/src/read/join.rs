@@ -18,6 +18,7 @@ use crate::{
     codec::dictionary::Dictionary,
     id::Id,
     identity::{series_hash, unpack_stored},
+    recorded::Recorder,
 };
 
 /// The hit, its series' hash, and their places in the tables that join and sort them.
@@ -40,6 +41,8 @@ pub struct Hit {
     pub series: u32,
     /// Rises with the name of the replica, and is 0 for none.
     pub replica: u32,
+    /// One more than its position in [`Joined::recorders`], or 0 if a sender stored it.
+    pub recorder: u32,
     /// The number of its labels' text, which series may share if they show only some labels.
     pub labels: u32,
     /// That of its series' first hit.
@@ -75,13 +78,14 @@ impl Pass {
 
 /// What one pass over a slice found.
 pub struct Joined {
-    /// By series, in the order of their ids, and then by replica, source and age.
+    /// By series, in the order of their ids, and then by replica, recorder, source and age.
     pub hits: Vec<Hit>,
     labels: String,
     /// Where each text of labels ends.
     label_ends: Vec<u32>,
     pass: Pass,
     pub next_pass: Option<Pass>,
+    pub recorders: Vec<Recorder>,
     pub has_replicas: bool,
     /// If it has: the low half of each series' hash, which ends in the low half of its key.
     pub hashes: Vec<u64>,
@@ -101,6 +105,9 @@ struct Joiner<'a> {
     numbers: HashTable<u32>,
     replicas: HashMap<String, u32>,
     replica_bytes: usize,
+    recorders: HashMap<Recorder, u32>,
+    /// The labels of a rule's series, without that of the rule.
+    recorded: String,
     /// For a series in stored form, the labels that are shown of it, and its replica's name.
     scratch: [String; 3],
     /// The sources and ids of the hits that may have orphans.
@@ -199,6 +206,7 @@ impl<'a> Joiner<'a> {
             label_ends,
             pass,
             next_pass: None,
+            recorders: Vec::new(),
             has_replicas,
             hashes: Vec::new(),
             counters,
@@ -206,7 +214,20 @@ impl<'a> Joiner<'a> {
         };
         let (hashes, texts, numbers, replicas, replica_bytes, scratch, orphaned) =
             Default::default();
-        Self { plan, joined, hashes, texts, numbers, replicas, replica_bytes, scratch, orphaned }
+        let (recorders, recorded) = Default::default();
+        Self {
+            plan,
+            joined,
+            hashes,
+            texts,
+            numbers,
+            replicas,
+            replica_bytes,
+            recorders,
+            recorded,
+            scratch,
+            orphaned,
+        }
     }
 
     fn held_bytes(&self) -> usize {
@@ -266,7 +287,21 @@ impl<'a> Joiner<'a> {
     }
 
     fn add_stored(&mut self, source: u32, id: Id, stored: &str) {
-        let (plan, (tenant, mut packed)) = (self.plan, unpack_stored(stored));
+        let ((tenant, packed), mut buffer) = (unpack_stored(stored), mem::take(&mut self.recorded));
+        let (recorder, packed) = self.plan.split_recorder(packed, &mut buffer);
+        let known = self.joined.hits.len();
+        self.add_labelled(source, id, tenant, packed);
+        if let Some((recorder, hit)) = recorder.zip(self.joined.hits.get_mut(known)) {
+            hit.recorder = *self.recorders.entry(recorder).or_insert_with(|| {
+                self.joined.recorders.push(recorder);
+                self.joined.recorders.len() as u32
+            });
+        }
+        self.recorded = buffer;
+    }
+
+    fn add_labelled(&mut self, source: u32, id: Id, tenant: &str, packed: &str) {
+        let (plan, mut packed) = (self.plan, packed);
         let ([_, shown, name], mut replica) = (&mut self.scratch, 0);
         let is_replica = plan.split_replica(packed, shown, name);
         let hash = series_hash(tenant, if is_replica { shown } else { packed });
@@ -330,12 +365,20 @@ impl<'a> Joiner<'a> {
         let hit = match entry {
             Entry::Occupied(known) => {
                 let first = joined.hits[hashes[*known.get() as usize].1 as usize];
-                Hit { id, source, replica, ..first }
+                Hit { id, source, replica, recorder: 0, ..first }
             }
             Entry::Vacant(place) => {
                 let series = *place.insert(hashes.len() as u32).get();
                 hashes.push((hash, joined.hits.len() as u32));
-                Hit { id, source, series, replica, labels: label(joined), group: id.group }
+                Hit {
+                    id,
+                    source,
+                    series,
+                    replica,
+                    recorder: 0,
+                    labels: label(joined),
+                    group: id.group,
+                }
             }
         };
         joined.hits.push(hit);
@@ -353,7 +396,15 @@ impl<'a> Joiner<'a> {
         }
         // Each file's hits are a sorted run.
         joined.hits.sort_by_key(|hit| {
-            (hit.id.family, hit.group, hit.series, hit.replica, hit.source, hit.id.ordinal)
+            (
+                hit.id.family,
+                hit.group,
+                hit.series,
+                hit.replica,
+                hit.recorder,
+                hit.source,
+                hit.id.ordinal,
+            )
         });
         if joined.hits.len() > self.hashes.len() {
             // A flush can put a series in both a file and the unflushed data.

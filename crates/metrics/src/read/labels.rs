@@ -20,6 +20,7 @@ use crate::{
     codec::dictionary::Dictionary,
     id::Id,
     identity::{unpack_stored, whole_families},
+    recorded::RECORDED_BY,
     replica::ReplicaLabels,
     table::Detail,
 };
@@ -104,13 +105,13 @@ fn new_series(plan: &Plan, source: u32, page: usize) -> Result<Dictionary> {
 pub async fn series(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Result<Vec<Labels>> {
     let plan = Plan::new(shard, matchers, time, Detail::OneEach, Needs::default()).await?;
     let (mut found, places) = (HashSet::default(), plan.places(&plan.prefixes()));
-    let [mut stored, mut shown, mut replica] = Default::default();
+    let [mut stored, mut recorded, mut shown, mut replica] = Default::default();
     for places in waves(&places, plan.share_bytes(SHARES)) {
         let mut wave = Wave::find(&plan, places, |_| true).await?;
         for round in ROUNDS {
             for hit in take_present(&plan, &mut wave.hits, Hit::series, round).await? {
                 wave.blocks[hit.block as usize].stored(hit.row as usize, &mut stored);
-                let (_, packed) = unpack_stored(&stored);
+                let (_, packed) = plan.split_recorder(unpack_stored(&stored).1, &mut recorded);
                 let is_replica = plan.split_replica(packed, &mut shown, &mut replica);
                 if found.insert(Labels::from_packed(if is_replica { &shown } else { packed })) {
                     plan.query.charge(packed.len() + ENTRY_BYTES)?;
@@ -182,7 +183,11 @@ impl Texts<'_> {
     /// Each text that a block can add, with the pairs that have it.
     fn of<'a>(&self, block: &'a Dictionary, plan: &Plan) -> Vec<(&'a str, Range<u32>)> {
         let Some(label) = self.label else {
-            let is_shown = |name| !ReplicaLabels::default().contains(name) || !plan.merges_replicas;
+            let is_hidden = |name| {
+                name == RECORDED_BY
+                    || plan.merges_replicas && ReplicaLabels::default().contains(name)
+            };
+            let is_shown = |name| plan.is_raw || !is_hidden(name);
             return block.columns().filter(|column| is_shown(column.0)).collect();
         };
         block.column(label).map(|pair| (block.label(pair).1, pair..pair + 1)).collect()

@@ -13,6 +13,7 @@ mod part;
 mod plan;
 mod presence;
 mod replicas;
+mod revisions;
 mod source;
 mod windows;
 
@@ -55,7 +56,7 @@ pub fn selector_keys(tenant: &Tenant, matchers: &[Matcher]) -> KeySet {
 /// A part holds memory until it is dropped.
 ///
 /// The replicas of an HA pair come as one series without their replica labels, unless a matcher
-/// names one of those.
+/// names one of those. Likewise, a rule's series shows its newest revisions and no [`crate::RECORDED_BY`].
 pub async fn select(
     shard: &Shard,
     matchers: &[Matcher],
@@ -120,8 +121,11 @@ impl Slice {
                 try_join_all(opens.collect::<Vec<_>>()),
                 Joined::find(plan, &self.prefixes, &places, self.pass.clone()),
             )?;
-            if joined.has_replicas && plan.sight.margin_ms == 0 {
+            if joined.has_replicas && plan.sight.margin_ms < replicas::MARGIN_MS {
                 self.plan = plan.with_margin().await?;
+                continue;
+            } else if !joined.recorders.is_empty() && plan.sight.margin_ms == 0 {
+                self.plan = plan.with_revisions().await?;
                 continue;
             }
             let (next, loads) =

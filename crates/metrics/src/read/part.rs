@@ -10,6 +10,7 @@ use super::{
     join::Hit,
     load::{Load, Selected},
     replicas::{self, Point},
+    revisions::{self, Revised},
 };
 use crate::{
     CounterResetHint, Histogram,
@@ -69,6 +70,7 @@ pub struct SeriesReader<'a> {
     /// For each source.
     readers: Vec<Readers<'a>>,
     series: Buffers,
+    revised: Revised,
     histograms: Vec<Histogram>,
     turn_weight: usize,
     scanned: usize,
@@ -134,6 +136,7 @@ impl Part {
             charge_reread: Charge::new(&selected.plan.query),
             readers: Readers::of(selected, &self.load),
             series: Buffers::default(),
+            revised: Revised::default(),
             histograms: Vec::new(),
             turn_weight: 0,
             scanned: 0,
@@ -305,6 +308,29 @@ impl<'a> SeriesReader<'a> {
 
     #[inline]
     fn read_replica(&mut self, hits: &[Hit]) -> Result<()> {
+        if hits[hits.len() - 1].recorder == 0 { self.read_stored(hits) } else { self.revise(hits) }
+    }
+
+    /// Reads a series to which a rule has written.
+    #[inline(never)]
+    fn revise(&mut self, hits: &[Hit]) -> Result<()> {
+        let recorders = &self.selected.joined.recorders;
+        let recorder = |hit: &Hit| recorders.get((hit.recorder as usize).wrapping_sub(1)).copied();
+        let mut writers = Vec::from_iter(hits.chunk_by(|a, b| a.recorder == b.recorder));
+        writers.sort_unstable_by_key(|own| recorder(&own[0]));
+        for own in writers {
+            self.read_stored(own)?;
+            let Buffers { floats, histograms } = &mut self.series;
+            let samples = floats.times.len() + histograms.times.len();
+            self.longest.grow(samples * revisions::SAMPLE_WEIGHT)?;
+            self.revised.add(recorder(&own[0]), floats, histograms);
+        }
+        self.revised.finish(&mut self.series.floats, &mut self.series.histograms);
+        Ok(())
+    }
+
+    #[inline]
+    fn read_stored(&mut self, hits: &[Hit]) -> Result<()> {
         #[inline(always)]
         fn stored<V: Value>(
             readers: &mut [Reader<V>],

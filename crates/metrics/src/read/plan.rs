@@ -20,6 +20,7 @@ use crate::{
     id::Id,
     identity::{Hasher, ids_of, unpack_stored, whole_families},
     life::is_cut_off,
+    recorded::{MAX_REVISIONS, RECORDED_BY, Recorder},
     replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels},
     samples::Millis,
     table::Detail,
@@ -35,6 +36,8 @@ pub struct Plan {
     pub sources: Vec<Source>,
     pub needs: Needs,
     pub merges_replicas: bool,
+    /// Whether series are shown as they are stored, with every replica and revision.
+    pub is_raw: bool,
     /// The time that was asked for. The sources may cover more.
     pub shown: Millis,
     /// How far they do on each side.
@@ -42,6 +45,7 @@ pub struct Plan {
     shard: Shard,
     matchers: Vec<Matcher>,
     with_margin: OnceCell<Arc<Self>>,
+    with_revisions: OnceCell<Arc<Self>>,
 }
 
 /// Where some series' labels lie.
@@ -92,6 +96,7 @@ impl Plan {
         Ok(Self {
             sources: Source::open_all(&shard, matchers, time, detail).await?,
             merges_replicas: !ReplicaLabels::default().are_named_in(matchers),
+            is_raw: Recorder::is_named_in(matchers),
             matchers: matchers.to_vec(),
             query: shard.query.clone(),
             shown: Millis::within(time),
@@ -99,6 +104,7 @@ impl Plan {
             needs,
             shard,
             with_margin: OnceCell::new(),
+            with_revisions: OnceCell::new(),
         })
     }
 
@@ -107,6 +113,12 @@ impl Plan {
     pub async fn with_margin(&self) -> Result<Arc<Self>> {
         let widen = || self.widened(&self.shard, MARGIN_MS);
         self.with_margin.get_or_try_init(widen).await.cloned()
+    }
+
+    /// The same plan, with sources that have every revision of the samples that rules have recorded.
+    pub async fn with_revisions(&self) -> Result<Arc<Self>> {
+        let widen = || self.widened(&self.shard, MAX_REVISIONS);
+        self.with_revisions.get_or_try_init(widen).await.cloned()
     }
 
     /// A plan for the replicas with these keys, whose samples are too far apart for this one's margin.
@@ -123,7 +135,7 @@ impl Plan {
         let plan = Self::new(shard, &self.matchers, time, Detail::All, needs).await?;
         let epoch_ms = plan.sources.iter().map(|source| source.start_ms).max();
         let sight = Sight::new(margin_ms, epoch_ms.unwrap_or(i64::MIN));
-        if sight.recent_ms() <= self.shown.last {
+        if margin_ms > MAX_REVISIONS && sight.recent_ms() <= self.shown.last {
             self.query.record(|stats| stats.note_young(Timestamp::from_millis(sight.recent_ms())));
         }
         Ok(Arc::new(Self { shown: self.shown, sight, ..plan }))
@@ -256,6 +268,22 @@ impl Plan {
         }
     }
 
+    /// The rule that stored a series, if any, and the series' other labels, for which `buffer` has room.
+    #[inline]
+    pub fn split_recorder<'a>(
+        &self,
+        packed: &'a str,
+        buffer: &'a mut String,
+    ) -> (Option<Recorder>, &'a str) {
+        let labels = LabelsRef::from_packed(packed);
+        let text = Recorder::label_of(&labels).filter(|_| !self.is_raw);
+        let Some(recorder) = text.and_then(|text| text.parse().ok()) else { return (None, packed) };
+        buffer.clear();
+        let others = labels.filter(|(name, _)| *name != RECORDED_BY);
+        others.for_each(|(name, value)| Labels::pack(buffer, name, value));
+        (Some(recorder), buffer)
+    }
+
     /// If a series is to be merged with its replicas, writes the labels that are shown of it, and
     /// the values of the others, which name the replica.
     pub fn split_replica(&self, packed: &str, shown: &mut String, replica: &mut String) -> bool {
@@ -268,7 +296,8 @@ impl Plan {
                 _ => {}
             }
         }
-        let Some(hidden) = hidden.filter(|own| !own.are_named_in(&self.matchers)) else {
+        let Some(hidden) = hidden.filter(|own| !self.is_raw && !own.are_named_in(&self.matchers))
+        else {
             return false;
         };
         shown.clear();
@@ -285,10 +314,12 @@ impl Plan {
 }
 
 /// Whether to take some rows' hashes from those of the whole block, which are worked out once. That
-/// does not pay for one pod's few, and does not do for replicas.
+/// does not pay for one pod's few, and does not do for replicas or rules' series.
 pub fn takes_hashes(block: &Dictionary, rows: usize) -> bool {
     (block.is_hashed() || rows * 64 > block.ids.len())
-        && [REPLICA_LABEL, REPLICA_LIST_LABEL].iter().all(|name| block.column(name).is_empty())
+        && [RECORDED_BY, REPLICA_LABEL, REPLICA_LIST_LABEL]
+            .iter()
+            .all(|name| block.column(name).is_empty())
 }
 
 /// Cuts places into runs that decode to at most `most_bytes`, or else have one block.

@@ -16,6 +16,7 @@ mod losses;
 mod model;
 mod pairs;
 mod reading;
+mod revisions;
 mod volume;
 
 use std::{collections::BTreeMap, sync::Arc};

@@ -1,0 +1,70 @@
+//! How the samples of recording rules are stored, so that they can be revised.
+//!
+//! A rule writes series of its own, which have the label [`RECORDED_BY`]. Revision `n` of its sample
+//! at time `t` is an ordinary, final sample at `t + n` milliseconds. A database takes one value for
+//! each series and millisecond, so writing a revision is a compare-and-swap on the one before it.
+//! Tables, logs and files know nothing of this. Readers hide the label, and show the newest revision.
+
+use std::{fmt, str::FromStr};
+
+use treering_core::{LabelsRef, Matcher};
+
+/// Its value is a [`Recorder`]. Senders may not use it.
+pub const RECORDED_BY: &str = "__recorded_by__";
+/// A rule's times are at least a second apart, which leaves room for this many revisions of each.
+pub const MAX_REVISIONS: i64 = 1000;
+
+/// Readers show this revision as a stale marker. PromQL would not give a real one back to the rule.
+pub const ENDED_NAN: f64 = f64::from_bits(0x7ff8_0000_7265_0001);
+/// Readers show no sample for this revision.
+pub const WITHDRAWN_NAN: f64 = f64::from_bits(0x7ff8_0000_7265_0002);
+
+/// One version of one recording rule, and the times at which it records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Recorder {
+    pub id: u64,
+    pub interval_ms: i64,
+    /// Each of its times is this much past a multiple of the interval.
+    pub phase_ms: i64,
+}
+
+impl Recorder {
+    /// Its last time that is not after `millis`. A sample at `millis` is a revision of that time.
+    #[inline]
+    pub fn time_at(self, millis: i64) -> i64 {
+        millis - (millis - self.phase_ms).rem_euclid(self.interval_ms)
+    }
+
+    /// The value of a series' [`RECORDED_BY`], which sorts before nearly all other labels.
+    #[inline]
+    pub fn label_of<'a>(labels: &LabelsRef<'a>) -> Option<&'a str> {
+        let label = labels.clone().find(|(name, _)| *name >= RECORDED_BY)?;
+        (label.0 == RECORDED_BY).then_some(label.1)
+    }
+
+    /// A selector that names the label sees series as they are stored.
+    pub fn is_named_in(matchers: &[Matcher]) -> bool {
+        matchers.iter().any(|matcher| matcher.name() == RECORDED_BY)
+    }
+}
+
+impl fmt::Display for Recorder {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}/{}/{}", self.id, self.interval_ms, self.phase_ms)
+    }
+}
+
+impl FromStr for Recorder {
+    type Err = ();
+
+    fn from_str(text: &str) -> Result<Self, ()> {
+        let parse = || {
+            let (id, times) = text.split_once('/')?;
+            let (interval, phase) = times.split_once('/')?;
+            let (interval_ms, phase_ms) = (interval.parse().ok()?, phase.parse().ok()?);
+            let own = Self { id: u64::from_str_radix(id, 16).ok()?, interval_ms, phase_ms };
+            (interval_ms >= MAX_REVISIONS && (0..interval_ms).contains(&phase_ms)).then_some(own)
+        };
+        parse().ok_or(())
+    }
+}

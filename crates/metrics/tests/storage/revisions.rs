@@ -1,0 +1,128 @@
+//! Seeded histories of rules' revisions beside senders' samples, checked against a list for each time.
+
+use std::collections::BTreeMap;
+
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use treering_core::{Key, KeyRange, Labels, MatchOp, Matcher, Phase, Tenant, TimeRange, Timestamp};
+use treering_metrics::{
+    ENDED_NAN, RECORDED_BY, Recorder, STALE_NAN, WITHDRAWN_NAN, label_names, selector_keys, series,
+};
+
+use crate::{Answer, Value, float, histogram, labels, local, millis, read, shard, write};
+
+/// The first two share their times, and some of the third's revisions fall on those.
+const RECORDERS: [Recorder; 3] = [
+    Recorder { id: 1, interval_ms: 1000, phase_ms: 999 },
+    Recorder { id: 2, interval_ms: 2000, phase_ms: 999 },
+    Recorder { id: 3, interval_ms: 1500, phase_ms: 498 },
+];
+const END_MS: i64 = 20_000;
+
+/// The revisions of each series, time and recorder. A sender has no recorder, and one revision.
+#[derive(Default)]
+struct Model(BTreeMap<(Labels, i64, Option<Recorder>), Vec<Value>>);
+
+impl Model {
+    fn shown(&self, first_ms: i64, last_ms: i64) -> Answer {
+        let mut answer = Answer::new();
+        for is_ending in [false, true] {
+            for ((labels, time_ms, _), revisions) in &self.0 {
+                let newest = revisions.last().unwrap();
+                let is_shown = (first_ms..=last_ms).contains(time_ms)
+                    && *newest != float(WITHDRAWN_NAN)
+                    && (*newest == float(ENDED_NAN)) == is_ending;
+                if is_shown {
+                    let value = if is_ending { float(STALE_NAN) } else { newest.clone() };
+                    answer.entry(labels.clone()).or_default().entry(*time_ms).or_insert(value);
+                }
+            }
+        }
+        answer
+    }
+}
+
+#[tokio::test]
+async fn the_newest_revision_shows_through_flushes_compactions_takeovers_and_cutovers() {
+    for seed in 0..12 {
+        let (mut random, local, mut model) =
+            (StdRng::seed_from_u64(seed), local().await, Model::default());
+        let (tenant, names) = (Tenant::default(), [Matcher::equal("__name__", "m")]);
+        // Each cutover parts a time from its revisions, and each range cuts through a family.
+        let keys = selector_keys(&tenant, &names);
+        let cuts = keys.ranges().iter().map(|own| Key(own.first.0 + (1 << 31)));
+        let cuts = Vec::from_iter([Key(0)].into_iter().chain(cuts));
+        local.cut(Timestamp::from_millis(7000), &cuts).await.unwrap();
+        local.scale(Timestamp::from_millis(13_001), 3).await.unwrap();
+        for _ in 0..150 {
+            let mut rows = Vec::new();
+            for _ in 0..random.random_range(1..20) {
+                let pod = random.random_range(0..4);
+                let shown = labels(&format!("m,pod={pod}{}", ["", ",Zone=a"][pod % 2]));
+                let recorder = *RECORDERS.choose(&mut random).unwrap();
+                let time_ms = recorder.time_at(random.random_range(2000..END_MS));
+                let recorder = random.random_ratio(19, 20).then_some(recorder);
+                let number = f64::from(random.random_range(0..100));
+                let value = match random.random_range(0..8) {
+                    0 if recorder.is_some() => float(ENDED_NAN),
+                    1 if recorder.is_some() => float(WITHDRAWN_NAN),
+                    2 => histogram(number, &[number]),
+                    _ => float(number),
+                };
+                let revisions = model.0.entry((shown.clone(), time_ms, recorder)).or_default();
+                if recorder.is_some() || revisions.is_empty() {
+                    let text = recorder.map(|own| own.to_string()).unwrap_or_default();
+                    let stored_ms = time_ms + revisions.len() as i64;
+                    rows.push((shown.with(RECORDED_BY, &text), stored_ms, value.clone()));
+                    revisions.push(value);
+                }
+            }
+            assert!(write(&local, &rows).await.is_empty());
+            if let Some((labels, stored_ms, _)) = rows.pop() {
+                // A woken evaluator's revision of the same number.
+                assert_eq!(write(&local, &[(labels, stored_ms, float(-1.0))]).await.count(), 1);
+            }
+            match random.random_range(0..12) {
+                0..3 => local.flush().await.unwrap(),
+                3 => local.compact(Phase::Closed).await.unwrap(),
+                4 => local.reopen().await.unwrap(),
+                _ => {}
+            }
+            let edge = |random: &mut StdRng| {
+                RECORDERS[0].time_at(random.random_range(0..END_MS)) + random.random_range(-1..2)
+            };
+            let (first_ms, last_ms) = (edge(&mut random), edge(&mut random));
+            let source = if random.random() { local.cold() } else { local.clone() };
+            let (whole, mut found) = (shard(&source, &tenant), Answer::new());
+            let ends = cuts[1..].iter().map(|cut| Key(cut.0 - 1)).chain([Key(u64::MAX)]);
+            for (&first, last) in cuts.iter().zip(ends) {
+                let own = whole.within(&keys.clip(KeyRange::new(first, last)));
+                let time = millis(first_ms, last_ms.max(first_ms));
+                for (labels, samples) in read(&own, &names, time).await.unwrap() {
+                    assert!(found.insert(labels, samples).is_none(), "a series is in two shards");
+                }
+            }
+            assert_eq!(found, model.shown(first_ms, last_ms.max(first_ms)), "seed {seed}");
+        }
+        local.flush().await.unwrap();
+        local.verify().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_rules_label_shows_only_to_a_selector_that_names_it() {
+    let (local, own) = (local().await, RECORDERS[0].to_string());
+    let stored = |replica| labels(&format!("m,__replica__={replica},{RECORDED_BY}={own}"));
+    let rows = [(stored("a"), 999), (stored("a"), 1000), (stored("b"), 999)];
+    write(&local, &rows.map(|(labels, ms)| (labels, ms, float(ms as f64)))).await;
+    let (shard, all) = (shard(&local, &Tenant::default()), TimeRange::ALL);
+
+    let replica = [Matcher::equal("__replica__", "a")];
+    let revised = Answer::from([(labels("m,__replica__=a"), [(999, float(1000.0))].into())]);
+    assert_eq!(read(&shard, &replica, all).await.unwrap(), revised);
+    assert_eq!(series(&shard, &[], all).await.unwrap(), [labels("m")]);
+    assert_eq!(label_names(&shard, &[], all).await.unwrap(), ["__name__"]);
+
+    let named = [Matcher::new(RECORDED_BY, MatchOp::Regex, ".+").unwrap()];
+    let raw = read(&shard, &named, all).await.unwrap();
+    assert_eq!((raw[&stored("a")].len(), raw[&stored("b")].len()), (2, 1));
+}
