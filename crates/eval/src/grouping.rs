@@ -100,10 +100,6 @@ impl<T> Groups<T> {
         self.entries.iter()
     }
 
-    pub fn states_mut(&mut self) -> impl Iterator<Item = &mut T> {
-        self.entries.iter_mut().map(|entry| &mut entry.1)
-    }
-
     /// The state of exactly these labels.
     pub fn entry(&mut self, labels: &Labels, new: impl FnOnce() -> T) -> &mut T {
         let position = self.position(labels.packed(), || (labels.clone(), new()));

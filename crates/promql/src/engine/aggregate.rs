@@ -6,7 +6,7 @@ use treering_eval::{Column, Grouping, Groups, Pacer, text};
 
 use super::{Engine, Flow, Frame, label_name};
 use crate::{
-    notes::{Note, Notes},
+    notes::Note,
     scan::{Fold, Keep, Reduce, Top},
     syntax::{Expr, Reduction},
     values::{Series, drop_names, metric_name, settle},
@@ -78,13 +78,12 @@ impl Engine<'_> {
                 if let Grouping::By(names) = &mut grouping {
                     names.push(label.into());
                 }
-                self.reduce_anywhere(flow, Reduce::count_values(input.position, grouping, label))
-                    .await?
+                self.reduce(flow, Reduce::count_values(input.position, grouping, label)).await?
             }
             Reduction::LimitK => {
                 check_counts(&parameter)?;
                 let reduce = Reduce::keep(input.position, Keep::First(grouping, parameter));
-                self.reduce_anywhere(flow, reduce).await?
+                self.reduce(flow, reduce).await?
             }
             Reduction::LimitRatio => {
                 if parameter.iter().any(|ratio| ratio.is_nan()) {
@@ -93,22 +92,9 @@ impl Engine<'_> {
                 for ratio in extremes(&parameter).filter(|ratio| ratio.abs() > 1.0) {
                     self.notes.lock().at(first.position).add(Note::BadRatio(ratio));
                 }
-                self.reduce_anywhere(flow, Reduce::keep(input.position, Keep::Share(parameter)))
-                    .await?
+                self.reduce(flow, Reduce::keep(input.position, Keep::Share(parameter))).await?
             }
         })
-    }
-
-    /// Runs a reduction on the shards, unless one is on a node of 0.3.0, which cannot decode it.
-    async fn reduce_anywhere(&self, flow: Flow, reduce: Reduce) -> Result<Vec<Series>> {
-        if let Flow::Pending(scan) = &flow {
-            match self.reduce(Flow::Pending(scan.clone()), reduce.clone()).await {
-                Err(Error::Corrupt(_)) => {}
-                result => return result,
-            }
-        }
-        let all = self.reduce(flow, Reduce::default()).await?;
-        reduce.holding(all).finish(self.query, &mut Notes::default()).await
     }
 }
 

@@ -294,7 +294,7 @@ impl Engine<'_> {
         let positions = scan.number_positions(&mut sent);
         let task = Task::Columns(scan, sent);
         let weigh = |reply: &mut (Reduce, Notes)| reply.0.weigh();
-        let replies = task.scatter_as(self.backend, self.query, Reduce::decode, weigh);
+        let replies = task.scatter(self.backend, self.query, weigh);
         for (partial, notes) in replies.await? {
             treering_core::budget::give_way().await;
             reduce.merge(partial);

@@ -31,11 +31,7 @@ impl Engine<'_> {
         frame: Frame,
     ) -> Result<Vec<Series>> {
         if let (Flow::Pending(scan), true) = (&flow, frame.counts_quantiles) {
-            match self.counted_quantiles((scan, position), grouping, ranks).await {
-                // A node of 0.3.0 cannot decode the task.
-                Err(Error::Corrupt(_)) => {}
-                result => return result,
-            }
+            return self.counted_quantiles((scan, position), grouping, ranks).await;
         }
         let all = self.reduce(flow, Reduce::default()).await?;
         if all.iter().any(|series| series.values.has_histograms()) {

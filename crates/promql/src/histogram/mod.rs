@@ -10,7 +10,7 @@ use std::{fmt, sync::Arc};
 
 pub use arithmetic::{Combined, Incompatible};
 use serde::{Deserialize, Serialize};
-pub use total::{Sums, Total};
+pub use total::Total;
 use treering_core::{Error, Result};
 use treering_eval::text::general;
 pub use treering_metrics::CounterResetHint as Hint;

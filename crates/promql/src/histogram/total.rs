@@ -25,7 +25,7 @@ impl Count for WideSum {
 }
 
 /// A sum for each zero threshold, by its bits.
-pub type Sums = BTreeMap<u64, Histogram<WideSum>>;
+type Sums = BTreeMap<u64, Histogram<WideSum>>;
 
 fn threshold(sum: &Histogram<WideSum>) -> u64 {
     sum.zero_threshold.to_bits()
@@ -36,8 +36,7 @@ fn threshold(sum: &Histogram<WideSum>) -> u64 {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Total {
     sum: Histogram<WideSum>,
-    /// Sent apart, where a node of 0.3.0 does not look: see [`Self::settle`].
-    #[serde(skip)]
+    /// The sums of the terms whose threshold is not that of the first.
     others: Sums,
     terms: u64,
     incompatible: bool,
@@ -100,22 +99,17 @@ impl Total {
         self.saw_no_reset |= other.saw_no_reset;
     }
 
-    /// Adds up the sums, the lowest threshold first. If there were several, returns what [`Self::reopen`] takes.
-    pub fn settle(&mut self) -> Option<Sums> {
-        let mut sums = Some(mem::take(&mut self.others)).filter(|own| !own.is_empty())?;
-        sums.insert(threshold(&self.sum), mem::take(&mut self.sum));
-        let mut all = sums.values();
-        self.sum = all.next()?.clone();
-        for term in all {
-            let outcome = self.sum.add(term);
-            self.note(outcome);
+    /// Adds up the sums, the lowest threshold first.
+    fn settle(&mut self) {
+        if self.others.is_empty() {
+            return;
         }
-        Some(sums)
-    }
-
-    pub fn reopen(&mut self, mut sums: Sums) {
-        if let Some((_, first)) = sums.pop_first() {
-            (self.sum, self.others) = (first, sums);
+        self.others.insert(threshold(&self.sum), mem::take(&mut self.sum));
+        let mut all = mem::take(&mut self.others).into_values();
+        self.sum = all.next().unwrap_or_default();
+        for term in all {
+            let outcome = self.sum.add(&term);
+            self.note(outcome);
         }
     }
 
@@ -153,7 +147,7 @@ mod tests {
             total.merge(term(schema));
         }
         assert_eq!(total.memory_bytes(), term(2).memory_bytes());
-        assert!(total.settle().is_none());
+        assert!(total.others.is_empty());
         assert_eq!((total.sum.schema, total.sum.count.divided_by(1.0)), (2, 5.0));
     }
 }

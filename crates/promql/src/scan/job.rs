@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use treering_core::{METRIC_NAME, Query, Result, Shard, TimeRange, budget};
+use treering_core::{METRIC_NAME, Query, Result, Shard, TimeRange, budget, wire};
 use treering_metrics::{self as metrics, Needs, Part, Series};
 
 use super::{Context, Reduce, Scan, source::never_falls};
@@ -132,7 +132,7 @@ impl Member {
             notes.merge(context.notes);
         }
         all.shrink(query).await?;
-        let reply = all.encode(&notes);
+        let reply = wire::encode(&(&all, &notes));
         all.release(query);
         Ok(reply)
     }

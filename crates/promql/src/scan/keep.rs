@@ -7,7 +7,7 @@ use xxhash_rust::xxh64::xxh64;
 use super::Ranked;
 use crate::values::Series;
 
-/// A node of 0.3.0 reads the first two, as an `Option<Top>`.
+/// Which of its series a scan keeps.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub enum Keep {
     #[default]

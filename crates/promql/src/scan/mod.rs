@@ -97,16 +97,6 @@ impl Task {
         query: &Query,
         weigh: impl Fn(&mut T) -> usize,
     ) -> Result<Vec<T>> {
-        self.scatter_as(backend, query, |reply| wire::decode(reply), weigh).await
-    }
-
-    pub async fn scatter_as<T>(
-        &self,
-        backend: &dyn Backend,
-        query: &Query,
-        decode: fn(&[u8]) -> Result<T>,
-        weigh: impl Fn(&mut T) -> usize,
-    ) -> Result<Vec<T>> {
         let keys = |matchers: &Vec<Matcher>| metrics::selector_keys(query.tenant(), matchers);
         let (keys, time) = match self {
             Self::Columns(scan, _) => (keys(&scan.source.matchers), scan.source.time()),
@@ -122,7 +112,7 @@ impl Task {
         let decode = |reply: Bytes| {
             // It decodes to at least its own size, and then is freed.
             query.charge(reply.len())?;
-            let mut decoded = decode(&reply)?;
+            let mut decoded = wire::decode(&reply)?;
             query.release(2 * reply.len());
             query.charge(weigh(&mut decoded))?;
             Ok(decoded)

@@ -1,9 +1,8 @@
 //! What a scan keeps of its series: all of them, the best few, or an aggregate for each group.
 //! Each is a partial result that can be merged with another's.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use treering_core::{Labels, LabelsRef, Query, Result, results::Piece, wire};
+use treering_core::{Labels, LabelsRef, Query, Result, results::Piece};
 use treering_eval::{
     Accumulator, Aggregation, Column, Grouping, Groups, Order, Pacer, text, top_k_paced,
 };
@@ -14,7 +13,7 @@ use super::{
     keep::{self, Keep, Top},
 };
 use crate::{
-    histogram::{Sums, Total},
+    histogram::Total,
     notes::{Note, Notes},
     syntax::Position,
     values::{Series, Value, Values, describes_metric, label_bytes},
@@ -192,30 +191,6 @@ impl Reduce {
         !matches!(self.keep, Keep::All) && self.series.last().is_some_and(is_due)
     }
 
-    /// A shard's reply. A node of 0.3.0 reads and writes only its first two parts.
-    pub fn encode(&mut self, notes: &Notes) -> Bytes {
-        let settle = |(at, total): (usize, &mut Total)| Some((at, total.settle()?));
-        let mixed = Vec::from_iter(self.totals().enumerate().filter_map(settle));
-        wire::encode(&(self, notes, mixed))
-    }
-
-    pub fn decode(reply: &[u8]) -> Result<(Self, Notes)> {
-        let Ok((mut all, notes, mixed)) = wire::decode::<(Self, Notes, Vec<(usize, Sums)>)>(reply)
-        else {
-            return wire::decode(reply);
-        };
-        let mut mixed = mixed.into_iter().peekable();
-        for (at, total) in all.totals().enumerate() {
-            mixed.next_if(|own| own.0 == at).into_iter().for_each(|own| total.reopen(own.1));
-        }
-        Ok((all, notes))
-    }
-
-    fn totals(&mut self) -> impl Iterator<Item = &mut Total> {
-        let groups = self.groups.states_mut();
-        groups.flat_map(|group| &mut group.histograms).flatten().map(|total| &mut **total)
-    }
-
     /// Takes on the charge for what another node sent, and returns it.
     pub fn weigh(&mut self) -> usize {
         let groups = self.groups.iter().map(|(own, group)| label_bytes(own) + group.memory_bytes());
@@ -365,11 +340,6 @@ impl Reduce {
         Ok(all)
     }
 
-    /// Takes over series that are charged for already. It must not be a plain aggregate.
-    pub fn holding(self, series: Vec<Series>) -> Self {
-        Self { series, ..self }
-    }
-
     pub fn release(self, query: &Query) {
         query.release(self.charged_bytes);
     }
@@ -456,31 +426,4 @@ impl Group {
 fn add_total(slot: &mut Option<Box<Total>>, term: Total) -> usize {
     let Some(total) = slot else { return slot.insert(Box::new(term)).memory_bytes() };
     total.merge(term)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::histogram::Histogram;
-
-    #[tokio::test]
-    async fn nodes_of_0_3_0_and_later_read_each_others_sums_of_mixed_layouts() {
-        let (query, notes) = (Query::default(), &mut Notes::default());
-        let fold = Fold { aggregation: Aggregation::Sum, grouping: Grouping::By(Vec::new()) };
-        let mut reduce = Reduce::fold(Position::default(), fold);
-        for (schema, zero_threshold) in [(0, 0.0), (3, 0.5)] {
-            let mut values = Values::absent(1);
-            values.set(
-                0,
-                Some(
-                    Histogram { schema, zero_threshold, count: 1.0, ..Histogram::default() }.into(),
-                ),
-            );
-            reduce.add(&query, LabelsRef::default(), &mut values, notes).unwrap();
-        }
-        let (old, _): (Reduce, Notes) = wire::decode(&reduce.encode(notes)).unwrap();
-        let (new, _) = Reduce::decode(&wire::encode(&(old, &*notes))).unwrap();
-        let sums = new.finish(&query, notes).await.unwrap();
-        assert_eq!(sums[0].values.histograms[0].as_ref().unwrap().count, 2.0);
-    }
 }

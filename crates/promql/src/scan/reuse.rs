@@ -155,13 +155,13 @@ impl Stepped for Columns {
     fn splice(&self, pieces: &[Piece]) -> Result<Option<Bytes>> {
         let mut parts = Vec::new();
         for piece in pieces {
-            let (part, notes) = Reduce::decode(&piece.reply)?;
+            let (part, notes): (Reduce, Notes) = wire::decode(&piece.reply)?;
             if !notes.is_empty() {
                 return Ok(None);
             }
             parts.push((part, piece));
         }
-        let mut all = self.reduce.clone().spliced(parts, self.ends().len);
-        Ok(Some(all.encode(&Notes::default())))
+        let all = self.reduce.clone().spliced(parts, self.ends().len);
+        Ok(Some(wire::encode(&(all, Notes::default()))))
     }
 }
