@@ -46,6 +46,7 @@ class Lab:
     def __init__(self, binary: str, folder: Path):
         self.binary, self.folder = binary, folder
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        self.held_ports: list[socket.socket] = []
         self.env = {
             "PATH": os.environ["PATH"],
             "AWS_ALLOW_HTTP": "true",
@@ -57,8 +58,11 @@ class Lab:
         }
 
     def listen(self, *arguments: str) -> int:
-        with socket.create_server(("127.0.0.1", 0)) as probe:
-            port = probe.getsockname()[1]
+        # Linux lets a server listen at a port that is held in this way, and gives it to no other.
+        self.held_ports.append(holder := socket.socket())
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        port = holder.getsockname()[1]
         with open(self.folder / f"{port}.log", "wb") as log:
             command = [self.binary, *arguments, "--listen", f"127.0.0.1:{port}"]
             self.processes[port] = subprocess.Popen(command, stdout=log, stderr=log, env=self.env)

@@ -19,7 +19,8 @@ use crate::history::{Event, Recorder, Settings};
 use crate::network::{Callee, Network};
 
 pub const MAX_NODES: usize = 10;
-const PORTS: u16 = 3 + 3 * MAX_NODES as u16;
+/// How many neighbouring ports a run takes.
+pub const PORTS: u16 = 3 + 3 * MAX_NODES as u16;
 const BUCKET: &str = "s3://treering/faults";
 const LATENCY: &str = "20ms..200ms";
 const OPERATOR: &str = "operator";

@@ -33,6 +33,7 @@ use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 
 pub use check::Report;
+pub use cluster::PORTS;
 use client::Client;
 use cluster::{Cluster, Layout, MAX_NODES};
 use damage::{Manner, Target};

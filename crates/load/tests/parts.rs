@@ -14,8 +14,14 @@ use common::{accept, bench, receiver, serve};
 use jiff::Timestamp;
 use tokio::time::sleep;
 
+/// Linux lets a server listen at a port that is held in this way, and hands it to nobody else.
 fn free_address() -> std::net::SocketAddr {
-    std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap()
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = socket.local_addr().unwrap();
+    std::mem::forget(cfg!(target_os = "linux").then_some(socket));
+    address
 }
 
 #[tokio::test]

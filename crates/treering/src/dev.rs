@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    net::{Ipv4Addr, TcpListener},
+    net::{Ipv4Addr, SocketAddr, TcpListener},
     path::{Path, PathBuf},
     process::Stdio,
     time::Duration,
@@ -13,7 +13,10 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
-use tokio::process::{Child, Command};
+use tokio::{
+    net::TcpSocket,
+    process::{Child, Command},
+};
 use treering_core::Timestamp;
 use treering_map::{DEFAULT_RANGES_PER_WRITER, ranges_for};
 
@@ -72,6 +75,8 @@ struct Process {
 struct Cluster {
     store: Option<Process>,
     nodes: Vec<Process>,
+    #[serde(skip)]
+    store_port: Option<TcpSocket>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -126,6 +131,17 @@ impl Cluster {
         future::pending().await
     }
 
+    /// Linux lets the store listen at a port that is held in this way, and hands it to nobody else,
+    /// even while the store is started again by hand.
+    fn reserve_store_port(&mut self) -> Result<SocketAddr> {
+        let socket = TcpSocket::new_v4()?;
+        socket.set_reuseaddr(true)?;
+        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        let address = socket.local_addr()?;
+        self.store_port = cfg!(target_os = "linux").then_some(socket);
+        Ok(address)
+    }
+
     async fn start(&mut self, args: &Args, dir: &Path) -> Result<()> {
         let last_port =
             args.port.checked_add(args.nodes - 1).context("--port leaves no room for the nodes")?;
@@ -133,7 +149,7 @@ impl Cluster {
             TcpListener::bind((Ipv4Addr::LOCALHOST, port))
                 .with_context(|| format!("cannot listen on port {port}: choose another --port"))?;
         }
-        let address = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?.to_string();
+        let address = self.reserve_store_port()?.to_string();
         let objects = dir.join("store").display().to_string();
         let mut flags = vec!["store", "--dir", &objects, "--listen", &address];
         flags.extend(args.store_latency.iter().flat_map(|latency| ["--latency", latency]));

@@ -1,7 +1,7 @@
 //! Short runs of the outside checker, on real processes. `docs/guarantees.md` describes the longer ones.
 #![cfg(target_os = "linux")]
 
-#[allow(dead_code, reason = "only the search for clients is needed")]
+#[allow(dead_code, reason = "only clients and ports are needed")]
 #[path = "e2e/harness.rs"]
 mod harness;
 
@@ -12,7 +12,8 @@ async fn every_promise_holds(flags: &[&str]) {
     // The directory outlives a failure, because its history and logs are the evidence.
     let dir = tempfile::tempdir().unwrap().keep();
     let paths = ["run", "--binary", env!("CARGO_BIN_EXE_treering"), "--dir", dir.to_str().unwrap()];
-    let report = Run::parse_from(paths.iter().chain(flags)).run().await.unwrap();
+    let port = format!("--port={}", harness::free_ports(treering_faults::PORTS));
+    let report = Run::parse_from(paths.iter().chain(flags).chain([&&*port])).run().await.unwrap();
     assert!(report.is_clean(), "{report}see {}", dir.display());
     println!("{report}");
     std::fs::remove_dir_all(dir).unwrap();

@@ -4,17 +4,16 @@ use std::{
     collections::BTreeMap,
     fs,
     io::Write,
-    net::TcpListener,
+    net::{TcpStream, UdpSocket},
+    ops::Range,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
-    sync::{
-        LazyLock,
-        atomic::{AtomicU16, Ordering},
-    },
+    sync::LazyLock,
     thread,
     time::{Duration, Instant, SystemTime},
 };
 
+use parking_lot::Mutex;
 use reqwest::blocking::Client;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
@@ -22,10 +21,12 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 pub const TREERING: &str = env!("CARGO_BIN_EXE_treering");
-const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(90);
+/// These lie below the ports that the kernel hands out, and above those of the project's scripts.
+const TEST_PORTS: Range<u16> = 28_000..32_768;
 
 pub static HTTP: LazyLock<Client> =
-    LazyLock::new(|| Client::builder().no_proxy().timeout(PATIENCE).build().unwrap());
+    LazyLock::new(|| Client::builder().no_proxy().timeout(TIMEOUT).build().unwrap());
 
 /// A process that is asked to stop, and waited for, on drop.
 pub struct Running(pub Child);
@@ -122,16 +123,23 @@ impl Cluster {
     }
 }
 
-/// The first of some neighbouring ports, below those that the kernel hands out.
+/// Returns the first of `count` neighbouring ports, which no other test gets while this process lives.
+///
+/// A TCP port is claimed by holding the UDP port of the same number. So the claim is atomic between
+/// processes, lasts while a node restarts, and ends with the process.
 pub fn free_ports(count: u16) -> u16 {
-    static NEXT: LazyLock<AtomicU16> =
-        LazyLock::new(|| AtomicU16::new(10_000 + (std::process::id() % 64) as u16 * 150));
-    loop {
-        let first = NEXT.fetch_add(count, Ordering::Relaxed);
-        if (first..first + count).all(|port| TcpListener::bind(("127.0.0.1", port)).is_ok()) {
-            return first;
-        }
-    }
+    static CLAIMS: Mutex<Vec<UdpSocket>> = Mutex::new(Vec::new());
+    let claim = |port| {
+        let claim = UdpSocket::bind(("127.0.0.1", port)).ok()?;
+        // Connecting, unlike listening, leaves nothing that a child forked just now could inherit.
+        TcpStream::connect(("127.0.0.1", port)).is_err().then_some(claim)
+    };
+    eventually("free ports", || {
+        let first = rand::random_range(TEST_PORTS.start..TEST_PORTS.end - count);
+        let claims = (first..first + count).map(claim).collect::<Option<Vec<_>>>()?;
+        CLAIMS.lock().extend(claims);
+        Some(first)
+    })
 }
 
 pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
@@ -140,7 +148,7 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
         if let Some(value) = attempt() {
             return value;
         }
-        assert!(started.elapsed() < PATIENCE, "gave up waiting for {what}");
+        assert!(started.elapsed() < TIMEOUT, "gave up waiting for {what}");
         thread::sleep(Duration::from_millis(100));
     }
 }
