@@ -33,8 +33,8 @@ use anyhow::{Context, Result, ensure};
 use rand::prelude::*;
 
 pub use check::Report;
-pub use cluster::PORTS;
 use client::Client;
+pub use cluster::PORTS;
 use cluster::{Cluster, Layout, MAX_NODES};
 use damage::{Manner, Target};
 use history::{Event, Recorder, Settings};

@@ -8,7 +8,7 @@ use std::{
     collections::HashMap,
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Instant,
 };
@@ -42,6 +42,7 @@ pub struct Connection {
     /// Since the last write, and the most that this has been.
     read: AtomicUsize,
     most_read: AtomicUsize,
+    has_replied: AtomicBool,
     active_ms: AtomicU64,
     /// In progress, and those of them whose bodies are still being read.
     requests: Arc<()>,
@@ -58,10 +59,20 @@ impl Connections {
     pub fn add(self: &Arc<Self>) -> Arc<Connection> {
         let mut open = self.open.lock();
         open.last_id += 1;
-        let (read, most_read, active_ms, requests, bodies, closed) = Default::default();
+        let (read, most_read, has_replied, active_ms, requests, bodies, closed) =
+            Default::default();
         let (all, id) = (self.clone(), open.last_id);
-        let new =
-            Arc::new(Connection { all, id, read, most_read, active_ms, requests, bodies, closed });
+        let new = Arc::new(Connection {
+            all,
+            id,
+            read,
+            most_read,
+            has_replied,
+            active_ms,
+            requests,
+            bodies,
+            closed,
+        });
         new.touch();
         open.by_id.insert(id, (new.clone(), 0));
         open.count(id, BASE_BYTES, self.room);
@@ -114,8 +125,12 @@ impl Connection {
     }
 
     pub fn has_read(&self, bytes: usize) {
-        self.touch();
         let read = self.read.fetch_add(bytes, Relaxed).saturating_add(bytes).min(BUFFER_BYTES);
+        // A connection's first bytes may have waited in the kernel since it was accepted. If they
+        // counted as news, a backlog that is read late would outrank the clients that came after it.
+        if read == BUFFER_BYTES || self.has_replied.load(Relaxed) {
+            self.touch();
+        }
         if self.most_read.fetch_max(read, Relaxed) < read {
             self.all.open.lock().count(self.id, BASE_BYTES + read, self.all.room);
         }
@@ -124,6 +139,7 @@ impl Connection {
     pub fn has_written(&self) {
         self.touch();
         self.read.store(0, Relaxed);
+        self.has_replied.store(true, Relaxed);
     }
 
     /// Returns what to hold until the request's reply begins, and until its body has been read.
@@ -168,6 +184,16 @@ mod tests {
             assert!(spared.contains(&left), "{left}");
             assert!(flood[1000 - left..].iter().all(|own| is_open(&own.1)));
         }
+    }
+
+    #[test]
+    fn a_newcomer_outlasts_a_flood_that_came_before_it_and_is_read_after_it() {
+        let all = Connections::new(ROOM);
+        let flood = Vec::from_iter((0..90).map(|_| all.add()));
+        let newcomer = all.add();
+        std::thread::sleep(std::time::Duration::from_millis(2));
+        flood.iter().for_each(|own| own.has_read(BUFFER_BYTES - 1));
+        assert!(is_open(&newcomer) && !is_open(&flood[0]));
     }
 
     #[test]
