@@ -13,6 +13,8 @@ pub struct TenantLimits {
     pub streams: Option<usize>,
     pub query_timeout: Option<Duration>,
     pub query_memory_bytes: Option<u64>,
+    /// The tenant vouches that no two of its senders of OTLP deltas share a resource.
+    pub single_senders: bool,
 }
 
 /// By [`Tenant::seed`]. Clones share their contents.

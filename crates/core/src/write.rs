@@ -70,6 +70,7 @@ pub enum Reason {
     Unsupported,
     Damaged,
     StreamLimit,
+    NoSender,
 }
 
 impl Reason {
@@ -85,6 +86,7 @@ impl Reason {
             Self::Unsupported => "unsupported",
             Self::Damaged => "damaged",
             Self::StreamLimit => "stream_limit",
+            Self::NoSender => "no_sender",
         }
     }
 }

@@ -28,44 +28,23 @@ pub(crate) struct Counts {
 
 impl Origins {
     pub fn count(&self, rows: usize, of_rows: &Refusals, of_exemplars: &Refusals) -> Counts {
-        // An owner of an earlier version names no row. Each is then taken for a float, and a point.
-        let (refused, named) = (of_rows.count(), &of_rows.rows);
-        let unnamed = refused.saturating_sub(named.len() as u64);
-        let written = (rows as u64).saturating_sub(refused);
-        let histograms = named.iter().filter(|row| self.histograms.binary_search(row).is_ok());
-        let histograms_written =
-            (self.histograms.len().saturating_sub(histograms.count()) as u64).min(written);
+        let refused = &of_rows.rows;
+        let histograms = refused.iter().filter(|row| self.histograms.binary_search(row).is_ok());
+        let histograms_written = self.histograms.len().saturating_sub(histograms.count()) as u64;
 
         let point_of = |row: &u32| {
             let point = self.points.partition_point(|rows| rows.end <= *row);
             self.points.get(point)?.contains(row).then_some(point)
         };
-        let mut points: Vec<_> = named.iter().filter_map(point_of).collect();
+        let mut points: Vec<_> = refused.iter().filter_map(point_of).collect();
         points.sort_unstable();
         points.dedup();
         Counts {
-            samples_written: written - histograms_written,
+            samples_written: (rows as u64)
+                .saturating_sub(refused.len() as u64 + histograms_written),
             histograms_written,
             exemplars_written: self.exemplars.saturating_sub(of_exemplars.count()),
-            points_rejected: self.refused_points
-                + (points.len() as u64 + unnamed).min(self.points.len() as u64),
+            points_rejected: self.refused_points + points.len() as u64,
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use treering_core::Reason;
-
-    use super::*;
-
-    #[test]
-    fn refusals_that_name_no_row_never_count_for_more_than_was_sent() {
-        let origins =
-            Origins { histograms: vec![5], points: vec![0..5, 5..6], ..Origins::default() };
-        let mut refusals = Refusals::default();
-        refusals.add(Reason::Conflict, 6, String::new);
-        let counts = origins.count(6, &refusals, &Refusals::default());
-        assert_eq!(counts, Counts { points_rejected: 2, ..Counts::default() });
     }
 }

@@ -8,7 +8,7 @@ use treering_logs::FineClocks;
 use crate::{
     counts::Origins,
     memory::Memory,
-    otlp::{Claim, Moves},
+    otlp::{Deltas, Moves},
     spellings::{Difference, Spelled},
 };
 
@@ -19,10 +19,14 @@ pub(crate) struct Context<'a> {
     pub tenant: &'a Tenant,
     /// Dates metric metadata, which has no time of its own. No record is ever given it.
     pub now: Timestamp,
+    /// See [`treering_core::Sink::identity_switch`].
+    pub identity_switch: Timestamp,
     pub seen_metadata: &'a SeenMetadata,
     pub fine_clocks: &'a FineClocks,
     pub otlp_suffixes: bool,
     pub otlp_promoted: &'a [String],
+    /// Whether the tenant has declared that no two of its senders share a resource.
+    pub has_single_senders: bool,
     /// What came of the claims of an earlier decoding.
     pub moves: &'a Moves,
     /// See [`crate::spellings::Judge::compare`].
@@ -41,8 +45,7 @@ pub(crate) struct Decoded {
     pub metadata: Option<(Arc<dyn Batch>, Vec<u64>)>,
     pub refusals: Refusals,
     pub origins: Origins,
-    /// To be settled before any record is stored.
-    pub claims: Vec<Claim>,
+    pub deltas: Deltas,
     /// The bytes of labels and text that the batches copied.
     pub expanded_bytes: usize,
 }
@@ -50,8 +53,8 @@ pub(crate) struct Decoded {
 impl Decoded {
     pub fn new(records: impl Batch, refusals: Refusals, expanded_bytes: usize) -> Self {
         let (records, origins) = (Arc::new(records), Origins::default());
-        let (exemplars, metadata, claims) = Default::default();
-        Self { records, exemplars, metadata, refusals, origins, claims, expanded_bytes }
+        let (exemplars, metadata, deltas) = Default::default();
+        Self { records, exemplars, metadata, refusals, origins, deltas, expanded_bytes }
     }
 }
 

@@ -18,6 +18,8 @@ const PERIOD: Duration = Duration::from_secs(30);
 /// Past each of these, the one that was heard from longest ago is forgotten.
 const MAX_TENANTS: usize = 2048;
 const MAX_REFUSALS: usize = 32;
+/// Refusals by service have room of their own, so that they push out no others.
+const MAX_SERVICES: usize = 100;
 const MAX_TEXT_BYTES: usize = 500;
 
 /// Who sent a request.
@@ -76,12 +78,29 @@ pub struct Refused {
     pub signal: String,
     pub reason: String,
     pub sender: String,
+    /// Where the cure lies with a service, its refusals are counted together, whoever sent them.
+    pub service: Option<String>,
     /// Whether it counts whole requests, and not records.
     pub is_of_requests: bool,
     pub count: u64,
     pub last_time: Timestamp,
     /// The latest.
     pub example: String,
+}
+
+/// Why records or a request were refused.
+pub(crate) struct Cause<'a> {
+    pub reason: &'a str,
+    pub example: &'a str,
+    /// See [`Refused::service`]. The example is then logged too.
+    pub service: Option<&'a str>,
+}
+
+impl Refused {
+    fn kind(&self) -> (bool, &str, &str, &str) {
+        let whose = self.service.as_ref().unwrap_or(&self.sender);
+        (self.is_of_requests, &self.signal, &self.reason, whose)
+    }
 }
 
 impl TenantUsage {
@@ -95,21 +114,23 @@ impl TenantUsage {
     }
 }
 
-/// Returns whether it is the first of its kind.
+/// Returns whether it is the first of its kind, and there are not too many to keep.
 fn add(all: &mut Vec<Refused>, mut new: Refused) -> bool {
-    let kind = |one: &Refused| {
-        (one.is_of_requests, [&one.signal, &one.reason, &one.sender].map(String::clone))
-    };
-    let sought = kind(&new);
-    let old = all.iter().position(|old| kind(old) == sought).map(|at| all.remove(at));
+    let old = all.iter().position(|old| old.kind() == new.kind()).map(|at| all.remove(at));
+    let is_of_service = new.service.is_some();
     let is_first = old.is_none();
     if let Some(old) = old {
         let count = old.count + new.count;
         new = Refused { count, ..if old.last_time > new.last_time { old } else { new } };
     }
     all.insert(all.partition_point(|other| other.last_time > new.last_time), new);
-    all.truncate(MAX_REFUSALS);
-    is_first
+    let (room, mut kept) = (if is_of_service { MAX_SERVICES } else { MAX_REFUSALS }, 0);
+    all.retain(|one| {
+        let is_alike = one.service.is_some() == is_of_service;
+        kept += usize::from(is_alike);
+        !is_alike || kept <= room
+    });
+    is_first && kept <= room
 }
 
 #[derive(Clone, Default)]
@@ -161,7 +182,7 @@ impl Ledger {
         &self,
         sender: &Sender,
         signal: Signal,
-        (reason, example): (&str, &str),
+        Cause { reason, example, service }: Cause<'_>,
         records: Option<u64>,
         last_time: Timestamp,
     ) {
@@ -170,18 +191,18 @@ impl Ledger {
             signal: signal.into(),
             reason: reason.into(),
             sender: name.clone(),
+            service: service.map(str::to_owned),
             is_of_requests: records.is_none(),
             count: records.unwrap_or(1),
             last_time,
             example: shortened(example, MAX_TEXT_BYTES),
         };
-        // Not the example, which holds the tenant's data; and not once there are too many to keep.
-        let is_news = |account: &mut Account| {
-            add(&mut account.refusals, refused) && account.refusals.len() < MAX_REFUSALS
-        };
-        if self.with(tenant, is_news) && records.is_some() {
-            tracing::warn!(%tenant, signal, reason, sender = name, "refusing records: see `treering tenants`");
+        if !self.with(tenant, |account| add(&mut account.refusals, refused)) || records.is_none() {
+            return;
         }
+        // Any other example holds the tenant's data.
+        let cause = service.map(|_| example);
+        tracing::warn!(%tenant, signal, reason, service, sender = name, cause, "refusing records: see `treering tenants`");
     }
 
     pub fn usage(&self) -> BTreeMap<Tenant, TenantUsage> {

@@ -130,6 +130,12 @@ impl<'a> Samples<'a> {
         self.expand(labels.packed().len())
     }
 
+    /// Returns 64 bits of the current series' hash, unless it is refused.
+    #[inline]
+    pub fn series_hash(&self) -> Option<u64> {
+        self.batch.last_series_hash().filter(|_| self.refused.is_none())
+    }
+
     /// Takes the memory for reading a histogram, or any OTLP point, of so many bytes.
     #[inline]
     pub fn make_room_to_read(&self, bytes: usize) -> Result<()> {
@@ -297,6 +303,6 @@ pub(crate) fn check_sent_labels(
     ))
 }
 
-fn describe(labels: &LabelsRef<'_>) -> String {
+pub(crate) fn describe(labels: &LabelsRef<'_>) -> String {
     excerpt(&Labels::from_packed(labels.packed()).to_string()).to_owned()
 }

@@ -1,6 +1,6 @@
 //! The path that every write takes: admit, decode, store, count.
 
-use std::{cell::RefCell, future::poll_fn, pin::pin, sync::Arc};
+use std::{cell::RefCell, collections::BTreeMap, future::poll_fn, pin::pin, sync::Arc};
 
 use axum::Router;
 use bytes::Bytes;
@@ -14,7 +14,7 @@ use tokio::{
     time::Instant,
 };
 use treering_core::{
-    Batch, Error, Headroom, Overrides, Refusals, Result, Signal, Sink, Tenant, Timestamp,
+    Batch, Error, Headroom, Overrides, Reason, Refusals, Result, Signal, Sink, Tenant, Timestamp,
 };
 use treering_logs::FineClocks;
 
@@ -24,7 +24,7 @@ use crate::{
     counts::Counts,
     decoded::{Context, Decoded, SeenMetadata},
     grpc, http,
-    ledger::{Ledger, Sender},
+    ledger::{Cause, Ledger, Sender},
     loki,
     memory::Memory,
     otlp,
@@ -63,7 +63,7 @@ pub struct Config {
     pub replica_labels: Vec<String>,
     /// How many requests are decoded at once. The runtime needs a thread more, for sockets and logs.
     pub cores: usize,
-    /// The bucket, for the first spellings of streams.
+    /// The bucket, for the spellings that format 2 stored.
     pub store: Arc<dyn ObjectStore>,
     /// Dates metric metadata, so it must not rest on this node's clock alone.
     pub now: Arc<dyn Fn() -> Timestamp + Send + Sync>,
@@ -95,6 +95,8 @@ pub(crate) enum Format {
 pub(crate) struct Stored {
     pub refusals: Refusals,
     pub counts: Counts,
+    /// How many points of each service were refused for want of a sender.
+    unnamed: BTreeMap<String, u64>,
 }
 
 impl Ingest {
@@ -112,10 +114,8 @@ impl Ingest {
             let records = counter!("treering_records_total", "signal" => signal);
             (records, histogram!("treering_write_duration_seconds", "signal" => signal))
         });
-        let (spellings, fine_clocks) = (
-            Spellings::new(config.store.clone(), config.memory_bytes as u64),
-            FineClocks::default(),
-        );
+        let (spellings, fine_clocks) =
+            (Spellings::new(config.store.clone()), FineClocks::default());
         let ingest = Arc::new(Self {
             sink,
             config,
@@ -165,8 +165,9 @@ impl Ingest {
     ) -> Result<Stored> {
         let started = Instant::now();
         let decoded = self.decode_settled(format, encodings, body, &mut permit, turn).await?;
-        let Decoded { records, exemplars, metadata, mut refusals, origins, expanded_bytes, .. } =
+        let Decoded { records, exemplars, metadata, mut refusals, origins, expanded_bytes, deltas } =
             decoded;
+        let unnamed = deltas.into_unnamed();
         let rows = records.places().len();
         // Lines and spans are copied into parts, and a series' labels seldom are.
         let (tenant, signal) = (permit.tenant().clone(), permit.signal());
@@ -195,10 +196,10 @@ impl Ingest {
         duration.record(started.elapsed());
         let bytes = expanded_bytes as u64 * kept / (rows as u64).max(1);
         self.config.ledger.note_stored(&tenant, signal, kept, bytes);
-        Ok(Stored { refusals, counts })
+        Ok(Stored { refusals, counts, unnamed })
     }
 
-    /// Decodes a body, and again whenever the bucket has had to settle a spelling or moved a delta.
+    /// Decodes a body, and again if it needs format 2's spellings or a delta has had to move.
     async fn decode_settled(
         &self,
         format: Format,
@@ -207,7 +208,7 @@ impl Ingest {
         permit: &mut Permit,
         turn: &Mutex<Option<Turn>>,
     ) -> Result<Decoded> {
-        let mut judge = Judge::new(&self.spellings, permit.tenant().clone());
+        let mut judge = Judge::new(&self.spellings, permit.tenant());
         let mut moves = otlp::Moves::default();
         loop {
             let plain = encodings.iter().try_fold(body.clone(), |body, encoding| {
@@ -217,19 +218,19 @@ impl Ingest {
             if is_large && let Some(turn) = &mut *turn.lock() {
                 turn.limit();
             }
-            let mut decoded =
+            let decoded =
                 apart_if(is_large, || self.decode(format, plain, (&mut judge, &moves), permit))?;
-            if judge.is_settled() && (decoded.claims.is_empty() || !moves.is_empty()) {
+            if judge.has_read_all() && (decoded.deltas.claims.is_empty() || !moves.is_empty()) {
                 return Ok(decoded);
             }
             // Its turn on a core ends here, since either takes a round trip to the bucket.
             permit.decoded(body.len() + decoded.expanded_bytes);
-            if !judge.is_settled() {
+            if !judge.has_read_all() {
                 drop(decoded);
-                judge.settle().await.map_err(|error| Error::Unavailable(error.to_string()))?;
+                judge.read_missed().await.map_err(|error| Error::Unavailable(error.to_string()))?;
             } else {
                 let write = |claims| self.write(Some(claims));
-                moves = otlp::settle(permit.tenant(), &mut decoded.claims, write).await?;
+                moves = otlp::settle(permit.tenant(), &decoded.deltas.claims, write).await?;
                 if moves.is_empty() {
                     return Ok(decoded);
                 }
@@ -258,7 +259,15 @@ impl Ingest {
             let (reason, count) = (refusal.reason.as_str(), refusal.count);
             counter!("treering_refused_records_total", "signal" => name, "reason" => reason)
                 .increment(count);
-            ledger.note_refused(sender, signal, (reason, &refusal.example), Some(count), now());
+            if refusal.reason != Reason::NoSender {
+                let cause = Cause { reason, example: &refusal.example, service: None };
+                ledger.note_refused(sender, signal, cause, Some(count), now());
+            }
+        }
+        for (service, &count) in &stored.unnamed {
+            let (reason, example) = (Reason::NoSender.as_str(), &otlp::no_sender_cause(service));
+            let cause = Cause { reason, example, service: Some(service) };
+            ledger.note_refused(sender, signal, cause, Some(count), now());
         }
         Ok(stored)
     }
@@ -271,7 +280,8 @@ impl Ingest {
             _ => "unavailable",
         };
         counter!("treering_failed_writes_total", "signal" => name, "cause" => cause).increment(1);
-        ledger.note_refused(sender, signal, (cause, &error.to_string()), None, now());
+        let cause = Cause { reason: cause, example: &error.to_string(), service: None };
+        ledger.note_refused(sender, signal, cause, None, now());
         tracing::debug!(signal = name, %error, "a write failed");
     }
 
@@ -295,12 +305,14 @@ impl Ingest {
             tenant: &tenant,
             memory: Memory::new(&take_memory),
             now: (self.config.now)(),
+            identity_switch: self.sink.identity_switch(),
             seen_metadata: &self.seen_metadata,
             fine_clocks: &self.fine_clocks,
             otlp_suffixes: self.config.otlp_suffixes,
             otlp_promoted: &self.config.otlp_promoted,
+            has_single_senders: self.config.overrides.of(tenant.seed()).single_senders,
             moves,
-            compare: &|spelled, difference| judge.borrow_mut().compare(spelled, difference),
+            compare: &|spelled, difference| _ = judge.borrow_mut().compare(spelled, difference),
             replica_labels: &replica_labels,
             max_expanded_bytes: self.config.max_request_bytes.saturating_mul(MAX_EXPANSION),
         };

@@ -80,6 +80,12 @@ impl SampleBatch {
         });
     }
 
+    /// Returns 64 bits of the hash of the series last started.
+    #[inline]
+    pub fn last_series_hash(&self) -> Option<u64> {
+        self.series.last().map(|series| series.hash.check)
+    }
+
     /// Adds a sample to the series last started.
     #[inline]
     pub fn float(&mut self, time_ms: i64, value: f64) {

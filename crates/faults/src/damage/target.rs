@@ -38,7 +38,7 @@ pub enum Target {
     Map,
     SpareMap,
     MapAndSpare,
-    /// The mark that a database has been opened, an object of spellings, and the seal of a log
+    /// The mark that a database has been opened, and the seal of a log
     Marks,
     /// An object of rule groups, of which `--probes rule` makes some, and the mark of their changes
     Rules,
@@ -123,10 +123,9 @@ impl Aim {
                 [paths(groups), vec!["rules/changed".into()]].concat()
             }
             Target::Marks => {
-                let spellings = list(bucket, "spellings").await?.into_iter().choose(random);
                 let slots = list(bucket, "writer").await?;
                 let seal = slots.into_iter().filter(|slot| slot.size <= SEAL_BYTES).choose(random);
-                [vec![inside("opened/once")], paths(spellings), paths(seal)].concat()
+                [vec![inside("opened/once")], paths(seal)].concat()
             }
         })
     }

@@ -109,7 +109,8 @@ impl Plan for Samples {
         let scrapes = self.writes[write].iter();
         if self.setting.probe == Probe::Otlp {
             let metrics: Vec<_> = scrapes.flat_map(|scrape| self.otlp(scrape)).collect();
-            let document = json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": metrics}]}]});
+            let resource = json!({"attributes": [attribute("service.instance.id", "probe")]});
+            let document = json!({"resourceMetrics": [{"resource": resource, "scopeMetrics": [{"metrics": metrics}]}]});
             return http.post(format!("{url}/v1/metrics")).json(&document);
         }
         let samples = scrapes.map(|scrape| {

@@ -6,18 +6,26 @@
 //! conflict, and tries an earlier millisecond that its fingerprint chooses. Claims never change, so
 //! a point ends in the same place however often and with whatever neighbours it is sent.
 //!
-//! Replicas with one resource and aligned intervals send equal deltas that are no retries. But a retry
-//! never contradicts its original, so an export that loses any claim is another replica's, and all
-//! its deltas go by the whole export. It loses that claim again whenever it is resent.
+//! Replicas that have one resource, and export on the same whole seconds, send equal deltas that are
+//! no retries. Nothing can tell those from a resend, so such deltas are refused.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use foldhash::{HashMap, HashSet};
-use treering_core::{Batch, Labels, METRIC_NAME, Reason, Refusals, Result, Tenant, annex};
+use foldhash::HashMap;
+use treering_core::{
+    Batch, Labels, METRIC_NAME, Reason, Refusals, Result, Tenant, annex, proto::Fields,
+};
 use treering_metrics::SampleBatch;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
-use crate::samples::Refused;
+use super::{
+    point::{Instrument, Shape, number},
+    source::{Rules, Source},
+};
+use crate::{
+    decoded::{Context, excerpt},
+    samples::Refused,
+};
 
 /// How far back each attempt may move a point. Each costs a round trip to the bucket.
 const REACHES_MS: [u64; 8] = [0, 16, 128, 1024, 1024, 1024, 1024, 1024];
@@ -30,8 +38,6 @@ pub(crate) struct Claim {
     pub series: u128,
     pub millis: i64,
     pub fingerprint: u32,
-    /// The number of its resource in the request, if another replica may send the same delta.
-    pub export: Option<u32>,
 }
 
 /// The deltas that did not get their own millisecond, by their number in the request.
@@ -43,8 +49,118 @@ impl Moves {
         self.0.is_empty()
     }
 
-    pub fn of(&self, delta: usize) -> Option<&Result<i64, Refused>> {
+    fn of(&self, delta: usize) -> Option<&Result<i64, Refused>> {
         self.0.get(&delta)
+    }
+}
+
+/// What the deltas of one request come to.
+#[derive(Default)]
+pub(crate) struct Deltas {
+    /// These are settled before any record is stored.
+    pub claims: Vec<Claim>,
+    /// How many points of each service were refused for want of a sender.
+    unnamed: BTreeMap<String, u64>,
+    /// The number of the current `Metric` message.
+    metric: u32,
+    /// How often each delta has come, by its series, its fingerprint and where equal ones all count.
+    copies: HashMap<(u128, u32, u32), u32>,
+}
+
+/// A delta point, and what it translates to.
+pub(super) struct Delta<'a> {
+    pub point: &'a Fields<'a>,
+    pub instrument: &'a Instrument,
+    pub rules: Rules,
+    pub labels: &'a str,
+    /// The hash of its metric, scope and attributes as they were sent.
+    pub stream: u64,
+    pub millis: i64,
+}
+
+/// Says why a service's aligned deltas are refused, and what to do.
+pub(crate) fn no_sender_cause(service: &str) -> String {
+    format!(
+        "set the resource attribute service.instance.id to a value of each replica's own, or \
+         single_senders for the tenant in --tenant-limits: the service {service:?} sends deltas on \
+         whole seconds and names no sender, so equal ones from two replicas would count once"
+    )
+}
+
+impl Deltas {
+    /// Frees the rest, which a request has no use for while it waits for its writers.
+    pub fn into_unnamed(self) -> BTreeMap<String, u64> {
+        self.unnamed
+    }
+
+    pub(super) fn start_metric(&mut self) {
+        self.metric += 1;
+    }
+
+    /// Makes a delta's claim, and returns its millisecond: another if an earlier decoding's was lost.
+    pub(super) fn place(
+        &mut self,
+        context: &Context<'_>,
+        source: &Source,
+        delta: &Delta<'_>,
+    ) -> Result<Result<i64, Refused>> {
+        let [start, end] = [delta.point.number(2)?, delta.point.number(3)?];
+        let is_aligned = [start, end].iter().all(|nanos| nanos % 1_000_000_000 == 0);
+        if is_aligned && !source.names_sender && !context.has_single_senders {
+            let service = excerpt(&source.job);
+            *self.unnamed.entry(service.to_owned()).or_default() += 1;
+            return Ok(Err((Reason::NoSender, no_sender_cause(service))));
+        }
+        let (name, millis) = (delta.instrument.name_hash, delta.millis);
+        let series = xxh3_128(delta.labels.as_bytes()) ^ u128::from(name);
+        let fingerprint = delta.fingerprint(start, end)?;
+        // Equal points of one metric are streams whose attributes a collector has dropped. Elsewhere
+        // in a request they are a resend, unless they are events that a coarse clock has dated.
+        let is_event = (start == 0 || start == end) && end % 1_000_000 == 0;
+        let among = if is_event { 0 } else { self.metric };
+        let copies = self.copies.entry((series, fingerprint, among)).or_default();
+        let fingerprint = fingerprint.wrapping_add(std::mem::replace(copies, *copies + 1));
+        let moved = context.moves.of(self.claims.len());
+        self.claims.push(Claim { name, series, millis, fingerprint });
+        Ok(moved.cloned().unwrap_or(Ok(millis)))
+    }
+}
+
+impl Delta<'_> {
+    /// Hashes the whole point but its exemplars, however it is encoded. This never changes.
+    fn fingerprint(&self, start: u64, end: u64) -> Result<u32> {
+        let (point, shape) = (self.point, self.instrument.shape);
+        // These are its value, or its count and sum, which are all that format 2 went by.
+        let as_integer = if shape == Shape::Number { 6 } else { 0 };
+        let value = number(point.clone(), 4, as_integer)?.unwrap_or_default().to_bits();
+        let totals = [start, end, value, point.number(5)?].map(u64::to_le_bytes);
+        let mut hash = xxh3_64(totals.as_flattened());
+        if self.rules == Rules::Format2 {
+            return Ok(hash as u32);
+        }
+        let mut words = Vec::new();
+        let scalars: &[u32] = match shape {
+            Shape::Number | Shape::Summary => &[],
+            Shape::Histogram => {
+                words = point.fixed64s(6)?;
+                words.extend(point.fixed64s(7)?);
+                &[11, 12]
+            }
+            Shape::Exponential => {
+                for side in [point.bytes(8)?, point.bytes(9)?].map(Fields) {
+                    words.extend(side.varints(2)?);
+                    words.extend([side.number(1)?, words.len() as u64]);
+                }
+                &[6, 7, 12, 13, 14]
+            }
+        };
+        for &field in scalars {
+            words.push(point.number(field)?);
+        }
+        for word in words.into_iter().chain([self.stream]) {
+            hash = xxh3_64([hash, word].map(u64::to_le_bytes).as_flattened());
+        }
+        Ok(hash as u32)
     }
 }
 
@@ -64,7 +180,7 @@ impl Claim {
 /// Stores the claims, and returns the points that have to move.
 pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
     tenant: &Tenant,
-    claims: &mut [Claim],
+    claims: &[Claim],
     write: impl Fn(Arc<dyn Batch>) -> F,
 ) -> Result<Moves> {
     let (mut moves, mut pending) = (Moves::default(), Vec::from_iter(0..claims.len()));
@@ -94,43 +210,10 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
             };
             moves.0.insert(delta, Err((reason, cause.into())));
         }
-        if attempt == 0 {
-            let others = part_replicas(claims, &lost);
-            lost.extend(others.into_iter().filter(|&delta| moves.of(delta).is_none()));
-        }
         lost.sort_unstable();
         pending = lost;
     }
     Ok(moves)
-}
-
-/// Gives new fingerprints to the deltas that may only look like others, and returns those.
-fn part_replicas(claims: &mut [Claim], lost: &[usize]) -> Vec<usize> {
-    let rivals = lost.iter().filter_map(|&delta| claims[delta].export);
-    let mut hashes = HashMap::from_iter(rivals.map(|export| (export, 0u64)));
-    let mut places = HashSet::default();
-    for claim in &*claims {
-        let Some(export) = claim.export else { continue };
-        let Some(hash) = hashes.get_mut(&export) else { continue };
-        // A sum, because senders order points freely.
-        let own = xxh3_64_with_seed(&claim.series.to_le_bytes(), claim.fingerprint.into());
-        *hash = hash.wrapping_add(own);
-        // A collector has joined several exports, and may join them otherwise in a resend.
-        if !places.insert((export, claim.series, claim.millis)) {
-            hashes.remove(&export);
-        }
-    }
-    let (mut copies, mut changed) = (HashMap::<_, u32>::default(), Vec::new());
-    for (delta, claim) in claims.iter_mut().enumerate() {
-        let Some(export) = claim.export else { continue };
-        let mix = |&hash| xxh3_64_with_seed(&claim.fingerprint.to_le_bytes(), hash) as u32;
-        let mixed = hashes.get(&export).map(mix);
-        let fingerprint = mixed.unwrap_or(claim.fingerprint);
-        let copies = copies.entry((claim.series, claim.millis, fingerprint)).or_default();
-        changed.extend((mixed.is_some() || *copies > 0).then_some(delta));
-        claim.fingerprint = fingerprint.wrapping_add(std::mem::replace(copies, *copies + 1));
-    }
-    changed
 }
 
 #[cfg(test)]
@@ -139,7 +222,7 @@ mod tests {
 
     #[tokio::test]
     async fn only_a_conflict_moves_a_delta() {
-        let claim = |series| Claim { name: 0, series, millis: 5000, fingerprint: 1, export: None };
+        let claim = |series| Claim { name: 0, series, millis: 5000, fingerprint: 1 };
         let write = async |batch: Arc<dyn Batch>| {
             let mut refusals = Refusals::default();
             if batch.places()[0].1.millis() == 5000 {
@@ -149,7 +232,7 @@ mod tests {
             }
             Ok(refusals)
         };
-        let moves = settle(&Tenant::default(), &mut [0, 1, 2, 3].map(claim), write).await.unwrap();
+        let moves = settle(&Tenant::default(), &[0, 1, 2, 3].map(claim), write).await.unwrap();
         let outcome = |delta| moves.of(delta).map(|own| own.clone().map_err(|refused| refused.0));
         let moved = Ok(claim(1).millis_at(1));
         let expected =
@@ -163,13 +246,8 @@ mod tests {
     async fn known_issue_deltas_keep_their_places_when_their_claims_are_gone() {
         let mut places = std::collections::BTreeSet::new();
         for order in [[1, 2], [2, 1]] {
-            let mut claims = order.map(|own| Claim {
-                name: 0,
-                series: 0,
-                millis: 5000,
-                fingerprint: own,
-                export: None,
-            });
+            let claims =
+                order.map(|own| Claim { name: 0, series: 0, millis: 5000, fingerprint: own });
             // With no claim stored, the first to come gets the millisecond.
             let write = async |batch: Arc<dyn Batch>| {
                 let mut refusals = Refusals::default();
@@ -178,7 +256,7 @@ mod tests {
                 }
                 Ok(refusals)
             };
-            let moves = settle(&Tenant::default(), &mut claims, write).await.unwrap();
+            let moves = settle(&Tenant::default(), &claims, write).await.unwrap();
             places.extend([0, 1].map(|at| moves.of(at).map_or(5000, |own| own.clone().unwrap())));
         }
         assert_eq!(places.len(), 2, "a resend has a third place");

@@ -13,6 +13,7 @@ use treering_core::{
 };
 
 use super::{
+    collisions::Collisions,
     isolated, names,
     point::{Instrument, Points, Shape},
     value::{reading_bytes, text_hash},
@@ -31,11 +32,24 @@ const MAX_RESERVED_SERIES: usize = 16 << 10;
 const MAX_NAME_BYTES: usize = 64 << 10;
 const INSTRUMENT_BYTES: usize = 400;
 
-/// By name, unit, help, type and shape. Most resources of a request repeat the others'.
-type Instruments<'a> = HashMap<([&'a [u8]; 3], &'static str, Shape, bool), Instrument>;
+/// By name, unit, help, field of data, type and temporality. Most resources of a request repeat the others'.
+type Instruments<'a> = HashMap<([&'a [u8]; 3], u32, &'static str, bool), Instrument>;
 
 pub(super) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
-    let mut points = Points::new(context);
+    let mut points = translate(context, body, Collisions::default())?;
+    if let Some(collisions) = points.collisions.for_another_decoding() {
+        drop(points);
+        points = translate(context, body, collisions)?;
+    }
+    Ok(Decoded { deltas: points.deltas, ..points.samples.finish() })
+}
+
+fn translate<'a>(
+    context: &'a Context<'a>,
+    body: &[u8],
+    collisions: Collisions,
+) -> Result<Points<'a>> {
+    let mut points = Points::new(context, collisions);
     let series = (body.len() / TYPICAL_BODY_BYTES_PER_SERIES).min(MAX_RESERVED_SERIES);
     points.samples.reserve(series, series * TYPICAL_LABEL_BYTES);
     let mut instruments = Instruments::default();
@@ -43,7 +57,7 @@ pub(super) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
         let read = push_resource(context, &mut points, &mut instruments, Fields(resource_metrics?));
         points.refuse_malformed(read)?;
     }
-    Ok(Decoded { claims: points.claims, ..points.samples.finish() })
+    Ok(points)
 }
 
 fn push_resource<'a>(
@@ -56,6 +70,7 @@ fn push_resource<'a>(
     context.memory.scratch(reading_bytes(resource))?;
     let of_resource = isolated(points.source.read_resource(resource, promote))?;
     points.times.clear();
+    points.collisions.start_export();
     for scope_metrics in resource_metrics.repeated(2) {
         let scope_metrics = Fields(scope_metrics?);
         let of_scope = isolated(points.source.read_scope(&scope_metrics))?;
@@ -104,8 +119,8 @@ fn push_metric<'a>(
         10 => (Shape::Exponential, "histogram"),
         _ => (Shape::Summary, "summary"),
     };
-    let is_delta = data.number(2)? == DELTA;
-    let instrument = match instruments.entry(([name, unit, help], kind, shape, is_delta)) {
+    let (is_delta, is_sum) = (data.number(2)? == DELTA, number == 7);
+    let instrument = match instruments.entry(([name, unit, help], number, kind, is_delta)) {
         Entry::Occupied(known) => known.into_mut(),
         Entry::Vacant(new) => {
             if name.len() + unit.len() > MAX_NAME_BYTES {
@@ -116,7 +131,10 @@ fn push_metric<'a>(
             let sent_as = format!("{kind} {} {is_delta} {}", shape as u8, text(unit));
             let sent_hash = text_hash(name, sent_as.as_bytes());
             let (unit, kind) = (text(unit), if is_delta { "unknown" } else { kind });
-            let name = names::metric(&text(name), &unit, kind, suffixes);
+            let named = |kind| names::metric(&text(name), &unit, kind, suffixes);
+            // Prometheus calls only an OTLP gauge a ratio, where format 2 called a sum one too.
+            let former = named(kind);
+            let name = if is_sum && kind == "gauge" { named("sum") } else { former.clone() };
             if !name.is_empty() {
                 points.samples.describe(Metadata {
                     metric: &name,
@@ -125,9 +143,14 @@ fn push_metric<'a>(
                     unit: &names::unit(&unit),
                 })?;
             }
-            new.insert(Instrument::new(name, shape, is_delta, sent_hash))
+            let instrument = |name| Instrument::new(name, shape, [is_delta, is_sum], sent_hash);
+            let former = (former != name).then(|| Box::new(instrument(former)));
+            let own = new.insert(instrument(name));
+            own.former = former;
+            own
         }
     };
+    points.deltas.start_metric();
     for point in data.repeated(1) {
         let read = points.push(instrument, Fields(point?));
         points.refuse_malformed(read)?;

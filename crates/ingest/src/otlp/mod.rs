@@ -1,9 +1,11 @@
 //! OTLP requests and replies, whichever transport carries them.
 
+mod collisions;
 mod deltas;
 mod exponential;
 mod json;
 mod logs;
+mod marks;
 mod metrics;
 mod names;
 mod point;
@@ -16,7 +18,7 @@ use treering_core::{Error, Reason, Result, Signal, proto::Fields};
 use treering_traces::SpanBatch;
 
 pub(crate) use self::{
-    deltas::{Claim, Moves, settle},
+    deltas::{Deltas, Moves, no_sender_cause, settle},
     logs::STREAM_ATTRIBUTES,
 };
 use crate::{

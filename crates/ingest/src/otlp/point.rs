@@ -8,27 +8,30 @@ use treering_core::{
     proto::{Fields, Malformed, Value},
 };
 use treering_metrics::STALE_NAN;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    deltas::Claim,
+    collisions::Collisions,
+    deltas::{Delta, Deltas},
     exponential::exponential,
     isolated,
-    source::{Source, translation_hashes},
-    value::{push_attribute, push_id, push_identifying, spelling_hash, timestamp},
+    marks::{Labelled, STREAM_ID, mark},
+    source::{Rules, Source},
+    value::{push_attribute, push_id, push_identifying, timestamp},
 };
 use crate::{
     decoded::{Context, excerpt},
     label_set::{Clash, LabelSet},
-    samples::{Refused, Samples},
-    spellings::{Difference, Spelled},
+    samples::{Refused, Samples, describe},
 };
 
 const NO_RECORDED_VALUE: u64 = 1;
-/// Tells apart streams that would otherwise have the same labels.
-const STREAM_ID: &str = "otel_stream_id";
-/// What a point takes in the tables of spellings and claims.
-const BYTES_PER_STREAM: usize = 64;
+/// A delta takes this much in the tables of claims and copies.
+const DELTA_BYTES: usize = 192;
+/// A series takes this much in the tables of collisions.
+const SERIES_BYTES: usize = 48;
+/// PromQL finds a series for this long after its last sample, unless it is ended.
+const LOOKBACK_MS: i64 = 5 * 60_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Shape {
@@ -40,7 +43,7 @@ pub(super) enum Shape {
 
 impl Shape {
     /// The field numbers of the attributes, the flags and the exemplars. No field is number 0.
-    fn fields(self) -> (u32, u32, u32) {
+    pub fn fields(self) -> (u32, u32, u32) {
         match self {
             Self::Number => (7, 8, 5),
             Self::Histogram => (9, 10, 8),
@@ -51,7 +54,7 @@ impl Shape {
 
     /// The suffixes of those of its series that have no label beyond the point's, and the label
     /// that the others add.
-    fn series(self) -> (&'static [&'static str], &'static str) {
+    pub fn series(self) -> (&'static [&'static str], &'static str) {
         match self {
             Self::Number | Self::Exponential => (&[""], ""),
             Self::Histogram => (&["_count", "_sum"], "le"),
@@ -62,40 +65,28 @@ impl Shape {
 
 /// What all points of one metric share.
 pub(super) struct Instrument {
-    name: String,
-    shape: Shape,
+    pub name: String,
+    pub shape: Shape,
     is_delta: bool,
-    /// Of its name, unit and type as they were sent.
-    sent_hash: u64,
-    /// Of its name with each suffix.
-    name_hashes: Vec<u64>,
-    /// The labels by which its series may meet buckets or quantiles, each hashed with their name.
-    ladders: Vec<(&'static str, u64)>,
+    /// Only this tells a sum that may fall from a gauge.
+    pub is_sum: bool,
+    /// The hash of its name, unit and type as they were sent.
+    pub sent_hash: u64,
+    /// The hash of its first series' name.
+    pub name_hash: u64,
+    /// It has this in format 2, if its name differs there.
+    pub former: Option<Box<Self>>,
 }
 
 impl Instrument {
-    pub fn new(name: String, shape: Shape, is_delta: bool, sent_hash: u64) -> Self {
-        let hash = |suffix: &str| xxh3_64(format!("{name}{suffix}").as_bytes());
-        let name_hashes = shape.series().0.iter().copied().map(hash).collect();
-        let ladders = match shape {
-            Shape::Histogram => vec![("le", hash("_bucket\0le"))],
-            Shape::Summary => vec![("quantile", hash("\0quantile"))],
-            Shape::Number | Shape::Exponential => {
-                let bucket = name.ends_with("_bucket").then(|| ("le", hash("\0le")));
-                bucket.into_iter().chain([("quantile", hash("\0quantile"))]).collect()
-            }
-        };
-        Self { name, shape, is_delta, sent_hash, name_hashes, ladders }
+    pub fn new(name: String, shape: Shape, [is_delta, is_sum]: [bool; 2], sent_hash: u64) -> Self {
+        let name_hash = xxh3_64(format!("{name}{}", shape.series().0[0]).as_bytes());
+        Self { name, shape, is_delta, is_sum, sent_hash, name_hash, former: None }
     }
-}
 
-/// A point's attributes as they were sent.
-#[derive(Clone, Copy, Default)]
-struct Sent {
-    hash: u64,
-    spelling: u64,
-    /// Some came to share a name.
-    is_joined: bool,
+    fn under(&self, rules: Rules) -> &Self {
+        self.former.as_deref().filter(|_| rules == Rules::Format2).unwrap_or(self)
+    }
 }
 
 pub(super) struct Points<'a> {
@@ -103,13 +94,16 @@ pub(super) struct Points<'a> {
     pub source: Source,
     /// Why the current resource or scope cannot be read.
     pub source_fault: Option<Refused>,
-    pub claims: Vec<Claim>,
+    pub deltas: Deltas,
+    pub collisions: Collisions,
     context: &'a Context<'a>,
-    /// How often each delta that nothing tells from its copies has come.
-    copies: HashMap<(u128, u64), u64>,
+    /// The first millisecond that has the current rules.
+    switch_ms: i64,
     /// The milliseconds of the current resource's points.
     pub times: Vec<i64>,
     attributes: LabelSet,
+    /// The hash of the point's metric, scope and attributes as they were sent.
+    stream: u64,
     /// The packed labels that all of the point's series have, and at most how many they are.
     common: String,
     common_count: usize,
@@ -126,16 +120,18 @@ pub(super) struct Points<'a> {
 }
 
 impl<'a> Points<'a> {
-    pub fn new(context: &'a Context<'a>) -> Self {
+    pub fn new(context: &'a Context<'a>, collisions: Collisions) -> Self {
         Self {
             samples: Samples::new(context),
             source: Source::default(),
             source_fault: None,
-            claims: Vec::new(),
+            deltas: Deltas::default(),
+            collisions,
             context,
-            copies: HashMap::default(),
+            switch_ms: context.identity_switch.plus_nanos(999_999).millis(),
             times: Vec::new(),
             attributes: LabelSet::default(),
+            stream: 0,
             common: String::new(),
             common_count: 0,
             named: String::new(),
@@ -153,19 +149,42 @@ impl<'a> Points<'a> {
     pub fn push(&mut self, instrument: &Instrument, point: Fields<'_>) -> Result<()> {
         self.samples.make_room_to_read(point.0.len())?;
         let first_row = self.samples.start_point();
-        match &self.source_fault {
-            Some(refused) => self.samples.refuse_sample(refused.clone()),
-            None => {
-                let sent = self.read_common(instrument.shape, point.clone())?;
-                self.keep_apart(instrument, sent)?;
-                match self.place(instrument, &point)? {
-                    Ok(()) => self.push_samples(instrument, point)?,
-                    Err(refused) => self.refuse(refused)?,
-                }
-            }
+        if let Some(refused) = &self.source_fault {
+            self.samples.refuse_sample(refused.clone());
+            self.samples.end_point(first_row);
+            return Ok(());
+        }
+        self.read(instrument, point.clone())?;
+        let rules = if self.millis < self.switch_ms { Rules::Format2 } else { Rules::Current };
+        let own = instrument.under(rules);
+        self.label(own, rules, &point)?;
+        match self.place(own, rules, &point)? {
+            Ok(()) => self.push_samples(own, point.clone())?,
+            Err(refused) => self.refuse(refused)?,
         }
         self.samples.end_point(first_row);
+        if self.follows_switch(self.millis) && !instrument.is_delta {
+            self.end_former(instrument, point)?;
+        }
         Ok(())
+    }
+
+    /// Tells whether a query at this time could still find a series that format 2 named.
+    fn follows_switch(&self, millis: i64) -> bool {
+        (self.switch_ms..self.switch_ms + LOOKBACK_MS).contains(&millis)
+    }
+
+    /// Ends the series that format 2 gave a point's stream, if they are others. Sums would
+    /// otherwise count it twice.
+    fn end_former(&mut self, instrument: &Instrument, point: Fields<'_>) -> Result<()> {
+        let (current, former) = (self.common.clone(), instrument.under(Rules::Format2));
+        self.label(former, Rules::Format2, &point)?;
+        if former.name == instrument.name && self.common == current {
+            return Ok(());
+        }
+        self.stale = true;
+        self.exemplars.clear();
+        self.push_samples(former, point)
     }
 
     /// Counts what could not be read as one refused point, and passes on any other error.
@@ -184,10 +203,20 @@ impl<'a> Points<'a> {
         self.times.sort_unstable();
         self.times.dedup();
         self.times.retain(|&millis| millis != 0);
-        if !self.times.is_empty() && self.source.target_info(&mut self.series) {
-            let labels = LabelsRef::from_packed(&self.series);
-            self.samples.series(&labels, labels.clone().count())?;
-            self.times.iter().try_for_each(|&millis| self.samples.float(millis, 1.0))?;
+        let (early, late) =
+            self.times.split_at(self.times.partition_point(|&at| at < self.switch_ms));
+        let ending = late.iter().take_while(|&&at| self.follows_switch(at));
+        let ending = &late[..if self.source.is_renamed() { ending.count() } else { 0 }];
+        for (rules, times, value) in [
+            (Rules::Format2, early, 1.0),
+            (Rules::Format2, ending, STALE_NAN),
+            (Rules::Current, late, 1.0),
+        ] {
+            if !times.is_empty() && self.source.target_info(rules, &mut self.series) {
+                let labels = LabelsRef::from_packed(&self.series);
+                self.samples.series(&labels, labels.clone().count())?;
+                times.iter().try_for_each(|&millis| self.samples.float(millis, value))?;
+            }
         }
         Ok(())
     }
@@ -230,8 +259,8 @@ impl<'a> Points<'a> {
         self.samples.expand(self.common.len())
     }
 
-    fn read_common(&mut self, shape: Shape, point: Fields<'_>) -> Result<Sent> {
-        let ((attributes, flags, exemplars), mut sent) = (shape.fields(), Sent::default());
+    fn read(&mut self, instrument: &Instrument, point: Fields<'_>) -> Result<()> {
+        let ((attributes, flags, exemplars), mut sent) = (instrument.shape.fields(), 0u64);
         (self.millis, self.stale) = (0, false);
         self.attributes.clear();
         self.exemplars.clear();
@@ -242,9 +271,7 @@ impl<'a> Points<'a> {
                     self.stale = bits & NO_RECORDED_VALUE != 0
                 }
                 (n, Value::Bytes(pair)) if n == attributes => {
-                    let hash = push_identifying(&mut self.attributes, "", pair)?;
-                    sent.hash = sent.hash.wrapping_add(hash);
-                    sent.spelling = sent.spelling.wrapping_add(spelling_hash(pair)?);
+                    sent = sent.wrapping_add(push_identifying(&mut self.attributes, "", pair)?);
                 }
                 (n, Value::Bytes(message)) if n == exemplars => {
                     self.samples.expand(size_of::<LabelSet>())?;
@@ -259,96 +286,55 @@ impl<'a> Points<'a> {
         if self.times.last() != Some(&self.millis) {
             self.times.push(self.millis);
         }
-        (self.common_count, self.suffix) = (self.attributes.len() + self.source.shared_count, None);
-        let attributes = self.attributes.pack(Clash::Join);
-        self.source.label(&attributes, shape.series().1, &mut self.common);
-        sent.is_joined = self.attributes.has_clash();
-        Ok(sent)
+        self.stream = sent ^ instrument.sent_hash ^ self.source.scope_hash.rotate_left(1);
+        self.stream ^= u64::from(instrument.is_sum);
+        Ok(())
     }
 
-    /// Labels a stream that differs from the first of its series only in what the translation drops,
-    /// such as `a.b` for `a_b`, or 1 for "1".
-    fn keep_apart(&mut self, instrument: &Instrument, sent: Sent) -> Result<()> {
-        let [source, names, version] = translation_hashes(LabelsRef::from_packed(&self.common));
-        let (labels, [of_source, with_version]) =
-            (xxh3_64(self.common.as_bytes()), self.source.spelling());
-        let mut spelled = Spelled {
-            source,
-            names,
-            version,
-            series: labels,
-            spelling: [instrument.sent_hash as u32, (sent.spelling ^ of_source) as u32],
-            stream: sent.hash ^ instrument.sent_hash ^ with_version,
-            is_lossy: sent.is_joined || self.common.contains(char::REPLACEMENT_CHARACTER),
-        };
-        let mut difference = Difference::default();
-        for name in &instrument.name_hashes {
-            (spelled.names, spelled.series) = (names ^ name, labels ^ name);
-            (self.context.compare)(&spelled, &mut difference);
+    /// Writes the labels that all of the point's series have.
+    fn label(&mut self, instrument: &Instrument, rules: Rules, point: &Fields<'_>) -> Result<()> {
+        (self.common_count, self.suffix) = (self.attributes.len(), None);
+        let (attributes, reserved) =
+            (self.attributes.pack(Clash::Join), instrument.shape.series().1);
+        self.common_count += self.source.label(rules, &attributes, reserved, &mut self.common);
+        if rules == Rules::Format2 {
+            let (labels, is_joined) = (&self.common, self.attributes.has_clash());
+            let labelled = Labelled { point, labels, stream: self.stream, is_joined };
+            self.samples.expand(labels.len())?;
+            if let Some(id) = mark(self.context, &self.source, instrument, &labelled)? {
+                set_label(labels, place_of(labels, STREAM_ID), STREAM_ID, &id, &mut self.named);
+                std::mem::swap(&mut self.common, &mut self.named);
+                self.common_count += 1;
+            }
         }
-        for &(label, name) in &instrument.ladders {
-            // A gauge that has the label itself is compared without it, and only by its kind.
-            let (place, is_whole) =
-                (place_of(&self.common, label), label == instrument.shape.series().1);
-            let (names, series) = match (is_whole, place.is_empty()) {
-                (true, _) => (names, labels),
-                (false, true) => continue,
-                (false, false) => {
-                    let rest = [&self.common[..place.start], &self.common[place.end..]].concat();
-                    (translation_hashes(LabelsRef::from_packed(&rest))[1], xxh3_64(rest.as_bytes()))
-                }
-            };
-            let (names, series, stream) = (names ^ name, series ^ name, u64::from(is_whole));
-            let (spelling, is_lossy) = ([u32::from(is_whole), 0], false);
-            let kind = Spelled { names, series, spelling, stream, is_lossy, ..spelled };
-            (self.context.compare)(&kind, &mut difference);
-        }
-        if let Some(id) = difference.id(&spelled) {
-            set_label(
-                &self.common,
-                place_of(&self.common, STREAM_ID),
-                STREAM_ID,
-                &id,
-                &mut self.named,
-            );
-            std::mem::swap(&mut self.common, &mut self.named);
-            self.common_count += 1;
-        }
-        self.samples.expand(BYTES_PER_STREAM)
+        Ok(())
     }
 
-    /// Makes a delta's claim to its millisecond, and moves it if an earlier reading's was lost.
+    /// Refuses a point that cannot be told from another, and gives a delta its millisecond.
     fn place(
         &mut self,
         instrument: &Instrument,
+        rules: Rules,
         point: &Fields<'_>,
     ) -> Result<Result<(), Refused>> {
-        if !instrument.is_delta || self.stale || self.millis == 0 {
+        let (labels, stream, millis) = (&self.common, self.stream, self.millis);
+        if self.collisions.refuses(stream) {
+            let cause = format!(
+                "two streams of one export become the same series, {}{}: rename one, or spell their \
+                 names, units and attributes alike (a.b and a_b translate alike, and so do 1 and \
+                 \"1\", {{call}} and {{calls}}, and an empty value and none)",
+                excerpt(&instrument.name),
+                describe(&LabelsRef::from_packed(labels)),
+            );
+            return Ok(Err((Reason::Conflict, cause)));
+        }
+        if !instrument.is_delta || self.stale || millis == 0 {
             return Ok(Ok(()));
         }
-        // Its interval, and its value or its count and sum.
-        let [start, end] = [point.number(2)?, point.number(3)?];
-        let as_integer = if instrument.shape == Shape::Number { 6 } else { 0 };
-        let value = number(point.clone(), 4, as_integer)?.unwrap_or_default().to_bits();
-        let fields = [start, end, value, point.number(5)?].map(u64::to_le_bytes);
-        let mut fingerprint = xxh3_64(fields.as_flattened());
-        let name = instrument.name_hashes[0];
-        let series = xxh3_128(self.common.as_bytes()) ^ u128::from(name);
-        // With a coarse clock and no interval, equal points in one request are separate events.
-        // So are those of replicas whose intervals are aligned.
-        let is_aligned = [start, end].iter().all(|nanos| nanos % 1_000_000_000 == 0);
-        let is_instant = start == 0 || start == end;
-        let is_shared = is_aligned && !is_instant && !self.source.has_own_instance;
-        let export = is_shared.then_some(self.source.number);
-        // Those of an export are numbered once the first claims have shown whose they are.
-        if export.is_none() && (is_aligned || end % 1_000_000 == 0 && is_instant) {
-            let copies = self.copies.entry((series, fingerprint)).or_default();
-            fingerprint = fingerprint.wrapping_add(std::mem::replace(copies, *copies + 1));
-        }
-        let (moved, fingerprint) = (self.context.moves.of(self.claims.len()), fingerprint as u32);
-        self.claims.push(Claim { name, series, millis: self.millis, fingerprint, export });
-        self.samples.expand((2 + usize::from(is_shared)) * BYTES_PER_STREAM)?;
-        Ok(moved.cloned().map_or(Ok(()), |moved| moved.map(|millis| self.millis = millis)))
+        self.samples.expand(DELTA_BYTES)?;
+        let delta = Delta { point, instrument, rules, labels, stream, millis };
+        let placed = self.deltas.place(self.context, &self.source, &delta)?;
+        Ok(placed.map(|millis| self.millis = millis))
     }
 
     fn push_totals(
@@ -424,6 +410,10 @@ impl<'a> Points<'a> {
             series = LabelsRef::from_packed(&self.series);
         }
         self.samples.series(&series, self.common_count + 1 + usize::from(extra.is_some()))?;
+        if let Some(hash) = self.samples.series_hash().filter(|_| !self.stale) {
+            self.context.memory.keep(SERIES_BYTES)?;
+            self.collisions.note(hash, self.stream);
+        }
         if self.exemplars.is_empty() {
             return Ok(());
         }
@@ -440,7 +430,7 @@ impl<'a> Points<'a> {
 }
 
 /// The bytes of packed labels that the label of this name has, or the gap where it belongs.
-fn place_of(packed: &str, name: &str) -> Range<usize> {
+pub(super) fn place_of(packed: &str, name: &str) -> Range<usize> {
     let mut rest = LabelsRef::from_packed(packed);
     loop {
         let start = packed.len() - rest.packed().len();
@@ -460,7 +450,11 @@ fn set_label(packed: &str, place: Range<usize>, name: &str, value: &str, out: &m
 }
 
 /// The value that a message holds in one of two fields, as a double or as an integer.
-fn number(message: Fields<'_>, as_double: u32, as_integer: u32) -> Result<Option<f64>, Malformed> {
+pub(super) fn number(
+    message: Fields<'_>,
+    as_double: u32,
+    as_integer: u32,
+) -> Result<Option<f64>, Malformed> {
     let mut number = None;
     for field in message {
         match field? {

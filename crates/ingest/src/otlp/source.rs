@@ -1,13 +1,12 @@
 //! The labels that say where a point came from: its resource and its scope.
 //!
-//! A resource's attributes go on `target_info`, and its series carry a hash of them, so that two
-//! sources never share a series, whatever they differ in.
+//! A resource's attributes go on `target_info`, and its series carry a hash of those that identify
+//! it, so that two sources never share a series.
 
 use std::collections::BTreeMap;
 
 use treering_core::{Labels, LabelsRef, METRIC_NAME, Result, proto::Fields};
 use treering_metrics::RESOURCE_ID;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::value::{attribute_hash, push_identifying, spelling_hash, text_hash, write_text};
 use crate::{
@@ -15,41 +14,77 @@ use crate::{
     lines::field_text,
 };
 
-/// What begins the `instance` of a resource that states none, best first.
+/// These begin the `instance` of a resource that states none, best first.
 const PLACES: [&str; 2] = ["k8s_pod_name", "host_name"];
+/// Each of these tells a replica from all others, as `service.instance.id` does.
+const SENDERS: [&str; 5] =
+    ["k8s_pod_name", "k8s_pod_uid", "container_id", "faas_instance", "aws_ecs_task_arn"];
+/// A host can have several replicas, so these name a sender only with a process.
+const HOSTS: [&str; 2] = ["host_name", "host_id"];
 const INSTANCE: &str = "instance";
-const VERSION: &str = "otel_scope_version";
-const SCHEMA: &str = "otel_scope_schema_url";
+pub(super) const VERSION: &str = "otel_scope_version";
+pub(super) const SCHEMA: &str = "otel_scope_schema_url";
+
+/// The rules that a point is translated by. Its time decides, so that a resend finds its first copy.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Rules {
+    Current,
+    /// These hold before the identity switch.
+    Format2,
+}
+
+/// Tells whether a resource's attribute can change while its sender runs on. Series' labels rest on
+/// this list, so it never changes.
+fn only_describes(key: &[u8]) -> bool {
+    let mut words = key.split(|&byte| byte == b'.');
+    matches!(
+        [(); 4].map(|()| words.next().unwrap_or_default()),
+        [b"k8s", _, b"label" | b"labels" | b"annotation" | b"annotations", [_, ..]]
+            | [b"container", b"label" | b"labels", [_, ..], _]
+            | [b"ec2" | b"azure", b"tag", [_, ..], _]
+            | [b"gcp", b"gce", b"instance", b"labels"]
+            | [b"host", b"ip" | b"mac", [], []]
+    )
+}
 
 #[derive(Default)]
 pub(super) struct Source {
-    job: String,
-    instance: String,
-    pub has_own_instance: bool,
-    /// How many resources have been read.
-    pub number: u32,
-    /// Empty where job and instance say all.
-    resource_id: String,
+    pub job: String,
+    has_own_instance: bool,
+    /// Whether the resource is known to be that of one process.
+    pub names_sender: bool,
     attributes: LabelSet,
     promoted: LabelSet,
-    labels: LabelSet,
-    /// The labels that every series of the scope has, and how many they are.
-    shared: String,
-    pub shared_count: usize,
-    /// Of the scope as it was sent.
-    scope_hash: u64,
+    scope: LabelSet,
+    /// By [`Rules`].
+    identities: [Identity; 2],
+    scratch: LabelSet,
+    /// The hash of the scope as it was sent.
+    pub scope_hash: u64,
     /// The part of that which is of its version and schema.
-    version_hash: u64,
-    /// Of the attributes in `job` and `instance` that were not strings.
-    typed_hash: u64,
+    pub version_hash: u64,
+    /// The hash of the attributes in `job` and `instance` that were not strings, unless format 2's
+    /// id covers them.
+    pub typed_hash: u64,
+}
+
+#[derive(Default)]
+struct Identity {
+    instance: String,
+    /// It is empty where job and instance say all.
+    resource_id: String,
+    /// The labels that every series of the scope has, and how many they are once they are written.
+    shared: String,
+    shared_count: Option<usize>,
 }
 
 impl Source {
     /// `promote` names the attributes that every series gets as labels, or is `*` for all.
     pub fn read_resource(&mut self, resource: &[u8], promote: &[String]) -> Result<()> {
         let [mut namespace, mut service, mut instance] = [const { String::new() }; 3];
-        let mut hash = 0u64;
-        (self.number, self.typed_hash) = (self.number + 1, 0);
+        // Hashes are summed, because senders order attributes freely.
+        let (mut hash, mut describing_hash, mut describing) = (0u64, 0u64, 0);
+        self.typed_hash = 0;
         self.attributes.clear();
         self.promoted.clear();
         for attribute in Fields(resource).repeated(1) {
@@ -64,8 +99,7 @@ impl Source {
                 b"service.instance.id" => Some(&mut instance),
                 _ => None,
             };
-            // A sum, because senders order attributes freely.
-            hash = hash.wrapping_add(match part.filter(|part| part.is_empty()) {
+            let own = match part.filter(|part| part.is_empty()) {
                 Some(part) => {
                     write_text(part, value)?;
                     if !matches!(Fields(value).next(), None | Some(Ok((1, _)))) {
@@ -74,37 +108,59 @@ impl Source {
                     attribute_hash(key, value, part)
                 }
                 None => push_identifying(&mut self.attributes, "", attribute)?,
-            });
+            };
+            hash = hash.wrapping_add(own);
+            if only_describes(key) {
+                (describing_hash, describing) = (describing_hash.wrapping_add(own), describing + 1);
+            }
         }
         if service.is_empty() && !namespace.is_empty() {
             self.attributes.push("service_namespace", &namespace);
         }
-        let is_unclear = |part: &String| part.contains(['/', char::REPLACEMENT_CHARACTER]);
-        self.resource_id.clear();
-        if self.attributes.len() > 0
-            || [&namespace, &service, &instance].into_iter().any(is_unclear)
-        {
-            (self.resource_id, self.typed_hash) = (format!("{hash:016x}"), 0);
-        }
+        let has_any = |names: &[&str]| self.attributes.first_of(names).is_some();
         self.has_own_instance = !instance.is_empty();
-        if instance.is_empty() {
-            let place = PLACES.iter().find_map(|name| self.attributes.get(name));
-            instance.extend(place.into_iter().flat_map(|place| [place, "-"]));
-            instance.push_str(&self.resource_id);
+        self.names_sender = self.has_own_instance
+            || has_any(&SENDERS)
+            || has_any(&HOSTS) && has_any(&["process_pid"]);
+        // Where nothing else says which pod or host it is, its labels may be all that tells.
+        if !self.names_sender && !has_any(&HOSTS) {
+            (describing_hash, describing) = (0, 0);
+        }
+        let is_unclear = [&namespace, &service, &instance]
+            .iter()
+            .any(|part| part.contains(['/', char::REPLACEMENT_CHARACTER]));
+        let (count, is_typed) = (self.attributes.len(), self.typed_hash != 0);
+        let ids = [
+            (is_unclear || is_typed || count > describing)
+                .then_some(hash.wrapping_sub(describing_hash)),
+            (is_unclear || count > 0).then_some(hash),
+        ];
+        if ids[Rules::Format2 as usize].is_some() {
+            self.typed_hash = 0;
+        }
+        let place = PLACES.iter().find_map(|name| self.attributes.get(name));
+        for (identity, id) in self.identities.iter_mut().zip(ids) {
+            identity.resource_id = id.map(|id| hex::encode(id.to_be_bytes())).unwrap_or_default();
+            identity.instance.clone_from(&instance);
+            if instance.is_empty() {
+                identity.instance.extend(place.into_iter().flat_map(|place| [place, "-"]));
+                identity.instance.push_str(&identity.resource_id);
+            }
         }
         if !namespace.is_empty() && !service.is_empty() {
             service = format!("{namespace}/{service}");
         }
-        (self.job, self.instance) = (service, instance);
+        self.job = service;
         Ok(())
     }
 
     /// Takes a `ScopeMetrics` of the resource last read.
     pub fn read_scope(&mut self, scope_metrics: &Fields<'_>) -> Result<()> {
         let scope = Fields(scope_metrics.bytes(1)?);
-        self.push_identity();
+        self.identities.iter_mut().for_each(|identity| identity.shared_count = None);
+        self.scope.clear();
         let mut push = |name, value| {
-            self.labels.push(name, &field_text(value));
+            self.scope.push(name, &field_text(value));
             text_hash(name.as_bytes(), value)
         };
         let (name, version) =
@@ -112,86 +168,72 @@ impl Source {
         self.version_hash = version.wrapping_add(push(SCHEMA, scope_metrics.bytes(3)?));
         self.scope_hash = name.wrapping_add(self.version_hash);
         for attribute in scope.repeated(3) {
-            let hash = push_identifying(&mut self.labels, "otel_scope_", attribute?)?;
+            let hash = push_identifying(&mut self.scope, "otel_scope_", attribute?)?;
             self.scope_hash = self.scope_hash.wrapping_add(hash);
         }
-        let (own, promoted) = (self.labels.pack(Clash::Join), self.promoted.pack(Clash::Join));
-        let is_reserved = |name: &str| matches!(name, METRIC_NAME | "le" | "quantile");
-        merge(&promoted, &own, is_reserved, |_| false, &mut self.shared);
-        self.shared_count = LabelsRef::from_packed(&self.shared).count();
         Ok(())
     }
 
-    /// Hashes of what the labels drop of the resource and the scope: without its version, and with
-    /// it. They never change.
-    pub fn spelling(&self) -> [u64; 2] {
-        let scope = [self.scope_hash.wrapping_sub(self.version_hash), self.scope_hash];
-        scope.map(|scope| scope.rotate_left(1) ^ self.typed_hash)
-    }
-
+    /// Returns about how many bytes are copied to label the points of a scope.
     pub fn shared_bytes(&self) -> usize {
-        self.shared.len() + self.attributes.given_bytes() + self.labels.given_bytes()
+        let sets = [&self.attributes, &self.promoted, &self.scope].map(LabelSet::given_bytes);
+        sets.iter().sum::<usize>() + self.job.len() + self.identities[0].instance.len()
     }
 
-    /// Writes a point's labels. `reserved` is the label that its buckets or quantiles will add.
-    pub fn label(&self, attributes: &LabelsRef<'_>, reserved: &str, out: &mut String) {
+    /// Writes a point's labels, and returns how many the source gave. `reserved` is the label that
+    /// its buckets or quantiles will add.
+    pub fn label(
+        &mut self,
+        rules: Rules,
+        attributes: &LabelsRef<'_>,
+        reserved: &str,
+        out: &mut String,
+    ) -> usize {
+        let identity = &mut self.identities[rules as usize];
+        if identity.shared_count.is_none() {
+            let of_scope = self.scope.len();
+            identity.push_to(&mut self.scope, &self.job);
+            let (own, promoted) = (self.scope.pack(Clash::Join), self.promoted.pack(Clash::Join));
+            let is_reserved = |name: &str| matches!(name, METRIC_NAME | "le" | "quantile");
+            merge(&promoted, &own, is_reserved, |_| false, &mut identity.shared);
+            identity.shared_count = Some(LabelsRef::from_packed(&identity.shared).count());
+            self.scope.truncate(of_scope);
+        }
         // What the resource would have said is still on `target_info`, and in its id.
         let yields = |name: &str| match name {
-            INSTANCE => !self.has_own_instance,
+            INSTANCE => match rules {
+                Rules::Current => identity.instance.is_empty(),
+                Rules::Format2 => !self.has_own_instance,
+            },
             "job" | RESOURCE_ID => false,
             _ => self.promoted.get(name).is_some(),
         };
         let is_reserved = |name: &str| name == METRIC_NAME || name == reserved;
-        merge(attributes, &LabelsRef::from_packed(&self.shared), is_reserved, yields, out);
+        merge(attributes, &LabelsRef::from_packed(&identity.shared), is_reserved, yields, out);
+        identity.shared_count.unwrap_or_default()
     }
 
     /// Writes the labels of `target_info`, unless it would say nothing.
-    pub fn target_info(&mut self, out: &mut String) -> bool {
-        self.push_identity();
-        self.labels.push(METRIC_NAME, "target_info");
-        let (attributes, own) = (self.attributes.pack(Clash::Join), self.labels.pack(Clash::Join));
+    pub fn target_info(&mut self, rules: Rules, out: &mut String) -> bool {
+        self.scratch.clear();
+        self.identities[rules as usize].push_to(&mut self.scratch, &self.job);
+        self.scratch.push(METRIC_NAME, "target_info");
+        let (attributes, own) = (self.attributes.pack(Clash::Join), self.scratch.pack(Clash::Join));
         merge(&attributes, &own, |name| name == "job", |_| false, out);
         !attributes.packed().is_empty()
     }
 
-    fn push_identity(&mut self) {
-        self.labels.clear();
-        self.labels.push(INSTANCE, &self.instance);
-        self.labels.push("job", &self.job);
-        self.labels.push(RESOURCE_ID, &self.resource_id);
+    /// Tells whether the resource had another id in format 2.
+    pub fn is_renamed(&self) -> bool {
+        self.identities[0].resource_id != self.identities[1].resource_id
     }
 }
 
-/// Hashes of a point's job; of its job, its scope and the names and looks of its other labels; and of
-/// its scope's version. They never change.
-pub(super) fn translation_hashes(labels: LabelsRef<'_>) -> [u64; 3] {
-    let (mut job, mut names, mut version) = (0, 0, 0);
-    for (name, value) in labels {
-        names = xxh3_64_with_seed(name.as_bytes(), names);
-        match name {
-            "job" => job = xxh3_64(value.as_bytes()),
-            VERSION | SCHEMA => version = xxh3_64_with_seed(value.as_bytes(), version),
-            _ if name.starts_with("otel_scope_") => {
-                names = xxh3_64_with_seed(value.as_bytes(), names)
-            }
-            _ => names = names.wrapping_add(look(value) << 32),
-        }
-    }
-    [job, names ^ job.rotate_left(1), version]
-}
-
-/// Which type but text a value could have had. Values that look unlike never share a series, so an
-/// attribute may be 200 or "timeout" without either being a second spelling.
-fn look(value: &str) -> u64 {
-    let is_made_of =
-        |marks: &[u8]| value.bytes().all(|byte| byte.is_ascii_digit() || marks.contains(&byte));
-    match value {
-        _ if is_made_of(b"-") => 1,
-        _ if is_made_of(b"-.") => 2,
-        "true" | "false" => 3,
-        _ if value.starts_with('[') => 4,
-        _ if value.starts_with('{') => 5,
-        _ => 0,
+impl Identity {
+    fn push_to(&self, labels: &mut LabelSet, job: &str) {
+        labels.push(INSTANCE, &self.instance);
+        labels.push("job", job);
+        labels.push(RESOURCE_ID, &self.resource_id);
     }
 }
 

@@ -1,6 +1,6 @@
 //! `info`, which adds the labels of info series with the same `instance` and `job`.
 //!
-//! An OTLP point may have an `instance` of its own, and resources may share one. So a series that
+//! OTLP resources may share an `instance`, and format 2 let a point have its own. So a series that
 //! names its resource takes that resource's `target_info`, and no other's while that goes on.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -41,9 +41,11 @@ pub async fn run(Args { json, target }: Args) -> Result<()> {
             // Both are the sender's text, and this is a terminal.
             let [sender, example] =
                 [&refused.sender, &refused.example].map(|text| text.replace(char::is_control, " "));
+            let of = refused.service.iter().map(|service| format!(" of the service {service:?}"));
+            let of = String::from_iter(of);
             let time = show_time(refused.last_time);
             print(format!(
-                "\n{tenant}: {count} {unit} of {signal} refused as {reason}, last at {time}"
+                "\n{tenant}: {count} {unit} of {signal}{of} refused as {reason}, last at {time}"
             ))?;
             print(format!("  from {sender}\n  {example}"))?;
         }

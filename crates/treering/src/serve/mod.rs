@@ -25,6 +25,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use axum::{Extension, Router};
+use object_store::ObjectStore;
 use treering_context::{Clock, Engines, Env, SystemClock};
 use treering_core::{Backend, Cache, Overrides, Timestamp};
 use treering_ingest::{Ingest, Ledger};
@@ -132,7 +133,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     if args.roles().gateway {
         routes = routes.merge(access.require(
             &[Right::Write],
-            write_routes(args, shares, &node, overrides.clone(), ledger),
+            write_routes(args, shares, &node, env.store.clone(), overrides.clone(), ledger),
         ));
     }
     let tails = treering_logql::Tails::default();
@@ -194,6 +195,7 @@ fn write_routes(
     args: &Args,
     shares: &Shares,
     node: &Node,
+    store: Arc<dyn ObjectStore>,
     overrides: Overrides,
     ledger: Ledger,
 ) -> Router {
@@ -209,7 +211,7 @@ fn write_routes(
         otlp_promoted: args.otlp_promote.clone(),
         replica_labels: args.replica_labels.clone(),
         cores: args.cores(),
-        store: node.helped_store(),
+        store,
         now: Arc::new(move || dating.time()),
     };
     Ingest::router(Arc::new(node.clone()), config)

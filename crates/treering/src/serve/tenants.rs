@@ -34,19 +34,37 @@ struct Entry {
     streams: Option<usize>,
     query_timeout: Option<String>,
     query_memory: Option<String>,
+    /// Accepts aligned OTLP deltas that name no sender. It is off because equal deltas of two
+    /// replicas would then count once. Turn it on where every service has one replica, or its
+    /// resources differ in some other way. See `journal/otlp-deltas.md`.
+    #[serde(default)]
+    single_senders: bool,
 }
 
 pub fn load_limits(path: &Path, overrides: &Overrides) -> Result<()> {
     let limits = |(name, entry): (String, Entry)| {
-        let Entry { rate: records_per_sec, series, streams, query_timeout, query_memory } = entry;
+        let Entry {
+            rate: records_per_sec,
+            series,
+            streams,
+            query_timeout,
+            query_memory,
+            single_senders,
+        } = entry;
         let query_timeout = query_timeout.as_deref().map(humantime::parse_duration).transpose();
         let query_timeout = query_timeout.with_context(|| format!("{name}'s query_timeout"))?;
         let memory = query_memory.as_deref().map(str::parse::<ByteSize>).transpose();
         let memory =
             memory.map_err(anyhow::Error::msg).with_context(|| format!("{name}'s query_memory"))?;
         let query_memory_bytes = memory.map(|size| size.0);
-        let limits =
-            TenantLimits { records_per_sec, series, streams, query_timeout, query_memory_bytes };
+        let limits = TenantLimits {
+            records_per_sec,
+            series,
+            streams,
+            query_timeout,
+            query_memory_bytes,
+            single_senders,
+        };
         anyhow::Ok((Tenant::new(&name)?, limits))
     };
     let read = || -> Result<Vec<_>> {

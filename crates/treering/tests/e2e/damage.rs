@@ -190,15 +190,17 @@ fn fsck_names_a_damaged_object_of_rules_or_of_spellings() {
     let (url, prefix) = (cluster.url(0), cluster.dir.path().join("store/treering/dev"));
     let rules = "groups: [{name: g, rules: [{alert: A, expr: vector(1)}]}]";
     treering(&["rules", "load", &write_file(cluster.dir.path(), "r.yml", rules), "--url", url]);
-    let point = json!({"timeUnixNano": nanos(now_millis()), "asDouble": 1});
-    let metrics = json!([{"metrics": [{"name": "a.b", "gauge": {"dataPoints": [point]}}]}]);
-    let body = json!({"resourceMetrics": [{"scopeMetrics": metrics}]});
-    assert_eq!(deliver(HTTP.post(format!("{url}/v1/metrics")).json(&body)).0, 200);
+    let of_format_2 = "/../ingest/tests/otlp/format-2/spellings/5d.obj";
+    let spellings = prefix.join("spellings/0123456789abcdef/5d.obj");
+    restore(
+        &cluster,
+        &spellings,
+        fs::read([env!("CARGO_MANIFEST_DIR"), of_format_2].concat()).unwrap(),
+    );
     assert!(treering(&["fsck", "--url", url]).contains("no problems"));
 
     let first_in = |folder| fs::read_dir(folder).unwrap().map(|own| own.unwrap().path()).max();
-    let spellings = first_in(prefix.join("spellings")).and_then(first_in);
-    for file in [first_in(prefix.join("rules/groups")), spellings].map(Option::unwrap) {
+    for file in [first_in(prefix.join("rules/groups")).unwrap(), spellings] {
         restore(&cluster, &file, b"junk".into());
         let report = HTTP.post(format!("{url}/admin/fsck")).send().unwrap().text().unwrap();
         assert!(report.contains(&format!("{} is damaged", object(&file))), "{report}");

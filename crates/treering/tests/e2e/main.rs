@@ -15,6 +15,7 @@ mod lifecycle;
 mod lost_objects;
 mod moving_in;
 mod otlp_metrics;
+mod otlp_sources;
 mod otlp_transports;
 mod overload;
 mod page;

@@ -3,10 +3,14 @@
 use std::collections::BTreeMap;
 
 use reqwest::blocking::RequestBuilder;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, HTTP, get_json, now_millis, only_value, promql},
+    harness::{
+        Cluster, HTTP, eventually, get_json, now_millis, only_value, promql, signal, treering,
+        write_file,
+    },
     senders::{deliver, nanos},
 };
 
@@ -15,8 +19,11 @@ fn text(key: &str, value: &str) -> Value {
 }
 
 fn request(url: &str, metrics: Value) -> RequestBuilder {
-    let attributes =
-        [text("service.name", "api"), text("service.namespace", "shop"), text("host.name", "h1")];
+    let attributes = [
+        text("service.name", "api"),
+        text("service.namespace", "shop"),
+        text("k8s.pod.name", "h1"),
+    ];
     let request = json!({"resourceMetrics": [{"resource": {"attributes": attributes}, "scopeMetrics": [{"metrics": metrics}]}]});
     HTTP.post(format!("{url}/v1/metrics")).json(&request)
 }
@@ -146,19 +153,19 @@ fn a_gateway_whose_clock_is_ahead_stores_metadata() {
     assert_eq!(metadata["data"]["depth"][0]["help"], "Queued.");
 }
 
-/// Sends a delta of each value, as replicas with one resource do whose intervals end on the minute,
-/// and gives the total.
+/// Sends one metric with a delta of each value for one aligned minute, and gives the total.
 fn export_aligned(url: &str, end: i64, values: impl IntoIterator<Item = i64>) -> f64 {
-    let metric = |value| {
-        let point = json!({"startTimeUnixNano": nanos(end - 60_000), "timeUnixNano": nanos(end), "asInt": value});
-        json!({"name": "jobs", "sum": {"aggregationTemporality": 1, "dataPoints": [point]}})
-    };
-    export(url, values.into_iter().map(metric).collect());
+    let point = |value| json!({"startTimeUnixNano": nanos(end - 60_000), "timeUnixNano": nanos(end), "asInt": value});
+    let points = Value::from_iter(values.into_iter().map(point));
+    export(
+        url,
+        json!([{"name": "jobs", "sum": {"aggregationTemporality": 1, "dataPoints": points}}]),
+    );
     only_value(&promql(url, "sum_over_time(jobs[1m])", end))
 }
 
 #[test]
-fn equal_deltas_of_aligned_intervals_all_count_in_one_request_and_a_resend_adds_none() {
+fn equal_deltas_all_count_in_one_metric_and_a_resend_adds_none() {
     let cluster = Cluster::start(1, &[]);
     let (url, end) = (cluster.url(0), now_millis() / 60_000 * 60_000);
     assert_eq!(export_aligned(url, end, [2, 2, 5, 2]), 11.0);
@@ -167,7 +174,7 @@ fn equal_deltas_of_aligned_intervals_all_count_in_one_request_and_a_resend_adds_
 }
 
 #[test]
-fn the_deltas_of_a_hundred_aligned_replicas_all_find_a_millisecond() {
+fn a_hundred_deltas_of_one_series_and_time_all_find_a_millisecond() {
     let cluster = Cluster::start(1, &[("TREERING_RETENTION", "36500d")]);
     // The time decides which milliseconds are tried.
     for end in (0..4).map(|minutes| 1_700_000_040_000 + minutes * 60_000) {
@@ -175,64 +182,62 @@ fn the_deltas_of_a_hundred_aligned_replicas_all_find_a_millisecond() {
     }
 }
 
-/// Sends one request with each replica's counts by kind, and gives the total.
-fn export_replicas(url: &str, end: i64, replicas: &[&[(&str, i64)]]) -> f64 {
-    let point = |&(kind, value): &(&str, i64)| {
-        let (start, attributes) = (nanos(end - 60_000), [text("kind", kind)]);
-        json!({"startTimeUnixNano": start, "timeUnixNano": nanos(end), "attributes": attributes, "asInt": value})
+#[test]
+fn delta_histograms_that_differ_only_in_their_buckets_both_count() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, end) = (cluster.url(0), now_millis() / 60_000 * 60_000);
+    for buckets in [[0, 2, 0], [1, 0, 1], [1, 0, 1], [0, 2, 0]] {
+        let point = json!({
+            "startTimeUnixNano": nanos(end - 60_000), "timeUnixNano": nanos(end),
+            "count": 2, "sum": 10, "explicitBounds": [2, 8], "bucketCounts": buckets,
+        });
+        let histogram = json!({"aggregationTemporality": 1, "dataPoints": [point]});
+        export(url, json!([{"name": "waits", "histogram": histogram}]));
+    }
+    let total = |le| format!(r#"sum_over_time(waits_bucket{{le="{le}"}}[1m])"#);
+    let totals = ["2", "8", "+Inf"].map(|le| only_value(&promql(url, &total(le), end)));
+    assert_eq!(totals, [1.0, 3.0, 4.0]);
+}
+
+#[test]
+fn aligned_deltas_with_no_sender_are_refused_by_service_until_the_tenant_has_single_senders() {
+    let dir = tempfile::tempdir().unwrap();
+    let limits = write_file(dir.path(), "limits.toml", "");
+    let cluster = Cluster::start_in(dir, 2, &[("TREERING_TENANT_LIMITS", &limits)]);
+    let (url, end) = (cluster.url(0), now_millis() / 60_000 * 60_000);
+    let point =
+        json!({"startTimeUnixNano": nanos(end - 60_000), "timeUnixNano": nanos(end), "asInt": 2});
+    let metrics = json!([
+        {"name": "jobs", "sum": {"aggregationTemporality": 1, "dataPoints": [point]}},
+        {"name": "depth", "gauge": {"dataPoints": [point]}},
+    ]);
+    let export = |service| {
+        let attributes = [text("service.name", service), text("host.name", "h1")];
+        json!({"resource": {"attributes": attributes}, "scopeMetrics": [{"metrics": metrics}]})
     };
-    let replica = |counts: &&[_]| {
-        let sum = json!({"aggregationTemporality": 1, "dataPoints": Value::from_iter(counts.iter().map(point))});
-        json!({"scopeMetrics": [{"metrics": [{"name": "jobs", "sum": sum}]}]})
-    };
-    let body = json!({"resourceMetrics": Value::from_iter(replicas.iter().map(replica))});
-    assert_eq!(deliver(HTTP.post(format!("{url}/v1/metrics")).json(&body)), (200, "{}".into()));
-    only_value(&promql(url, "sum(sum_over_time(jobs[1m]))", end))
-}
+    let body = json!({"resourceMetrics": [export("cart"), export("shop"), export("shop")]});
+    let send = |node| deliver(HTTP.post(format!("{}/v1/metrics", cluster.url(node))).json(&body)).1;
+    for reply in [send(0), send(1)] {
+        assert!(
+            reply.contains("no_sender: set the resource attribute service.instance.id"),
+            "{reply}"
+        );
+        assert!(reply.contains(r#""rejectedDataPoints":"3""#), "{reply}");
+    }
+    let value = |query| only_value(&promql(url, query, end));
+    assert_eq!([value("count(depth)"), value("count(jobs) or vector(0)")], [2.0, 0.0]);
+    let report = treering(&["tenants", "--url", url]);
+    let log = std::fs::read_to_string(cluster.dir.path().join("node-0.log")).unwrap();
+    for (service, count) in [("cart", 2), ("shop", 4)] {
+        let line =
+            format!("{count} records of metrics of the service {service:?} refused as no_sender");
+        assert!(report.contains(&line), "{report}");
+        let is_its = |line: &&str| line.contains(service) && line.contains("service.instance.id");
+        assert_eq!(log.lines().filter(is_its).count(), 1, "{log}");
+    }
 
-#[test]
-fn aligned_replicas_that_differ_in_any_delta_all_count_once_in_any_requests() {
-    let cluster = Cluster::start(2, &[]);
-    let end = now_millis() / 60_000 * 60_000;
-    let send = |node, replicas: &[&[_]]| export_replicas(cluster.url(node), end, replicas);
-    let [a, b, c] =
-        [[100, 10, 1], [100, 20, 1], [100, 20, 2]].map(|[x, y, z]| [("x", x), ("y", y), ("z", z)]);
-    assert_eq!(send(0, &[&a]), 111.0);
-    assert_eq!(send(1, &[&b]), 232.0);
-    assert_eq!(send(0, &[&c]), 354.0);
-    assert_eq!(send(1, &[&[c[2], c[0], c[1]], &a, &b]), 354.0);
-    assert_eq!(send(0, &[&b]), 354.0);
-    // The first to come, as a lone sender always is, may be resent in any pieces.
-    assert_eq!(send(1, &[&a[..1], &a[1..]]), 354.0);
-    assert_eq!(send(0, &[&b, &a, &b, &a]), 586.0);
-    assert_eq!(send(1, &[&a, &a, &b, &b]), 586.0);
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_later_aligned_replica_counts_once_if_it_is_resent_in_pieces() {
-    let cluster = Cluster::start(1, &[]);
-    let (url, end) = (cluster.url(0), now_millis() / 60_000 * 60_000);
-    let (first, later) = ([("x", 1), ("y", 1)], [("x", 2), ("y", 2)]);
-    assert_eq!(export_replicas(url, end, &[&first, &later]), 6.0);
-    assert_eq!(export_replicas(url, end, &[&later[..1]]), 6.0, "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_later_aligned_replica_that_format_2_stored_counts_once_when_it_is_resent() {
-    let cluster = Cluster::start(1, &[]);
-    let (url, end) = (cluster.url(0), now_millis() / 60_000 * 60_000);
-    // Joined in one resource, they get the places that 0.3.0 gave them.
-    assert_eq!(export_replicas(url, end, &[&[("x", 1), ("x", 2)]]), 3.0);
-    assert_eq!(export_replicas(url, end, &[&[("x", 2)]]), 3.0, "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_equal_deltas_of_aligned_intervals_all_count_in_separate_requests() {
-    let cluster = Cluster::start(1, &[]);
-    let (url, end) = (cluster.url(0), now_millis() / 60_000 * 60_000);
-    assert_eq!(export_aligned(url, end, [2]), 2.0);
-    assert_eq!(export_aligned(url, end, [2]), 4.0, "known issue: it has the bytes of a resend");
+    write_file(cluster.dir.path(), "limits.toml", "[tenant.anonymous]\nsingle_senders = true");
+    signal(cluster.nodes[0].pid, Signal::HUP);
+    eventually("the declaration", || (send(0) == "{}").then_some(()));
+    assert_eq!(value("sum(sum_over_time(jobs[1m]))"), 4.0);
 }

@@ -123,7 +123,6 @@ fn a_gateway_that_cannot_put_takes_new_names() {
     for fault in ["internal_error", "black_hole"] {
         let cluster = Cluster::start(1, &[]);
         let (_node, sick) = join_and_fail(&cluster, "gateway", "put", json!(fault));
-        // The first makes the object of spellings, and the others replace it.
         for (url, name) in [(&*sick, "a.b"), (&sick, "c.d"), (cluster.url(0), "c_d")] {
             let point = json!({"timeUnixNano": nanos(now_millis()), "asDouble": 1});
             let metric = json!({"name": name, "gauge": {"dataPoints": [point]}});
@@ -131,7 +130,7 @@ fn a_gateway_that_cannot_put_takes_new_names() {
             let send = || HTTP.post(format!("{url}/v1/metrics")).json(&body).send().ok();
             eventually("new names to be taken", || send()?.error_for_status().ok());
         }
-        let marked = promql(cluster.url(0), r#"count(c_d{otel_stream_id!=""})"#, now_millis());
-        assert_eq!(only_value(&marked), 1.0);
+        let stored = promql(cluster.url(0), "a_b + c_d", now_millis());
+        assert_eq!(only_value(&stored), 2.0);
     }
 }

@@ -42,9 +42,10 @@ export function drawTenants({ tenants, unanswered }, bill) {
   refusals.sort((a, b) => b.last_time - a.last_time);
   const entries = refusals.slice(0, MAX_REFUSALS).map((one) => {
     const what = `${count(one.count)} ${one.is_of_requests ? "requests" : "records"} of ${one.signal}`;
+    const whose = one.service ? `${one.name}, service ${one.service}` : one.name;
     return element(
       "p",
-      element("div", `${one.name}: ${what}, ${one.reason.replace("_", " ")}`),
+      element("div", `${whose}: ${what}, ${one.reason.replace("_", " ")}`),
       element("div.note", `${time(one.last_time).slice(0, 14)} UTC, from ${one.sender}`),
       element("div.note", one.example),
     );

@@ -65,6 +65,7 @@ export interface Refused {
   signal: string;
   reason: string;
   sender: string;
+  service: string | null;
   is_of_requests: boolean;
   count: number;
   last_time: number;

@@ -1,0 +1,151 @@
+//! OTLP metrics, from the endpoint to a database, against small models.
+
+mod deltas;
+mod format2;
+mod names;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use async_trait::async_trait;
+use axum::{
+    Router,
+    body::{Body, to_bytes},
+    http::{Request, StatusCode},
+};
+use futures::TryStreamExt;
+use object_store::{ObjectStore, memory::InMemory};
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use serde_json::{Value, json};
+use tower::ServiceExt;
+use treering_core::{
+    Batch, Error, Labels, Overrides, Query, QueryLimits, Refusals, Result, Signal, Sink, Tenant,
+    TenantLimits, TimeRange, Timestamp, local::Local,
+};
+use treering_ingest::{Config, Ingest, Ledger};
+use treering_metrics::{MetricsEngine, select};
+
+/// This is a whole minute.
+const START: Timestamp = Timestamp::from_secs(1_800_000_000);
+const SECOND: i64 = 1_000_000_000;
+
+/// Each series' samples by millisecond. A native histogram is given as its highest bucket's count.
+type Stored = BTreeMap<Labels, BTreeMap<i64, f64>>;
+
+struct Databases {
+    local: Local,
+    switch: Timestamp,
+    /// The chance that a write fails, before or after it is stored.
+    failing: f64,
+    random: Mutex<StdRng>,
+}
+
+#[async_trait]
+impl Sink for Databases {
+    async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
+        if batch.signal() != Signal::Metrics {
+            return Ok(Refusals::default());
+        }
+        let travel = async || {
+            let turns = self.random.lock().random_range(0..4);
+            for _ in 0..turns {
+                tokio::task::yield_now().await;
+            }
+            let is_lost = self.random.lock().random_bool(self.failing / 2.0);
+            if is_lost { Err(Error::Unavailable("lost".into())) } else { Ok(()) }
+        };
+        travel().await?;
+        let refusals = self.local.write(batch).await?;
+        travel().await.map(|()| refusals)
+    }
+
+    fn identity_switch(&self) -> Timestamp {
+        self.switch
+    }
+}
+
+struct Gateway {
+    router: Router,
+    local: Local,
+    bucket: Arc<dyn ObjectStore>,
+    overrides: Overrides,
+    ledger: Ledger,
+}
+
+impl Gateway {
+    async fn new(switch: Timestamp, failing: f64, seed: u64) -> Self {
+        let local = Local::new(Arc::new(MetricsEngine::default())).await.unwrap();
+        local.scale(Timestamp::MIN, 3).await.unwrap();
+        let (bucket, overrides, ledger) =
+            (Arc::new(InMemory::new()), Overrides::default(), Ledger::default());
+        let config = Config {
+            max_request_bytes: 1 << 30,
+            memory_bytes: 1 << 30,
+            headroom: Default::default(),
+            tenant_records_per_sec: u64::MAX,
+            overrides: overrides.clone(),
+            ledger: ledger.clone(),
+            otlp_suffixes: true,
+            otlp_promoted: Vec::new(),
+            replica_labels: Vec::new(),
+            cores: 4,
+            store: bucket.clone(),
+            now: Arc::new(|| START),
+        };
+        let random = Mutex::new(StdRng::seed_from_u64(seed));
+        let databases = Databases { local: local.clone(), switch, failing, random };
+        let router = Ingest::router(Arc::new(databases), config);
+        Self { router, local, bucket, overrides, ledger }
+    }
+
+    fn declare_single_senders(&self) {
+        let limits = TenantLimits { single_senders: true, ..Default::default() };
+        self.overrides.replace([(Tenant::default(), limits)]);
+    }
+
+    /// Returns how many points were rejected and why, or nothing if the sender must try again.
+    async fn export(&self, resources: &[Value]) -> Option<(usize, String)> {
+        let request = Request::post("/v1/metrics").header("content-type", "application/json");
+        let body = Body::from(json!({"resourceMetrics": resources}).to_string());
+        let request = request.extension(Tenant::default()).body(body).unwrap();
+        let Ok(reply) = self.router.clone().oneshot(request).await;
+        if reply.status() == StatusCode::SERVICE_UNAVAILABLE {
+            return None;
+        }
+        assert_eq!(reply.status(), StatusCode::OK);
+        let reply = to_bytes(reply.into_body(), usize::MAX).await.unwrap();
+        let reply: Value = serde_json::from_slice(&reply).unwrap();
+        let text = |field: &str| reply["partialSuccess"][field].as_str();
+        let rejected = text("rejectedDataPoints").map_or(0, |count| count.parse().unwrap());
+        Some((rejected, text("errorMessage").unwrap_or_default().into()))
+    }
+
+    async fn stored(&self) -> Stored {
+        let shard = self.local.shard(&Query::new(Tenant::default(), QueryLimits::default()));
+        let mut parts = select(&shard, &[], TimeRange::ALL, Default::default()).await.unwrap();
+        let mut all = Stored::new();
+        while let Some(part) = parts.try_next().await.unwrap() {
+            let mut reader = part.read();
+            while let Some(series) = reader.next().await.unwrap() {
+                let own = all.entry(Labels::from_packed(series.labels.packed())).or_default();
+                own.extend(series.times.iter().zip(series.values));
+                let highest = series.histograms.iter().map(|own| own.positive_buckets.last());
+                own.extend(series.histogram_times.iter().zip(highest.map(Option::unwrap)));
+            }
+        }
+        all
+    }
+}
+
+/// Turns an object into OTLP's attributes. Its values are texts or integers.
+fn attributes(object: &Value) -> Value {
+    let pair = |(key, value): (&String, &Value)| {
+        let kind = if value.is_string() { "stringValue" } else { "intValue" };
+        json!({"key": key, "value": {kind: value}})
+    };
+    object.as_object().unwrap().iter().map(pair).collect()
+}
+
+fn resource(object: &Value, metrics: Vec<Value>) -> Value {
+    json!({"resource": {"attributes": attributes(object)}, "scopeMetrics": [{"metrics": metrics}]})
+}
