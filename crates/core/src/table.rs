@@ -182,16 +182,9 @@ pub trait Table: Send + Sync + 'static {
     /// restored later, so no id that they could have defined may be handed out again.
     fn skip_ids(&self, _log_bytes: u64) {}
 
-    /// Gives, before any write, the records of a gap that can still be read, and the files that they
-    /// build on. They stay hidden. A row that contradicts one is deferred with `cause`.
-    async fn withhold(&self, _list: FileList, _records: Vec<Bytes>, _cause: Error) -> Result<()> {
-        Ok(())
-    }
-
-    /// Frees what [`Self::withhold`] gave, and returns whether there was any.
-    fn forget_withheld(&self) -> bool {
-        false
-    }
+    /// Says, before any write, that records of these times are lost for now. A row that one of them
+    /// could contradict must be deferred with `cause`, since the lost one would hide it once restored.
+    fn note_gap(&self, _time: TimeRange, _cause: Error) {}
 
     /// Sets aside everything applied so far, for the next flush. It stays visible. Not called
     /// again until that flush is committed.

@@ -28,6 +28,8 @@ enum Verdict {
     GivenUp(TimeRange),
     /// It is sound, but needed another that was given up earlier.
     Mended,
+    /// It is a log that had lost its end, and is now taken to be whole.
+    Ended,
 }
 
 impl Database {
@@ -63,6 +65,13 @@ impl Database {
                         "nothing: all {signal} of database {database} are found again"
                     ));
                 }
+                if let Some(Verdict::Ended) = verdict {
+                    let signal = signal.as_str();
+                    losses.push(format!(
+                        "nothing: the {signal} of database {database} are whole again, unless \
+                         {object} had later slots than it has now"
+                    ));
+                }
                 self.or_fail(self.write_spare().await)?;
                 goes_on = goes_on.clone().and(reopen_if_sequential(signal));
                 if self.state.read(|state| state.tables[signal as usize].is_damaged) {
@@ -84,9 +93,12 @@ impl Database {
     /// Whatever can be read of its gap is kept.
     async fn give_up_slot(&self, signal: Signal, object: &Path) -> Result<Option<Verdict>> {
         let (manifest, database) = (self.manifest(), self.target.database);
-        let mut gaps = manifest.table(signal).unfilled_gaps();
+        let mut gaps = manifest.table(signal).gaps.iter();
+        let ends_it = |gap: &Gap| gap.open_ends().any(|log| log.folder() == *object);
         let has_it = |gap: &&Gap| {
-            gap.object == object.as_ref() || gap.slots(database).any(|slot| slot.path() == *object)
+            gap.object == object.as_ref()
+                || ends_it(gap)
+                || gap.slots(database).any(|slot| slot.path() == *object)
         };
         let Some(gap) = gaps.find(has_it) else {
             return Ok(None);
@@ -94,20 +106,21 @@ impl Database {
         let slots = gap.needed_slots(&self.cx.data, database).await?;
         let salvage = self.salvage(signal, gap, slots).await?;
         let verdict = match salvage.lost.clone() {
-            // More of its log may be on the way, which the next looks will tell.
+            None if ends_it(gap) => Verdict::Ended,
+            // More of its log may be on the way, and the command names only a slot that is back.
             None if gap.open_ends().next().is_some() => {
                 return Ok(Some(Verdict::Sound { was_missed: false }));
             }
             None => Verdict::Sound { was_missed: true },
             Some((lost, _)) if lost == object.as_ref() => Verdict::GivenUp(gap.time),
             Some((lost, cause)) => {
-                self.or_fail(self.rename_gap(signal, gap, lost, &cause).await)?;
+                self.or_fail(self.replace_gap(signal, gap, gap.waiting_for(&lost, &cause)).await)?;
                 let waits = format!("database {database} is not waiting for object {object}");
                 return Err(Error::Invalid(format!("{waits}, but {cause}")));
             }
         };
         let written = self.write_salvage(salvage).await?;
-        self.or_fail(self.close_gap(signal, gap, (written, None)).await)?;
+        self.or_fail(self.close_gap(signal, gap, written).await)?;
         Ok(Some(verdict))
     }
 
@@ -140,7 +153,7 @@ impl Database {
             self.cx.engine(signal).is_dictionary(file)
                 && gap.files.list().iter().any(|own| own.name == file.name)
         };
-        let gaps = table.unfilled_gaps().filter(needs_it);
+        let gaps = table.gaps.iter().filter(needs_it);
         Ok(Some(Verdict::GivenUp(gaps.fold(file.time, |all, gap| all.hull(gap.time)))))
     }
 

@@ -24,10 +24,9 @@ mod rest;
 mod spares;
 mod state;
 mod sweep;
-mod withhold;
 mod write;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 pub use bootstrap::init;
 use bytes::Bytes;
@@ -50,7 +49,7 @@ use treering_context::{Context, Lane, watched::Watched};
 use treering_core::{
     Batch, Changes, Error, Query, Rate, Result, Round, Selection, Signal, Table, View,
 };
-use treering_log::{Heirs, LogId, Stream, Wal};
+use treering_log::{Heirs, Stream, Wal};
 use treering_map::{Dormant, Usage, message::Target};
 
 /// What a node's databases have in common.
@@ -62,9 +61,6 @@ pub struct Shared {
     pub compactor: Compactor,
     /// When the next flush that only its age calls for may start.
     timed_flush_at: tokio::sync::Mutex<Duration>,
-    /// How many slots of a lost log are back, and since when.
-    restored_logs: Mutex<BTreeMap<LogId, (usize, Duration)>>,
-    gap_room: withhold::GapRoom,
 }
 
 impl Shared {
@@ -74,8 +70,6 @@ impl Shared {
             heirs: Heirs::default(),
             budget: Arc::new(Budget::new(cx.config.memory_bytes, cx.config.headroom.clone())),
             compactor: Compactor::new(cx.clone()),
-            restored_logs: Mutex::default(),
-            gap_room: withhold::GapRoom::new(cx.config.memory_bytes),
             timed_flush_at: Default::default(),
             cx,
         }

@@ -110,13 +110,8 @@ impl Budget {
 
     /// Whether tables should flush early, before anything has to be refused.
     pub fn is_tight(&self) -> bool {
-        self.is_tight_at(u64::MAX)
-    }
-
-    /// Whether it would be so if they held at most this much.
-    pub fn is_tight_at(&self, most_bytes: u64) -> bool {
         let total: u64 = self.held_bytes().iter().sum();
-        total.min(most_bytes) >= self.present_limit(total) / 8 * 5
+        total >= self.present_limit(total) / 8 * 5
     }
 }
 

@@ -1,10 +1,13 @@
 //! Closing a gap once its lost slots are back, or have been given up.
+//!
+//! A gap closes by itself only if every slot that it needs is known by name. Nothing says where a log
+//! that lost its end stopped, so only an operator can close the gap that this leaves.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use treering_core::{Error, FileMeta, Result, Signal, Table, TimeRange, Timestamp};
-use treering_log::{LogId, Record, Slot};
+use treering_log::{Record, Slot};
 
 use super::{
     Database,
@@ -16,18 +19,12 @@ use super::{
 /// within 160 s, which takes in the look and the replay.
 pub(super) const FIRST_LOOK: Duration = Duration::from_secs(10);
 pub(super) const LAST_LOOK: Duration = Duration::from_secs(80);
-/// How long a log that had lost its end must have gained no slot.
-const WHOLE_AFTER: Duration = Duration::from_secs(60);
-/// How much longer such a log is kept and looked at, in case its copy has only paused.
-const WATCH_FOR: Duration = Duration::from_secs(3600);
 const SLOTS_AT_ONCE: usize = 16;
 
 /// A slot's path, and what is wrong with it.
 type Lost = (String, Error);
 /// A stem that is in use, and its files.
 type Written = (String, Vec<FileMeta>);
-/// What takes a gap's place: files, and perhaps the gap itself, now filled.
-type Mended = (Written, Option<Gap>);
 
 /// A gap's records, as far as they can be read.
 #[derive(Default)]
@@ -43,30 +40,27 @@ impl Database {
     pub(super) async fn keep_mending(self: Arc<Self>, signal: Signal) -> Result<()> {
         let mut look_after = FIRST_LOOK;
         while !self.manifest().table(signal).gaps.is_empty() {
-            if self.manifest().table(signal).gaps.iter().any(|gap| gap.open_ends().next().is_some())
-            {
-                look_after = look_after.min(WHOLE_AFTER);
-            }
             tokio::time::sleep(look_after).await;
             look_after = (look_after * 2).min(LAST_LOOK);
             let _turn = self.mending.lock().await;
             for gap in &self.manifest().table(signal).gaps {
-                if gap.is_filled() {
-                    self.watch(signal, gap).await?;
-                    continue;
-                }
-                let (object, error) = match self.look_into(signal, gap).await {
-                    Ok(Ok(mended)) => {
-                        self.close_gap(signal, gap, mended).await?;
+                let error = match self.look_into(signal, gap).await {
+                    Ok(Ok(written)) => {
+                        self.close_gap(signal, gap, written).await?;
                         reopen_if_sequential(signal)?;
                         continue;
                     }
-                    Ok(Err(lost)) => lost,
-                    Err(error) => (gap.object.clone(), error),
+                    Ok(Err(waiting)) => {
+                        let error = waiting.error();
+                        self.replace_gap(signal, gap, waiting).await?;
+                        error
+                    }
+                    Err(error @ (Error::Stale(_) | Error::Corrupt(_))) => {
+                        self.replace_gap(signal, gap, gap.waiting_for(&gap.object, &error)).await?;
+                        error
+                    }
+                    Err(error) => error,
                 };
-                if matches!(error, Error::Stale(_) | Error::Corrupt(_)) {
-                    self.rename_gap(signal, gap, object, &error).await?;
-                }
                 self.cx.count(|counters| counters.databases_failed += 1);
                 tracing::error!(database = %self.target.database, %error, "records stay lost");
             }
@@ -74,66 +68,32 @@ impl Database {
         Ok(())
     }
 
-    /// Opens a filled gap again if more of its log has come back, and drops it once none has for long.
-    async fn watch(&self, signal: Signal, gap: &Gap) -> Result<()> {
-        // Counted first, so that a slot which comes in between delays the drop.
-        let mut is_over = true;
-        for log in Vec::from_iter(gap.open_ends()) {
-            is_over &= self.unchanged_for(log).await.is_ok_and(|time| time >= WATCH_FOR);
-        }
-        match gap.has_more(&self.cx.data, self.target.database).await {
-            Ok(true) => {
-                let cause =
-                    Error::Stale(format!("the log of object {} is coming back", gap.object));
-                self.rename_gap(signal, gap, gap.object.clone(), &cause).await
-            }
-            Ok(false) if is_over => {
-                let drop_it = |next: &mut Manifest| {
-                    next.tables[signal as usize].gaps.retain(|other| other.object != gap.object);
-                };
-                self.commit(drop_it, None).await
-            }
-            Ok(false) | Err(_) => Ok(()),
-        }
-    }
-
-    pub(super) async fn fetch(&self, signal: Signal, slot: &Slot) -> Result<Result<Vec<Record>>> {
+    async fn fetch(&self, signal: Signal, slot: &Slot) -> Result<Result<Vec<Record>>> {
         let found =
             treering_log::fetch(&self.cx.data, slot, Signal::ALL.map(|own| own == signal)).await?;
         Ok(found[signal as usize].clone())
     }
 
-    /// Replays nothing while the slot that the gap names is still lost, so that a look is cheap.
-    async fn look_into(&self, signal: Signal, gap: &Gap) -> Result<Result<Mended, Lost>> {
+    /// Returns the files that take a gap's place, or the gap with what it now waits for.
+    ///
+    /// It replays nothing while the object that the gap names is still lost, so that a look is cheap.
+    async fn look_into(&self, signal: Signal, gap: &Gap) -> Result<Result<Written, Gap>> {
+        let open = gap.awaiting_command();
+        if open.as_ref() == Some(gap) {
+            return Ok(Err(gap.clone()));
+        }
         let slots = gap.needed_slots(&self.cx.data, self.target.database).await?;
         if let Some(named) = slots.iter().find(|slot| slot.path().as_ref() == gap.object)
             && let Err(cause) = self.fetch(signal, named).await?
         {
-            return Ok(Err((gap.object.clone(), cause)));
+            return Ok(Err(gap.waiting_for(&gap.object, &cause)));
         }
-        for log in Vec::from_iter(gap.open_ends()) {
-            if self.unchanged_for(log).await? < WHOLE_AFTER {
-                return Err(Error::Unavailable(format!("more of log {log} may yet be restored")));
+        match (self.salvage(signal, gap, slots).await?, open) {
+            (Salvage { lost: Some((slot, cause)), .. }, _) => {
+                Ok(Err(gap.waiting_for(&slot, &cause)))
             }
-        }
-        let filled = gap.filled_with(&slots, is_sequential(signal));
-        match self.salvage(signal, gap, slots).await? {
-            Salvage { lost: Some(lost), .. } => Ok(Err(lost)),
-            whole => Ok(Ok((self.write_salvage(whole).await?, filled))),
-        }
-    }
-
-    /// Nothing says where such a log ended, so it counts as whole once no more of it is coming back.
-    async fn unchanged_for(&self, log: LogId) -> Result<Duration> {
-        let (listed_at, objects) = (self.cx.now(), self.cx.data.list(&log.folder()).await?);
-        let slots = objects.iter().filter(|object| !treering_log::is_seal(object)).count();
-        let mut all = self.shared.restored_logs.lock();
-        match all.get(&log).filter(|(known, _)| *known == slots) {
-            Some(&(_, since)) => Ok(listed_at.saturating_sub(since)),
-            None => {
-                all.insert(log, (slots, self.cx.now()));
-                Ok(Duration::ZERO)
-            }
+            (_, Some(open)) => Ok(Err(open)),
+            (whole, None) => Ok(Ok(self.write_salvage(whole).await?)),
         }
     }
 
@@ -170,14 +130,12 @@ impl Database {
     }
 
     /// Has queries and `fsck` name what the gap now waits for.
-    pub(super) async fn rename_gap(
+    pub(super) async fn replace_gap(
         &self,
         signal: Signal,
         gap: &Gap,
-        object: String,
-        cause: &Error,
+        mut renamed: Gap,
     ) -> Result<()> {
-        let mut renamed = Gap { object, cause: cause.to_string(), ..gap.clone() };
         renamed.bound_by(self.cx.view.map().horizon);
         if renamed == *gap {
             return Ok(());
@@ -206,13 +164,12 @@ impl Database {
         &self,
         signal: Signal,
         gap: &Gap,
-        ((stem, files), filled): Mended,
+        (stem, files): Written,
     ) -> Result<()> {
         let next_sequence = self.state.read(|state| state.next_sequence);
         let change = |next: &mut Manifest| {
             let table = &mut next.tables[signal as usize];
             table.gaps.retain(|other| other.object != gap.object);
-            table.gaps.extend(filled);
             table.files.set(treering_core::with_flushed(table.files.list(), files, &stem));
             next.next_sequence = next.next_sequence.max(next_sequence);
         };

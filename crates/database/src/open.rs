@@ -11,7 +11,7 @@ use treering_map::{layout, message::Target, timers::POLL_GAP};
 use super::{
     Database, Replay, Shared,
     damage::is_damage,
-    fill::{Replayed, is_sequential},
+    fill::Replayed,
     handoff::Handed,
     lost_claims::restore_claims_before,
     manifest::{Spare, Stored},
@@ -152,8 +152,8 @@ impl Opening {
                 database.flush_with_gaps(signal, replayed.gaps).await?;
             }
         }
-        for signal in Signal::ALL.into_iter().filter(|&signal| is_sequential(signal)) {
-            database.withhold_gaps(signal).await?;
+        for (table, entry) in database.tables.iter().zip(&database.manifest().tables) {
+            entry.gaps.iter().for_each(|gap| table.note_gap(gap.time, gap.cause()));
         }
         if has_history && !is_direct {
             database.stream.hurry(database.cx.now().max(exclusive_from) + HURRY_FOR);

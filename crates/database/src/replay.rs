@@ -28,7 +28,7 @@ use super::{
 };
 
 /// A full log is over a thousand slots, and a round trip may take 200 ms.
-pub(super) const SLOTS_AT_ONCE: usize = 512;
+const SLOTS_AT_ONCE: usize = 512;
 /// A tick and a PUT, with room to spare.
 const RELEASE_WITHIN: Duration = Duration::from_millis(800);
 

@@ -1,7 +1,7 @@
 //! Everything that clients sent and got back, as one JSON entry a line. A verdict depends on this alone, so it can be
 //! reached again from the file.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
@@ -300,8 +300,6 @@ pub enum Event {
     Fault(String),
     /// These objects were lost, cut short or rolled back. The entry ends once the cure has worked.
     Damage(Vec<String>),
-    /// When each of those had been written, by the store's clock, which may give whole seconds.
-    Written(BTreeMap<String, i64>),
     /// Those of them of which nothing was left.
     Deleted(Vec<String>),
     /// The operator copied the last spare over the map.

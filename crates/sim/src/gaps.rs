@@ -48,6 +48,17 @@ impl Cluster {
         self.assert_only_queries_failed();
     }
 
+    /// Runs the command that queries and `fsck` advise once a log that had lost its end is back.
+    async fn end_the_log(&self) {
+        let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
+        let error = self.clients.query_any_node(all).await.unwrap_err().to_string();
+        let log = error.split_once("`treering accept-loss ").unwrap().1.split('`').next().unwrap();
+        assert!(log.ends_with("/log"), "{error}");
+        assert!(self.problems().await.contains(&format!("accept-loss {log}`")));
+        let said = self.node(0).accept_loss(log).await.unwrap();
+        assert!(said.iter().all(|line| line.starts_with("nothing: ")), "{said:?}");
+    }
+
     async fn keep_the_other_busy(&self, requests: usize) {
         for _ in 0..requests {
             self.clients.send(Signal::Logs, self.clients.records(1, 1, self.world.now())).await;
@@ -142,10 +153,9 @@ fn so_is_the_loss_of_a_busy_logs_last_three_seconds() {
     }
 }
 
-/// The bucket is then as if the writer had died just before it stored that slot.
+/// The bucket is the same in both cases, and every crash under load is of the second kind.
 #[test]
-#[should_panic = "lacks the acknowledged"]
-fn known_issue_the_loss_of_a_slot_just_before_its_writers_death_is_noticed() {
+fn a_slot_that_is_lost_as_its_writer_dies_passes_for_one_that_was_never_stored() {
     simulate(async {
         let cluster = Cluster::start(52, 1, Config::new("")).await;
         cluster.send_now(Signal::Logs, 12).await;
@@ -153,9 +163,10 @@ fn known_issue_the_loss_of_a_slot_just_before_its_writers_death_is_noticed() {
         cluster.world.store.tamper(&cluster.world.store.find("/log/").remove(11).0, None);
         cluster.world.boot(0);
         sleep(seconds(15)).await;
-        let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
-        let _ = cluster.clients.query_any_node(all).await;
-        cluster.assert_only_queries_failed();
+        assert_eq!(
+            (count(&cluster, Signal::Logs).await, cluster.problems().await),
+            (55, "".into())
+        );
     });
 }
 
@@ -185,7 +196,8 @@ fn a_busy_log_that_is_lost_whole_hides_nothing_and_can_be_restored() {
                 let _ = cluster.clients.query_any_node(recent).await;
             }
             cluster.put_back(slots);
-            sleep(seconds(200)).await;
+            sleep(seconds(160)).await;
+            cluster.end_the_log().await;
             cluster.clients.audit(&cluster.world.hosts()[0]).await;
             cluster.assert_only_queries_failed();
             assert_eq!(cluster.problems().await, "");
@@ -194,19 +206,61 @@ fn a_busy_log_that_is_lost_whole_hides_nothing_and_can_be_restored() {
 }
 
 #[test]
-fn a_busy_log_may_be_copied_back_slot_by_slot() {
-    for seed in 0..4 {
+fn no_answer_is_short_however_a_busy_log_is_copied_back() {
+    for seed in 0..8 {
         simulate(async {
-            let (cluster, slots) = lose_a_busy_log(seed, Config::new("")).await;
-            for slot in slots {
-                cluster.put_back(vec![slot]);
-                sleep(seconds(30)).await;
+            let (cluster, mut slots) = lose_a_busy_log(seed, Config::new("")).await;
+            let world = &cluster.world;
+            if seed % 2 == 0 {
+                slots.sort_by_cached_key(|_| world.pick(0..1000));
             }
-            sleep(seconds(135)).await;
-            cluster.clients.audit(&cluster.world.hosts()[0]).await;
-            assert_eq!(cluster.world.violations(), Vec::<String>::new());
+            while !slots.is_empty() {
+                let some = world.pick(0..slots.len() as u64 / 2 + 1) as usize + 1;
+                cluster.put_back(slots.drain(..some).collect());
+                world.chance(0.2).then(|| world.boot(0));
+                sleep(seconds([15, 200, 4000][world.pick(0..3) as usize])).await;
+                cluster.query_each_signal().await;
+            }
+            sleep(seconds(160)).await;
+            cluster.end_the_log().await;
+            cluster.clients.audit(&world.hosts()[0]).await;
+            cluster.assert_only_queries_failed();
+            assert_eq!(cluster.problems().await, "");
+            sleep(seconds(600)).await;
+            assert_eq!(cluster.manifest(FIRST).await.needed_logs().count(), 1);
         });
     }
+}
+
+#[test]
+fn a_log_cannot_be_called_whole_while_a_slot_of_it_is_known_to_be_lost() {
+    simulate(async {
+        let (cluster, mut slots) = lose_a_busy_log(0, Config::new("")).await;
+        let (hole, _) = slots.remove(3);
+        cluster.put_back(slots);
+        let log = hole.as_ref().rsplit_once('/').unwrap().0;
+        let refusal = cluster.node(0).accept_loss(log).await.unwrap_err();
+        assert!(refusal.to_string().contains(hole.as_ref()), "{refusal}");
+        cluster.query_each_signal().await;
+    });
+}
+
+#[test]
+fn a_gap_that_format_2_had_guessed_to_be_filled_awaits_the_command() {
+    simulate(async {
+        let (cluster, slots) = lose_a_busy_log(0, Config::new("")).await;
+        cluster.kill(0).await;
+        cluster.put_back(slots);
+        let mut manifest = cluster.manifest(FIRST).await;
+        let gaps = manifest.tables.iter_mut().flat_map(|table| &mut table.gaps);
+        gaps.filter(|gap| gap.open_ends().next().is_some()).for_each(|gap| gap.cause.clear());
+        cluster.world.store.tamper(&layout::manifest(FIRST), Some(manifest.encode()));
+        cluster.world.boot(0);
+        sleep(seconds(160)).await;
+        cluster.end_the_log().await;
+        cluster.clients.audit(&cluster.world.hosts()[0]).await;
+        cluster.assert_only_queries_failed();
+    });
 }
 
 /// Puts back the slots up to the last that `ends/` knows of, and returns the others.
@@ -215,37 +269,6 @@ async fn restore_in_part(seed: u64) -> (Cluster, Vec<(Path, Bytes)>) {
     let rest = slots.split_off(slots.len() - 2);
     cluster.put_back(slots);
     (cluster, rest)
-}
-
-#[test]
-fn a_copy_that_pauses_among_the_last_slots_loses_nothing() {
-    for (seed, pause) in [(0, 200), (1, 600), (2, 3000), (3, 200)] {
-        simulate(async {
-            let (cluster, rest) = restore_in_part(seed).await;
-            for slot in rest {
-                sleep(seconds(pause)).await;
-                (seed == 3).then(|| cluster.world.boot(0));
-                cluster.put_back(vec![slot]);
-            }
-            sleep(seconds(160)).await;
-            let records = cluster.clients.audit(&cluster.world.hosts()[0]).await;
-            assert_eq!(cluster.problems().await, "");
-            sleep(seconds(4500)).await;
-            assert_eq!(cluster.manifest(FIRST).await.needed_logs().count(), 1);
-            assert_eq!(cluster.audit(0).await, records);
-        });
-    }
-}
-
-/// The bucket is then as if the log had ended there, and all of it were back.
-#[test]
-#[should_panic = "lacks the acknowledged"]
-fn known_issue_no_answer_is_short_during_a_pause_among_the_last_slots() {
-    simulate(async {
-        let (cluster, _) = restore_in_part(0).await;
-        sleep(seconds(160)).await;
-        cluster.query_each_signal().await;
-    });
 }
 
 #[test]
@@ -259,6 +282,7 @@ fn a_refused_accept_loss_closes_no_gap_while_its_log_is_coming_back() {
         cluster.query_each_signal().await;
         cluster.put_back(rest);
         sleep(seconds(160)).await;
+        cluster.end_the_log().await;
         cluster.clients.audit(&cluster.world.hosts()[0]).await;
         cluster.assert_only_queries_failed();
     });
@@ -428,73 +452,4 @@ fn failed_takeovers_leave_nothing_behind() {
         let logs = cluster.bucket().subfolders(&layout::writers()).await.unwrap();
         assert!(logs.len() <= 5 && cluster.objects_with("ends/") <= 1, "{logs:?}");
     });
-}
-
-#[test]
-fn a_gaps_samples_are_kept_in_memory_only_while_they_leave_room_for_writes() {
-    for (withheld_bytes, is_kept) in [(3_000_000, true), (12_000_000, false)] {
-        simulate(async {
-            super::toy::WITHHELD_BYTES.set(withheld_bytes);
-            let config = Config { memory_bytes: 10_000_000, ..Config::new("") };
-            let cluster = Cluster::start(1, 1, config).await;
-            cluster.send_now(Signal::Metrics, 3).await;
-            let (slot, _) = cluster.world.store.find("/log/").remove(0);
-            cluster.restart_with(&slot, None).await;
-            let write = cluster.send_now(Signal::Metrics, 3);
-            tokio::time::timeout(seconds(30), write).await.expect("new samples are taken");
-            let held: u64 = cluster.node(0).counters().memory_bytes.iter().sum();
-            assert_eq!(held >= withheld_bytes as u64, is_kept, "{held}");
-        });
-    }
-}
-
-#[test]
-fn databases_that_open_together_load_no_more_gaps_than_fill_their_memory() {
-    simulate(async {
-        super::toy::WITHHELD_BYTES.set(1_000_000);
-        super::toy::RECORD_BYTES.set(0);
-        let config = Config { memory_bytes: 1_000_000, ..Config::new("") };
-        let cluster = Cluster::start(1, 1, config).await;
-        cluster.node(0).scale(Scaling::Fixed(4)).await.unwrap();
-        sleep(seconds(300)).await;
-        let mut first = None;
-        for _ in 0..30 {
-            let records = cluster.clients.records(2000, 1024, cluster.world.now());
-            cluster.clients.send(Signal::Metrics, records).await;
-            first = first.or_else(|| cluster.world.store.find("/log/").pop());
-        }
-        cluster.kill(0).await;
-        cluster.world.store.tamper(&first.unwrap().0, None);
-        cluster.world.boot(0);
-        let mut most = 0;
-        for _ in 0..4000 {
-            sleep(seconds(1) / 200).await;
-            most = most.max(cluster.total(|own| own.memory_bytes.iter().sum()));
-        }
-        let mut gaps = 0;
-        for range in 0..4 {
-            gaps += cluster.manifest(DatabaseId { epoch: 1, range }).await.gaps().count();
-        }
-        assert_eq!((gaps, most / 1_000_000), (4, 1));
-    });
-}
-
-#[test]
-fn an_opening_loads_no_further_gap_once_memory_is_tight() {
-    for (withheld_bytes, loaded) in [(1_000_000, 3), (12_000_000, 1)] {
-        simulate(async {
-            super::toy::WITHHELD_BYTES.set(withheld_bytes);
-            super::toy::MOST_WITHHELD_BYTES.set(0);
-            let config = Config { memory_bytes: 10_000_000, ..Config::new("") };
-            let cluster = Cluster::start(1, 1, config).await;
-            for _ in 0..3 {
-                let before = cluster.world.store.find("/log/");
-                cluster.send_now(Signal::Metrics, 3).await;
-                let mut slots = cluster.world.store.find("/log/").into_iter();
-                let (slot, _) = slots.find(|own| !before.contains(own)).unwrap();
-                cluster.restart_with(&slot, None).await;
-            }
-            assert_eq!(super::toy::MOST_WITHHELD_BYTES.get(), loaded * withheld_bytes);
-        });
-    }
 }

@@ -25,10 +25,6 @@ thread_local! {
     pub static LOAD_SECONDS: Cell<u64> = const { Cell::new(0) };
     /// How long a compaction computes.
     pub static COMPACT_SECONDS: Cell<u64> = const { Cell::new(0) };
-    /// What a table holds for a gap.
-    pub static WITHHELD_BYTES: Cell<usize> = const { Cell::new(0) };
-    /// The most that a table has held for gaps.
-    pub static MOST_WITHHELD_BYTES: Cell<usize> = const { Cell::new(0) };
     /// How long `fsck` takes for a record.
     pub static VERIFY_MILLIS: Cell<u64> = const { Cell::new(0) };
     /// What a table of metrics holds for its series, if it has files.
@@ -249,7 +245,6 @@ struct Head {
     applied: BTreeSet<Bytes>,
     open: Vec<Record>,
     frozen: Vec<Record>,
-    withheld_bytes: usize,
 }
 
 #[async_trait]
@@ -320,21 +315,9 @@ impl Table for ToyTable {
         Ok(futures::future::try_join_all(looks).await.is_err())
     }
 
-    async fn withhold(&self, _: FileList, _: Vec<Bytes>, _: treering_core::Error) -> Result<()> {
-        let mut head = self.0.lock();
-        head.withheld_bytes += WITHHELD_BYTES.get();
-        MOST_WITHHELD_BYTES.set(MOST_WITHHELD_BYTES.get().max(head.withheld_bytes));
-        Ok(())
-    }
-
-    fn forget_withheld(&self) -> bool {
-        std::mem::take(&mut self.0.lock().withheld_bytes) > 0
-    }
-
     fn memory_bytes(&self) -> usize {
         let head = self.0.lock();
-        head.withheld_bytes
-            + (head.open.len() + head.frozen.len()) * RECORD_BYTES.get()
+        (head.open.len() + head.frozen.len()) * RECORD_BYTES.get()
             + head.known.len() * size_of::<Key>()
             + head.list.first().filter(|_| self.1).map_or(0, |file| series_bytes(file.time.start))
     }

@@ -37,7 +37,7 @@ pub(super) struct Logs<'a> {
 impl Logs<'_> {
     pub async fn check(&self, report: &mut FsckReport) -> Result<()> {
         for signal in Signal::ALL {
-            for gap in self.manifest.table(signal).unfilled_gaps() {
+            for gap in &self.manifest.table(signal).gaps {
                 self.check_gap(signal, gap, report).await?;
             }
         }
@@ -66,7 +66,9 @@ impl Logs<'_> {
         let looks = stream::iter(gap.needed_slots(bucket, self.id).await?).map(look);
         let looks = looks.buffered(PARALLEL_SLOTS).try_collect::<Vec<_>>().await;
         let lost = Vec::from_iter(report.note(looks)?.into_iter().flatten().flatten());
-        if lost.is_empty() {
+        if let Some(open) = gap.awaiting_command().filter(|_| lost.is_empty()) {
+            report.problems.push(open.error().to_string());
+        } else if lost.is_empty() {
             let (signal, id, cause) = (signal.as_str(), self.id, &gap.cause);
             let state = format!("{signal} of database {id} have a gap whose slots are all there");
             report

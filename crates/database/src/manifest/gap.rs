@@ -19,7 +19,7 @@ const MOST_BYTES: u64 = 1 << 26;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Gap {
     /// The path of the first slot that was lost when it was last looked for, and what was wrong.
-    /// Nothing is, if it [`Self::is_filled`].
+    /// Once every known slot of a log that lost its end is back, it is that log's folder.
     pub object: String,
     pub cause: String,
     /// The lost slot, then any whose records build on its own, or that were lost with it.
@@ -59,42 +59,26 @@ impl Gap {
                 && self.slots.last().is_some_and(is_before)
     }
 
-    /// All that is known of it is in files again. It fails no query, and stays only in case more of a log
-    /// comes back.
-    pub fn is_filled(&self) -> bool {
-        self.cause.is_empty()
+    pub fn waiting_for(&self, object: &str, cause: &Error) -> Self {
+        Self { object: object.into(), cause: cause.to_string(), ..self.clone() }
     }
 
-    /// What is left of it once the slots `found` are in files, if it has an open end. It keeps those
-    /// only if later records may build on theirs.
-    pub fn filled_with(&self, found: &[Slot], is_sequential: bool) -> Option<Self> {
-        self.open_ends().next()?;
-        let mut slots = Vec::new();
-        for &(log, number) in &self.slots {
-            if number & AND_THE_REST == 0 {
-                slots.extend(is_sequential.then_some((log, number)));
-                continue;
-            }
-            let first = number & !AND_THE_REST;
-            let of_log = found.iter().filter(|slot| slot.owner.token == log.token);
-            let rest = of_log.map(|slot| slot.number).filter(|&own| own >= first);
-            slots.extend(rest.clone().filter(|_| is_sequential).map(|own| (log, own)));
-            slots.push((log, rest.max().map_or(first, |last| last + 1) | AND_THE_REST));
-        }
-        Some(Self { slots, cause: String::new(), ..self.clone() })
+    /// What it waits for once no slot is known to be lost: an operator's word that a log is whole.
+    /// This is `None` if the ends of all its logs are known, since it then closes by itself.
+    pub fn awaiting_command(&self) -> Option<Self> {
+        let object = self.open_ends().next()?.folder().to_string();
+        let cause = match self.object == object {
+            true => self.cause.clone(),
+            false => format!(
+                "object {} is back, but its log had lost its end, so a later slot may still be missing",
+                self.object
+            ),
+        };
+        Some(Self { object, cause, ..self.clone() })
     }
 
-    /// Whether a slot lies at an open end.
-    pub async fn has_more(&self, bucket: &Bucket, database: DatabaseId) -> Result<bool> {
-        for Slot { source, owner, number, .. } in self.slots(database) {
-            if number & AND_THE_REST != 0 {
-                let mut rest = Scanner::new(bucket.clone(), source, owner, number & !AND_THE_REST);
-                if rest.read_on().await?.iter().any(|slot| slot.cut_at.is_none()) {
-                    return Ok(true);
-                }
-            }
-        }
-        Ok(false)
+    pub fn cause(&self) -> Error {
+        Error::Corrupt(self.cause.clone())
     }
 
     pub fn error(&self) -> Error {
@@ -139,23 +123,5 @@ impl Gap {
             }
         }
         Ok(needed)
-    }
-
-    /// The same, each with what the log's footers say of it.
-    pub async fn described_slots(
-        &self,
-        bucket: &Bucket,
-        database: DatabaseId,
-    ) -> Result<Vec<Slot>> {
-        let mut slots = self.needed_slots(bucket, database).await?;
-        for of_log in slots.chunk_by_mut(|a, b| a.owner == b.owner) {
-            let Slot { source, owner, number, .. } = of_log[0];
-            for found in Scanner::new(bucket.clone(), source, owner, number).read_on().await? {
-                if let Ok(at) = of_log.binary_search_by_key(&found.number, |own| own.number) {
-                    of_log[at] = found;
-                }
-            }
-        }
-        Ok(slots)
     }
 }

@@ -59,9 +59,7 @@ pub struct TableEntry {
 impl TableEntry {
     /// Fails, naming the lost object, if records of these times may be missing.
     pub fn check_whole(&self, time: TimeRange) -> Result<()> {
-        self.unfilled_gaps()
-            .find(|gap| gap.time.overlaps(time))
-            .map_or(Ok(()), |gap| Err(gap.error()))
+        self.gaps.iter().find(|gap| gap.time.overlaps(time)).map_or(Ok(()), |gap| Err(gap.error()))
     }
 
     /// Its files, with the tombstone that 0.3.0 may have failed to leave, until an owner has stored that.
@@ -75,10 +73,6 @@ impl TableEntry {
 
     pub fn sets_mut(&mut self) -> impl Iterator<Item = &mut FileSet> {
         self.gaps.iter_mut().map(|gap| &mut gap.files).chain([&mut self.files])
-    }
-
-    pub fn unfilled_gaps(&self) -> impl Iterator<Item = &Gap> {
-        self.gaps.iter().filter(|gap| !gap.is_filled())
     }
 }
 
@@ -102,10 +96,16 @@ impl Manifest {
 
     /// Its lists of files are left for [`FileSet::resolve`].
     fn decode(bytes: &[u8], at: &Path) -> Result<Self> {
-        match bytes.starts_with(format1::MAGIC) {
+        let mut manifest: Self = match bytes.starts_with(format1::MAGIC) {
             true => format1::decode(bytes, at),
             false => layout::decode(MAGIC, bytes, at),
+        }?;
+        // Format 2 gave no cause to a gap whose log it had guessed to be whole, and was still watching.
+        let gaps = manifest.tables.iter_mut().flat_map(|table| &mut table.gaps);
+        for gap in gaps.filter(|gap| gap.cause.is_empty()) {
+            gap.awaiting_command().into_iter().for_each(|open| *gap = open);
         }
+        Ok(manifest)
     }
 
     /// Above every version that an earlier owner wrote, even in a manifest that is now lost.
@@ -179,8 +179,7 @@ impl Manifest {
 
     pub fn usage(&self) -> Usage {
         let lists = self.tables.each_ref().map(|table| table.files.list());
-        let gaps = self.tables.iter().flat_map(TableEntry::unfilled_gaps);
-        let damage = BTreeSet::from_iter(gaps.map(|gap| gap.error().to_string()));
+        let damage = BTreeSet::from_iter(self.gaps().map(|gap| gap.error().to_string()));
         Usage {
             damage: damage.into_iter().collect(),
             bytes: lists.map(|list| list.iter().map(|file| file.size).sum()),

@@ -1,35 +1,26 @@
 //! What a damaged bucket excuses, and whether `fsck` agrees with the queries about it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use super::map::statuses;
 use super::service::outcome;
 use super::{Report, Violation};
-use crate::history::{Entry, Event, Failure, Loss, Signal, Status, names};
+use crate::history::{Entry, Event, Failure, Loss, Signal, names};
 
 /// A round ends when one node answers again. Others may have an older map.
 const LINGERING_US: i64 = 5_000_000;
-const SECOND_US: i64 = 1_000_000;
 
 pub struct Damages<'a> {
     rounds: Vec<(&'a Entry, &'a [String])>,
     losses: Vec<(&'a Entry, &'a Loss)>,
-    /// The start of the second in which each damaged object was first written.
-    written_us: BTreeMap<&'a str, i64>,
     spares: Vec<&'a Entry>,
-    maps: Vec<(&'a Entry, &'a Status)>,
 }
 
 impl<'a> Damages<'a> {
     pub fn new(history: &'a [Entry]) -> Self {
-        let (mut rounds, mut losses) = (Vec::new(), Vec::new());
-        let (mut written_us, mut spares) = (BTreeMap::new(), Vec::new());
+        let (mut rounds, mut losses, mut spares) = (Vec::new(), Vec::new(), Vec::new());
         for entry in history {
             match &entry.event {
-                Event::Written(times_ms) => times_ms.iter().for_each(|(object, time_ms)| {
-                    written_us.entry(object.as_str()).or_insert(time_ms / 1000 * SECOND_US);
-                }),
                 Event::SpareRestored => spares.push(entry),
                 Event::Damage(objects) => rounds.push((entry, &objects[..])),
                 Event::AcceptLoss { losses: all, .. } => {
@@ -38,7 +29,7 @@ impl<'a> Damages<'a> {
                 _ => {}
             }
         }
-        Self { rounds, losses, written_us, spares, maps: statuses(history).collect() }
+        Self { rounds, losses, spares }
     }
 
     fn rounds_between(
@@ -62,40 +53,6 @@ impl<'a> Damages<'a> {
             let (round, _) = self.rounds_between(spare.start_us, spare.end_us).last()?;
             Some(spare.start_us..round.end_us)
         })
-    }
-
-    /// Whether a sample of `time_ms`, which became durable within `stored_us`, can be in an object that its database was
-    /// opened without before the entry ended: a slot that was written then, or a file that was written later.
-    pub fn may_hide(&self, entry: &Entry, time_ms: i64, stored_us: &Range<i64>) -> bool {
-        self.rounds_between(entry.start_us, entry.end_us).any(|(round, objects)| {
-            objects.iter().any(|object| {
-                let Some(&written_us) = self.written_us.get(object.as_str()) else { return false };
-                let is_its_own: &dyn Fn(&str) -> bool =
-                    match object.split('/').collect::<Vec<_>>()[..] {
-                        ["writer", _, "log", ..] if written_us <= stored_us.end => &|_| true,
-                        ["db", database, "segments", _] => &move |id| id == database,
-                        _ => return false,
-                    };
-                stored_us.start < written_us + SECOND_US
-                    && self.taken_over(round, time_ms).any(is_its_own)
-            })
-        })
-    }
-
-    /// The databases for this time that got a new token in the round.
-    fn taken_over(&self, round: &Entry, time_ms: i64) -> impl Iterator<Item = &'a str> {
-        let tokens = move |status: &'a Status| {
-            let epoch = status.epochs.iter().rfind(|it| it.start <= Some(time_ms * 1_000_000));
-            let databases = epoch.into_iter().flat_map(|epoch| &epoch.databases);
-            databases.filter_map(|database| Some((database.id.as_str(), database.token?)))
-        };
-        let earlier = self.maps.iter().filter(|(shown, _)| shown.end_us < round.start_us);
-        // A token is the generation of the map that granted it.
-        let known = earlier.map(|(_, status)| status.generation).max().unwrap_or(0);
-        let during = round.start_us..round.end_us + LINGERING_US;
-        let later = self.maps.iter().filter(move |(shown, _)| during.contains(&shown.end_us));
-        let granted = later.flat_map(move |(_, status)| tokens(status));
-        granted.filter(move |(_, token)| *token > known).map(|(id, _)| id)
     }
 
     pub fn have_map(&self, start_us: i64, end_us: i64) -> bool {

@@ -328,24 +328,12 @@ impl Ledger<'_> {
                 fate.acknowledged_us = fate.acknowledged_us.min(entry.end_us);
             }
         }
-        // A known issue: while the first value's slot or file is lost, a second is acknowledged. It must never show.
-        let is_blind = |record: &Record| {
-            let identity = identity(signal, record);
-            let durable_us = self.fates.get(&identity).map_or(NEVER, |it| it.acknowledged_us);
-            self.attempts[&identity].iter().any(|(&id, &sent_us)| {
-                id != record.id
-                    && self.damages.may_hide(entry, record.time_ms, &(sent_us..durable_us))
-            })
-        };
-        let accepted = Vec::from_iter(accepted.into_iter().map(|it| (it, !is_blind(it))));
-        for (record, is_judged) in accepted {
+        for record in accepted {
             self.offer(entry, signal, record);
             let fate = self.fates.get_mut(&identity(signal, record))?;
             fate.acknowledged_us = fate.acknowledged_us.min(entry.end_us);
             fate.acknowledgments.push((entry.start_us, entry.end_us));
-            if is_judged {
-                fate.settle(signal, record, entry, self.damages, self.report);
-            }
+            fate.settle(signal, record, entry, self.damages, self.report);
         }
         doubtful.iter().for_each(|record| self.offer(entry, signal, record));
         let stored = most.checked_sub(*refused).filter(|_| !doubtful.is_empty())?;

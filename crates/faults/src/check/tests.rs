@@ -316,26 +316,15 @@ fn the_first_value_of_a_sample_stays() {
 }
 
 #[test]
-fn a_second_value_gets_in_only_after_a_takeover_without_the_first_and_never_shows() {
-    // The first value is sent in second 10, and acknowledged within it.
-    let conflicts = |object: &str, written_second: i64, generation| {
-        let written = [(object.into(), NOW_MS + written_second * 1000)].into();
+fn no_damage_excuses_a_second_value() {
+    for object in ["writer/a-0/log/1", "db/0-0/segments/5-1-0"] {
         Story::new(Signal::Metrics)
             .shows(5, 120, &[(-60, 0), (60, 0)])
             .acked(&[A])
             .then(Event::Damage(vec![object.into()]))
-            .then(Event::Written(written))
-            .shows(generation, 120, &[(-60, 0), (60, 0)])
+            .shows(6, 120, &[(-60, 0), (60, 0)])
             .acked(&[RIVAL_OF_A])
-    };
-    let (slot, file) = ("writer/a-0/log/1", "db/0-0/segments/5-1-0");
-    for (object, second) in [(slot, 10), (file, 10), (file, 11)] {
-        conflicts(object, second, 6).lists(&[A]).breaks(&[]);
-        conflicts(object, second, 6).lists(&[RIVAL_OF_A]).breaks(&[Overwritten]);
-        conflicts(object, second, 5).breaks(&[Overwritten]);
-    }
-    for (object, second) in [(slot, 9), (slot, 11), (file, 9), ("db/1-0/segments/5-1-0", 11)] {
-        conflicts(object, second, 6).breaks(&[Overwritten]);
+            .breaks(&[Overwritten]);
     }
 }
 

@@ -23,7 +23,6 @@ pub struct Harm {
     pub path: Path,
     pub manner: Manner,
     /// When the sound object was stored.
-    pub written_ms: i64,
     sound: Vec<u8>,
     damaged: Option<Vec<u8>>,
 }
@@ -73,10 +72,6 @@ impl Harm {
         older: &Copies,
         kept: f64,
     ) -> Result<Option<Self>> {
-        let written_ms = match bucket.head(&path).await {
-            Err(Error::NotFound { .. }) => return Ok(None),
-            found => found?.last_modified.timestamp_millis(),
-        };
         loop {
             let (Some(sound), mode) = read(bucket, &path).await? else { return Ok(None) };
             let damaged = match manner {
@@ -96,7 +91,7 @@ impl Harm {
                 bucket.delete(&path).await?;
             }
             let manner = if damaged.is_none() { Manner::Deleted } else { manner };
-            return Ok(Some(Self { path, manner, written_ms, sound, damaged }));
+            return Ok(Some(Self { path, manner, sound, damaged }));
         }
     }
 

@@ -93,8 +93,6 @@ pub async fn play(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
         let first = harms.iter().take(3).map(|harm| format!("{} {:?}", harm.path, harm.manner));
         let text = format!("{target:?}: {:?} of {}, {upset:?}", Vec::from_iter(first), harms.len());
         client.history.record(start_us, Some(victim), Event::Fault(text));
-        let written = harms.iter().map(|harm| (harm.path.to_string(), harm.written_ms));
-        client.history.note(None, Event::Written(written.collect()));
         let deleted = harms.iter().filter(|harm| harm.manner == Manner::Deleted);
         client
             .history
@@ -267,6 +265,14 @@ impl Round<'_> {
             let is_cured = async {
                 let (is_clean, output) = self.cluster.fsck().await?;
                 cure(&needed, &self.survey.named_in(&output)).await?;
+                // A log that had lost its end is whole only once an operator has said so.
+                let advised =
+                    output.split("`treering accept-loss ").filter_map(|it| it.split_once('`'));
+                for log in
+                    BTreeSet::from_iter(advised.map(|it| it.0).filter(|it| it.ends_with("/log")))
+                {
+                    self.accept_loss(log).await?;
+                }
                 anyhow::ensure!(needed.is_empty(), "queries name {needed:?}");
                 anyhow::ensure!(is_clean, "{output}");
                 Ok(())

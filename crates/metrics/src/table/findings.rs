@@ -1,6 +1,6 @@
 //! What one write has learnt from the files about its doubtful rows.
 //!
-//! A row that a lost file may contradict is not stored: once the file was back, its value would
+//! A row that a lost file or slot may contradict is not stored: once that was back, its value would
 //! hide the row's.
 
 use foldhash::{HashMap, HashSet};
@@ -125,6 +125,12 @@ impl Findings {
         search.read.extend(list.into_iter().map(|file| file.name));
         search.asked = doubts.into_iter().collect();
         Ok(())
+    }
+
+    /// Notes the rows that a gap may contradict, which are all those of its times.
+    pub fn note_gap(&mut self, rows: &[Row], (time, error): &(Millis, Error)) {
+        let rows = (0..).zip(rows).filter(|(_, row)| time.contains(row.time_ms));
+        self.unsure.extend(rows.map(|(at, _)| (at, error.clone())));
     }
 
     /// Notes the rows that an unflushed orphan may contradict, given the last time that has any.

@@ -24,13 +24,11 @@ use super::{
     loss::placeholder,
     record::{self, Name},
     series::SeriesSet,
-    withheld::Withheld,
 };
 use crate::{
     codec::{Effort, Value, damaged},
     engine::LIVE_INLINE_INDEX_BYTES,
     id::Id,
-    identity::{ShortHash, stored_hash},
     life::{Marks, Tick, holds_ended},
     samples::{Millis, Run},
     segment::{Merge, write::SegmentWriter},
@@ -72,45 +70,8 @@ impl GapTable {
         Self { files: files.passing(), list, replayed: Mutex::new(replayed) }
     }
 
-    /// Its samples, for the series whose labels can be read.
-    pub(super) async fn withheld(self, cause: Error) -> Result<Withheld> {
-        let (names, defined) = {
-            let replayed = &mut *self.replayed.lock();
-            (std::mem::take(&mut replayed.names), std::mem::take(&mut replayed.defined))
-        };
-        let resolved =
-            self.search(names.keys().copied(), &Vec::from_iter(defined.keys().copied())).await?;
-        let hash = |labels: &Labels| ShortHash::of(stored_hash(labels.packed()));
-        let mut hashes = HashMap::from_iter(defined.iter().map(|(&id, own)| (id, hash(own))));
-        let read = async {
-            let mut merge = Merge::<Labels>::open(&self.files, &resolved.sources).await?;
-            while let Some(Run { id, values, .. }) = merge.next().await? {
-                hashes.insert(id, hash(&values[0]));
-            }
-            Ok(())
-        };
-        unless_lost(read.await)?;
-        let (replayed, mut series) = (self.replayed.lock(), HashMap::<_, Vec<_>>::default());
-        for (name, (slot, time)) in names {
-            if let Some(&hash) = hashes.get(&resolved.id(name)) {
-                series.entry(hash).or_default().push((replayed.series.tail(slot), time));
-            }
-        }
-        Ok(Withheld { samples: replayed.samples.shared(), series, cause })
-    }
-
     /// Fails if a file that may have a name's labels is lost, and that has not been accepted.
     async fn resolve(&self, names: impl Iterator<Item = Name>, defined: &[Id]) -> Result<Resolved> {
-        let out = self.search(names, defined).await?;
-        match &out.lost {
-            _ if out.is_whole() => Ok(out),
-            Some(error) => Err(Error::Corrupt(error.to_string())),
-            None if self.list.iter().any(|file| file.size == 0) => Ok(out),
-            None => Err(damaged("an unknown series")),
-        }
-    }
-
-    async fn search(&self, names: impl Iterator<Item = Name>, defined: &[Id]) -> Result<Resolved> {
         let mut out =
             Resolved { ids: names.map(|name| (name, None)).collect(), ..Resolved::default() };
         defined.iter().for_each(|&id| _ = out.note(id, i64::MAX));
@@ -136,7 +97,12 @@ impl GapTable {
                 Err(error) => return Err(error),
             }
         }
-        Ok(out)
+        match &out.lost {
+            _ if out.is_whole() => Ok(out),
+            Some(error) => Err(Error::Corrupt(error.to_string())),
+            None if self.list.iter().any(|file| file.size == 0) => Ok(out),
+            None => Err(damaged("an unknown series")),
+        }
     }
 }
 

@@ -25,7 +25,6 @@ mod recover;
 mod series;
 mod survey;
 mod unflushed;
-mod withheld;
 
 use std::{
     collections::VecDeque,
@@ -61,7 +60,6 @@ use recover::Names;
 use series::SeriesSet;
 use survey::Survey;
 pub use unflushed::{Detail, NewSeries, Reader, Unflushed};
-use withheld::Withheld;
 
 /// Few enough that what is asked for is still in the first-level cache when it is used.
 const WARM_AT_ONCE: usize = 64;
@@ -97,11 +95,8 @@ struct State {
     introduced: usize,
     losses: Losses,
     has_gap: bool,
-    /// One for each gap.
-    withheld: Vec<Withheld>,
-    /// The times that the opening only assumed every series to have reached: those that lay ahead, or
-    /// all if a recent file was lost. Their samples are nearly always new, so a lost file defers none.
-    assumed: Millis,
+    /// The times of each gap, with the error that names its lost slot.
+    gaps: Vec<(Millis, Error)>,
 }
 
 pub struct SampleTable {
@@ -167,8 +162,7 @@ impl SampleTable {
     }
 
     fn measure(&self, state: &State) {
-        let withheld: usize = state.withheld.iter().map(Withheld::memory_bytes).sum();
-        let bytes = state.series.memory_bytes() + state.pasts.memory_bytes() + withheld;
+        let bytes = state.series.memory_bytes() + state.pasts.memory_bytes();
         self.series_bytes.store(bytes, Ordering::Relaxed);
     }
 
@@ -210,8 +204,7 @@ impl SampleTable {
         if let Some(hidden) = &*self.hidden.load() {
             findings.note_orphans(&survey, hidden);
         }
-        findings.unsure.retain(|&row, _| !state.assumed.contains(part.rows[row as usize].time_ms));
-        state.note_withheld(part, &survey, findings);
+        state.gaps.iter().for_each(|gap| findings.note_gap(&part.rows, gap));
         let admitted = state.admit(part, start_ms, (survey, findings), &generations);
         let share = f32::from_bits(self.share_to_introduce.load(Ordering::Relaxed));
         let introduce = state.choose_introductions(share, part, &admitted.slots);
@@ -325,21 +318,8 @@ impl Table for SampleTable {
         (state.next_ordinal, state.has_gap) = (state.next_ordinal.saturating_add(skipped), true);
     }
 
-    async fn withhold(&self, list: FileList, records: Vec<Bytes>, cause: Error) -> Result<()> {
-        let gap = GapTable::new(self.files.clone(), list);
-        let withheld = Withheld::read(gap, records, cause).await?;
-        let mut state = self.state.lock();
-        state.withheld.push(withheld);
-        self.measure(&state);
-        Ok(())
-    }
-
-    fn forget_withheld(&self) -> bool {
-        let mut state = self.state.lock();
-        let withheld = std::mem::take(&mut state.withheld);
-        self.measure(&state);
-        drop(state);
-        !withheld.is_empty()
+    fn note_gap(&self, time: TimeRange, cause: Error) {
+        self.state.lock().gaps.push((Millis::within(time), cause));
     }
 
     fn freeze(&self) {

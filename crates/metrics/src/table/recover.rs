@@ -23,7 +23,7 @@ use crate::{
     id::Id,
     identity::{ShortHash, unpack_stored},
     life::holds_ended,
-    samples::{Millis, clock_ms},
+    samples::Millis,
     stored,
 };
 
@@ -128,19 +128,16 @@ async fn state_without(
         introduced: 0,
         losses,
         has_gap: false,
-        withheld: Vec::new(),
-        assumed: Millis::EMPTY,
+        gaps: Vec::new(),
     };
     let sound = Vec::from_iter(list.iter().filter(|file| !state.losses.has(file)).cloned());
     let (mut names, newest) =
         futures::try_join!(state.load(files, &sound), stored::newest(files, list).map(Ok))?;
-    let first = if newest.is_ok() { clock_ms() } else { i64::MIN };
     let (unread_ms, newest) = match newest {
         Err(error @ Error::Unavailable(_)) => return Err(error),
         // Only speed rests on these files. Whatever needs a damaged one will name it.
         newest => newest.unwrap_or((now_ms, Vec::new())),
     };
-    state.assumed = Millis { first, last: unread_ms };
     for slot in 0..state.series.count() as u32 {
         let hot = state.series.hot_mut(slot);
         hot.set_newest_ms(hot.newest_ms().max(unread_ms));

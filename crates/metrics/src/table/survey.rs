@@ -153,7 +153,7 @@ impl State {
         })
     }
 
-    pub fn hash_of(&self, part: &ParsedPart<'_>, series: usize, survey: &Survey) -> ShortHash {
+    fn hash_of(&self, part: &ParsedPart<'_>, series: usize, survey: &Survey) -> ShortHash {
         match (survey.slots[series], part.labels_of(series)) {
             (Some(slot), _) => {
                 ShortHash { prefix: part.series[series].prefix, check: self.series.hot(slot).check }

@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// The files of a gap's records, over the files that it was left out of.
-async fn replay(files: &Files, then: &[FileMeta], records: &[Bytes]) -> Result<Vec<FileMeta>> {
+pub async fn replay(files: &Files, then: &[FileMeta], records: &[Bytes]) -> Result<Vec<FileMeta>> {
     let table = MetricsEngine::default().open_gap(files.clone(), then.into()).await?;
     records.iter().try_for_each(|record| table.apply(record.clone()))?;
     table.freeze();
@@ -209,14 +209,13 @@ async fn the_loss_of_a_whole_log_of_unknown_size_leaves_ids_for_new_series() {
 }
 
 #[tokio::test]
-async fn a_row_is_deferred_only_if_it_differs_from_a_sample_in_a_later_slot_of_a_gap() {
+async fn a_row_is_deferred_if_it_lies_within_the_times_of_a_gap() {
     for hours_since in [0, 5] {
         let bucket = Bucket(Arc::new(InMemory::new()));
         let first = bucket.open(&[]).await;
         send_of(&first, 0..2, 1000).await;
         flush(&first, 1).await;
         let (then, lost) = (list(&first), send_of(&first, 0..3, 2000).await);
-        let later = vec![send_of(&first, 0..4, 3000).await, send_of(&first, 0..4, 4000).await];
         let mut heir = bucket.open(&then).await;
         heir.table.skip_ids(1000 + lost.len() as u64);
         // The gap's series end meanwhile.
@@ -227,14 +226,12 @@ async fn a_row_is_deferred_only_if_it_differs_from_a_sample_in_a_later_slot_of_a
         }
         let slot = FileMeta { name: "the lost slot".into(), ..FileMeta::default() };
         let cause = Error::Corrupt(slot.name.clone());
-        heir.table.withhold(then.into(), later, cause).await.unwrap();
+        heir.table.note_gap(millis(2000, 4000), cause);
 
         let other = |pod, time_ms| scrape(pod..pod + 1, time_ms, 0.5);
-        let (repeat, new) = (scrape(1..2, 3000, 3000.0), [other(0, 3500), other(7, 3000)].concat());
-        let rows = [other(0, 3000), other(3, 3000), other(3, 4000), repeat, new].concat();
-        assert_eq!(deferred(&heir, &rows, &slot).await, [0, 1, 2], "{hours_since} hours");
-        let held = heir.table.memory_bytes();
-        assert!(heir.table.forget_withheld() && heir.table.memory_bytes() < held);
+        let within = [other(0, 2000), other(2, 2000), other(3, 4000), other(7, 3000)].concat();
+        let rows = [within, other(0, 1999), other(0, 4001), other(8, 4001)].concat();
+        assert_eq!(deferred(&heir, &rows, &slot).await, [0, 1, 2, 3], "{hours_since} hours");
     }
 }
 
@@ -293,17 +290,4 @@ async fn so_it_is_if_the_labels_were_given_up_after_their_series_ended() {
     }
     assert_eq!(conflicts(&last, &scrape(0..1, 3 * HOUR_MS, 0.5)).await, Some(1));
     assert_eq!(engine.verify(&last.files, &files, Bounds::ALL).await, Ok(16));
-}
-
-#[tokio::test]
-#[should_panic(expected = "a conflict was stored")]
-async fn known_issue_a_sample_that_a_gap_contradicts_is_not_stored() {
-    let bucket = Bucket(Arc::new(InMemory::new()));
-    let first = bucket.open(&[]).await;
-    send_of(&first, 0..1, 1000).await;
-    flush(&first, 1).await;
-    let gap = send_of(&first, 0..1, 2000).await;
-    let heir = bucket.open(&list(&first)).await;
-    heir.table.skip_ids(gap.len() as u64);
-    assert!(conflicts(&heir, &scrape(0..1, 2000, 0.5)).await.is_some(), "a conflict was stored");
 }

@@ -370,8 +370,9 @@ async fn a_lost_file_of_samples_defers_only_the_samples_that_it_may_contradict()
     }
 }
 
-/// Whether an heir without the newest file takes a second value for one of its samples.
-async fn heir_stores_a_conflict() -> bool {
+/// It cannot tell a second value from the next sample of a sender that lags.
+#[tokio::test]
+async fn an_owner_that_never_read_a_lost_file_defers_the_samples_of_its_times_until_it_is_back() {
     let bucket = Bucket(Arc::new(InMemory::new()));
     let database = bucket.open(&[]).await;
     send_of(&database, 0..1, 1000).await;
@@ -381,40 +382,17 @@ async fn heir_stores_a_conflict() -> bool {
     let (path, bytes) = bucket.remove(&lost).await;
 
     let successor = bucket.open(&list(&database)).await;
-    assert_eq!(conflicts(&successor, &scrape(0..1, 2000, 2000.0)).await, None);
-    let is_stored = conflicts(&successor, &scrape(0..1, 1000, 0.5)).await.is_none();
+    let (conflict, lagging) = (scrape(0..1, 1000, 0.5), scrape(0..1, 2000, 2000.0));
+    let others = [scrape(0..1, 9001, 9001.0), scrape(2..3, 5000, 5000.0)].concat();
+    let rows = [conflict.clone(), lagging.clone(), others].concat();
+    assert_eq!(deferred(&successor, &rows, &lost).await, [0, 1]);
     assert!(count(&successor, 0).await.unwrap_err().to_string().contains(&lost.name));
     bucket.0.put(&path, bytes.into()).await.unwrap();
-    assert_eq!(count(&successor, 0).await.unwrap(), (2, 3));
+    assert_eq!(conflicts(&successor, &conflict).await, Some(1));
+    assert!(deferred(&successor, &lagging, &lost).await.is_empty());
     flush(&successor, 2).await;
     let merged = compacted(&successor.files, list(&successor), Phase::Closed, None).await;
-    assert_eq!(count(&bucket.open(&merged).await, 0).await.unwrap(), (2, 3));
-    is_stored
-}
-
-#[tokio::test]
-async fn a_lost_file_of_samples_stops_no_write_and_keeps_its_values_when_it_is_back() {
-    heir_stores_a_conflict().await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_an_heir_without_the_newest_file_stores_no_conflict() {
-    assert!(!heir_stores_a_conflict().await, "known issue: it looks like a lagging sender's");
-}
-
-#[tokio::test]
-async fn a_fast_clocks_sample_in_a_lost_file_stops_no_current_one() {
-    let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
-    let bucket = Bucket(Arc::new(InMemory::new()));
-    let database = bucket.open(&[]).await;
-    send_of(&database, 0..1, now_ms - HOUR_MS).await;
-    send_of(&database, 1..2, now_ms + 2 * HOUR_MS).await;
-    flush(&database, 1).await;
-    let lost = list(&database).into_iter().find(|file| file.records > 0).unwrap();
-    bucket.remove(&lost).await;
-    let rows = [now_ms - HOUR_MS, now_ms + HOUR_MS].map(|ms| scrape(0..1, ms, 0.5)).concat();
-    assert!(deferred(&*bucket.open(&list(&database)).await, &rows, &lost).await.is_empty());
+    assert_eq!(count(&bucket.open(&merged).await, 0).await.unwrap(), (3, 5));
 }
 
 #[tokio::test]

@@ -17,6 +17,7 @@ mod model;
 mod pairs;
 mod reading;
 mod revisions;
+mod unchecked;
 mod volume;
 
 use std::{collections::BTreeMap, sync::Arc};

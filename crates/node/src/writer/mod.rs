@@ -205,13 +205,8 @@ impl Writer {
                 // Many small tables, as in a backfill, can fill the budget with none large.
                 let tenures = self.all_tenures();
                 let share = if was_tight { tenures.len().max(1) as u64 } else { 1 };
-                let lasting_bytes = tenures.iter().map(|tenure| tenure.lasting_bytes()).sum();
-                let would_stay_tight = self.shared.budget.is_tight_at(lasting_bytes);
                 for database in tenures.iter().filter_map(|tenure| tenure.database()) {
                     database.flush_larger_than(worthwhile_bytes / share);
-                    if would_stay_tight {
-                        database.forget_withheld();
-                    }
                 }
             }
             was_tight = is_tight;

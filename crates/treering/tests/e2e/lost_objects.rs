@@ -115,29 +115,28 @@ fn status_calls_a_database_with_a_gap_damaged_until_its_slots_are_back() {
 }
 
 #[test]
-fn a_second_value_for_a_sample_behind_a_lost_slot_is_not_acknowledged() {
+fn a_sample_that_a_lost_slot_may_contradict_is_not_acknowledged_until_the_slot_is_back() {
     let now = now_millis();
-    let (cluster, _) = lose_a_round(now);
-    let send = |millis, value| {
-        let sample = series(&[("__name__", "probe_4"), ("id", "25")], &[(millis, value)]);
+    let (cluster, lost) = lose_a_round(now);
+    let send = |id: u32, millis, value| {
+        let (name, id) = (format!("probe_{}", id % 7), id.to_string());
+        let sample = series(&[("__name__", &name), ("id", &id)], &[(millis, value)]);
         let reply = remote_write(cluster.url(0), vec![sample]).send().unwrap();
         (reply.status().as_u16(), reply.text().unwrap())
     };
     let then = now - 48 * HOUR_MILLIS;
-    let (status, text) = send(then, 2.0);
-    assert!(status == 503 && text.contains("/log/"), "{status} {text}");
-    assert_eq!([send(then, 1.0).0, send(then + 1, 2.0).0], [204; 2]);
-}
-
-/// Gateways make such rows of OTLP points that were sent in order.
-#[test]
-fn a_new_sample_at_a_lost_slots_time_is_stored_although_its_series_has_a_later_one() {
-    let now = now_millis();
-    let (cluster, _) = lose_a_round(now);
-    for millis in [now, now - 48 * HOUR_MILLIS] {
-        let sample = series(&[("__name__", "late")], &[(millis, 1.0)]);
-        assert_eq!(remote_write(cluster.url(0), vec![sample]).send().unwrap().status(), 204);
+    // Their first values are in the lost slot, and in a later one. The third series is new.
+    for id in [12, 25, 99] {
+        let (status, text) = send(id, then, 2.0);
+        assert!(status == 503 && text.contains("/log/"), "{status} {text}");
     }
+    assert_eq!([send(25, then - 1, 2.0).0, send(25, then + 1, 2.0).0], [204; 2]);
+    lost.into_iter().for_each(|(file, bytes)| restore(&cluster, &file, bytes));
+    eventually("the new series' sample", || (send(99, then, 2.0).0 == 204).then_some(()));
+    assert_eq!(
+        [send(12, then, 2.0).0, send(25, then, 2.0).0, send(12, then, 1.0).0],
+        [400, 400, 204]
+    );
 }
 
 #[test]
