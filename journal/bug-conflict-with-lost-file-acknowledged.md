@@ -54,3 +54,5 @@ What is left in the bucket is the same. `gaps::known_issue_a_sample_that_a_gap_c
 
 `lost_objects::a_new_sample_at_a_lost_slots_time_is_stored_although_its_series_has_a_later_one` guards against the second. The rule for a file that is lost under a running owner is much the same, so by a reading
 it can refuse such OTLP points too, within that file's times.
+
+**Ended** by [failing by name](fail-by-name.md).

@@ -38,3 +38,5 @@ it, and stay so if it lasts for over an hour: the log has to be let go at some t
 | Store the log's end before each acknowledgment, so that its last slot is known | Built. No answer was short in the pause, and the gap waited for as long as it took. [Undone](bug-last-slot-lost-unnoticed.md#a-note-before-each-acknowledgment), since it breaks the promises of every sound write |
 | Never close such a gap without a command | Built. No answer was short in the pause. But every whole restore then left all its database's history failing, though putting a log back is promised to be enough, and the four tests that restore a busy log failed. Undone |
 | A copy beside each slot, in another folder | [It breaks the promises on PUTs and throttling](bug-last-slot-lost-unnoticed.md#a-copy-beside-each-slot) |
+
+**Ended** by [failing by name](fail-by-name.md).

@@ -19,3 +19,5 @@ required that such a write fail.
 file is back. While the file is away, nothing tells that write from a new sample.
 
 An owner that had read the file before it was lost can tell, and [defers such a sample](bug-conflict-with-lost-file-acknowledged.md).
+
+**Reversed** for samples within the lost file's times, which are now [refused by name](fail-by-name.md).
