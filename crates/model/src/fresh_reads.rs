@@ -1,10 +1,9 @@
-//! Fresh reads of one database under three leases: L and the grant wait, the direct handoff,
-//! release, dormancy and waking (`writer/`, `reader.rs` and `coordinator/leases.rs`).
+//! Fresh reads of one database under three leases: the direct handoff, release, dormancy and waking
+//! (`writer/`, `reader/` and `coordinator/leases.rs`).
 //!
 //! The takeover model has shown that opening a database fences all earlier tokens and finds all
 //! that they stored, so here that is one step and the records are a count. The coordinator may
-//! take any member for dead at any time. A poll is one step: a slow reply would only make its map
-//! go stale sooner, since age counts from the request.
+//! take any member for dead at any time. No node has a clock, and any map may be as old as any.
 
 use stateright::{Model, Property};
 
@@ -12,37 +11,19 @@ use crate::{prove, refute};
 
 const TOKENS: usize = 3;
 const WRITES: u8 = 2;
-/// L and the grant wait, in ticks. The wait's margin only makes up for the rates of clocks.
-const FRESH_TICKS: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Safeguard {
-    Wait,
-    /// The wait is no shorter than L.
-    FullWait,
-    /// An owner answers only if a fresh map names its token.
-    OwnerCheck,
-    /// That check follows the snapshot.
-    CheckAfterSnapshot,
-    /// A querier starts from a fresh map.
-    QuerierCheck,
-    /// An owner finishes its own wait before it lets a successor skip one.
-    WaitBeforeHandoff,
     StopAtHandoff,
     /// A successor that has opened the database serves only once the owner has stopped.
     ServeAfterStop,
     StopAtRelease,
-    /// A new owner shows no record until its wait is over.
-    ShowAfterWait,
     /// A querier has the bucket confirm its map after the query began.
     Confirmation,
 }
 
 struct FreshReads {
     removed: Option<Safeguard>,
-    /// Maps never age, as while a hypervisor pauses the querier and owners with their clocks.
-    /// Otherwise the querier confirms no map, like one of an earlier release.
-    is_frozen: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -74,9 +55,6 @@ enum Stage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Tenure {
     stage: Stage,
-    /// How long its map stays fresh, or zero if that does not name its token.
-    fresh_ticks: u8,
-    wait_ticks: u8,
     /// The records that it has applied.
     head: u8,
 }
@@ -85,12 +63,11 @@ struct Tenure {
 enum Query {
     NotBegun,
     Begun,
-    HasFreshMap,
+    HasMap,
     /// An owner is part way through `Writer::read`.
     AtOwner {
         token: u8,
         snapshot: Option<u8>,
-        is_checked: bool,
     },
     Answered(u8),
 }
@@ -106,7 +83,6 @@ struct State {
     acknowledged: u8,
     /// What the querier's map says, if it is that the database is dormant.
     seen_dormant: Option<u8>,
-    querier_fresh_ticks: u8,
     /// The lowest token that a map could name which was read after the query began.
     confirmed: Option<u8>,
     query: Query,
@@ -116,7 +92,6 @@ struct State {
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 enum Step {
-    Tick,
     /// The coordinator grants a lease, or names a successor if there is an owner.
     Grant,
     Vacate,
@@ -129,10 +104,8 @@ enum Step {
     HearStopped(u8),
     Open(u8),
     Store(u8),
-    /// Any record that it has applied, since a repeat is acknowledged without a write.
+    /// Any record that it has applied. Showing one to another query has the same effect.
     Acknowledge(u8),
-    /// To another query, after which this one owes the same records.
-    Show(u8),
     Release(u8),
     QuerierPolls,
     Begin,
@@ -141,7 +114,6 @@ enum Step {
     /// Any token, which covers every map and the turn from an owner to its successor.
     Ask(u8),
     Snapshot,
-    CheckLease,
     Answer,
 }
 
@@ -177,16 +149,10 @@ impl FreshReads {
     }
 
     /// A tenure goes on although the map has dropped it, as it does until its task is cancelled.
-    fn poll(&self, tenure: &mut Tenure, token: u8, holding: Holding) {
-        tenure.fresh_ticks = 0;
+    fn poll(tenure: &mut Tenure, token: u8, holding: Holding) {
         let Holding::Owned { owner, successor } = holding else { return };
-        if owner == token || successor == Some(token) {
-            tenure.fresh_ticks = FRESH_TICKS;
-        }
         match tenure.stage {
             Stage::Unaware | Stage::Following(_) | Stage::OpenedBeside(_) if owner == token => {
-                let ticks = FRESH_TICKS - u8::from(!self.holds(Safeguard::FullWait));
-                tenure.wait_ticks = if self.holds(Safeguard::Wait) { ticks } else { 0 };
                 let is_open = matches!(tenure.stage, Stage::OpenedBeside(_));
                 tenure.stage = if is_open { Stage::Serving } else { Stage::Opening };
             }
@@ -205,19 +171,15 @@ impl FreshReads {
         }
     }
 
-    fn shows(&self, tenure: Tenure) -> bool {
-        self.serves(tenure) && (tenure.wait_ticks == 0 || !self.holds(Safeguard::ShowAfterWait))
-    }
-
     fn own(&self, state: &mut State, token: u8, step: Step) -> Option<()> {
         let tenures = state.tenures;
         let tenure = &mut state.tenures[token as usize];
         match (step, tenure.stage) {
-            (Step::Poll(_), _) => self.poll(tenure, token, state.holding),
+            (Step::Poll(_), _) => Self::poll(tenure, token, state.holding),
             (Step::Stop(_), Stage::Serving)
                 if tenures.iter().any(|other| {
                     [Stage::Following(token), Stage::OpenedBeside(token)].contains(&other.stage)
-                }) && (tenure.wait_ticks == 0 || !self.holds(Safeguard::WaitBeforeHandoff)) =>
+                }) =>
             {
                 tenure.stage = Stage::HandedOver;
             }
@@ -250,10 +212,7 @@ impl FreshReads {
                 state.stored += 1;
                 tenure.head = state.stored;
             }
-            (Step::Acknowledge(_), _) if tenure.wait_ticks == 0 => {
-                state.acknowledged = state.acknowledged.max(tenure.head);
-            }
-            (Step::Show(_), _) if self.shows(*tenure) && tenure.fresh_ticks > 0 => {
+            (Step::Acknowledge(_), _) => {
                 state.acknowledged = state.acknowledged.max(tenure.head);
             }
             (Step::Release(_), Stage::Serving) => tenure.stage = Stage::Released(tenure.head),
@@ -264,37 +223,21 @@ impl FreshReads {
 
     fn read(&self, state: &State, step: Step) -> Option<Query> {
         let tenure = |token: u8| state.tenures[token as usize];
-        let snapshot_first = self.holds(Safeguard::CheckAfterSnapshot);
         Some(match (step, state.query) {
             (Step::CheckMap, Query::Begun)
-                if self.is_frozen
-                    && self.holds(Safeguard::Confirmation)
-                    && state.confirmed.is_none() =>
+                if state.confirmed.is_some() || !self.holds(Safeguard::Confirmation) =>
             {
-                return None;
+                Query::HasMap
             }
-            (Step::CheckMap, Query::Begun)
-                if state.querier_fresh_ticks > 0 || !self.holds(Safeguard::QuerierCheck) =>
-            {
-                Query::HasFreshMap
-            }
-            (Step::ReadManifest, Query::HasFreshMap) => Query::Answered(state.seen_dormant?),
+            (Step::ReadManifest, Query::HasMap) => Query::Answered(state.seen_dormant?),
             (Step::Ask(token), _) if Some(token) < state.confirmed => return None,
-            (Step::Ask(token), Query::HasFreshMap) if self.serves(tenure(token)) => {
-                Query::AtOwner { token, snapshot: None, is_checked: false }
+            (Step::Ask(token), Query::HasMap) if self.serves(tenure(token)) => {
+                Query::AtOwner { token, snapshot: None }
             }
-            (Step::Snapshot, Query::AtOwner { token, snapshot: None, is_checked }) => {
-                Query::AtOwner { token, snapshot: Some(tenure(token).head), is_checked }
+            (Step::Snapshot, Query::AtOwner { token, snapshot: None }) => {
+                Query::AtOwner { token, snapshot: Some(tenure(token).head) }
             }
-            (Step::CheckLease, Query::AtOwner { token, snapshot, .. })
-                if snapshot.is_some() == snapshot_first
-                    && (tenure(token).fresh_ticks > 0 || !self.holds(Safeguard::OwnerCheck)) =>
-            {
-                Query::AtOwner { token, snapshot, is_checked: true }
-            }
-            (Step::Answer, Query::AtOwner { token, snapshot, is_checked: true })
-                if self.shows(tenure(token)) =>
-            {
+            (Step::Answer, Query::AtOwner { token, snapshot }) if self.serves(tenure(token)) => {
                 Query::Answered(snapshot?)
             }
             _ => return None,
@@ -317,7 +260,6 @@ impl Model for FreshReads {
             stored: 0,
             acknowledged: 0,
             seen_dormant: Some(0),
-            querier_fresh_ticks: FRESH_TICKS,
             confirmed: None,
             query: Query::NotBegun,
             owed: 0,
@@ -329,10 +271,10 @@ impl Model for FreshReads {
         if let Query::Answered(_) = state.query {
             return;
         }
-        steps.extend([Tick, Grant, Vacate, Promote, MakeDormant, QuerierPolls]);
-        steps.extend([Begin, CheckMap, ReadManifest, Snapshot, CheckLease, Answer]);
+        steps.extend([Grant, Vacate, Promote, MakeDormant, QuerierPolls]);
+        steps.extend([Begin, CheckMap, ReadManifest, Snapshot, Answer]);
         for token in 0..state.granted {
-            let own = [Poll, Stop, HearStopped, Open, Store, Acknowledge, Show, Release, Ask];
+            let own = [Poll, Stop, HearStopped, Open, Store, Acknowledge, Release, Ask];
             steps.extend(own.map(|step| step(token)));
         }
     }
@@ -341,22 +283,11 @@ impl Model for FreshReads {
         use Step::*;
         let mut state = *last;
         match step {
-            Tick => {
-                let aging = u8::from(!self.is_frozen);
-                for own in &mut state.tenures {
-                    own.fresh_ticks = own.fresh_ticks.saturating_sub(aging);
-                    own.wait_ticks = own.wait_ticks.saturating_sub(1);
-                }
-                state.querier_fresh_ticks = state.querier_fresh_ticks.saturating_sub(aging);
-            }
             Grant | Vacate | Promote | MakeDormant => Self::coordinate(&mut state, step)?,
             Poll(token) | Stop(token) | HearStopped(token) | Open(token) | Store(token)
-            | Acknowledge(token) | Show(token) | Release(token) => {
-                self.own(&mut state, token, step)?
-            }
+            | Acknowledge(token) | Release(token) => self.own(&mut state, token, step)?,
             QuerierPolls => {
-                state.querier_fresh_ticks = FRESH_TICKS;
-                if self.is_frozen && state.query == Query::Begun {
+                if state.query == Query::Begun {
                     state.confirmed = Some(match state.holding {
                         Holding::Owned { owner, .. } => owner,
                         _ => state.granted,
@@ -375,9 +306,6 @@ impl Model for FreshReads {
         // What can no longer bear on the answer is forgotten, so that equal states meet.
         if state.query != Query::NotBegun {
             state.acknowledged = 0;
-        }
-        if !matches!(state.query, Query::NotBegun | Query::Begun) {
-            state.querier_fresh_ticks = 0;
         }
         if let Query::AtOwner { .. } | Query::Answered(_) = state.query {
             (state.seen_dormant, state.confirmed) = (None, None);
@@ -407,7 +335,7 @@ impl Model for FreshReads {
             }),
             Property::sometimes("a replaced owner rightly answers", |_, state: &State| {
                 let is_behind = state.tenures[0].head < state.stored && state.owed > 0;
-                let checked = Query::AtOwner { token: 0, snapshot: Some(1), is_checked: true };
+                let checked = Query::AtOwner { token: 0, snapshot: Some(1) };
                 is_behind && state.query == checked
             }),
             Property::sometimes("a woken database sleeps and is read", |_, state: &State| {
@@ -415,8 +343,8 @@ impl Model for FreshReads {
                     && state.holding == Holding::Dormant(2)
                     && (state.owed, state.query) == (2, Query::Answered(2))
             }),
-            Property::sometimes("a fresh map misses a waking", |_, state: &State| {
-                state.querier_fresh_ticks > 0 && state.seen_dormant == Some(1) && state.stored == 2
+            Property::sometimes("a querier's map misses a waking", |_, state: &State| {
+                state.seen_dormant == Some(1) && state.stored == 2
             }),
         ]
     }
@@ -424,37 +352,13 @@ impl Model for FreshReads {
 
 #[test]
 fn no_answer_misses_an_acknowledged_record() {
-    prove("fresh reads", FreshReads { removed: None, is_frozen: false });
-}
-
-#[test]
-fn nodes_whose_clocks_stood_still_are_put_right_by_the_bucket() {
-    prove("fresh reads, frozen clocks", FreshReads { removed: None, is_frozen: true });
-    let removed = Some(Safeguard::Confirmation);
-    refute(Safeguard::Confirmation, FreshReads { removed, is_frozen: true }, COMPLETE);
-}
-
-/// It is enough that the check follows the request's arrival.
-#[test]
-fn answers_are_as_complete_if_the_owner_checks_before_its_snapshot() {
-    let removed = Some(Safeguard::CheckAfterSnapshot);
-    prove("fresh reads, check first", FreshReads { removed, is_frozen: false });
+    prove("fresh reads", FreshReads { removed: None });
 }
 
 #[test]
 fn each_safeguard_of_reads_is_needed() {
     use Safeguard::*;
-    for safeguard in [
-        Wait,
-        FullWait,
-        OwnerCheck,
-        QuerierCheck,
-        WaitBeforeHandoff,
-        StopAtHandoff,
-        ServeAfterStop,
-        StopAtRelease,
-        ShowAfterWait,
-    ] {
-        refute(safeguard, FreshReads { removed: Some(safeguard), is_frozen: false }, COMPLETE);
+    for safeguard in [Confirmation, StopAtHandoff, ServeAfterStop, StopAtRelease] {
+        refute(safeguard, FreshReads { removed: Some(safeguard) }, COMPLETE);
     }
 }

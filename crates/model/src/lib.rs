@@ -10,12 +10,12 @@ mod files;
 mod fresh_reads;
 mod horizon;
 mod lost_claims;
-mod read_leases;
 mod repeats;
 mod retention;
 mod revisions;
 mod shared_log;
 mod spare_map;
+mod upgrade;
 
 use std::{fmt::Debug, hash::Hash};
 
