@@ -1,4 +1,4 @@
-//! When a node may answer from its map, and when a new owner may go ahead.
+//! When a node may answer from its map.
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,14 +7,12 @@ use futures::future::{join, try_join};
 use treering_core::{Error, Result, Timestamp, nanos};
 use treering_map::{
     Map, layout,
-    lease::ReadLease,
-    message::Target,
     safeguard::{self, Safeguard},
-    timers::{FRESH_FOR, GRANT_WAIT, READ_DEADLINE},
+    timers::READ_DEADLINE,
 };
 
 use super::{Context, rounds::Rounds, within};
-use crate::{Lane, store_clock::PRECISION_NANOS, view::Seen};
+use crate::{Lane, store_clock::PRECISION_NANOS};
 
 /// The least time between two reads of the map, and how much longer one waits for the last.
 const CONFIRMATION_PACE: (Duration, Duration) =
@@ -35,32 +33,6 @@ pub struct Inquiries {
 }
 
 impl Context {
-    /// The moment from which no other node can answer for a database that this one has just seen
-    /// itself granted.
-    pub fn exclusive_from(&self, target: Target) -> Duration {
-        let is_alone = self.view.map().exclusive.contains(&(target.database, target.token));
-        if is_alone || !safeguard::holds(Safeguard::Wait) {
-            return Duration::ZERO;
-        }
-        self.now() + GRANT_WAIT
-    }
-
-    /// A map on which an owner may answer a read that has already arrived: a fresh one under a read
-    /// lease, or else one that the bucket has confirmed since.
-    pub async fn confirmed_map(&self) -> Arc<Map> {
-        let arrived_at = self.now();
-        let suffices = |seen: &Seen| {
-            let now = self.now();
-            let is_leased = self.leases.covers(&seen.map, self.id, now)
-                || !safeguard::holds(Safeguard::ReadLease);
-            // A clock that stands still must not make an earlier poll look like a later one.
-            let is_confirmed = seen.confirmed_at > arrived_at;
-            seen.damage.is_none()
-                && (is_confirmed || is_leased && now < seen.confirmed_at + FRESH_FOR)
-        };
-        self.view.poll_until(suffices).await
-    }
-
     /// By both this node's clock and the store's.
     pub fn surely_reached(&self) -> Timestamp {
         self.view.store_time().start.min(self.env.clock.wall())
@@ -72,15 +44,6 @@ impl Context {
         let due = map.time.min(self.surely_reached()).plus_nanos(-nanos(map.retention));
         let least = map.unheld_floor.unwrap_or(map.floor);
         due.clamp(least, least.plus_nanos(nanos(LEAST_FLOOR_LEAD.max(map.retention / 2))))
-    }
-
-    /// Takes in a renewal of this node's read lease.
-    pub fn accept_lease(&self, renewal: ReadLease) {
-        let was_covered = self.leases.covers(&self.view.map(), self.id, self.now());
-        self.leases.accept(renewal);
-        if !was_covered {
-            self.view.wake_waiters();
-        }
     }
 
     /// A map that holds every change committed before this call, whatever this node's clock says.

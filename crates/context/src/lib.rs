@@ -34,7 +34,6 @@ use treering_bucket::{Bucket, FileStore};
 use treering_core::{DatabaseId, Engine, Error, Files, Result, Signal};
 use treering_map::{
     Counters, MemberId, Token, layout,
-    lease::ReadLeases,
     message::{self, Request},
     timers::CALL_TIMEOUT,
 };
@@ -53,11 +52,10 @@ pub struct Context {
     pub data: Bucket,
     pub segments: Arc<FileStore>,
     /// The leases that this node has seen, for as long as its map would accept a manifest that lacks them.
-    /// The map lists those that have ended too, unless a coordinator of 0.3.0 has written it.
+    /// The map lists those that have ended too, but a restored map may lack the last ones.
     pub unreported: Mutex<BTreeMap<(DatabaseId, Token), MemberId>>,
     pub view: View,
     pub links: Links,
-    pub leases: ReadLeases,
     pub inquiries: Inquiries,
     pub random: Mutex<StdRng>,
     pub counters: Mutex<Counters>,

@@ -22,7 +22,6 @@ fn of(map: &Map) -> Map {
     (spare.coordinator, spare.deputy, spare.changed) = (None, None, spare.generation);
     spare.floor = map.lowest_floor();
     spare.unheard.clear();
-    spare.exclusive.clear();
     spare.members.clear();
     for epoch in &mut spare.epochs {
         for (holding, version) in epoch.holdings.iter_mut().zip(&mut epoch.woken_from) {
@@ -64,6 +63,10 @@ impl Spares {
             put_back = get(&all[at].location).await?.map(|spare| (spare, later));
         }
         Ok(Self { last: get(&last.location).await?, put_back })
+    }
+
+    pub fn is_last_upgraded(&self) -> bool {
+        self.last.as_ref().is_some_and(Map::is_upgraded)
     }
 
     pub fn has_one_put_back(&self) -> bool {

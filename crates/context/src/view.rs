@@ -1,6 +1,6 @@
 //! A node's copy of the map, how recently the bucket confirmed it, and the store's clock.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use object_store::UpdateVersion;
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use treering_core::{Error, Result, TimeRange};
 use treering_map::{
     Map, MemberId, layout,
     message::Hint,
-    timers::{FRESH_FOR, GRANT_WAIT, POLL_EVERY, POLL_GAP, STALL},
+    timers::{FRESH_FOR, POLL_EVERY, POLL_GAP, STALL},
 };
 
 use crate::{Clock, spare, store_clock::StoreClock, watched::Watched};
@@ -33,8 +33,6 @@ pub struct Seen {
 pub struct View {
     clock: Arc<dyn Clock>,
     seen: Watched<Seen>,
-    /// Maps with the moments that they were first seen, back to one that is a grant wait old.
-    recent: Mutex<VecDeque<(Duration, Arc<Map>)>>,
     store_clock: Mutex<StoreClock>,
     poll_wanted: Notify,
 }
@@ -48,7 +46,6 @@ impl View {
         sent_at: Duration,
     ) -> Result<Self> {
         let (map, now) = (Arc::new(Map::decode(&object.bytes)?), clock.monotonic());
-        let recent = Mutex::new([(now, map.clone())].into());
         // So that a cluster that has long been down elects at once. Timestamps are whole seconds.
         let age = store_clock.at(now).start.0.saturating_sub(object.modified.0) - 1_000_000_000;
         let seen = Watched::new(Seen {
@@ -59,22 +56,11 @@ impl View {
             damage: None,
         });
         let (store_clock, poll_wanted) = (store_clock.into(), Notify::new());
-        Ok(Self { clock, seen, recent, store_clock, poll_wanted })
+        Ok(Self { clock, seen, store_clock, poll_wanted })
     }
 
     pub fn seen(&self) -> Seen {
         self.seen.read(Seen::clone)
-    }
-
-    /// The newest map such that no node can still answer from an older one.
-    pub fn settled(&self) -> Option<Arc<Map>> {
-        let (now, recent) = (self.clock.monotonic(), self.recent.lock());
-        recent.iter().rfind(|(at, _)| *at + GRANT_WAIT <= now).map(|(_, map)| map.clone())
-    }
-
-    /// From when there is such a map.
-    pub fn settled_from(&self) -> Duration {
-        self.recent.lock().front().map_or(Duration::ZERO, |(at, _)| *at + GRANT_WAIT)
     }
 
     pub fn map(&self) -> Arc<Map> {
@@ -127,11 +113,6 @@ impl View {
         self.seen.find(|seen| holds(&seen.map).then(|| seen.map.clone())).await
     }
 
-    /// Makes every waiter look again, for those whose condition rests on more than the map.
-    pub fn wake_waiters(&self) {
-        self.seen.update(|_| ());
-    }
-
     pub fn poll_soon(&self) {
         self.poll_wanted.notify_one();
     }
@@ -144,11 +125,6 @@ impl View {
                 seen.unchanged_since = now;
             }
             if map.generation > seen.map.generation {
-                let mut recent = self.recent.lock();
-                while recent.get(1).is_some_and(|(at, _)| *at + GRANT_WAIT <= now) {
-                    recent.pop_front();
-                }
-                recent.push_back((now, map.clone()));
                 (seen.map, seen.version) = (map, version);
             } else if map.generation == seen.map.generation && sent_at >= seen.confirmed_at {
                 // The same bytes get a new tag if they are stored again, as when they are encrypted.
@@ -181,6 +157,9 @@ impl View {
         if map.secret != self.map().secret {
             let cause = "another cluster has replaced this node's in the bucket: restart the node";
             return Err(Error::Invalid(cause.into()));
+        }
+        if !map.is_upgraded() {
+            return Err(layout::map_from_before_upgrade());
         }
         if map.generation < known {
             let cause = format!("its generation fell from {known} to {}", map.generation);

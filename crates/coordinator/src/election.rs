@@ -97,7 +97,7 @@ impl Coordinator {
     fn cause(&self, seen: &Seen, delay: Duration) -> Option<Cause> {
         let (cx, map, now) = (&self.cx, &seen.map, self.cx.now());
         // A coordinator at this address was this node's last process. Its deputy goes first, since
-        // that can skip the grant wait.
+        // that has been following the cluster.
         let is_late = map.deputy.is_none() || self.membership.silence().0 >= LEASE + DROPPED_WITHIN;
         let is_predecessor = |lease: Lease| {
             is_late
@@ -202,13 +202,7 @@ impl Coordinator {
                 self.warn_heirs(&seen.map, &mut roster, &incumbent.into_iter().collect());
             }
             if is_majority && lost_at <= cx.now() + BALLOT_TIMEOUT + LOOK_EVERY {
-                // A timer may end a moment before a lease that was renewed at the same moment.
-                let promised_until = cx.leases.promised_until(incumbent?);
-                cx.sleep_until(lost_at.max(promised_until)).await;
-                if !promised_until.is_zero() {
-                    // A deputy that has just started then spares its grants a whole wait.
-                    cx.sleep_until(cx.view.settled_from()).await;
-                }
+                cx.sleep_until(lost_at).await;
                 // It may have run on, and written the map after its last answer.
                 cx.sleep_until(seen.unchanged_since + MAP_WRITE_GAP).await;
                 let is_silent = self.membership.silence().0 >= silence;

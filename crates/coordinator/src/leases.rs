@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use treering_core::{DatabaseId, Timestamp, nanos};
-use treering_map::{Dormant, Holding, Lease, Map, MemberId, Token, message::Progress};
+use treering_map::{Dormant, Holding, Lease, Map, Token, message::Progress};
 
 use super::{balance::Balancer, roster::Roster, wakes::Room};
 
@@ -160,38 +160,4 @@ fn settle(map: &Map, roster: &Roster, database: DatabaseId, holding: Holding) ->
         (Opening | Serving | HandedOver, Opening) => holding,
         _ => Holding::Owned { lease: successor, successor: None },
     }
-}
-
-/// Marks the new owners that need no grant wait: each node that `base` let answer `has_stopped`,
-/// and no map from before the last owner's grant is still fresh. A successor that already serves
-/// has made sure of both, which its own heir may need to know.
-pub(super) fn mark_exclusive(
-    map: &mut Map,
-    base: &Map,
-    settled: Option<&Map>,
-    roster: &Roster,
-    has_stopped: impl Fn(MemberId) -> bool,
-) {
-    let owner = |map: &Map, id| map.holding(id).and_then(|holding| holding.leases().next());
-    let is_settled = |id, lease| settled.is_some_and(|settled| owner(settled, id) == Some(lease));
-    let mut exclusive = std::mem::take(&mut map.exclusive);
-    exclusive.retain(|&(id, token)| {
-        owner(map, id).is_some_and(|lease| lease.token == token && !is_settled(id, lease))
-    });
-    for database in base.databases() {
-        let (id, old) = (database.id, database.holding);
-        let (Some(last), Some(new)) = (old.leases().next(), owner(map, id)) else { continue };
-        let is_out = |member| map.members.get(&member).is_none_or(|found| found.cordon.is_some());
-        // A node's own last lease ends when it sees this map.
-        let mut replaced = old.leases().filter(|lease| lease.member != new.member);
-        let is_handed_over = progress(map, roster, id, new) == Progress::Serving;
-        if last != new
-            && (is_handed_over
-                || (base.exclusive.contains(&(id, last.token)) || is_settled(id, last))
-                    && replaced.all(|lease| is_out(lease.member) && has_stopped(lease.member)))
-        {
-            exclusive.insert((id, new.token));
-        }
-    }
-    map.exclusive = exclusive;
 }

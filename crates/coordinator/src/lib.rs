@@ -34,8 +34,7 @@ use treering_context::Context;
 use treering_core::{Error, Result};
 use treering_map::{
     Lease, Scaling, SettingsChange, check_ranges,
-    heartbeat::{Heartbeat, HeartbeatReply, ReadLeaseExchange},
-    lease::ReadLease,
+    heartbeat::{Heartbeat, HeartbeatReply},
     message::ScaleRequest,
 };
 
@@ -79,37 +78,30 @@ impl Coordinator {
     }
 
     pub fn hear(self: &Arc<Self>, heartbeat: Heartbeat) -> Result<HeartbeatReply> {
-        let (cx, from, asked) = (&self.cx, heartbeat.from, heartbeat.read_leases);
+        let from = heartbeat.from;
         if self.office.lock().as_ref().is_none_or(|(term, _)| Some(*term) != heartbeat.to) {
             return Err(not_in_office());
         }
         let is_urgent = !heartbeat.wake.is_empty() || heartbeat.waiting_record.is_some();
         heartbeat.wake.iter().for_each(|&database| self.size_up(database));
-        let (is_wake_overdue, light, willing) = self.with_roster(|roster, now| {
+        let (is_wake_overdue, light) = self.with_roster(|roster, now| {
             let is_overdue = roster.sleepers.is_overdue(now);
             let held = heartbeat.leases.iter().map(|report| report.target.database);
             let light = held.filter(|id| is_overdue && roster.sleepers.light.contains(id));
-            (is_overdue, light.collect(), roster.hear(heartbeat, now))
+            let light = light.collect();
+            roster.hear(heartbeat, now);
+            (is_overdue, light)
         })?;
         let is_unreached =
             self.with_peer(from, |peer, _| peer.unreached_since.is_some()) == Ok(true);
         if is_urgent {
             self.news.notify_one();
         }
-        let (map, now) = (cx.view.map(), cx.now());
-        let renew = |request| cx.leases.renew((cx.id, from), request, willing, &map, now);
-        let renewal = asked.request.and_then(renew);
-        let mut read_leases = ReadLeaseExchange { request: None, renewal };
-        if map.deputy.is_some_and(|deputy| deputy.member == from) {
-            asked.renewal.inspect(|&renewal| cx.accept_lease(renewal));
-            read_leases.request = ReadLease::request(&map, cx.id, now);
-        }
         Ok(HeartbeatReply {
-            changed: map.changed,
+            changed: self.cx.view.map().changed,
             is_wake_overdue,
             light,
             is_unreached,
-            read_leases,
         })
     }
 

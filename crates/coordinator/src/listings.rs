@@ -115,7 +115,6 @@ impl Coordinator {
         times.into_iter().flatten().filter(|&taken| taken <= QUICK).count() >= needed
     }
 
-    /// A member of an earlier release does not answer.
     pub(super) async fn time_listing(&self, address: &str) -> Option<Duration> {
         self.cx.call(address, &Request::ProbeListing, FAILED_AFTER + PING_TIMEOUT).await.ok()
     }

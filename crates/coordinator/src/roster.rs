@@ -47,7 +47,7 @@ pub(super) struct Peer {
     pub is_reachable: bool,
     /// Since when calls to it have failed with no go-between to ask.
     pub unreached_since: Option<Duration>,
-    /// The tests that it is failing, by [`Cordon`]. Its read lease is left to run out meanwhile.
+    /// The tests that it is failing, by [`Cordon`].
     pub failing: [bool; 2],
     /// Its last probe of listings failed, and its controls' did not.
     pub cannot_list: bool,
@@ -137,8 +137,7 @@ impl Roster {
         }
     }
 
-    /// Returns whether the member's read lease may be renewed.
-    pub fn hear(&mut self, heartbeat: Heartbeat, now: Duration) -> bool {
+    pub fn hear(&mut self, heartbeat: Heartbeat, now: Duration) {
         let from = heartbeat.from;
         self.requests.wake.extend(&heartbeat.wake);
         if let Some(time) = heartbeat.waiting_record {
@@ -152,10 +151,10 @@ impl Roster {
             let since = peer.deaf_since.filter(|_| gap < LATE_AFTER).unwrap_or(now);
             peer.deaf_since = is_deaf.then_some(since);
             if is_deaf && now >= since + DEAF_AFTER {
-                return false;
+                return;
             }
         }
-        !self.admit(heartbeat, now).is_failing() && !self.cordons.contains_key(&from)
+        self.admit(heartbeat, now);
     }
 
     /// Takes in what a member said when it was called.

@@ -209,14 +209,9 @@ impl Coordinator {
                 leases::renew_tokens(&mut map, higher_floor);
                 map.changed = map.generation;
             }
-            let has_stopped = |member| cx.leases.expire(&base, member, now);
-            leases::mark_exclusive(
-                &mut map,
-                &base,
-                cx.view.settled().as_deref(),
-                roster,
-                has_stopped,
-            );
+            if is_gathered {
+                map.raise_version();
+            }
             roster.requests.wake.clear();
             roster.requests.cut.clear();
             map.wanted_writers =

@@ -7,11 +7,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, UpdateVersion, path::Path};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_bucket::{Bucket, Object, REFUSES_OWN_TAG, Swap, is_same};
-use treering_context::spare::Spares;
+use treering_context::spare::{self, Spares};
 use treering_core::{Error, Result, Timestamp, nanos};
 use treering_map::{Epoch, Map, Token, check_ranges, layout};
 
-use crate::manifest::Stored;
+use crate::{Newcomer, manifest::Stored, upgrade};
 
 /// A history may reach this far past the store's clock.
 const CLOCK_SLACK: Duration = Duration::from_secs(120);
@@ -56,6 +56,7 @@ impl Evidence {
     pub async fn gather(bucket: &Bucket) -> Result<Self> {
         let newest_epoch = async {
             let mut folders = bucket.subfolders(&layout::databases()).await?;
+            folders.retain(|folder| layout::parse_database(folder).is_some());
             folders.sort_by_key(layout::leading_number);
             while let Some(folder) = folders.pop() {
                 if bucket.has_objects(&folder).await? {
@@ -72,6 +73,9 @@ impl Evidence {
 
     /// Returns the spares of a later run that a backup has been copied over.
     pub fn check(&self, map: &Map) -> Result<Vec<Path>> {
+        if !map.is_upgraded() && self.spares.is_last_upgraded() {
+            return Err(layout::map_from_before_upgrade());
+        }
         // It would give that epoch's number to another, whose keys and times differ.
         if self.newest_epoch > map.epochs.last().map(|last| last.id.into()) {
             return Err(layout::outdated_map());
@@ -96,17 +100,27 @@ async fn newest_token(bucket: &Bucket) -> Result<Token> {
     tokens.try_fold(Token::default(), async |newest, own| Ok(newest.max(own))).await
 }
 
-/// Reads the map, after creating it if the prefix is empty.
-pub async fn load_map(bucket: &Bucket, random: &mut StdRng) -> Result<Object> {
+/// Reads the map, after creating it if the prefix is empty, or upgrading it if it is an old version's.
+pub async fn load_map(bucket: &Bucket, node: Newcomer, random: &mut StdRng) -> Result<Object> {
     let evidence = Evidence::gather(bucket).await?;
+    let mut has_spare = evidence.spares.is_last_upgraded();
     loop {
         let Some(object) = bucket.get(&layout::map()).await? else {
             create_map(bucket, &[], random).await?;
             continue;
         };
+        let map = Map::decode(&object.bytes)?;
         // Or one of them would be taken for the cure, should this map be lost.
-        bucket.delete(evidence.check(&Map::decode(&object.bytes)?)?).await;
-        return Ok(object);
+        bucket.delete(evidence.check(&map)?).await;
+        if !map.is_upgraded() {
+            upgrade::step(bucket, (&object, &map), node, random.random()).await?;
+        } else if map.identity_switch() > Timestamp::MIN && !has_spare {
+            // No record takes the new identity while the cure of a lost map would forget the switch.
+            spare::write(bucket, &map).await?;
+            has_spare = true;
+        } else {
+            return Ok(object);
+        }
     }
 }
 

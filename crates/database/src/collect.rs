@@ -11,7 +11,7 @@ use object_store::{ObjectMeta, path::Path};
 use tokio::time::{sleep, timeout};
 use treering_context::Context;
 use treering_core::{Error, Result, Timestamp, nanos};
-use treering_log::{LogId, MAX_SLOTS_IN_FLIGHT, Scanner, Source, is_seal, owners_in};
+use treering_log::{LogId, Scanner, is_seal, owners_in};
 use treering_map::{Holding, Map, layout, message::Target};
 
 use super::{
@@ -134,12 +134,7 @@ async fn seal_log(cx: &Context, map: &Map, log: LogId, may_be_open: bool) -> Res
     let objects = cx.data.list(&log.folder()).await?;
     let seals_expire = seals_expire(map, &objects);
     if may_be_open || !objects.iter().all(is_seal) {
-        let last = objects.iter().rfind(|object| !is_seal(object));
-        let last = last.and_then(|last| layout::parse_slot(&last.location)).unwrap_or(0);
-        // An earlier slot may still be on its way.
-        let from = last.saturating_sub(MAX_SLOTS_IN_FLIGHT as u64 - 1);
-        let source = Source::Shared { log, from };
-        Scanner::new(cx.data.clone(), source, Target::NOBODY, from).seal().await?;
+        Scanner::near_end(cx.data.clone(), log, &objects).seal().await?;
         let slots = objects.into_iter().filter(|object| !is_seal(object));
         let garbage = [log.end()].into_iter().chain(slots.map(|slot| slot.location));
         Ok(Remains::Garbage(garbage.collect()))

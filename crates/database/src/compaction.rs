@@ -31,14 +31,6 @@ const ASK_COMPACTOR_EVERY: Duration = Duration::from_secs(30);
 /// About the most that an engine holds during one job.
 const JOB_BYTES: u64 = 256 << 20;
 
-/// Where a job may be computed.
-#[derive(Clone, Copy)]
-pub(super) enum Site {
-    Anywhere,
-    /// An earlier release's compactor would take it for another kind of job.
-    Owner,
-}
-
 /// This node's capacity for computing compactions, its own and others'.
 pub struct Compactor {
     cx: Arc<Context>,
@@ -85,13 +77,10 @@ impl Compactor {
     }
 
     /// Prefers a node that takes no writes, then this one, then any other with room.
-    async fn compute_at(&self, site: Site, work: Compaction) -> Result<Vec<FileMeta>> {
+    async fn compute_anywhere(&self, work: Compaction) -> Result<Vec<FileMeta>> {
         loop {
             let map = self.cx.view.map();
-            let (spare, busy) = match site {
-                Site::Anywhere => self.other_compactors(&map),
-                Site::Owner => Default::default(),
-            };
+            let (spare, busy) = self.other_compactors(&map);
             if let Some(files) = self.try_one_of(&map, &spare, &work).await? {
                 return Ok(files);
             }
@@ -189,7 +178,7 @@ impl Database {
                 let is_free = job.inputs.iter().all(|file| !taken.contains(&file.name));
                 if is_free && !is_held && running.len() < JOBS_PER_TABLE {
                     taken.extend(job.inputs.iter().map(|file| file.name.clone()));
-                    running.push(self.compact(signal, job, Site::Anywhere));
+                    running.push(self.compact(signal, job));
                 }
             }
             tokio::select! {
@@ -208,15 +197,10 @@ impl Database {
     }
 
     /// Runs a job and commits it. A failure to compute gives the inputs that are to blame.
-    pub(super) async fn compact(
-        &self,
-        signal: Signal,
-        job: Job,
-        site: Site,
-    ) -> Result<(Job, Vec<String>)> {
+    pub(super) async fn compact(&self, signal: Signal, job: Job) -> Result<(Job, Vec<String>)> {
         let (database, stem) = (self.target.database, self.take_stem());
         let work = Compaction { database, signal, job: job.clone(), stem: stem.clone() };
-        let outputs = match self.shared.compactor.compute_at(site, work).await {
+        let outputs = match self.shared.compactor.compute_anywhere(work).await {
             Ok(outputs) => outputs,
             Err(error) => {
                 self.release_stem(&stem, false);

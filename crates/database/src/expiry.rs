@@ -9,7 +9,7 @@ use tokio::{sync::Mutex, time::sleep};
 use treering_context::Lane;
 use treering_core::{Job, Result, Signal, TimeRange, Timestamp};
 
-use super::{Database, Manifest, compaction::Site};
+use super::{Database, Manifest};
 
 /// How long a damaged file waits for its next rewriting.
 const RETRY_AFTER: Duration = Duration::from_secs(300);
@@ -35,7 +35,6 @@ impl Database {
             return Ok(());
         }
         let drop_expired = |next: &mut Manifest| {
-            let floor = self.unless_fallen(floor);
             for (table, signal) in next.tables.iter_mut().zip(Signal::ALL) {
                 table.gaps.retain(|gap| gap.time.end > floor);
                 if table.files.list().iter().any(|file| file.time.end <= floor) {
@@ -57,7 +56,7 @@ impl Database {
         self.spawn(Lane::Flush, async move {
             let (_turn, mut damaged) = (turn, BTreeSet::new());
             while let Some((signal, job)) = database.next_purge(floor, &damaged) {
-                let rewrite = database.compact(signal, job, Site::Owner);
+                let rewrite = database.compact(signal, job);
                 damaged.extend(database.deleting_below(floor, rewrite).await?.1);
             }
             if !damaged.is_empty() {
@@ -70,7 +69,7 @@ impl Database {
 
     /// A table that lacks records is left as it is, so that they can be restored.
     fn next_purge(&self, floor: Timestamp, damaged: &BTreeSet<String>) -> Option<(Signal, Job)> {
-        let (manifest, floor) = (self.manifest(), self.unless_fallen(floor));
+        let manifest = self.manifest();
         Signal::ALL.into_iter().find_map(|signal| {
             let table = manifest.table(signal);
             let is_damaged = self.state.read(|state| state.tables[signal as usize].is_damaged);
@@ -81,11 +80,6 @@ impl Database {
             let is_sound = |job: &Job| job.inputs.iter().all(|file| !damaged.contains(&file.name));
             Some((signal, jobs.into_iter().find(is_sound)?))
         })
-    }
-
-    /// An earlier release's coordinator lowers the floor without a new token.
-    fn unless_fallen(&self, floor: Timestamp) -> Timestamp {
-        floor.min(self.cx.view.map().floor)
     }
 
     /// Voids the kept results that a `deletion` makes untrue, should the floor fall again.

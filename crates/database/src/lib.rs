@@ -24,6 +24,7 @@ mod rest;
 mod spares;
 mod state;
 mod sweep;
+mod upgrade;
 mod write;
 
 use std::{sync::Arc, time::Duration};
@@ -51,6 +52,7 @@ use treering_core::{
 };
 use treering_log::{Heirs, Stream, Wal};
 use treering_map::{Dormant, Usage, message::Target};
+pub use upgrade::Newcomer;
 
 /// What a node's databases have in common.
 pub struct Shared {

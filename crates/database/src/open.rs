@@ -71,12 +71,8 @@ impl Opening {
     }
 
     /// Waits for the replay. The database takes writes at once, but acknowledges, shows and flushes
-    /// nothing before `exclusive_from`.
-    pub async fn finish(
-        self,
-        exclusive_from: Duration,
-        stop: CancellationToken,
-    ) -> Result<Arc<Database>> {
+    /// nothing before its spare is written.
+    pub async fn finish(self, stop: CancellationToken) -> Result<Arc<Database>> {
         let Self { shared, target, handed, .. } = self;
         let (Some(replay), Some((stream, landings)), Some(stored)) =
             (self.replay, self.stream, self.claimed)
@@ -96,7 +92,6 @@ impl Opening {
                     let listed = check_listed(&cx, target);
                     futures::try_join!(spare.write(&cx.data, target, manifest), trace, listed)?;
                 }
-                cx.sleep_until(exclusive_from).await;
                 Ok(spare)
             }
         });
@@ -156,7 +151,7 @@ impl Opening {
             entry.gaps.iter().for_each(|gap| table.note_gap(gap.time, gap.cause()));
         }
         if has_history && !is_direct {
-            database.stream.hurry(database.cx.now().max(exclusive_from) + HURRY_FOR);
+            database.stream.hurry(database.cx.now() + HURRY_FOR);
         }
         database.spawn(Lane::Ingest, database.clone().keep_applying(landings));
         database.spawn(Lane::Ingest, database.clone().start_once_confirmed(confirm));

@@ -26,7 +26,7 @@ use pace::Pace;
 pub use packed::{Packed, is_text};
 use parking_lot::Mutex;
 pub use queue::Landing;
-pub use scan::{Scanner, Slot, is_seal, owners_in};
+pub use scan::{Scanner, Slot, close_log, is_seal, owners_in};
 use serde::{Deserialize, Serialize};
 pub use slot::Record;
 pub use stream::{Landings, Stream};

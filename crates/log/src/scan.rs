@@ -101,6 +101,20 @@ pub async fn owners_in(bucket: &Bucket, log: LogId) -> Result<BTreeSet<Target>> 
     Ok(sections.map(|section| section.target).filter(|&own| own != Target::NOBODY).collect())
 }
 
+/// Seals a log, and returns a time above that of every record in it.
+pub async fn close_log(bucket: &Bucket, log: LogId) -> Result<Timestamp> {
+    let objects = bucket.list(&log.folder()).await?;
+    let [mut sealer, reader] = [(); 2].map(|()| Scanner::near_end(bucket.clone(), log, &objects));
+    sealer.seal().await?;
+    Ok(match reader.look().await? {
+        Index { newest: Some((last, newest)), cut_at: None, .. } if last + 1 >= sealer.next => {
+            newest
+        }
+        Index { newest: None, .. } if sealer.next == 0 => Timestamp::MIN,
+        _ => Timestamp::MAX,
+    })
+}
+
 /// Reads on from where it last stopped. If a call is cancelled, nothing is skipped.
 pub struct Scanner {
     bucket: Bucket,
@@ -159,6 +173,14 @@ impl Scanner {
         };
         let folder = source.folder(owner);
         Self { bucket, source, owner, folder, next, has_ended, is_at_tail: false, heir: None }
+    }
+
+    /// For no database, from the first slot that may still have been on its way when `objects` were listed.
+    pub fn near_end(bucket: Bucket, log: LogId, objects: &[ObjectMeta]) -> Self {
+        let last = objects.iter().rfind(|object| !is_seal(object));
+        let last = last.and_then(|last| layout::parse_slot(&last.location)).unwrap_or(0);
+        let from = last.saturating_sub(MAX_SLOTS_IN_FLIGHT as u64 - 1);
+        Self::new(bucket, Source::Shared { log, from }, Target::NOBODY, from)
     }
 
     /// Seals the log, unless the database's part of it has ended, and returns the rest of that part.

@@ -3,11 +3,15 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use serde::Deserialize;
-use treering_core::{Key, Timestamp};
+use treering_core::{Key, Result, Timestamp, wire};
 
-use crate::{Holding, Lease, MemberId, Roles, Scaling, Secret, Votes, layout::Magic, map};
+use crate::{
+    Lease, MemberId, Scaling, Secret, Votes,
+    format2::{self, Holding, Roles},
+    layout::Magic,
+};
 
-pub(super) const MAP_MAGIC: &Magic = b"TRMAP\0\x01\x00";
+pub(crate) const MAGIC: &Magic = b"TRMAP\0\x01\x00";
 /// It delayed every new writer's work, which is why it was so short.
 const DEFAULT_MAX_FUTURE: Duration = Duration::from_secs(120);
 
@@ -28,7 +32,7 @@ struct Epoch {
 }
 
 #[derive(Deserialize)]
-pub(super) struct Map {
+struct Map {
     generation: u64,
     nonce: u64,
     secret: Secret,
@@ -44,35 +48,32 @@ pub(super) struct Map {
     epochs: Vec<Epoch>,
 }
 
-impl From<Map> for map::Map {
-    fn from(old: Map) -> Self {
-        let member = |(id, Member { address, roles, leaving })| {
-            (id, map::Member { address, roles, leaving, cordon: None })
-        };
-        let epoch = |Epoch { id, start, firsts, holdings, woken_from }| map::Epoch {
-            holdings,
-            woken_from,
-            ..map::Epoch::new(id, start, firsts)
-        };
-        // A cluster that was stopped lists no members, but it had a range for each.
-        let newest = old.epochs.last().filter(|_| old.scaling == Scaling::Automatic);
-        let electorate = newest.map_or(old.members.len(), |epoch| epoch.firsts.len()) as u32;
-        let new = Self::empty(old.nonce, old.secret.0);
-        let is_default = old.max_future == DEFAULT_MAX_FUTURE;
-        Self {
-            generation: old.generation,
-            time: old.time,
-            horizon: old.horizon,
-            floor: old.floor,
-            retention: old.retention,
-            max_future: if is_default { new.max_future } else { old.max_future },
-            votes: Votes { electorate, ..Votes::default() },
-            scaling: old.scaling,
-            wanted_writers: old.wanted_writers,
-            coordinator: old.coordinator,
-            members: old.members.into_iter().map(member).collect(),
-            epochs: old.epochs.into_iter().map(epoch).collect(),
-            ..new
-        }
-    }
+pub(crate) fn decode(body: &[u8]) -> Result<crate::Map> {
+    let old: Map = wire::decode(body)?;
+    let member = |(id, Member { address, roles, leaving })| {
+        (id, format2::Member { address, roles, leaving, cordon: None }.into())
+    };
+    let epoch = |Epoch { id, start, firsts, holdings, woken_from }| {
+        format2::Epoch { id, start, announced: start, firsts, holdings, woken_from }.into()
+    };
+    // A cluster that was stopped lists no members, but it had a range for each.
+    let newest = old.epochs.last().filter(|_| old.scaling == Scaling::Automatic);
+    let electorate = newest.map_or(old.members.len(), |epoch| epoch.firsts.len()) as u32;
+    let new = crate::Map::not_upgraded(old.nonce, old.secret);
+    let is_default = old.max_future == DEFAULT_MAX_FUTURE;
+    Ok(crate::Map {
+        generation: old.generation,
+        time: old.time,
+        horizon: old.horizon,
+        floor: old.floor,
+        retention: old.retention,
+        max_future: if is_default { new.max_future } else { old.max_future },
+        votes: Votes { electorate, ..Votes::default() },
+        scaling: old.scaling,
+        wanted_writers: old.wanted_writers,
+        coordinator: old.coordinator,
+        members: old.members.into_iter().map(member).collect(),
+        epochs: old.epochs.into_iter().map(epoch).collect(),
+        ..new
+    })
 }

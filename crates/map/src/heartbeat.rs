@@ -7,7 +7,6 @@ use treering_core::{DatabaseId, Timestamp};
 
 use crate::{
     Lease, Member, MemberId, Settings,
-    lease::ReadLease,
     message::LeaseReport,
     timers::{HEARTBEAT_EVERY, LEASE, LONGEST_LEASE},
 };
@@ -23,7 +22,6 @@ pub struct Heartbeat {
     pub to: Option<Lease>,
     /// On the sender's own clock, so that a delayed heartbeat cannot undo a later one.
     pub sent_at: Duration,
-    #[serde(default)]
     pub uptime: Option<Duration>,
     /// Since it sent the first heartbeat that has had no reply.
     pub unanswered_for: Duration,
@@ -36,13 +34,10 @@ pub struct Heartbeat {
     /// How long its log's PUTs take, or have taken so far.
     pub put_latency: Duration,
     /// The same for its listings.
-    #[serde(default)]
     pub list_latency: Duration,
     /// Its parts are waiting long for a core.
-    #[serde(default)]
     pub is_late: bool,
     /// Another member has just called it, at the coordinator's asking.
-    #[serde(default)]
     pub is_callable: bool,
     /// How many nodes like it its present work calls for.
     pub demand: f32,
@@ -52,7 +47,6 @@ pub struct Heartbeat {
     pub wake: Vec<DatabaseId>,
     /// The time of a record that is waiting for the horizon.
     pub waiting_record: Option<Timestamp>,
-    pub read_leases: ReadLeaseExchange,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,22 +54,11 @@ pub struct HeartbeatReply {
     /// [`super::map::Map::changed`].
     pub changed: u64,
     /// A dormant database has long waited for room, so those that have had their turn should end it.
-    #[serde(default)]
     pub is_wake_overdue: bool,
     /// But not these, which are too small to be in its way.
-    #[serde(default)]
     pub light: BTreeSet<DatabaseId>,
     /// The coordinator can call neither it nor any go-between, and asks whether others can call it.
-    #[serde(default)]
     pub is_unreached: bool,
-    pub read_leases: ReadLeaseExchange,
-}
-
-/// Members ask the coordinator for their read leases, and it asks its deputy for its own.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct ReadLeaseExchange {
-    pub request: Option<ReadLease>,
-    pub renewal: Option<ReadLease>,
 }
 
 /// A member's answer to a candidate for coordinator.

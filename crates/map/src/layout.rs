@@ -10,8 +10,6 @@ use treering_core::{DatabaseId, Error, Result, wire};
 /// Six bytes of name, then the format's version as a little-endian `u16`.
 pub type Magic = [u8; 8];
 
-pub(crate) const MAP_MAGIC: &Magic = b"TRMAP\0\x02\x00";
-
 pub fn map() -> Path {
     Path::from("map")
 }
@@ -27,14 +25,20 @@ pub fn outdated_map() -> Error {
     damaged_map(format!("it is older than the databases ({backup}, and do nothing else)"))
 }
 
+pub fn map_from_before_upgrade() -> Error {
+    let rule = "0.4.0 cannot use this bucket again, unless the prefix is emptied and a whole backup \
+                is copied into it";
+    damaged_map(format!("it is from before the upgrade to 0.5.0 ({rule})"))
+}
+
 /// Holds what can stand in for a lost map.
 pub fn spares() -> Path {
     Path::from("spare")
 }
 
-/// Padded, so that the newest is listed last.
+/// Padded, so that the newest is listed last, and after any that a node of 0.4.0 writes.
 pub fn spare(generation: u64) -> Path {
-    spares().join(format!("map-{generation:020}"))
+    spares().join(format!("map-3-{generation:020}"))
 }
 
 /// Holds probes of the store, which nothing needs for long.
@@ -53,6 +57,11 @@ pub fn knock() -> Path {
 
 pub fn databases() -> Path {
     Path::from("db")
+}
+
+/// Versions up to 0.4.0 take its folder for that of an epoch which their map lacks, and do not start.
+pub fn upgrade_marker() -> Path {
+    databases().join("9999999999-upgraded").join("format-3")
 }
 
 pub fn database(id: DatabaseId) -> Path {

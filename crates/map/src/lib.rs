@@ -3,16 +3,18 @@
 //!
 //! This crate does no I/O, and routing reads no clock ([`Map`]).
 
+mod encoding;
 mod format1;
+mod format2;
 pub mod heartbeat;
 pub mod layout;
-pub mod lease;
 mod map;
 pub mod message;
 mod report;
 pub mod safeguard;
 mod settings;
 pub mod timers;
+pub mod version;
 
 pub use map::{
     Cordon, DEFAULT_RETENTION, Dormant, Epoch, Holding, Lease, Map, Member, MemberId, Placement,

@@ -8,15 +8,13 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use treering_core::{
-    Bounds, DatabaseId, Error, Key, KeyRange, KeySet, Result, TimeRange, Timestamp, nanos, wire,
-};
+use treering_core::{Bounds, DatabaseId, Key, KeyRange, KeySet, TimeRange, Timestamp, nanos};
 
 use crate::{
-    DEFAULT_RANGES_PER_WRITER, Settings, Votes, format1, layout,
+    DEFAULT_RANGES_PER_WRITER, Settings, Votes,
     safeguard::{self, Safeguard},
+    version,
 };
 
 pub const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -70,6 +68,8 @@ pub struct Member {
     /// It is shutting down, drained or cordoned, and should be given no new work.
     pub leaving: bool,
     pub cordon: Option<Cordon>,
+    /// The highest cluster version that it can run.
+    pub version: u32,
 }
 
 /// Why a live member may own nothing.
@@ -190,6 +190,8 @@ impl fmt::Debug for Secret {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Map {
+    /// Each version that the cluster has had, and the record time from which its rules apply.
+    pub versions: BTreeMap<u32, Timestamp>,
     pub generation: u64,
     /// The last generation that changed the epochs, a lease or a setting, or made the floor jump.
     pub changed: u64,
@@ -221,21 +223,15 @@ pub struct Map {
     pub members: BTreeMap<MemberId, Member>,
     /// The members that the coordinator has not heard, which may use another copy of the bucket.
     pub unheard: BTreeSet<MemberId>,
-    /// New grants that need no wait, because no other node can still answer for the database.
-    pub exclusive: BTreeSet<(DatabaseId, Token)>,
     /// Oldest first, with consecutive ids. Empty only until the first coordinator has met its peers.
     pub epochs: Vec<Epoch>,
     /// Each member's last lease that has ended, oldest first, while a manifest that lacks its claim
-    /// would be accepted. They follow the body, where a node of 0.3.0 does not look.
-    #[serde(skip)]
+    /// would be accepted.
     pub ended: BTreeMap<DatabaseId, Vec<Lease>>,
-    /// Whether a command has deleted records since flags last lengthened the retention. It follows
-    /// those leases, and is unknown once a coordinator of 0.3.0 has dropped it.
-    #[serde(skip)]
+    /// Whether a command has deleted records since flags last lengthened the retention.
     pub is_cut_by_command: Option<bool>,
     /// Where the floor would be, while flags that are not in force hold it back or it catches up.
-    /// What lies between is hidden and refused, but kept. It comes last, and only while it is set.
-    #[serde(skip)]
+    /// What lies between is hidden and refused, but kept.
     pub unheld_floor: Option<Timestamp>,
 }
 
@@ -261,6 +257,7 @@ impl Placement {
 impl Map {
     pub fn empty(nonce: u64, secret: [u8; 32]) -> Self {
         Self {
+            versions: [(version::LATEST, Timestamp::MIN)].into(),
             generation: 1,
             changed: 0,
             nonce,
@@ -280,7 +277,6 @@ impl Map {
             deputy: None,
             members: BTreeMap::new(),
             unheard: BTreeSet::new(),
-            exclusive: BTreeSet::new(),
             epochs: Vec::new(),
             ended: BTreeMap::new(),
             is_cut_by_command: None,
@@ -312,12 +308,6 @@ impl Map {
     /// The id of the oldest epoch that has not been dropped.
     pub fn first_epoch(&self) -> u32 {
         self.epochs.first().map_or(0, |epoch| epoch.id)
-    }
-
-    /// Who renews a member's read lease.
-    pub(crate) fn grantor(&self, member: MemberId) -> Option<Lease> {
-        let coordinator = self.coordinator?;
-        if coordinator.member == member { self.deputy } else { Some(coordinator) }
     }
 
     /// How many of a database's series should by now be known to the epoch that starts at `end`.
@@ -408,53 +398,6 @@ impl Map {
     /// Whether a lease with this token stands, as the owner's or its successor's.
     pub fn grants(&self, id: DatabaseId, token: Token) -> bool {
         self.holding(id).is_some_and(|holding| holding.leases().any(|lease| lease.token == token))
-    }
-
-    pub fn encode(&self) -> Bytes {
-        let (magic, ended, is_cut) = (layout::MAP_MAGIC, &self.ended, self.is_cut_by_command);
-        match self.unheld_floor {
-            Some(floor) => layout::encode(magic, &(self, ended, is_cut, floor)),
-            None if ended.is_empty() && is_cut.is_none() => layout::encode(magic, self),
-            None => layout::encode(magic, &(self, ended, is_cut)),
-        }
-    }
-
-    /// Reads either format, and checks only the checksum.
-    pub fn unframe(bytes: &[u8]) -> Result<Self> {
-        if bytes.starts_with(format1::MAP_MAGIC) {
-            let old = layout::unframe(format1::MAP_MAGIC, bytes);
-            return old.and_then(wire::decode::<format1::Map>).map(Self::from);
-        }
-        match layout::unframe(layout::MAP_MAGIC, bytes).and_then(wire::take)? {
-            (map, []) => Ok(map),
-            (map, rest) => {
-                let (ended, rest) = wire::take(rest)?;
-                let (is_cut_by_command, rest) =
-                    if rest.is_empty() { (None, rest) } else { wire::take(rest)? };
-                let unheld_floor = if rest.is_empty() { None } else { Some(wire::take(rest)?.0) };
-                Ok(Self { ended, is_cut_by_command, unheld_floor, ..map })
-            }
-        }
-    }
-
-    pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let map = Self::unframe(bytes).map_err(|error| match error {
-            // Copying a spare over a sound map is no cure.
-            Error::Newer(_) => error.in_object(layout::map()),
-            _ => layout::damaged_map(error),
-        })?;
-        let covers_keys = |epoch: &Epoch| {
-            epoch.firsts.first() == Some(&Key(0))
-                && epoch.firsts.is_sorted_by(|a, b| a < b)
-                && epoch.firsts.len() == epoch.holdings.len()
-                && epoch.firsts.len() == epoch.woken_from.len()
-        };
-        let follows = |a: &Epoch, b: &Epoch| a.start < b.start && a.id.checked_add(1) == Some(b.id);
-        let covers_floor = map.epochs.first().is_none_or(|first| first.start <= map.floor);
-        if covers_floor && map.epochs.iter().all(covers_keys) && map.epochs.is_sorted_by(follows) {
-            return Ok(map);
-        }
-        Err(layout::damaged_map("its epochs leave gaps or overlap"))
     }
 
     pub fn placement(&self, index: usize, range: usize) -> Placement {

@@ -4,7 +4,7 @@
 //! never copied into the head. A head's fields are tagged, so a later version may add one that has
 //! a default, or a request that an older node declines. A reply's head is a `Result` of the type named below.
 //!
-//! A request's head may end with the id of the member that it is for, which earlier releases skip.
+//! A request's head may end with the id of the member that it is for.
 
 use std::time::Duration;
 
@@ -15,12 +15,10 @@ use treering_core::{
 };
 
 use crate::{
-    Counters, Dormant, Lease, MemberId, Scaling, SettingsChange, Token, Usage,
-    heartbeat::Heartbeat,
-    safeguard::{self, Safeguard},
+    Counters, Dormant, Lease, MemberId, Scaling, SettingsChange, Token, Usage, heartbeat::Heartbeat,
 };
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 const PREFIX_BYTES: usize = 5;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -30,20 +28,9 @@ pub enum Request {
     /// Asks for more of a write's outcomes. Gives [`Written`].
     Await { ticket: u64 },
     /// Gives [`Listed`], and the unflushed records after it.
-    Read {
-        target: Target,
-        selection: Selection,
-        known_version: Option<u64>,
-        #[serde(default)]
-        vouched: Vouched,
-    },
+    Read { target: Target, selection: Selection, known_version: Option<u64> },
     /// Gives `()`, and the signal's `Changes` after it.
-    Changes {
-        target: Target,
-        signal: Signal,
-        #[serde(default)]
-        vouched: Vouched,
-    },
+    Changes { target: Target, signal: Signal },
     /// Gives whether the database is open here.
     IsServing(Target),
     /// From a successor: commit nothing more, and keep the next records for it. Gives `()`.
@@ -99,21 +86,6 @@ pub enum Request {
 
 /// An object's ETag and version.
 pub type Tags = (Option<String>, Option<String>);
-
-/// Who makes sure that the token which a read names is not out of date.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub enum Vouched {
-    /// By its read lease, since an earlier release's querier does not.
-    #[default]
-    ByOwner,
-    ByQuerier,
-}
-
-impl Vouched {
-    pub fn by_own_querier() -> Self {
-        if safeguard::holds(Safeguard::Confirmation) { Self::ByQuerier } else { Self::ByOwner }
-    }
-}
 
 impl Request {
     /// Whether it may go to a node that is not on the map, and does no harm at a stranger.
@@ -324,9 +296,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_node_that_knows_no_addressees_reads_a_request_that_has_one() {
+    fn a_request_may_name_its_addressee() {
         let message = addressed_head(&Request::Await { ticket: 7 }, Some(MemberId(u64::MAX)));
-        assert!(matches!(split(message.clone()), Ok((Request::Await { ticket: 7 }, _))));
         assert_eq!(split_request(message).unwrap().1, Some(MemberId(u64::MAX)));
         assert_eq!(split_request(head(&Request::Report)).unwrap().1, None);
     }

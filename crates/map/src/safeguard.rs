@@ -10,10 +10,6 @@ pub enum Safeguard {
     ManifestToken,
     /// No record at or past the horizon is routed.
     Horizon,
-    /// A new owner acknowledges nothing until every older map has gone stale.
-    Wait,
-    /// An owner without a read lease reads the map again before it answers.
-    ReadLease,
     /// Beside each read, a querier asks the bucket whether its map is out of date, and it heeds a
     /// manifest that says so.
     Confirmation,
@@ -36,9 +32,5 @@ thread_local! {
 
 #[cfg(feature = "removable-safeguards")]
 pub fn holds(safeguard: Safeguard) -> bool {
-    use Safeguard::{Confirmation, ReadLease, Wait};
-    // These two guard the reads of earlier releases' nodes, which confirm no map.
-    let is_like_earlier =
-        safeguard == Confirmation && matches!(REMOVED.get(), Some(Wait | ReadLease));
-    REMOVED.get() != Some(safeguard) && !is_like_earlier
+    REMOVED.get() != Some(safeguard)
 }

@@ -1,7 +1,6 @@
 //! The protocol's timers, side by side because recovery times are sums of them.
 //!
-//! Only `FRESH_FOR`, `GRANT_WAIT`, `READ_LEASE` and `LEASE` bear on what is answered. The rest bear
-//! on how soon.
+//! None bears on what is answered. They bear only on how soon.
 
 use std::time::Duration;
 
@@ -9,10 +8,10 @@ const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-/// L: reads are answered on a map that the bucket confirmed to a request sent this recently.
+/// A read starts on a map that the bucket confirmed to a request sent this recently.
 pub const FRESH_FOR: Duration = millis(2500);
-/// L and a margin, which allows two clocks' rates to differ by 5%.
-pub const GRANT_WAIT: Duration = millis(2650);
+/// This long after a change, every fresh map has it. Two clocks' rates may differ by 5%.
+pub const KNOWN_AFTER: Duration = millis(2650);
 /// Writes are protected by seal and horizon, so they may use an older map.
 pub const WRITABLE_FOR: Duration = millis(60_000);
 
@@ -35,9 +34,7 @@ pub const HEARTBEAT_EVERY: Duration = millis(250);
 pub const PING_TIMEOUT: Duration = millis(700);
 /// After this silence, the nodes that would get a member's databases start to read them.
 pub const SUSPECT_AFTER: Duration = millis(700);
-/// An owner answers reads from its map for this long after it asked for a read lease.
-pub const READ_LEASE: Duration = millis(1500);
-/// That and the same margin for clocks. A member that is silent for this long loses its databases.
+/// A member that is silent for this long loses its databases.
 pub const LEASE: Duration = millis(1600);
 /// One whose heartbeats have lately been late gets up to this long.
 pub const LONGEST_LEASE: Duration = millis(5000);

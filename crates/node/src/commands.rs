@@ -9,7 +9,7 @@ use treering_core::{Error, Result, nanos};
 use treering_map::{
     Map, Scaling, SettingsChange, check_ranges,
     message::{Request, ScaleRequest},
-    timers::{CALL_TIMEOUT, GRANT_WAIT},
+    timers::{CALL_TIMEOUT, KNOWN_AFTER},
 };
 
 use super::Node;
@@ -58,7 +58,7 @@ impl Node {
             let request = |given_on| Request::Configure(SettingsChange { given_on, ..change });
             let map = self.command(request, (&before, Map::settings), is_done).await?;
             // Until then a node may still take records by the old settings.
-            sleep(GRANT_WAIT).await;
+            sleep(KNOWN_AFTER).await;
             Ok(map)
         };
         within(COMMAND_DEADLINE, AWAITED, configure).await?

@@ -30,6 +30,7 @@ use treering_context::{
 use treering_coordinator::{Candidate, Coordinator};
 use treering_core::{Batch, Query, Refusals, Result, Signal, Sink, Tenant, Timestamp, wire};
 use treering_database::{
+    Newcomer,
     bootstrap::{self, PATIENCE},
     keep_noting_leases, keep_unpinning,
 };
@@ -59,7 +60,8 @@ struct Parts {
 }
 
 impl Node {
-    /// Proves the store's conditional writes, initialises an empty prefix and joins the cluster.
+    /// Proves the store's conditional writes, initialises an empty prefix or upgrades an old one, and
+    /// joins the cluster.
     pub async fn start(config: Config, env: Env) -> Result<Self> {
         config.settings().check()?;
         let mut random = StdRng::from_seed(env.seed);
@@ -68,7 +70,8 @@ impl Node {
         let probed_at = env.clock.monotonic();
         let store_time = bootstrap::prove_conditions(&impatient, &mut random).await?;
         let sent_at = env.clock.monotonic();
-        let map = bootstrap::load_map(&impatient, &mut random).await?;
+        let newcomer = Newcomer { roles: config.roles, started_at: store_time };
+        let map = bootstrap::load_map(&impatient, newcomer, &mut random).await?;
         let store_clock = StoreClock::new(store_time, probed_at, sent_at);
         let view = View::new(env.clock.clone(), store_clock, &map, sent_at)?;
 
@@ -93,7 +96,6 @@ impl Node {
             counters: Mutex::default(),
             stop: CancellationToken::new(),
             loopback: OnceLock::new(),
-            leases: Default::default(),
             inquiries: Default::default(),
             links: Links::new(in_force, &config.address),
             config,
@@ -220,14 +222,13 @@ impl Parts {
         match request {
             Request::Write(heads) => reply(writer.write_all(heads, tail).await),
             Request::Await { ticket } => reply(writer.await_ticket(ticket).await),
-            Request::Read { target, selection, known_version, vouched } => {
-                let read = writer
-                    .read_for_other((target, vouched), selection, known_version, Query::guest())
-                    .await;
+            Request::Read { target, selection, known_version } => {
+                let read =
+                    writer.read_for_other(target, selection, known_version, Query::guest()).await;
                 reply_with_tail(read)
             }
-            Request::Changes { target, signal, vouched } => {
-                let changes = writer.changes((target, vouched), signal).await;
+            Request::Changes { target, signal } => {
+                let changes = writer.changes(target, signal).await;
                 reply_with_tail(changes.map(|changes| ((), wire::encode(&changes))))
             }
             Request::Hold { owner, flushes_first } => {
@@ -332,5 +333,9 @@ impl Sink for Node {
 
     fn check_room(&self, tenant: &Tenant, signal: Signal) -> Result<()> {
         self.0.gateway.check_room(tenant, signal)
+    }
+
+    fn identity_switch(&self) -> Timestamp {
+        self.map().identity_switch()
     }
 }

@@ -12,8 +12,6 @@ use treering_map::{
 
 use super::{Node, Parts};
 
-/// Generations come at least a second apart, so a lease this many old has served its wait.
-const OPENING_GENERATIONS: u64 = 3;
 /// The steps of a shutdown, which together fit the 30 s that Kubernetes allows by default.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(16);
 /// But an owner that is killed while it waits for a successor costs little more than one that
@@ -31,14 +29,10 @@ impl Node {
         }
         let current = map.epoch_at(map.time).map(|index| map.databases_of(index));
         // Only at first, or every takeover would take every node out of its load balancer.
-        let (was_ready, settled) = (self.0.was_ready.load(Ordering::Relaxed), cx.view.settled());
-        let is_open = |database: Placement| {
-            database.holding.leases().next().is_some_and(|Lease { token, .. }| {
-                was_ready
-                    || token.0 + OPENING_GENERATIONS <= map.generation
-                    || settled.as_ref().is_some_and(|settled| settled.grants(database.id, token))
-            })
-        };
+        let was_ready = self.0.was_ready.load(Ordering::Relaxed);
+        // Generations come at least a second apart, so the owner has had time to open it.
+        let is_old = |Lease { token, .. }| was_ready || token.0 < map.generation;
+        let is_open = |database: Placement| database.holding.leases().next().is_some_and(is_old);
         let cordon = map.members.get(&cx.id).and_then(|member| member.cordon);
         // A short outage of the whole store must not take every node out of its load balancer.
         let is_alone = cordon.is_some() || self.0.membership.silence().0 > SUSPECT_AFTER;

@@ -8,11 +8,11 @@ use treering_context::{Context, Lane};
 use treering_coordinator::Candidate;
 use treering_core::{DatabaseId, Error, Timestamp};
 use treering_map::{
-    Lease, Map, Member,
-    heartbeat::{Heartbeat, HeartbeatReply, Lapses, ReadLeaseExchange},
-    lease::ReadLease,
+    Lease, Member,
+    heartbeat::{Heartbeat, HeartbeatReply, Lapses},
     message::{Needs, Request},
     timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, LEASE, PING_TIMEOUT, SUSPECT_AFTER},
+    version,
 };
 
 use crate::writer::Writer;
@@ -35,13 +35,11 @@ struct State {
     waiting_record: Option<Timestamp>,
     /// The last coordinator that has answered.
     answered_by: Option<Lease>,
-    /// The coordinator that the next three are about.
+    /// The coordinator that the next two are about.
     coordinator: Option<Lease>,
     /// When the first heartbeat was sent that has had no reply.
     unanswered_since: Option<Duration>,
     lapses: Lapses,
-    /// Of the coordinator's read lease, if this node is its deputy.
-    renewal: Option<ReadLease>,
     /// When it last asked another member to call it, and when such a call last came through.
     asked_for_call_at: Duration,
     called_at: Option<Duration>,
@@ -129,7 +127,6 @@ impl Membership {
     /// Sends each heartbeat without waiting for the last, so that one slow reply delays no other.
     pub async fn keep_beating(self: Arc<Self>) {
         let cx = &self.cx;
-        let is_deputy = |map: &Map| map.deputy.is_some_and(|deputy| deputy.member == cx.id);
         loop {
             let (started, map) = (Instant::now(), cx.view.map());
             if let Some(coordinator) = map.coordinator
@@ -138,13 +135,11 @@ impl Membership {
                 let mut heartbeat = Heartbeat { to: map.coordinator, ..self.describe() };
                 let mut state = self.state.lock();
                 if state.coordinator.replace(coordinator) != Some(coordinator) {
-                    (state.unanswered_since, state.renewal) = (None, None);
+                    state.unanswered_since = None;
                 }
                 state.unanswered_since.get_or_insert(cx.now());
                 heartbeat.wake.extend(std::mem::take(&mut state.wake));
                 heartbeat.waiting_record = state.waiting_record.take();
-                let request = ReadLease::request(&map, cx.id, cx.now());
-                heartbeat.read_leases = ReadLeaseExchange { request, renewal: state.renewal };
                 drop(state);
                 let beat = self.clone().beat(coordinator, address.to_owned(), heartbeat);
                 cx.spawn(Lane::Control, beat);
@@ -159,7 +154,7 @@ impl Membership {
                 tokio::select! {
                     biased;
                     () = self.writer.news.notified() => {}
-                    _ = cx.view.until(|newer| newer.coordinator != map.coordinator || is_deputy(newer) != is_deputy(&map)) => {}
+                    _ = cx.view.until(|newer| newer.coordinator != map.coordinator) => {}
                 }
             };
             let _ = timeout_at(started + HEARTBEAT_EVERY, news).await;
@@ -168,7 +163,7 @@ impl Membership {
 
     async fn beat(self: Arc<Self>, coordinator: Lease, address: String, heartbeat: Heartbeat) {
         let (cx, request) = (&self.cx, Request::Heartbeat(Box::new(heartbeat)));
-        let HeartbeatReply { changed, is_wake_overdue, light, is_unreached, read_leases } =
+        let HeartbeatReply { changed, is_wake_overdue, light, is_unreached } =
             match cx.call(&address, &request, LEASE).await {
                 Ok(reply) => reply,
                 Err(Error::Unavailable(_)) => return cx.view.poll_soon(),
@@ -179,17 +174,9 @@ impl Membership {
         if changed > map.generation {
             cx.view.poll_soon();
         }
-        read_leases.renewal.inspect(|&renewal| cx.accept_lease(renewal));
-        let parties = (cx.id, coordinator.member);
-        let renew = |request| cx.leases.renew(parties, request, true, &map, now);
-        let renewal = read_leases.request.and_then(renew);
         let mut state = self.state.lock();
         if state.coordinator == Some(coordinator) {
             state.answered_by = Some(coordinator);
-            // A new deputy's first renewal is awaited.
-            if std::mem::replace(&mut state.renewal, renewal).is_none() && renewal.is_some() {
-                self.writer.news.notify_one();
-            }
             let since = state.unanswered_since.take().unwrap_or(now);
             state.lapses.note(now.saturating_sub(since) + HEARTBEAT_EVERY, now);
         }
@@ -241,7 +228,13 @@ impl Candidate for Membership {
             sent_at: cx.now(),
             uptime: Some(cx.now().saturating_sub(self.started_at)),
             unanswered_for: self.silence().0,
-            member: Member { address, roles: config.roles, leaving, cordon: None },
+            member: Member {
+                address,
+                roles: config.roles,
+                leaving,
+                cordon: None,
+                version: version::LATEST,
+            },
             gone: self.is_gone(),
             wall: cx.env.clock.wall(),
             map_age: cx.view.age(),
@@ -254,7 +247,6 @@ impl Candidate for Membership {
             leases: self.writer.lease_reports(),
             wake: Vec::new(),
             waiting_record: None,
-            read_leases: ReadLeaseExchange::default(),
         }
     }
 }

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use treering_core::{Error, Query, Result};
 
 use crate::{
-    Channel, PROTOCOL, Runtimes,
+    Channel, PROTOCOL, RELEASE_HEADER, Runtimes,
     pipe::Pipe,
     proof::{self, Proof},
 };
@@ -80,6 +80,7 @@ impl Client {
         let starting = || Error::Unavailable("this node is starting".into());
         let request = (self.http.get(format!("{address}{}", channel.path())))
             .header(proof::HEADER, &self.proof.get().ok_or_else(starting)?.0)
+            .header(RELEASE_HEADER, env!("CARGO_PKG_VERSION"))
             .header(header::CONNECTION, "upgrade")
             .header(header::UPGRADE, PROTOCOL);
         let pipe = Arc::new(Pipe::open(self.runtimes.of(channel), address.to_owned(), async {

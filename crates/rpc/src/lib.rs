@@ -16,6 +16,8 @@ pub use self::{client::Client, server::Handler};
 
 const PATH: &str = "/internal/v2";
 const PROTOCOL: &str = "treering-pipe";
+/// Names the caller's release. Those up to 0.4.0 send none, and are refused.
+const RELEASE_HEADER: &str = "x-treering-release";
 
 /// Kinds of call that never wait behind each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

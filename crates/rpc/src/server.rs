@@ -1,6 +1,9 @@
 //! The answering side: routes that turn a peer's connection into a pipe.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Once},
+    time::Duration,
+};
 
 use axum::{
     Router,
@@ -13,11 +16,14 @@ use bytes::Bytes;
 use hyper_util::rt::TokioIo;
 use treering_core::{Result, budget::Budget};
 
-use crate::{Channel, Client, PROTOCOL, pipe};
+use crate::{Channel, Client, PROTOCOL, RELEASE_HEADER, pipe};
 
 /// Replies to a paused peer hold the memory for queries, so its connection is closed after this.
 /// That is twice the longest lease.
 const MAX_QUERY_STALL: Duration = Duration::from_secs(10);
+
+const OLD_CALLER: &str = "calls from a node of 0.4.0 or earlier are refused, since this bucket has \
+                          been upgraded: replace that node with this version";
 
 pub trait Handler: Clone + Send + Sync + 'static {
     /// A query's request is handled on an account of the caller's rank.
@@ -44,6 +50,11 @@ impl Client {
         if !self.proof.get().is_some_and(|proof| proof.is_in(request.headers())) {
             let message = "only this cluster's nodes may call this path\n";
             return (StatusCode::UNAUTHORIZED, message).into_response();
+        }
+        if !request.headers().contains_key(RELEASE_HEADER) {
+            static WARNING: Once = Once::new();
+            WARNING.call_once(|| tracing::warn!("{OLD_CALLER}"));
+            return (StatusCode::GONE, OLD_CALLER).into_response();
         }
         if request.headers().get(header::UPGRADE).is_none_or(|asked| asked != PROTOCOL) {
             return StatusCode::UPGRADE_REQUIRED.into_response();

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use tokio::time::sleep;
 use treering_context::Config;
-use treering_map::{Cordon, DEFAULT_RANGES_PER_WRITER, Lease, Roles, Scaling, timers::GRANT_WAIT};
+use treering_map::{Cordon, DEFAULT_RANGES_PER_WRITER, Lease, Roles, Scaling};
 
 use super::{
     cluster::{Cluster, SEEDS, seconds, worst_of},
@@ -132,11 +132,9 @@ fn nor_when_its_only_peer_has_just_started() {
     assert!(wait_for_a_new_peer(true) <= FAILOVER);
 }
 
-/// The peer may not have renewed its read lease yet, and so cannot skip the grant wait.
 #[test]
-#[should_panic(expected = "the failover is slow")]
-fn known_issue_nor_at_the_moment_that_it_is_ready() {
-    assert!(wait_for_a_new_peer(false) <= FAILOVER, "the failover is slow");
+fn nor_at_the_moment_that_it_is_ready() {
+    assert!(wait_for_a_new_peer(false) <= FAILOVER);
 }
 
 #[test]
@@ -377,13 +375,6 @@ fn last_election_of_halves() -> Duration {
 fn halves_that_are_cut_off_one_way_do_not_take_turns() {
     let last = last_election_of_halves();
     assert!(last <= seconds(7), "one is elected after {last:?}");
-}
-
-/// The first winner can take so long to drop the other half that this elects its own.
-#[test]
-#[should_panic(expected = "writes wait over 7 s")]
-fn known_issue_and_one_goes_on_within_7_s() {
-    assert!(last_election_of_halves() + GRANT_WAIT <= seconds(7), "writes wait over 7 s");
 }
 
 #[test]

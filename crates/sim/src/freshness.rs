@@ -56,7 +56,7 @@ impl Cluster {
 
 #[test]
 fn a_record_that_wakes_a_database_is_not_shown_and_then_missed() {
-    needs(Safeguard::Wait, async |seed| {
+    needs(Safeguard::Confirmation, async |seed| {
         let (cluster, past) = Cluster::with_dormant_epoch(seed).await;
         let (world, clients) = (&cluster.world, &cluster.clients);
         // It hears of the waking from nobody, and its map stays fresh for a while.
@@ -139,8 +139,8 @@ fn a_node_whose_clocks_stood_still_refuses_no_current_record() {
 }
 
 #[test]
-fn an_owner_that_is_cut_off_stops_answering_before_its_heir_skips_the_wait() {
-    needs(Safeguard::ReadLease, async |seed| {
+fn an_owner_that_is_cut_off_gives_no_answer_that_lacks_its_heirs_records() {
+    needs(Safeguard::Confirmation, async |seed| {
         let world = super::world::World::new(seed, Config::new(""), 1..10);
         world.add_machines(4);
         sleep(seconds(12) + world.millis(0..1000)).await;

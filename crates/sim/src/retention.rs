@@ -176,7 +176,7 @@ fn and_does_so_once_a_dormant_databases_files_can_be_read_again() {
 }
 
 #[test]
-fn an_owner_rewrites_its_files_itself_since_a_compactor_may_know_no_floors() {
+fn a_compactor_rewrites_the_files_that_a_shorter_retention_cuts() {
     simulate(async {
         let cluster = Cluster::start(7, 1, hurried(30 * DAY)).await;
         let roles = Roles { writer: false, coordinator: false, ..Roles::ALL };
@@ -186,7 +186,7 @@ fn an_owner_rewrites_its_files_itself_since_a_compactor_may_know_no_floors() {
         let (trap, next_to_write) = oneshot::channel();
         cluster.world.store.faults.lock().trap = Some(("segments/", trap));
         cluster.keep_days(7).await;
-        assert_eq!(timeout(seconds(60), next_to_write).await.unwrap().unwrap().machine, 0);
+        assert_eq!(timeout(seconds(60), next_to_write).await.unwrap().unwrap().machine, 1);
     });
 }
 

@@ -21,7 +21,9 @@ use treering_core::{
 use treering_log::Source;
 use treering_map::{Dormant, Token, Usage, layout};
 
-const MAGIC: &layout::Magic = b"TRMANI\x02\x00";
+const MAGIC: &layout::Magic = b"TRMANI\x03\x00";
+/// Its body is the same. The number was raised so that no node of 0.4.0 claims a database again.
+const FORMAT_2_MAGIC: &layout::Magic = b"TRMANI\x02\x00";
 /// A version's low bits count one token's commits.
 const VERSION_BITS: u32 = 24;
 
@@ -96,9 +98,10 @@ impl Manifest {
 
     /// Its lists of files are left for [`FileSet::resolve`].
     fn decode(bytes: &[u8], at: &Path) -> Result<Self> {
-        let mut manifest: Self = match bytes.starts_with(format1::MAGIC) {
-            true => format1::decode(bytes, at),
-            false => layout::decode(MAGIC, bytes, at),
+        let mut manifest: Self = match bytes.first_chunk() {
+            Some(format1::MAGIC) => format1::decode(bytes, at),
+            Some(FORMAT_2_MAGIC) => layout::decode(FORMAT_2_MAGIC, bytes, at),
+            _ => layout::decode(MAGIC, bytes, at),
         }?;
         // Format 2 gave no cause to a gap whose log it had guessed to be whole, and was still watching.
         let gaps = manifest.tables.iter_mut().flat_map(|table| &mut table.gaps);

@@ -16,7 +16,7 @@ use treering_core::{
 use treering_database::manifest::{Delta, Manifest, Stored, TableEntry};
 use treering_map::{
     Holding, Lease, Map, Placement,
-    message::{Listed, Request, Target, Vouched},
+    message::{Listed, Request, Target},
     safeguard::{self, Safeguard},
     timers::READ_DEADLINE,
 };
@@ -116,11 +116,10 @@ impl Reader {
         wanted @ (signal, _): (Signal, TimeRange),
     ) -> Result<Changes> {
         let owned = move |lease: Lease, target| async move {
-            let vouched = Vouched::by_own_querier();
             if lease.member == self.cx.id {
-                return self.writer.changes((target, vouched), signal).await;
+                return self.writer.changes(target, signal).await;
             }
-            let request = Request::Changes { target, signal, vouched };
+            let request = Request::Changes { target, signal };
             let ((), changes) =
                 self.cx.exchange(&self.address(lease, target)?, &request, None).await?;
             wire::decode::<Changes>(&changes)
@@ -210,8 +209,7 @@ impl Reader {
         }
         let (id, signal, selection) = (target.database, selection.signal, selection.clone());
         let (known_version, known) = self.with_list(id, signal, |list| list.clone()).unzip();
-        let request =
-            Request::Read { target, selection, known_version, vouched: Vouched::by_own_querier() };
+        let request = Request::Read { target, selection, known_version };
         let (Listed { version, is_whole, deltas }, unflushed) =
             self.cx.exchange(&self.address(lease, target)?, &request, None).await?;
         // Another query may have brought it up to date meanwhile.

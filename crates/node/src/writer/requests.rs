@@ -10,7 +10,7 @@ use treering_core::{Changes, FileList, Query, Result, Selection, Signal, View, w
 use treering_database::{Database, damage::gather_losses, manifest::Delta};
 use treering_map::{
     layout,
-    message::{Listed, Target, Vouched},
+    message::{Listed, Target},
 };
 
 use super::Writer;
@@ -24,22 +24,18 @@ pub(crate) struct Contents {
 }
 
 impl Writer {
-    /// Runs `look` so that it sees every record acknowledged before the call, under any token.
+    /// Runs `look` so that it sees every record that was acknowledged under this token or an earlier
+    /// one. The querier has the bucket confirm that there was no later one.
     async fn look<T, F: Future<Output = Result<T>>>(
         self: &Arc<Self>,
-        (target, vouched): (Target, Vouched),
+        target: Target,
         look: impl FnOnce(Arc<Database>) -> F,
     ) -> Result<T> {
         let tenure = self.tenure(target).await?;
         let database = tenure.serving().await?;
         database.confirmed().await?;
         let seen = look(database).await;
-        // Both checks come after the look, so that a pause at any point is caught.
-        let map = match vouched {
-            Vouched::ByOwner => self.cx.confirmed_map().await,
-            Vouched::ByQuerier => self.cx.view.map(),
-        };
-        if !map.grants(target.database, target.token) {
+        if !self.cx.view.map().grants(target.database, target.token) {
             return Err(target.moved());
         }
         tenure.serving().await?;
@@ -76,13 +72,13 @@ impl Writer {
             table.check_whole(selection.time)?;
             Ok(Contents { list: table.files.list().clone(), unflushed, view })
         };
-        self.look((target, Vouched::by_own_querier()), read).await
+        self.look(target, read).await
     }
 
     /// For a reader elsewhere, which may have an earlier version of the list of files.
     pub async fn read_for_other(
         self: &Arc<Self>,
-        (target, vouched): (Target, Vouched),
+        target: Target,
         selection: Selection,
         known_version: Option<u64>,
         query: Query,
@@ -102,15 +98,11 @@ impl Writer {
                 unflushed,
             ))
         };
-        self.look((target, vouched), read).await
+        self.look(target, read).await
     }
 
-    pub async fn changes(
-        self: &Arc<Self>,
-        (target, vouched): (Target, Vouched),
-        signal: Signal,
-    ) -> Result<Changes> {
-        self.look((target, vouched), |database| async move { Ok(database.changes(signal)) }).await
+    pub async fn changes(self: &Arc<Self>, target: Target, signal: Signal) -> Result<Changes> {
+        self.look(target, |database| async move { Ok(database.changes(signal)) }).await
     }
 
     pub fn is_serving(&self, target: Target) -> bool {

@@ -202,11 +202,10 @@ impl Tenure {
         let (mut opening, mut _arrival) = (Opening::new(writer.shared.clone(), target), None);
         let follow = self.follow_owner(writer, &mut opening, &mut _arrival);
         if self.unless_made_owner(writer, follow).await.is_some() {
-            let database = opening.finish(Duration::ZERO, self.stop.child_token()).await?;
+            let database = opening.finish(self.stop.child_token()).await?;
             cx.count(|counters| counters.handoffs += 1);
             return Ok(Opened::Database(database));
         }
-        let exclusive_from = cx.exclusive_from(target);
         // Those that take the present's records need the cores first.
         let may_wait = || {
             let map = cx.view.map();
@@ -225,7 +224,7 @@ impl Tenure {
             return Ok(Opened::AtRest(dormant));
         }
         opening.take_over().await?;
-        let database = opening.finish(exclusive_from, self.stop.child_token()).await?;
+        let database = opening.finish(self.stop.child_token()).await?;
         cx.count(|counters| counters.takeovers += 1);
         Ok(Opened::Database(database))
     }

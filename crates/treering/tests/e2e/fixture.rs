@@ -143,7 +143,8 @@ fn read_whole_and_write_more(fixture: &Path) {
     };
     check();
     let databases = fs::read_dir(cluster.dir.path().join(PREFIX).join("db")).unwrap();
-    for folder in databases.map(|entry| entry.unwrap().path()) {
+    let folders = databases.map(|entry| entry.unwrap().path());
+    for folder in folders.filter(|folder| !folder.ends_with("9999999999-upgraded")) {
         eventually("a spare", || folder.join("manifest-spare.obj").exists().then_some(()));
     }
 
