@@ -44,3 +44,33 @@ Each safeguard was removed in turn, and counts as caught only when a client gets
 
 Code takes no time in the simulation, so it says nothing of a starved heartbeat or a slow replay. A pause begins only
 where a task awaits.
+
+## Cores
+
+With no CPU time the simulation could not show that stress makes a record dearer. Its one overload test had a delay that grew
+with the requests in progress, which assumes the feedback that it is meant to find.
+
+Now code charges a price while it is polled, and a machine that is in debt polls no task until it has worked that off. Waiting tasks go
+by lane, and the control lane never waits. A machine has no limit unless a test gives it one, so the seeds replay as before.
+
+| Work | Price | From |
+| --- | --- | --- |
+| Sending or receiving a message | 35 µs and 1 ns a byte | On 48 writers a request took 22 ms of CPU in 93 messages, and 10.6 ms in 9.2: 136 µs for a call's four ends |
+| A request to the store | 150 µs and 3 ns a byte uploaded | The first is a guess. Signing and checksums took 12 ns for a sample's 4.5 bytes |
+| A sample: decoding and routing; admitting; applying; each file that it is written to | 650; 200; 170; 130 ns | One profile of 0.4.0. Its 306 ns of table and 42 of log are divided by a guess |
+
+Eight nodes of 0.05 cores, requests of 8,000 samples, senders that retry after 30 to 130 ms, 40 s after a warm-up, one seed.
+Goodput is in requests a second. The cores are full at 44.
+
+| Offered | Decoding waits behind the writers' work | Decoding competes with it, and is done even if the sender has left | It competes, and is skipped then |
+| --- | --- | --- | --- |
+| 20 to 22 | 20 | 20 | 22 |
+| 32 | 32 | 32 | |
+| 36 | 36 | **0** | |
+| 50 to 55 | 44 | **0** | **10** |
+| 200 to 220 | 44 | **0** | |
+
+The middle column was the first attempt, and I took its zeros for a fault of the instrument. They are the product's gateway and writer with no
+admission in front: a part that has waited 750 ms for a core is refused, and its whole request is decoded again. One change of order removes the collapse
+altogether, which is the case for letting excess load wait undecoded. The real admission is in `ingest`, which the simulation does not run, and real nodes
+kept 52% at five times their capacity. So these are bounds on it, and not a prediction. Not priced: lines and spans, new series, a retry of flushed samples, and queries' evaluation.

@@ -19,7 +19,7 @@ const DELAY_PER_REQUEST: Duration = Duration::from_millis(10);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 /// As a request waits before it is decoded.
-async fn is_admitted(host: &Host, signal: Signal) -> bool {
+pub async fn is_admitted(host: &Host, signal: Signal) -> bool {
     let (node, tenant) = (host.node().unwrap(), Tenant::default());
     let room = async {
         while node.check_room(&tenant, signal).is_err() {

@@ -22,7 +22,10 @@ use tokio::{sync::oneshot, time::sleep};
 use treering_core::nanos;
 use treering_map::{Map, layout};
 
-use super::world::{Host, World};
+use super::{
+    cpu::Work,
+    world::{Host, World},
+};
 
 #[derive(Default)]
 pub struct Faults {
@@ -263,6 +266,7 @@ impl Client {
         action: impl FnOnce(&World) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let world = self.world.clone();
+        Work::StoreRequest.charge();
         let counted = world.store.in_progress.clone();
         {
             let mut traffic = world.store.traffic.lock();
@@ -321,6 +325,7 @@ impl ObjectStore for Client {
         body: PutPayload,
         mut options: PutOptions,
     ) -> Result<PutResult> {
+        Work::Upload(body.content_length()).charge();
         let store = &self.world.store;
         let hangs = |host: &Arc<Host>| store.faults.lock().hung_logs.contains(&host.machine);
         if self.host.as_ref().is_some_and(hangs) && layout::parse_slot(path).is_some() {

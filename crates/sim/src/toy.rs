@@ -18,6 +18,8 @@ use treering_core::{
 };
 use treering_map::safeguard::{self, Safeguard};
 
+use super::cpu::Work;
+
 const FILES_PER_LEVEL: usize = 3;
 
 thread_local! {
@@ -143,6 +145,7 @@ async fn write_file(
     records: Vec<Record>,
     meta: FileMeta,
 ) -> Result<Vec<FileMeta>> {
+    Work::WriteFile(records.len()).charge();
     let (records, mut file) = (merged(records), FileBuilder::default());
     let summary = wire::encode(&file.push(&wire::encode(&records)));
     // As real series do, they take some room in files too.
@@ -251,6 +254,7 @@ struct Head {
 impl Table for ToyTable {
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
         let rows: Vec<(Record, bool)> = wire::decode(&part)?;
+        Work::Admit(rows.len()).charge();
         let mut incomplete = Vec::new();
         for (&(record, is_complete), at) in rows.iter().zip(0..) {
             bounds.check(record.key, record.time)?;
@@ -273,6 +277,7 @@ impl Table for ToyTable {
     fn apply(&self, record: Bytes) -> Result<()> {
         let mut head = self.0.lock();
         for (record, _) in wire::decode::<Vec<(Record, bool)>>(&record)? {
+            Work::Apply(1).charge();
             head.known.insert(record.key);
             head.open.push(record);
         }

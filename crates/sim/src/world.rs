@@ -27,6 +27,7 @@ use treering_core::{Cache, Error, Result, Signal, Timestamp, nanos};
 use treering_node::Node;
 
 use super::{
+    cpu::{Cpu, Work},
     store::{Client, Store},
     toy,
 };
@@ -73,7 +74,8 @@ pub struct Host {
     rate: f64,
     /// The time that its monotonic clock has missed, and since when that stands still.
     frozen: Mutex<(Duration, Option<Instant>)>,
-    /// How many cores it seems to have kept busy all along.
+    pub cpu: Arc<Cpu>,
+    /// How many more cores it seems to have kept busy all along.
     pub busy_cores: Mutex<f64>,
     /// How long its writes wait for a core.
     pub write_delay: Mutex<Duration>,
@@ -113,12 +115,20 @@ impl Host {
         self.node.lock().clone()
     }
 
-    /// Runs `task` as part of the process. Gives `None` if that is killed first.
+    /// Runs `task` as a client's request to the process. Gives `None` if that is killed first.
     pub fn run<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
         self: &Arc<Self>,
         task: F,
     ) -> impl Future<Output = Option<T>> + use<T, F> {
-        let (host, mut task) = (self.clone(), task.boxed());
+        self.run_in(Lane::Ingest, task)
+    }
+
+    pub fn run_in<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+        self: &Arc<Self>,
+        lane: Lane,
+        task: F,
+    ) -> impl Future<Output = Option<T>> + use<T, F> {
+        let (host, mut task) = (self.clone(), self.cpu.clone().run(lane, task.boxed()).boxed());
         let gated = poll_fn(move |cx| {
             if !host.is_alive() {
                 return Poll::Pending;
@@ -148,7 +158,7 @@ impl Spawner for Process {
         if lane == Lane::Ingest && !delay.is_zero() {
             return drop(self.0.run(sleep(delay).then(|()| task)));
         }
-        drop(self.0.run(task));
+        drop(self.0.run_in(lane, task));
     }
 }
 
@@ -159,7 +169,7 @@ impl Clock for Host {
     }
 
     fn cpu_time(&self) -> Duration {
-        self.began.elapsed().mul_f64(*self.busy_cores.lock())
+        self.cpu.used() + self.began.elapsed().mul_f64(*self.busy_cores.lock())
     }
 
     fn wall(&self) -> Timestamp {
@@ -259,6 +269,7 @@ impl World {
             skew_nanos: Mutex::default(),
             rate: 0.99 + self.pick(0..20_000) as f64 / 1e6,
             frozen: Mutex::default(),
+            cpu: Arc::default(),
             busy_cores: Mutex::default(),
             write_delay: Mutex::default(),
             paused: Mutex::default(),
@@ -325,10 +336,18 @@ struct Link {
 impl Transport for Link {
     async fn call_writer(&self, address: &str, request: Vec<Bytes>) -> Result<Bytes> {
         *self.world.write_messages.lock() += 1;
-        self.call(address, request).await
+        self.exchange(Lane::Ingest, address, request).await
     }
 
     async fn call(&self, address: &str, request: Vec<Bytes>) -> Result<Bytes> {
+        self.exchange(Lane::Control, address, request).await
+    }
+}
+
+impl Link {
+    async fn exchange(&self, lane: Lane, address: &str, request: Vec<Bytes>) -> Result<Bytes> {
+        let request = Bytes::from(request.concat());
+        Work::Message(request.len()).charge();
         let (world, from, address) = (self.world.clone(), self.from, address.to_owned());
         let (mut sender, reply) = oneshot::channel();
         // A request that has left may still arrive, and be acted on, after its caller gave up.
@@ -343,7 +362,13 @@ impl Transport for Link {
                 pending().await
             }
             let node = host.node()?;
-            let reply = host.run(async move { node.handle(request.concat().into()).await }).await;
+            let answer = async move {
+                Work::Message(request.len()).charge();
+                let reply = node.handle(request).await;
+                Work::Message(reply.len()).charge();
+                reply
+            };
+            let reply = host.run_in(lane, answer).await;
             *world.reply_bytes.lock() += reply.as_ref().map_or(0, Bytes::len);
             world.travel(host.machine, from).await;
             reply
@@ -359,6 +384,7 @@ impl Transport for Link {
                 () = abandoned => {}
             }
         });
-        reply.await.ok().flatten().ok_or_else(|| Error::Unavailable("connection refused".into()))
+        let reply = reply.await.ok().flatten().inspect(|reply| Work::Message(reply.len()).charge());
+        reply.ok_or_else(|| Error::Unavailable("connection refused".into()))
     }
 }
