@@ -76,16 +76,10 @@ pub enum Request {
     EndEpoch(u32),
     /// Gives whether this node is still computing the compaction with that stem.
     IsCompacting { database: DatabaseId, stem: String },
-    /// From a gateway whose PUTs fail: store what follows if the object is as `expected`, or absent.
-    /// Gives its new [`Tags`].
-    Swap { path: String, expected: Option<Tags> },
     /// From a lone coordinator to a newcomer that has knocked, with whether its own calls to its
     /// address get through. Gives `()`.
     Invite { term: Lease, answers_itself: bool },
 }
-
-/// An object's ETag and version.
-pub type Tags = (Option<String>, Option<String>);
 
 impl Request {
     /// Whether it may go to a node that is not on the map, and does no harm at a stranger.

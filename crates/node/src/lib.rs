@@ -3,7 +3,6 @@
 mod accept_loss;
 mod commands;
 mod gateway;
-mod helped;
 mod lifecycle;
 mod membership;
 mod owners;
@@ -273,9 +272,6 @@ impl Parts {
             Request::PassOn(needs) => {
                 self.membership.add_to_next_heartbeat(needs);
                 reply(Ok(()))
-            }
-            Request::Swap { path, expected } => {
-                reply(helped::swap(&self.cx, &path, expected, tail).await)
             }
             Request::Report => reply(Ok(self.report())),
             Request::FindProbe(probe) => reply(self.cx.finds_probe(probe).await),
