@@ -6,6 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
+use crate::Latency;
+
 /// How many requests took each number of microseconds, rounded up to one digit and to at least a millisecond.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Histogram(pub BTreeMap<u64, u64>);
@@ -20,6 +22,8 @@ impl Histogram {
 /// The rest of the reply to `GET /_stats`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Effort {
+    /// It is spelled as for `--latency`.
+    pub latency: Latency,
     /// The least and the most that is added to a request on purpose, apart from rules.
     pub latency_ms: (f64, f64),
     /// From when a reply was due until it was ready.

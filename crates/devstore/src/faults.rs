@@ -7,6 +7,8 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
+use crate::latency::{Allowance, Latency, RateCaps};
+
 /// A fixed time (`50ms`), or one drawn uniformly from a range (`20ms..200ms`).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
@@ -63,7 +65,7 @@ impl Delay {
         (self.shortest.as_micros() as f64 / 1000.0, self.longest.as_micros() as f64 / 1000.0)
     }
 
-    fn draw(self, random: &mut SmallRng) -> Duration {
+    pub(crate) fn draw(self, random: &mut SmallRng) -> Duration {
         random.random_range(self.shortest..=self.longest)
     }
 }
@@ -149,7 +151,7 @@ impl Rule {
 #[serde(default, deny_unknown_fields)]
 pub struct Faults {
     /// Replaces `--latency` for as long as these faults stand.
-    pub latency: Option<Delay>,
+    pub latency: Option<Latency>,
     pub seed: u64,
     pub rules: Vec<Rule>,
 }
@@ -173,12 +175,23 @@ impl Faults {
 pub struct Call {
     pub key_id: String,
     pub operation: Operation,
+    /// An object's key, a listing's prefix, or the body of a bulk deletion.
     pub key: String,
+}
+
+impl Call {
+    /// A bulk deletion is counted under its first key.
+    pub fn first_key(&self) -> &str {
+        let first = || Some(self.key.split_once("<Key>")?.1.split_once("</Key>")?.0);
+        (self.operation == Operation::Delete).then(first).flatten().unwrap_or(&self.key)
+    }
 }
 
 /// What happens to one request.
 pub struct Fate {
     pub latency: Duration,
+    /// It replaces `latency` if the answer is 304 Not Modified.
+    pub unmodified_latency: Duration,
     pub fault: Option<Fault>,
     /// How long a late write waits.
     pub lateness: Duration,
@@ -186,27 +199,30 @@ pub struct Fate {
 
 pub struct Injector {
     pub faults: Faults,
-    pub usual_latency: Delay,
+    pub usual_latency: Latency,
     random: SmallRng,
-    /// For each rule that limits a rate: the requests that it still allows, as of some time.
-    allowances: Vec<(f64, Instant)>,
+    /// One for each rule, though only those that limit a rate use theirs.
+    allowances: Vec<Allowance>,
+    caps: RateCaps,
 }
 
 impl Injector {
-    pub fn new(usual_latency: Delay, faults: Faults) -> Self {
-        let allowances = vec![(f64::INFINITY, Instant::now()); faults.rules.len()];
-        Self { random: SmallRng::seed_from_u64(faults.seed), faults, usual_latency, allowances }
+    pub fn new(usual_latency: Latency, faults: Faults) -> Self {
+        let allowances = vec![Allowance::full(Instant::now()); faults.rules.len()];
+        let random = SmallRng::seed_from_u64(faults.seed);
+        Self { random, faults, usual_latency, allowances, caps: RateCaps::default() }
     }
 
-    pub fn latency(&self) -> Delay {
+    pub fn latency(&self) -> Latency {
         self.faults.latency.unwrap_or(self.usual_latency)
     }
 
-    /// Latency rules add up. Of the others, the first that strikes decides.
+    /// Latency rules add up. Of the others, the first that strikes decides, and the rate caps come last.
     pub fn decide(&mut self, call: &Call) -> Fate {
-        let latency = self.latency().draw(&mut self.random);
-        let mut fate = Fate { latency, fault: None, lateness: Duration::ZERO };
-        for (rule, (allowance, counted)) in self.faults.rules.iter_mut().zip(&mut self.allowances) {
+        let (profile, now) = (self.latency(), Instant::now());
+        let [latency, unmodified_latency] = profile.draw(call.operation, &mut self.random);
+        let mut fate = Fate { latency, unmodified_latency, fault: None, lateness: Duration::ZERO };
+        for (rule, allowance) in self.faults.rules.iter_mut().zip(&mut self.allowances) {
             if !rule.covers(call)
                 || rule.times.is_some_and(|times| rule.hits >= times)
                 || rule.probability.is_some_and(|share| !self.random.random_bool(share))
@@ -214,24 +230,22 @@ impl Injector {
                 continue;
             }
             match rule.fault {
-                Fault::Latency(delay) => fate.latency += delay.draw(&mut self.random),
-                _ if fate.fault.is_some() => continue,
-                Fault::RateLimit(per_second) => {
-                    let (rate, now) = (f64::from(per_second), Instant::now());
-                    *allowance = (*allowance + (now - *counted).as_secs_f64() * rate).min(rate);
-                    *counted = now;
-                    if *allowance >= 1.0 {
-                        *allowance -= 1.0;
-                        continue;
-                    }
-                    fate.fault = Some(rule.fault);
+                Fault::Latency(delay) => {
+                    let added = delay.draw(&mut self.random);
+                    fate.latency += added;
+                    fate.unmodified_latency += added;
                 }
+                _ if fate.fault.is_some() => continue,
+                Fault::RateLimit(per_second) if allowance.admits(per_second, now) => continue,
                 Fault::LateWrite(delay) => {
                     (fate.fault, fate.lateness) = (Some(rule.fault), delay.draw(&mut self.random))
                 }
                 fault => fate.fault = Some(fault),
             }
             rule.hits = rule.hits.saturating_add(1);
+        }
+        if fate.fault.is_none() && !self.caps.admit(profile, call, now) {
+            fate.fault = Some(Fault::SlowDown);
         }
         fate
     }

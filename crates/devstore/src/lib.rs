@@ -7,9 +7,11 @@ mod blocks;
 mod disk;
 mod effort;
 mod faults;
+mod latency;
 mod objects;
 mod s3;
 mod server;
+mod stats;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -19,7 +21,8 @@ use tokio::net::TcpListener;
 
 pub use effort::{Effort, Histogram};
 pub use faults::{Delay, Fault, Faults, Operation, Rule};
-pub use server::Stats;
+pub use latency::Latency;
+pub use stats::Stats;
 
 /// The bucket that always exists.
 pub const BUCKET: &str = "treering";
@@ -41,9 +44,10 @@ pub struct Args {
     /// The memory for objects, beyond which large PUTs are refused [default: 85% of the machine's]
     #[arg(long, value_name = "SIZE", conflicts_with = "dir")]
     pub memory_limit: Option<bytesize::ByteSize>,
-    /// Time added to every request, fixed (50ms) or uniform in a range (20ms..200ms)
+    /// Time added to every request: fixed (50ms), uniform in a range (20ms..200ms), or like S3's with its rate
+    /// caps (s3 or s3-cold)
     #[arg(long, default_value = "0s")]
-    pub latency: Delay,
+    pub latency: Latency,
 }
 
 /// Serves until the process ends. No shutdown is needed, because every write is complete when it is answered.

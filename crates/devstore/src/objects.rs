@@ -17,6 +17,7 @@ use s3s::{S3Error, S3Result, s3_error};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use crate::disk::Disk;
+use crate::stats::Counts;
 
 const KEY_LOCKS: usize = 1024;
 /// As on S3, equal small objects have equal ETags. A larger one's comes from its size and time, so that neither a
@@ -79,6 +80,8 @@ pub enum Listed {
 pub struct Objects {
     index: RwLock<BTreeMap<String, Object>>,
     key_locks: Vec<Mutex<()>>,
+    /// What is stored is counted here, and the server adds its requests.
+    pub counts: Mutex<Counts>,
     disk: Option<Disk>,
 }
 
@@ -95,8 +98,9 @@ fn disk_error(error: io::Error) -> S3Error {
 impl Objects {
     pub fn open(directory: Option<&Path>) -> anyhow::Result<Self> {
         let disk = directory.map(Disk::open).transpose()?;
-        let mut index = BTreeMap::new();
-        if let Some(disk) = &disk {
+        let key_locks = (0..KEY_LOCKS).map(|_| Mutex::new(())).collect();
+        let this = Self { index: RwLock::default(), key_locks, counts: Mutex::default(), disk };
+        if let Some(disk) = &this.disk {
             for name in disk.names()? {
                 let path = disk.path(&name);
                 let object = fs::metadata(&path).and_then(|file| {
@@ -104,14 +108,26 @@ impl Objects {
                         fs::read(&path).map(|bytes| vec![bytes.into()])
                     })
                 });
-                index.insert(name, object.with_context(|| format!("reading {}", path.display()))?);
+                let object = object.with_context(|| format!("reading {}", path.display()))?;
+                this.set(&name, Some(object));
             }
         }
-        Ok(Self {
-            index: RwLock::new(index),
-            key_locks: (0..KEY_LOCKS).map(|_| Mutex::new(())).collect(),
-            disk,
-        })
+        Ok(this)
+    }
+
+    /// Changes the index and the counts. The caller holds the key's lock.
+    fn set(&self, name: &str, object: Option<Object>) {
+        let usage = |object: &Option<Object>| object.as_ref().map_or((0, 0), |own| (1, own.size));
+        let new = usage(&object);
+        let replaced = match object {
+            Some(object) => self.index.write().insert(name.into(), object),
+            None => self.index.write().remove(name),
+        };
+        let (old, key) = (usage(&replaced), name.split_once('/').map_or(name, |(_, key)| key));
+        self.counts.lock().add(key, |stats| {
+            stats.objects = stats.objects + new.0 - old.0;
+            stats.bytes_stored = stats.bytes_stored + new.1 - old.1;
+        });
     }
 
     fn lock(&self, name: &str) -> MutexGuard<'_, ()> {
@@ -154,7 +170,7 @@ impl Objects {
                 object.chunks = chunks.into_iter().scan(0, place).collect();
             }
         }
-        self.index.write().insert(name, object.clone());
+        self.set(&name, Some(object.clone()));
         Ok(object)
     }
 
@@ -188,7 +204,7 @@ impl Objects {
         {
             return Err(disk_error(error));
         }
-        self.index.write().remove(name);
+        self.set(name, None);
         Ok(())
     }
 

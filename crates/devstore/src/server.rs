@@ -5,25 +5,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
-use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
+use futures::{TryStreamExt, stream};
+use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, IF_NONE_MATCH};
 use http::{HeaderValue, Method, Request, Response, StatusCode};
 use hyper::body::Body as _;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use s3s::dto::StreamingBlob;
 use s3s::service::S3Service;
 use s3s::{Body, S3Error, S3ErrorCode};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::blocks::{Blocks, Full, Incoming};
 use crate::effort::Effort;
-use crate::faults::{Call, Delay, Fate, Fault, Faults, Injector, Operation};
+use crate::faults::{Call, Fate, Fault, Faults, Injector, Operation};
+use crate::latency::Latency;
 use crate::objects::Objects;
+use crate::stats::{Counts, Stats};
 
 /// S3's limit on one PUT.
 const LARGEST_OBJECT_BYTES: u64 = 5 << 30;
@@ -31,25 +34,15 @@ const LARGEST_FAULTS_BYTES: usize = 1 << 20;
 /// Each of thousands of connections keeps a buffer of up to this size.
 const SOCKET_BUFFER_BYTES: usize = 128 << 10;
 const BLACK_HOLE_CHECK: Duration = Duration::from_millis(200);
-
-/// The reply to `GET /_stats`. Requests count as they arrive, failed ones too.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stats {
-    pub get: u64,
-    pub head: u64,
-    pub put: u64,
-    pub list: u64,
-    pub delete: u64,
-    pub bytes_stored: u64,
-    pub objects: u64,
-    pub bytes_read: u64,
-    pub bytes_written: u64,
-}
+/// A paced body moves in pieces of at most this size.
+const PIECE_BYTES: usize = 256 << 10;
+/// The timer cannot keep a shorter wait.
+const SHORTEST_WAIT: Duration = Duration::from_millis(1);
 
 #[derive(Serialize)]
 struct AllStats {
     #[serde(flatten)]
-    stats: Stats,
+    counts: Counts,
     #[serde(flatten)]
     effort: Effort,
 }
@@ -58,7 +51,6 @@ struct Server {
     s3: S3Service,
     objects: Arc<Objects>,
     blocks: Arc<Blocks>,
-    stats: Mutex<Stats>,
     effort: Mutex<Effort>,
     injector: Mutex<Injector>,
 }
@@ -66,14 +58,13 @@ struct Server {
 /// An error closes the connection without a reply.
 type Reply = io::Result<Response<Body>>;
 
-pub async fn serve(listener: TcpListener, objects: Objects, blocks: Arc<Blocks>, latency: Delay) {
+pub async fn serve(listener: TcpListener, objects: Objects, blocks: Arc<Blocks>, latency: Latency) {
     let objects = Arc::new(objects);
     let injector = Mutex::new(Injector::new(latency, Faults::default()));
     let server = Arc::new(Server {
         s3: crate::s3::service(objects.clone()),
         objects,
         blocks,
-        stats: Mutex::default(),
         effort: Mutex::default(),
         injector,
     });
@@ -108,9 +99,9 @@ impl Server {
     async fn answer(self: Arc<Self>, mut request: Request<Body>) -> Reply {
         match (request.method(), request.uri().path()) {
             (&Method::GET, "/_stats") => {
-                let key_part = parameter(&request, "key_contains").unwrap_or_default();
-                // It walks the whole index, which must not hold up requests.
-                json(&tokio::task::spawn_blocking(move || self.all_stats(&key_part)).await?)
+                let key_part = parameter(&request, "key_contains");
+                // It may walk the whole index, which must not hold up requests.
+                json(&tokio::task::spawn_blocking(move || self.all_stats(key_part)).await?)
             }
             (&Method::GET, "/_faults") => json(&self.injector.lock().faults),
             (&Method::DELETE, "/_faults") => self.set_faults(Faults::default()),
@@ -135,16 +126,24 @@ impl Server {
         json(&injector.faults)
     }
 
-    fn all_stats(&self, key_part: &str) -> AllStats {
-        let (objects, bytes_stored) = self.objects.usage(key_part);
-        let mut effort = self.effort.lock().clone();
-        effort.latency_ms = self.injector.lock().latency().bounds_ms();
+    fn all_stats(&self, key_part: Option<String>) -> AllStats {
+        let (mut counts, mut effort) =
+            (self.objects.counts.lock().clone(), self.effort.lock().clone());
+        if let Some(part) = key_part {
+            (counts.all.objects, counts.all.bytes_stored) = self.objects.usage(&part);
+        }
+        effort.latency = self.injector.lock().latency();
+        effort.latency_ms = effort.latency.bounds_ms();
         effort.read_process();
-        AllStats { stats: Stats { objects, bytes_stored, ..*self.stats.lock() }, effort }
+        AllStats { counts, effort }
     }
 
     /// Reads a body to its end even if there is no room for it, so that the client gets to hear why.
-    async fn receive(&self, body: &mut Body) -> io::Result<Result<Vec<Bytes>, Full>> {
+    async fn receive(
+        &self,
+        body: &mut Body,
+        profile: Latency,
+    ) -> io::Result<Result<Vec<Bytes>, Full>> {
         let (began, mut length) = (Instant::now(), 0);
         let mut incoming = Ok(Incoming::new(self.blocks.clone(), body.size_hint().exact()));
         while let Some(bytes) = body.try_next().await.map_err(io::Error::other)? {
@@ -153,16 +152,20 @@ impl Server {
                 return Err(io::ErrorKind::FileTooLarge.into());
             }
             incoming = incoming.and_then(|mut so_far| so_far.append(&bytes).map(|()| so_far));
+            wait_until(began + profile.transfer_time(length)).await;
         }
         if length > 0 {
-            self.effort.lock().upload_micros.record(began.elapsed());
+            self.effort
+                .lock()
+                .upload_micros
+                .record((began + profile.transfer_time(length)).elapsed());
         }
         Ok(incoming.map(Incoming::finish))
     }
 
-    fn refuse_when_full(&self) -> Reply {
+    fn refuse_when_full(&self, call: &Call) -> Reply {
         const MESSAGE: &str = "the store's memory is full";
-        self.count(Operation::Put, 0);
+        self.count_request(call, 0);
         let refusals = &mut self.effort.lock().refused_when_full;
         *refusals += 1;
         if refusals.is_power_of_two() {
@@ -177,8 +180,9 @@ impl Server {
             return s3_error(S3ErrorCode::EntityTooLarge);
         }
         // With the whole request in hand, it can take effect after its client has gone.
-        let Ok(chunks) = self.receive(request.body_mut()).await? else {
-            return self.refuse_when_full();
+        let profile = self.injector.lock().latency();
+        let Ok(chunks) = self.receive(request.body_mut(), profile).await? else {
+            return self.refuse_when_full(&describe(&request));
         };
         let body_bytes = chunks.iter().map(|chunk| chunk.len() as u64).sum();
         *request.body_mut() = match *request.method() {
@@ -186,16 +190,23 @@ impl Server {
             _ => Bytes::from(chunks.concat()).into(),
         };
         let call = describe(&request);
-        self.count(call.operation, body_bytes);
+        self.count_request(&call, body_bytes);
 
-        let Fate { latency, fault, lateness } = self.injector.lock().decide(&call);
-        let answer_at = Instant::now() + latency;
+        let Fate { latency, unmodified_latency, fault, lateness } =
+            self.injector.lock().decide(&call);
+        let may_be_unmodified = matches!(call.operation, Operation::Get | Operation::Head)
+            && request.headers().contains_key(IF_NONE_MATCH);
+        let (began, shortest) =
+            (Instant::now(), if may_be_unmodified { unmodified_latency } else { latency });
         let effect =
-            |request| tokio::spawn(self.clone().take_effect(request, latency / 2 + lateness));
+            |request| tokio::spawn(self.clone().take_effect(request, shortest / 2 + lateness));
         let hung_up = || Err(io::ErrorKind::ConnectionAborted.into());
         let reply = match fault {
             None | Some(Fault::Latency(_)) => effect(request).await?,
-            Some(Fault::SlowDown | Fault::RateLimit(_)) => s3_error(S3ErrorCode::SlowDown),
+            Some(Fault::SlowDown | Fault::RateLimit(_)) => {
+                self.count(&call, |stats| stats.slow_down += 1);
+                s3_error(S3ErrorCode::SlowDown)
+            }
             Some(Fault::InternalError) => s3_error(S3ErrorCode::InternalError),
             Some(Fault::Conflict) => s3_error(S3ErrorCode::ConditionalRequestConflict),
             Some(Fault::DropConnection) => hung_up(),
@@ -214,20 +225,25 @@ impl Server {
                 hung_up()
             }
         };
+        let is_unmodified =
+            reply.as_ref().is_ok_and(|own| own.status() == StatusCode::NOT_MODIFIED);
+        let latency = if is_unmodified { unmodified_latency } else { latency };
         if !latency.is_zero() {
-            tokio::time::sleep_until(answer_at).await;
+            tokio::time::sleep_until(began + latency).await;
         }
-        if reply.is_ok() {
-            self.effort.lock().own_delay_micros.record(answer_at.elapsed());
+        let response = reply?;
+        self.effort.lock().own_delay_micros.record((began + latency).elapsed());
+        if is_unmodified {
+            self.count(&call, |stats| stats.not_modified += 1);
         }
-        if let (Operation::Get, Ok(response)) = (call.operation, &reply)
-            && response.status().is_success()
-        {
-            let length = response.headers().get(CONTENT_LENGTH);
-            let length = length.and_then(|length| length.to_str().ok()?.parse::<u64>().ok());
-            self.stats.lock().bytes_read += length.unwrap_or(0);
+        if call.operation != Operation::Get || !response.status().is_success() {
+            return Ok(response);
         }
-        reply
+        let length = response.headers().get(CONTENT_LENGTH);
+        let length = length.and_then(|length| length.to_str().ok()?.parse().ok()).unwrap_or(0);
+        self.count(&call, |stats| stats.bytes_read += length);
+        let is_quick = profile.transfer_time(length) < SHORTEST_WAIT;
+        Ok(if is_quick { response } else { response.map(|body| paced(body, profile)) })
     }
 
     async fn take_effect(self: Arc<Self>, request: Request<Body>, wait: Duration) -> Reply {
@@ -238,9 +254,12 @@ impl Server {
         self.s3.call(request).await.map_err(|error| io::Error::other(format!("{error:?}")))
     }
 
-    fn count(&self, operation: Operation, body_bytes: u64) {
-        let stats = &mut *self.stats.lock();
-        match operation {
+    fn count(&self, call: &Call, change: impl Fn(&mut Stats)) {
+        self.objects.counts.lock().add(call.first_key(), change);
+    }
+
+    fn count_request(&self, call: &Call, body_bytes: u64) {
+        self.count(call, |stats| match call.operation {
             Operation::Get => stats.get += 1,
             Operation::Head => stats.head += 1,
             Operation::List => stats.list += 1,
@@ -249,8 +268,34 @@ impl Server {
                 stats.put += 1;
                 stats.bytes_written += body_bytes;
             }
-        }
+        });
     }
+}
+
+/// Skips a wait that is too short for the timer. Deadlines count from a body's start, so nothing adds up.
+async fn wait_until(deadline: Instant) {
+    if deadline >= Instant::now() + SHORTEST_WAIT {
+        tokio::time::sleep_until(deadline).await;
+    }
+}
+
+/// Lets a body out no faster than the profile's connection moves it.
+fn paced(body: Body, profile: Latency) -> Body {
+    let (began, mut sent) = (Instant::now(), 0);
+    let pieces = body.map_err(io::Error::other).map_ok(|mut chunk| {
+        let next =
+            move || (!chunk.is_empty()).then(|| chunk.split_to(chunk.len().min(PIECE_BYTES)));
+        stream::iter(std::iter::from_fn(next).map(io::Result::Ok))
+    });
+    let pieces = pieces.try_flatten().and_then(move |piece| {
+        sent += piece.len() as u64;
+        let due = began + profile.transfer_time(sent);
+        async move {
+            wait_until(due).await;
+            Ok(piece)
+        }
+    });
+    StreamingBlob::wrap(pieces).into()
 }
 
 fn parameter(request: &Request<Body>, name: &str) -> Option<String> {

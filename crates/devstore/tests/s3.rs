@@ -194,6 +194,8 @@ async fn listings_page_in_order_and_deletions_are_counted() {
         put: 2102,
         list: 7,
         delete: 3,
+        not_modified: 0,
+        slow_down: 0,
         bytes_stored: 4,
         objects: 2,
         bytes_read: 2,
@@ -403,4 +405,78 @@ async fn equal_bytes_get_a_new_tag_only_if_they_are_sent_to_be_encrypted() {
         let tag = async || put(&client, "map", "same", PutMode::Overwrite).await.unwrap().e_tag;
         assert_eq!(tag().await != tag().await, is_new);
     }
+}
+
+#[tokio::test]
+async fn counts_go_by_kind_of_object_and_what_is_stored_outlasts_a_restart() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = start(Some(dir.path())).await.unwrap();
+    let client = client(&store, "a");
+    for (key, text) in [
+        ("c/map", "xy"),
+        ("c/map", "xyz"),
+        ("c/db/0-1/segments/a1", "x"),
+        ("c/db/2-0/segments/7", "xy"),
+    ] {
+        put(&client, key, text, PutMode::Overwrite).await.unwrap();
+    }
+    read(&client, "c/map").await.unwrap();
+    client.delete(&"c/db/0-1/segments/a1".into()).await.unwrap();
+    assert_eq!(client.list(Some(&"c/db".into())).count().await, 1);
+    set_faults(&store, json!({"rules": [{"fault": "slow_down"}]})).await;
+    read(&client, "c/map").await.unwrap_err();
+
+    let map = Stats { objects: 1, bytes_stored: 3, ..Stats::default() };
+    let segments = Stats { objects: 1, bytes_stored: 2, ..Stats::default() };
+    let expected = json!({
+        "c/db": Stats { list: 1, ..Stats::default() },
+        "c/db/*/segments/*": Stats { put: 2, delete: 1, bytes_written: 3, ..segments },
+        "c/map": Stats { put: 2, get: 2, slow_down: 1, bytes_written: 5, bytes_read: 3, ..map },
+    });
+    assert_eq!(get_json::<Value>(&store, "/_stats").await["kinds"], expected);
+
+    drop((store, client));
+    let store = loop {
+        // The old store lets go of the folder when its tasks have ended.
+        match start(Some(dir.path())).await {
+            Err(error) if error.to_string().contains("another store") => continue,
+            started => break started.unwrap(),
+        }
+    };
+    let expected = json!({"c/db/*/segments/*": segments, "c/map": map});
+    assert_eq!(get_json::<Value>(&store, "/_stats").await["kinds"], expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn like_s3_a_304_is_quicker_than_a_read_and_bytes_take_time() {
+    let store = start(None).await.unwrap();
+    let client = client(&store, "a");
+    assert!(set_faults(&store, json!({"latency": "s3"})).await.status().is_success());
+    let etag = put(&client, "map", "x", PutMode::Create).await.unwrap().e_tag;
+    // A busy machine only adds time, so the quickest of many counts.
+    let quickest_read = async |if_none_match: Option<String>| {
+        let mut quickest = Duration::MAX;
+        for _ in 0..30 {
+            let options = GetOptions { if_none_match: if_none_match.clone(), ..Default::default() };
+            let began = Instant::now();
+            let is_read = client.get_opts(&"map".into(), options).await.is_ok();
+            assert_eq!(is_read, if_none_match != etag);
+            quickest = quickest.min(began.elapsed());
+        }
+        quickest.as_millis()
+    };
+    let times = tokio::join!(
+        quickest_read(etag.clone()),
+        quickest_read(Some("\"older\"".into())),
+        quickest_read(None)
+    );
+    assert!(times.0 < 35 && times.1 >= 35 && times.2 >= 35, "{times:?}");
+    assert_eq!(get_json::<Stats>(&store, "/_stats").await.not_modified, 30);
+
+    let (large, began) = ("0123456789".repeat(4_500_000), Instant::now());
+    put(&client, "large", &large, PutMode::Create).await.unwrap();
+    assert!(began.elapsed() > Duration::from_millis(500));
+    let began = Instant::now();
+    assert!(read(&client, "large").await.unwrap() == large);
+    assert!(began.elapsed() > Duration::from_millis(500));
 }

@@ -44,9 +44,9 @@ pub struct Args {
     /// The first node's port. The others take the next ones.
     #[arg(long, default_value_t = 9400)]
     port: u16,
-    /// How long the store takes to answer, such as 20ms..200ms.
+    /// How long the store takes to answer, such as 20ms..200ms, or s3 for a profile like S3's.
     #[arg(long)]
-    store_latency: Option<String>,
+    store_latency: Option<treering_devstore::Latency>,
     /// Feed the cluster a small stream of metrics, logs and traces.
     #[arg(long)]
     demo: bool,
@@ -152,7 +152,8 @@ impl Cluster {
         let address = self.reserve_store_port()?.to_string();
         let objects = dir.join("store").display().to_string();
         let mut flags = vec!["store", "--dir", &objects, "--listen", &address];
-        flags.extend(args.store_latency.iter().flat_map(|latency| ["--latency", latency]));
+        let latency = args.store_latency.map(String::from);
+        flags.extend(latency.iter().flat_map(|latency| ["--latency", latency]));
         let store = self.store.insert(Process::spawn(
             &address,
             &flags,
