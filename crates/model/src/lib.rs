@@ -7,6 +7,7 @@
 #![cfg(test)]
 
 mod files;
+mod followers;
 mod fresh_reads;
 mod horizon;
 mod lost_claims;

@@ -97,15 +97,19 @@ impl Bucket {
         self.manifest.is_none_or(|manifest| manifest.lists(token)) || self.spare.lists(token)
     }
 
-    /// `wal::scan`, for one slot.
-    pub fn scan(&self, (token, slot): Position) -> Found {
-        let log = &self.slots[token as usize];
-        let (stored, needed) = log.iter().fold((0, 0), |most, slot| match *slot {
+    /// Below which slot a log's slots say that it is stored, and below which that nothing needs it.
+    pub fn bounds(&self, token: u8) -> (u8, u8) {
+        self.slots[token as usize].iter().fold((0, 0), |most, slot| match *slot {
             Slot::Data { stored_below, needed_from, .. } => {
                 (stored_below.max(most.0), needed_from.max(most.1))
             }
             _ => most,
-        });
+        })
+    }
+
+    /// `Scanner`, for one slot.
+    pub fn scan(&self, (token, slot): Position) -> Found {
+        let (log, (stored, needed)) = (&self.slots[token as usize], self.bounds(token));
         match log[slot as usize] {
             _ if slot < needed => Found::Next(0, (token, needed)),
             Slot::Data { content: Content::Release, .. } => Found::End,

@@ -1,11 +1,11 @@
 //! One database under three tokens, each in a log that it shares with other databases: sealing,
-//! releases, trimming and the spare manifest (`wal/` and `database/` in the cluster crate).
+//! releases, trimming and the spare manifest (the crates `log` and `database`).
 //!
 //! There is no map, lease or clock here. Any token may claim at any time, and no owner ever learns
 //! from anything but the bucket that it has been replaced. A PUT that was once sent may land again
 //! at any later time, which covers hedges, lost replies and late writes.
 
-mod bucket;
+pub(crate) mod bucket;
 mod checks;
 
 use bucket::*;
