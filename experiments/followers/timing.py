@@ -23,6 +23,8 @@ class Store:
 
     name: str
     is_s3: bool
+    hedge_factor: float = 1.5
+    hedge_mb_per_second: float = 30
 
     def once(self, is_put: bool, megabytes: float) -> float:
         if not self.is_s3:
@@ -34,7 +36,7 @@ class Store:
 
     def request(self, is_put: bool, megabytes: float = 0) -> float:
         p95 = (136 if is_put else 71) if self.is_s3 else 191
-        hedge_at = 1.5 * p95 + megabytes * 1000 / 30
+        hedge_at = self.hedge_factor * p95 + megabytes * 1000 / self.hedge_mb_per_second
         first = self.once(is_put, megabytes)
         if first <= hedge_at:
             return first
@@ -84,6 +86,19 @@ def layouts() -> None:
                 print("|", " | ".join(map(str, [*row, f"{waits[275]:.0f}", tick, cost])), "|")
 
 
+def hedges() -> None:
+    print("| Hedge at | Extra PUTs | p99 at a tick of 275 and 250, for 6, 24, 48 and 240 logs |")
+    for factor, speed in [(1.5, 30), (1.5, 90), (1.0, 90), (0.8, 90), (0, math.inf)]:
+        store, mb = Store("S3", True, factor, speed), 2.7
+        hedge_at = factor * 136 + mb * 1000 / speed
+        extra = sum(store.once(True, mb) > hedge_at for _ in range(100_000)) / 1000
+        waits = [
+            ", ".join(f"{p99(store, tick, logs, mb, 0):.0f}" for tick in (275, 250))
+            for logs in (6, 24, 48, 240)
+        ]
+        print(f"| {hedge_at:.0f} ms | {extra:.1f}% |", " | ".join(waits), "|")
+
+
 def take_over(store: Store, tail_mb: float) -> float:
     """Claims and the seal; the second listing and the last slots; backups, the map and a slot."""
     return (
@@ -131,3 +146,4 @@ def failovers() -> None:
 if __name__ == "__main__":
     failovers()
     layouts()
+    hedges()
