@@ -39,3 +39,5 @@ a coordinator of 0.3.0 holds nothing. The loss of half of the nodes puts the oth
 
 **Still open.** The flags of a single node or of fewer than half are not put in force, nor a longer retention from half after `--delete-older`. Records past the old retention are hidden and refused
 until the command is given. `known_issue_and_so_does_a_single_one` is expected to fail.
+
+**Ended** by [settings that only commands change](settings-by-command.md).

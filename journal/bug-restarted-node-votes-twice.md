@@ -34,3 +34,5 @@ made every one old. Each candidate now does.
 
 **Still open** if the overlap lasts over 10 minutes, if the other nodes are down during it, or if a node that started during it is elected. Waiting in the second case would hold up every rollout of two nodes.
 The harm is bounded, since flags never shorten the retention, and `treering settings` undoes the change. `known_issue_it_votes_once_even_if_the_others_fail_meanwhile` is expected to fail.
+
+**Ended** by [settings that only commands change](settings-by-command.md).

@@ -20,3 +20,5 @@ year ahead pulled cluster time, and so the floor, 2 minutes past the members'. T
 **Raising.** The floor falls, which the invariants had ruled out. The horizon's model shows the one danger: the oldest epoch takes over the
 times of an expired one while a writer with an old map still accepts records for that. So it waits 2 minutes after an expiry. Records
 that had expired but were not yet deleted show again. Hiding them would need a list of gaps on every read, for no user's gain.
+
+The votes were later [replaced](settings-by-command.md).

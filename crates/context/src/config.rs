@@ -10,7 +10,7 @@ pub struct Config {
     /// What other nodes give their [`crate::Transport`] to reach this one. No two share one.
     pub address: String,
     pub roles: Roles,
-    /// This and the next two are votes on the cluster's [`Settings`].
+    /// This and the next two are the [`Settings`] with which it would found a cluster.
     pub retention: Option<Duration>,
     pub max_future: Option<Duration>,
     pub ranges_per_writer: Option<u32>,

@@ -42,8 +42,7 @@ impl Context {
     /// and so never jumps. In case every clock is wrong, it leads that only so far.
     pub fn retained_from(&self, map: &Map) -> Timestamp {
         let due = map.time.min(self.surely_reached()).plus_nanos(-nanos(map.retention));
-        let least = map.unheld_floor.unwrap_or(map.floor);
-        due.clamp(least, least.plus_nanos(nanos(LEAST_FLOOR_LEAD.max(map.retention / 2))))
+        due.clamp(map.floor, map.floor.plus_nanos(nanos(LEAST_FLOOR_LEAD.max(map.retention / 2))))
     }
 
     /// A map that holds every change committed before this call, whatever this node's clock says.

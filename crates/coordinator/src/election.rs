@@ -44,12 +44,9 @@ enum Cause {
 impl Coordinator {
     pub async fn keep_standing(self: Arc<Self>) {
         // The last map that listed this node, whose members it may find beside it after a split.
-        let (mut home, mut generation) = (None, 0);
+        let mut home = None;
         while !self.membership.is_gone() {
             let seen = self.cx.view.seen();
-            if std::mem::replace(&mut generation, seen.map.generation) != seen.map.generation {
-                self.addresses.lock().update(&seen.map, self.cx.now());
-            }
             if seen.map.members.contains_key(&self.cx.id) {
                 home = Some(seen.map.clone());
             }

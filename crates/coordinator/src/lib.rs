@@ -5,7 +5,6 @@
 
 mod balance;
 mod claims;
-mod decided;
 mod drains;
 mod drops;
 mod election;
@@ -18,11 +17,11 @@ mod listings;
 mod loads;
 mod roster;
 mod scaling;
+mod settings;
 mod shunning;
 mod spare;
 mod term;
 mod time;
-mod votes;
 mod wakes;
 
 use std::{sync::Arc, time::Duration};
@@ -66,15 +65,13 @@ pub struct Coordinator {
     news: Notify,
     /// Until then another candidate, which is ahead of this one in line, is at work.
     defers_until: Mutex<Duration>,
-    addresses: Mutex<votes::Addresses>,
     knocks: Mutex<knocks::Knocks>,
 }
 
 impl Coordinator {
     pub fn new(cx: Arc<Context>, membership: Arc<dyn Candidate>) -> Self {
         let (office, news, defers_until, knocks) = Default::default();
-        let addresses = votes::Addresses::of(&cx.view.map(), cx.now()).into();
-        Self { cx, membership, office, news, defers_until, addresses, knocks }
+        Self { cx, membership, office, news, defers_until, knocks }
     }
 
     pub fn hear(self: &Arc<Self>, heartbeat: Heartbeat) -> Result<HeartbeatReply> {
@@ -113,7 +110,7 @@ impl Coordinator {
     }
 
     pub fn request_settings(&self, change: SettingsChange) -> Result<()> {
-        votes::check(&self.cx.view.map(), &change)?;
+        change.check(&self.cx.view.map())?;
         self.with_roster(|roster, _| roster.requests.settings.push(change))
     }
 

@@ -95,10 +95,6 @@ pub(super) struct Roster {
     pub sleepers: Sleepers,
     drains: Drains,
     pub requests: Requests,
-    /// Flags that are not in force hold the floor back.
-    pub is_holding: bool,
-    /// Since when all members' flags have agreed with the map.
-    pub unanimous_since: Option<Duration>,
     /// Epochs that start then or later are not in the spare map yet, and so get no owners.
     pub unspared_from: Option<Timestamp>,
     /// No writer can acknowledge a record for an epoch with a lower id.

@@ -16,12 +16,11 @@ use treering_map::{
 };
 
 use super::{
-    Coordinator, claims,
-    decided::Decided,
-    janitor, leases,
+    Coordinator, claims, janitor, leases,
     scaling::{self, Scaler},
+    settings::{self, LastChanges},
     spare::Spared,
-    time, votes,
+    time,
 };
 
 /// What gathering samples may take, since a failover may be waiting for the same write.
@@ -40,7 +39,7 @@ struct Term {
     base: Seen,
     scaler: Scaler,
     spared: Spared,
-    decided: Decided,
+    decided: LastChanges,
     /// When the base's time was read.
     stepped_at: Duration,
     /// When the last write ended.
@@ -51,7 +50,7 @@ impl Coordinator {
     /// Writes the map until deposed or gone. Fails if this node is not fit for the office.
     pub(super) async fn serve(self: &Arc<Self>, lease: Lease, base: Seen) -> Result<()> {
         let (cx, scaler, spared) = (&self.cx, Scaler::default(), Spared::default());
-        let decided = Decided::by(&base.map);
+        let decided = LastChanges::of(&base.map);
         // The last term may have been too short for its chores, and so may this one.
         let most = if base.map.is_founded() { CHORES_AFTER } else { Duration::MAX };
         let chores_after = cx.config.delete_after.min(most);
@@ -168,8 +167,8 @@ impl Coordinator {
             if !(map.is_founded() || is_gathered) {
                 return (None, false);
             }
-            votes::count(&mut map, roster, &mut self.addresses.lock(), now);
-            roster.requests.scale.take_if(|own| term.decided.has_overtaken_scale(own, &base));
+            settings::follow_flags(&mut map, roster);
+            roster.requests.scale.take_if(|own| term.decided.have_overtaken_scale(own, &base));
             (term.scaler.due(&mut map, roster, usual_load, now), is_gathered)
         })?;
         if let Some(ranges) = ranges {
@@ -181,20 +180,17 @@ impl Coordinator {
                 return false;
             }
             let mut commands = std::mem::take(&mut roster.requests.settings);
-            commands.retain(|change| !term.decided.has_overtaken(change, &base));
+            commands.retain(|change| !term.decided.have_overtaken(change, &base));
             let obey =
-                |consent: Option<Timestamp>, change| consent.max(votes::obey(&mut map, change));
+                |consent: Option<Timestamp>, change| consent.max(settings::obey(&mut map, change));
             let delete_before = commands.iter().fold(None, obey);
             let store = cx.view.store_time().start;
-            let kept_for = votes::unheeded_retention(&map, roster);
-            votes::note_hold(roster, kept_for > map.retention);
             let clocks = time::Clocks {
                 elapsed: now - std::mem::replace(&mut term.stepped_at, now),
                 store,
                 members: roster.member_times(&map, now),
                 senders_lead: roster.senders_lead(map.time.max(store), now),
                 delete_before,
-                kept_for,
                 sealed_below: roster.sealed_below,
             };
             roster.unspared_from = time::unspared_from(&map, spared.as_deref());
@@ -270,13 +266,12 @@ fn differs_in_roles(old: &Map, new: &Map) -> bool {
 }
 
 fn differs_in_settings(old: &Map, new: &Map) -> bool {
-    let settings =
-        |map: &Map| (map.settings(), map.scaling, map.votes.carried, map.is_cut_by_command);
+    let settings = |map: &Map| (map.settings(), map.scaling);
     settings(old) != settings(new)
 }
 
 /// Whether anything has changed that should not wait for the next routine write.
 fn differs(old: &Map, new: &Map) -> bool {
-    let plans = |map: &Map| (map.horizon, map.young_until, map.votes);
+    let plans = |map: &Map| (map.horizon, map.young_until);
     differs_in_roles(old, new) || plans(old) != plans(new)
 }

@@ -37,8 +37,6 @@ pub(super) struct Clocks {
     pub senders_lead: Duration,
     /// Where an operator wants the floor, by a clock of their own.
     pub delete_before: Option<Timestamp>,
-    /// A longer retention that is not in force, within which only a command deletes.
-    pub kept_for: Duration,
     /// The epochs with lower ids have no writers left.
     pub sealed_below: u32,
 }
@@ -75,8 +73,7 @@ pub(super) fn unspared_from(map: &Map, spared: Option<&Map>) -> Option<Timestamp
 ///
 /// It admits no record that restoring the spare of `spared` would hide or delete.
 pub(super) fn advance(map: &mut Map, clocks: Clocks, spared: Option<&Map>) {
-    let Clocks { elapsed, store, members, senders_lead, delete_before, kept_for, sealed_below } =
-        clocks;
+    let Clocks { elapsed, store, members, senders_lead, delete_before, sealed_below } = clocks;
     let (is_first, unspared_from) = (!map.is_founded(), unspared_from(map, spared));
     let expected = map.time.plus_nanos(nanos(elapsed));
     let agreed = members.map(|members| store.min(members.half.plus_nanos(nanos(MEMBER_SKEW))));
@@ -101,14 +98,10 @@ pub(super) fn advance(map: &mut Map, clocks: Clocks, spared: Option<&Map>) {
     let is_store_ahead = store > map.time.plus_nanos(nanos(TRUSTED_DRIFT));
     let reached = members.filter(|_| is_store_ahead).unwrap_or(store).min(map.time);
     let wanted = reached.plus_nanos(-retention);
-    let paced = |floor: Timestamp| floor.plus_nanos(nanos(elapsed * 2));
-    let unheld = paced(map.unheld_floor.unwrap_or(map.floor)).min(wanted);
-    let kept_from = reached.plus_nanos(-nanos(kept_for));
-    let most = if is_first { wanted } else { paced(map.floor).min(kept_from) };
+    let most = if is_first { wanted } else { map.floor.plus_nanos(nanos(elapsed * 2)) };
     let by_members = members.map(|members| members.plus_nanos(-retention));
     let most = most.max(delete_before.min(by_members).unwrap_or(most));
     map.floor = map.floor.max(wanted.min(most));
-    map.unheld_floor = Some(unheld).filter(|&unheld| unheld > map.floor);
 
     // After the retention was raised. An expired epoch's times pass to the oldest that is left,
     // but not while a writer may still take records for the expired one.

@@ -6,7 +6,7 @@ use serde::Deserialize;
 use treering_core::{Key, Result, Timestamp, wire};
 
 use crate::{
-    Lease, MemberId, Scaling, Secret, Votes,
+    Lease, MemberId, Scaling, Secret,
     format2::{self, Holding, Roles},
     layout::Magic,
 };
@@ -56,9 +56,6 @@ pub(crate) fn decode(body: &[u8]) -> Result<crate::Map> {
     let epoch = |Epoch { id, start, firsts, holdings, woken_from }| {
         format2::Epoch { id, start, announced: start, firsts, holdings, woken_from }.into()
     };
-    // A cluster that was stopped lists no members, but it had a range for each.
-    let newest = old.epochs.last().filter(|_| old.scaling == Scaling::Automatic);
-    let electorate = newest.map_or(old.members.len(), |epoch| epoch.firsts.len()) as u32;
     let new = crate::Map::not_upgraded(old.nonce, old.secret);
     let is_default = old.max_future == DEFAULT_MAX_FUTURE;
     Ok(crate::Map {
@@ -68,7 +65,6 @@ pub(crate) fn decode(body: &[u8]) -> Result<crate::Map> {
         floor: old.floor,
         retention: old.retention,
         max_future: if is_default { new.max_future } else { old.max_future },
-        votes: Votes { electorate, ..Votes::default() },
         scaling: old.scaling,
         wanted_writers: old.wanted_writers,
         coordinator: old.coordinator,

@@ -8,7 +8,9 @@ use std::{
 use serde::Deserialize;
 use treering_core::{DatabaseId, Key, Result, Timestamp, wire};
 
-use crate::{Cordon, Lease, MemberId, Scaling, Secret, Token, layout::Magic};
+use crate::{
+    Cordon, Lease, MemberId, Scaling, Secret, Token, layout::Magic, settings::DEFAULT_RETENTION,
+};
 
 pub(crate) const MAGIC: &Magic = b"TRMAP\0\x02\x00";
 
@@ -45,9 +47,9 @@ pub(crate) struct Epoch {
 #[derive(Deserialize)]
 struct Votes {
     retention: Option<Duration>,
-    max_future: Option<Duration>,
-    ranges_per_writer: Option<u32>,
-    electorate: u32,
+    _max_future: Option<Duration>,
+    _ranges_per_writer: Option<u32>,
+    _electorate: u32,
 }
 
 #[derive(Deserialize)]
@@ -78,10 +80,10 @@ struct Map {
 pub(crate) fn decode(body: &[u8]) -> Result<crate::Map> {
     let (old, mut rest) = wire::take::<Map>(body)?;
     let ended = take_if_any(&mut rest)?.unwrap_or_default();
-    let is_cut_by_command = take_if_any(&mut rest)?.flatten();
-    let unheld_floor = take_if_any(&mut rest)?;
-    let Votes { retention, max_future, ranges_per_writer, electorate } = old.votes;
-    let carried = crate::Settings { retention, max_future, ranges_per_writer };
+    // 0.3.0 did not note commands, but only one could leave less than the flags had asked for.
+    let is_below_flags = old.retention < old.votes.retention.unwrap_or(DEFAULT_RETENTION);
+    let is_retention_commanded =
+        take_if_any::<Option<bool>>(&mut rest)?.flatten().unwrap_or(is_below_flags);
     Ok(crate::Map {
         generation: old.generation,
         changed: old.changed,
@@ -93,7 +95,7 @@ pub(crate) fn decode(body: &[u8]) -> Result<crate::Map> {
         retention: old.retention,
         max_future: old.max_future,
         ranges_per_writer: old.ranges_per_writer,
-        votes: crate::Votes { carried, electorate },
+        is_retention_commanded,
         scaling: old.scaling,
         wanted_writers: old.wanted_writers,
         coordinator: old.coordinator,
@@ -102,8 +104,6 @@ pub(crate) fn decode(body: &[u8]) -> Result<crate::Map> {
         unheard: old.unheard,
         epochs: old.epochs.into_iter().map(Into::into).collect(),
         ended,
-        is_cut_by_command,
-        unheld_floor,
         ..crate::Map::not_upgraded(old.nonce, old.secret)
     })
 }

@@ -17,13 +17,13 @@ pub mod timers;
 pub mod version;
 
 pub use map::{
-    Cordon, DEFAULT_RETENTION, Dormant, Epoch, Holding, Lease, Map, Member, MemberId, Placement,
-    Roles, Scaling, Secret, Token,
+    Cordon, Dormant, Epoch, Holding, Lease, Map, Member, MemberId, Placement, Roles, Scaling,
+    Secret, Token,
 };
 pub use report::{
     Counters, DatabaseState, DatabaseStatus, EpochStatus, MemberStatus, Status, Usage,
 };
 pub use settings::{
-    DEFAULT_RANGES_PER_WRITER, MAX_RANGES, Settings, SettingsChange, Votes, check_ranges,
-    ranges_for,
+    DEFAULT_RANGES_PER_WRITER, MAX_RANGES, Settings, SettingsChange, check_ranges, ranges_for,
+    show_duration,
 };

@@ -12,13 +12,11 @@ use serde::{Deserialize, Serialize};
 use treering_core::{Bounds, DatabaseId, Key, KeyRange, KeySet, TimeRange, Timestamp, nanos};
 
 use crate::{
-    DEFAULT_RANGES_PER_WRITER, Settings, Votes,
     safeguard::{self, Safeguard},
+    settings::{DEFAULT_MAX_FUTURE, DEFAULT_RANGES_PER_WRITER, DEFAULT_RETENTION},
     version,
 };
 
-pub const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
-const DEFAULT_MAX_FUTURE: Duration = Duration::from_secs(600);
 /// Introductions end this share of their time before a cutover, so that a series that is seldom
 /// scraped has one more chance, and the labels' last flush does not meet the first samples.
 const INTRODUCTIONS_LEAD: f32 = 0.2;
@@ -210,9 +208,10 @@ pub struct Map {
     /// Until then the horizon keeps close, so that the first load can soon cut the ranges anew.
     pub young_until: Timestamp,
     pub retention: Duration,
+    /// A command has set the retention, so flags no longer lengthen it.
+    pub is_retention_commanded: bool,
     pub max_future: Duration,
     pub ranges_per_writer: u32,
-    pub votes: Votes,
     pub scaling: Scaling,
     /// The number of writers that the present load calls for.
     pub wanted_writers: u32,
@@ -228,11 +227,6 @@ pub struct Map {
     /// Each member's last lease that has ended, oldest first, while a manifest that lacks its claim
     /// would be accepted.
     pub ended: BTreeMap<DatabaseId, Vec<Lease>>,
-    /// Whether a command has deleted records since flags last lengthened the retention.
-    pub is_cut_by_command: Option<bool>,
-    /// Where the floor would be, while flags that are not in force hold it back or it catches up.
-    /// What lies between is hidden and refused, but kept.
-    pub unheld_floor: Option<Timestamp>,
 }
 
 /// What a map says of one database.
@@ -268,9 +262,9 @@ impl Map {
             expired_at: Timestamp::MIN,
             young_until: Timestamp::MIN,
             retention: DEFAULT_RETENTION,
+            is_retention_commanded: false,
             max_future: DEFAULT_MAX_FUTURE,
             ranges_per_writer: DEFAULT_RANGES_PER_WRITER,
-            votes: Votes::default(),
             scaling: Scaling::Automatic,
             wanted_writers: 1,
             coordinator: None,
@@ -279,24 +273,12 @@ impl Map {
             unheard: BTreeSet::new(),
             epochs: Vec::new(),
             ended: BTreeMap::new(),
-            is_cut_by_command: None,
-            unheld_floor: None,
         }
     }
 
     /// Whether a coordinator has met its peers, and set the time.
     pub fn is_founded(&self) -> bool {
         self.time > Timestamp::MIN
-    }
-
-    pub fn settings(&self) -> (Duration, Duration, u32) {
-        (self.retention, self.max_future, self.ranges_per_writer)
-    }
-
-    pub fn has_settings(&self, settings: &Settings) -> bool {
-        settings.retention.is_none_or(|given| given == self.retention)
-            && settings.max_future.is_none_or(|given| given == self.max_future)
-            && settings.ranges_per_writer.is_none_or(|given| given == self.ranges_per_writer)
     }
 
     /// Where the floor falls to after the retention was raised, as far as the epochs reach back.

@@ -15,7 +15,8 @@ use treering_core::{
 };
 
 use crate::{
-    Counters, Dormant, Lease, MemberId, Scaling, SettingsChange, Token, Usage, heartbeat::Heartbeat,
+    Counters, Dormant, Lease, MemberId, Scaling, Settings, SettingsChange, Token, Usage,
+    heartbeat::Heartbeat,
 };
 
 const VERSION: u8 = 3;
@@ -241,6 +242,7 @@ pub struct ScaleRequest {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct NodeReport {
     pub member: MemberId,
+    pub flags: Settings,
     pub counters: Counters,
     /// Only the databases that it serves.
     pub databases: Vec<(Target, Usage)>,

@@ -29,6 +29,8 @@ pub struct MemberStatus {
     pub roles: Roles,
     pub leaving: bool,
     pub cordon: Option<Cordon>,
+    /// Describes each of its flags for the cluster's settings that is not in force.
+    pub ignored_flags: Vec<String>,
     /// `None` if it did not answer.
     pub counters: Option<Counters>,
 }

@@ -5,8 +5,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use treering_core::{Error, Result, Timestamp};
 
+use crate::Map;
+
 /// The most ranges that an epoch may have.
 pub const MAX_RANGES: u32 = 4096;
+pub(crate) const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
+pub(crate) const DEFAULT_MAX_FUTURE: Duration = Duration::from_secs(600);
 pub const DEFAULT_RANGES_PER_WRITER: u32 = 4;
 const MAX_RANGES_PER_WRITER: u32 = 64;
 
@@ -30,16 +34,72 @@ pub struct SettingsChange {
     pub given_on: Option<u64>,
 }
 
-/// What the map remembers of the members' flags.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Votes {
-    /// The last that won. They win once, so that they do not undo a later command.
-    pub carried: Settings,
-    /// How many nodes may coordinate, counting those that a fault has taken off the map.
-    pub electorate: u32,
+impl SettingsChange {
+    /// Refuses settings that are out of range, and a shorter retention that lacks consent.
+    pub fn check(&self, map: &Map) -> Result<()> {
+        let is_shorter = self.settings.retention.is_some_and(|own| own < map.retention);
+        if is_shorter && self.delete_before.is_none() {
+            return Err(Error::Invalid("a shorter retention deletes records: confirm it".into()));
+        }
+        self.settings.check()
+    }
+}
+
+impl Map {
+    /// Everything that a [`SettingsChange`] can change.
+    pub fn settings(&self) -> (Duration, bool, Duration, u32) {
+        (self.retention, self.is_retention_commanded, self.max_future, self.ranges_per_writer)
+    }
+
+    pub fn has_obeyed(&self, change: &SettingsChange) -> bool {
+        change.settings.differences(self).is_empty()
+            && (change.settings.retention.is_none() || self.is_retention_commanded)
+    }
 }
 
 impl Settings {
+    /// What a cluster is founded with, in place of a flag that is not given.
+    pub const DEFAULT: Self = Self {
+        retention: Some(DEFAULT_RETENTION),
+        max_future: Some(DEFAULT_MAX_FUTURE),
+        ranges_per_writer: Some(DEFAULT_RANGES_PER_WRITER),
+    };
+
+    #[must_use]
+    pub fn or(self, other: Self) -> Self {
+        Self {
+            retention: self.retention.or(other.retention),
+            max_future: self.max_future.or(other.max_future),
+            ranges_per_writer: self.ranges_per_writer.or(other.ranges_per_writer),
+        }
+    }
+
+    #[must_use]
+    pub fn largest(self, other: Self) -> Self {
+        Self {
+            retention: self.retention.max(other.retention),
+            max_future: self.max_future.max(other.max_future),
+            ranges_per_writer: self.ranges_per_writer.max(other.ranges_per_writer),
+        }
+    }
+
+    /// Describes each of these that is given and is not in force, as in `--retention 7d (the cluster has 30d)`.
+    pub fn differences(&self, map: &Map) -> Vec<String> {
+        let durations =
+            |own: Option<Duration>, in_force| (own.map(show_duration), show_duration(in_force));
+        let ranges = self.ranges_per_writer.map(|own| own.to_string());
+        let all = [
+            ("retention", durations(self.retention, map.retention)),
+            ("max-future", durations(self.max_future, map.max_future)),
+            ("ranges-per-writer", (ranges, map.ranges_per_writer.to_string())),
+        ];
+        let describe = |(flag, (own, in_force)): (&str, (Option<String>, String))| {
+            let own = own.filter(|own| *own != in_force)?;
+            Some(format!("--{flag} {own} (the cluster has {in_force})"))
+        };
+        all.into_iter().filter_map(describe).collect()
+    }
+
     pub fn check(&self) -> Result<()> {
         if self.retention.is_some_and(|retention| retention.is_zero()) {
             return Err(Error::Invalid("a retention of zero would keep nothing".into()));
@@ -51,6 +111,21 @@ impl Settings {
             _ => Ok(()),
         }
     }
+}
+
+/// Writes a duration as a flag would give it, in the largest unit that divides it.
+pub fn show_duration(duration: Duration) -> String {
+    const SECOND: u128 = 1_000_000_000;
+    let units = [
+        (86_400 * SECOND, "d"),
+        (3600 * SECOND, "h"),
+        (60 * SECOND, "m"),
+        (SECOND, "s"),
+        (SECOND / 1000, "ms"),
+    ];
+    let fitting = units.into_iter().find(|&(length, _)| duration.as_nanos().is_multiple_of(length));
+    let (length, unit) = fitting.unwrap_or((1, "ns"));
+    format!("{}{unit}", duration.as_nanos() / length)
 }
 
 /// How many ranges an epoch gets for so many writers. A lone one has one, which costs least.

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
-use treering_context::{spare, within};
+use treering_context::{Context, spare, within};
 use treering_core::{Error, Result, nanos};
 use treering_map::{
     Map, Scaling, SettingsChange, check_ranges,
@@ -19,6 +19,23 @@ const AWAITED: &str = "the change, which needs a coordinator, a spare map, expir
                        sealed, clocks that agree with the store's, and no other command \
                        meanwhile: see `treering status`";
 const FLOOR_SLACK: Duration = Duration::from_secs(300);
+
+/// Logs the flags of this node that are not in force, whenever those change.
+pub(crate) async fn keep_warning_of_ignored_flags(cx: Arc<Context>) {
+    let (flags, mut logged) = (cx.config.settings(), Vec::new());
+    loop {
+        // The map that admits this node has taken in its flags.
+        let has_admitted = |map: &Map| map.is_founded() && map.members.contains_key(&cx.id);
+        let map = cx.view.until(|map| has_admitted(map) && flags.differences(map) != logged).await;
+        logged = flags.differences(&map);
+        for flag in &logged {
+            tracing::warn!(
+                "this node's {flag} is ignored: change the cluster with `treering settings`, or \
+                 correct the flag"
+            );
+        }
+    }
+}
 
 impl Node {
     /// Returns the first map that holds the change. If fixed, its last epoch is the one asked for.
@@ -51,7 +68,7 @@ impl Node {
                 let kept_from = map.time.plus_nanos(-nanos(map.retention));
                 let due = kept_from.plus_nanos(-nanos(FLOOR_SLACK));
                 map.generation > before.generation
-                    && map.has_settings(&change.settings)
+                    && map.has_obeyed(&change)
                     && map.floor <= kept_from
                     && floor.is_none_or(|floor| map.floor >= floor.min(due))
             };

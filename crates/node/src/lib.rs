@@ -75,16 +75,6 @@ impl Node {
         let view = View::new(env.clock.clone(), store_clock, &map, sent_at)?;
 
         let in_force = view.map();
-        if in_force.is_founded() && !in_force.has_settings(&config.settings()) {
-            tracing::warn!(
-                retention = ?in_force.retention,
-                max_future = ?in_force.max_future,
-                in_force.ranges_per_writer,
-                "the cluster keeps its settings until most nodes are started with other ones, and \
-                 only `treering settings` shortens its retention"
-            );
-        }
-
         let data = Bucket::data(env.store.clone()).seeded(random.random());
         let cx = Arc::new(Context {
             id: MemberId(random.random()),
@@ -131,6 +121,7 @@ impl Node {
         cx.spawn(Lane::Control, cx.clone().keep_inquiring());
         cx.spawn(Lane::Control, keep_noting_leases(cx.clone()));
         cx.spawn(Lane::Control, membership.keep_beating());
+        cx.spawn(Lane::Control, commands::keep_warning_of_ignored_flags(cx.clone()));
         cx.spawn(Lane::Control, writer.clone().keep_following_map());
         cx.spawn(Lane::Flush, gateway.keep_introducing());
         cx.spawn(Lane::Flush, keep_unpinning(writer.shared.clone()));
@@ -299,7 +290,7 @@ impl Parts {
             compaction_backlog_bytes: usages().map(|usage| usage.compaction_backlog_bytes).sum(),
             ..totals
         };
-        NodeReport { member: cx.id, counters, databases }
+        NodeReport { member: cx.id, flags: cx.config.settings(), counters, databases }
     }
 }
 

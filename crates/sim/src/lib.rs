@@ -22,7 +22,6 @@ mod fencing;
 mod freshness;
 mod gaps;
 mod goodput;
-mod holds;
 mod housekeeping;
 mod lifecycle;
 mod links;

@@ -218,9 +218,9 @@ fn what_expired_during_a_stop_is_hidden_within_seconds_of_the_start() {
     });
 }
 
+/// Such a stop looks like the clocks of the next test, so only an operator can say that it was one.
 #[test]
-#[should_panic(expected = "expired records are shown")]
-fn known_issue_what_expired_during_a_long_stop_is_hidden_within_seconds_of_the_start() {
+fn what_expired_during_a_very_long_stop_shows_until_a_command_removes_it() {
     simulate(async {
         let cluster = Cluster::start(6, 1, hurried(DAY)).await;
         cluster.send_aged(seconds(60)).await;
@@ -228,7 +228,9 @@ fn known_issue_what_expired_during_a_long_stop_is_hidden_within_seconds_of_the_s
         sleep(2 * DAY).await;
         cluster.world.boot(0);
         sleep(seconds(30)).await;
-        assert_eq!(cluster.audit(0).await, 0, "expired records are shown");
+        assert_eq!(cluster.audit(0).await, 10);
+        cluster.node(0).configure(retention(DAY, Some(cluster.ago(DAY)))).await.unwrap();
+        assert_eq!(cluster.audit(0).await, 0);
     });
 }
 

@@ -41,267 +41,86 @@ impl Cluster {
     }
 }
 
-#[test]
-fn no_fault_makes_one_nodes_flags_a_majority() {
-    for seed in 0..SEEDS {
-        simulate(async {
-            let (world, machine) = (World::new(seed, Config::new(""), 20..200), seed as usize % 3);
-            for at in 0..3 {
-                world.boot_with(at, if at == machine { odd() } else { Config::new("") });
-            }
-            sleep(seconds(15)).await;
-            assert_eq!(in_force(&world), DEFAULTS, "seed {seed}");
-            let others: Vec<_> =
-                world.hosts().into_iter().filter(|h| h.machine != machine).collect();
-            others.iter().for_each(|host| host.pause());
-            sleep(seconds(12)).await;
-            assert_eq!(world.store.map().unwrap().members.len(), 1);
-            others.iter().for_each(|host| host.kill());
-            sleep(seconds(if seed == 0 { 3600 } else { 5 })).await;
-            world.boot_with(machine, odd());
-            sleep(seconds(20)).await;
-            assert_eq!(in_force(&world), DEFAULTS, "seed {seed}");
-        });
-    }
+fn keeping(days: u32) -> Config {
+    Config { retention: Some(days * DAY), ..Config::new("") }
 }
 
 #[test]
-fn most_nodes_flags_change_a_setting_but_never_shorten_the_retention_nor_undo_a_command() {
-    simulate(async {
-        let cluster = Cluster::start(30, 3, Config::new("")).await;
-        let world = &cluster.world;
-        let restart_two = async |config: Config| {
-            for machine in 0..2 {
-                world.boot_with(machine, config.clone());
-                sleep(seconds(10)).await;
-            }
-        };
-        restart_two(odd()).await;
-        assert_eq!(in_force(world), (30 * DAY, 2 * DAY));
-        let longer = Config { retention: Some(400 * DAY), ..Config::new("") };
-        restart_two(longer.clone()).await;
-        cluster.send_aged(399 * DAY).await;
-        assert_eq!(cluster.audit(2).await, 10);
-
-        let change = retention(7 * DAY, Some(cluster.ago(7 * DAY)));
-        cluster.node(2).configure(change).await.unwrap();
-        restart_two(longer).await;
-        assert_eq!(in_force(world).0, 7 * DAY);
-    });
-}
-
-#[test]
-fn a_node_that_is_replaced_on_a_new_address_votes_once() {
+fn the_largest_flags_of_the_nodes_that_start_together_found_a_cluster() {
     for seed in 0..SEEDS {
-        simulate(async {
-            let world = World::new(seed, Config::new(""), 1..10);
-            world.boot(0);
-            sleep(seconds(8)).await;
-            for machine in 1..5 {
-                let host = world.boot_with(machine, odd());
-                sleep(seconds(8) + world.millis(0..1000)).await;
-                let node = host.node().unwrap();
-                match seed % 2 {
-                    0 => host.kill(),
-                    _ => drop(host.run(async move { node.shutdown().await })),
+        for (others, expected) in [(Config::new(""), 30 * DAY), (keeping(2), 2 * DAY)] {
+            simulate(async {
+                let world = World::new(seed, Config::new(""), 20..200);
+                for at in 0..3 {
+                    world.boot_with(
+                        at,
+                        if at == seed as usize % 3 { odd() } else { others.clone() },
+                    );
                 }
-            }
-            assert_eq!(in_force(&world), DEFAULTS, "seed {seed}");
-        });
-    }
-}
-
-/// What is in force after each of a row of odd nodes has run beside the one before for `overlap`.
-async fn replace_with_overlap(replacements: usize, overlap: Duration) -> (Duration, Duration) {
-    let world = World::new(0, Config::new(""), 1..10);
-    world.boot(0);
-    sleep(seconds(8)).await;
-    let mut last = world.boot_with(1, odd());
-    for machine in 2..2 + replacements {
-        sleep(seconds(8)).await;
-        let next = world.boot_with(machine, odd());
-        sleep(overlap).await;
-        std::mem::replace(&mut last, next).kill();
-    }
-    in_force(&world)
-}
-
-#[test]
-fn a_node_that_runs_beside_its_replacement_votes_once() {
-    for overlap in [8, 590] {
-        assert_eq!(simulate(replace_with_overlap(3, seconds(overlap))), DEFAULTS);
-    }
-}
-
-#[test]
-fn but_two_that_stay_outvote_a_third() {
-    assert_eq!(simulate(replace_with_overlap(1, seconds(610))).1, 2 * DAY);
-}
-
-#[test]
-#[should_panic(expected = "one node's flags prevailed")]
-fn known_issue_it_votes_once_even_if_the_others_fail_meanwhile() {
-    simulate(async {
-        let world = Cluster::start(0, 1, Config::new("")).await.world;
-        (1..3).for_each(|machine| _ = world.boot_with(machine, odd()));
-        sleep(seconds(8)).await;
-        world.hosts()[0].kill();
-        sleep(seconds(15)).await;
-        assert_eq!(in_force(&world), DEFAULTS, "one node's flags prevailed");
-    });
-}
-
-#[test]
-fn the_flags_of_nodes_that_replace_dead_ones_on_new_addresses_count() {
-    for seed in 0..SEEDS {
-        simulate(async {
-            let world = Cluster::start(seed, 3, Config::new("")).await.world;
-            world.hosts().iter().for_each(|host| host.kill());
-            for machine in 3..6 {
-                world.boot_with(machine, odd());
-            }
-            sleep(seconds(30)).await;
-            assert_eq!(in_force(&world).1, 2 * DAY, "seed {seed}");
-        });
-    }
-}
-
-/// As many nodes with `config` join the `count` that run, which are then stopped or killed.
-async fn replace_side_by_side(seed: u64, count: usize, config: Config) -> (Duration, Duration) {
-    let world = Cluster::start(seed, count, Config::new("")).await.world;
-    (count..2 * count).for_each(|machine| _ = world.boot_with(machine, config.clone()));
-    sleep(seconds(10)).await;
-    assert_eq!(in_force(&world), DEFAULTS, "half are not most");
-    for host in &world.hosts()[..count] {
-        let node = host.node().unwrap();
-        match seed % 2 {
-            0 => drop(host.run(async move { node.shutdown().await })),
-            _ => host.kill(),
+                sleep(seconds(15)).await;
+                assert_eq!(in_force(&world), (expected, 2 * DAY), "seed {seed}");
+            });
         }
     }
-    sleep(seconds(15)).await;
-    in_force(&world)
 }
 
+/// The model is two values: the settings in force, and whether a command has set the retention.
 #[test]
-fn nodes_that_ran_beside_those_they_replace_raise_the_retention() {
-    let longer = Config { retention: Some(400 * DAY), ..Config::new("") };
-    for (seed, count) in (0..).zip([2, 2, 3, 3]) {
-        assert_eq!(simulate(replace_side_by_side(seed, count, longer.clone())).0, 400 * DAY);
-    }
-}
-
-#[test]
-fn and_do_so_after_an_ignored_flag_or_a_command_that_raised_it() {
-    for command in [None, Some(40 * DAY)] {
+fn whatever_nodes_come_and_go_only_commands_and_longer_retentions_change_the_settings() {
+    for seed in 0..SEEDS {
         simulate(async {
-            let keeping = |days| Config { retention: Some(days * DAY), ..Config::new("") };
-            let cluster = Cluster::start(0, 2, Config::new("")).await;
-            for machine in 0..2 {
-                cluster.world.boot_with(machine, keeping(2));
-                sleep(seconds(10)).await;
+            let cluster = Cluster::start(seed, 1, Config::new("")).await;
+            let (world, mut expected, mut is_commanded) = (&cluster.world, DEFAULTS, false);
+            let any = |unit: Duration| world.chance(0.7).then(|| unit * world.pick(1..90) as u32);
+            for step in 0..25 {
+                let (retention, max_future) = (any(DAY), any(seconds(60)));
+                if world.chance(0.12) {
+                    let settings = Settings { retention, max_future, ranges_per_writer: None };
+                    let delete_before = retention.map(|kept| cluster.ago(kept));
+                    let change = SettingsChange { settings, delete_before, given_on: None };
+                    world.coordinator().unwrap().node().unwrap().configure(change).await.unwrap();
+                    expected = (retention.unwrap_or(expected.0), max_future.unwrap_or(expected.1));
+                    is_commanded |= retention.is_some();
+                } else {
+                    // It replaces a node at its own address, or runs beside some, or is left alone.
+                    world.hosts().iter().filter(|_| world.chance(0.3)).for_each(|host| host.kill());
+                    let machine = world.pick(0..world.hosts().len().min(4) as u64 + 1) as usize;
+                    world.boot_with(machine, Config { retention, max_future, ..Config::new("") });
+                    sleep(seconds(15)).await;
+                    expected.0 =
+                        expected.0.max(retention.filter(|_| !is_commanded).unwrap_or_default());
+                }
+                assert_eq!(in_force(world), expected, "seed {seed}, step {step}");
             }
-            if let Some(kept) = command {
-                cluster.node(0).configure(retention(kept, None)).await.unwrap();
-            }
-            (2..4).for_each(|machine| _ = cluster.world.boot_with(machine, keeping(400)));
-            sleep(seconds(10)).await;
-            assert_eq!(in_force(&cluster.world).0, command.unwrap_or(30 * DAY));
-            cluster.world.hosts()[..2].iter().for_each(|host| host.kill());
-            sleep(seconds(15)).await;
-            assert_eq!(in_force(&cluster.world).0, 400 * DAY, "{command:?}");
         });
     }
 }
 
 #[test]
-fn and_change_the_other_settings_unless_they_may_be_one_node() {
-    for seed in 0..2 {
-        assert_eq!(simulate(replace_side_by_side(seed, 3, odd())), (30 * DAY, 2 * DAY));
-        assert_eq!(simulate(replace_side_by_side(seed, 2, odd())), DEFAULTS);
-    }
-}
-
-#[test]
-#[should_panic(expected = "its flags are ignored")]
-fn known_issue_and_so_does_a_single_one() {
-    assert_eq!(simulate(replace_side_by_side(0, 1, odd())).1, 2 * DAY, "its flags are ignored");
-}
-
-#[test]
-fn a_node_that_a_fault_leaves_alone_undoes_no_command_with_an_outvoted_flag() {
+fn a_single_node_that_replaces_another_keeps_and_admits_records_by_its_longer_retention() {
     simulate(async {
-        let keeping = |days| Config { retention: Some(days * DAY), ..Config::new("") };
-        let cluster = Cluster::start(0, 2, keeping(400)).await;
-        cluster.world.boot_with(2, keeping(30));
+        let cluster = Cluster::start(0, 1, hurried(seconds(3600))).await;
+        cluster.send_aged(seconds(3540)).await;
+        cluster.world.boot_with(1, hurried(DAY));
         sleep(seconds(10)).await;
-        cluster.node(0).configure(retention(7 * DAY, Some(cluster.ago(7 * DAY)))).await.unwrap();
-        cluster.world.hosts()[..2].iter().for_each(|host| host.kill());
-        sleep(seconds(20)).await;
-        assert_eq!(in_force(&cluster.world).0, 7 * DAY);
+        cluster.kill(0).await;
+        cluster.clients.avoided.lock().insert(0);
+        sleep(seconds(3600)).await;
+        cluster.send_aged(DAY / 2).await;
+        assert_eq!(cluster.audit(1).await, 20);
     });
 }
 
 #[test]
-fn no_fault_lets_one_node_lengthen_the_retention_nor_half_of_them_undo_a_command() {
-    let commands = [(2, 2, Some(DAY)), (2, 2, Some(2 * DAY))];
-    for (usual, odd, command) in
-        [(1, 1, None), (2, 1, None), (3, 2, None)].into_iter().chain(commands)
-    {
-        simulate(async {
-            let keeping = |days| Config { retention: Some(days * DAY), ..Config::new("") };
-            let cluster = Cluster::start(0, usual, keeping(2)).await;
-            (usual..usual + odd).for_each(|at| _ = cluster.world.boot_with(at, keeping(400)));
-            sleep(seconds(10)).await;
-            if let Some(kept) = command {
-                cluster.node(0).configure(retention(kept, Some(cluster.ago(kept)))).await.unwrap();
-            }
-            cluster.world.hosts()[..usual].iter().for_each(|host| host.kill());
-            sleep(seconds(700)).await;
-            assert_eq!(in_force(&cluster.world).0, command.unwrap_or(2 * DAY), "{usual}, {odd}");
-        });
-    }
-}
-
-impl Cluster {
-    /// Two nodes with a flag of a week, whose retention a command has raised.
-    async fn raised_by_command() -> Self {
-        let cluster =
-            Self::start(0, 2, Config { retention: Some(7 * DAY), ..Config::new("") }).await;
-        cluster.node(0).configure(retention(90 * DAY, None)).await.unwrap();
-        cluster
-    }
-
-    async fn cut_to(&self, kept: Duration) {
-        self.node(0).configure(retention(kept, Some(self.ago(kept)))).await.unwrap();
-    }
-}
-
-#[test]
-fn nor_do_half_undo_a_cut_that_stays_above_the_flag_of_most() {
+fn a_command_that_repeats_the_retention_in_force_also_ends_the_flags_say() {
     simulate(async {
-        let cluster = Cluster::raised_by_command().await;
-        cluster.cut_to(8 * DAY).await;
-        let longer = Config { retention: Some(400 * DAY), ..Config::new("") };
-        (2..4).for_each(|machine| _ = cluster.world.boot_with(machine, longer.clone()));
-        sleep(seconds(10)).await;
-        cluster.world.hosts()[..2].iter().for_each(|host| host.kill());
+        let cluster = Cluster::start(0, 2, keeping(7)).await;
+        cluster.node(0).configure(retention(7 * DAY, None)).await.unwrap();
+        (0..2).for_each(|machine| _ = cluster.world.boot_with(machine, keeping(400)));
         sleep(seconds(20)).await;
-        assert_eq!(in_force(&cluster.world).0, 8 * DAY);
-    });
-}
-
-#[test]
-fn an_unchanged_flag_undoes_no_cuts_that_were_made_while_a_node_was_down() {
-    simulate(async {
-        let cluster = Cluster::raised_by_command().await;
-        cluster.world.hosts()[1].kill();
-        sleep(seconds(10)).await;
-        cluster.cut_to(30 * DAY).await;
-        cluster.cut_to(DAY).await;
-        cluster.world.boot(1);
-        sleep(seconds(20)).await;
-        assert_eq!(in_force(&cluster.world).0, DAY);
+        let status = cluster.node(0).status().await.unwrap();
+        let flags = Vec::from_iter(status.members.into_iter().flat_map(|own| own.ignored_flags));
+        assert_eq!(flags, ["--retention 400d (the cluster has 7d)"; 2]);
     });
 }
 
@@ -334,18 +153,6 @@ fn a_command_that_is_sent_again_undoes_no_later_one() {
             assert_eq!((map.retention, map.scaling), (30 * DAY, Scaling::Fixed(5)), "seed {seed}");
         });
     }
-}
-
-#[test]
-fn a_cluster_that_has_shrunk_for_good_counts_only_the_nodes_that_are_left() {
-    simulate(async {
-        let world = Cluster::start(31, 5, Config::new("")).await.world;
-        world.hosts()[1..].iter().for_each(|host| host.kill());
-        sleep(seconds(700)).await;
-        world.boot_with(0, odd());
-        sleep(seconds(10)).await;
-        assert_eq!(in_force(&world), (30 * DAY, 2 * DAY));
-    });
 }
 
 #[test]

@@ -1,18 +1,19 @@
 //! `treering settings`.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Result, bail};
 use humantime::parse_duration;
 use reqwest::Method;
 use treering_core::Timestamp;
-use treering_map::{Settings, SettingsChange, Status};
+use treering_map::{Settings, SettingsChange, Status, show_duration};
 
 use super::{Target, print, show_time};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// How long records are kept. A longer time admits older records at once.
+    /// How long records are kept. A longer time admits older records at once. From then on, no
+    /// node's --retention changes it.
     #[arg(long, value_parser = parse_duration)]
     retention: Option<Duration>,
     /// Confirm a shorter retention, which deletes all older records at once and for good.
@@ -51,20 +52,23 @@ pub async fn run(args: Args) -> Result<()> {
     print(describe(&target.status().await?))
 }
 
+/// Describes the settings, and then each flag of the nodes that differs from them.
 pub(super) fn describe(status: &Status) -> String {
     let floor = if status.floor > Timestamp::MIN { show_time(status.floor) } else { "none".into() };
-    format!(
-        "retention {}, floor {floor}, max-future {}, {} ranges for each writer",
-        show_seconds(status.retention_seconds),
-        show_seconds(status.max_future_seconds),
-        status.ranges_per_writer,
-    )
-}
-
-/// In the largest unit that divides them, as a flag would give them.
-fn show_seconds(seconds: u64) -> String {
-    let units = [(86_400, 'd'), (3600, 'h'), (60, 'm')];
-    let fitting = units.into_iter().find(|&(length, _)| seconds.is_multiple_of(length));
-    let (length, unit) = fitting.unwrap_or((1, 's'));
-    format!("{}{unit}", seconds / length)
+    let [retention, max_future] = [status.retention_seconds, status.max_future_seconds]
+        .map(|seconds| show_duration(Duration::from_secs(seconds)));
+    let ranges = status.ranges_per_writer;
+    let mut lines = vec![format!(
+        "retention {retention}, floor {floor}, max-future {max_future}, {ranges} ranges for each writer"
+    )];
+    let mut ignored = BTreeMap::<_, Vec<_>>::new();
+    for member in &status.members {
+        for flag in &member.ignored_flags {
+            ignored.entry(flag).or_default().push(member.address.as_str());
+        }
+    }
+    lines.extend(
+        ignored.iter().map(|(flag, nodes)| format!("{flag} is ignored on {}", nodes.join(", "))),
+    );
+    lines.join("\n")
 }

@@ -69,15 +69,16 @@ pub struct Args {
     #[arg(long, env = "TREERING_TLS_CA", help_heading = "Access")]
     pub tls_ca: Option<PathBuf>,
 
-    /// How long records are kept, for the whole cluster. Once that runs, only `treering settings`
-    /// shortens it [default: unchanged; at first 30d].
+    /// How long records are kept, in a cluster that this node founds. Later it only lengthens the
+    /// retention, and only until `treering settings` has set one [default: 30d].
     #[arg(long, env = "TREERING_RETENTION", value_parser = parse_duration, help_heading = "Storage")]
     pub retention: Option<Duration>,
-    /// How far ahead a record may lie, for the whole cluster [default: unchanged; at first 10m].
+    /// How far ahead a record may lie, in a cluster that this node founds. Later only
+    /// `treering settings` changes it [default: 10m].
     #[arg(long, env = "TREERING_MAX_FUTURE", value_parser = parse_duration, help_heading = "Storage")]
     pub max_future: Option<Duration>,
-    /// How many ranges an epoch has for each writer, for the whole cluster. New writers take over
-    /// the spare ones within seconds [default: unchanged; at first 4].
+    /// How many ranges an epoch has for each writer, in a cluster that this node founds. New writers
+    /// take over the extra ones within seconds. Later only `treering settings` changes it [default: 4].
     #[arg(long, env = "TREERING_RANGES_PER_WRITER", help_heading = "Storage")]
     pub ranges_per_writer: Option<u32>,
     /// The time between a database's log PUTs, halved while it is busy. Shorter acknowledges

@@ -4,16 +4,15 @@ use std::{
     collections::BTreeSet,
     fs::{self, File},
     process::Command,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
-use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::{
     harness::{
         Cluster, HTTP, Running, TREERING, counter, eventually, free_ports, get_json, now_millis,
-        only_value, promql, signal, treering,
+        only_value, promql, treering,
     },
     senders::{count_all_signals, deliver, remote_write, series, write_all_signals},
 };
@@ -41,22 +40,28 @@ fn an_idle_database_takes_under_80_kib() {
 }
 
 #[test]
-fn the_node_that_is_left_says_that_its_flag_keeps_expired_records() {
+fn one_new_node_lengthens_the_retention_until_a_command_and_its_ignored_flags_are_reported() {
     let cluster = Cluster::start(1, &[("TREERING_RETENTION", "1h")]);
-    let (log, address) =
-        (cluster.dir.path().join("new.log"), format!("127.0.0.1:{}", free_ports(1)));
+    let (url, log) = (cluster.url(0), cluster.dir.path().join("new.log"));
+    let address = format!("127.0.0.1:{}", free_ports(1));
     let mut serve = Command::new(TREERING);
-    serve.args(["serve", "--store", "s3://treering/dev", "--listen", &address, "--retention=400d"]);
+    serve.args(["serve", "--store", "s3://treering/dev", "--listen", &address]);
+    serve.args(["--retention=400d", "--max-future=2d"]);
     let _node =
         Running::start(serve.envs(&cluster.nodes[0].env).stderr(File::create(&log).unwrap()));
-    let voters =
-        || get_json(cluster.url(0), "/admin/status", &[])["members"].as_array().map(Vec::len);
-    eventually("the new node to join", || (voters() == Some(2)).then_some(()));
-    // Until both have been counted, or the one that is left would be a majority.
-    std::thread::sleep(Duration::from_secs(8));
-    signal(cluster.nodes[0].pid, Signal::TERM);
-    let has_warned = || fs::read_to_string(&log).unwrap().contains("hidden but kept");
-    eventually("its warning", || has_warned().then_some(()));
+    let settings = |args: &[&str]| treering(&[&["settings", "--url", url], args].concat());
+    let has_logged = |text| fs::read_to_string(&log).unwrap().contains(text).then_some(());
+
+    eventually("its warning", || has_logged("--max-future 2d (the cluster has 10m) is ignored"));
+    let said = settings(&[]);
+    assert!(said.starts_with("retention 400d, ") && said.contains("max-future 10m"), "{said}");
+    assert!(said.contains(&format!("--retention 1h (the cluster has 400d) is ignored on {url}")));
+    assert_eq!(has_logged("--retention"), None);
+
+    settings(&["--retention", "7d", "--delete-older"]);
+    eventually("another", || has_logged("--retention 400d (the cluster has 7d) is ignored"));
+    let said = treering(&["status", "--url", url]);
+    assert!(said.contains(&format!("400d (the cluster has 7d) is ignored on http://{address}")));
 }
 
 #[test]

@@ -42,7 +42,7 @@ export function drawNodes(status, meter) {
  * @param {Member} member
  * @param {Status} status
  */
-function tags({ address, roles, leaving, cordon, counters }, status) {
+function tags({ address, roles, leaving, cordon, ignored_flags, counters }, status) {
   const held = Object.keys(roles).filter((role) => roles[role]);
   const names = held.length < Object.keys(roles).length ? held : [];
   if (address === status.coordinator) names.push("coordinator");
@@ -50,6 +50,7 @@ function tags({ address, roles, leaving, cordon, counters }, status) {
   if (leaving && !cordon) names.push("leaving");
   const made = names.flatMap((name) => [element("span.tag", name), " "]);
   if (cordon) made.push(element("span.tag.bad", `cordoned: ${CORDONS[cordon]}`), " ");
+  for (const flag of ignored_flags) made.push(element("span.tag.bad", `ignored: ${flag}`), " ");
   return counters ? made : [...made, element("span.tag.bad", "not answering")];
 }
 

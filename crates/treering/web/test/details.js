@@ -183,6 +183,17 @@ const CASES = {
     assert.doesNotMatch(await page.locator("#nodes").innerText(), /leaving/);
   },
 
+  async "a flag that is not in force is shown beside its node"() {
+    await page.route(/admin\/status/, async (route) => {
+      const json = await (await route.fetch()).json();
+      json.members[0].ignored_flags.push("--retention 7d (the cluster has 30d)");
+      await route.fulfill({ json });
+    });
+    await shows("#nodes", "ignored: --retention 7d (the cluster has 30d)").finally(() =>
+      page.unrouteAll({ behavior: "wait" }),
+    );
+  },
+
   async "sixteen digits are a number"() {
     await run("promql", "1700000000000000");
     await shows("#result .u-legend", "1700000000000000");
