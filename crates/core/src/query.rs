@@ -54,20 +54,14 @@ pub struct Stats {
     pub margin_nanos: i64,
     /// The lowest and highest floor below which its reads left records out.
     pub floors: Option<(Timestamp, Timestamp)>,
-    /// Records from then on were judged as recent, so their answer may change with no write.
-    pub young_from: Option<Timestamp>,
 }
 
 impl Stats {
-    pub fn note_young(&mut self, from: Timestamp) {
-        self.young_from = Some(self.young_from.map_or(from, |own| own.min(from)));
-    }
-
     /// Only what tells for how long a result stays true.
     #[must_use]
     pub fn without_costs(&self) -> Self {
-        let Self { margin_nanos, floors, young_from, .. } = *self;
-        Self { margin_nanos, floors, young_from, ..Self::default() }
+        let Self { margin_nanos, floors, .. } = *self;
+        Self { margin_nanos, floors, ..Self::default() }
     }
 
     pub fn note_floor(&mut self, floor: Timestamp) {
@@ -85,7 +79,6 @@ impl Stats {
         self.requests += other.requests;
         self.bytes_fetched += other.bytes_fetched;
         self.margin_nanos = self.margin_nanos.max(other.margin_nanos);
-        other.young_from.into_iter().for_each(|from| self.note_young(from));
         other.floors.into_iter().flat_map(<[_; 2]>::from).for_each(|floor| self.note_floor(floor));
     }
 }

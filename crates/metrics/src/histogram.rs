@@ -108,16 +108,6 @@ impl Histogram {
     }
 }
 
-/// A flat form that says only whether it is a gauge, and nothing of the sample before it.
-pub(crate) fn without_reset_hint(flat: &Flat) -> Flat {
-    match flat.split_first() {
-        Some((&hint, rest)) if hint != f64::from(CounterResetHint::Gauge as u8) => {
-            [0.0].iter().chain(rest).copied().collect()
-        }
-        _ => flat.clone(),
-    }
-}
-
 /// The index and bits of each bucket that is not empty.
 fn filled(spans: &[Span], buckets: &[f64]) -> impl Iterator<Item = (Option<i64>, u64)> {
     let indexes = spans.iter().scan(0, |end, span| {

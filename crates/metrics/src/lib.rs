@@ -33,8 +33,8 @@ pub use engine::MetricsEngine;
 pub use histogram::{CUSTOM_BUCKETS_SCHEMA, CounterResetHint, Histogram, Span};
 pub use id::{Id, group_of};
 pub use read::{
-    Needs, Part, Series, SeriesReader, Windows, label_names, label_values, select, selector_keys,
-    series,
+    Needs, Part, Replica, Series, SeriesReader, Windows, label_names, label_values, select,
+    selector_keys, series,
 };
 pub use recorded::{ENDED_NAN, MAX_REVISIONS, RECORDED_BY, Recorder, WITHDRAWN_NAN};
 pub use replica::{REPLICA_LABEL, ReplicaLabels, list_replica_labels};

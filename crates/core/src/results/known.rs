@@ -17,22 +17,13 @@ pub(super) struct Known {
     floors: TimeRange,
     /// How far outside its own time a write can change a step.
     pub margin_nanos: i64,
-    /// The steps whose own time reaches this were true only as they were computed.
-    young_from: Option<Timestamp>,
 }
 
 impl Known {
     pub fn none(steps: Range<i64>) -> Self {
         let (is_true, revisions) = (vec![false; (steps.end - steps.start) as usize], Vec::new());
         let floors = TimeRange::new(Timestamp::MIN, Timestamp::MIN);
-        Self {
-            first_step: steps.start,
-            is_true,
-            revisions,
-            floors,
-            margin_nanos: 0,
-            young_from: None,
-        }
+        Self { first_step: steps.start, is_true, revisions, floors, margin_nanos: 0 }
     }
 
     pub fn steps(&self) -> Range<i64> {
@@ -92,9 +83,7 @@ impl Known {
             let steps = (i128::from(to.0) - i128::from(from.0)).div_euclid(step_nanos.into());
             steps.clamp(-1, 1 << 32) as i64
         };
-        let young = self.young_from.take().map(|from| from.plus_nanos(self.margin_nanos));
-        let aged = young.map(|from| TimeRange::new(from, Timestamp::MAX));
-        for changed in written.chain([expired]).chain(aged).filter(|changed| !changed.is_empty()) {
+        for changed in written.chain([expired]).filter(|changed| !changed.is_empty()) {
             let first = steps_between(read.end, changed.start) + 1;
             let last = steps_between(read.start, changed.end.plus_nanos(-1));
             self.set(self.first_step + first..self.first_step + last + 1, false);
@@ -135,14 +124,13 @@ impl Known {
 
     /// What another node must know to keep these steps.
     pub fn reach(&self) -> Stats {
-        Stats { margin_nanos: self.margin_nanos, young_from: self.young_from, ..Stats::default() }
+        Stats { margin_nanos: self.margin_nanos, ..Stats::default() }
     }
 
     /// These steps have been computed since the last [`Self::update`].
     pub fn learn(&mut self, steps: Range<i64>, stats: &Stats) {
         self.set(steps, true);
         self.margin_nanos = self.margin_nanos.max(stats.margin_nanos);
-        self.young_from = stats.young_from;
         if let Some((lowest, highest)) = stats.floors {
             self.floors = self.floors_with(lowest, highest);
         }

@@ -11,7 +11,6 @@ use crate::client::{Client, PATIENCE, TENANT_HEADER, until};
 use crate::history::{Event, Failure, STREAMS, Scope, Signal, names};
 use crate::query::{Form, Query};
 use crate::send::{Protocol, exchange, trace_id};
-use crate::series::replicas;
 use crate::workload::Workload;
 
 /// Enough to meet most ranges.
@@ -95,20 +94,8 @@ impl Survey<'_> {
                     return Err(Failure::Status(400, reason));
                 }
                 let form = if signal == Signal::Traces { Form::Counts } else { Form::Listing };
-                let read = |scope| {
-                    let query = Query::covering(signal, scope, form, (time_ms, time_ms), 1000);
-                    self.client.read(self.any_node(), query)
-                };
-                match read(Scope::All).await {
-                    // A known issue: a query of an HA pair needs the hour before it too.
-                    Err(Failure::Status(..)) if signal == Signal::Metrics => {
-                        let plain = (0..STREAMS).filter(|stream| replicas(*stream).is_empty());
-                        try_join_all(plain.map(|stream| read(Scope::Stream(stream))))
-                            .await
-                            .map(drop)
-                    }
-                    outcome => outcome,
-                }
+                let query = Query::covering(signal, Scope::All, form, (time_ms, time_ms), 1000);
+                self.client.read(self.any_node(), query).await
             })
         };
         let trace = self.insist("a new trace was not found", limit, async || {

@@ -15,6 +15,8 @@ use crate::remote_write;
 
 const STALE: f64 = f64::from_bits(0x7ff0_0000_0000_0002);
 const LOOKBACK_MS: i64 = 300_000;
+/// How long the first replica of a pair is waited for.
+const MAX_HOLE_MS: i64 = 60_000;
 const NO_RECORDED_VALUE: u32 = 1;
 
 #[derive(Clone, Copy)]
@@ -91,12 +93,31 @@ impl Samples {
         ]
     }
 
-    /// The series as queries see it: the first replica, with its gaps and stale markers filled from the second.
-    fn shown(&self, done: usize) -> BTreeMap<i64, Option<f64>> {
-        let mut scrapes = self.writes[..done].concat();
-        scrapes.sort_by_key(|scrape| (scrape.round, scrape.value.is_none(), scrape.replica));
-        scrapes.dedup_by_key(|scrape| scrape.round);
-        scrapes.iter().map(|scrape| (self.time_ms(scrape), scrape.value)).collect()
+    /// What the first so many writes hold of one replica.
+    fn stored(&self, done: usize, replica: &str) -> BTreeMap<i64, Option<f64>> {
+        let scrapes = self.writes[..done].iter().flatten().filter(|own| own.replica == replica);
+        scrapes.map(|scrape| (self.time_ms(scrape), scrape.value)).collect()
+    }
+
+    /// The samples of the first replica, or of a series that has none, and those of the second.
+    fn replicas(&self, done: usize) -> [BTreeMap<i64, Option<f64>>; 2] {
+        let first = if self.setting.probe == Probe::Failover { "a" } else { "" };
+        [first, "b"].map(|replica| self.stored(done, replica))
+    }
+
+    /// What an instant selector reads. The second replica misses no round and has no stale marker.
+    fn latest(&self, done: usize, time_ms: i64) -> Option<f64> {
+        let (replicas, window) = (self.replicas(done), time_ms - LOOKBACK_MS + 1..=time_ms);
+        let [first, second] = replicas.each_ref().map(|own| own.range(window.clone()));
+        let has_interval = second.clone().count() > 1;
+        match (first.last(), second.last()) {
+            (Some((&first_ms, &Some(value))), Some((&second_ms, &newer))) => {
+                let is_overdue = has_interval && time_ms - first_ms > MAX_HOLE_MS;
+                if is_overdue && second_ms > first_ms { newer } else { Some(value) }
+            }
+            (_, Some((_, &value))) | (Some((_, &value)), None) => value,
+            (None, None) => None,
+        }
     }
 }
 
@@ -127,7 +148,9 @@ impl Plan for Samples {
     }
 
     fn asks(&self, done: usize) -> Vec<Ask> {
-        let (name, shown) = (&self.setting.name, self.shown(done));
+        let (name, [first, second]) = (&self.setting.name, self.replicas(done));
+        // A range selector reads the fullest replica.
+        let shown = if second.is_empty() { first } else { second };
         let suffixes: &[_] = match self.setting.probe {
             Probe::Otlp => {
                 &["", "_delta", "_cumulative_total", "_sum", "_count", "_bucket1", "_bucket+Inf"]
@@ -142,10 +165,8 @@ impl Plan for Samples {
         let (last, selector) = (first + 2 * ROUNDS * step, format!(r#"{{probe="{name}"}}"#));
         let listed = shown.iter().filter_map(|(time_ms, value)| Some((*time_ms, (*value)?)));
         // The steps begin after the first rounds, so that they must look back, perhaps into another epoch.
-        let steps = (first + 3 * step..=last).step_by(step as usize).filter_map(|time| {
-            let looked_at = time * 1000 - LOOKBACK_MS + 1..=time * 1000;
-            Some((time * 1000, (*shown.range(looked_at).next_back()?.1)?))
-        });
+        let steps = (first + 3 * step..=last).step_by(step as usize);
+        let steps = steps.filter_map(|time| Some((time * 1000, self.latest(done, time * 1000)?)));
         let stepped = |query: &str| {
             let times = format!("start={}&end={last}&step={step}", first + 3 * step);
             format!("/api/v1/query_range?query={query}&{times}")
@@ -202,7 +223,7 @@ mod tests {
         assert_eq!(owed(1, 0), ["probe1 at 2000 is NaN"]);
         assert_eq!(owed(1, 1), ["probe1 at 3000 is NaN"]);
         assert_eq!(owed(1, 2), [" at 3000 is 1"]);
-        assert_eq!(owed(2, 0), ["probe1 at 2000 is NaN", "probe1 at 4200 is 8"]);
-        assert_eq!(owed(2, 1)[1..3], ["probe1 at 4000 is NaN", "probe1 at 5000 is 8"]);
+        assert_eq!(owed(2, 0), ["probe1 at 2200 is 7", "probe1 at 4200 is 8"]);
+        assert_eq!(owed(2, 1)[1..3], ["probe1 at 4000 is 7", "probe1 at 5000 is 8"]);
     }
 }

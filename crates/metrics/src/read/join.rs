@@ -8,12 +8,9 @@ use std::{mem, ops::RangeInclusive};
 
 use foldhash::{HashMap, HashSet};
 use hashbrown::{HashTable, hash_table::Entry};
-use treering_core::{Charge, Key, KeySet, Labels, LabelsRef, METRIC_NAME, Result, re2::MatchPacer};
+use treering_core::{Charge, Key, KeySet, Labels, LabelsRef, Result, re2::MatchPacer};
 
-use super::{
-    lag::names_counter,
-    plan::{Page, Place, Plan, takes_hashes, waves},
-};
+use super::plan::{Page, Place, Plan, takes_hashes, waves};
 use crate::{
     codec::dictionary::Dictionary,
     id::Id,
@@ -86,11 +83,8 @@ pub struct Joined {
     pass: Pass,
     pub next_pass: Option<Pass>,
     pub recorders: Vec<Recorder>,
-    pub has_replicas: bool,
-    /// If it has: the low half of each series' hash, which ends in the low half of its key.
-    pub hashes: Vec<u64>,
-    /// The pairs that are named as counters are.
-    pub counters: HashSet<u32>,
+    /// Whether some series has several replicas.
+    pub has_pairs: bool,
     charge: Charge,
 }
 
@@ -198,7 +192,7 @@ impl Joined {
 
 impl<'a> Joiner<'a> {
     fn new(plan: &'a Plan, pass: Pass) -> Self {
-        let (hits, labels, label_ends, has_replicas, counters) = Default::default();
+        let (hits, labels, label_ends) = Default::default();
         let charge = Charge::new(&plan.query);
         let joined = Joined {
             hits,
@@ -207,9 +201,7 @@ impl<'a> Joiner<'a> {
             pass,
             next_pass: None,
             recorders: Vec::new(),
-            has_replicas,
-            hashes: Vec::new(),
-            counters,
+            has_pairs: false,
             charge,
         };
         let (hashes, texts, numbers, replicas, replica_bytes, scratch, orphaned) =
@@ -305,7 +297,6 @@ impl<'a> Joiner<'a> {
         let ([_, shown, name], mut replica) = (&mut self.scratch, 0);
         let is_replica = plan.split_replica(packed, shown, name);
         let hash = series_hash(tenant, if is_replica { shown } else { packed });
-        self.joined.has_replicas |= is_replica;
         // Names that only other passes need would fill this one however narrow it became.
         if !self.joined.pass.takes(hash) {
             return;
@@ -319,7 +310,6 @@ impl<'a> Joiner<'a> {
         }
         let shown = mem::take(shown);
         packed = if is_replica { &shown } else { packed };
-        let known = self.joined.hits.len();
         self.add(source, id, hash, replica, |joined| {
             match &plan.needs.labels {
                 None => joined.labels.push_str(packed),
@@ -329,10 +319,6 @@ impl<'a> Joiner<'a> {
             }
             joined.close_text()
         });
-        if is_replica && LabelsRef::from_packed(packed).get(METRIC_NAME).is_some_and(names_counter)
-        {
-            self.joined.counters.extend(self.joined.hits.get(known).map(|hit| hit.series));
-        }
         self.scratch[1] = shown;
     }
 
@@ -386,8 +372,8 @@ impl<'a> Joiner<'a> {
 
     fn finish(self) -> Joined {
         let (mut joined, mut names) = (self.joined, Vec::from_iter(self.replicas));
-        if joined.has_replicas {
-            joined.hashes = self.hashes.iter().map(|own| own.0[0]).collect();
+        let has_replicas = !names.is_empty();
+        if has_replicas {
             // Replicas were numbered as they were met.
             let mut ranks = vec![0; names.len() + 1];
             names.sort_unstable();
@@ -410,6 +396,9 @@ impl<'a> Joiner<'a> {
             // A flush can put a series in both a file and the unflushed data.
             joined.hits.dedup_by_key(|hit| (hit.source, hit.id));
         }
+        let is_pair =
+            |[one, next]: &[Hit; 2]| one.series == next.series && one.replica != next.replica;
+        joined.has_pairs = has_replicas && joined.hits.array_windows().any(is_pair);
         if !self.orphaned.is_empty() {
             let with_orphans = |hit: Hit| {
                 let has_orphans = self.orphaned.contains(&(hit.source, hit.id));

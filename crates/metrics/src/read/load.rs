@@ -59,6 +59,8 @@ impl Load {
     /// Cuts the series of a pass into loads.
     pub fn plan_all(plan: Arc<Plan>, segments: Vec<Segments>, joined: Joined) -> Vec<Self> {
         let (most_bytes, windows) = (plan.share_bytes(SHARES), plan.needs.windows);
+        // A replica is chosen by the times of all its samples, which a summary lacks.
+        let windows = if joined.has_pairs { windows.map(Windows::in_full) } else { windows };
         let (mut pending, mut loads) = (Vec::from([0..joined.hits.len(); 1]), Vec::new());
         let selected = Arc::new(Selected { plan, segments, joined });
         while let Some(hits) = pending.pop() {

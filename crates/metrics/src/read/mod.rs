@@ -4,15 +4,12 @@
 //! labels are matched and [`Joined`] into series. Their samples are fetched in [`Load`]s, ahead of
 //! need, and each load is shared by the [`Part`]s that decode it, one series at a time.
 
-mod align;
 mod join;
 mod labels;
-mod lag;
 mod load;
 mod part;
 mod plan;
 mod presence;
-mod replicas;
 mod revisions;
 mod source;
 mod windows;
@@ -29,7 +26,7 @@ use treering_core::{KeySet, METRIC_NAME, Matcher, Result, Shard, Tenant, TimeRan
 use join::{Joined, Pass};
 pub use labels::{label_names, label_values, series};
 use load::Load;
-pub use part::{Part, Series, SeriesReader};
+pub use part::{Part, Replica, Series, SeriesReader};
 use plan::Plan;
 pub use windows::Windows;
 
@@ -45,6 +42,8 @@ pub struct Needs {
     /// The labels to give each series. Series stay apart that differ only in others.
     pub labels: Option<Vec<String>>,
     pub windows: Option<Windows>,
+    /// How far past the end it looks to choose between replicas. Other series may reach as far.
+    pub lookahead_ms: i64,
 }
 
 /// The keys that a selector can match.
@@ -121,10 +120,10 @@ impl Slice {
                 try_join_all(opens.collect::<Vec<_>>()),
                 Joined::find(plan, &self.prefixes, &places, self.pass.clone()),
             )?;
-            if joined.has_replicas && plan.sight.margin_ms < replicas::MARGIN_MS {
-                self.plan = plan.with_margin().await?;
+            if joined.has_pairs && plan.needs.lookahead_ms > 0 {
+                self.plan = plan.with_lookahead().await?;
                 continue;
-            } else if !joined.recorders.is_empty() && plan.sight.margin_ms == 0 {
+            } else if !joined.recorders.is_empty() && !plan.has_revisions {
                 self.plan = plan.with_revisions().await?;
                 continue;
             }

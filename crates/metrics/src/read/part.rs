@@ -2,22 +2,19 @@
 
 use std::{mem, ops::Range, sync::Arc};
 
-use foldhash::HashMap;
-use futures::{TryStreamExt, future::BoxFuture};
-use treering_core::{Charge, Key, KeyRange, LabelsRef, Result};
+use itertools::Itertools;
+use treering_core::{Charge, Error, LabelsRef, Result};
 
 use super::{
+    Windows,
     join::Hit,
     load::{Load, Selected},
-    replicas::{self, Point},
     revisions::{self, Revised},
 };
 use crate::{
-    CounterResetHint, Histogram,
+    Histogram,
     codec::{Value, damaged, summary::Skipped},
-    histogram::{Flat, without_reset_hint},
-    identity::series_id,
-    is_stale,
+    histogram::Flat,
     samples::Pieces,
     segment::{Fetched, Reader},
     table,
@@ -29,8 +26,8 @@ const SERIES_WEIGHT: usize = 32;
 const WARM_AT_ONCE: usize = 64;
 /// A time and a value, in lists that double as they grow.
 const BYTES_PER_WEIGHT: usize = 24;
-/// Merging replicas holds each sample as a point, in up to three lists.
-const POINT_WEIGHT: usize = 3 * size_of::<Point>() / BYTES_PER_WEIGHT;
+/// Each step of a query looks at every replica.
+const MAX_REPLICAS: usize = 1000;
 
 /// Some series, fetched but not decoded.
 pub struct Part {
@@ -50,6 +47,34 @@ pub struct Series<'a> {
     pub skipped: &'a [Skipped],
     pub histogram_times: &'a [i64],
     pub histograms: &'a [Histogram],
+    /// The samples above are those of the first replica by name that has any. These are the others'.
+    pub others: &'a [Replica],
+}
+
+/// The samples of one member of an HA pair.
+#[derive(Debug)]
+pub struct Replica {
+    times: Vec<i64>,
+    values: Vec<f64>,
+    histogram_times: Vec<i64>,
+    histograms: Vec<Histogram>,
+}
+
+impl Series<'_> {
+    /// Each replica as a series of its own, in the order of their names.
+    pub fn replicas(&self) -> impl Iterator<Item = Self> {
+        let first = Self { others: &[], ..self.clone() };
+        let others =
+            self.others.iter().map(|Replica { times, values, histogram_times, histograms }| Self {
+                times,
+                values,
+                histogram_times,
+                histograms,
+                others: &[],
+                ..self.clone()
+            });
+        [first].into_iter().chain(others)
+    }
 }
 
 /// Gives whole series, in no order. Each has a sample in the range.
@@ -62,16 +87,12 @@ pub struct SeriesReader<'a> {
     /// The series that summaries did not do for, which are read again in full.
     deferred: Vec<&'a [Hit]>,
     is_second_round: bool,
-    /// The first hits of the pairs that the margin did not do for, and those that have been read again
-    /// with a wide one, each with its first hit.
-    slow: Vec<Hit>,
-    reread: Vec<(Hit, Buffers)>,
-    charge_reread: Charge,
     /// For each source.
     readers: Vec<Readers<'a>>,
     series: Buffers,
     revised: Revised,
     histograms: Vec<Histogram>,
+    others: Vec<Replica>,
     turn_weight: usize,
     scanned: usize,
     /// For the open blocks.
@@ -131,13 +152,11 @@ impl Part {
             unwarmed: usize::MAX,
             deferred: Vec::new(),
             is_second_round: false,
-            slow: Vec::new(),
-            reread: Vec::new(),
-            charge_reread: Charge::new(&selected.plan.query),
             readers: Readers::of(selected, &self.load),
             series: Buffers::default(),
             revised: Revised::default(),
             histograms: Vec::new(),
+            others: Vec::new(),
             turn_weight: 0,
             scanned: 0,
             longest: Longest {
@@ -179,13 +198,6 @@ impl<'a> SeriesReader<'a> {
             }
             let Some(first) = self.hits.first() else {
                 if self.deferred.is_empty() {
-                    if !self.slow.is_empty() {
-                        self.reread_slow().await?;
-                    }
-                    if let Some((hit, series)) = self.reread.pop() {
-                        self.series = series;
-                        return self.show(hit.labels).map(Some);
-                    }
                     let scanned = mem::take(&mut self.scanned) as u64;
                     self.selected.plan.query.record(|stats| stats.records_scanned += scanned);
                     return Ok(None);
@@ -199,7 +211,10 @@ impl<'a> SeriesReader<'a> {
             let count = self.hits.iter().take_while(|hit| hit.series == first.series).count();
             let hits;
             (hits, self.hits) = self.hits.split_at(count);
-            if self.read(hits).await? {
+            self.longest.weight = 0;
+            self.others.clear();
+            let is_alone = first.replica == hits[count - 1].replica;
+            if if is_alone { self.read(hits)? } else { Box::pin(self.read_pair(hits)).await? } {
                 return self.show(first.labels).map(Some);
             }
         }
@@ -217,8 +232,7 @@ impl<'a> SeriesReader<'a> {
 
     async fn take_deferred(&mut self) -> Result<()> {
         if !mem::replace(&mut self.is_second_round, true) {
-            let windows = self.selected.plan.needs.windows;
-            let windows = windows.map(|own| super::Windows { fidelity: None, ..own });
+            let windows = self.selected.plan.needs.windows.map(Windows::in_full);
             self.load =
                 Load::plan(&self.load.selected, &self.deferred.concat(), windows).fetch().await?;
             self.readers = Readers::of(self.selected, &self.load);
@@ -228,60 +242,40 @@ impl<'a> SeriesReader<'a> {
         Ok(())
     }
 
-    fn reread_slow(&mut self) -> BoxFuture<'_, Result<()>> {
-        let (Selected { plan, joined, .. }, slow) = (self.selected, mem::take(&mut self.slow));
-        let hash = |hit: &Hit| joined.hashes[hit.series as usize];
-        let keys = slow.iter().map(|hit| Key(series_id(hit.id.family, hash(hit) as u32)));
-        let keys = keys.map(|key| KeyRange::new(key, key)).collect();
-        let slow = slow.iter().map(|hit| (hash(hit), *hit)).collect::<HashMap<_, _>>();
-        Box::pin(async move {
-            let mut parts = super::parts(plan.with_wide_margin(&keys).await?);
-            while let Some(part) = parts.try_next().await? {
-                let mut reader = part.read();
-                let hashes = &reader.selected.joined.hashes;
-                let own = |hit: &Hit| slow.get(hashes.get(hit.series as usize)?).copied();
-                for hits in reader.hits.chunk_by(|a, b| a.series == b.series) {
-                    if let Some(hit) = own(&hits[0])
-                        && reader.read(hits).await?
-                    {
-                        self.keep(hit, mem::take(&mut reader.series))?;
-                    }
-                    treering_core::budget::give_way().await;
+    /// Reads each replica of a series, and says whether there is anything to show.
+    async fn read_pair(&mut self, hits: &'a [Hit]) -> Result<bool> {
+        let mut first = None;
+        for replica in hits.chunk_by(|a, b| a.replica == b.replica) {
+            if self.read(replica)? {
+                if first.is_none() {
+                    first = Some(mem::take(&mut self.series));
+                    continue;
                 }
-                if !reader.slow.is_empty() {
-                    reader.reread_slow().await?;
-                }
-                for (hit, series) in mem::take(&mut reader.reread) {
-                    self.keep(own(&hit).expect("only these were read"), series)?;
-                }
+                let Buffers { floats, histograms } = &mut self.series;
+                self.others.push(Replica {
+                    times: mem::take(&mut floats.times),
+                    values: mem::take(&mut floats.values),
+                    histogram_times: mem::take(&mut histograms.times),
+                    histograms: histograms.values.iter().map(|own| unflatten(own)).try_collect()?,
+                });
             }
-            Ok(())
-        })
-    }
-
-    fn keep(&mut self, hit: Hit, mut series: Buffers) -> Result<()> {
-        let Buffers { floats, histograms } = &mut series;
-        // The margin may have had far more samples than the range.
-        floats.times.shrink_to_fit();
-        floats.values.shrink_to_fit();
-        histograms.values.shrink_to_fit();
-        let weight = SERIES_WEIGHT + floats.times.len() + Flat::weight(&histograms.values);
-        self.reread.push((hit, series));
-        self.charge_reread.add(weight * BYTES_PER_WEIGHT)
-    }
-
-    /// Reads one series' hits, and says whether there is anything to show.
-    #[inline]
-    async fn read(&mut self, hits: &'a [Hit]) -> Result<bool> {
-        let plan = &self.selected.plan;
-        self.longest.weight = 0;
-        let is_alone = hits[0].replica == hits[hits.len() - 1].replica;
-        if is_alone {
-            self.read_replica(hits)?;
-        } else if !Box::pin(self.merge_replicas(hits)).await? {
-            self.slow.push(hits[0]);
-            return Ok(false);
+            if self.others.len() >= MAX_REPLICAS {
+                return Err(Error::Limit(format!(
+                    "a series has over {MAX_REPLICAS} replicas in this time: match on its replica label to see them apart"
+                )));
+            } else if self.turn_weight >= TURN_WEIGHT {
+                self.turn_weight = 0;
+                tokio::task::yield_now().await;
+            }
         }
+        Ok(first.map(|first| self.series = first).is_some())
+    }
+
+    /// Reads one replica's hits, and says whether there is anything to show.
+    #[inline]
+    fn read(&mut self, hits: &'a [Hit]) -> Result<bool> {
+        let plan = &self.selected.plan;
+        self.read_replica(hits)?;
         let Buffers { floats, histograms } = &mut self.series;
         if !floats.skipped.is_empty() {
             // A sample from elsewhere may lie among those that a summary skips.
@@ -294,12 +288,7 @@ impl<'a> SeriesReader<'a> {
         }
         floats.sort();
         histograms.sort();
-        if plan.sight.margin_ms > 0 {
-            let times = itertools::merge(&floats.times, &histograms.times).copied();
-            if is_alone && hits[0].replica > 0 && plan.sight.doubts(times, plan.shown) {
-                self.slow.push(hits[0]);
-                return Ok(false);
-            }
+        if plan.has_revisions {
             floats.keep(plan.shown);
             histograms.keep(plan.shown);
         }
@@ -380,88 +369,6 @@ impl<'a> SeriesReader<'a> {
         self.charge.raise_to(opened)
     }
 
-    /// Makes one series of several replicas, unless that takes a wider margin.
-    async fn merge_replicas(&mut self, hits: &[Hit]) -> Result<bool> {
-        let (mut all, mut replicas) = (Buffers::default(), Vec::new());
-        for replica in hits.chunk_by(|a, b| a.replica == b.replica) {
-            self.read_replica(replica)?;
-            let Buffers { floats, histograms } = &mut self.series;
-            floats.sort();
-            histograms.sort();
-            let count = floats.times.len() + histograms.times.len();
-            self.longest.grow(count * POINT_WEIGHT)?;
-            let mut points = Vec::with_capacity(count);
-            for (index, (&time_ms, &value)) in
-                (all.floats.values.len()..).zip(floats.times.iter().zip(&floats.values))
-            {
-                points.push(Point {
-                    time_ms,
-                    value,
-                    is_stale: is_stale(value),
-                    is_histogram: false,
-                    is_gauge: !value.is_finite(),
-                    index,
-                });
-            }
-            for (index, (&time_ms, flat)) in
-                (all.histograms.values.len()..).zip(histograms.times.iter().zip(&histograms.values))
-            {
-                let histogram = unflatten(flat)?;
-                let (value, is_stale) = (histogram.count, histogram.is_stale());
-                let is_gauge =
-                    histogram.counter_reset_hint == CounterResetHint::Gauge || !value.is_finite();
-                points.push(Point {
-                    time_ms,
-                    value,
-                    is_stale,
-                    is_histogram: true,
-                    is_gauge,
-                    index,
-                });
-            }
-            points.sort_by_key(|point| point.time_ms);
-            // Only a replica's rank matters if it has no sample here.
-            if !points.is_empty() || replicas.is_empty() {
-                replicas.push(points);
-            }
-            all.floats.values.append(&mut floats.values);
-            all.histograms.values.append(&mut histograms.values);
-            // So that no replica's first sample follows another's last.
-            all.histograms.values.push(Flat::default());
-            if self.turn_weight >= TURN_WEIGHT {
-                self.turn_weight = 0;
-                tokio::task::yield_now().await;
-            }
-        }
-        let Buffers { floats, histograms } = &mut self.series;
-        floats.clear();
-        histograms.clear();
-        let plan = &self.selected.plan;
-        let is_counter = self.selected.joined.counters.contains(&hits[0].series);
-        let merged = replicas::merge(&replicas, plan.sight, is_counter).await?;
-        if merged.doubtful_ms.iter().any(|&time_ms| plan.shown.contains(time_ms)) {
-            return Ok(false);
-        }
-        let mut last: Option<usize> = None;
-        for Point { time_ms, is_histogram, index, .. } in merged.points {
-            if is_histogram {
-                // A hint speaks of the sample before it in its own replica.
-                let follows = last.replace(index).is_none_or(|last| last + 1 == index);
-                let flat = &all.histograms.values[index];
-                histograms.times.push(time_ms);
-                histograms.values.push(if follows {
-                    flat.clone()
-                } else {
-                    without_reset_hint(flat)
-                });
-            } else {
-                floats.times.push(time_ms);
-                floats.values.push(all.floats.values[index]);
-            }
-        }
-        Ok(true)
-    }
-
     #[inline]
     fn show(&mut self, labels_number: u32) -> Result<Series<'_>> {
         let Buffers { floats, histograms } = &self.series;
@@ -477,6 +384,7 @@ impl<'a> SeriesReader<'a> {
             skipped: &floats.skipped,
             histogram_times: &histograms.times,
             histograms: &self.histograms,
+            others: &self.others,
         })
     }
 }

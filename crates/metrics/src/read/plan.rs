@@ -6,15 +6,10 @@ use futures::future::try_join_all;
 use tokio::sync::OnceCell;
 use treering_core::{
     Extent, Key, KeyRange, KeySet, Labels, LabelsRef, Matcher, Query, Result, Shard, TimeRange,
-    Timestamp, Weigh, re2::MatchPacer,
+    Weigh, re2::MatchPacer,
 };
 
-use super::{
-    Needs, join,
-    replicas::{MARGIN_MS, Sight},
-    selector_keys,
-    source::Source,
-};
+use super::{Needs, Windows, join, selector_keys, source::Source};
 use crate::{
     codec::dictionary::Dictionary,
     id::Id,
@@ -30,6 +25,7 @@ use crate::{
 const MAX_SLICE_SERIES: usize = 256 << 10;
 const TYPICAL_LABELS_BYTES: usize = 256;
 const TYPICAL_LABEL_BYTES: usize = 24;
+const NANOS_PER_MILLI: i64 = 1_000_000;
 
 pub struct Plan {
     pub query: Query,
@@ -40,11 +36,13 @@ pub struct Plan {
     pub is_raw: bool,
     /// The time that was asked for. The sources may cover more.
     pub shown: Millis,
-    /// How far they do on each side.
-    pub sight: Sight,
+    /// Whether they do, by enough to have every revision of the samples that rules have recorded.
+    pub has_revisions: bool,
+    /// How far past the query's time a record may change what is read.
+    margin_ms: i64,
     shard: Shard,
     matchers: Vec<Matcher>,
-    with_margin: OnceCell<Arc<Self>>,
+    with_lookahead: OnceCell<Arc<Self>>,
     with_revisions: OnceCell<Arc<Self>>,
 }
 
@@ -100,45 +98,48 @@ impl Plan {
             matchers: matchers.to_vec(),
             query: shard.query.clone(),
             shown: Millis::within(time),
-            sight: Sight::new(0, i64::MIN),
+            has_revisions: false,
+            margin_ms: 0,
             needs,
             shard,
-            with_margin: OnceCell::new(),
+            with_lookahead: OnceCell::new(),
             with_revisions: OnceCell::new(),
         })
     }
 
-    /// The same plan, with sources that reach far enough on each side to choose between replicas,
-    /// which takes every sample.
-    pub async fn with_margin(&self) -> Result<Arc<Self>> {
-        let widen = || self.widened(&self.shard, MARGIN_MS);
-        self.with_margin.get_or_try_init(widen).await.cloned()
+    /// The same plan, for a time that takes in [`Needs::lookahead_ms`].
+    pub async fn with_lookahead(&self) -> Result<Arc<Self>> {
+        let ahead_ms = self.needs.lookahead_ms;
+        let widen = async || {
+            let windows = self.needs.windows.map(|own| Windows {
+                first_end_ms: own.first_end_ms + ahead_ms,
+                width_ms: own.width_ms + ahead_ms,
+                ..own
+            });
+            let time = Millis { last: self.shown.last + ahead_ms, ..self.shown }.range();
+            let needs = Needs { windows, lookahead_ms: 0, ..self.needs.clone() };
+            self.widened(time, needs, ahead_ms).await.map(Arc::new)
+        };
+        self.with_lookahead.get_or_try_init(widen).await.cloned()
     }
 
     /// The same plan, with sources that have every revision of the samples that rules have recorded.
     pub async fn with_revisions(&self) -> Result<Arc<Self>> {
-        let widen = || self.widened(&self.shard, MAX_REVISIONS);
+        let widen = async || {
+            let time = self.shown.range().widened(MAX_REVISIONS * NANOS_PER_MILLI);
+            let needs = Needs { windows: None, ..self.needs.clone() };
+            let plan = self.widened(time, needs, MAX_REVISIONS).await?;
+            Ok(Arc::new(Self { shown: self.shown, has_revisions: true, ..plan }))
+        };
         self.with_revisions.get_or_try_init(widen).await.cloned()
     }
 
-    /// A plan for the replicas with these keys, whose samples are too far apart for this one's margin.
-    pub async fn with_wide_margin(&self, keys: &KeySet) -> Result<Arc<Self>> {
-        let margin_ms = self.sight.wider_margin_ms().expect("no series is in doubt at the widest");
-        self.widened(&self.shard.within(keys), margin_ms).await
-    }
-
-    async fn widened(&self, shard: &Shard, margin_ms: i64) -> Result<Arc<Self>> {
-        let margin = margin_ms * 1_000_000;
-        self.query.record(|stats| stats.margin_nanos = stats.margin_nanos.max(margin));
-        let (time, needs) =
-            (self.shown.range().widened(margin), Needs { windows: None, ..self.needs.clone() });
-        let plan = Self::new(shard, &self.matchers, time, Detail::All, needs).await?;
-        let epoch_ms = plan.sources.iter().map(|source| source.start_ms).max();
-        let sight = Sight::new(margin_ms, epoch_ms.unwrap_or(i64::MIN));
-        if margin_ms > MAX_REVISIONS && sight.recent_ms() <= self.shown.last {
-            self.query.record(|stats| stats.note_young(Timestamp::from_millis(sight.recent_ms())));
-        }
-        Ok(Arc::new(Self { shown: self.shown, sight, ..plan }))
+    async fn widened(&self, time: TimeRange, needs: Needs, by_ms: i64) -> Result<Self> {
+        let margin_ms = self.margin_ms + by_ms;
+        let margin_nanos = margin_ms * NANOS_PER_MILLI;
+        self.query.record(|stats| stats.margin_nanos = stats.margin_nanos.max(margin_nanos));
+        let plan = Self::new(&self.shard, &self.matchers, time, Detail::All, needs).await?;
+        Ok(Self { margin_ms, ..plan })
     }
 
     /// One of so many equal shares of the query's memory.

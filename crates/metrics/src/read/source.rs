@@ -24,8 +24,6 @@ pub struct Source {
     pub window: Millis,
     /// A series that lived at no such time has no sample in the window.
     pub lives: Millis,
-    /// Of its epoch.
-    pub start_ms: i64,
     /// Oldest first, each with the blocks that may hold the selector's series.
     pub labels: Vec<(Segment, Vec<Block>)>,
     pub unflushed: Unflushed,
@@ -116,7 +114,6 @@ impl Source {
             shared_families,
             window,
             lives,
-            start_ms: bounds.time.start.millis(),
             labels,
             unflushed,
             new_series,

@@ -15,6 +15,11 @@ pub struct Windows {
 }
 
 impl Windows {
+    /// The same windows, with no block read from its summary.
+    pub(super) fn in_full(self) -> Self {
+        Self { fidelity: None, ..self }
+    }
+
     pub(super) fn touch(&self, time: Millis) -> bool {
         self.any_ends(time.first.into(), i128::from(time.last) + i128::from(self.width_ms))
     }

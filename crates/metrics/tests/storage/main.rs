@@ -3,15 +3,12 @@
 mod churn;
 mod cutovers;
 mod damage;
-mod drift;
 mod durability;
-mod endings;
 mod gaps;
 mod hot_names;
 mod introductions;
 mod late;
 mod limits;
-mod lone;
 mod losses;
 mod model;
 mod pairs;
@@ -90,20 +87,26 @@ fn shard(local: &Local, tenant: &Tenant) -> Shard {
     local.shard(&Query::new(tenant.clone(), QueryLimits::default()))
 }
 
-/// Reads a selection, and checks that each series comes once, in order and not empty.
+/// Reads a selection, and checks that each series comes once, in order and not empty. Of a pair it
+/// gives the first replica's sample at each time.
 async fn read(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Result<Answer> {
     let (mut parts, mut answer) =
         (select(shard, matchers, time, Default::default()).await?, Answer::new());
     while let Some(part) = parts.try_next().await? {
         let mut reader = part.read();
         while let Some(series) = reader.next().await? {
-            assert!(series.times.is_sorted() && series.histogram_times.is_sorted());
-            let floats = series.times.iter().zip(series.values).map(|(&t, &v)| (t, float(v)));
-            let histograms = series.histogram_times.iter().zip(series.histograms);
-            let histograms = histograms.map(|(&t, h)| (t, Value::Histogram(wire::encode(h))));
-            let samples: BTreeMap<_, _> = floats.chain(histograms).collect();
-            assert_eq!(samples.len(), series.times.len() + series.histogram_times.len());
-            assert!(!samples.is_empty());
+            let mut samples = BTreeMap::new();
+            for own in series.replicas() {
+                assert!(own.times.is_sorted() && own.histogram_times.is_sorted());
+                let floats = own.times.iter().zip(own.values).map(|(&t, &v)| (t, float(v)));
+                let histograms = own.histogram_times.iter().zip(own.histograms);
+                let histograms = histograms.map(|(&t, h)| (t, Value::Histogram(wire::encode(h))));
+                let mut all: BTreeMap<_, _> = floats.chain(histograms).collect();
+                assert_eq!(all.len(), own.times.len() + own.histogram_times.len());
+                assert!(!all.is_empty());
+                all.append(&mut samples);
+                samples = all;
+            }
             assert!(answer.insert(Labels::from_packed(series.labels.packed()), samples).is_none());
         }
     }

@@ -3,129 +3,19 @@
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_core::{
     MatchOp, Matcher, Phase, Query, QueryLimits, Reason, Result, Sink, Tenant, TimeRange,
     Timestamp, local::Local,
 };
-use treering_metrics::{MetricsEngine, STALE_NAN, label_names, label_values, select};
+use treering_metrics::{MetricsEngine, label_names, label_values, select};
 
-use crate::{Row, Value, batch, float, labels, local, millis, read, read_all, shard, write};
+use crate::{Row, batch, float, labels, local, millis, read, read_all, shard, write};
 
 /// A counter that equals the time, scraped every 10 s.
 fn scrapes(replica: &str, offset_ms: i64, ticks: impl IntoIterator<Item = i64>) -> Vec<Row> {
     let series = labels(&format!("requests,__replica__={replica},job=api"));
     let times = ticks.into_iter().map(|tick| tick * 10_000 + offset_ms);
     times.map(|time_ms| (series.clone(), time_ms, float(time_ms as f64))).collect()
-}
-
-fn stale(replica: &str, offset_ms: i64, tick: i64) -> Vec<Row> {
-    let (series, time_ms, _) = scrapes(replica, offset_ms, [tick]).remove(0);
-    vec![(series, time_ms, float(STALE_NAN))]
-}
-
-async fn merged_times(rows: &[Vec<Row>]) -> Vec<i64> {
-    let local = local().await;
-    local.scale(Timestamp::from_millis(25_000), 7).await.unwrap();
-    write(&local, &rows.concat()).await;
-    let answer = read_all(&local).await;
-    assert!(answer.keys().eq([&labels("requests,job=api")]));
-    answer.into_values().flat_map(|samples| samples.into_keys()).collect()
-}
-
-#[tokio::test]
-async fn a_healthy_pair_reads_as_its_first_replica() {
-    let times = merged_times(&[scrapes("b", 0, 0..4), scrapes("a", 3000, 0..4)]).await;
-    assert_eq!(times, [3000, 13_000, 23_000, 33_000]);
-}
-
-#[tokio::test]
-async fn the_second_replica_fills_the_gaps_of_the_first() {
-    let times = merged_times(&[scrapes("a", 0, [0, 1, 4, 5]), scrapes("b", 3000, 0..6)]).await;
-    assert_eq!(times, [0, 10_000, 23_000, 33_000, 40_000, 50_000]);
-}
-
-#[tokio::test]
-async fn one_replicas_stale_marker_does_not_end_a_series_that_the_other_carries_on() {
-    let rows = [scrapes("a", 0, 0..2), stale("a", 0, 2), scrapes("b", 3000, 0..4)];
-    assert_eq!(merged_times(&rows).await, [0, 10_000, 23_000, 33_000]);
-}
-
-#[tokio::test]
-async fn a_series_that_both_replicas_end_ends_with_the_first() {
-    let rows =
-        [scrapes("a", 0, 0..2), stale("a", 0, 2), scrapes("b", 3000, 0..2), stale("b", 3000, 2)];
-    assert_eq!(merged_times(&rows).await, [0, 10_000, 20_000, 23_000]);
-}
-
-#[tokio::test]
-async fn every_range_shows_the_same_replica_for_the_same_time() {
-    let (local, mut random) = (local().await, StdRng::seed_from_u64(1));
-    local.scale(Timestamp::from_millis(2_000_000), 3).await.unwrap();
-    for (replica, offset_ms) in [("a", 0), ("b", 3000), ("c", 8000)] {
-        let mut tick = 0;
-        while tick < 600 {
-            let end = tick + random.random_range(1..40);
-            write(&local, &scrapes(replica, offset_ms, tick..end)).await;
-            if random.random() {
-                write(&local, &stale(replica, offset_ms, end)).await;
-            }
-            tick = end + random.random_range(1..50);
-        }
-        local.flush().await.unwrap();
-    }
-    let whole = read_all(&local).await.into_values().next().unwrap();
-    for _ in 0..300 {
-        let first = random.random_range(0..6_000_000);
-        let last = first + random.random_range(0..200_000);
-        let answer = read(&shard(&local, &Tenant::default()), &[], millis(first, last)).await;
-        assert!(answer.unwrap().values().flatten().eq(whole.range(first..=last)));
-    }
-}
-
-/// What a pair shows of a counter that rises by 1 a second and is reset at `reset_secs`. Both scrape
-/// each 15 s, each so many seconds late, and the first has a hole of 75 s.
-async fn lagging_pair(lags: [i64; 2], reset_secs: i64) -> Vec<(i64, f64)> {
-    let counter = |secs: i64| if secs < reset_secs { secs + 40_000 } else { secs - reset_secs };
-    let mut rows = Vec::new();
-    for (replica, lag, offset) in [("a", lags[0], 0), ("b", lags[1], 2)] {
-        let series = labels(&format!("requests,__replica__={replica}"));
-        let times = (1..80).map(|tick| tick * 15 + offset);
-        let times = times.filter(|secs| replica == "b" || !(601..675).contains(secs));
-        rows.extend(times.map(|t| (series.clone(), t * 1000, float(counter(t - lag) as f64))));
-    }
-    let local = local().await;
-    write(&local, &rows).await;
-    let samples = read_all(&local).await.into_values().flatten();
-    let floats = samples.filter_map(|(time_ms, value)| match value {
-        Value::Float(bits) => Some((time_ms, f64::from_bits(bits))),
-        Value::Histogram(_) => None,
-    });
-    floats.collect()
-}
-
-#[tokio::test]
-async fn a_replica_that_lags_or_leads_never_steps_a_counter_back() {
-    let falls = |shown: &[(i64, f64)]| shown.windows(2).filter(|p| p[1].1 < p[0].1).count();
-    for lags in [[0, 20], [20, 0], [0, 50], [50, 0], [0, 180], [180, 0]] {
-        assert_eq!(falls(&lagging_pair(lags, i64::MAX).await), 0, "{lags:?}");
-        for reset_secs in (400..800).step_by(7) {
-            assert_eq!(falls(&lagging_pair(lags, reset_secs).await), 1, "{lags:?} {reset_secs}");
-        }
-    }
-    let shown = lagging_pair([0, 20], i64::MAX).await;
-    let filled = shown.iter().map(|point| point.0 / 1000).filter(|secs| secs % 15 != 0);
-    assert_eq!(filled.collect::<Vec<_>>(), [632, 647, 662]);
-}
-
-#[tokio::test]
-async fn a_gauge_fills_its_gaps_whatever_its_values() {
-    let gauge = |rows: Vec<Row>| -> Vec<Row> {
-        let value = |time_ms: i64| float((time_ms / 1000 * 5 % 23) as f64);
-        rows.into_iter().map(|(series, time_ms, _)| (series, time_ms, value(time_ms))).collect()
-    };
-    let rows = [gauge(scrapes("a", 0, (0..20).chain(25..45))), gauge(scrapes("b", 3000, 0..45))];
-    assert_eq!(merged_times(&rows).await.len(), 45);
 }
 
 #[tokio::test]

@@ -193,10 +193,14 @@ impl Histogram {
     /// Whether a counter must have started again between `before` and this.
     pub fn is_reset_since(&self, before: &Self) -> bool {
         match self.hint {
-            Hint::Reset => return true,
-            Hint::NotReset => return false,
-            Hint::Unknown | Hint::Gauge => {}
+            Hint::Reset => true,
+            Hint::NotReset => false,
+            Hint::Unknown | Hint::Gauge => self.falls_from(before),
         }
+    }
+
+    /// Whether its counts show a reset, whatever its hint says.
+    pub fn falls_from(&self, before: &Self) -> bool {
         if self.count < before.count
             || self.is_custom() != before.is_custom()
             || self.schema > before.schema

@@ -26,6 +26,12 @@ impl Budget {
         self.pacer.count(points)
     }
 
+    /// Counts the work on some points, and pauses if it is time to.
+    #[inline]
+    pub async fn pace(&mut self, points: usize) -> Result<()> {
+        if self.spend(points) { self.pause(0).await } else { Ok(()) }
+    }
+
     /// Yields, and fails if the query could not hold what has been made so far.
     pub async fn pause(&self, made_bytes: usize) -> Result<()> {
         self.check(made_bytes)?;

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use treering_core::{METRIC_NAME, Query, Result, Shard, TimeRange, budget, wire};
 use treering_metrics::{self as metrics, Needs, Part, Series};
 
-use super::{Context, Reduce, Scan, source::never_falls};
+use super::{Context, Read, Reduce, Scan, replicas, source::never_falls};
 use crate::{notes::Notes, values::Values};
 
 /// Enough parts to keep the cores busy.
@@ -52,7 +52,9 @@ pub async fn run(shard: &Shard, tasks: Vec<(Scan, Reduce)>) -> Result<Vec<Bytes>
         labels.map(|all| all.concat().into_iter().chain([METRIC_NAME.into()]).unique().collect());
     let windows = tasks.iter().exactly_one().ok().map(|(scan, _)| scan.source.windows());
     let time = tasks.iter().map(|(scan, _)| scan.source.time()).reduce(TimeRange::hull);
-    let (matchers, needs) = (&tasks[0].0.source.matchers, Needs { labels, windows });
+    let is_instant = |(scan, _): &(Scan, _)| !matches!(scan.source.read, Read::Windows(_));
+    let lookahead_ms = if tasks.iter().any(is_instant) { replicas::MAX_HOLE_MS } else { 0 };
+    let (matchers, needs) = (&tasks[0].0.source.matchers, Needs { labels, windows, lookahead_ms });
     let parts = metrics::select(shard, matchers, time.unwrap_or(TimeRange::EMPTY), needs).await?;
 
     let member =
@@ -85,10 +87,13 @@ impl Job {
             let never_falls = never_falls(series.values);
             for seat in &mut seats {
                 let Seat { member: Member { scan, .. }, values, context, .. } = seat;
-                if !(never_falls && scan.source.read_rising(&series, values, context)) {
+                let mut stages = &scan.stages[..];
+                if !series.others.is_empty() {
+                    stages = Box::pin(replicas::read(scan, &series, values, context)).await?;
+                } else if !(never_falls && scan.source.read_rising(&series, values, context)) {
                     scan.source.read(&series, never_falls, values, context).await?;
                 }
-                for stage in &scan.stages {
+                for stage in stages {
                     stage.apply(&series.labels, values, context).await?;
                 }
                 seat.add(query, &series)?;

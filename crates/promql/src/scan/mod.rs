@@ -6,6 +6,7 @@ mod job;
 pub mod keep;
 mod ranked;
 mod reduce;
+mod replicas;
 mod reuse;
 mod shared;
 mod source;
@@ -157,7 +158,10 @@ async fn samples(shard: &Shard, matchers: &[Matcher], extent: Extent) -> Result<
     while let Some(part) = parts.try_next().await? {
         let mut reader = part.read();
         while let Some(series) = reader.next().await? {
-            let points = extent.points(buffer.live(&series, false)?)?;
+            let points = match series.others {
+                [] => extent.points(buffer.live(&series, false)?)?,
+                _ => replicas::points(&series, &extent)?,
+            };
             let series = Points { labels: Labels::from_packed(series.labels.packed()), points };
             shard.query.charge(series.memory_bytes())?;
             all.push(series);

@@ -114,9 +114,7 @@ impl Source {
                 };
             }
         }
-        if context.budget.spend(ends.len) {
-            context.budget.pause(0).await?;
-        }
+        context.budget.pace(ends.len).await?;
         if series.histograms.is_empty() {
             return Ok(());
         }

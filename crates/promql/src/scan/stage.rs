@@ -80,9 +80,7 @@ impl Stage {
                     .await?;
             }
         }
-        if context.budget.spend(values.steps()) {
-            context.budget.pause(0).await?;
-        }
+        context.budget.pace(values.steps()).await?;
         Ok(())
     }
 }

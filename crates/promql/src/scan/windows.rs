@@ -34,7 +34,7 @@ pub struct Extent {
 
 impl Extent {
     /// The ends and width of the windows, with the margins that their edges need.
-    fn with_margins(&self) -> (Grid, i64) {
+    pub fn with_margins(&self) -> (Grid, i64) {
         match self.edges {
             Edges::Plain => (self.ends, self.width),
             Edges::Anchored => (self.ends, self.width + self.lookback),
@@ -106,13 +106,21 @@ impl Windows {
         out.drops_name = true;
         out.reset(ends.len);
         kind.column(all, (ends, width), &mut context.frames, 0, &mut out.floats);
-        self.check_counter(kind, metric_name(&series.labels), out, &mut context.notes);
+        self.check_counter(&series.labels, out, &mut context.notes);
         true
     }
 
+    pub fn looks_for_resets(&self) -> bool {
+        self.function
+            .is_some_and(|own| matches!(own.name, "rate" | "increase" | "irate" | "resets"))
+    }
+
+    /// Notes it if a column is the rate of a metric that is not named like a counter.
     #[inline]
-    fn check_counter(&self, kind: Change, metric: &str, out: &Values, notes: &mut Notes) {
-        if kind != Change::Delta
+    pub fn check_counter(&self, labels: &LabelsRef<'_>, out: &Values, notes: &mut Notes) {
+        let evaluation = self.function.as_ref().map(|function| &function.evaluation);
+        if let Some(Evaluation::Rate(Change::Rate | Change::Increase)) = evaluation
+            && let metric = metric_name(labels)
             && !(metric.is_empty()
                 || COUNTER_SUFFIXES.iter().any(|suffix| metric.ends_with(suffix)))
             && !out.floats.iter().all(|&value| is_absent(value))
@@ -149,11 +157,47 @@ impl Windows {
         } else {
             Box::pin(self.each_window(metric, all, out, notes, budget)).await?;
         }
-        if budget.spend(ends.len) {
-            budget.pause(0).await?;
-        }
-        rate.into_iter().for_each(|kind| self.check_counter(kind, metric, out, notes));
+        budget.pace(ends.len).await?;
+        self.check_counter(labels, out, notes);
         Ok(())
+    }
+
+    /// Sets one step of a column anew, from other samples.
+    pub async fn redo(
+        &self,
+        step: usize,
+        labels: &LabelsRef<'_>,
+        samples: Samples<'_>,
+        out: &mut Values,
+        Context { notes, budget, .. }: &mut Context,
+    ) -> Result<()> {
+        let value = self.evaluate(step, metric_name(labels), samples, notes.at(self.position));
+        let points = window_points(samples, value.as_ref().map_or(0, Value::heap_bytes));
+        out.set(step, value);
+        if budget.spend(points) { budget.pause(out.memory_bytes()).await } else { Ok(()) }
+    }
+
+    #[inline]
+    fn evaluate(
+        &self,
+        step: usize,
+        metric: &str,
+        samples: Samples<'_>,
+        notes: &mut Notes,
+    ) -> Option<Value> {
+        if samples.is_empty() {
+            return None;
+        }
+        let Extent { ends, width, edges, .. } = self.extent;
+        let (end, now) = (ends.time(step), self.steps.time(step));
+        let (start, arguments) = (end - width, arguments_at(&self.arguments, step));
+        let samples = samples.skipped_between(start, end);
+        let mut window = Window { samples, start, end, edges, now, arguments, metric, notes };
+        match self.function.as_ref().map(|function| &function.evaluation) {
+            Some(Evaluation::Range(function)) => function(&mut window),
+            Some(Evaluation::Rate(kind)) => window.change(*kind),
+            _ => window.smoothed_value(),
+        }
     }
 
     async fn each_window(
@@ -164,38 +208,34 @@ impl Windows {
         notes: &mut Notes,
         budget: &mut Budget,
     ) -> Result<()> {
-        let Extent { ends, width, edges, .. } = self.extent;
-        let evaluation = self.function.as_ref().map(|function| &function.evaluation);
         // Under `@`, every step has the same window, and usually the same result.
-        let repeats = ends.step == 0 && self.arguments.is_empty();
+        let repeats = self.extent.ends.step == 0 && self.arguments.is_empty();
         let ((wide_ends, wide), mut made_bytes) = (self.extent.with_margins(), 0);
         let slices =
             wide_ends.windows(all.times, wide).zip(wide_ends.windows(all.histogram_times, wide));
         for (step, (floats, histograms)) in slices.enumerate() {
-            let (samples, end, now) =
-                (all.slice(floats, histograms), ends.time(step), self.steps.time(step));
+            let samples = all.slice(floats, histograms);
             if samples.is_empty() {
                 continue;
             } else if repeats && step > 0 {
                 out.set(step, out.get(0));
                 continue;
             }
-            let (start, arguments) = (end - width, arguments_at(&self.arguments, step));
-            let samples = samples.skipped_between(start, end);
-            let mut window = Window { samples, start, end, edges, now, arguments, metric, notes };
-            let value = match evaluation {
-                Some(Evaluation::Range(function)) => function(&mut window),
-                Some(Evaluation::Rate(kind)) => window.change(*kind),
-                _ => window.smoothed_value(),
-            };
+            let value = self.evaluate(step, metric, samples, notes);
             let bytes = value.as_ref().map_or(0, Value::heap_bytes);
             made_bytes += bytes;
             out.set(step, value);
-            let histogram_points = samples.histograms.len() * (bytes / size_of::<f64>()).max(1);
-            if budget.spend(WINDOW_POINTS + samples.floats.len() + histogram_points) {
+            if budget.spend(window_points(samples, bytes)) {
                 budget.pause(made_bytes).await?;
             }
         }
         Ok(())
     }
+}
+
+/// What a window cost whose result takes `bytes` on the heap.
+#[inline]
+fn window_points(samples: Samples<'_>, bytes: usize) -> usize {
+    let histogram_points = samples.histograms.len() * (bytes / size_of::<f64>()).max(1);
+    WINDOW_POINTS + samples.floats.len() + histogram_points
 }

@@ -6,6 +6,7 @@ mod conformance;
 mod generated;
 mod kept;
 mod mixins;
+mod pairs;
 mod script;
 mod shared_scans;
 mod store;

@@ -1,0 +1,487 @@
+//! HA pairs against a model of their target, under generated skews, outages, restarts and label changes.
+
+use std::ops::Range;
+
+use itertools::Itertools;
+use rand::prelude::*;
+use treering_core::{Labels, Query, local::Local};
+use treering_metrics::{Histogram, STALE_NAN, Span};
+use treering_promql::{Timing, Value, evaluate};
+
+use crate::{
+    conformance::rows,
+    store::{Data, LAYOUTS, Layout, Sample, store, write},
+};
+
+const MINUTE: i64 = 60_000;
+/// Where the counter starts, so that an invented reset or jump is far above any true increase.
+const FIRST_COUNT: f64 = 1e9;
+
+/// One Prometheus. Its clock is `skew_ms` ahead.
+#[derive(Clone, Debug, Default)]
+struct Replica {
+    phase_ms: i64,
+    skew_ms: i64,
+    /// While it is down. It then forgets its series, and so ends none of them.
+    outages: Vec<Range<i64>>,
+    /// While it cannot reach the target.
+    failures: Vec<Range<i64>>,
+}
+
+/// A target whose counter rises by 1 a millisecond, and the replicas that scrape it.
+#[derive(Clone, Debug, Default)]
+struct World {
+    interval_ms: i64,
+    end_ms: i64,
+    /// The counter is reset at the end of each.
+    restarts: Vec<Range<i64>>,
+    /// When its version changes.
+    deploys: Vec<i64>,
+    replicas: Vec<Replica>,
+}
+
+/// A scrape's date, and when it was truly made if it succeeded.
+type Scrape = (i64, Option<i64>);
+
+fn stretches(random: &mut StdRng, most: usize, end_ms: i64, longest_ms: i64) -> Vec<Range<i64>> {
+    let count = random.random_range(0..=most);
+    let stretch = |_| {
+        let start = random.random_range(0..end_ms);
+        start..start + random.random_range(1..longest_ms)
+    };
+    (0..count).map(stretch).collect()
+}
+
+impl World {
+    fn generate(seed: u64, most_skew_ms: i64) -> Self {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let interval_ms =
+            *[500, 5000, 15_000, 15_000, 30_000, 60_000, 600_000].choose(random).unwrap();
+        let end_ms = (120 * interval_ms).max(5 * MINUTE);
+        let replica = |random: &mut StdRng| Replica {
+            // Some scrape at nearly one instant, so that jitter decides their order.
+            phase_ms: if random.random_ratio(1, 4) {
+                0
+            } else {
+                random.random_range(0..interval_ms)
+            },
+            skew_ms: random.random_range(-most_skew_ms..=most_skew_ms),
+            outages: stretches(random, 2, end_ms, end_ms / 3),
+            failures: stretches(random, 2, end_ms, end_ms / 10),
+        };
+        let count = *[2, 2, 2, 3].choose(random).unwrap();
+        let replicas = (0..count).map(|_| replica(random)).collect();
+        let most_restarts = *[0, 1, 6].choose(random).unwrap();
+        let restarts = stretches(random, most_restarts, end_ms, 4 * interval_ms);
+        let deploys =
+            (1..4).map(|n| n * end_ms / 4 + random.random_range(0..interval_ms)).collect();
+        Self { interval_ms, end_ms, restarts, deploys, replicas }
+    }
+
+    /// A replica's scrapes, each with whether the one before it was made too.
+    fn scrapes(&self, replica: &Replica) -> Vec<(Scrape, bool)> {
+        let is_in = |all: &[Range<i64>], time: i64| all.iter().any(|own| own.contains(&time));
+        let times = (replica.phase_ms..self.end_ms).step_by(self.interval_ms as usize);
+        let scrape = |time: i64| {
+            let remembers = !is_in(&replica.outages, time - self.interval_ms);
+            let fails = is_in(&replica.failures, time) || is_in(&self.restarts, time);
+            let jittered = time + (time / self.interval_ms + replica.skew_ms).rem_euclid(7);
+            ((jittered + replica.skew_ms, (!fails).then_some(jittered)), remembers)
+        };
+        times.filter(|&time| !is_in(&replica.outages, time)).map(scrape).collect()
+    }
+
+    fn dates(&self, replica: &Replica, window: &Range<i64>) -> Vec<i64> {
+        let made =
+            self.scrapes(replica).into_iter().filter_map(|((date, at), _)| at.and(Some(date)));
+        made.filter(|&date| window.start < date && date <= window.end).collect()
+    }
+
+    fn count(&self, time: i64) -> f64 {
+        let started = self.restarts.iter().map(|own| own.end).filter(|&end| end <= time).max();
+        started.map_or(FIRST_COUNT + time as f64, |start| (time - start) as f64)
+    }
+
+    /// `hits_total` and `native` are the counter, `source` names the replica, and `build` the version.
+    fn data(&self) -> Data {
+        let mut all = Data::new();
+        for (number, replica) in self.replicas.iter().enumerate() {
+            let mut add = |labels: &[(&str, &str)], read: &dyn Fn(i64) -> Option<Sample>| {
+                let (mut samples, mut is_live) = (Vec::new(), false);
+                for ((date, time), remembers) in self.scrapes(replica) {
+                    let sample = time.and_then(read);
+                    let ends = std::mem::replace(&mut is_live, sample.is_some()) && remembers;
+                    let marker = ends.then_some(Sample::Float(STALE_NAN));
+                    samples.extend(sample.or(marker).map(|sample| (date, sample)));
+                }
+                let name = ("__replica__", ["a", "b", "c"][number]);
+                all.push((Labels::from_pairs(labels.iter().copied().chain([name])), samples));
+            };
+            add(&[("__name__", "hits_total")], &|time| Some(Sample::Float(self.count(time))));
+            add(&[("__name__", "native")], &|time| Some(native(self.count(time))));
+            add(&[("__name__", "source")], &|_| Some(Sample::Float(number as f64)));
+            for version in 0..=self.deploys.len() {
+                let runs =
+                    |time| self.deploys.iter().filter(|&&own| own <= time).count() == version;
+                let labels = [("__name__", "build"), ("version", &version.to_string())];
+                add(&labels, &|time| runs(time).then_some(Sample::Float(1.0)));
+            }
+        }
+        all
+    }
+
+    /// Windows of several widths, all over its time.
+    fn windows(&self, seed: u64) -> Vec<Range<i64>> {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let window = |intervals: i64| {
+            let end = random.random_range(0..self.end_ms + 4 * self.interval_ms);
+            end - intervals * self.interval_ms - random.random_range(0..2) * 777..end
+        };
+        let all = -4 * MINUTE..self.end_ms + 4 * MINUTE;
+        [4, 8, 20, 20, 60, 60].map(window).into_iter().chain([all]).collect()
+    }
+}
+
+fn native(count: f64) -> Sample {
+    Sample::Histogram(Box::new(Histogram {
+        count,
+        sum: 3.0 * count,
+        positive_spans: vec![Span { offset: 0, length: 2 }],
+        positive_buckets: vec![count / 4.0, count * 0.75],
+        ..Histogram::default()
+    }))
+}
+
+/// The points of a query's only series.
+async fn ask(local: &Local, text: &str, timing: Timing) -> Vec<(i64, f64)> {
+    let answer = evaluate(local, &Query::default(), text, timing).await.unwrap();
+    let all = rows(answer.data, timing.start);
+    assert!(all.len() <= 1, "{text} gave several series");
+    let float = |(time, value)| match value {
+        Value::Float(value) => (time, value),
+        Value::Histogram(histogram) => (time, histogram.count),
+    };
+    all.into_iter().flat_map(|row| row.1).map(float).collect()
+}
+
+/// Asks about a window, for which `$` stands.
+async fn over(local: &Local, text: &str, window: &Range<i64>) -> Vec<(i64, f64)> {
+    let text = text.replace('$', &format!("[{}ms]", window.end - window.start));
+    ask(local, &text, Timing::instant(window.end)).await
+}
+
+async fn number(local: &Local, text: &str, window: &Range<i64>) -> f64 {
+    over(local, text, window).await.first().map_or(0.0, |point| point.1)
+}
+
+/// Half have right clocks, and in the others each is up to 90 s wrong.
+fn worlds(count: u64) -> impl Iterator<Item = (u64, World)> {
+    let count = std::env::var("PAIRS").map_or(count, |text| text.parse().unwrap());
+    (0..count).map(|seed| (seed, World::generate(seed, seed as i64 % 2 * 90_000)))
+}
+
+#[tokio::test]
+async fn a_window_that_one_replica_covers_gets_that_replicas_answer() {
+    let mut checked = 0;
+    for (seed, world) in worlds(150) {
+        let local = store(&world.data(), Layout::Head).await;
+        for window in world.windows(seed) {
+            let covers = |replica: &Replica, slack_ms: i64| {
+                let dates = world.dates(replica, &window);
+                let all = [window.start].into_iter().chain(dates).chain([window.end]);
+                all.tuple_windows().all(|(a, b)| b - a <= world.interval_ms + slack_ms)
+            };
+            let Some(whole) = world.replicas.iter().position(|own| covers(own, 7)) else {
+                continue;
+            };
+            // An earlier replica may be taken that has missed only a scrape at the very edge.
+            if world.replicas[..whole].iter().any(|own| covers(own, world.interval_ms / 3)) {
+                continue;
+            }
+            for text in
+                ["source@$", "increase(hits_total@$)", "rate(native@$)", "resets(hits_total@$)"]
+            {
+                let own =
+                    text.replace('@', &format!("{{__replica__='{}'}}", ["a", "b", "c"][whole]));
+                let shown = over(&local, &text.replace('@', ""), &window).await;
+                assert_eq!(shown, over(&local, &own, &window).await, "{text} {window:?} {world:?}");
+            }
+            checked += 1;
+        }
+    }
+    assert!(checked > 300, "{checked}");
+}
+
+#[tokio::test]
+async fn no_hole_passes_a_minute_and_no_scrape_counts_twice() {
+    for (seed, world) in worlds(300) {
+        let local = store(&world.data(), Layout::Head).await;
+        let longest_ms = MINUTE.max(world.interval_ms * 5 / 4 + 10);
+        for window in world.windows(seed) {
+            let dates = Vec::from_iter(world.replicas.iter().map(|own| world.dates(own, &window)));
+            let shown = over(&local, "source$", &window).await;
+            let case = format!("{window:?} {world:?}");
+            assert!(shown.iter().all(|(date, own)| dates[*own as usize].contains(date)), "{case}");
+            // Where no replica has two samples in a row, a hole looks like a slower scrape.
+            let is_steady = |own: &Vec<i64>| {
+                let steps = own.array_windows().filter(|[a, b]| b - a < world.interval_ms + 10);
+                own.len() > 1 && steps.count() * 4 >= (own.len() - 1) * 3
+            };
+            if !dates.iter().any(is_steady) {
+                continue;
+            }
+            let times = [window.start].into_iter().chain(shown.iter().map(|own| own.0));
+            for (before, after) in times.chain([window.end]).tuple_windows() {
+                // A replica has a sample over an interval from both edges, or the other has one every interval.
+                let step_ms = world.interval_ms + 10;
+                let is_missed = dates.iter().any(|own| {
+                    let inside = own.iter().copied().filter(|date| (before..after).contains(date));
+                    let all = [before].into_iter().chain(inside.clone()).chain([after]);
+                    dates.len() == 2 && all.tuple_windows().all(|(a, b)| b - a <= step_ms)
+                        || inside.clone().any(|date| (date - before).min(after - date) > step_ms)
+                });
+                assert!(after - before <= longest_ms || !is_missed, "{before} to {after}: {case}");
+            }
+            let switches = shown.array_windows().filter(|[a, b]| a.1 != b.1).count();
+            let due = (window.end - window.start) / world.interval_ms + 2;
+            assert!(shown.len() <= due as usize + switches, "{case}");
+            // Each switch needs a hole of a minute in the replica that is left or taken.
+            let holes = |own: &Vec<i64>| {
+                2 + own
+                    .array_windows()
+                    .filter(|[a, b]| b - a > MINUTE.max(world.interval_ms + 10))
+                    .count()
+            };
+            assert!(switches <= 2 * dates.iter().map(holes).sum::<usize>(), "{case}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_switch_is_never_taken_for_a_reset() {
+    let (mut spliced, mut stepped_back) = (0, 0);
+    for (seed, world) in worlds(400) {
+        let local = store(&world.data(), Layout::Head).await;
+        let skews = world.replicas.iter().map(|own| own.skew_ms).minmax().into_option().unwrap();
+        for window in world.windows(seed) {
+            let (case, shown) =
+                (format!("{window:?} {world:?}"), over(&local, "hits_total$", &window).await);
+            let sources = over(&local, "source$", &window).await;
+            let switches = sources.array_windows().filter(|[a, b]| a.1 != b.1).count();
+            if switches == 0 {
+                continue;
+            }
+            let (increase, resets) = (
+                number(&local, "increase(hits_total$)", &window).await,
+                number(&local, "resets(hits_total$)", &window).await,
+            );
+            let mut own_resets = 0.0;
+            for name in ["a", "b", "c"] {
+                own_resets += number(
+                    &local,
+                    &format!("resets(hits_total{{__replica__='{name}'}}$)"),
+                    &window,
+                )
+                .await;
+            }
+            assert!(resets <= own_resets, "{resets} resets: {case}");
+            // Where the replicas do not overlap and show no reset, a jump may be true.
+            let is_bounded = |[(old_ms, old), (new_ms, new)]: &[(i64, f64); 2]| {
+                let dates = |own: f64| world.dates(&world.replicas[own as usize], &window);
+                let until =
+                    shown.iter().filter(|own| (new_ms - 3 * MINUTE..=*old_ms).contains(&own.0));
+                old == new
+                    || dates(*new)[0] <= *old_ms
+                    || dates(*old).last() >= Some(new_ms)
+                    || !until.is_sorted_by_key(|own| own.1)
+            };
+            let width = (window.end - window.start) as f64;
+            let excess = switches as i64 * (skews.1 - skews.0);
+            if sources.array_windows().all(is_bounded) || world.restarts.is_empty() {
+                assert!(increase <= 1.5 * (width + excess as f64) + 1.0, "{increase}: {case}");
+            }
+            if world.restarts.is_empty() {
+                let sampled = (shown[shown.len() - 1].0 - shown[0].0) as f64;
+                assert!(increase >= sampled - excess as f64 - 1.0, "{increase}: {case}");
+                assert!(excess > 0 || increase <= width + 1.0, "{increase}: {case}");
+                let fastest = 1.0 + (skews.1 - skews.0) as f64 / (world.interval_ms / 8) as f64;
+                let rate = number(&local, "irate(hits_total$)", &window).await;
+                assert!(rate <= 1001.0 * fastest, "{rate}: {case}");
+            }
+            for text in ["increase(@$)", "resets(@$)", "irate(@$)", "increase(@$ anchored)"] {
+                let float = number(&local, &text.replace('@', "hits_total"), &window).await;
+                let native = number(&local, &text.replace('@', "native"), &window).await;
+                assert!(
+                    (float - native).abs() <= 1e-6 * float.abs(),
+                    "{text}: {float}, {native}: {case}"
+                );
+            }
+            spliced += 1;
+            stepped_back +=
+                usize::from(world.restarts.is_empty() && !shown.is_sorted_by_key(|own| own.1));
+        }
+    }
+    assert!(spliced > 200 && stepped_back > 10, "{spliced} {stepped_back}");
+}
+
+#[tokio::test]
+async fn nor_is_it_in_a_subquery_of_a_selector() {
+    let mut stepped_back = 0;
+    for (_, world) in worlds(200) {
+        let world = World { restarts: Vec::new(), ..world };
+        let (local, end) = (store(&world.data(), Layout::Head).await, world.end_ms);
+        let step = world.interval_ms;
+        let shown = ask(&local, "hits_total", Timing::range(0, end, step)).await;
+        stepped_back += usize::from(!shown.is_sorted_by_key(|own| own.1));
+        for name in ["hits_total", "native"] {
+            let window = format!("{name}[{}ms:{step}ms]", 20 * step);
+            let steps = Timing::range(0, end, 7 * step);
+            let resets = ask(&local, &format!("resets({window})"), steps).await;
+            assert!(resets.iter().all(|own| own.1 == 0.0), "{world:?}");
+            let increases = ask(&local, &format!("increase({window})"), steps).await;
+            assert!(increases.iter().all(|own| own.1 < FIRST_COUNT / 2.0), "{world:?}");
+        }
+    }
+    assert!(stepped_back > 10, "{stepped_back}");
+}
+
+#[tokio::test]
+async fn an_instant_selector_follows_the_replicas_that_are_live() {
+    for seed in 0..200 {
+        let world = World::generate(seed, 0);
+        let local = store(&world.data(), Layout::Head).await;
+        let scrapes = Vec::from_iter(world.replicas.iter().map(|own| world.scrapes(own)));
+        let steps = Timing::range(0, world.end_ms, world.end_ms / 400 + 1);
+        let shown = ask(&local, "timestamp(source)", steps).await;
+        let versions = ask(&local, "count(build)", steps).await;
+        for time in (0..world.end_ms).step_by(world.end_ms as usize / 400 + 1) {
+            let case = || format!("at {time}: {world:?}");
+            let at = |all: &[(i64, f64)]| all.iter().find(|own| own.0 == time).map(|own| own.1);
+            // Some replica scrapes with success from before this time until a minute after it.
+            let around = time - world.interval_ms - 10..time + MINUTE + world.interval_ms + 10;
+            let is_healthy = |own: &Vec<(Scrape, bool)>| {
+                let made = own.iter().filter(|((date, _), _)| around.contains(date));
+                let due = (around.end - around.start) / world.interval_ms;
+                made.clone().all(|((_, at), remembers)| at.is_some() && *remembers)
+                    && made.count() as i64 > due
+            };
+            if world.interval_ms <= MINUTE && scrapes.iter().any(is_healthy) {
+                let age_ms = time
+                    - (at(&shown).unwrap_or_else(|| panic!("{}", case())) * 1e3).round() as i64;
+                assert!(
+                    age_ms <= MINUTE.max(world.interval_ms * 5 / 4 + 10),
+                    "{age_ms} {}",
+                    case()
+                );
+            }
+            // A version is left behind only if no replica was there to end it, as in Prometheus.
+            let ends = |deploy: i64| {
+                let is_ended = |[((_, before), _), ((date, at), remembers)]: &[(Scrape, bool);
+                                     2]| {
+                    before.is_some_and(|own| own < deploy)
+                        && at.is_none_or(|own| own >= deploy)
+                        && *remembers
+                        && (deploy..=time).contains(date)
+                };
+                scrapes.iter().any(|own| own.array_windows().any(is_ended))
+            };
+            let recent =
+                world.deploys.iter().filter(|&&own| (time - 5 * MINUTE..=time).contains(&own));
+            assert!(at(&versions) <= Some(1.0) || !recent.copied().all(ends), "{}", case());
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_series_and_its_successor_take_turns_even_at_the_live_edge() {
+    let (interval_ms, deploy) = (30_000, 300_000);
+    let phases = itertools::iproduct!((0..30).step_by(4), (0..30).step_by(5), [0, 20_000, -20_000]);
+    for (first, second, skew_ms) in phases {
+        let replica =
+            |phase: i64, skew_ms| Replica { phase_ms: phase * 1000, skew_ms, ..Replica::default() };
+        let replicas = vec![replica(first, 0), replica(second, skew_ms)];
+        let world = World {
+            interval_ms,
+            end_ms: 600_000,
+            deploys: vec![deploy],
+            replicas,
+            ..World::default()
+        };
+        let local = store(&world.data(), Layout::Head).await;
+        let counts = ask(&local, "count(build)", Timing::range(60_000, 599_000, 1000)).await;
+        assert!(counts.len() == 540 && counts.iter().all(|own| own.1 == 1.0), "{world:?}");
+        // The other replica is down, or has yet to send what it saw.
+        for (late, until) in itertools::iproduct!(0..2, [deploy - 200_000, deploy - 60_000, deploy])
+        {
+            let mut world = world.clone();
+            world.replicas[late].outages.push(until..600_000);
+            world.replicas[1].skew_ms = 0;
+            let local = store(&world.data(), Layout::Head).await;
+            let counts = ask(&local, "count(build)", Timing::range(60_000, 599_000, 1000)).await;
+            assert!(counts.len() == 540 && counts.iter().all(|own| own.1 == 1.0), "{world:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_healthy_pair_reads_as_its_first_replica_however_seldom_it_scrapes() {
+    for (interval_ms, phase) in
+        itertools::iproduct!([100, 15_000, 250_000, 10_800_000, 172_800_000], 0..5)
+    {
+        let replica = |phase_ms| Replica { phase_ms, ..Replica::default() };
+        let replicas = vec![replica(interval_ms / 2), replica(interval_ms * phase / 5)];
+        let world = World { interval_ms, end_ms: 40 * interval_ms, replicas, ..World::default() };
+        let local = store(&world.data(), Layout::Head).await;
+        let steps = Timing::range(6 * interval_ms, 39 * interval_ms, interval_ms / 3);
+        let text = format!("max_over_time(source[{}ms])", interval_ms * 7 / 2);
+        let sources = ask(&local, &text, steps).await;
+        let all = -9 * interval_ms - 2 * MINUTE..50 * interval_ms + 2 * MINUTE;
+        assert_eq!(
+            Vec::from_iter(over(&local, "source$", &all).await.iter().map(|own| own.1)),
+            [0.0; 40]
+        );
+        assert!(sources.len() > 90 && sources.iter().all(|own| own.1 == 0.0), "{world:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_step_is_the_same_in_every_range_layout_and_cached_result() {
+    for (seed, world) in worlds(24) {
+        let (data, interval) = (world.data(), world.interval_ms);
+        let (whole, step) = (store(&data, Layout::Head).await, 5 * interval + 1);
+        let local = store(&data, LAYOUTS[seed as usize % LAYOUTS.len()]).await;
+        let growing = store(&Data::new(), Layout::Head).await.reusing_results();
+        let texts = [
+            "hits_total",
+            "count(build)",
+            "timestamp(native)",
+            "rate(hits_total[$ms])",
+            "sum_over_time(source[$ms])",
+            "histogram_count(rate(native[$ms]))",
+            "increase(hits_total[$ms] smoothed)",
+            "rate(hits_total[$ms:#ms] offset 1s)",
+        ];
+        let texts = texts.map(|own| {
+            own.replace('$', &(30 * interval).to_string()).replace('#', &interval.to_string())
+        });
+        let steps = Timing::range(0, world.end_ms, step);
+        // Samples arrive in the order of their dates, so that later ones must void what is cached.
+        let ends = (1..8).map(|part| world.end_ms * part / 8).chain([i64::MAX]);
+        for (from, to) in [i64::MIN].into_iter().chain(ends).tuple_windows() {
+            let mut part = data.clone();
+            part.iter_mut().for_each(|own| own.1.retain(|sample| (from..to).contains(&sample.0)));
+            write(&growing, &part, 0, 1).await;
+            for text in &texts {
+                ask(&growing, text, steps).await;
+            }
+        }
+        for text in &texts {
+            let mut each = Vec::new();
+            for time in (0..=world.end_ms).step_by(step as usize) {
+                each.extend(ask(&whole, text, Timing::instant(time)).await);
+            }
+            assert_eq!(ask(&local, text, steps).await, each, "{text} {world:?}");
+            assert_eq!(ask(&growing, text, steps).await, each, "cached {text} {world:?}");
+        }
+    }
+}
