@@ -181,8 +181,3 @@ impl<V> Pieces<V> {
         self.overlap = false;
     }
 }
-
-/// This node's clock, which may be minutes wrong.
-pub fn clock_ms() -> i64 {
-    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64
-}
