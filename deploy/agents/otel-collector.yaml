@@ -1,4 +1,5 @@
 # An OpenTelemetry Collector that passes all three signals on. OTLP/gRPC works on the same port.
+# otel-collector-files.yaml reads log files, and gives each line a position so that counts are exact.
 receivers:
   otlp:
     protocols:

@@ -71,6 +71,8 @@ pub enum Reason {
     Damaged,
     StreamLimit,
     NoSender,
+    /// A line that is stored already, and may be a twin of that one.
+    Repeat,
 }
 
 impl Reason {
@@ -87,6 +89,7 @@ impl Reason {
             Self::Damaged => "damaged",
             Self::StreamLimit => "stream_limit",
             Self::NoSender => "no_sender",
+            Self::Repeat => "repeat",
         }
     }
 }
@@ -198,6 +201,14 @@ impl Refusals {
         self.by_reason.is_empty()
     }
 
+    /// What was refused, if that is only repeats. A resend has those too.
+    pub fn only_repeats(&self) -> Option<&Refusal> {
+        match &self.by_reason[..] {
+            [only] if only.reason == Reason::Repeat => Some(only),
+            _ => None,
+        }
+    }
+
     pub fn count(&self) -> u64 {
         self.by_reason.iter().map(|refusal| refusal.count).sum()
     }
@@ -215,6 +226,9 @@ impl Refusals {
 impl fmt::Display for Refusals {
     /// Counts come first, because senders log only the start of a reply.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(Refusal { count, example, .. }) = self.only_repeats() {
+            return write!(f, "{count} refused as a repeat, the rest stored: {example}");
+        }
         write!(f, "{} refused, the rest stored", self.count())?;
         for Refusal { reason, count, example } in &self.by_reason {
             write!(f, "; {count} {}: {example}", reason.as_str())?;

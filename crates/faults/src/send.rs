@@ -38,7 +38,8 @@ impl Protocol {
         }?;
         // OTLP counts points, and a refused exemplar leaves its point stored. Then only the message counts it.
         let stated = stated_count(&reason).filter(|_| signal == Signal::Exemplars && count == 0);
-        Ok((stated.unwrap_or(count), reason))
+        // A line that is named as a repeat is stored, and is owed exactly once like any other.
+        Ok((stated.unwrap_or(count) - named_repeats(&reason).unwrap_or(0).min(count), reason))
     }
 }
 
@@ -103,6 +104,7 @@ pub async fn exchange(request: RequestBuilder) -> Result<(u16, String), Failure>
 pub fn refusals((status, body): (u16, String)) -> Result<(u64, String), Failure> {
     match (status, stated_count(&body)) {
         (202 | 204, _) => Ok((0, body)),
+        (200, Some(count)) => Ok((count, body)),
         (200, _) => {
             rejected_by_otlp(&body).map_err(|error| Failure::Garbled(format!("{error}: {body}")))
         }
@@ -113,6 +115,11 @@ pub fn refusals((status, body): (u16, String)) -> Result<(u64, String), Failure>
 
 fn stated_count(reason: &str) -> Option<u64> {
     reason.split_once(" refused")?.0.parse().ok()
+}
+
+fn named_repeats(reason: &str) -> Option<u64> {
+    let start = reason.split_once(" refused as a repeat").or(reason.split_once(" repeat: "))?.0;
+    start.rsplit(' ').next()?.parse().ok()
 }
 
 fn rejected_by_otlp(body: &str) -> Result<(u64, String)> {

@@ -21,6 +21,8 @@ pub(crate) struct Context<'a> {
     pub now: Timestamp,
     /// See [`treering_core::Sink::identity_switch`].
     pub identity_switch: Timestamp,
+    /// The hash of the request's `Idempotency-Key`.
+    pub request_key: Option<u64>,
     pub seen_metadata: &'a SeenMetadata,
     pub fine_clocks: &'a FineClocks,
     pub otlp_suffixes: bool,

@@ -71,7 +71,7 @@ async fn export(
         let max_bytes = ingest.config.max_request_bytes + FRAME_HEADER_BYTES;
         let (is_compressed, message) = unframe(body::read(body, max_bytes, &mut permit).await?)?;
         let encodings = Vec::from_iter(is_compressed.then_some(encoding));
-        ingest.take(Format::OtlpProtobuf, encodings, message, permit).await
+        ingest.take((Format::OtlpProtobuf, sender.request_key), encodings, message, permit).await
     };
     match ingest.reporting(&sender, signal, stored).await {
         Ok(stored) => succeed(&otlp::reply_protobuf(signal, &stored)),

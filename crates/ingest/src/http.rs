@@ -105,7 +105,14 @@ async fn loki_push(
         }
         _ => (Format::LokiProtobuf, vec![outer, Encoding::Snappy]),
     };
-    plain_reply(receive(ingest, sender, Signal::Logs, format, encodings, body).await)
+    let has_reconnected = !sender.has_sent_before;
+    match receive(ingest, sender, Signal::Logs, format, encodings, body).await {
+        // This is how an agent resumes after a restart, and on a 400 it would report its batch as lost.
+        Ok(Stored { refusals, .. }) if has_reconnected && refusals.only_repeats().is_some() => {
+            format!("{refusals}\n").into_response()
+        }
+        stored => plain_reply(stored),
+    }
 }
 
 async fn otlp_export(
@@ -173,7 +180,7 @@ async fn receive(
     let stored = async {
         let mut permit = ingest.permit(sender.tenant.clone(), signal);
         let body = body::read(body, ingest.config.max_request_bytes, &mut permit).await?;
-        ingest.take(format, encodings, body, permit).await
+        ingest.take((format, sender.request_key), encodings, body, permit).await
     };
     ingest.reporting(&sender, signal, stored).await
 }

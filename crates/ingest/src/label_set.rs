@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use treering_core::{Error, Labels, LabelsRef, Reason, Result};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// As they are given, before empty and repeated ones are left out. Both are far past what any record
 /// may have, and bound the memory that reading one takes.
@@ -31,6 +32,8 @@ struct Pair {
     /// The name as it was sent.
     key: Range<usize>,
     origin: Origin,
+    /// Zero for a string, and otherwise a number for the type and nesting that it was sent with.
+    kind: u32,
 }
 
 /// What a label describes. Of those that share a name, the first in this order keeps it.
@@ -50,6 +53,8 @@ pub(crate) enum Clash {
     Join,
     /// One keeps it. Another value gets `scope_` or `resource_` before it, or `_2`, `_3`… after.
     Rename,
+    /// The same, but of the values of one key, the first that was sent keeps it and not the least.
+    RenameInOrder,
 }
 
 impl LabelSet {
@@ -103,7 +108,7 @@ impl LabelSet {
         value(&mut self.text);
         let head = head_of(&self.text.as_bytes()[start..middle]);
         let (name, value, origin) = (start..middle, middle..self.text.len(), self.origin);
-        self.pairs.push(Pair { head, key: name.clone(), name, value, origin });
+        self.pairs.push(Pair { head, key: name.clone(), name, value, origin, kind: 0 });
     }
 
     /// Adds a label whose name is `key` with `_` for all but letters and digits.
@@ -113,6 +118,33 @@ impl LabelSet {
         let (start, last) = (self.text.len(), self.pairs.len() - 1);
         self.text.push_str(key);
         self.pairs[last].key = start..self.text.len();
+    }
+
+    /// Notes that the last label's value was no plain string.
+    #[inline]
+    pub fn mark_kind(&mut self, kind: u32) {
+        self.pairs.last_mut().into_iter().for_each(|pair| pair.kind = kind);
+    }
+
+    /// A hash of what the labels lose as they are packed, apart from the spelling of the keys that
+    /// are `usual`. It is zero if they lose nothing, and part of a stored line's identity.
+    #[inline]
+    pub fn dropped(&self, usual: impl Fn(&[u8]) -> bool) -> u64 {
+        let of_pair = |pair: &Pair| {
+            let key = &self.text.as_bytes()[pair.key.clone()];
+            let is_plain = pair.kind == 0 && (key == self.name(pair) || usual(key));
+            if is_plain || pair.value.is_empty() {
+                0
+            } else {
+                xxh3_64_with_seed(key, pair.kind.into())
+            }
+        };
+        self.pairs.iter().map(of_pair).fold(0, u64::wrapping_add)
+    }
+
+    /// The labels as they were last packed.
+    pub fn packed(&self) -> LabelsRef<'_> {
+        LabelsRef::from_packed(&self.packed)
     }
 
     /// The last value given for `name`, unless it is empty.
@@ -161,8 +193,8 @@ impl LabelSet {
         let distinct = self.sort();
         self.has_clash = !distinct;
         self.packed.clear();
-        if !distinct && clash == Clash::Rename {
-            return self.pack_renamed();
+        if !distinct && matches!(clash, Clash::Rename | Clash::RenameInOrder) {
+            return self.pack_renamed(clash);
         }
         let (text, pairs) = (|range: &Range<usize>| &self.text[range.clone()], &self.pairs);
         for same in
@@ -187,7 +219,7 @@ impl LabelSet {
     }
 
     #[cold]
-    fn pack_renamed(&mut self) -> LabelsRef<'_> {
+    fn pack_renamed(&mut self, clash: Clash) -> LabelsRef<'_> {
         let text = |range: &Range<usize>| &self.text[range.clone()];
         let mut labels: Vec<_> = (self.pairs.iter().filter(|pair| !pair.value.is_empty()))
             .map(|pair| {
@@ -196,7 +228,16 @@ impl LabelSet {
                 (name, pair.origin, pair.key != pair.name, key != name, key, text(&pair.value))
             })
             .collect();
-        labels.sort_unstable();
+        labels.sort_by_key(|&(name, origin, is_attribute, is_translated, key, value)| {
+            (
+                name,
+                origin,
+                is_attribute,
+                is_translated,
+                key,
+                (clash == Clash::Rename).then_some(value),
+            )
+        });
         let runs = || labels.chunk_by(|a, b| a.0 == b.0);
         let mut named: BTreeMap<_, _> = runs().map(|run| (run[0].0.to_owned(), run[0].5)).collect();
         for run in runs() {

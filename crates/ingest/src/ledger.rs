@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use treering_core::{Signal, Tenant, Timestamp};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Rates are over the last one to two of these.
 const PERIOD: Duration = Duration::from_secs(30);
@@ -25,10 +26,17 @@ const MAX_TEXT_BYTES: usize = 500;
 /// Who sent a request.
 pub(crate) struct Sender {
     pub tenant: Tenant,
+    /// The hash of the request's `Idempotency-Key`.
+    pub request_key: Option<u64>,
+    pub has_sent_before: bool,
     peer: Option<SocketAddr>,
     forwarded_for: Option<HeaderValue>,
     agent: Option<HeaderValue>,
 }
+
+/// Among a request's extensions, it says that another request came on its connection before.
+#[derive(Clone, Copy)]
+pub struct ReusedConnection;
 
 impl<S: Sync> FromRequestParts<S> for Sender {
     type Rejection = StatusCode;
@@ -37,6 +45,9 @@ impl<S: Sync> FromRequestParts<S> for Sender {
         let Parts { extensions, headers, .. } = request;
         Ok(Self {
             tenant: extensions.get().cloned().ok_or(StatusCode::INTERNAL_SERVER_ERROR)?,
+            request_key: (headers.get("idempotency-key").filter(|key| !key.is_empty()))
+                .map(|key| xxh3_64(key.as_bytes())),
+            has_sent_before: extensions.get::<ReusedConnection>().is_some(),
             peer: extensions.get().map(|peer: &ConnectInfo<SocketAddr>| peer.0),
             forwarded_for: headers.get("x-forwarded-for").cloned(),
             agent: headers.get(header::USER_AGENT).cloned(),

@@ -30,6 +30,6 @@ mod stream_id;
 
 pub use body::discard;
 pub use http::refuse;
-pub use ledger::{Ledger, TenantUsage};
+pub use ledger::{Ledger, ReusedConnection, TenantUsage};
 pub use service::{Config, Ingest};
 pub use spellings::{SPELLINGS_FOLDER, check_spellings};

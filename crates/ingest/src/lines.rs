@@ -1,13 +1,13 @@
 //! Checks log streams and lines from any protocol, adds what Grafana relies on, and batches them.
 
-use treering_core::{Labels, LabelsRef, Reason, Refusals, Result, SERVICE_NAME, Timestamp};
-use treering_logs::LogBatchBuilder;
+use treering_core::{LabelsRef, Reason, Refusals, Result, SERVICE_NAME, Timestamp};
+use treering_logs::{Identity, Line, LogBatchBuilder};
 
 use crate::{
     decoded::{Context, Decoded, excerpt},
     label_set::{Clash, LabelSet},
     level,
-    otlp::isolated,
+    otlp::{is_label, isolated},
     samples::{Refused, check_sent_labels},
     stream_id::{STREAM_ID, stream_id},
 };
@@ -34,37 +34,89 @@ const SERVICE_LABELS: [&str; 13] = [
     "k8s_job_name",
 ];
 
+/// Decodes a request, whose streams and lines `read` hands over.
+///
+/// A line that is dated before the [switch](treering_core::Sink::identity_switch) must come out as
+/// it did in 0.4.0, where that depended on its whole request. So a request with lines on both sides
+/// is read twice, and each line is taken from its own side's reading.
+pub(crate) fn decode<'a>(
+    context: &'a Context<'a>,
+    body_bytes: usize,
+    mut read: impl FnMut(&mut Lines<'a>) -> Result<()>,
+) -> Result<Decoded> {
+    let current = Identity::Current { key: context.request_key };
+    let mut identities = [current, Identity::Format2];
+    if context.now < context.identity_switch {
+        identities.reverse();
+    }
+    let mut reading = |identity, is_first| {
+        let mut lines = Lines::new(context, body_bytes, identity, is_first);
+        read(&mut lines)?;
+        let Lines { batch, refusals, expanded_bytes, has_other_side, .. } = lines;
+        let batch = batch.finish_request(identity, context.fine_clocks);
+        Result::<_>::Ok((batch, refusals, expanded_bytes, has_other_side))
+    };
+    let (mut batch, mut refusals, mut expanded_bytes, goes_on) = reading(identities[0], true)?;
+    if goes_on {
+        let (other, more, more_bytes, _) = reading(identities[1], false)?;
+        let (earlier, later) =
+            if identities[0] == current { (other, batch) } else { (batch, other) };
+        batch = earlier.until(context.identity_switch, later);
+        refusals.merge(more);
+        expanded_bytes += more_bytes;
+    }
+    Ok(Decoded::new(batch, refusals, expanded_bytes))
+}
+
+/// One reading of a request.
 pub(crate) struct Lines<'a> {
     context: &'a Context<'a>,
+    is_format_2: bool,
+    /// Only the first reading refuses the lines whose time cannot be read.
+    is_first: bool,
+    has_other_side: bool,
     batch: LogBatchBuilder,
     refusals: Refusals,
     expanded_bytes: usize,
-    /// The level that the current stream's labels give, or why its lines are refused.
-    stream: Result<Option<String>, (Reason, String)>,
-    /// The metadata of a line that came with none.
-    level_alone: String,
-    /// The hash of the stream's [gaps](crate::gaps), if its labels show any.
-    stream_gaps: Option<u64>,
+    stream: Result<Stream, Refused>,
+}
+
+#[derive(Default)]
+struct Stream {
+    /// The level that its labels give.
+    level: Option<String>,
+    /// The hash of its [gaps](crate::gaps), if its labels show any.
+    gaps: Option<u64>,
+    /// See [`LabelSet::dropped`].
+    dropped: u64,
 }
 
 impl<'a> Lines<'a> {
-    pub fn new(context: &'a Context<'a>, body_bytes: usize) -> Self {
+    fn new(
+        context: &'a Context<'a>,
+        body_bytes: usize,
+        identity: Identity,
+        is_first: bool,
+    ) -> Self {
         let mut batch = LogBatchBuilder::new(context.tenant);
         batch.reserve(body_bytes);
-        let (refusals, expanded_bytes, level_alone, stream_gaps) = Default::default();
         Self {
             context,
+            is_format_2: identity == Identity::Format2,
+            is_first,
+            has_other_side: false,
             batch,
-            refusals,
-            expanded_bytes,
-            stream: Ok(None),
-            level_alone,
-            stream_gaps,
+            refusals: Refusals::default(),
+            expanded_bytes: 0,
+            stream: Ok(Stream::default()),
         }
     }
 
     /// Starts the stream that the next lines belong to.
     pub fn stream(&mut self, labels: &mut LabelSet, gaps: impl FnOnce() -> u64) -> Result<()> {
+        // OTLP's stream labels mean the same in any spelling, so that a line counts once in either
+        // protocol. The rotation keeps a label's spelling apart from that of metadata.
+        let dropped = labels.dropped(is_label).rotate_left(1);
         let mut added = [None; 2];
         if labels.get(SERVICE_NAME).is_none() {
             let service = labels.first_of(&SERVICE_LABELS);
@@ -72,20 +124,21 @@ impl<'a> Lines<'a> {
             labels.push(SERVICE_NAME, &service);
             added[0] = Some(SERVICE_NAME);
         }
-        if let Some(id) = stream_id(self.context, labels) {
+        if self.is_format_2
+            && let Some(id) = stream_id(self.context, labels)
+        {
             labels.push(STREAM_ID, &id);
             added[1] = Some(STREAM_ID);
         }
-        let level = labels.first_of(&level::FIELDS);
-        let level = level.map(|level| level::known(level).unwrap_or(level).to_owned());
+        let level = labels.first_of(&level::FIELDS).map(|given| level::named(given).to_owned());
         let packed = labels.pack(Clash::Rename);
         self.expanded_bytes += packed.packed().len();
-        self.stream_gaps = shows_gaps(packed.packed()).then(gaps);
+        let stream = Stream { level, gaps: shows_gaps(packed.packed()).then(gaps), dropped };
         let added = added.into_iter().flatten();
         let count = packed.clone().count() - added.clone().count();
         let added_bytes: usize = added.map(|name| label_bytes(&packed, name)).sum();
         let sent_bytes = packed.packed().len() - added_bytes;
-        self.stream = check_sent_labels(&packed, count, sent_bytes).map(|()| level);
+        self.stream = check_sent_labels(&packed, count, sent_bytes).map(|()| stream);
         if self.stream.is_ok() {
             self.batch.stream(packed);
         }
@@ -99,7 +152,9 @@ impl<'a> Lines<'a> {
     }
 
     pub fn refuse_line(&mut self, reason: Reason, cause: impl FnOnce() -> String) {
-        self.refusals.add(reason, 1, cause);
+        if self.is_first {
+            self.refusals.add(reason, 1, cause);
+        }
     }
 
     /// Counts what could not be read as one refused line, and passes on any other error.
@@ -110,41 +165,44 @@ impl<'a> Lines<'a> {
         Ok(())
     }
 
-    /// Adds a line. `metadata` is left as it was given. `gaps` hashes [those](crate::gaps) of both.
+    /// Adds a line, whose `kind` is zero unless it was sent as another type than text. `metadata` is
+    /// left as it was given. `gaps` hashes [those](crate::gaps) of both.
     pub fn push(
         &mut self,
         time: Timestamp,
-        line: &str,
+        (line, kind): (&str, u32),
         metadata: &mut LabelSet,
         gaps: impl FnOnce() -> u64,
     ) -> Result<()> {
-        let stream_level = match &self.stream {
-            Ok(level) => level.as_deref(),
+        let is_own = (time < self.context.identity_switch) == self.is_format_2;
+        self.has_other_side |= !is_own;
+        let mut refuse = |reason, cause: &dyn Fn() -> String| {
+            if is_own {
+                self.refusals.add(reason, 1, cause);
+            }
+        };
+        let stream = match &self.stream {
+            Ok(stream) => stream,
             Err((reason, cause)) => {
-                self.refusals.add(*reason, 1, || cause.clone());
+                refuse(*reason, &|| cause.clone());
                 return Ok(());
             }
         };
-        let given = metadata.len();
-        let adds_level = given == 0 || metadata.get(level::LABEL).is_none();
-        let packed = if given == 0 {
-            let level = stream_level.unwrap_or_else(|| level::of_line(line));
-            self.level_alone.clear();
-            Labels::pack(&mut self.level_alone, level::LABEL, level);
-            LabelsRef::from_packed(&self.level_alone)
+        let (given, mut added_bytes) = (metadata.len(), 0);
+        if self.is_format_2 && metadata.get(level::LABEL).is_none() {
+            level::add_as_format_2(metadata, stream.level.as_deref(), line);
+            added_bytes = label_bytes(&metadata.pack(Clash::Rename), level::LABEL);
         } else {
-            if adds_level {
-                add_level(metadata, stream_level, line);
-            }
-            metadata.pack(Clash::Rename)
-        };
+            metadata.pack(if self.is_format_2 { Clash::Rename } else { Clash::RenameInOrder });
+        }
+        let packed = metadata.packed();
         let bytes = line.len() + packed.packed().len();
-        let added_bytes = || if adds_level { label_bytes(&packed, level::LABEL) } else { 0 };
+        let mut level = None;
         if time.0 == 0 {
-            let example = || format!("the line {:?} has no timestamp", excerpt(line));
-            self.refusals.add(Reason::NoTimestamp, 1, example);
-        } else if bytes > MAX_ENTRY_BYTES && bytes - added_bytes() > MAX_ENTRY_BYTES {
-            self.refusals.add(Reason::TooLarge, 1, || {
+            let cause = || format!("the line {:?} has no timestamp", excerpt(line));
+            refuse(Reason::NoTimestamp, &cause);
+        } else if bytes - added_bytes > MAX_ENTRY_BYTES {
+            refuse(Reason::TooLarge, &|| {
                 format!(
                     "a line and its metadata may have {MAX_ENTRY_BYTES} bytes, and {:?} has more",
                     excerpt(line)
@@ -153,22 +211,27 @@ impl<'a> Lines<'a> {
         } else {
             self.context.memory.keep(LINE_ROW_BYTES)?;
             let own = (shows_gaps(line) || shows_gaps(packed.packed())).then(gaps);
-            self.batch.push(time, line, packed);
-            if let Some(gaps) = self.stream_gaps.into_iter().chain(own).reduce(u64::wrapping_add) {
-                self.batch.set_gaps(gaps);
+            let gaps = stream.gaps.into_iter().chain(own).reduce(u64::wrapping_add);
+            if self.is_format_2 {
+                self.batch.push(time, line, packed);
+                gaps.into_iter().for_each(|gaps| self.batch.set_gaps(gaps));
+            } else {
+                level = level::detect(stream.level.as_deref(), metadata, line);
+                let forms = u64::from(kind) << 17 | u64::from(metadata.has_clash()) << 16;
+                let dropped = [stream.dropped, metadata.dropped(|_| false), gaps.unwrap_or(0)];
+                self.batch.push_line(&Line {
+                    time,
+                    text: line,
+                    metadata: packed,
+                    derived: level.map(|level| (level::LABEL, level)),
+                    dropped: dropped.into_iter().fold(forms, u64::wrapping_add),
+                });
             }
         }
-        self.expanded_bytes += bytes.max(metadata.given_bytes());
+        let level_bytes = level.map_or(0, |level| level::LABEL.len() + level.len() + 2);
+        self.expanded_bytes += bytes.max(metadata.given_bytes()) + level_bytes;
         metadata.truncate(given);
         self.context.check_expansion(self.expanded_bytes)
-    }
-
-    pub fn finish(self) -> Decoded {
-        Decoded::new(
-            self.batch.finish_request(self.context.fine_clocks),
-            self.refusals,
-            self.expanded_bytes,
-        )
     }
 }
 
@@ -187,22 +250,6 @@ fn label_bytes(labels: &LabelsRef<'_>, name: &str) -> usize {
 #[inline]
 fn shows_gaps(text: &str) -> bool {
     !text.is_ascii() && text.contains("\u{fffd}")
-}
-
-fn add_level(metadata: &mut LabelSet, stream_level: Option<&str>, line: &str) {
-    if let Some(level) = stream_level {
-        return metadata.push(level::LABEL, level);
-    }
-    let level = match metadata.first_of(&level::FIELDS) {
-        Some(given) => level::known(given).ok_or_else(|| given.to_owned()),
-        None => Ok(metadata
-            .get("severity_number")
-            .map_or_else(|| level::of_line(line), level::of_severity_number)),
-    };
-    match level {
-        Ok(known) => metadata.push(level::LABEL, known),
-        Err(other) => metadata.push(level::LABEL, &other),
-    }
 }
 
 /// Text that a sender cut in mid-character, or never encoded, is kept with U+FFFD in its gaps.

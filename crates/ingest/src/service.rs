@@ -135,7 +135,7 @@ impl Ingest {
     /// Waits for a turn on a core, and decodes and stores a body. Dropping the future stops it.
     pub(crate) async fn take(
         &self,
-        format: Format,
+        (format, request_key): (Format, Option<u64>),
         encodings: Vec<Encoding>,
         body: Bytes,
         mut permit: Permit,
@@ -145,7 +145,7 @@ impl Ingest {
         // What has been admitted, here or by other gateways, goes before a new request.
         tokio::task::yield_now().await;
         let mut is_large = body.len() > LARGE_BODY_BYTES;
-        let mut store = pin!(self.store(format, &encodings, body, permit, &turn));
+        let mut store = pin!(self.store((format, request_key), &encodings, body, permit, &turn));
         // The first poll decodes, routes and encodes. The others only wait for the writers.
         poll_fn(|context| {
             let polled = apart_if(std::mem::take(&mut is_large), || store.as_mut().poll(context));
@@ -157,7 +157,7 @@ impl Ingest {
 
     async fn store(
         &self,
-        format: Format,
+        format: (Format, Option<u64>),
         encodings: &[Encoding],
         body: Bytes,
         mut permit: Permit,
@@ -202,7 +202,7 @@ impl Ingest {
     /// Decodes a body, and again if it needs format 2's spellings or a delta has had to move.
     async fn decode_settled(
         &self,
-        format: Format,
+        format: (Format, Option<u64>),
         encodings: &[Encoding],
         body: Bytes,
         permit: &mut Permit,
@@ -287,7 +287,7 @@ impl Ingest {
 
     fn decode(
         &self,
-        format: Format,
+        (format, request_key): (Format, Option<u64>),
         body: Bytes,
         (judge, moves): (&mut Judge<'_>, &otlp::Moves),
         permit: &mut Permit,
@@ -306,6 +306,7 @@ impl Ingest {
             memory: Memory::new(&take_memory),
             now: (self.config.now)(),
             identity_switch: self.sink.identity_switch(),
+            request_key,
             seen_metadata: &self.seen_metadata,
             fine_clocks: &self.fine_clocks,
             otlp_suffixes: self.config.otlp_suffixes,

@@ -1,4 +1,5 @@
-//! Tells apart log streams whose label names translate alike, as `a.b` and `a_b` do.
+//! How 0.4.0 told apart log streams whose label names translate alike, as `a.b` and `a_b` do. Only
+//! lines that are dated before the upgrade get the label.
 
 use treering_core::SERVICE_NAME;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};

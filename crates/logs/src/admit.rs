@@ -1,6 +1,9 @@
 //! What a part goes through before it is logged.
 
+use std::ops::Range;
+
 use bytes::Bytes;
+use parking_lot::Mutex;
 use treering_columns::cursor::damaged;
 use treering_core::{
     Bounds, Labels, Reason, Refusals, Result, Tenant, TimeRange, Timestamp, annex,
@@ -8,7 +11,10 @@ use treering_core::{
 
 use crate::{
     active::{ActiveStreams, Tenure},
-    part::{Body, Part, PartWriter},
+    edges::Edges,
+    entry::Entry,
+    ordinal::is_known_by_request,
+    part::{Body, Part, PartWriter, Section},
     stream::StreamId,
 };
 
@@ -27,25 +33,32 @@ pub(crate) fn admit(
     bounds: Bounds,
     active: &ActiveStreams,
     tenure: &Tenure,
+    edges: &Mutex<Edges>,
 ) -> Result<Admitted> {
     let part = Part::parse(&record)?;
     let tenant = Tenant::from_stored(part.tenant);
-    let (streams, time) = check(part.clone(), tenant.seed(), bounds)?;
+    let Checked { streams, sections, endings, time } = check(part.clone(), tenant.seed(), bounds)?;
     // Of the annexes, only that of exemplars has streams that a sender's labels make.
     let is_limited = part.tenant.split_once('/').is_none_or(|(_, own)| own == annex::EXEMPLARS);
     let refused =
         if is_limited { active.admit(tenant.seed(), &streams, tenure) } else { Vec::new() };
     let mut refusals = Refusals::default();
+    if !part.tenant.contains('/') {
+        let mut edges = edges.lock();
+        for (position, (id, own)) in streams.iter().zip(&sections).enumerate() {
+            if refused.binary_search(&position).is_err() {
+                let section = (id.label_hash() as u64, &own.section, own.rows.start);
+                edges.note(section, &endings[own.ending.clone()], &mut refusals)?;
+            }
+        }
+    }
     if refused.is_empty() {
         return Ok(Admitted { record, time, refusals });
     }
 
-    let (mut kept, mut time, mut row) = (PartWriter::new(&tenant, 0), TimeRange::EMPTY, 0);
-    for (position, section) in part.enumerate() {
-        let section = section?;
+    let (mut kept, mut time) = (PartWriter::new(&tenant, 0), TimeRange::EMPTY);
+    for (position, CheckedSection { section, rows, .. }) in sections.into_iter().enumerate() {
         let body = Body::parse(section.body)?;
-        let rows = row..row + body.clone().count() as u32;
-        row = rows.end;
         if refused.binary_search(&position).is_err() {
             kept.copy(&section);
             time = time.hull(section.time());
@@ -66,10 +79,25 @@ pub(crate) fn admit(
     Ok(Admitted { record: kept.finish(), time, refusals })
 }
 
-/// Once in the log, a part must flush, so all of it is checked first. Returns each section's
-/// stream, and the time of all.
-fn check(part: Part<'_>, tenant_seed: u64, bounds: Bounds) -> Result<(Vec<StreamId>, TimeRange)> {
-    let (mut streams, mut time) = (Vec::new(), TimeRange::EMPTY);
+struct Checked<'a> {
+    streams: Vec<StreamId>,
+    sections: Vec<CheckedSection<'a>>,
+    /// The entries at each section's last time that another request's line could be taken for.
+    endings: Vec<Entry<'a>>,
+    time: TimeRange,
+}
+
+struct CheckedSection<'a> {
+    section: Section<'a>,
+    rows: Range<u32>,
+    /// Its place in `endings`.
+    ending: Range<usize>,
+}
+
+/// Once in the log, a part must flush, so all of it is checked first.
+fn check(part: Part<'_>, tenant_seed: u64, bounds: Bounds) -> Result<Checked<'_>> {
+    let (mut streams, mut sections, mut endings) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut time, mut row) = (TimeRange::EMPTY, 0);
     for section in part {
         let section = section?;
         let body = Body::parse(section.body)?;
@@ -80,15 +108,21 @@ fn check(part: Part<'_>, tenant_seed: u64, bounds: Bounds) -> Result<(Vec<Stream
         bounds.check(section.key, section.first)?;
         bounds.check(section.key, section.last)?;
         let (mut first, mut last) = (Timestamp::MAX, Timestamp::MIN);
+        let (first_row, first_ending) = (row, endings.len());
         for entry in body {
-            let own = Timestamp(entry?.time);
-            (first, last) = (first.min(own), last.max(own));
+            let entry = entry?;
+            let own = Timestamp(entry.time);
+            (first, last, row) = (first.min(own), last.max(own), row + 1);
+            let may_have_lost_twin = own == section.last && !is_known_by_request(entry.ordinal);
+            endings.extend(may_have_lost_twin.then_some(entry));
         }
         if (first, last) != (section.first, section.last) || first > last {
             return Err(damaged("a section's times"));
         }
         streams.push(id);
+        let (rows, ending) = (first_row..row, first_ending..endings.len());
+        sections.push(CheckedSection { section, rows, ending });
         time = time.hull(section.time());
     }
-    Ok((streams, time))
+    Ok(Checked { streams, sections, endings, time })
 }

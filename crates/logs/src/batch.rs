@@ -5,14 +5,18 @@ use std::ops::Range;
 use bytes::Bytes;
 use hashbrown::HashMap;
 use treering_core::{Batch, Key, LabelsRef, Signal, Tenant, Timestamp};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     FineClocks,
-    entry::put_text,
-    ordinal, origin,
+    entry::{identity_of, put_derived_text, put_text},
+    ordinal::{self, COUNT_BITS},
+    origin,
     part::{EntryWriter, PartWriter},
     stream::StreamId,
 };
+
+const USUAL_DERIVED_BYTES: usize = 32;
 
 /// Collects one request's lines.
 pub struct LogBatchBuilder {
@@ -20,6 +24,27 @@ pub struct LogBatchBuilder {
     tenant_seed: u64,
     stream_numbers: HashMap<StreamId, u32>,
     current: Option<u32>,
+}
+
+/// A sender's line.
+pub struct Line<'a> {
+    pub time: Timestamp,
+    pub text: &'a str,
+    /// What the sender gave, in name order.
+    pub metadata: LabelsRef<'a>,
+    /// A label that the gateway adds, which is no part of the line's identity.
+    pub derived: Option<(&'a str, &'a str)>,
+    /// A hash of what was sent and is not stored, such as the dots in a name. Zero if there is none.
+    pub dropped: u64,
+}
+
+/// The rules by which a request's lines are told from repeats.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Identity {
+    /// Those of 0.4.0, for lines that it may have stored.
+    Format2,
+    /// `key` is the hash of the request's `Idempotency-Key`.
+    Current { key: Option<u64> },
 }
 
 /// Rows by stream, then by time.
@@ -38,8 +63,15 @@ pub(crate) struct Row {
     pub ordinal: u64,
     pub time: Timestamp,
     pub text: Range<usize>,
-    /// A hash of the bytes that U+FFFD stands for in it or its stream. Zero only if there is none.
+    /// Format 2's hash of the bytes that U+FFFD stands for in it or its stream, or else zero.
     pub gaps: u32,
+}
+
+impl Row {
+    /// Covers what was sent. The row must not have its origin yet.
+    pub fn hash(&self, texts: &[u8], seed: u64) -> u64 {
+        xxh3_64_with_seed(identity_of(&texts[self.text.clone()]), seed ^ self.ordinal << 40)
+    }
 }
 
 impl LogBatchBuilder {
@@ -71,26 +103,44 @@ impl LogBatchBuilder {
         }));
     }
 
-    /// Adds an entry to the stream named last. `metadata` is in name order.
+    /// Adds an entry to the stream named last. `metadata` is in name order, and part of its identity.
     #[inline]
     pub fn push(&mut self, time: Timestamp, line: &str, metadata: LabelsRef<'_>) {
+        self.push_row(time, 0, |texts| put_text(line, metadata, texts));
+    }
+
+    /// Adds a sender's line to the stream named last.
+    #[inline]
+    pub fn push_line(&mut self, line: &Line<'_>) {
+        let (count, texts) = (line.dropped % (1 << COUNT_BITS), &mut self.batch.texts);
+        // Short lines grow to many times their request, which doubling would make half as much again.
+        let bytes = line.text.len() + line.metadata.packed().len() + USUAL_DERIVED_BYTES;
+        if texts.capacity() - texts.len() < bytes {
+            texts.reserve_exact(bytes.max(texts.len() / 2));
+        }
+        self.push_row(line.time, count, |texts| put_derived_text(line, texts));
+    }
+
+    #[inline]
+    fn push_row(&mut self, time: Timestamp, ordinal: u64, put: impl FnOnce(&mut Vec<u8>)) {
         let stream = self.current.expect("a stream is named before its entries");
         let texts = &mut self.batch.texts;
         let start = texts.len();
-        put_text(line, metadata, texts);
-        self.batch.rows.push(Row { stream, ordinal: 0, time, text: start..texts.len(), gaps: 0 });
+        put(texts);
+        self.batch.rows.push(Row { stream, ordinal, time, text: start..texts.len(), gaps: 0 });
     }
 
-    /// Says that the last entry or its stream has U+FFFD, with a hash of what was sent in its place.
+    /// Gives the last entry format 2's hash of the bytes that U+FFFD stands for in it or its stream.
     pub fn set_gaps(&mut self, hash: u64) {
         self.batch.rows.last_mut().expect("an entry was added").gaps = (hash as u32).max(1);
     }
 
     /// Ends a request of log lines, whose clocks may have only whole seconds.
-    pub fn finish_request(mut self, fine_clocks: &FineClocks) -> LogBatch {
+    pub fn finish_request(mut self, identity: Identity, fine_clocks: &FineClocks) -> LogBatch {
         let LogBatch { rows, texts, streams, .. } = &mut self.batch;
         rows.sort_by_key(|row| row.stream);
-        origin::set_origins(rows, texts, fine_clocks, |stream| streams[stream as usize].0.0);
+        let stream_hash = |stream| streams[stream as usize].0.0;
+        origin::set_origins(rows, texts, (identity, fine_clocks), stream_hash);
         self.finish()
     }
 
@@ -99,9 +149,31 @@ impl LogBatchBuilder {
         let mut batch = self.batch;
         batch.rows.sort_by_key(|row| (row.stream, row.time));
         ordinal::count_identical(&mut batch.rows, &batch.texts);
-        let place = |row: &Row| (batch.streams[row.stream as usize].0, row.time);
-        batch.places = batch.rows.iter().map(place).collect();
-        batch
+        batch.with_places()
+    }
+}
+
+impl LogBatch {
+    /// This batch's lines before `time`, and those of `later` from then on.
+    #[must_use]
+    pub fn until(mut self, time: Timestamp, later: Self) -> Self {
+        let (streams, labels, texts) = (self.streams.len(), self.labels.len(), self.texts.len());
+        let moved = |range: Range<usize>, by| range.start + by..range.end + by;
+        self.rows.retain(|row| row.time < time);
+        self.rows.extend(later.rows.into_iter().filter(|row| row.time >= time).map(|row| Row {
+            stream: row.stream + streams as u32,
+            text: moved(row.text.clone(), texts),
+            ..row
+        }));
+        self.streams.extend(later.streams.into_iter().map(|(key, own)| (key, moved(own, labels))));
+        self.labels.push_str(&later.labels);
+        self.texts.extend(later.texts);
+        self.with_places()
+    }
+
+    fn with_places(self) -> Self {
+        let place = |row: &Row| (self.streams[row.stream as usize].0, row.time);
+        Self { places: self.rows.iter().map(place).collect(), ..self }
     }
 }
 

@@ -12,6 +12,7 @@ use treering_core::{Result, budget::give_way};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
+    entry::identity_of,
     ordinal::Seen,
     piece::Piece,
     rows::{Columns, Rows},
@@ -64,7 +65,7 @@ impl Crowd {
                 for (&(row, stream, _), text) in ties.iter().zip(texts.iter()) {
                     let (time, ordinal) =
                         (rows.times.nanos[row as usize], rows.times.ordinal(row as usize));
-                    if !seen.insert((stream, time, xxh3_128(text)), ordinal) {
+                    if !seen.insert((stream, time, xxh3_128(identity_of(text))), ordinal) {
                         repeats[member].push(row);
                     }
                 }

@@ -1,11 +1,16 @@
 //! An entry's line and metadata as one text, so that an id in both is stored once.
 //!
 //! The text is the line, then, if there is metadata, `FF` and `name FE value FF` for each label.
-//! Neither byte occurs in UTF-8.
+//! Neither byte occurs in UTF-8. Labels that are no part of the entry's identity, such as a detected
+//! level, come last and in the same form, after one more `FF`.
 
 use treering_core::LabelsRef;
 
-use crate::ordinal::Seen;
+use crate::{
+    batch::Line,
+    ordinal::Seen,
+    origin::{OBSERVED, POSITIONS},
+};
 
 pub(crate) const END: u8 = 0xff;
 const EQUALS: u8 = 0xfe;
@@ -26,6 +31,40 @@ pub(crate) fn put_text(line: &str, metadata: LabelsRef<'_>, out: &mut Vec<u8>) {
         }
         put_label(name.as_bytes(), value.as_bytes(), out);
     }
+}
+
+/// Like [`put_text`], and then the labels that another copy of the line may have otherwise.
+#[inline]
+pub(crate) fn put_derived_text(line: &Line<'_>, out: &mut Vec<u8>) {
+    out.extend_from_slice(line.text.as_bytes());
+    out.push(END);
+    let (mut has_position, mut observed) = (false, None);
+    for (name, value) in line.metadata.clone() {
+        has_position |= POSITIONS.contains(&name);
+        // An agent that reads a file again observes its lines anew. Positions sort before this name.
+        if has_position && name == OBSERVED {
+            observed = Some((name, value));
+        } else {
+            put_label(name.as_bytes(), value.as_bytes(), out);
+        }
+    }
+    out.push(END);
+    for (name, value) in line.derived.into_iter().chain(observed) {
+        put_label(name.as_bytes(), value.as_bytes(), out);
+    }
+}
+
+/// The start of a text, which is all that two copies of an entry share.
+#[inline]
+pub(crate) fn identity_of(text: &[u8]) -> &[u8] {
+    let end = memchr::memchr_iter(END, text).find(|&at| text.get(at + 1) == Some(&END));
+    end.map_or(text, |end| &text[..=end])
+}
+
+/// The value of the first metadata that has one of these names.
+pub(crate) fn metadata_of<'a>(text: &'a [u8], names: &[&str]) -> Option<&'a [u8]> {
+    let mut labels = labels_of(&text[line_of(text).len()..]);
+    labels.find(|label| names.iter().any(|name| name.as_bytes() == label.0)).map(|label| label.1)
 }
 
 #[inline]
@@ -72,7 +111,7 @@ pub(crate) fn sort_and_deduplicate(all: &mut Vec<Entry<'_>>, start: usize) -> us
         if !follows && !seen.is_empty() {
             seen = Seen::default();
         }
-        if !(follows || leads) || seen.insert(entry.text, entry.ordinal) {
+        if !(follows || leads) || seen.insert(identity_of(entry.text), entry.ordinal) {
             entries[kept] = entry;
             kept += 1;
         }

@@ -93,7 +93,7 @@ fn values_in(after_line: &[u8]) -> [&[u8]; 2] {
     fn value(rest: &[u8]) -> &[u8] {
         &rest[..rest.iter().position(|&byte| byte == END).unwrap_or(rest.len())]
     }
-    if let Some(rest) = after_line.strip_prefix(b"\xffdetected_level\xfe")
+    if let Some(rest) = after_line.strip_prefix(b"\xff\xffdetected_level\xfe")
         && let only = value(rest)
         && only.len() + 1 == rest.len()
     {

@@ -4,7 +4,7 @@
 //! table packs those into blocks in memory, and a flush merges the blocks into a file. A query
 //! calls [`scan`], which reads both alike.
 //!
-//! An entry's identity is its tenant, stream, nanosecond, line, metadata and ordinal. No file holds
+//! An entry's identity is its tenant, stream, nanosecond, line, sent metadata and ordinal. No file holds
 //! an entry twice. Between files, and between files and unflushed data, `overlap` finds repeats
 //! for readers and for compaction alike.
 
@@ -17,6 +17,7 @@ mod catalog;
 mod chunk;
 mod compact;
 mod crowd;
+mod edges;
 mod engine;
 mod entry;
 mod fine_clocks;
@@ -45,7 +46,7 @@ mod table;
 mod unit;
 mod writer;
 
-pub use batch::{LogBatch, LogBatchBuilder};
+pub use batch::{Identity, Line, LogBatch, LogBatchBuilder};
 pub use catalog::{StreamVolume, each_stream, volumes};
 pub use engine::LogEngine;
 pub use fine_clocks::FineClocks;

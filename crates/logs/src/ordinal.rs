@@ -1,14 +1,15 @@
 //! Ordinals, which tell identical lines of one instant apart while a resend collapses onto them.
 //!
-//! An ordinal is an origin, and a count of the identical lines before it in its request. Two lines
-//! with one count are the same if their origins are equal, or if one's is what an earlier release
-//! would have given the other. Stored lines keep their origins, and resends span upgrades.
+//! An ordinal is an origin and a count. The count is the number of identical lines before it in its
+//! request, plus a hash of what translation dropped from it. Two lines with one count are the same
+//! if their origins are equal, or if one's is an alias of the other's. Most aliases are what an
+//! earlier release would have given, since stored lines keep their origins and resends span upgrades.
 
 use std::hash::Hash;
 
 use hashbrown::{HashMap, HashSet, hash_map::Entry};
 
-use crate::batch::Row;
+use crate::{batch::Row, entry::identity_of};
 
 pub(crate) const SECOND_NANOS: i64 = 1_000_000_000;
 /// An ordinal's bits above these are its origin, and are stored apart.
@@ -20,6 +21,8 @@ const HASH_BITS: u32 = 37;
 const FORMAT_2_FIRST: u64 = 1 << 38;
 /// The bits of that hash that a placed origin has too.
 const FORMAT_2_MASK: u64 = (1 << 14) - 1;
+/// Set alone above the hash of a request that has an `Idempotency-Key`. Such an origin has no alias.
+const KEYED: u64 = 1 << 36;
 /// Set in the origin of a line with U+FFFD that is known by its content, above its gaps' hash.
 const GAPS: u64 = 1 << 37;
 /// Set with that, in place of [`Origin::OBSERVED`].
@@ -58,7 +61,7 @@ impl Origin {
     const FORMAT_2_LATER: Self = Self(1);
     /// A fine clock's line that falls on a whole second.
     pub const BY_CHANCE: Self = Self(2);
-    /// A line at a whole second that has a finer time in its metadata.
+    /// A line at a whole second that has a finer time or an offset of its own in its metadata.
     pub const OBSERVED: Self = Self(3);
     /// Never stored: it stands for each of format 2's hashes.
     const ANY_FORMAT_2_FIRST: Self = Self(4);
@@ -71,7 +74,11 @@ impl Origin {
         Self(PLACED | (place as u64) << HASH_BITS | order | lines)
     }
 
-    /// For a line that has U+FFFD in place of bytes with this hash.
+    pub fn keyed(request: Request) -> Self {
+        Self(KEYED | (request.order % KEYED))
+    }
+
+    /// Format 2's origin for a line that has U+FFFD in place of bytes with this hash.
     pub fn with_gaps(self, hash: u32) -> Self {
         let hash = u64::from(hash);
         match self {
@@ -207,6 +214,14 @@ fn split(ordinal: u64) -> (Origin, u32) {
     (Origin(ordinal >> COUNT_BITS), (ordinal % (1 << COUNT_BITS)) as u32)
 }
 
+/// Whether only an unchanged resend of its request has a copy of such a line.
+#[inline]
+pub(crate) fn is_known_by_request(ordinal: u64) -> bool {
+    let (origin, _) = split(ordinal);
+    origin.0 & !(KEYED - 1) == KEYED
+        || origin.0 & PLACED != 0 && origin.place() != Place::Unsure as u64
+}
+
 impl<K: Hash + Eq> Seen<K> {
     pub fn is_empty(&self) -> bool {
         self.firsts.is_empty()
@@ -244,8 +259,9 @@ pub(crate) fn count_identical(rows: &mut [Row], texts: &[u8]) {
     let mut counts = HashMap::new();
     let instants = rows.chunk_by_mut(|a, b| (a.stream, a.time) == (b.stream, b.time));
     for row in instants.filter(|rows| rows.len() > 1).flatten() {
-        let line = (row.stream, row.time, row.ordinal, &texts[row.text.clone()]);
-        let count = counts.entry(line).or_insert(0);
-        row.ordinal += std::mem::replace(count, *count + 1);
+        let line = (row.stream, row.time, row.ordinal, identity_of(&texts[row.text.clone()]));
+        let (before, (origin, count)) = (counts.entry(line).or_insert(0), split(row.ordinal));
+        row.ordinal = origin.first_ordinal() | ((u64::from(count) + *before) % (1 << COUNT_BITS));
+        *before += 1;
     }
 }

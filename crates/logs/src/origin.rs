@@ -1,5 +1,8 @@
 //! Chooses the origins of a request's lines, which decide what they can be repeats of.
 //!
+//! A line with a position is known by its content, and one with an `Idempotency-Key` by its request.
+//! Both are exact. For the others the same bytes can be a resend or new lines, and the clock decides.
+//!
 //! With a fine clock, identical lines in two requests are taken for a resend. With a coarse one
 //! they are common, and no request shows which instants it shares with others: a slow line, a sorted
 //! batch or a second sender can reach into any. So those lines are known by their request, which
@@ -14,14 +17,22 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     FineClocks,
-    batch::Row,
-    entry::{labels_of, line_of},
+    batch::{Identity, Row},
+    entry::{identity_of, metadata_of},
     ordinal::{Origin, Place, Request, SECOND_NANOS},
 };
 
 const MILLISECOND_NANOS: i64 = 1_000_000;
 /// The metadata that has the time at which an OTLP sender read a line.
-const OBSERVED: &[u8] = b"observed_timestamp";
+pub(crate) const OBSERVED: &str = "observed_timestamp";
+/// The metadata in which agents put a line's place in its source.
+pub(crate) const POSITIONS: [&str; 4] =
+    ["log_file_record_number", "log_file_record_offset", "log_offset", "log_record_uid"];
+
+/// Whether the line has something that a twin would not share.
+pub(crate) fn has_no_twin(text: &[u8]) -> bool {
+    metadata_of(text, &POSITIONS).is_some() || offset(text).or(finely_observed(text)).is_some()
+}
 
 fn is_whole(row: &Row) -> bool {
     row.time.0 % SECOND_NANOS == 0
@@ -35,12 +46,16 @@ fn by_stream(rows: &[Row]) -> impl Iterator<Item = &[Row]> {
 pub(crate) fn set_origins(
     rows: &mut [Row],
     texts: &[u8],
-    fine_clocks: &FineClocks,
+    (identity, fine_clocks): (Identity, &FineClocks),
     stream_hash: impl Fn(u32) -> u64,
 ) {
     // One line alone says nothing of its clock, but a request of several whole seconds does.
     let all_are_coarse = rows.iter().all(is_whole) && rows.iter().any(|r| r.time != rows[0].time);
-    let observes_each_line = observes_each_line(rows, texts);
+    let observes_each_line = tells_lines_apart(finely_observed, rows, texts);
+    let (is_current, key) = match identity {
+        Identity::Format2 => (false, None),
+        Identity::Current { key } => (true, key),
+    };
     let (mut request, mut ordinals, mut start) = (None, Vec::new(), 0);
     for stream in by_stream(rows) {
         let is_coarse = all_are_coarse || has_coarse_clock(stream);
@@ -50,12 +65,17 @@ pub(crate) fn set_origins(
             fine_clocks.insert(own_hash);
         }
         let has_unknown_clock = stream.len() == 1 && !fine_clocks.contains(own_hash);
+        let has_offsets = is_current && tells_lines_apart(offset, stream, texts);
         for (at, row) in (start..).zip(stream) {
             let (text, is_whole) = (&texts[row.text.clone()], is_whole(row));
-            let mut of = |place| {
-                Origin::of(*request.get_or_insert_with(|| hash(rows, texts, &stream_hash)), place)
-            };
+            let mut hashed =
+                || *request.get_or_insert_with(|| hash(rows, texts, key, &stream_hash));
+            let mut of = |place| Origin::of(hashed(), place);
+            let has_position = || is_current && metadata_of(text, &POSITIONS).is_some();
             let origin = match first_until.filter(|_| is_whole) {
+                _ if (is_whole || key.is_some() || storm.is_some()) && has_position() => continue,
+                _ if key.is_some() => Origin::keyed(hashed()),
+                _ if is_whole && has_offsets && offset(text).is_some() => Origin::OBSERVED,
                 _ if is_whole && observes_each_line && finely_observed(text).is_some() => {
                     Origin::OBSERVED
                 }
@@ -77,16 +97,17 @@ pub(crate) fn set_origins(
         }
         start += stream.len();
     }
-    ordinals.into_iter().for_each(|(at, ordinal)| rows[at].ordinal = ordinal);
+    ordinals.into_iter().for_each(|(at, ordinal)| rows[at].ordinal |= ordinal);
 }
 
-/// Sums, since senders list streams in any order.
-fn hash(rows: &[Row], texts: &[u8], stream_hash: impl Fn(u32) -> u64) -> Request {
+/// Sums, since senders list streams in any order. A key does not stand alone for its request, or
+/// an agent that is given one fixed header would lose lines.
+fn hash(rows: &[Row], texts: &[u8], key: Option<u64>, stream_hash: impl Fn(u32) -> u64) -> Request {
     let mut request = Request::default();
     for stream in by_stream(rows) {
-        let (seed, mut chain) = (stream_hash(stream[0].stream), 0);
+        let (seed, mut chain) = (stream_hash(stream[0].stream), key.unwrap_or(0));
         for row in stream {
-            let own = xxh3_64_with_seed(&texts[row.text.clone()], seed ^ row.time.0 as u64);
+            let own = row.hash(texts, seed ^ row.time.0 as u64);
             request.lines = request.lines.wrapping_add(own);
             chain = xxh3_64_with_seed(&own.to_le_bytes(), chain);
         }
@@ -95,20 +116,26 @@ fn hash(rows: &[Row], texts: &[u8], stream_hash: impl Fn(u32) -> u64) -> Request
     request
 }
 
-/// Whether observed times tell lines apart. Many receivers give one to all that they fetch at once.
-fn observes_each_line(rows: &[Row], texts: &[u8]) -> bool {
+/// Whether no two lines at whole seconds share this number. Many receivers give one observed time to
+/// all that they fetch at once, and an `offset` may as well be that of a page of results.
+fn tells_lines_apart(number: fn(&[u8]) -> Option<i64>, rows: &[Row], texts: &[u8]) -> bool {
     let whole = rows.iter().filter(|row| is_whole(row));
-    whole.filter_map(|row| finely_observed(&texts[row.text.clone()])).all_unique()
+    whole.filter_map(|row| number(&texts[row.text.clone()])).all_unique()
+}
+
+fn number(text: &[u8], name: &str) -> Option<i64> {
+    str::from_utf8(metadata_of(text, &[name])?).ok()?.parse().ok()
+}
+
+fn offset(text: &[u8]) -> Option<i64> {
+    number(text, "offset")
 }
 
 /// The time in the line's metadata, if it is finer than a millisecond.
 fn finely_observed(text: &[u8]) -> Option<i64> {
-    let mut labels = labels_of(&text[line_of(text).len()..]);
-    let nanos = labels
-        .find(|label| label.0 == OBSERVED)
-        .and_then(|label| str::from_utf8(label.1).ok()?.parse::<i64>().ok());
     // A time in seconds or milliseconds is another sender's field of that name.
-    nanos.filter(|&nanos| nanos > SECOND_NANOS.pow(2) && nanos % MILLISECOND_NANOS != 0)
+    number(text, OBSERVED)
+        .filter(|&nanos| nanos > SECOND_NANOS.pow(2) && nanos % MILLISECOND_NANOS != 0)
 }
 
 /// Whether a stream's lines at whole seconds are there for their clock, and not by chance.
@@ -166,14 +193,17 @@ impl<'a> Storm<'a> {
                 (seen.at_once, seen.apart) = (seen.at_once || is_tied, seen.apart || !is_tied);
             };
             let first = Sightings { last: row.time, at_once: false, apart: false };
-            texts.entry(&all_texts[row.text.clone()]).and_modify(again).or_insert(first);
+            texts
+                .entry(identity_of(&all_texts[row.text.clone()]))
+                .and_modify(again)
+                .or_insert(first);
         }
         let is_storm = texts.values().any(|seen| seen.at_once && seen.apart);
         let edges = is_storm.then(|| edges(rows.iter()))?;
         let mut instants = BTreeMap::new();
         for row in rows {
             let chain = instants.entry(row.time).or_insert(row.time.0 as u64);
-            *chain = xxh3_64_with_seed(&all_texts[row.text.clone()], *chain);
+            *chain = row.hash(all_texts, *chain);
         }
         Some(Self { edges, instants, texts })
     }
@@ -181,7 +211,8 @@ impl<'a> Storm<'a> {
     /// Whether the request before or after may well have this line too.
     fn may_go_on(&self, time: Timestamp, text: &[u8]) -> bool {
         let recurs = |seen: &Sightings| seen.at_once || seen.apart;
-        (time <= self.edges.0 || time >= self.edges.1) && self.texts.get(text).is_some_and(recurs)
+        (time <= self.edges.0 || time >= self.edges.1)
+            && self.texts.get(identity_of(text)).is_some_and(recurs)
     }
 
     /// Names an instant of an edge by its lines and the next instant inwards. A resend with more or

@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
     crowd::Crowd,
+    entry::identity_of,
     ordinal::Seen,
     piece::{Pick, Piece, Rival},
     rows::{Columns, Rows},
@@ -263,7 +264,7 @@ fn shared_rows(sides: [(&Source, &Rows); 2], mut ties: Ties) -> Result<Vec<u32>>
         let texts = rows.texts(&distinct).map_err(|error| source.blame(error))?;
         let identities =
             ties.chunk_by(|a, b| a.0 == b.0).zip(texts.iter()).flat_map(|(ties, text)| {
-                let digest = xxh3_128(text);
+                let digest = xxh3_128(identity_of(text));
                 ties.iter().map(move |&(row, run)| {
                     let (times, at) = (&rows.times, row as usize);
                     (row, (run, times.nanos[at], digest), times.ordinal(at))

@@ -16,6 +16,7 @@ use crate::{
     active::{ActiveStreams, Tenure},
     admit::{Admitted, admit},
     compact::{count_repeats, merge},
+    edges::Edges,
     head::{Generation, Head},
     part::Part,
     reply,
@@ -25,11 +26,12 @@ pub(crate) struct LogTable {
     head: Mutex<Head>,
     active: Arc<ActiveStreams>,
     tenure: Tenure,
+    edges: Mutex<Edges>,
 }
 
 impl LogTable {
     pub fn new(active: Arc<ActiveStreams>) -> Self {
-        Self { head: Mutex::default(), active, tenure: Tenure::default() }
+        Self { head: Mutex::default(), active, tenure: Tenure::default(), edges: Mutex::default() }
     }
 
     fn snapshot(&self) -> Head {
@@ -58,7 +60,8 @@ impl LogTable {
 #[async_trait]
 impl Table for LogTable {
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
-        let Admitted { record, time, refusals } = admit(part, bounds, &self.active, &self.tenure)?;
+        let Admitted { record, time, refusals } =
+            admit(part, bounds, &self.active, &self.tenure, &self.edges)?;
         if !time.is_empty() {
             log.append(record, time).await?;
         }
@@ -73,6 +76,7 @@ impl Table for LogTable {
 
     fn freeze(&self) {
         self.head.lock().freeze();
+        self.edges.lock().age();
     }
 
     async fn tidy(&self) -> Result<()> {

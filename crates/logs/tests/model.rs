@@ -98,7 +98,8 @@ impl World {
             self.model.entry(tenant.clone()).or_default().insert((line.clone(), *count));
             *count += 1;
         }
-        assert!(self.local.write(Arc::new(builder.finish())).await.unwrap().is_empty());
+        let refusals = self.local.write(Arc::new(builder.finish())).await.unwrap();
+        assert!(refusals.is_empty() || refusals.only_repeats().is_some(), "{refusals}");
         self.sent.push((tenant, lines));
     }
 

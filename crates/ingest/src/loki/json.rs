@@ -12,7 +12,7 @@ use crate::{
     decoded::{Context, Decoded, excerpt},
     gaps::{self, Repaired},
     label_set::LabelSet,
-    lines::{Lines, text},
+    lines::{self, Lines, text},
 };
 
 #[derive(Deserialize)]
@@ -40,24 +40,28 @@ struct Entry<'a>(
 
 pub(crate) fn decode_json(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
     let repaired = Repaired::new(body);
+    lines::decode(context, body.len(), |lines| push_streams(lines, &repaired))
+}
+
+fn push_streams(lines: &mut Lines<'_>, repaired: &Repaired<'_>) -> Result<()> {
     let body = repaired.text.trim_start_matches('\u{feff}');
-    let (mut lines, mut labels) = (Lines::new(context, body.len()), LabelSet::default());
+    let mut labels = LabelSet::default();
     // Setting each stream apart takes one more pass, and so waits until one is bad.
     if let Ok(Push { streams }) = serde_json::from_str(body) {
         for stream in streams.into_iter().flatten() {
-            push_stream(&mut lines, &mut labels, &repaired, stream)?;
+            push_stream(lines, &mut labels, repaired, stream)?;
         }
-        return Ok(lines.finish());
+        return Ok(());
     }
     let push: Push<&RawValue> = serde_json::from_str(body)
         .map_err(|error| Error::Invalid(format!("the body is not a Loki push in JSON: {error}")))?;
     for json in push.streams.into_iter().flatten() {
         match Stream::deserialize(json) {
-            Ok(stream) => push_stream(&mut lines, &mut labels, &repaired, stream)?,
+            Ok(stream) => push_stream(lines, &mut labels, repaired, stream)?,
             Err(error) => lines.refuse_line(Reason::Malformed, || cause(error, json)),
         }
     }
-    Ok(lines.finish())
+    Ok(())
 }
 
 fn cause(error: serde_json::Error, json: &RawValue) -> String {
@@ -79,7 +83,7 @@ fn push_stream(
     }
     for json in stream.values.into_iter().flatten().flatten() {
         match read_entry(json, labels) {
-            Ok((time, line)) => lines.push(time, &line, labels, || entry_gaps(body, json))?,
+            Ok((time, line)) => lines.push(time, (&line, 0), labels, || entry_gaps(body, json))?,
             Err(error) => lines.refuse_line(labels.reason(), || cause(error, json)),
         }
     }

@@ -14,16 +14,17 @@ use crate::{
     decoded::{Context, Decoded, excerpt},
     gaps,
     label_set::LabelSet,
-    lines::{Lines, MAX_ENTRY_BYTES, field_text, text},
+    lines::{self, Lines, MAX_ENTRY_BYTES, field_text, text},
 };
 
 pub(crate) fn decode_protobuf(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
-    let (mut lines, mut labels) = (Lines::new(context, body.len()), LabelSet::default());
-    for stream in Fields(body).repeated(1) {
-        let read = push_stream(&mut lines, &mut labels, Fields(stream?));
-        lines.refuse_unread(read)?;
-    }
-    Ok(lines.finish())
+    let mut labels = LabelSet::default();
+    lines::decode(context, body.len(), |lines| {
+        Fields(body).repeated(1).try_for_each(|stream| {
+            let read = push_stream(lines, &mut labels, Fields(stream?));
+            lines.refuse_unread(read)
+        })
+    })
 }
 
 fn push_stream(lines: &mut Lines<'_>, labels: &mut LabelSet, stream: Fields<'_>) -> Result<()> {
@@ -64,7 +65,7 @@ fn push_entry(lines: &mut Lines<'_>, metadata: &mut LabelSet, entry: Fields<'_>)
             _ => {}
         }
     }
-    lines.push(time, &field_text(line), metadata, || {
+    lines.push(time, (&field_text(line), 0), metadata, || {
         let pairs = entry.repeated(3).flatten().flat_map(|pair| Fields(pair).pair());
         let pairs = pairs.map(|(name, value)| gaps::named(name, gaps::of_text(value)));
         pairs.fold(gaps::of_text(line), u64::wrapping_add)

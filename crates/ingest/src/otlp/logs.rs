@@ -10,7 +10,7 @@ use treering_core::{
 use super::{
     isolated,
     value::{
-        attribute_gaps, push_attribute, push_flattened, push_id, reading_bytes, timestamp,
+        attribute_gaps, kind_of, push_attribute, push_flattened, push_id, reading_bytes, timestamp,
         value_gaps, write_text,
     },
 };
@@ -18,7 +18,7 @@ use crate::{
     decoded::{Context, Decoded},
     gaps,
     label_set::{LabelSet, MAX_GIVEN_BYTES, Origin},
-    lines::{Lines, field_text},
+    lines::{self, Lines, field_text},
     memory::Memory,
 };
 
@@ -44,31 +44,27 @@ pub(crate) const STREAM_ATTRIBUTES: [&str; 18] = [
     "k8s.job.name",
 ];
 
-struct Reader<'a> {
+struct Reader<'a, 'b> {
     memory: &'a Memory<'a>,
-    lines: Lines<'a>,
+    lines: &'b mut Lines<'a>,
     labels: LabelSet,
     metadata: LabelSet,
     line: String,
 }
 
 pub(super) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
-    let (labels, metadata, line) = Default::default();
-    let mut reader = Reader {
-        memory: &context.memory,
-        lines: Lines::new(context, body.len()),
-        labels,
-        metadata,
-        line,
-    };
-    for resource_logs in Fields(body).repeated(1) {
-        let read = reader.push_resource(Fields(resource_logs?));
-        reader.lines.refuse_unread(read)?;
-    }
-    Ok(reader.lines.finish())
+    lines::decode(context, body.len(), |lines| {
+        let (labels, metadata, line) = Default::default();
+        let mut reader = Reader { memory: &context.memory, lines, labels, metadata, line };
+        for resource_logs in Fields(body).repeated(1) {
+            let read = reader.push_resource(Fields(resource_logs?));
+            reader.lines.refuse_unread(read)?;
+        }
+        Ok(())
+    })
 }
 
-impl Reader<'_> {
+impl Reader<'_, '_> {
     fn push_resource(&mut self, resource_logs: Fields<'_>) -> Result<()> {
         let resource = resource_logs.bytes(1)?;
         let of_resource = isolated(self.start_stream(resource))?;
@@ -117,13 +113,13 @@ impl Reader<'_> {
     fn push_record(&mut self, record: &[u8], shared_gaps: impl FnOnce() -> u64) -> Result<()> {
         self.memory.scratch(reading_bytes(record))?;
         self.line.clear();
-        let nanos = read_record(record, &mut self.line, &mut self.metadata)?;
+        let (nanos, kind) = read_record(record, &mut self.line, &mut self.metadata)?;
         let gaps = || record_gaps(record).wrapping_add(shared_gaps());
-        self.lines.push(timestamp(nanos), &self.line, &mut self.metadata, gaps)
+        self.lines.push(timestamp(nanos), (&self.line, kind), &mut self.metadata, gaps)
     }
 }
 
-fn is_label(key: &[u8]) -> bool {
+pub(crate) fn is_label(key: &[u8]) -> bool {
     STREAM_ATTRIBUTES.iter().any(|name| name.as_bytes() == key)
 }
 
@@ -170,9 +166,10 @@ fn push_scope(metadata: &mut LabelSet, scope_logs: &Fields<'_>) -> Result<()> {
     Ok(())
 }
 
-/// Reads a `LogRecord`, and returns its time, or else the time at which it was observed.
-fn read_record(record: &[u8], line: &mut String, metadata: &mut LabelSet) -> Result<u64> {
-    let (mut time, mut observed) = (0, 0);
+/// Reads a `LogRecord`. Returns its time, or else the time at which it was observed, and the
+/// [kind](kind_of) of its body.
+fn read_record(record: &[u8], line: &mut String, metadata: &mut LabelSet) -> Result<(u64, u32)> {
+    let (mut time, mut observed, mut kind) = (0, 0, 0);
     let push_number = |metadata: &mut LabelSet, name, number: u64| {
         if number != 0 {
             metadata.push(name, itoa::Buffer::new().format(number));
@@ -183,7 +180,10 @@ fn read_record(record: &[u8], line: &mut String, metadata: &mut LabelSet) -> Res
             (1, Value::Fixed64(nanos)) => time = nanos,
             (2, Value::Varint(number)) => push_number(metadata, "severity_number", number),
             (3, Value::Bytes(severity)) => metadata.push("severity_text", &field_text(severity)),
-            (5, Value::Bytes(body)) if line.len() <= MAX_GIVEN_BYTES => write_text(line, body)?,
+            (5, Value::Bytes(body)) if line.len() <= MAX_GIVEN_BYTES => {
+                kind = kind_of(body);
+                write_text(line, body)?;
+            }
             (6, Value::Bytes(attribute)) => push_flattened(metadata, "", attribute, 0)?,
             (7, Value::Varint(count)) => push_number(metadata, "dropped_attributes_count", count),
             (8, Value::Fixed32(flags)) => push_number(metadata, "flags", flags.into()),
@@ -196,8 +196,8 @@ fn read_record(record: &[u8], line: &mut String, metadata: &mut LabelSet) -> Res
         metadata.check_size()?;
     }
     if time == 0 {
-        return Ok(observed);
+        return Ok((observed, kind));
     }
     push_number(metadata, "observed_timestamp", observed);
-    Ok(time)
+    Ok((time, kind))
 }

@@ -19,7 +19,7 @@ use treering_traces::SpanBatch;
 
 pub(crate) use self::{
     deltas::{Deltas, Moves, no_sender_cause, settle},
-    logs::STREAM_ATTRIBUTES,
+    logs::{STREAM_ATTRIBUTES, is_label},
 };
 use crate::{
     decoded::{Context, Decoded},

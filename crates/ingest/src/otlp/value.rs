@@ -102,8 +102,15 @@ pub(super) fn push_flattened(
                 .repeated(1)
                 .try_for_each(|entry| push_flattened(labels, &key, entry?, depth + 1))
         }
-        _ => push_value(labels, &key, value),
+        _ => push_value(labels, &key, value)
+            .map(|()| labels.mark_kind(kind_of(value) | (depth as u32) << 8)),
     }
+}
+
+/// Zero for an `AnyValue` that is a string or absent, and otherwise the number of its type.
+#[inline]
+pub(super) fn kind_of(value: &[u8]) -> u32 {
+    value.first().map_or(0, |tag| u32::from(tag >> 3).saturating_sub(1))
 }
 
 /// Appends an `AnyValue`: a string as it is, and a list or map as JSON.

@@ -2,17 +2,35 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use treering_columns::cursor::{put_bytes, put_signed, put_varint};
-use treering_core::{
-    Batch, Bounds, Engine, FileList, FileMeta, FileWriter, Files, Job, Key, Phase, Result, Signal,
-    Table, Tenant, Timestamp, tiers,
-};
-use treering_logs::{FineClocks, LogEngine};
+use treering_core::{Batch, Key, Labels, Signal, Tenant, Timestamp};
+use treering_logs::{FineClocks, Identity, LogBatchBuilder};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Line, builder, builder_with, content, labels};
+use crate::{GAP, Line, START_MS, content, labels};
+
+fn builder(request: &[Line]) -> LogBatchBuilder {
+    builder_with(request, LogBatchBuilder::set_gaps)
+}
+
+fn builder_with(request: &[Line], set_gaps: fn(&mut LogBatchBuilder, u64)) -> LogBatchBuilder {
+    let mut builder = LogBatchBuilder::new(&Tenant::default());
+    for &(stream, millis, kind) in request {
+        let (time, (line, metadata)) = (Timestamp::from_millis(START_MS + millis), content(kind));
+        builder.stream(labels(stream).iter());
+        builder.push(time, &line, Labels::from_pairs(metadata).iter());
+        if kind >= GAP {
+            set_gaps(&mut builder, (kind / GAP).into());
+        }
+    }
+    builder
+}
+
+/// What a gateway makes today of lines that are dated before the upgrade.
+pub fn before_switch(request: &[Line]) -> Arc<dyn Batch> {
+    Arc::new(builder(request).finish_request(Identity::Format2, &FineClocks::default()))
+}
 
 pub fn format_1(request: &[Line]) -> Arc<dyn Batch> {
     Arc::new(builder(request).finish())
@@ -20,7 +38,9 @@ pub fn format_1(request: &[Line]) -> Arc<dyn Batch> {
 
 /// Of 0.4.0, which knew a line only as it is stored.
 pub fn without_gaps(request: &[Line]) -> Arc<dyn Batch> {
-    Arc::new(builder_with(request, |_, _| {}).finish_request(&FineClocks::default()))
+    Arc::new(
+        builder_with(request, |_, _| {}).finish_request(Identity::Format2, &FineClocks::default()),
+    )
 }
 
 /// For streams whose times are all whole seconds, or fine.
@@ -89,38 +109,5 @@ impl Batch for Format2 {
             part.extend(header.map(u64::to_le_bytes).into_iter().flatten().chain(body));
         }
         part.into()
-    }
-}
-
-/// Compacts as format 2's nodes do if no two lines have equal origins: it knows no aliases, and keeps all.
-pub struct Format2Compactor(pub LogEngine);
-
-#[async_trait]
-impl Engine for Format2Compactor {
-    fn signal(&self) -> Signal {
-        Signal::Logs
-    }
-
-    async fn open(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>> {
-        self.0.open(files, list).await
-    }
-
-    fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {
-        self.0.plan(list, phase)
-    }
-
-    async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
-        let (FileMeta { level, sequence, .. }, mut run) =
-            (tiers::successor(&job.inputs), Vec::new());
-        for input in &job.inputs {
-            let alone = Job { inputs: vec![input.clone()], detail: Bytes::new() };
-            let written = self.0.compact(&alone, files, out).await?;
-            run.extend(written.into_iter().map(|file| FileMeta { level, sequence, ..file }));
-        }
-        Ok(run)
-    }
-
-    async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {
-        self.0.verify(files, list, bounds).await
     }
 }

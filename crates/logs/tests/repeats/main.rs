@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_core::{
     Batch, Labels, Phase, Query, SERVICE_NAME, Sink, Tenant, TimeRange, Timestamp, local::Local,
 };
-use treering_logs::{FineClocks, LogBatchBuilder, LogEngine, volumes};
+use treering_logs::{FineClocks, Identity, LogBatchBuilder, LogEngine, volumes};
 
 const START_MS: i64 = 1_799_151_747_000;
 
@@ -33,25 +33,24 @@ fn content(kind: u32) -> (String, Option<(&'static str, String)>) {
     )
 }
 
-fn builder(request: &[Line]) -> LogBatchBuilder {
-    builder_with(request, LogBatchBuilder::set_gaps)
+fn through(gateway: &FineClocks, request: &[Line]) -> Arc<dyn Batch> {
+    detecting("info", gateway, request)
 }
 
-fn builder_with(request: &[Line], set_gaps: fn(&mut LogBatchBuilder, u64)) -> LogBatchBuilder {
+fn detecting(level: &str, gateway: &FineClocks, request: &[Line]) -> Arc<dyn Batch> {
     let mut builder = LogBatchBuilder::new(&Tenant::default());
     for &(stream, millis, kind) in request {
-        let (time, (line, metadata)) = (Timestamp::from_millis(START_MS + millis), content(kind));
+        let (text, metadata) = content(kind);
         builder.stream(labels(stream).iter());
-        builder.push(time, &line, Labels::from_pairs(metadata).iter());
-        if kind >= GAP {
-            set_gaps(&mut builder, (kind / GAP).into());
-        }
+        builder.push_line(&treering_logs::Line {
+            time: Timestamp::from_millis(START_MS + millis),
+            text: &text,
+            metadata: Labels::from_pairs(metadata).iter(),
+            derived: Some(("detected_level", level)),
+            dropped: u64::from(kind / GAP) << 12,
+        });
     }
-    builder
-}
-
-fn through(gateway: &FineClocks, request: &[Line]) -> Arc<dyn Batch> {
-    Arc::new(builder(request).finish_request(gateway))
+    Arc::new(builder.finish_request(Identity::Current { key: None }, gateway))
 }
 
 /// Through a gateway that has just started.
@@ -161,7 +160,7 @@ async fn an_unchanged_resend_counts_once_across_an_upgrade_in_either_order() {
         let releases = [earlier::format_1, earlier::format_2, earlier::without_gaps];
         for (request, earlier) in requests.iter().flat_map(|own| releases.map(|of| (own, of(own))))
         {
-            let (old, new) = (earlier, today(request));
+            let (old, new) = (earlier, earlier::before_switch(request));
             let sent = if rng.random() { [old, new.clone(), new] } else { [new, old.clone(), old] };
             let counted = count_batches(sent, rng.random_range(1..4)).await;
             assert_eq!(counted, request.len() as u64, "seed {seed}: {request:?}");
@@ -169,40 +168,18 @@ async fn an_unchanged_resend_counts_once_across_an_upgrade_in_either_order() {
     }
 }
 
-async fn assert_once_after_a_compaction_of_format_2(copies: [Arc<dyn Batch>; 2]) {
-    let local =
-        Local::new(Arc::new(earlier::Format2Compactor(LogEngine::default()))).await.unwrap();
-    let count = async || {
-        volumes(&local.shard(&Query::default()), &[], TimeRange::ALL).await.unwrap()[0].entries
-    };
-    for batch in copies {
-        local.write(batch).await.unwrap();
-        local.flush().await.unwrap();
+#[tokio::test]
+async fn a_resend_counts_once_although_another_level_is_detected_in_it() {
+    for seed in 0..10 {
+        let (rng, gateway) = (&mut StdRng::seed_from_u64(seed), FineClocks::default());
+        let mut requests = generated_requests(rng);
+        requests.extend([Vec::from_iter((1..30).map(|n| (7, 1 + n / 5, 0))), vec![(8, 1, 1)]]);
+        let with =
+            |level| Vec::from_iter(requests.iter().map(|own| detecting(level, &gateway, own)));
+        let counted =
+            count_batches([with("info"), with("error")].concat(), rng.random_range(2..99));
+        assert_eq!(counted.await, requests.concat().len() as u64, "seed {seed}");
     }
-    assert_eq!(count().await, 1);
-    local.compact(Phase::Closed).await.unwrap();
-    assert_eq!(
-        count().await,
-        1,
-        "known issue: one compaction's files are trusted to have no repeats"
-    );
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_resend_counts_once_although_a_node_of_format_2_compacts_both_copies() {
-    let request = [(0, 1000, 2)];
-    assert_once_after_a_compaction_of_format_2([earlier::format_2(&request), today(&request)])
-        .await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_so_it_does_if_both_gateways_are_new_and_only_one_knows_its_clock() {
-    let (request, knowing) = ([(0, 1000, 2)], FineClocks::default());
-    through(&knowing, &[(0, 1, 1)]);
-    assert_once_after_a_compaction_of_format_2([through(&knowing, &request), today(&request)])
-        .await;
 }
 
 #[tokio::test]
@@ -211,7 +188,7 @@ async fn a_log_that_goes_on_across_the_upgrade_from_format_2_counts_exactly() {
     for (size, per_flush) in [(37, 3), (37, 100), (250, 1), (1000, 2)] {
         let requests = || log[..3000].chunks(size);
         let (before, half) = (requests().map(earlier::format_2), requests().count() / 2);
-        let sent = before.take(half + 1).chain(requests().skip(half).map(today));
+        let sent = before.take(half + 1).chain(requests().skip(half).map(earlier::before_switch));
         assert_eq!(count_batches(sent, per_flush).await, 3000);
     }
 }
@@ -244,11 +221,9 @@ fn stack_traces() -> Vec<Line> {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_resend_that_begins_with_the_last_trace_counts_it_once() {
+async fn a_trace_that_ends_one_request_and_begins_the_next_loses_no_frame_that_recurs() {
     let log = stack_traces();
-    let counted = count([&log[..50], &log[45..]]).await;
-    assert_eq!(counted, 100, "known issue: these are the bytes of a trace that came twice at once");
+    assert_eq!(count([&log[..50], &log[45..]]).await, 105);
 }
 
 #[tokio::test]
@@ -274,24 +249,25 @@ async fn two_senders_that_log_the_same_whole_seconds_in_one_stream_both_count() 
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_identical_lines_in_identical_requests_both_count() {
-    assert_eq!(count([&[(0, 0, 1)][..]; 2]).await, 2, "known issue: these are a resend's bytes");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_identical_lines_of_one_millisecond_in_two_requests_both_count() {
-    let requests: [&[Line]; 2] = [&[(0, 1, 0), (0, 2, 1)], &[(0, 2, 1), (0, 3, 2)]];
-    assert_eq!(count(requests).await, 4, "known issue: these are a re-batched resend's bytes");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_whole_seconds_that_are_batched_anew_count_once() {
+async fn an_unchanged_request_is_a_resend_and_other_batches_of_whole_seconds_are_kept() {
+    assert_eq!(count([&[(0, 0, 1)][..]; 2]).await, 1);
     let log = [(0, 0, 1), (0, 0, 2), (0, 1000, 3), (0, 1000, 4)];
-    let counted = count([&log[..], &log[..2], &log[2..]]).await;
-    assert_eq!(counted, 4, "known issue: these are the bytes of two senders that logged the same");
+    assert_eq!(count([&log[..], &log[..2], &log[2..]]).await, 8);
+}
+
+#[tokio::test]
+async fn a_line_that_ends_one_request_and_begins_the_next_counts_once_and_is_named() {
+    let local = Local::new(Arc::new(LogEngine::default())).await.unwrap();
+    let (first, second) = ([(0, 1, 0), (0, 2, 1), (1, 2, 0)], [(1, 3, 0), (0, 2, 2), (0, 2, 1)]);
+    assert!(local.write(today(&first)).await.unwrap().is_empty());
+    local.flush().await.unwrap();
+    let named = local.write(today(&second)).await.unwrap();
+    assert!(named.only_repeats().is_some_and(|own| own.count == 1), "{named}");
+    assert!(named.to_string().contains("GET /1 200"), "{named}");
+    for again in [&second, &first] {
+        assert!(local.write(today(again)).await.unwrap().is_empty());
+    }
+    assert_eq!(count([&first[..], &second]).await, 5);
 }
 
 #[tokio::test]
@@ -344,8 +320,10 @@ async fn lines_that_differ_only_in_their_gaps_all_count_with_any_clock() {
     for request in requests {
         let with =
             |gap| Vec::from_iter(request.iter().map(|own| (own.0, own.1, own.2 + gap * GAP)));
-        let sent = [1, 2, 1, 2].map(|gap| today(&with(gap)));
-        assert_eq!(count_batches(sent, 3).await, 2 * request.len() as u64, "{request:?}");
+        for gateway in [today, earlier::before_switch] {
+            let sent = [1, 2, 1, 2].map(|gap| gateway(&with(gap)));
+            assert_eq!(count_batches(sent, 3).await, 2 * request.len() as u64, "{request:?}");
+        }
     }
 }
 
@@ -362,7 +340,7 @@ async fn a_line_with_gaps_counts_once_across_the_upgrade_whichever_gateway_knows
     let (alone, beside) = ([(0, 1000, GAP)], [(0, 1000, GAP), (0, 1001, 1)]);
     let requests = [&alone[..], &beside];
     for (old, new) in requests.into_iter().flat_map(|old| requests.map(|new| (old, new))) {
-        let sent = [earlier::without_gaps(old), today(new)];
+        let sent = [earlier::without_gaps(old), earlier::before_switch(new)];
         let lines = old.len().max(new.len()) as u64;
         assert_eq!(count_batches(sent.iter().rev().cloned(), 3).await, lines, "{old:?} {new:?}");
         assert_eq!(count_batches(sent, 3).await, lines, "{old:?} {new:?}");
@@ -370,11 +348,10 @@ async fn a_line_with_gaps_counts_once_across_the_upgrade_whichever_gateway_knows
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_whole_seconds_all_count_in_requests_that_differ_only_in_another_lines_gaps() {
+async fn whole_seconds_all_count_in_requests_that_differ_only_in_another_lines_gaps() {
     let requests = [1, 2].map(|gap| [(0, 0, 1), (0, 0, gap * GAP)]);
     let counted = count(requests.iter().map(|own| &own[..])).await;
-    assert_eq!(counted, 4, "known issue: a request's hash is of its lines as they are stored");
+    assert_eq!(counted, 4);
 }
 
 #[tokio::test]

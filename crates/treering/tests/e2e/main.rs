@@ -23,6 +23,7 @@ mod proxied_commands;
 mod queries;
 mod reads;
 mod remote_write;
+mod repeats;
 mod rules;
 mod senders;
 mod sick_node;

@@ -40,8 +40,7 @@ fn lines(url: &str, service: &str) -> Vec<(String, Value)> {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_lines_that_differ_only_in_the_spelling_of_metadata_both_count() {
+fn lines_that_differ_only_in_the_spelling_of_metadata_both_count() {
     let cluster = Cluster::start(1, &[]);
     let url = cluster.url(0);
     let time = (now_millis() * 1_000_000 - 1).to_string();
@@ -52,7 +51,19 @@ fn known_issue_lines_that_differ_only_in_the_spelling_of_metadata_both_count() {
     }
     let found = lines(url, "shop");
     assert_eq!(found[0].1["a_b"], "1");
-    assert_eq!(found.len(), 2, "known issue: a line is known by its translated metadata");
+    assert_eq!(found.len(), 2);
+}
+
+#[test]
+fn equal_lines_of_streams_that_translate_alike_each_count_once_in_any_requests() {
+    let cluster = Cluster::start(2, &[]);
+    let time = (now_millis() * 1_000_000 - 1).to_string();
+    for (turn, names) in [&["a.b"][..], &["a_b"], &["a-b"], &["a_b", "a.b"]].iter().enumerate() {
+        let stream = |name: &&str| json!({"stream": {"service.name": "s", *name: "1"}, "values": [[time, "x"]]});
+        let push = loki_push(cluster.url(turn % 2), names.iter().map(stream).collect());
+        assert_eq!(deliver(push).0, 204);
+    }
+    assert_eq!(lines(cluster.url(0), "s").len(), 3);
 }
 
 #[test]

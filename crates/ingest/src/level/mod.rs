@@ -1,6 +1,13 @@
 //! Finds a log line's `detected_level`, on which Grafana's log volume and colours rely.
 //!
-//! The result is part of a line's identity, so a retry must get the same one in every release.
+//! The result is no part of a line's identity, so it may improve. But [`format_2`] shares the lists
+//! and the search for a word, and needs them as they are.
+
+mod fields;
+mod format_2;
+
+pub(crate) use self::format_2::add_as_format_2;
+use crate::label_set::LabelSet;
 
 pub(crate) const LABEL: &str = "detected_level";
 const UNKNOWN: &str = "unknown";
@@ -39,21 +46,56 @@ const WORDS: [&str; 9] =
 const STRIDE: usize = 32;
 
 /// The usual spelling of a level, if it is a known one.
-pub(crate) fn known(level: &str) -> Option<&'static str> {
+fn known(level: &str) -> Option<&'static str> {
     let spelt = |spellings: &[&str]| spellings.iter().any(|s| s.eq_ignore_ascii_case(level));
     SPELLINGS.iter().find(|(_, spellings)| spelt(spellings)).map(|(name, _)| *name)
 }
 
-pub(crate) fn of_severity_number(number: &str) -> &'static str {
+/// The same, or else the level as it was given.
+pub(crate) fn named(level: &str) -> &str {
+    known(level).unwrap_or(level)
+}
+
+fn of_severity_number(number: &str) -> &'static str {
     const BANDS_OF_FOUR: [&str; 6] = ["trace", "debug", "info", "warn", "error", "fatal"];
     let band = number.parse::<usize>().ok().and_then(|n| BANDS_OF_FOUR.get(n.checked_sub(1)? / 4));
     band.unwrap_or(&UNKNOWN)
 }
 
-pub(crate) fn of_line(line: &str) -> &'static str {
-    let in_field =
-        field_value(line).and_then(|value| known(letters(value.trim_start_matches('"'))));
-    in_field.or_else(|| lone_word(line)).unwrap_or(UNKNOWN)
+/// The level to add to a line, unless its sender gave one. `metadata` has been packed.
+#[inline]
+pub(crate) fn detect<'a>(
+    of_stream: Option<&'a str>,
+    metadata: &'a LabelSet,
+    line: &str,
+) -> Option<&'a str> {
+    let first_of = |names: &[&str]| match metadata.has_clash() {
+        true => names.iter().find_map(|name| metadata.packed().get(name)),
+        false => metadata.first_of(names),
+    };
+    if metadata.len() == 0 {
+        return Some(of_stream.unwrap_or_else(|| of_line(line)));
+    } else if first_of(&[LABEL]).is_some() {
+        return None;
+    }
+    let given = of_stream.or_else(|| first_of(&FIELDS).map(named));
+    let level = given.or_else(|| first_of(&["severity_number"]).map(of_severity_number));
+    Some(level.unwrap_or_else(|| of_line(line)))
+}
+
+/// A field of the line itself, or else the first word that is a level.
+fn of_line(line: &str) -> &'static str {
+    let level = |value: &str| known(letters(value));
+    let found = if line.trim_ascii_start().starts_with('{') {
+        fields::in_json(line).and_then(level)
+    } else {
+        // JSON may follow a prefix, such as a container runtime's.
+        fields::in_logfmt(line).and_then(level).or_else(|| {
+            let open = memchr::memchr(b'{', line.as_bytes())?;
+            lone_word(&line[..open]).or_else(|| fields::in_json(&line[open..]).and_then(level))
+        })
+    };
+    found.or_else(|| lone_word(line)).unwrap_or(UNKNOWN)
 }
 
 fn letters(text: &str) -> &str {
@@ -62,29 +104,6 @@ fn letters(text: &str) -> &str {
 
 fn is_space(byte: u8) -> bool {
     matches!(byte, b'\t'..=b'\r' | b' ')
-}
-
-/// The text from the value of the first JSON or logfmt level field. Every such name has a `v`
-/// as its second or third letter, which few words do.
-fn field_value(line: &str) -> Option<&str> {
-    let bytes = line.as_bytes();
-    memchr::memchr2_iter(b'v', b'V', bytes).find_map(|at| {
-        let start = match bytes[..at] {
-            [.., b'l' | b'L'] => at - 1,
-            [.., b'l' | b'L' | b's' | b'S', b'e' | b'E'] => at - 2,
-            _ => return None,
-        };
-        let (before, rest) = line.split_at(start);
-        let name = FIELDS.iter().filter(|name| rest.starts_with(**name)).max_by_key(|n| n.len())?;
-        let rest = &rest[name.len()..];
-        if before.bytes().next_back().is_none_or(is_space) {
-            return rest.strip_prefix('=');
-        }
-        let is_quoted = before.ends_with('"') || *name == "level" && before.ends_with("\"log.");
-        let spaces = |c: char| c.is_ascii() && is_space(c as u8);
-        let rest = rest.strip_prefix('"').filter(|_| is_quoted)?.trim_start_matches(spaces);
-        rest.strip_prefix(':')?.trim_start_matches(spaces).strip_prefix('"')
-    })
 }
 
 /// The first level that stands as a word of its own.
@@ -127,37 +146,33 @@ mod tests {
     use super::*;
 
     #[test]
-    fn levels_are_found_as_these_expressions_define_them() {
+    fn a_lines_own_field_is_found_whatever_its_other_values_say() {
         use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-        use regex::Regex;
+        use serde_json::json;
 
-        let (names, words) = (FIELDS.join("|"), WORDS.join("|"));
-        let field = format!(r#"(?-u)"(?:log\.level|{names})"\s*:\s*"|(?:^|\s)(?:{names})="#);
-        let word = format!(r#"(?i-u)(?:^|[\s\[({{"'=|])({words})(?:$|[\s\[\](){{}}:,!"'=|])"#);
-        let [field, word] = [field, word].map(|pattern| Regex::new(&pattern).unwrap());
-        let marks =
-            [" ", "\x0b", "\"", "\"", "=", "=\"", "\":\"", "\" : \"", "[", "]", "é", "x", "1"];
-        let others = ["\"log.", "ERROR", "Warn", "inf", "dbg", "information"];
-        let pieces = [&FIELDS[..], &WORDS, &others, &marks, &marks, &marks].concat();
-        let (rng, mut found) = (&mut StdRng::seed_from_u64(1), [0; 2]);
-        for _ in 0..200_000 {
-            let count = rng.random_range(0..24);
-            let line: String = (0..count).map(|_| *pieces.choose(rng).unwrap()).collect();
-            let value = field.find(&line).map(|found| line[found.end()..].trim_start_matches('"'));
-            let in_field = value.and_then(|value| known(letters(value)));
-            let in_text = word.captures(&line).and_then(|found| known(&found[1]));
-            assert_eq!(of_line(&line), in_field.or(in_text).unwrap_or(UNKNOWN), "{line:?}");
-            found[0] += usize::from(in_field.is_some());
-            found[1] += usize::from(in_text.is_some());
+        let noise =
+            [" level=debug ", r#""level":"debug""#, "\\", "\"", "{", "}", "[", "é", " info "];
+        let rng = &mut StdRng::seed_from_u64(1);
+        for _ in 0..20_000 {
+            let (name, level) = (FIELDS.choose(rng).unwrap(), ["WRN", "warn"].choose(rng).unwrap());
+            let (mut in_json, mut in_logfmt) = (Vec::new(), Vec::new());
+            for number in 0..rng.random_range(0..4) {
+                let count = rng.random_range(0..6);
+                let text: String = (0..count).map(|_| *noise.choose(rng).unwrap()).collect();
+                let inner = json!({"level": "debug", "text": text});
+                let values = [json!(text), json!("level"), json!([inner, "level"]), inner];
+                in_json.push(format!(r#""k{number}" : {}"#, values.choose(rng).unwrap()));
+                let values = [json!(text).to_string(), "/a?level=debug".into(), String::new()];
+                in_logfmt.push(format!("k{number}={}", values.choose(rng).unwrap()));
+            }
+            let at = rng.random_range(0..=in_json.len());
+            in_json.insert(at, format!(r#""{name}": "{level}""#));
+            let quote = if rng.random() { "\"" } else { "" };
+            in_logfmt.insert(at, format!("{name}={quote}{level}{quote}"));
+            for line in [format!("{{{}}}", in_json.join(",")), in_logfmt.join(" ")] {
+                assert_eq!(of_line(&line), "warn", "{line}");
+            }
         }
-        assert!(found.iter().all(|&count| count > 500), "{found:?}");
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue")]
-    fn known_issue_a_level_inside_a_quoted_message_yields_to_the_lines_own() {
-        let level = of_line(r#"msg="cannot set level=debug on db" level=error"#);
-        assert_eq!(level, "error", "known issue: the first ` level=` counts, wherever it stands");
     }
 
     #[test]
@@ -166,6 +181,13 @@ mod tests {
             (r#"{"msg":"error budget ok","level":"INFO"}"#, "info"),
             (r#"msg="an error" lvl="wrn""#, "warn"),
             ("2027-01-01 [ERROR] then info", "error"),
+            (r#"msg="cannot set level=debug on db" level=error"#, "error"),
+            (r#"said "set level=debug now" level=error"#, "error"),
+            (r#"a 5" disk has lvl=debug LEVEL=err"#, "error"),
+            (r#"{"msg":"debug","log":{"level":"error"}}"#, "error"),
+            (r#"{"msg":"debug","log.level":"error","text":"cut sho"#, "error"),
+            (r#"stdout F {"msg":"error budget ok","level":"info"}"#, "info"),
+            (r#"ERROR bad reply {"level":"debug"}"#, "error"),
             ("Warning: disk", "warn"),
             ("GET /terror/information 200", "unknown"),
         ] {

@@ -1,0 +1,86 @@
+//! Reads the level field of a line in JSON or logfmt.
+//!
+//! Lines are often cut short or only partly structured, so both readers keep what comes before a
+//! fault. They stop at the field, which mostly comes early.
+
+use super::{FIELDS, is_space};
+
+/// Elastic's name for the field.
+const DOTTED: &str = "log.level";
+
+/// The place after the string that opens at `open`.
+#[inline]
+fn string_end(text: &[u8], open: usize) -> Option<usize> {
+    let mut at = open + 1;
+    loop {
+        at += memchr::memchr2(b'"', b'\\', text.get(at..)?)?;
+        if text[at] == b'"' {
+            return Some(at + 1);
+        }
+        at += 2;
+    }
+}
+
+/// The first such field of the object that the line begins with, or else of an object directly in it.
+pub(super) fn in_json(line: &str) -> Option<&str> {
+    let (text, mut at) = (line.as_bytes(), 0);
+    let (mut objects, mut arrays, mut nested) = (0, 0, None);
+    while let Some(&byte) = text.get(at) {
+        match byte {
+            b'"' => {
+                let Some(end) = string_end(text, at) else { break };
+                let (name, rest) = (&line[at + 1..end - 1], line[end..].trim_ascii_start());
+                if let Some(value) = rest.strip_prefix(':')
+                    && (FIELDS.contains(&name) || name == DOTTED)
+                    && let Some(value) = value.trim_ascii_start().strip_prefix('"')
+                {
+                    match (objects, arrays) {
+                        (1, 0) => return Some(value),
+                        (2, 0) => nested = nested.or(Some(value)),
+                        _ => {}
+                    }
+                }
+                at = end - 1;
+            }
+            b'{' => objects += 1,
+            b'}' if objects <= 1 => break,
+            b'}' => objects -= 1,
+            b'[' => arrays += 1,
+            b']' => arrays -= 1,
+            _ => {}
+        }
+        at += 1;
+    }
+    nested
+}
+
+/// The field whose name, in any case, comes first among the [`FIELDS`].
+pub(super) fn in_logfmt(line: &str) -> Option<&str> {
+    let (text, mut at, mut best) = (line.as_bytes(), 0, None);
+    // Every name has a `v`, so no field begins after the last one.
+    let last = memchr::memrchr2(b'v', b'V', text)?;
+    while at <= last
+        && let Some(mark) = memchr::memchr2(b'=', b'"', &text[at..]).map(|mark| at + mark)
+    {
+        let word = text[at..mark].iter().rposition(|&byte| is_space(byte));
+        let name = &line[word.map_or(at, |space| at + space + 1)..mark];
+        if text[mark] == b'"' {
+            at = name.is_empty().then(|| string_end(text, mark)).flatten().unwrap_or(mark + 1);
+            continue;
+        }
+        let value = &line[mark + 1..];
+        let names = FIELDS.iter().chain([&DOTTED]);
+        if let Some(rank) = names.into_iter().position(|own| own.eq_ignore_ascii_case(name))
+            && best.is_none_or(|(known, _)| rank < known)
+        {
+            best = Some((rank, value.trim_start_matches('"')));
+            if rank == 0 {
+                break;
+            }
+        }
+        let quoted = value.starts_with('"').then(|| string_end(text, mark + 1)).flatten();
+        at = quoted
+            .unwrap_or_else(|| mark + 1 + value.bytes().take_while(|&b| !is_space(b)).count());
+    }
+    best.map(|(_, value)| value)
+}

@@ -1,0 +1,215 @@
+//! Random agents that batch, resend and restart. The model is the log that each one reads.
+
+use itertools::Itertools;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+use super::*;
+
+const SEEDS: u64 = 200;
+
+/// A stream, a time and a text.
+type Line = (u32, i64, String);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Marks {
+    Nothing,
+    Position(&'static str),
+    Key,
+}
+
+struct Agent {
+    log: Vec<Line>,
+    marks: Marks,
+    has_twins: bool,
+    is_coarse: bool,
+    is_otlp: bool,
+}
+
+impl Agent {
+    /// Its streams are its own, unless its lines are marked.
+    fn new(number: u32, marks: Marks, has_twins: bool, rng: &mut StdRng) -> Self {
+        let tick = *[SECOND, 1_000_000, 125_000_000, 1000].choose(rng).unwrap();
+        let is_coarse = tick == SECOND;
+        let (streams, kinds, density) =
+            (rng.random_range(1..=3), rng.random_range(1..=4), rng.random_range(0.05..0.9));
+        let first_stream = if marks == Marks::Key { 0 } else { 10 * number };
+        let mut time = START;
+        let line = |place| {
+            time += tick * i64::from(!rng.random_bool(density));
+            // Without marks, a finer clock that stands on a whole second looks like a coarse one.
+            time += tick * i64::from(marks == Marks::Nothing && !is_coarse && time % SECOND == 0);
+            let kind = if has_twins { rng.random_range(0..kinds) } else { place };
+            (first_stream + rng.random_range(0..streams), time, format!("level=info kind={kind}"))
+        };
+        let log = (0..60).map(line).collect();
+        Self { log, marks, has_twins, is_coarse, is_otlp: rng.random() }
+    }
+
+    /// Streams come in any order. `life` counts the agent's restarts.
+    fn body(&self, places: &[usize], life: i64, rng: &mut StdRng) -> Vec<u8> {
+        let mut streams = Vec::from_iter(places.iter().into_group_map_by(|&&at| self.log[at].0));
+        streams.sort_by_key(|own| own.0);
+        if rng.random() {
+            streams.reverse();
+        }
+        let position = if let Marks::Position(name) = self.marks { Some(name) } else { None };
+        let entry = |&at: &usize| {
+            let (_, time, line) = &self.log[at];
+            if !self.is_otlp {
+                let metadata = position.map(|name| json!({name: at.to_string()}));
+                return json!([time.to_string(), line, metadata]);
+            }
+            let attribute = |name| json!({"key": name, "value": {"intValue": at.to_string()}});
+            let is_observed = position.is_some_and(|name| name != "offset");
+            json!({
+                "timeUnixNano": time.to_string(),
+                "observedTimeUnixNano": (i64::from(is_observed) * (START + 7 + life)).to_string(),
+                "body": text(line),
+                "attributes": Vec::from_iter(position.map(attribute)),
+            })
+        };
+        let streams = streams.into_iter().map(|(stream, places)| {
+            let (name, entries) = (stream.to_string(), places.into_iter().map(entry).collect_vec());
+            if !self.is_otlp {
+                return json!({"stream": {"app": name}, "values": entries});
+            }
+            let resource = json!({"attributes": [{"key": "service.name", "value": text(&name)}]});
+            json!({"resource": resource, "scopeLogs": [{"logRecords": entries}]})
+        });
+        let list = if self.is_otlp { "resourceLogs" } else { "streams" };
+        json!({list: streams.collect_vec()}).to_string().into()
+    }
+
+    /// Whether each stream of a batch has other lines than in the last, and so it is no resend.
+    fn is_new_batch(&self, places: &[usize], last: &[Vec<usize>]) -> bool {
+        let lines = |places: &[usize], stream| {
+            places.iter().map(|&at| &self.log[at]).filter(|own| own.0 == stream).collect_vec()
+        };
+        places.iter().map(|&at| self.log[at].0).all(|stream| {
+            let own = lines(places, stream);
+            let earlier = last.iter().rev().map(|batch| lines(batch, stream));
+            let mut earlier = earlier.filter(|lines| !lines.is_empty());
+            // An instant may lie in two batches, and not in three.
+            let [before, older] = [earlier.next(), earlier.next()];
+            before.is_none_or(|before| before != own)
+                && older.is_none_or(|older| older[older.len() - 1].1 < own[0].1)
+        })
+    }
+
+    /// Sends the log. Returns the lines that it sent, and how many were named as repeats.
+    async fn run(&self, cluster: &Arc<Cluster>, rng: &mut StdRng) -> (Vec<Line>, usize) {
+        let gateways = [(); 2].map(|()| cluster.gateway(Timestamp(START)));
+        let is_bare = self.marks == Marks::Nothing;
+        let rereads = matches!(self.marks, Marks::Position(_))
+            || is_bare && !self.has_twins && !self.is_coarse;
+        let (mut next, mut life, mut named, mut batches) = (0, 0, 0, Vec::<Vec<usize>>::new());
+        let (most, mut requests) = (1 << rng.random_range(0..5), Vec::new());
+        let mut has_flushed = false;
+        while next < self.log.len() {
+            let places = (next..self.log.len()).take(rng.random_range(1..=most)).collect_vec();
+            next += places.len();
+            if is_bare && self.has_twins && !self.is_new_batch(&places, &batches) {
+                continue;
+            }
+            let key = (self.marks == Marks::Key).then(|| rng.random::<u64>().to_string());
+            requests.push((places.clone(), life, key));
+            batches.push(places);
+            // A lost reply, or else a queue on disk that is sent again after a restart.
+            let resent = match rng.random_range(0..8) {
+                0 | 1 => 1,
+                2 if !is_bare || !self.has_twins => requests.len().min(4),
+                _ => 0,
+            };
+            let last = requests.len() - 1;
+            for (attempt, at) in [last].into_iter().chain(last + 1 - resent..=last).enumerate() {
+                let (places, made_in, key) = &requests[at];
+                let (path, body) =
+                    (if self.is_otlp { OTLP } else { LOKI }, self.body(places, *made_in, rng));
+                let reply = post(gateways.choose(rng).unwrap(), path, &body, key.as_deref()).await;
+                if let Some((start, _)) = reply.split_once(" refused as a repeat") {
+                    assert!(is_bare && (attempt == 0 || life > 0), "{reply}");
+                    named += start.rsplit('"').next().unwrap().parse::<usize>().unwrap();
+                }
+            }
+            match rng.random_range(0..12) {
+                0 if rereads => {
+                    (next, life) = (next - rng.random_range(0..=next.min(20)), life + 1)
+                }
+                // A writer remembers how a stream's last request ended through one flush.
+                1 if !is_bare || !self.has_twins || !std::mem::replace(&mut has_flushed, true) => {
+                    cluster.local.flush().await.unwrap();
+                }
+                2 => cluster.local.tidy().await.unwrap(),
+                _ => {}
+            }
+        }
+        let sent = batches.into_iter().flatten().unique().map(|at| self.log[at].clone());
+        (sent.collect(), named)
+    }
+}
+
+/// What is read of one to three agents' logs, what they sent, and how many lines were named.
+async fn trial(
+    seed: u64,
+    marks: impl Fn(&mut StdRng) -> Marks,
+    has_twins: bool,
+) -> (Vec<(i64, String)>, Vec<(i64, String)>, usize) {
+    let (rng, cluster) = (&mut StdRng::seed_from_u64(seed), Cluster::new(Timestamp::MIN).await);
+    let (mut sent, mut named) = (Vec::new(), 0);
+    for number in 0..rng.random_range(1..=3) {
+        let agent = Agent::new(number, marks(rng), has_twins, rng);
+        // With keys, even two agents that send the very same requests both count.
+        for _ in 0..1 + usize::from(agent.marks == Marks::Key && rng.random()) {
+            let (lines, more) = agent.run(&cluster, rng).await;
+            sent.extend(lines.into_iter().map(|(_, time, text)| (time, text)));
+            named += more;
+        }
+    }
+    sent.sort();
+    (cluster.lines().await, sent, named)
+}
+
+#[tokio::test]
+async fn with_a_position_every_line_counts_once_however_it_is_batched_and_read_again() {
+    let names = [
+        "log.file.record_offset",
+        "log.file.record_number",
+        "log.offset",
+        "log.record.uid",
+        "offset",
+    ];
+    for seed in 0..SEEDS {
+        let (read, sent, _) =
+            trial(seed, |rng| Marks::Position(names.choose(rng).unwrap()), true).await;
+        assert_eq!(read, sent, "seed {seed}");
+    }
+}
+
+#[tokio::test]
+async fn with_an_idempotency_key_every_line_counts_once_however_alike_the_requests_are() {
+    for seed in 0..SEEDS {
+        let (read, sent, _) = trial(seed, |_| Marks::Key, true).await;
+        assert_eq!(read, sent, "seed {seed}");
+    }
+}
+
+#[tokio::test]
+async fn without_either_lines_that_have_no_twin_count_once() {
+    for seed in 0..SEEDS {
+        let (read, sent, _) = trial(seed, |_| Marks::Nothing, false).await;
+        assert_eq!(read, sent, "seed {seed}");
+    }
+}
+
+#[tokio::test]
+async fn without_either_a_twin_at_a_batchs_edge_counts_or_is_named() {
+    let mut all_named = 0;
+    for seed in 0..SEEDS {
+        let (read, sent, named) = trial(seed, |_| Marks::Nothing, true).await;
+        assert_eq!(read.len() + named, sent.len(), "seed {seed}");
+        let (read, sent) = (read.iter().counts(), sent.iter().counts());
+        assert!(sent.iter().all(|(line, count)| (1..=*count).contains(&read[line])), "seed {seed}");
+        all_named += named;
+    }
+    assert!(all_named > 50, "{all_named}");
+}

@@ -1,0 +1,190 @@
+//! Which lines are repeats, from a request's bytes to what a query reads.
+
+mod agents;
+mod upgrade;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use axum::{Router, body::Body, http::Request};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde_json::{Value, json};
+use tower::ServiceExt;
+use treering_core::{
+    Batch, Labels, Phase, Query, Refusals, Result, Sink, Tenant, TimeRange, Timestamp, local::Local,
+};
+use treering_ingest::{Config, Ingest};
+use treering_logs::{LogEngine, Order, Select, scan};
+
+const SECOND: i64 = 1_000_000_000;
+const START: i64 = 1_800_000_000 * SECOND;
+const LOKI: &str = "/loki/api/v1/push";
+const OTLP: &str = "/v1/logs";
+
+struct Cluster {
+    local: Local,
+    switch: Timestamp,
+    /// Each row that was written, as a part of its own.
+    rows: Mutex<Vec<(Timestamp, Bytes)>>,
+}
+
+#[async_trait]
+impl Sink for Cluster {
+    async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
+        let rows = (0..).zip(batch.places()).map(|(row, own)| (own.1, batch.encode(&[row], &[])));
+        self.rows.lock().extend(rows);
+        self.local.write(batch).await
+    }
+
+    fn identity_switch(&self) -> Timestamp {
+        self.switch
+    }
+}
+
+impl Cluster {
+    async fn new(switch: Timestamp) -> Arc<Self> {
+        let local = Local::new(Arc::new(LogEngine::default())).await.unwrap();
+        Arc::new(Self { local, switch, rows: Mutex::default() })
+    }
+
+    fn gateway(self: &Arc<Self>, now: Timestamp) -> Router {
+        let config = Config {
+            max_request_bytes: 1 << 24,
+            memory_bytes: 1 << 30,
+            headroom: Default::default(),
+            tenant_records_per_sec: u64::MAX,
+            overrides: Default::default(),
+            ledger: Default::default(),
+            otlp_suffixes: true,
+            otlp_promoted: Vec::new(),
+            replica_labels: Vec::new(),
+            cores: 1,
+            store: Arc::new(object_store::memory::InMemory::new()),
+            now: Arc::new(move || now),
+        };
+        Ingest::router(self.clone(), config)
+    }
+
+    async fn read(&self) -> Vec<(i64, String, Labels)> {
+        let (select, mut lines) = (Select::all(Vec::new(), TimeRange::ALL), Vec::new());
+        let shard = self.local.shard(&Query::default());
+        for unit in scan(&shard, select, Order::OldestFirst).await.unwrap().units {
+            for block in unit.read().await.unwrap().map(Result::unwrap) {
+                lines.extend(block.times().iter().enumerate().map(|(row, time)| {
+                    (time.0, block.line(row).to_owned(), Labels::from_pairs(block.metadata(row)))
+                }));
+            }
+        }
+        lines.sort();
+        lines
+    }
+
+    /// The times and texts of all lines, which must be the same after a flush and a compaction.
+    async fn lines(&self) -> Vec<(i64, String)> {
+        let texts = async || Vec::from_iter(self.read().await.into_iter().map(|l| (l.0, l.1)));
+        let before = texts().await;
+        self.local.flush().await.unwrap();
+        self.local.compact(Phase::Closed).await.unwrap();
+        assert_eq!(self.local.verify().await.unwrap(), before.len() as u64);
+        assert_eq!(texts().await, before);
+        before
+    }
+}
+
+/// Returns the reply's text.
+async fn post(gateway: &Router, path: &str, body: &[u8], key: Option<&str>) -> String {
+    let mut request = Request::post(path).header("content-type", "application/json");
+    if let Some(key) = key {
+        request = request.header("Idempotency-Key", key);
+    }
+    let request = request.extension(Tenant::default()).body(Body::from(body.to_vec())).unwrap();
+    let (head, body) = gateway.clone().oneshot(request).await.unwrap().into_parts();
+    let text = String::from_utf8(axum::body::to_bytes(body, 10_000).await.unwrap().into()).unwrap();
+    assert!(head.status.is_success() || text.contains(" refused"), "{}: {text}", head.status);
+    text
+}
+
+fn loki(stream: Value, values: Value) -> (&'static str, Vec<u8>) {
+    (LOKI, json!({"streams": [{"stream": stream, "values": values}]}).to_string().into())
+}
+
+fn otlp(time: i64, body: Value, attributes: &[(&str, Value)]) -> (&'static str, Vec<u8>) {
+    let attributes = attributes.iter().map(|(key, value)| json!({"key": key, "value": value}));
+    let attributes = Vec::from_iter(attributes);
+    let record = json!({"timeUnixNano": time.to_string(), "body": body, "attributes": attributes});
+    let request = json!({"resourceLogs": [{"scopeLogs": [{"logRecords": [record]}]}]});
+    (OTLP, request.to_string().into())
+}
+
+fn text(value: &str) -> Value {
+    json!({"stringValue": value})
+}
+
+/// Puts this byte in the place of each `?`.
+fn with_byte((path, body): (&'static str, Vec<u8>), byte: u8) -> (&'static str, Vec<u8>) {
+    (path, body.into_iter().map(|own| if own == b'?' { byte } else { own }).collect())
+}
+
+#[tokio::test]
+async fn lines_that_were_sent_differently_all_count_although_they_read_alike() {
+    for time in [START, START + 1_000_000, START + 1] {
+        let at = time.to_string();
+        let with = |metadata| loki(json!({"app": "a"}), json!([[at, "x", metadata]]));
+        let nested = json!({"kvlistValue": {"values": [{"key": "b", "value": text("1")}]}});
+        let labelled = |labels| loki(labels, json!([[at, "x"]]));
+        let beside = loki(json!({"app": "a"}), json!([[at, "?"], [at, "x"]]));
+        let mut pairs = vec![
+            [with(json!({"a.b": "1"})), with(json!({"a_b": "1"}))],
+            [with(json!({"a.b": "1"})), with(json!({"a-b": "1"}))],
+            [with(json!({"detected_level": "unknown"})), with(json!({}))],
+            [with(json!({"detected_level": "warn"})), with(json!({"detected_level": "info"}))],
+            [labelled(json!({"a.b": "1"})), labelled(json!({"a_b": "1"}))],
+            [text("1"), json!({"intValue": "1"})].map(|own| otlp(time, text("x"), &[("a", own)])),
+            [text("1"), json!({"intValue": "1"})].map(|own| otlp(time, own, &[])),
+            [("a", nested), ("a_b", text("1"))].map(|own| otlp(time, text("x"), &[own])),
+            ["a", "a_2"].map(|key| otlp(time, text("x"), &[("a", text("1")), (key, text("2"))])),
+            [0xe8, 0xe9].map(|byte| with_byte(with(json!({"a": "?"})), byte)),
+            [0xe8, 0xe9].map(|byte| with_byte(labelled(json!({"a": "?"})), byte)),
+        ];
+        if time == START {
+            pairs.push([0xe8, 0xe9].map(|byte| with_byte(beside.clone(), byte)));
+        }
+        for (case, pair) in pairs.iter().enumerate() {
+            let cluster = Cluster::new(Timestamp::MIN).await;
+            let gateway = cluster.gateway(Timestamp(START));
+            post(&gateway, pair[0].0, &pair[0].1, None).await;
+            let each = cluster.read().await.len();
+            for (path, body) in [&pair[1], &pair[0], &pair[1]] {
+                post(&gateway, path, body, None).await;
+            }
+            assert_eq!(cluster.lines().await.len(), 2 * each, "case {case} at {time}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn of_a_key_that_is_sent_twice_the_first_value_keeps_the_name() {
+    let cluster = Cluster::new(Timestamp::MIN).await;
+    for (time, [first, second]) in (START + 1..).zip([["error", "info"], ["info", "error"]]) {
+        let attributes = [("level", text(first)), ("level", text(second))];
+        let (path, body) = otlp(time, text("x"), &attributes);
+        post(&cluster.gateway(Timestamp(START)), path, &body, None).await;
+        let expected = [("detected_level", first), ("level", first), ("level_2", second)];
+        assert_eq!(cluster.read().await.pop().unwrap().2, Labels::from_pairs(expected));
+    }
+}
+
+#[tokio::test]
+async fn a_number_that_lines_share_or_one_key_for_every_request_loses_no_line() {
+    for (metadata, key) in [(json!({"offset": "0"}), None), (json!({}), Some("fixed"))] {
+        let cluster = Cluster::new(Timestamp::MIN).await;
+        let gateway = cluster.gateway(Timestamp(START));
+        for other in ["a", "b", "b"] {
+            let values = ["GET /", other].map(|line| json!([START.to_string(), line, metadata]));
+            let (path, body) = loki(json!({"app": "a"}), json!(values));
+            post(&gateway, path, &body, key).await;
+        }
+        assert_eq!(cluster.lines().await.len(), 4);
+    }
+}

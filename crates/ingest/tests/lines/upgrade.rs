@@ -1,0 +1,70 @@
+//! Lines that are dated before the switch come out as in 0.4.0, whatever else their request has.
+
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::*;
+
+const SWITCH: Timestamp = Timestamp(START + 2 * SECOND);
+/// Of the rows before the switch, as the code of 0.4.0 made them of these requests.
+const HASH_IN_FORMAT_2: u64 = 12_482_816_982_784_985_993;
+
+fn request(rng: &mut StdRng) -> Vec<u8> {
+    let tick = *[SECOND, SECOND / 4, 333_333_333].choose(rng).unwrap();
+    let lines = [r#"msg="set level=debug" level=error"#, "caf?", "GET /", "GET /"];
+    let metadata = [
+        "{}",
+        "{}",
+        r#"{"a.b": "1"}"#,
+        r#"{"user": "root", "user": "guest", "level": "WRN"}"#,
+        r#"{"offset": "7", "severity_number": "17"}"#,
+        r#"{"log.offset": "7", "observed_timestamp": "1800000000000000007"}"#,
+    ];
+    let streams = (0..rng.random_range(1..3)).map(|stream| {
+        let entries = (0..rng.random_range(1..12)).map(|_| {
+            let time = START + rng.random_range(0..4 * SECOND / tick) * tick;
+            let (line, metadata) = (lines.choose(rng).unwrap(), metadata.choose(rng).unwrap());
+            format!(r#"["{time}", {line:?}, {metadata}]"#)
+        });
+        let entries = Vec::from_iter(entries).join(",");
+        format!(r#"{{"stream": {{"app": "{stream}"}}, "values": [{entries}]}}"#)
+    });
+    let body = format!(r#"{{"streams": [{}]}}"#, Vec::from_iter(streams).join(","));
+    with_byte((LOKI, body.into()), 0xe9).1
+}
+
+/// A hash of the rows before the switch, and one of the others.
+async fn hashes(switch: Timestamp, now: Timestamp) -> [u64; 2] {
+    let (rng, cluster) = (&mut StdRng::seed_from_u64(1), Cluster::new(switch).await);
+    let gateway = cluster.gateway(now);
+    for number in 0..300 {
+        post(&gateway, LOKI, &request(rng), (number % 3 == 0).then_some("key")).await;
+    }
+    let rows = cluster.rows.lock();
+    [true, false].map(|is_early| {
+        let own = rows.iter().filter(|row| (row.0 < SWITCH) == is_early);
+        own.map(|row| xxh3_64(&row.1)).fold(0, u64::wrapping_add)
+    })
+}
+
+#[tokio::test]
+async fn each_line_has_the_identity_of_its_own_side_of_the_switch() {
+    let [early, late] = hashes(Timestamp::MIN, SWITCH).await;
+    assert_ne!(early, HASH_IN_FORMAT_2);
+    for now in [Timestamp(START), SWITCH] {
+        assert_eq!(hashes(SWITCH, now).await, [HASH_IN_FORMAT_2, late]);
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_is_read_twice_refuses_each_line_once() {
+    for now in [Timestamp(START), SWITCH] {
+        let (cluster, long) = (Cluster::new(SWITCH).await, "x".repeat(2 << 20));
+        let [early, late] = [START, SWITCH.0].map(|time| time.to_string());
+        let values = json!([[early, "a"], [late, "b"], [early, long], [late, long], ["soon", "c"]]);
+        let (path, body) = loki(json!({"app": "a"}), values);
+        let reply = post(&cluster.gateway(now), path, &body, None).await;
+        assert!(reply.starts_with("3 refused"), "{reply}");
+        assert_eq!(cluster.lines().await, [(START, "a".into()), (SWITCH.0, "b".into())]);
+    }
+}

@@ -1,0 +1,46 @@
+//! What the sender of a line that may be a repeat is told, and how it makes its counts exact.
+
+use reqwest::blocking::Client;
+use serde_json::json;
+
+use crate::{
+    harness::{Cluster, get_json, now_millis, only_value},
+    senders::{deliver, nanos},
+};
+
+#[test]
+fn a_twin_at_a_batchs_edge_is_named_in_the_reply_or_counts_if_requests_have_keys() {
+    let cluster = Cluster::start(2, &[]);
+    let start = now_millis() / 1000 * 1000 - 5000;
+    let push = |client: &Client, node, app: &str, lines: [(i64, &str); 2], key: &str| {
+        let values = lines.map(|(millis, text)| json!([nanos(start + millis), text]));
+        let request = client.post(format!("{}/loki/api/v1/push", cluster.url(node)));
+        let body = json!({"streams": [{"stream": {"app": app}, "values": values}]});
+        deliver(request.header("Idempotency-Key", key).json(&body))
+    };
+    let count = |app: &str| {
+        let query = format!(r#"sum(count_over_time({{app="{app}"}}[5m]))"#);
+        let reply = get_json(cluster.url(1), "/loki/api/v1/query", &[("query", &query)]);
+        only_value(&reply["data"]["result"])
+    };
+    let (first, second) = ([(1, "began"), (2, "retrying")], [(2, "retrying"), (3, "ended")]);
+    let agent = Client::new();
+
+    for (app, next, node, status) in
+        [("stays", &agent, 0, 400), ("restarts", &Client::new(), 1, 200)]
+    {
+        assert_eq!(push(&agent, 0, app, first, "").0, 204);
+        let reply = push(next, node, app, second, "");
+        assert_eq!(reply.0, status, "{}", reply.1);
+        let named = r#"1 refused as a repeat, the rest stored: the line "retrying""#;
+        assert!(reply.1.starts_with(named) && reply.1.contains("Idempotency-Key"), "{}", reply.1);
+        assert_eq!(count(app), 3.0);
+    }
+
+    for (node, lines, key) in
+        [(0, first, "1"), (0, second, "2"), (1, second, "2"), (1, second, "3")]
+    {
+        assert_eq!(push(&agent, node, "keyed", lines, key).0, 204);
+    }
+    assert_eq!(count("keyed"), 6.0);
+}
