@@ -4,8 +4,6 @@
 //! lost map can have granted. It is written after the map that it stands for. So a new epoch, a
 //! lower floor and a far horizon take effect only once a spare allows for them.
 
-use std::time::Duration;
-
 use object_store::path::Path;
 use treering_bucket::Bucket;
 use treering_core::Result;
@@ -13,9 +11,6 @@ use treering_map::{Holding, Map, layout};
 
 /// More generations than a century has seconds.
 const GENERATION_LEAP: u64 = 1 << 32;
-/// A spare allows for a horizon this far ahead, or so many times as far as its own.
-const LEAST_REACH: Duration = Duration::from_secs(3600);
-const REACH_PER_LEAD: u32 = 16;
 
 fn of(map: &Map) -> Map {
     let mut spare = Map { generation: map.generation + GENERATION_LEAP, ..map.clone() };
@@ -123,10 +118,4 @@ pub fn is_like_a_spare(map: &Map) -> bool {
         && map.changed == map.generation
         && map.members.is_empty()
         && map.databases().all(|database| database.holding == Holding::Vacant)
-}
-
-/// How far ahead of the present a fast sender may take the horizon while this map's spare is the last.
-pub fn reach(map: &Map) -> Duration {
-    let lead = Duration::from_nanos(map.horizon.0.saturating_sub(map.time.0).max(0) as u64);
-    (lead * REACH_PER_LEAD).max(LEAST_REACH).min(map.max_future)
 }

@@ -1,17 +1,11 @@
-//! Leases that end before the map has learnt whether they were used.
-//!
-//! The map accepts a manifest from before their claims, so it lists them for their heirs.
+//! Looking into the bucket for the claims of leases that ended before their holders reported.
 
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream};
 use treering_context::Lane;
 use treering_core::DatabaseId;
-use treering_database::{
-    is_unreported,
-    manifest::{Manifest, spare_version},
-    restore_lost_claims,
-};
+use treering_database::{manifest::spare_version, restore_lost_claims};
 use treering_map::{Lease, Map};
 
 use super::Coordinator;
@@ -21,33 +15,10 @@ const BEFORE_ELECTION: Duration = Duration::from_secs(3);
 /// Nothing waits for this.
 const IN_OFFICE: Duration = Duration::from_secs(60);
 const AT_ONCE: usize = 32;
-/// For each database. Holders that keep dying before they report must not bloat the map.
-const MOST_ENDED: usize = 16;
 
 fn unreported(map: &Map) -> impl Iterator<Item = (DatabaseId, Lease)> {
     let last = map.databases().filter_map(|own| Some((own.id, own.holding.leases().last()?)));
-    last.filter(|&(id, lease)| is_unreported(map, id, lease.token))
-}
-
-/// Adds the unreported leases that `map` ends, and drops those that a later report has overtaken.
-pub(super) fn list_ended_leases(map: &mut Map, base: &Map) {
-    let mut ended = std::mem::take(&mut map.ended);
-    for database in base.databases() {
-        for lease in database.holding.leases().filter(|own| !map.grants(database.id, own.token)) {
-            let leases = ended.entry(database.id).or_default();
-            leases.retain(|earlier| earlier.member != lease.member);
-            leases.push(lease);
-        }
-    }
-    ended.retain(|&id, leases| {
-        leases.retain(|lease| map.holding(id).is_some() && is_unreported(map, id, lease.token));
-        // The first may be what keeps the others from opening it, and the last may have done so.
-        while leases.len() > MOST_ENDED {
-            leases.remove(MOST_ENDED / 2);
-        }
-        !leases.is_empty()
-    });
-    map.ended = ended;
+    last.filter(|&(id, lease)| map.is_unreported(id, lease.token))
 }
 
 impl Coordinator {
@@ -63,7 +34,7 @@ impl Coordinator {
         let has_ended = |&(id, lease): &(DatabaseId, Lease)| {
             new.holding(id).is_some()
                 && !new.grants(id, lease.token)
-                && is_unreported(&new, id, lease.token)
+                && new.is_unreported(id, lease.token)
         };
         let (ended, own) = (Vec::from_iter(unreported(old).filter(has_ended)), self.clone());
         if ended.is_empty() {
@@ -80,7 +51,7 @@ impl Coordinator {
 
     /// An owner acknowledges nothing before it has written the spare.
     async fn note_spare(&self, id: DatabaseId, lease: Lease) {
-        let claimed = Manifest::first_version(lease.token);
+        let claimed = lease.token.first_version();
         if spare_version(&self.cx.data, id).await.is_ok_and(|version| version >= claimed) {
             let map = self.cx.view.map();
             let _ = self.with_roster(|roster, _| {

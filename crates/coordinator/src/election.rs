@@ -14,8 +14,9 @@ use treering_map::{
     message::Request,
     timers::{ELECT_AFTER, FRESH_FOR, HEARTBEAT_EVERY, LEASE, MAP_WRITE_GAP, SUSPECT_AFTER},
 };
+use treering_planner::{Planner, Roster};
 
-use super::{Coordinator, roster::Roster};
+use super::Coordinator;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Each place in line starts this much later, up to `LAST_PLACE`.
@@ -133,7 +134,7 @@ impl Coordinator {
             .map(|(&id, member)| (id, member.address.as_str()))
             .collect();
         let (began, mut roster) = (cx.now(), Roster::new(&first, cx.now()));
-        let mut has_warned_heirs = false;
+        let mut has_warned_standbys = false;
         loop {
             let (round_began, request) = (cx.now(), Request::Canvass { rank });
             let ask = async |(&id, address): (&MemberId, &&str)| {
@@ -195,8 +196,9 @@ impl Coordinator {
             if cause == Cause::Vacant || is_abandoned {
                 return Some((seen, roster));
             }
-            if is_majority && !std::mem::replace(&mut has_warned_heirs, true) && rank < OUTSIDER {
-                self.warn_heirs(&seen.map, &mut roster, &incumbent.into_iter().collect());
+            if is_majority && !std::mem::replace(&mut has_warned_standbys, true) && rank < OUTSIDER
+            {
+                self.warn_standbys(&seen.map, &mut roster, &incumbent.into_iter().collect());
             }
             if is_majority && lost_at <= cx.now() + BALLOT_TIMEOUT + LOOK_EVERY {
                 cx.sleep_until(lost_at).await;
@@ -224,8 +226,9 @@ impl Coordinator {
         } else {
             roster.is_failover = base.map.databases().any(|own| own.holding.owner().is_some());
         }
-        roster.resume(self.cx.now());
-        *self.office.lock() = Some((lease, roster));
+        let usual_load = self.cx.config.writer_bytes_per_second;
+        *self.office.lock() =
+            Some(Planner::new(lease, &base.map, roster, usual_load, self.cx.now()));
         let outcome = self.serve(lease, base).await;
         *self.office.lock() = None;
         outcome.map_or_else(

@@ -16,8 +16,9 @@ use treering_map::{
     message::Request,
     timers::{FRESH_FOR, HEARTBEAT_EVERY, PING_TIMEOUT},
 };
+use treering_planner::Peer;
 
-use super::{Coordinator, roster::Peer};
+use super::Coordinator;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const PING_EVERY: Duration = Duration::from_secs(1);

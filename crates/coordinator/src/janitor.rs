@@ -5,8 +5,9 @@ use std::{sync::Arc, time::Duration};
 use treering_context::Context;
 use treering_core::{Result, Timestamp, nanos};
 use treering_map::{layout, timers::WRITABLE_FOR};
+use treering_planner::TRUSTED_DRIFT;
 
-use super::{Coordinator, spare::Spared, time::TRUSTED_DRIFT};
+use super::{Coordinator, spare::Spared};
 
 const SCRATCH_LIFETIME: Duration = Duration::from_secs(600);
 /// Even with no epoch expiring: a node that was paused can leave an object behind at any time.

@@ -1,41 +1,34 @@
-//! The coordinator role: standing for election, and writing the map while elected.
+//! The coordinator role: standing for election, probing members, and storing the maps that the
+//! [`Planner`] decides on.
 //!
 //! An election is only a compare-and-swap of the map. Two nodes that both believe they hold the
 //! office can do no harm, because each version is built on the one that it replaces.
 
-mod balance;
 mod claims;
-mod drains;
 mod drops;
 mod election;
 mod health;
-mod heirs;
 mod janitor;
 mod knocks;
-mod leases;
 mod listings;
-mod loads;
-mod roster;
-mod scaling;
-mod settings;
 mod shunning;
 mod spare;
+mod standbys;
 mod term;
-mod time;
-mod wakes;
 
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use roster::Roster;
 use tokio::sync::Notify;
-use treering_context::Context;
-use treering_core::{Error, Result};
+use treering_context::{Context, Lane};
+use treering_core::{DatabaseId, Error, Result};
+use treering_database::manifest::Stored;
 use treering_map::{
-    Lease, Scaling, SettingsChange, check_ranges,
+    Scaling, SettingsChange, check_ranges,
     heartbeat::{Heartbeat, HeartbeatReply},
     message::ScaleRequest,
 };
+use treering_planner::{Planner, Roster};
 
 pub use health::probe_store;
 pub use listings::probe_listing;
@@ -60,7 +53,7 @@ pub struct Coordinator {
     cx: Arc<Context>,
     membership: Arc<dyn Candidate>,
     /// Present while this node holds the office or is writing the map that would elect it.
-    office: Mutex<Option<(Lease, Roster)>>,
+    office: Mutex<Option<Planner>>,
     /// Notified when the map may have to be written before the next look.
     news: Notify,
     /// Until then another candidate, which is ahead of this one in line, is at work.
@@ -75,31 +68,36 @@ impl Coordinator {
     }
 
     pub fn hear(self: &Arc<Self>, heartbeat: Heartbeat) -> Result<HeartbeatReply> {
-        let from = heartbeat.from;
-        if self.office.lock().as_ref().is_none_or(|(term, _)| Some(*term) != heartbeat.to) {
+        if self.office.lock().as_ref().is_none_or(|own| Some(own.term) != heartbeat.to) {
             return Err(not_in_office());
         }
         let is_urgent = !heartbeat.wake.is_empty() || heartbeat.waiting_record.is_some();
         heartbeat.wake.iter().for_each(|&database| self.size_up(database));
-        let (is_wake_overdue, light) = self.with_roster(|roster, now| {
-            let is_overdue = roster.sleepers.is_overdue(now);
-            let held = heartbeat.leases.iter().map(|report| report.target.database);
-            let light = held.filter(|id| is_overdue && roster.sleepers.light.contains(id));
-            let light = light.collect();
-            roster.hear(heartbeat, now);
-            (is_overdue, light)
-        })?;
-        let is_unreached =
-            self.with_peer(from, |peer, _| peer.unreached_since.is_some()) == Ok(true);
+        let map = self.cx.view.map();
+        let reply = self.with_roster(|roster, now| roster.answer(heartbeat, &map, now))?;
         if is_urgent {
             self.news.notify_one();
         }
-        Ok(HeartbeatReply {
-            changed: self.cx.view.map().changed,
-            is_wake_overdue,
-            light,
-            is_unreached,
-        })
+        Ok(reply)
+    }
+
+    /// Reads the manifest of a dormant database that is asked for, if the planner knows nothing of its size.
+    fn size_up(self: &Arc<Self>, id: DatabaseId) {
+        if self.with_roster(|roster, _| roster.sleepers.wants_usage(id)) != Ok(true) {
+            return;
+        }
+        let this = self.clone();
+        self.cx.spawn(Lane::Takeover, async move {
+            let cx = &this.cx;
+            let least_version = cx.view.map().least_version(id);
+            let Ok(stored) = Stored::load(&cx.data, id, least_version).await else { return };
+            let (usage, memory_bytes) = (stored.manifest.usage(), cx.config.memory_bytes);
+            if this.with_roster(|own, _| own.sleepers.hear_usage(id, &usage, memory_bytes))
+                == Ok(true)
+            {
+                this.news.notify_one();
+            }
+        });
     }
 
     pub fn request_scale(&self, request: ScaleRequest) -> Result<()> {
@@ -121,11 +119,15 @@ impl Coordinator {
     }
 
     /// The time is read once, so that a pause within `action` cannot make anyone look silent.
-    fn with_roster<R>(&self, action: impl FnOnce(&mut Roster, Duration) -> R) -> Result<R> {
+    fn with_planner<R>(&self, action: impl FnOnce(&mut Planner, Duration) -> R) -> Result<R> {
         let mut office = self.office.lock();
-        let ((_, roster), now) = (office.as_mut().ok_or_else(not_in_office)?, self.cx.now());
-        roster.note_running(now);
-        Ok(action(roster, now))
+        let (planner, now) = (office.as_mut().ok_or_else(not_in_office)?, self.cx.now());
+        planner.roster.note_running(now);
+        Ok(action(planner, now))
+    }
+
+    fn with_roster<R>(&self, action: impl FnOnce(&mut Roster, Duration) -> R) -> Result<R> {
+        self.with_planner(|planner, now| action(&mut planner.roster, now))
     }
 }
 

@@ -15,11 +15,11 @@ use treering_map::{
     message::Request,
     timers::{HEARTBEAT_EVERY, PING_TIMEOUT},
 };
+use treering_planner::Roster;
 
 use super::{
     Coordinator,
     health::{CONTROLS, PROBE_PAUSE, SLOW_PUT, SLOW_ROUNDS},
-    roster::Roster,
 };
 
 pub(super) const QUICK: Duration = SLOW_PUT;

@@ -7,12 +7,12 @@ use std::{collections::BTreeMap, sync::Arc};
 use futures::future::join_all;
 use treering_core::Result;
 use treering_map::{Map, MemberId};
+use treering_planner::Roster;
 
 use super::{
     Coordinator,
     health::SLOW_ROUNDS,
     listings::{FAILED_AFTER, QUICK, unopened},
-    roster::Roster,
 };
 
 /// More than a cordon takes, which is better for a writer that fails alone.

@@ -7,8 +7,7 @@ use tokio::time::{sleep, timeout};
 use treering_context::{Context, Lane, spare, view::Seen};
 use treering_core::{Result, nanos};
 use treering_map::{Map, layout, timers::HORIZON_STEP};
-
-use super::time::USUAL_LEAD;
+use treering_planner::USUAL_LEAD;
 
 /// Even with no other change, so that a restored floor is not far behind.
 const RENEW_EVERY: Duration = Duration::from_secs(3600);

@@ -15,8 +15,8 @@ use treering_log::{LogId, Scanner, is_seal, owners_in};
 use treering_map::{Holding, Map, layout, message::Target};
 
 use super::{
-    Shared, is_unreported,
-    manifest::{Listed, Manifest, listed_logs},
+    Shared,
+    manifest::{Listed, listed_logs},
 };
 
 const UNPIN_EVERY: Duration = Duration::from_secs(4);
@@ -31,8 +31,7 @@ pub async fn keep_unpinning(shared: Arc<Shared>) {
     let Shared { cx, wal, .. } = &*shared;
     let unpin = async |Target { database, token }| {
         // Until the manifest is this far, a claim that lists the log may yet land.
-        let least_version =
-            cx.view.map().least_version(database).max(Manifest::first_version(token));
+        let least_version = cx.view.map().least_version(database).max(token.first_version());
         let logs = listed_logs(&cx.data, database, least_version).await;
         let map = cx.view.map();
         let is_free = |Listed { logs, version }| {
@@ -172,7 +171,7 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
     // The map lacks a claim, which the manifest may have lost, or accepts manifests that list more logs.
     // A report since the manifests were read says nothing of what they list now.
     let may_be_needed = |Target { database, token }| {
-        map.holding(database).is_some() && is_unreported(&map, database, token)
+        map.holding(database).is_some() && map.is_unreported(database, token)
             || is_behind(&later, database)
     };
     for (log, garbage) in sealed.into_iter().filter(|(log, _)| !needed.contains(log)) {

@@ -36,7 +36,7 @@ pub use compaction::Compactor;
 pub(crate) use fill::is_sequential;
 pub use fsck::{FsckReport, fsck};
 use futures::{StreamExt, stream};
-pub use lost_claims::{is_unreported, keep_noting_leases, lacks_a_claim, restore_lost_claims};
+pub use lost_claims::{keep_noting_leases, lacks_a_claim, restore_lost_claims};
 use manifest::{Manifest, Position, Spare, Stored};
 pub use memory::Budget;
 pub use open::{Opening, explain};

@@ -20,11 +20,6 @@ use super::manifest::{Manifest, Stored};
 
 const AT_ONCE: usize = 32;
 
-/// Whether `map` would accept a manifest that `token` has not claimed.
-pub fn is_unreported(map: &Map, id: DatabaseId, token: Token) -> bool {
-    map.least_version(id) < Manifest::first_version(token)
-}
-
 /// The holders of leases before `below` that `manifest` does not show to have been used.
 fn suspects(cx: &Context, id: DatabaseId, manifest: &Manifest, below: Token) -> Vec<MemberId> {
     // The look would mend much of what a stale owner overwrites.
@@ -46,12 +41,10 @@ pub async fn keep_noting_leases(cx: Arc<Context>) {
             let mut all = cx.unreported.lock();
             for database in map.databases() {
                 let leases = database.holding.leases();
-                let leases = leases.filter(|lease| is_unreported(&map, database.id, lease.token));
+                let leases = leases.filter(|lease| map.is_unreported(database.id, lease.token));
                 all.extend(leases.map(|lease| ((database.id, lease.token), lease.member)));
             }
-            all.retain(|&(id, token), _| {
-                map.holding(id).is_some() && is_unreported(&map, id, token)
-            });
+            all.retain(|&(id, token), _| map.holding(id).is_some() && map.is_unreported(id, token));
         }
         map = cx.view.until(|newer| newer.generation != map.generation).await;
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use treering_bucket::Swap;
 use treering_context::{Context, spare::is_leap};
 use treering_core::{Result, Timestamp};
-use treering_map::{Dormant, Holding, layout, message::Target};
+use treering_map::{Dormant, Holding, Token, layout, message::Target};
 
 use super::{
     Opening, Replay,
@@ -22,7 +22,7 @@ pub async fn rest_after_restore(cx: &Context, target: Target) -> Option<Dormant>
     let (Target { database, token }, map) = (target, cx.view.map());
     // Only an opening deletes what lies below the floor.
     let is_due = map.floor <= map.database(database)?.bounds.time.start
-        && is_leap(Manifest::token_of(map.least_version(database)).0, token.0);
+        && is_leap(Token::of_version(map.least_version(database)).0, token.0);
     if !is_due {
         return None;
     }
@@ -80,7 +80,7 @@ async fn claim_at_rest(cx: &Context, target: Target) -> Option<Arc<Manifest>> {
     if manifest.needed_logs().next().is_some() || manifest.follows_claim_of(token) {
         return None;
     }
-    let next = Manifest { version: Manifest::first_version(token), token, ..(*manifest).clone() };
+    let next = Manifest { version: token.first_version(), token, ..(*manifest).clone() };
     let path = layout::manifest(database);
     let Swap::Done(_) = cx.data.swap(&path, Some(&version), next.encode().into()).await.ok()?
     else {

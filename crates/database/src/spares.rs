@@ -7,7 +7,7 @@ use treering_context::Context;
 use treering_core::DatabaseId;
 use treering_map::{Holding, Placement, Token};
 
-use super::manifest::{Manifest, copy_to_spare};
+use super::manifest::copy_to_spare;
 
 const MANIFESTS_AT_ONCE: usize = 8;
 const RETRY_AFTER: Duration = Duration::from_secs(600);
@@ -15,7 +15,7 @@ const RETRY_AFTER: Duration = Duration::from_secs(600);
 /// Any node may, at any time: an owner's own spare is never replaced.
 pub async fn add_missing_spares(cx: Arc<Context>) {
     let of_format_1 = |database: Placement| match database.holding {
-        Holding::Dormant(dormant) => (1..Manifest::first_version(Token(1)))
+        Holding::Dormant(dormant) => (1..Token(1).first_version())
             .contains(&dormant.manifest_version)
             .then_some((database.id, dormant.manifest_version)),
         _ => None,

@@ -20,6 +20,11 @@ use crate::{
 /// Introductions end this share of their time before a cutover, so that a series that is seldom
 /// scraped has one more chance, and the labels' last flush does not meet the first samples.
 const INTRODUCTIONS_LEAD: f32 = 0.2;
+/// A backup of the map allows for a horizon this far ahead, or so many times as far as its own.
+const LEAST_REACH: Duration = Duration::from_secs(3600);
+const REACH_PER_LEAD: u32 = 16;
+/// The low bits of a manifest's version count one token's commits.
+const VERSION_BITS: u32 = 24;
 
 /// One run of one process. A restarted process is a new member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -34,6 +39,19 @@ impl fmt::Display for MemberId {
 /// A fence token: the generation of the map that granted a lease.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Token(pub u64);
+
+impl Token {
+    /// The first version of a manifest under this token. It is above every version that an earlier
+    /// owner wrote, even in a manifest that is now lost.
+    pub fn first_version(self) -> u64 {
+        self.0 << VERSION_BITS
+    }
+
+    /// The token under which a version of a manifest was written.
+    pub fn of_version(version: u64) -> Self {
+        Self(version >> VERSION_BITS)
+    }
+}
 
 /// The kinds of work that a node takes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -287,6 +305,12 @@ impl Map {
         self.epochs.first().map_or(self.floor, |oldest| self.floor.min(kept_from.max(oldest.start)))
     }
 
+    /// How far ahead of the present a fast sender may take the horizon while this map's backup is the last.
+    pub fn backup_reach(&self) -> Duration {
+        let lead = Duration::from_nanos(self.horizon.0.saturating_sub(self.time.0).max(0) as u64);
+        (lead * REACH_PER_LEAD).max(LEAST_REACH).min(self.max_future)
+    }
+
     /// The id of the oldest epoch that has not been dropped.
     pub fn first_epoch(&self) -> u32 {
         self.epochs.first().map_or(0, |epoch| epoch.id)
@@ -375,6 +399,11 @@ impl Map {
             (Some(epoch), Some(_)) => epoch.woken_from[id.range as usize],
             _ => 0,
         }
+    }
+
+    /// Whether this map would accept a manifest that `token` has not claimed.
+    pub fn is_unreported(&self, id: DatabaseId, token: Token) -> bool {
+        self.least_version(id) < token.first_version()
     }
 
     /// Whether a lease with this token stands, as the owner's or its successor's.

@@ -168,7 +168,7 @@ async fn replace_manifest(cx: &Context, id: DatabaseId) -> Result<Vec<String>> {
     if losses.is_empty() {
         return Err(is_sound(&paths[0]));
     }
-    let version = Manifest::first_version(Token(map.generation + 1));
+    let version = Token(map.generation + 1).first_version();
     next.version = version;
     for table in &mut next.tables {
         table.changes.mark(map.generation, TimeRange::ALL);

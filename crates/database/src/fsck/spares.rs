@@ -5,11 +5,11 @@ use treering_core::{DatabaseId, Result, Signal};
 use treering_map::{Map, Token, layout};
 
 use super::FsckReport;
-use crate::manifest::{Manifest, Stored};
+use crate::manifest::Stored;
 
 /// A map learns a version only once a spare has it, but format 1 had no spares.
 fn has_been_spared(least_version: u64) -> bool {
-    least_version >= Manifest::first_version(Token(1))
+    least_version >= Token(1).first_version()
 }
 
 impl FsckReport {

@@ -24,8 +24,6 @@ use treering_map::{Dormant, Token, Usage, layout};
 const MAGIC: &layout::Magic = b"TRMANI\x03\x00";
 /// Its body is the same. The number was raised so that no node of 0.4.0 claims a database again.
 const FORMAT_2_MAGIC: &layout::Magic = b"TRMANI\x02\x00";
-/// A version's low bits count one token's commits.
-const VERSION_BITS: u32 = 24;
 
 /// A place in the chain of a database's logs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -111,19 +109,9 @@ impl Manifest {
         Ok(manifest)
     }
 
-    /// Above every version that an earlier owner wrote, even in a manifest that is now lost.
-    pub fn first_version(token: Token) -> u64 {
-        token.0 << VERSION_BITS
-    }
-
-    /// The token under which a version was written.
-    pub fn token_of(version: u64) -> Token {
-        Token(version >> VERSION_BITS)
-    }
-
     /// Whether `token`, or a later one, has claimed it.
     pub fn follows_claim_of(&self, token: Token) -> bool {
-        self.version >= Self::first_version(token)
+        self.version >= token.first_version()
     }
 
     pub fn table(&self, signal: Signal) -> &TableEntry {

@@ -190,7 +190,7 @@ impl Stored {
             }
             let mut next = Manifest::clone(&self.manifest);
             if next.token != token {
-                next.version = Manifest::first_version(token).max(next.version + 1);
+                next.version = token.first_version().max(next.version + 1);
                 next.token = token;
                 next.logs.push(LogEntry { token, source });
             } else if next.logs.iter().all(|log| log.source.log() != source.log()) {

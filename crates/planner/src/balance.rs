@@ -18,7 +18,7 @@ const NEW_FOR: Duration = Duration::from_secs(30);
 /// An idle database weighs this share of a writer's usual load, so that light loads go by count.
 const IDLE_SHARE: u64 = 1000;
 
-/// A writer's databases, counting those that are on their way to it but not those leaving it.
+/// A writer's databases, counting those that are on tstandby way to it but not those leaving it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Share {
     weight_in_epoch: u64,
@@ -97,14 +97,14 @@ impl<'a> Balancer<'a> {
         let in_order = is_new.then(|| self.by_lightness());
         for database in needy {
             let range = database.id.range as usize;
-            let heir =
-                self.roster.heirs.get(&database.id).filter(|id| self.shares.contains_key(id));
+            let standby =
+                self.roster.standbys.get(&database.id).filter(|id| self.shares.contains_key(id));
             let lightest = || self.shares.iter().min_by_key(|(_, share)| **share).map(|(id, _)| id);
             let neighbours = in_order
                 .as_ref()
                 .map(|takers| &takers[range * takers.len().min(weights.len()) / weights.len()]);
-            let heir = heir.filter(|_| database.holding == Holding::Vacant);
-            let Some(&member) = heir.or(neighbours).or_else(lightest) else { return };
+            let standby = standby.filter(|_| database.holding == Holding::Vacant);
+            let Some(&member) = standby.or(neighbours).or_else(lightest) else { return };
             let granted = self.grant(member, weights[range]);
             let owner = database.holding.leases().next();
             map.epochs[index].holdings[range] = Holding::Owned {

@@ -9,16 +9,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
     time::Duration,
 };
 
-use treering_context::Lane;
 use treering_core::{DatabaseId, Signal};
-use treering_database::manifest::Stored;
-use treering_map::{Dormant, Holding, Map, message::Progress};
+use treering_map::{Dormant, Holding, Map, Usage, message::Progress};
 
-use super::{Coordinator, roster::Roster};
+use super::roster::Roster;
 
 /// Of the writers' memory for tables. Above it they flush early, and soon refuse writes.
 const ROOMY_SHARE: f32 = 0.625;
@@ -42,7 +39,7 @@ const TELLING_SHARE: f32 = 1.0 / 64.0;
 
 /// What a coordinator remembers of databases that are dormant, or may become so.
 #[derive(Default)]
-pub(super) struct Sleepers {
+pub struct Sleepers {
     /// Of its writer's memory, when it was last open.
     shares: BTreeMap<DatabaseId, f32>,
     /// Those whose manifests have been looked into.
@@ -88,6 +85,24 @@ impl Sleepers {
         });
     }
 
+    /// Whether the manifest of a database that is asked for should be read, for [`Self::hear_usage`].
+    /// It says so once, and only of one that this coordinator has not seen open.
+    pub fn wants_usage(&mut self, id: DatabaseId) -> bool {
+        !self.shares.contains_key(&id) && self.sized_up.insert(id)
+    }
+
+    /// Returns whether the files of a dormant database show it to be small, for a writer's `memory_bytes`.
+    pub fn hear_usage(&mut self, id: DatabaseId, usage: &Usage, memory_bytes: u64) -> bool {
+        let index = Signal::Metrics as usize;
+        let most_bytes = (usage.records[index] * MEMORY_PER_SAMPLE)
+            .max(usage.bytes[index] * MEMORY_PER_FILE_BYTE);
+        let share = most_bytes as f32 / memory_bytes as f32;
+        if share <= TELLING_SHARE {
+            self.shares.entry(id).or_insert(share);
+        }
+        share <= TELLING_SHARE
+    }
+
     pub fn is_overdue(&self, now: Duration) -> bool {
         self.asked_at.values().any(|&(since, _)| now >= since + OVERDUE_AFTER)
     }
@@ -99,31 +114,6 @@ impl Sleepers {
     /// Since when records have waited for a database, if they have.
     pub fn asked_since(&self, id: DatabaseId) -> Option<Duration> {
         Some(self.asked_at.get(&id)?.0)
-    }
-}
-
-impl Coordinator {
-    /// Learns from its manifest whether a dormant database that it has not seen open is small.
-    pub(super) fn size_up(self: &Arc<Self>, id: DatabaseId) {
-        let is_new = |own: &mut Sleepers| !own.shares.contains_key(&id) && own.sized_up.insert(id);
-        if self.with_roster(|roster, _| is_new(&mut roster.sleepers)) != Ok(true) {
-            return;
-        }
-        let this = self.clone();
-        self.cx.spawn(Lane::Takeover, async move {
-            let cx = &this.cx;
-            let least_version = cx.view.map().least_version(id);
-            let Ok(stored) = Stored::load(&cx.data, id, least_version).await else { return };
-            let (usage, index) = (stored.manifest.usage(), Signal::Metrics as usize);
-            let most_bytes = (usage.records[index] * MEMORY_PER_SAMPLE)
-                .max(usage.bytes[index] * MEMORY_PER_FILE_BYTE);
-            let share = most_bytes as f32 / cx.config.memory_bytes as f32;
-            if share <= TELLING_SHARE {
-                let note = |own: &mut Sleepers| _ = own.shares.entry(id).or_insert(share);
-                let _ = this.with_roster(|roster, _| note(&mut roster.sleepers));
-                this.news.notify_one();
-            }
-        });
     }
 }
 

@@ -10,7 +10,7 @@ use std::{
 use treering_core::{DatabaseId, Timestamp, nanos};
 use treering_map::{
     Cordon, Lease, Map, Member, MemberId, SettingsChange, Token,
-    heartbeat::{Heartbeat, Lapses},
+    heartbeat::{Heartbeat, HeartbeatReply, Lapses},
     message::{LeaseReport, ScaleRequest, Target},
     timers::{FRESH_FOR, HEARTBEAT_EVERY, LEASE, LONGEST_LEASE, SUSPECT_AFTER},
 };
@@ -33,7 +33,8 @@ const GATHER_AT_MOST: Duration = Duration::from_secs(5);
 /// For so long the horizon keeps ahead of a sender whose clock was seen to be fast.
 const LEAD_MEMORY: Duration = Duration::from_secs(600);
 
-pub(super) struct Peer {
+/// What is known of a member that has been heard.
+pub struct Peer {
     pub last: Heartbeat,
     pub heard_at: Duration,
     /// When its last heartbeat came, though that may not have counted.
@@ -61,7 +62,7 @@ impl Peer {
 
 /// What members and operators have asked for.
 #[derive(Default)]
-pub(super) struct Requests {
+pub struct Requests {
     /// Asked for again until there is room.
     pub wake: BTreeSet<DatabaseId>,
     /// Those that a cut of the retention goes through, which are asked for only once.
@@ -74,8 +75,9 @@ pub(super) struct Requests {
     pub damaged_epoch: Option<u32>,
 }
 
+/// The members' reports, the results of probes, and operators' requests.
 #[derive(Default)]
-pub(super) struct Roster {
+pub struct Roster {
     pub peers: BTreeMap<MemberId, Peer>,
     /// Since when each member has been silent that has never been heard.
     absent_since: BTreeMap<MemberId, Duration>,
@@ -88,15 +90,17 @@ pub(super) struct Roster {
     /// Writers that cannot list, and so get no databases to open.
     pub shunned: BTreeSet<MemberId>,
     /// The members that have been told to expect a database.
-    pub heirs: BTreeMap<DatabaseId, MemberId>,
+    pub(super) standbys: BTreeMap<DatabaseId, MemberId>,
+    /// When each member was last suspected.
+    pub(super) suspected_at: BTreeMap<MemberId, Duration>,
     /// The versions that spares had reached under leases that ended unreported.
     pub found_spares: BTreeMap<DatabaseId, u64>,
-    pub loads: Loads,
+    pub(super) loads: Loads,
     pub sleepers: Sleepers,
     drains: Drains,
     pub requests: Requests,
     /// Epochs that start then or later are not in the spare map yet, and so get no owners.
-    pub unspared_from: Option<Timestamp>,
+    pub(super) unspared_from: Option<Timestamp>,
     /// No writer can acknowledge a record for an epoch with a lower id.
     pub sealed_below: u32,
     /// How far ahead of the cluster a record has been, and when.
@@ -110,12 +114,12 @@ impl Roster {
     }
 
     /// Readies a candidate's roster for the write that would elect it.
-    pub fn resume(&mut self, now: Duration) {
+    pub(super) fn resume(&mut self, now: Duration) {
         (self.running_at, self.unasked_since) = (now, now);
     }
 
     /// Members that voted, or were not asked, can only now learn where to send their heartbeats.
-    pub fn begin_term(&mut self, now: Duration) {
+    pub(super) fn begin_term(&mut self, now: Duration) {
         (self.unasked_since, self.is_failover) = (now + FINDING_TIME, false);
         self.peers.values_mut().for_each(|peer| peer.heard_at = now);
         self.absent_since.values_mut().for_each(|since| *since = now.min(*since + HEARTBEAT_EVERY));
@@ -133,7 +137,17 @@ impl Roster {
         }
     }
 
-    pub fn hear(&mut self, heartbeat: Heartbeat, now: Duration) {
+    /// Takes in a heartbeat, and returns its reply. `map` is the last that was stored.
+    pub fn answer(&mut self, heartbeat: Heartbeat, map: &Map, now: Duration) -> HeartbeatReply {
+        let (from, is_wake_overdue) = (heartbeat.from, self.sleepers.is_overdue(now));
+        let held = heartbeat.leases.iter().map(|report| report.target.database);
+        let light = held.filter(|id| is_wake_overdue && self.sleepers.light.contains(id)).collect();
+        self.hear(heartbeat, now);
+        let is_unreached = self.peers.get(&from).is_some_and(|own| own.unreached_since.is_some());
+        HeartbeatReply { changed: map.changed, is_wake_overdue, light, is_unreached }
+    }
+
+    fn hear(&mut self, heartbeat: Heartbeat, now: Duration) {
         let from = heartbeat.from;
         self.requests.wake.extend(&heartbeat.wake);
         if let Some(time) = heartbeat.waiting_record {
@@ -207,7 +221,7 @@ impl Roster {
     }
 
     /// The members that have been silent long enough for their heirs to get ready.
-    pub fn suspects(&self, map: &Map, now: Duration) -> BTreeSet<MemberId> {
+    pub(super) fn suspects(&self, map: &Map, now: Duration) -> BTreeSet<MemberId> {
         let is_near = |lost_at| now + LEASE >= lost_at + SUSPECT_AFTER;
         let silent = self.silences(map, now).filter(|&(_, _, lost_at)| is_near(lost_at));
         let failing = self.peers.iter().filter(|(_, peer)| peer.is_failing()).map(|(&id, _)| id);
@@ -216,7 +230,7 @@ impl Roster {
 
     /// How long the next write should wait for late members to be heard or lost, and whether one is
     /// lost already, which bounds the wait.
-    pub fn hold(&self, map: &Map, now: Duration) -> (Duration, bool) {
+    pub(super) fn hold(&self, map: &Map, now: Duration) -> (Duration, bool) {
         let late = self.silences(map, now).filter(|&(_, since, _)| now >= since + LATE_AFTER);
         let ends: Vec<_> = late.map(|(_, _, lost_at)| lost_at).collect();
         let (Some(&first), Some(&last)) = (ends.iter().min(), ends.iter().max()) else {
@@ -238,6 +252,11 @@ impl Roster {
         })
     }
 
+    /// Whether a member has said that it holds nothing any more.
+    pub(super) fn is_gone(&self, id: MemberId) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.last.gone)
+    }
+
     /// The members that may be given work, each with how long it has been steady.
     pub fn available<'a>(
         &'a self,
@@ -254,7 +273,7 @@ impl Roster {
 
     /// Whether the nodes that start together have all been heard, so that the first does not get
     /// every database, nor set the cluster's settings alone.
-    pub fn is_gathered(&self, map: &Map, now: Duration) -> bool {
+    pub(super) fn is_gathered(&self, map: &Map, now: Duration) -> bool {
         let writers = self.peers.values().filter(|peer| peer.last.member.roles.writer);
         let stays: Vec<_> = writers.map(|peer| now.saturating_sub(peer.steady_since)).collect();
         let is_quiet = stays.iter().min() >= Some(&GATHER_GAP) && now >= self.unasked_since;
@@ -288,7 +307,7 @@ impl Roster {
     }
 
     /// What the clocks of most members have reached, and of half, if most have been heard.
-    pub fn member_times(&self, map: &Map, now: Duration) -> Option<MemberTimes> {
+    pub(super) fn member_times(&self, map: &Map, now: Duration) -> Option<MemberTimes> {
         let peers = map.members.keys().filter_map(|id| self.peers.get(id));
         let wall =
             |peer: &Peer| peer.last.wall.plus_nanos(nanos(now.saturating_sub(peer.heard_at)));
@@ -299,7 +318,7 @@ impl Roster {
     }
 
     /// How far ahead of `time` senders' records have lately been.
-    pub fn senders_lead(&mut self, time: Timestamp, now: Duration) -> Duration {
+    pub(super) fn senders_lead(&mut self, time: Timestamp, now: Duration) -> Duration {
         if now >= self.senders_lead.1 + LEAD_MEMORY {
             self.senders_lead.0 = Duration::ZERO;
         }
@@ -311,7 +330,7 @@ impl Roster {
     }
 
     /// Takes the lost off the map, puts the newly heard on it, and sees that there is a deputy.
-    pub fn update_members(&mut self, map: &mut Map, own: MemberId, now: Duration) {
+    pub(super) fn update_members(&mut self, map: &mut Map, own: MemberId, now: Duration) {
         let lost = self.silences(map, now).filter(|&(_, _, lost_at)| now >= lost_at);
         for id in lost.map(|(id, ..)| id).collect::<Vec<_>>() {
             tracing::warn!(address = map.address(id), "a member has lost its leases");

@@ -46,7 +46,7 @@ impl Scaler {
     pub fn due(
         &mut self,
         map: &mut Map,
-        roster: &mut Roster,
+        roster: &Roster,
         usual_load: u64,
         now: Duration,
     ) -> Option<u32> {
@@ -61,7 +61,7 @@ impl Scaler {
             return None;
         }
         let (index, ranges) = (map.epochs.len() - 1, last.firsts.len() as u32);
-        if let Some(request) = roster.requests.scale.take() {
+        if let Some(request) = roster.requests.scale {
             map.scaling = request.scaling;
             if let Scaling::Fixed(fixed) = request.scaling {
                 return (last.id <= request.after_epoch || ranges != fixed).then_some(fixed);

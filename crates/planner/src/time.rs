@@ -4,18 +4,17 @@
 
 use std::time::Duration;
 
-use treering_context::spare;
 use treering_core::{Timestamp, nanos};
 use treering_map::{Epoch, Map, timers::HORIZON_STEP};
 
 /// The store's clock is followed while it stays this close to what elapsed time predicts.
-pub(super) const TRUSTED_DRIFT: Duration = Duration::from_secs(60);
+pub const TRUSTED_DRIFT: Duration = Duration::from_secs(60);
 /// How far a jump may go past the clocks of half of the members, which with the store's are most.
 const MEMBER_SKEW: Duration = Duration::from_secs(120);
 
 /// The horizon stays this far ahead, unless a sender's clock is faster: enough to introduce every
 /// series to a new epoch, and for writes to outlast a missing coordinator.
-pub(super) const USUAL_LEAD: Duration = Duration::from_secs(120);
+pub const USUAL_LEAD: Duration = Duration::from_secs(120);
 /// Or this far, until the cluster has had a load to cut its ranges by, or for `YOUNG_FOR`.
 const YOUNG_LEAD: Duration = Duration::from_secs(30);
 const YOUNG_FOR: Duration = Duration::from_secs(600);
@@ -45,7 +44,7 @@ pub(super) struct Clocks {
 ///
 /// The `store` time is no earlier than the spare's copying, which came after the loss.
 pub(super) fn lift_horizon(map: &mut Map, store: Timestamp) {
-    let lead = spare::reach(map).max(USUAL_LEAD.min(map.max_future)) + TRUSTED_DRIFT;
+    let lead = map.backup_reach().max(USUAL_LEAD.min(map.max_future)) + TRUSTED_DRIFT;
     map.horizon = map.horizon.max(step_after(map.time.max(store).plus_nanos(nanos(lead))));
 }
 
@@ -89,7 +88,7 @@ pub(super) fn advance(map: &mut Map, clocks: Clocks, spared: Option<&Map>) {
     }
 
     let lead = if map.time < map.young_until { YOUNG_LEAD } else { USUAL_LEAD };
-    let reach = spared.map_or(Duration::ZERO, spare::reach);
+    let reach = spared.map_or(Duration::ZERO, Map::backup_reach);
     let lead = lead.max((senders_lead + HORIZON_STEP).min(reach)).min(map.max_future);
     let wanted = step_after(map.time.plus_nanos(nanos(lead)));
     map.horizon = map.horizon.max(wanted.min(unspared_from.unwrap_or(wanted)));

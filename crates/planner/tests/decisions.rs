@@ -1,0 +1,229 @@
+//! The planner alone, among members that do at once whatever the map says. No cluster runs.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use treering_core::{Key, Timestamp, nanos};
+use treering_map::{
+    Holding, Lease, Map, Member, MemberId, Roles, Scaling, Settings, SettingsChange, Token,
+    heartbeat::Heartbeat,
+    message::{LeaseReport, Progress, Sample, ScaleRequest, Target},
+    timers::{HEARTBEAT_EVERY, LEASE, MAP_WRITE_GAP},
+    version::LATEST,
+};
+use treering_planner::{Facts, Planner, Roster, Step};
+
+const COORDINATOR: MemberId = MemberId(0);
+const TICK: Duration = Duration::from_millis(50);
+const DAY: Duration = Duration::from_secs(86_400);
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+struct Bench {
+    planner: Planner,
+    now: Duration,
+    /// The members that send heartbeats, with their flags.
+    running: BTreeMap<MemberId, Settings>,
+    /// Every map that has been stored, and when.
+    stored: Vec<(Duration, Map)>,
+}
+
+impl Bench {
+    fn with_members(count: u64) -> Self {
+        let (map, now) = (Map::empty(0, [0; 32]), seconds(1));
+        let term = Lease { member: COORDINATOR, token: Token(map.generation + 1) };
+        let planner = Planner::new(term, &map, Roster::new(&map, now), 16 << 20, now);
+        let running = (0..count).map(|id| (MemberId(id), Settings::default())).collect();
+        let mut bench = Self { planner, now, running, stored: vec![(Duration::ZERO, map)] };
+        bench.run(seconds(5));
+        bench
+    }
+
+    fn map(&self) -> &Map {
+        &self.stored[self.stored.len() - 1].1
+    }
+
+    fn wall(&self) -> Timestamp {
+        Timestamp::from_secs(1_800_000_000).plus_nanos(nanos(self.now))
+    }
+
+    fn heartbeat(&self, from: MemberId, flags: Settings) -> Heartbeat {
+        let serving = |target| LeaseReport {
+            target,
+            progress: Progress::Serving,
+            load_bytes_per_second: 0,
+            is_bloated: false,
+            spare_version: 0,
+            is_loading: false,
+            resident_share: 0.0,
+            cannot_sleep: false,
+        };
+        let held = self.map().databases().flat_map(|database| {
+            let own = database.holding.leases().filter(|lease| lease.member == from);
+            own.map(move |lease| Target { database: database.id, token: lease.token })
+        });
+        let (address, roles) = (format!("node-{}", from.0), Roles::ALL);
+        Heartbeat {
+            from,
+            to: self.map().coordinator,
+            sent_at: self.now,
+            uptime: None,
+            unanswered_for: Duration::ZERO,
+            member: Member { address, roles, leaving: false, cordon: None, version: LATEST },
+            gone: false,
+            wall: self.wall(),
+            map_age: Duration::ZERO,
+            put_latency: Duration::ZERO,
+            list_latency: Duration::ZERO,
+            is_late: false,
+            is_callable: false,
+            demand: 0.1,
+            flags,
+            leases: held.map(serving).collect(),
+            wake: Vec::new(),
+            waiting_record: None,
+        }
+    }
+
+    fn run(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.planner.roster.note_running(self.now);
+            if self.now.as_millis().is_multiple_of(HEARTBEAT_EVERY.as_millis()) {
+                for (&id, &flags) in &self.running {
+                    self.planner.roster.hear_ballot(self.heartbeat(id, flags), self.now);
+                }
+            }
+            let (now, base) = (self.now, &self.stored[self.stored.len() - 1].1);
+            let backed_up = Some(base).filter(|own| !own.epochs.is_empty());
+            let facts = Facts { now, store_time: self.wall(), backed_up, is_restored: false };
+            match self.planner.next(base, facts) {
+                Step::Store(map) => {
+                    self.planner.note_stored(base, &map, now);
+                    self.stored.push((now, *map));
+                }
+                Step::Sample { .. } => {
+                    let sample = |key| Sample { key: Key(key), weight: 1 };
+                    self.planner.hear_samples((0..1000).map(sample).collect());
+                }
+                Step::Wait(_) | Step::Idle => {}
+            }
+            self.now += TICK;
+        }
+    }
+
+    /// How many databases of the newest epoch each member owns.
+    fn shares(&self) -> Vec<usize> {
+        let holdings = &self.map().epochs.last().unwrap().holdings;
+        let owned = |id| holdings.iter().filter(|own| own.owner() == Some(id)).count();
+        self.running.keys().copied().map(owned).collect()
+    }
+
+    fn scale(&mut self, ranges: u32) {
+        let after_epoch = self.map().epochs.last().unwrap().id;
+        let request = ScaleRequest { scaling: Scaling::Fixed(ranges), after_epoch, given_on: None };
+        self.planner.roster.requests.scale = Some(request);
+    }
+}
+
+#[test]
+fn members_that_start_together_share_the_first_epoch() {
+    assert_eq!(Bench::with_members(3).shares(), [4, 4, 4]);
+}
+
+#[test]
+fn a_silent_member_keeps_its_databases_for_one_lease_and_then_others_share_them() {
+    let mut bench = Bench::with_members(3);
+    bench.running.remove(&MemberId(2));
+    bench.run(LEASE - HEARTBEAT_EVERY);
+    assert_eq!(bench.shares(), [4, 4]);
+    bench.run(HEARTBEAT_EVERY);
+    assert_eq!(bench.shares(), [6, 6]);
+}
+
+#[test]
+fn the_coordinators_own_pause_costs_no_member_its_databases() {
+    let mut bench = Bench::with_members(3);
+    let before = bench.map().epochs.clone();
+    bench.now += seconds(40) + TICK;
+    bench.run(seconds(5));
+    assert_eq!(bench.map().epochs, before);
+}
+
+#[test]
+fn a_command_opens_one_epoch_at_the_horizon_which_is_cut_by_the_gateways_keys() {
+    let mut bench = Bench::with_members(2);
+    let horizon = bench.map().horizon;
+    bench.scale(4);
+    bench.run(seconds(5));
+    let [_, new] = &bench.map().epochs[..] else { panic!("{:?}", bench.map().epochs) };
+    assert_eq!((new.start, &new.firsts[..]), (horizon, &[0, 251, 501, 751].map(Key)[..]));
+}
+
+/// What must hold from any map to the next, whatever has been reported.
+fn check_step((old_at, old): &(Duration, Map), (new_at, new): &(Duration, Map)) {
+    assert!(*new_at >= *old_at + MAP_WRITE_GAP);
+    assert_eq!(Map::decode(&new.encode()).as_ref(), Ok(new));
+    assert_eq!(new.generation, old.generation + 1);
+    assert!(new.time >= old.time && new.horizon >= old.horizon);
+    assert!(new.floor <= new.time.plus_nanos(-nanos(new.retention)).max(old.floor));
+    for epoch in &new.epochs {
+        match old.epoch(epoch.id) {
+            Some(known) => assert_eq!((known.start, &known.firsts), (epoch.start, &epoch.firsts)),
+            None => assert!(epoch.start >= old.horizon),
+        }
+    }
+    for database in new.databases() {
+        for lease in database.holding.leases() {
+            let mut before = old.holding(database.id).into_iter().flat_map(Holding::leases);
+            assert!(lease.token.0 == new.generation || before.any(|own| own == lease));
+        }
+        assert!(database.holding.owner().is_none_or(|owner| new.members.contains_key(&owner)));
+        assert!(
+            old.holding(database.id) == Some(database.holding) || new.changed == new.generation
+        );
+    }
+}
+
+fn play(seed: u64) -> Bench {
+    let mut random = StdRng::seed_from_u64(seed);
+    let mut bench = Bench::with_members(random.random_range(1..5));
+    for _ in 0..30 {
+        let (member, days) = (MemberId(random.random_range(1..8)), random.random_range(1..60));
+        let settings = Settings { retention: Some(days * DAY), ..Settings::default() };
+        match random.random_range(0..10) {
+            0..4 => _ = bench.running.insert(member, settings),
+            4..7 => _ = bench.running.remove(&member),
+            7 => bench.scale(random.random_range(1..12)),
+            8 => bench.now += TICK * random.random_range(0..1000),
+            _ => {
+                let delete_before = Some(bench.wall().plus_nanos(-nanos(days * DAY)));
+                let change = SettingsChange { settings, delete_before, given_on: None };
+                bench.planner.roster.requests.settings.push(change);
+            }
+        }
+        bench.run(TICK * random.random_range(0..100));
+    }
+    bench.run(seconds(15));
+    bench
+}
+
+#[test]
+fn random_reports_break_no_rule_of_the_map_and_calm_gives_every_live_range_an_owner() {
+    for seed in 0..50 {
+        println!("seed {seed}");
+        let bench = play(seed);
+        bench.stored.windows(2).for_each(|pair| check_step(&pair[0], &pair[1]));
+        let map = bench.map();
+        assert!(map.members.keys().eq(bench.running.keys()));
+        let mut live = map.databases().filter(|own| own.bounds.time.end > map.time);
+        assert!(live.all(|own| matches!(own.holding, Holding::Owned { successor: None, .. })));
+    }
+}
+
+#[test]
+fn the_same_reports_give_the_same_maps() {
+    assert_eq!(play(7).stored, play(7).stored);
+}
