@@ -9,7 +9,7 @@ use treering_context::{Context, Lane};
 use treering_core::{DatabaseId, Error, FileList, Replay, Result, Signal, Table, TimeRange};
 use treering_log::{Record, Slot};
 
-use super::{closed::Closed, manifest::Gap, write::weight};
+use super::{manifest::Gap, repair::Closed, write::weight};
 
 /// Enough to keep a few cores busy.
 const SECTIONS_AHEAD: usize = 4;

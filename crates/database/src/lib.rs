@@ -3,24 +3,19 @@
 //! Durability rests on conditional writes alone. Nothing here trusts a lease or a clock.
 
 pub mod bootstrap;
-mod closed;
 mod collect;
 mod commit;
 mod compaction;
-pub mod damage;
 mod expiry;
 mod fill;
 mod flush;
-mod fsck;
 mod handoff;
-mod lost_claims;
 pub mod manifest;
 mod memory;
-mod mend;
 mod open;
 mod patience;
+pub mod repair;
 mod replay;
-mod rest;
 mod spares;
 mod state;
 mod sweep;
@@ -34,15 +29,15 @@ use bytes::Bytes;
 pub use collect::{keep_collecting_logs, keep_unpinning, seal_abandoned_logs, seal_dropped_logs};
 pub use compaction::Compactor;
 pub(crate) use fill::is_sequential;
-pub use fsck::{FsckReport, fsck};
 use futures::{StreamExt, stream};
-pub use lost_claims::{keep_noting_leases, lacks_a_claim, restore_lost_claims};
 use manifest::{Manifest, Position, Spare, Stored};
 pub use memory::Budget;
 pub use open::{Opening, explain};
 use parking_lot::Mutex;
+pub use repair::{
+    FsckReport, fsck, keep_noting_leases, lacks_a_claim, rest_after_restore, restore_lost_claims,
+};
 pub use replay::Replay;
-pub use rest::rest_after_restore;
 pub use spares::add_missing_spares;
 use state::{State, TableState};
 use tokio_util::sync::CancellationToken;

@@ -10,11 +10,10 @@ use treering_map::{layout, message::Target, timers::POLL_GAP};
 
 use super::{
     Database, Replay, Shared,
-    damage::is_damage,
     fill::Replayed,
     handoff::Handed,
-    lost_claims::restore_claims_before,
     manifest::{Spare, Stored},
+    repair::{is_damage, restore_claims_before},
     state::State,
     write::mark,
 };

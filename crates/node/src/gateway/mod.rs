@@ -30,7 +30,7 @@ use treering_core::{
     Batch, DatabaseId, Error, Outcome, Reason, Refusals, Result, Signal, Tenant, TimeRange,
     Timestamp, nanos,
 };
-use treering_database::damage::is_damage;
+use treering_database::repair::is_damage;
 use treering_log::Packed;
 use treering_map::{
     Holding, Lease, Map,

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use object_store::path::Path;
 use treering_context::{Lane, stopping};
 use treering_core::{Changes, FileList, Query, Result, Selection, Signal, View, wire};
-use treering_database::{Database, damage::gather_losses, manifest::Delta};
+use treering_database::{Database, manifest::Delta, repair::gather_losses};
 use treering_map::{
     layout,
     message::{Listed, Target},

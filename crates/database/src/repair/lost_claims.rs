@@ -16,7 +16,7 @@ use treering_map::{
     safeguard::{self, Safeguard},
 };
 
-use super::manifest::{Manifest, Stored};
+use crate::manifest::{Manifest, Stored};
 
 const AT_ONCE: usize = 32;
 
@@ -62,7 +62,7 @@ pub async fn lacks_a_claim(cx: &Context, id: DatabaseId, manifest: &Manifest) ->
 
 /// Restores what an heir's own claim would hide for good. It costs no request unless an earlier lease
 /// seems never to have been used.
-pub(super) async fn restore_claims_before(
+pub(crate) async fn restore_claims_before(
     cx: &Context,
     heir: Target,
     stored: Stored,

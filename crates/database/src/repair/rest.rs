@@ -11,10 +11,10 @@ use treering_context::{Context, spare::is_leap};
 use treering_core::{Result, Timestamp};
 use treering_map::{Dormant, Holding, Token, layout, message::Target};
 
-use super::{
+use crate::{
     Opening, Replay,
-    lost_claims::restore_claims_before,
     manifest::{Manifest, Spare, Stored},
+    repair::lost_claims::restore_claims_before,
 };
 
 /// Fences out a lost map's leases without loading anything.

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use treering_core::{Error, FileMeta, Result, Signal, Table, TimeRange, Timestamp};
 use treering_log::{Record, Slot};
 
-use super::{
+use crate::{
     Database,
     fill::is_sequential,
     manifest::{Gap, Manifest},
@@ -17,8 +17,8 @@ use super::{
 
 /// How often a lost object is looked for: at first, and at last. Its return is promised to be noticed
 /// within 160 s, which takes in the look and the replay.
-pub(super) const FIRST_LOOK: Duration = Duration::from_secs(10);
-pub(super) const LAST_LOOK: Duration = Duration::from_secs(80);
+pub(crate) const FIRST_LOOK: Duration = Duration::from_secs(10);
+pub(crate) const LAST_LOOK: Duration = Duration::from_secs(80);
 const SLOTS_AT_ONCE: usize = 16;
 
 /// A slot's path, and what is wrong with it.
@@ -28,7 +28,7 @@ type Written = (String, Vec<FileMeta>);
 
 /// A gap's records, as far as they can be read.
 #[derive(Default)]
-pub(super) struct Salvage {
+pub(crate) struct Salvage {
     /// Absent if there is none.
     table: Option<Arc<dyn Table>>,
     /// The first that cannot.
@@ -37,7 +37,7 @@ pub(super) struct Salvage {
 
 impl Database {
     /// Looks for each gap's lost slots until all are back, have expired, or have been given up.
-    pub(super) async fn keep_mending(self: Arc<Self>, signal: Signal) -> Result<()> {
+    pub(crate) async fn keep_mending(self: Arc<Self>, signal: Signal) -> Result<()> {
         let mut look_after = FIRST_LOOK;
         while !self.manifest().table(signal).gaps.is_empty() {
             tokio::time::sleep(look_after).await;
@@ -98,7 +98,7 @@ impl Database {
     }
 
     /// Replays a gap into a table of its own, as the one that took its place has moved on.
-    pub(super) async fn salvage(
+    pub(crate) async fn salvage(
         &self,
         signal: Signal,
         gap: &Gap,
@@ -130,7 +130,7 @@ impl Database {
     }
 
     /// Has queries and `fsck` name what the gap now waits for.
-    pub(super) async fn replace_gap(
+    pub(crate) async fn replace_gap(
         &self,
         signal: Signal,
         gap: &Gap,
@@ -149,7 +149,7 @@ impl Database {
         self.commit(rename, None).await
     }
 
-    pub(super) async fn write_salvage(&self, salvage: Salvage) -> Result<Written> {
+    pub(crate) async fn write_salvage(&self, salvage: Salvage) -> Result<Written> {
         let Some(table) = salvage.table else { return Ok(Written::default()) };
         table.freeze();
         let sequence = self.state.update(|state| {
@@ -160,7 +160,7 @@ impl Database {
     }
 
     /// Puts what was salvaged in the gap's place.
-    pub(super) async fn close_gap(
+    pub(crate) async fn close_gap(
         &self,
         signal: Signal,
         gap: &Gap,
@@ -180,7 +180,7 @@ impl Database {
     }
 
     /// A commit that changes answers before `end`, as no other does. It counts as a removal.
-    pub(super) async fn commit_repair(
+    pub(crate) async fn commit_repair(
         &self,
         signal: Signal,
         end: Timestamp,
@@ -200,7 +200,7 @@ impl Database {
 }
 
 /// Such a table learns of a repair only by opening anew.
-pub(super) fn reopen_if_sequential(signal: Signal) -> Result<()> {
+pub(crate) fn reopen_if_sequential(signal: Signal) -> Result<()> {
     match is_sequential(signal) {
         true => Err(Error::Stale(format!("its {} must load their files anew", signal.as_str()))),
         false => Ok(()),

@@ -5,10 +5,10 @@ use object_store::path::Path;
 use treering_core::{DatabaseId, Error, FileMeta, Result, Signal, TimeRange, Timestamp};
 use treering_map::{Holding, layout};
 
-use super::{
+use crate::{
     Database,
     manifest::{FileSet, Gap, Manifest, Stored, TableEntry},
-    mend::reopen_if_sequential,
+    repair::gaps::reopen_if_sequential,
 };
 
 /// Whether a database's own objects are at fault. An outdated map must open no epoch.
@@ -16,7 +16,7 @@ pub fn is_damage(error: &Error) -> bool {
     matches!(error, Error::Corrupt(_)) && *error != layout::outdated_map()
 }
 
-pub fn is_sound(object: &Path) -> Error {
+pub(super) fn is_sound(object: &Path) -> Error {
     Error::Invalid(format!("object {object} is sound"))
 }
 
@@ -158,7 +158,7 @@ impl Database {
     }
 
     /// Stores what readers of the manifest have been adding, before any other commit or any read.
-    pub(super) async fn mend_old_repair(&self, signal: Signal) -> Result<()> {
+    pub(crate) async fn mend_old_repair(&self, signal: Signal) -> Result<()> {
         let manifest = self.manifest();
         let (table, changes) = (manifest.table(signal), &self.changes[signal as usize]);
         let mended = table.mended_list(&**self.cx.engine(signal));
@@ -229,7 +229,7 @@ pub fn gather_losses(answers: Vec<Result<Vec<String>>>) -> Result<Vec<String>> {
     }
 }
 
-pub fn describe_loss(signal: Signal, id: DatabaseId, time: TimeRange) -> String {
+pub(super) fn describe_loss(signal: Signal, id: DatabaseId, time: TimeRange) -> String {
     let (signal, [from, to]) = (signal.as_str(), [time.start, time.end].map(Timestamp::millis));
     format!("{signal} of database {id}, between {from} and {to} ms")
 }

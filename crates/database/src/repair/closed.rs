@@ -12,13 +12,13 @@ use treering_core::{
     Table,
 };
 
-use super::{
+use crate::{
     Database,
-    mend::{FIRST_LOOK, LAST_LOOK},
+    repair::gaps::{FIRST_LOOK, LAST_LOOK},
 };
 
 /// Answers everything with the error that names the damage.
-pub(super) struct Closed(pub Error);
+pub(crate) struct Closed(pub Error);
 
 #[async_trait]
 impl Table for Closed {
@@ -49,7 +49,7 @@ impl Table for Closed {
 
 impl Database {
     /// Ends the database once the table's files can be loaded, so that it is opened anew.
-    pub(super) async fn await_repair(self: Arc<Self>, signal: Signal) -> Result<()> {
+    pub(crate) async fn await_repair(self: Arc<Self>, signal: Signal) -> Result<()> {
         let (cx, database, mut retry_after) = (&self.cx, self.target.database, FIRST_LOOK);
         loop {
             cx.count(|counters| counters.databases_failed += 1);

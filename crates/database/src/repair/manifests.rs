@@ -1,0 +1,106 @@
+//! Giving up a lost manifest, or the lost base of one of its lists, when no owner has it in memory.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use object_store::path::Path;
+use treering_bucket::Swap;
+use treering_context::Context;
+use treering_core::{DatabaseId, Error, Result, Signal, TimeRange, Timestamp};
+use treering_map::{Map, Token, layout};
+
+use super::losses::{describe_loss, is_sound};
+use crate::manifest::{FileSet, Manifest, Position, Stored, is_spare_whole};
+
+/// Whether an object is the base of one of a manifest's lists.
+pub async fn is_base(cx: &Context, id: DatabaseId, object: &Path) -> Result<bool> {
+    let found = Stored::unresolved(&cx.data, id).await?;
+    Ok(found.manifest.needed_files().any(|name| layout::segments(id).join(name) == *object))
+}
+
+/// Fails unless the manifest is lost and even its spare cannot stand in for it.
+pub async fn check_lost(cx: &Context, map: &Map, id: DatabaseId) -> Result<()> {
+    match Stored::load(&cx.data, id, map.least_version(id)).await {
+        Ok(Stored { damage: None, .. }) => Err(is_sound(&layout::manifest(id))),
+        Ok(_) => {
+            Err(Error::Invalid(format!("the spare of database {id} will do: nothing is lost")))
+        }
+        Err(Error::Corrupt(_) | Error::Stale(_)) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+/// Writes a manifest and spare with what can be read of the newest copy. It keeps no log unless that is up to date.
+pub async fn replace_manifest(cx: &Context, id: DatabaseId) -> Result<Vec<String>> {
+    let paths = [layout::manifest(id), layout::spare_manifest(id)];
+    // Before the last look, so that a copy that is restored after it is not overwritten.
+    let found = try_join_all(paths.iter().map(|path| cx.data.get(path))).await?;
+    let map = cx.view.refreshed().await;
+    check_lost(cx, &map, id).await?;
+    let least_version = map.least_version(id).max(1);
+    if is_spare_whole(&cx.data, id, least_version).await? {
+        // Only the manifest names a lost base. The next owner restores one that is missing.
+        return match cx.delete(vec![paths[0].clone()]).await {
+            true => Ok(vec![format!("nothing: the spare of database {id} has its files")]),
+            false => Err(Error::Unavailable(format!("object {} cannot be deleted", paths[0]))),
+        };
+    }
+    let mut next = match Stored::unresolved(&cx.data, id).await {
+        Err(Error::Corrupt(_) | Error::Stale(_)) => Manifest::default(),
+        older => Arc::unwrap_or_clone(older?.manifest),
+    };
+    let mut losses = drop_lost_lists(cx, id, &mut next).await?;
+    if next.version < least_version {
+        next.logs.clear();
+        losses.push(match next.last_flush.map(Timestamp::millis) {
+            Some(at) => {
+                format!("the records of database {id} that had not been flushed by {at} ms")
+            }
+            None => format!("every record of database {id}"),
+        });
+    }
+    if losses.is_empty() {
+        return Err(is_sound(&paths[0]));
+    }
+    let version = Token(map.generation + 1).first_version();
+    next.version = version;
+    for table in &mut next.tables {
+        table.changes.mark(map.generation, TimeRange::ALL);
+        table.version = version;
+    }
+    for (path, found) in paths.iter().zip(found) {
+        let expected = found.map(|found| found.version);
+        let swap = cx.data.swap(path, expected.as_ref(), next.encode().into()).await?;
+        // An owner that has claimed the new manifest writes the spare itself.
+        if matches!(swap, Swap::Lost(_)) && *path == paths[0] {
+            return Err(Error::Unavailable(format!("object {path} has just been written")));
+        }
+    }
+    Ok(losses)
+}
+
+/// Empties each table whose list has lost its base, and drops each such gap. Returns what went.
+async fn drop_lost_lists(cx: &Context, id: DatabaseId, next: &mut Manifest) -> Result<Vec<String>> {
+    let is_lost = async |set: &mut FileSet| match set.resolve(&cx.data, &layout::segments(id)).await
+    {
+        Err(Error::Corrupt(_) | Error::Stale(_)) => Ok(true),
+        resolved => resolved.map(|()| false),
+    };
+    let mut losses = Vec::new();
+    for (table, signal) in next.tables.iter_mut().zip(Signal::ALL) {
+        let gaps = std::mem::take(&mut table.gaps);
+        if is_lost(&mut table.files).await? {
+            // Its records in the log may build on those files.
+            (table.files, table.replay_from) = (FileSet::default(), Position::after(next.token));
+            losses.push(format!("all {} of database {id}", signal.as_str()));
+            continue;
+        }
+        for mut gap in gaps {
+            match is_lost(&mut gap.files).await? {
+                true => losses.push(describe_loss(signal, id, gap.time)),
+                false => table.gaps.push(gap),
+            }
+        }
+    }
+    Ok(losses)
+}
