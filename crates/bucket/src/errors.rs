@@ -40,14 +40,15 @@ mod tests {
 
     use async_trait::async_trait;
     use object_store::{
-        ClientOptions, ObjectStoreExt, RetryConfig,
+        ClientOptions, ObjectStoreExt, RetryConfig, UpdateVersion,
         aws::AmazonS3Builder,
         client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService},
         path::Path,
     };
+    use treering_core::Timestamp;
 
     use super::*;
-    use crate::{Bucket, FileStore};
+    use crate::{Bucket, FileStore, Object};
 
     /// Gives every request this status and body.
     #[derive(Clone, Debug)]
@@ -95,6 +96,15 @@ mod tests {
                 assert_eq!(matches!(error, StoreError::NotFound { .. }), is_absent, "{body}");
             }
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn not_modified_gives_the_known_object_and_never_means_absent() {
+        let (bucket, path) = (bucket(Always(304, "")), Path::from("a"));
+        let version = UpdateVersion { e_tag: Some("tag".into()), version: None };
+        let known = Object { bytes: "known".into(), version, modified: Timestamp(7) };
+        assert_eq!(bucket.get_again(&path, &known).await.unwrap().unwrap().bytes, known.bytes);
+        assert!(matches!(bucket.get(&path).await, Err(Error::Unavailable(_))));
     }
 
     #[tokio::test(start_paused = true)]

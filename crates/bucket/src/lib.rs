@@ -29,6 +29,7 @@ use treering_core::{Error, Result, Timestamp};
 /// As do servers that compare a quoted ETag with a bare one.
 pub const REFUSES_OWN_TAG: &str = "refuses If-Match although the ETag is the object's own";
 
+#[derive(Clone)]
 pub struct Object {
     pub bytes: Bytes,
     pub version: UpdateVersion,
@@ -86,21 +87,28 @@ impl Bucket {
 
     /// Reads a small object.
     pub async fn get(&self, path: &Path) -> Result<Option<Object>> {
-        self.persist(Transfer::Read(0), || self.get_once(path, None)).await
+        self.persist(Transfer::Read(0), || self.get_once(path, None, None)).await
+    }
+
+    /// The same, but the store sends no bytes if the object is still the `known` one.
+    pub async fn get_again(&self, path: &Path, known: &Object) -> Result<Option<Object>> {
+        self.persist(Transfer::Read(0), || self.get_once(path, None, Some(known))).await
     }
 
     /// Reads all or part of an object that must exist, and may be large.
     pub async fn download(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes> {
         let transfer =
             range.as_ref().map_or(Transfer::Long, |own| Transfer::Read(own.end - own.start));
-        let found = self.persist(transfer, || self.get_once(path, range.clone())).await?;
+        let found = self.persist(transfer, || self.get_once(path, range.clone(), None)).await?;
         let missing = || Error::Stale(format!("object {path} is missing"));
         found.map(|object| object.bytes).ok_or_else(missing)
     }
 
-    async fn get_once(&self, path: &Path, range: Option<Range<u64>>) -> Result<Option<Object>> {
-        let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
+    async fn get_once(&self, path: &Path, range: Option<Range<u64>>, known: Option<&Object>) -> Result<Option<Object>> {
+        let if_none_match = known.and_then(|known| known.version.e_tag.clone());
+        let options = GetOptions { range: range.map(Into::into), if_none_match, ..GetOptions::default() };
         let reply = match self.store.get_opts(path, options).await {
+            Err(StoreError::NotModified { .. }) if known.is_some() => return Ok(known.cloned()),
             Err(error) if is_absent(&error) => return Ok(None),
             Err(error) if is_past_end(&error) => {
                 return Err(Error::Corrupt("it is cut short".into()));
@@ -133,7 +141,7 @@ impl Bucket {
                 Err(error) => return Err(unavailable(error)),
             };
             let is_mismatch = matches!(refusal, StoreError::Precondition { .. });
-            match self.get_once(path, None).await? {
+            match self.get_once(path, None, None).await? {
                 Some(found) if holds(&found.bytes, &body) => Ok(Swap::Done(found.version)),
                 Some(found) if !expected.is_some_and(|old| is_same(old, &found.version)) => {
                     Ok(Swap::Lost(found))

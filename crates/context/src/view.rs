@@ -33,6 +33,8 @@ pub struct Seen {
 pub struct View {
     clock: Arc<dyn Clock>,
     seen: Watched<Seen>,
+    /// What the last poll found. A map that came otherwise is still read once, for its timestamp.
+    last_read: Mutex<Object>,
     store_clock: Mutex<StoreClock>,
     poll_wanted: Notify,
 }
@@ -56,7 +58,7 @@ impl View {
             damage: None,
         });
         let (store_clock, poll_wanted) = (store_clock.into(), Notify::new());
-        Ok(Self { clock, seen, store_clock, poll_wanted })
+        Ok(Self { clock, seen, last_read: object.clone().into(), store_clock, poll_wanted })
     }
 
     pub fn seen(&self) -> Seen {
@@ -209,7 +211,9 @@ impl View {
     pub async fn poll(&self, bucket: &Bucket) -> Result<()> {
         let (sent_at, known) = (self.clock.monotonic(), self.map().generation);
         let missing = || layout::damaged_map("it has been deleted");
-        let object = bucket.get(&layout::map()).await?.ok_or_else(missing)?;
+        let last_read = self.last_read.lock().clone();
+        let object = bucket.get_again(&layout::map(), &last_read).await?.ok_or_else(missing)?;
+        *self.last_read.lock() = object.clone();
         let map = self.decode(&object, known)?;
         if spare::is_leap(known, map.generation) {
             spare::check_map(&map, spare::Spares::read(bucket).await?.last.as_ref())?;
