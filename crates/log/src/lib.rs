@@ -15,7 +15,7 @@ mod scan;
 mod slot;
 mod stream;
 
-use std::{fmt, sync::Arc};
+use std::{fmt, ops::Range, sync::Arc, time::Duration};
 
 pub use fetch::fetch;
 pub use heirs::Heirs;
@@ -110,6 +110,12 @@ impl Wal {
         logs.push(log);
         *next += 1;
         stream
+    }
+
+    /// When the last stored slot left, and when it and all before it were stored.
+    pub fn last_flight(&self) -> Range<Duration> {
+        let of = |log: &Arc<Log>| log.queue.read(|queue| queue.last_flight.clone());
+        self.logs.lock().0.last().map(of).unwrap_or_default()
     }
 
     fn all(&self) -> Vec<Arc<Log>> {

@@ -154,7 +154,7 @@ impl Log {
             } else {
                 self.cx.spawn(Lane::Ingest, stored.map(drop));
             }
-            self.queue.update(|queue| queue.land(landings, footer, needed_from));
+            self.queue.update(|queue| queue.land(landings, footer, needed_from, self.cx.now()));
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -83,6 +84,8 @@ pub(super) struct Queue {
     databases: BTreeMap<Target, Attached>,
     /// When each slot that is not yet stored left, and its size, oldest first.
     pub in_flight: VecDeque<(Duration, usize)>,
+    /// When the last stored slot left, and when it was handed to its databases.
+    pub last_flight: Range<Duration>,
     pub stored_below: u64,
     /// As the last slot to leave said, and as the last to be stored did.
     pub needed_from: u64,
@@ -215,9 +218,15 @@ impl Queue {
     }
 
     /// The oldest slot in flight is stored, and its `footer` said `needed_from`.
-    pub fn land(&mut self, landings: BTreeMap<Target, Landing>, footer: Bytes, needed_from: u64) {
+    pub fn land(
+        &mut self,
+        landings: BTreeMap<Target, Landing>,
+        footer: Bytes,
+        needed_from: u64,
+        now: Duration,
+    ) {
         self.last_footer = footer;
-        self.in_flight.pop_front();
+        self.last_flight = self.in_flight.pop_front().map_or(now, |(left_at, _)| left_at)..now;
         (self.stored_below, self.trim_below) = (self.stored_below + 1, needed_from);
         for (target, landing) in landings {
             let Some(database) = self.databases.get_mut(&target) else { continue };

@@ -158,6 +158,21 @@ pub struct Written {
     pub ticket: Option<u64>,
     /// In a message's first reply.
     pub receipt: Option<Receipt>,
+    /// Of the part that ended last.
+    pub times: WriterTimes,
+}
+
+/// Where a message's time at its writer has gone, from its arrival to this reply.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct WriterTimes {
+    /// Waiting for a core, and being checked by the tables.
+    pub table: Duration,
+    /// Waiting for its slot to leave.
+    pub tick: Duration,
+    /// The PUT of that slot, and of any before it.
+    pub store: Duration,
+    /// Being made visible, and waiting for the reply.
+    pub apply: Duration,
 }
 
 /// What a gateway needs to time its messages by a writer's ticks.

@@ -41,6 +41,7 @@ use treering_map::{
 
 use crate::{gateway::Gateway, membership::Membership, reader::Reader, writer::Writer};
 
+pub use gateway::{AckTimes, Awaited};
 pub use reads::{Basis, Reading};
 
 /// A handle on a running node. Its tasks end when the last handle is dropped.
@@ -192,6 +193,10 @@ impl Node {
     pub async fn status(&self) -> Result<Status> {
         let map = self.refresh_map().await?;
         Ok(status::gather(&self.0.cx, &self.0.reader, &map).await)
+    }
+
+    pub fn ack_times(&self) -> AckTimes {
+        self.0.gateway.ack_times.lock().clone()
     }
 
     pub fn counters(&self) -> Counters {

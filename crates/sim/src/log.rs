@@ -10,6 +10,8 @@ use treering_database::init;
 use treering_log::is_seal;
 use treering_map::Scaling;
 
+use treering_node::AckTimes;
+
 use super::{
     chaos::hurried,
     clients::selection,
@@ -328,5 +330,37 @@ fn queries_that_wait_for_a_live_owner_ask_the_store_for_nothing() {
             futures::future::join_all((0..100).map(ask)).await.iter().all(|found| *found == Ok(20))
         );
         assert_eq!(world.store.traffic.lock().lists, lists);
+    });
+}
+
+#[test]
+fn a_gateway_says_where_acknowledgments_waited_and_for_which_writer() {
+    simulate(async {
+        let cluster = Cluster::start(3, 3, Config::new("")).await;
+        let (world, slow) = (&cluster.world, cluster.other_than_coordinator().machine);
+        world.store.faults.lock().slow.insert(slow, (400..401, false));
+        let send = async |number| {
+            sleep(Duration::from_millis(97) * number).await;
+            let records = cluster.clients.records(60, 1024, world.now());
+            cluster.clients.send(Signal::Logs, records).await;
+        };
+        join_all((0..100).map(send)).await;
+        let waits = cluster.clients.history.lock().waits.clone();
+
+        let all = Vec::from_iter((0..3).map(|machine| cluster.node(machine).ack_times()));
+        let stage = |name| {
+            let at = AckTimes::STAGES.iter().position(|&own| own == name).unwrap();
+            all.iter().map(|own| own.stages[at]).sum::<Duration>() / waits.len() as u32
+        };
+        let mean = waits.iter().sum::<Duration>() / waits.len() as u32;
+        let sum: Duration = AckTimes::STAGES.map(stage).iter().sum();
+        assert!(sum.abs_diff(mean) < mean / 25, "{sum:?} of {mean:?}");
+        // A PUT takes 420 to 600 ms, and a part waits for half a tick of 275 ms, at either end.
+        assert!((420..620).contains(&stage("store").as_millis()), "{all:?}");
+        assert!((60..220).contains(&(stage("hold") + stage("tick")).as_millis()), "{all:?}");
+        let writers = || all.iter().flat_map(|own| &own.writers);
+        assert!(writers().all(|(writer, _)| *writer == slow.to_string()), "{all:?}");
+        assert_eq!(writers().map(|(_, own)| own.requests).sum::<u64>(), waits.len() as u64);
+        assert!(writers().all(|(_, own)| own.late_requests > own.requests / 2), "{all:?}");
     });
 }

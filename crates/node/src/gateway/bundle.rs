@@ -11,7 +11,7 @@ use treering_core::{Batch, Outcome, Result, Timestamp};
 use treering_log::Packed;
 use treering_map::message::{PartHead, Target};
 
-use super::tally::Tally;
+use super::{ack_times::RoundTrip, tally::Tally};
 
 /// A larger part gains little from company.
 pub(super) const LOOSE_BYTES: usize = 16 << 10;
@@ -80,12 +80,12 @@ impl Bundle {
 
     /// Only a sender's first outcome counts. Where some senders of a joined part must send more,
     /// the others wait for the outcome of their rows alone: see [`Outcome::rest`].
-    pub fn settle(&mut self, position: u32, outcome: &Result<Outcome>) {
+    pub fn settle(&mut self, position: u32, outcome: &Result<Outcome>, trip: Option<RoundTrip>) {
         let Some(waiting) = self.waiters.get_mut(position as usize) else { return };
         let mut gone_rows = 0;
         for ((tally, part), rows) in std::mem::take(waiting) {
             let (Ok(all), Some(rows)) = (outcome, rows) else {
-                tally.settle(part, outcome.clone());
+                tally.settle(part, outcome.clone(), trip);
                 continue;
             };
             let own = all.within(rows.clone());
@@ -93,13 +93,13 @@ impl Bundle {
                 waiting.push(((tally, part), Some(rows.start - gone_rows..rows.end - gone_rows)));
             } else {
                 gone_rows += rows.end - rows.start;
-                tally.settle(part, Ok(own));
+                tally.settle(part, Ok(own), trip);
             }
         }
     }
 
     pub fn settle_rest(&mut self, outcome: &Result<Outcome>) {
-        (0..self.waiters.len() as u32).for_each(|position| self.settle(position, outcome));
+        (0..self.waiters.len() as u32).for_each(|position| self.settle(position, outcome, None));
     }
 }
 

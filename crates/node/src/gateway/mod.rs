@@ -1,5 +1,6 @@
 //! The gateway role: splits a batch by database, and sees each part through to its owner.
 
+mod ack_times;
 mod brakes;
 mod bundle;
 mod damage;
@@ -14,10 +15,12 @@ mod timetable;
 
 use std::{sync::Arc, time::Duration};
 
+use ack_times::Timeline;
+pub use ack_times::{AckTimes, Awaited};
 use brakes::{Brakes, OFFER_AGAIN_AFTER};
 use bundle::{LOOSE_BYTES, Parcel, head_of};
 use damage::Sightings;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use outbox::Outbox;
 use parking_lot::Mutex;
 use receipts::{Receipt, Receipts};
@@ -82,6 +85,7 @@ pub(crate) struct Gateway {
     damaged: Sightings,
     reader: Arc<Reader>,
     receipts: Receipts,
+    pub ack_times: Mutex<AckTimes>,
 }
 
 impl Gateway {
@@ -95,6 +99,7 @@ impl Gateway {
         let outbox = Outbox::start(cx.clone(), writer.clone());
         Self {
             receipts: Receipts::default(),
+            ack_times: Mutex::default(),
             reader,
             outbox,
             writer,
@@ -128,17 +133,25 @@ impl Gateway {
         // A lone part's refusal wastes nothing that another writer has stored.
         let patience = if parts.len() > 1 { deadline - BRAKE_MARGIN } else { Instant::now() };
         self.note_load(batch, &parts);
+        let posted_at = self.cx.now();
+        let note_times = |last: Option<&Part>, trip| {
+            let Some(last) = last else { return };
+            let owner = map.holding(last.database).and_then(|own| map.address(own.owner()?));
+            let timeline = Timeline { began_at: began, posted_at, trip, ended_at: self.cx.now() };
+            self.ack_times.lock().add(&timeline, owner.unwrap_or("none"));
+        };
         let is_dormant =
             |part: &Part| matches!(map.holding(part.database), Some(Holding::Dormant(_)));
         if parts.len() > 1 && parts.iter().any(is_dormant) {
             refusals.merge(self.write_waking(batch, &parts, deadline).await?);
+            note_times(parts.iter().find(|part| is_dormant(part)), None);
             return refusals.unless_deferred();
         }
 
         // Nearly every part is stored at its first attempt, and needs no future of its own.
         let (tally, mut further) = (Arc::new(Tally::new(parts.len())), FuturesUnordered::new());
         let targets = self.post(&map, batch, &parts, &tally);
-        let (mut is_counting, mut generation) = (true, map.generation);
+        let (mut is_counting, mut generation, mut last_retried) = (true, map.generation, None);
         let mut late = std::pin::pin!(sleep_until(deadline));
         while is_counting || !further.is_empty() {
             tokio::select! {
@@ -146,17 +159,22 @@ impl Gateway {
                 unusual = tally.next_unusual(), if is_counting => match unusual {
                     Some((at, outcome)) => {
                         let first = targets[at].map(|_| (map.clone(), outcome));
-                        further.push(self.deliver(batch, &parts[at], first, patience));
+                        let delivery = self.deliver(batch, &parts[at], first, patience);
+                        further.push(delivery.map_ok(move |refused| (at, refused)));
                     }
                     None => is_counting = false,
                 },
-                Some(refused) = further.next() => refusals.merge(refused?),
+                Some(delivered) = further.next() => {
+                    let (at, refused) = delivered?;
+                    refusals.merge(refused);
+                    last_retried = (!is_counting).then_some(at);
+                }
                 // A paused owner never answers.
                 newer = self.cx.view.until(move |map| map.generation > generation), if is_counting => {
                     generation = newer.generation;
                     for (at, target) in targets.iter().enumerate() {
                         let lost = target.filter(|own| !newer.grants(own.database, own.token));
-                        lost.into_iter().for_each(|target| tally.settle(at, Err(target.moved())));
+                        lost.into_iter().for_each(|target| tally.settle(at, Err(target.moved()), None));
                     }
                 }
                 () = &mut late => {
@@ -173,6 +191,9 @@ impl Gateway {
                 }
             }
         }
+        let (last, trip) = tally.last();
+        let at = last_retried.unwrap_or(last);
+        note_times(parts.get(at), trip.filter(|_| at == last));
         let now = self.cx.now();
         self.writer.shared.wal.pace.note_write(now.saturating_sub(began), now);
         refusals.unless_deferred()
@@ -244,7 +265,7 @@ impl Gateway {
         let target =
             |(at, &Part { database, ref rows, newest, ref encoded, .. }): (usize, &Part)| {
                 let Some(Holding::Owned { lease, successor: None }) = map.holding(database) else {
-                    tally.settle(at, Err(Error::Stale(String::new())));
+                    tally.settle(at, Err(Error::Stale(String::new())), None);
                     return None;
                 };
                 let target = Target { database, token: lease.token };

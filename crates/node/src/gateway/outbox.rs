@@ -15,6 +15,7 @@ use treering_map::{
 };
 
 use super::{
+    ack_times::RoundTrip,
     bundle::{Bundle, Parcel},
     tally::Tally,
     timetable::{Moment, Timetable},
@@ -126,7 +127,10 @@ impl Outbox {
         for (writer, parcel) in parcels {
             let Some(address) = map.address(writer) else {
                 let outcome = Err(parcel.head.target.moved());
-                parcel.waiter.into_iter().for_each(|(tally, at)| tally.settle(at, outcome.clone()));
+                parcel
+                    .waiter
+                    .into_iter()
+                    .for_each(|(tally, at)| tally.settle(at, outcome.clone(), None));
                 continue;
             };
             let new = || Queue { address: address.into(), ..Queue::default() };
@@ -178,11 +182,19 @@ impl Outbox {
 
     async fn deliver(self: Arc<Self>, trip: Trip, mut bundle: Bundle) {
         let exchanges = async {
-            let heads = std::mem::take(&mut bundle.heads);
+            let (heads, sent_at) = (std::mem::take(&mut bundle.heads), self.cx.now());
             let mut written = self.write(&trip, heads, std::mem::take(&mut bundle.parts)).await?;
             loop {
                 self.learn(&trip, &bundle, &written);
-                written.outcomes.iter().for_each(|(at, outcome)| bundle.settle(*at, outcome));
+                let times = Some(RoundTrip {
+                    sent_at,
+                    answered_at: self.cx.now(),
+                    at_writer: written.times,
+                });
+                written
+                    .outcomes
+                    .iter()
+                    .for_each(|(at, outcome)| bundle.settle(*at, outcome, times));
                 let Some(ticket) = written.ticket else { return Result::<()>::Ok(()) };
                 written = self.exchange(&trip, Request::Await { ticket }, Vec::new()).await?;
             }

@@ -6,27 +6,36 @@
 use treering_context::watched::Watched;
 use treering_core::{Outcome, Result};
 
+use super::ack_times::RoundTrip;
+
 pub(super) struct Tally(Watched<State>);
 
 struct State {
     is_awaited: Vec<bool>,
     awaited: usize,
+    /// The part that was settled last, with its trip if a writer answered it.
+    last: (usize, Option<RoundTrip>),
     unusual: Vec<(usize, Result<Outcome>)>,
 }
 
 impl Tally {
     pub fn new(parts: usize) -> Self {
         let is_awaited = vec![true; parts];
-        Self(Watched::new(State { is_awaited, awaited: parts, unusual: Vec::new() }))
+        Self(Watched::new(State {
+            is_awaited,
+            awaited: parts,
+            last: (0, None),
+            unusual: Vec::new(),
+        }))
     }
 
     /// Only a part's first outcome counts.
-    pub fn settle(&self, part: usize, outcome: Result<Outcome>) {
+    pub fn settle(&self, part: usize, outcome: Result<Outcome>, trip: Option<RoundTrip>) {
         self.0.update_quietly_unless(|state| {
             if !std::mem::take(&mut state.is_awaited[part]) {
                 return false;
             }
-            state.awaited -= 1;
+            (state.awaited, state.last) = (state.awaited - 1, (part, trip));
             if outcome != Ok(Outcome::default()) {
                 state.unusual.push((part, outcome));
             }
@@ -36,6 +45,10 @@ impl Tally {
 
     pub fn awaited(&self) -> usize {
         self.0.read(|state| state.awaited)
+    }
+
+    pub fn last(&self) -> (usize, Option<RoundTrip>) {
+        self.0.read(|state| state.last)
     }
 
     /// Waits for a part that was not simply stored. Gives `None` once there can be no other.

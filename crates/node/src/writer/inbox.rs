@@ -3,7 +3,7 @@
 //! A part that must be sent again is known at once, and one for a database that is opening may
 //! take seconds. So a reply holds the outcomes that are ready, and a ticket for the rest.
 
-use std::{collections::BTreeMap, sync::Arc, task::Poll, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, task::Poll, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -12,7 +12,7 @@ use tokio::time::timeout;
 use treering_context::{Lane, watched::Watched, within};
 use treering_core::{Error, Outcome, Result, Signal};
 use treering_map::{
-    message::{PartHead, Receipt, Written},
+    message::{PartHead, Receipt, WriterTimes, Written},
     timers::WRITE_DEADLINE,
 };
 
@@ -22,10 +22,32 @@ use super::Writer;
 const GATHER_FOR: Duration = Duration::from_millis(3);
 
 /// What has become of one message, and is not yet in a reply.
+#[derive(Default)]
 struct Progress {
     receipt: Option<Receipt>,
     outcomes: Vec<(u32, Result<Outcome>)>,
     unfinished: usize,
+    arrived_at: Duration,
+    queued_at: Duration,
+    /// Of the log's last stored slot when a part last ended, which is nearly always that part's.
+    flight: Range<Duration>,
+}
+
+impl Progress {
+    fn times(&self, now: Duration) -> WriterTimes {
+        let Self { arrived_at, queued_at, ref flight, .. } = *self;
+        // A part that needed no slot has spent all its time with its table.
+        if flight.end <= queued_at {
+            return WriterTimes { table: now.saturating_sub(arrived_at), ..WriterTimes::default() };
+        }
+        let left_at = flight.start.max(queued_at);
+        WriterTimes {
+            table: queued_at.saturating_sub(arrived_at),
+            tick: left_at - queued_at,
+            store: flight.end.saturating_sub(left_at),
+            apply: now.saturating_sub(flight.end),
+        }
+    }
 }
 
 type Pending = Arc<Watched<Progress>>;
@@ -60,7 +82,12 @@ impl Writer {
     pub async fn write_parts(self: &Arc<Self>, parts: Vec<(PartHead, Bytes)>) -> Result<Written> {
         let (unfinished, now) = (parts.len(), self.cx.now());
         let outcomes = Vec::with_capacity(unfinished);
-        let pending = Arc::new(Watched::new(Progress { receipt: None, outcomes, unfinished }));
+        let pending = Arc::new(Watched::new(Progress {
+            outcomes,
+            unfinished,
+            arrived_at: now,
+            ..Progress::default()
+        }));
         let write = |((head, part), position)| {
             let (first, writer, progress) =
                 (self.write(head, part, now), self.clone(), pending.clone());
@@ -83,13 +110,15 @@ impl Writer {
             let first = futures::poll!(batches.next());
             let receipt = writer.receipt();
             progress.update_quietly_unless(|progress| {
-                progress.receipt = Some(receipt);
+                (progress.receipt, progress.queued_at) = (Some(receipt), writer.cx.now());
                 false
             });
             let mut batch =
                 if let Poll::Ready(batch) = first { batch } else { batches.next().await };
             while let Some(finished) = batch {
+                let flight = writer.shared.wal.last_flight();
                 progress.update(|progress| {
+                    progress.flight = flight;
                     progress.unfinished -= finished.len();
                     progress.outcomes.extend(finished);
                 });
@@ -114,8 +143,10 @@ impl Writer {
             |progress: &Progress| !progress.outcomes.is_empty() || progress.unfinished == 0;
         within(WRITE_DEADLINE, "the log", pending.until(has_news)).await?;
         let _ = timeout(GATHER_FOR, pending.until(|progress| progress.unfinished == 0)).await;
-        let (outcomes, receipt, unfinished) = pending.update(|progress| {
-            (std::mem::take(&mut progress.outcomes), progress.receipt.take(), progress.unfinished)
+        let (outcomes, receipt, times, unfinished) = pending.update(|progress| {
+            let (outcomes, times) =
+                (std::mem::take(&mut progress.outcomes), progress.times(self.cx.now()));
+            (outcomes, progress.receipt.take(), times, progress.unfinished)
         });
         // Random, so that a restarted process at the same address cannot mistake one.
         let ticket = (unfinished > 0).then(|| self.cx.random());
@@ -124,6 +155,6 @@ impl Writer {
             tickets.retain(|_, (issued, _)| now < *issued + WRITE_DEADLINE);
             tickets.insert(ticket, (now, pending));
         }
-        Ok(Written { outcomes, ticket, receipt })
+        Ok(Written { outcomes, ticket, receipt, times })
     }
 }

@@ -72,7 +72,8 @@ async fn metrics(State(admin): Shared) -> impl IntoResponse {
     metrics::gauge!("treering_query_memory_bytes").set(admin.budget.query_bytes() as f64);
     metrics::gauge!("treering_download_window_bytes")
         .set(admin.budget.download_window_bytes() as f64);
-    let text = admin.telemetry.render(&admin.node.counters(), &admin.budget);
+    let text =
+        admin.telemetry.render(&admin.node.counters(), &admin.node.ack_times(), &admin.budget);
     ([(MEMBER_HEADER, admin.node.id().to_string())], text)
 }
 

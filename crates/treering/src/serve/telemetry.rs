@@ -10,6 +10,7 @@ use treering_core::{
     budget::{Budget, Class},
 };
 use treering_map::Counters;
+use treering_node::{AckTimes, Awaited};
 
 const DURATION_BUCKETS_SECS: [f64; 15] =
     [0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 0.35, 0.5, 0.75, 1.0, 2.0, 5.0, 10.0, 30.0, 120.0];
@@ -82,7 +83,7 @@ impl Telemetry {
         Ok(Self { recorder })
     }
 
-    pub fn render(&self, cluster: &Counters, budget: &Budget) -> String {
+    pub fn render(&self, cluster: &Counters, acks: &AckTimes, budget: &Budget) -> String {
         for (signal, bytes) in Signal::ALL.into_iter().zip(cluster.memory_bytes) {
             gauge!("treering_table_memory_bytes", "signal" => signal.as_str()).set(bytes as f64);
         }
@@ -102,8 +103,31 @@ impl Telemetry {
                 _ = writeln!(text, "{name}{{{labels}}} {}", time.as_secs_f64());
             }
         }
+        write_ack_times(&mut text, acks);
         text
     }
+}
+
+fn write_ack_times(text: &mut String, acks: &AckTimes) {
+    let mut family = |name: &str, help: &str, label: &str, values: Vec<(&str, f64)>| {
+        _ = writeln!(text, "\n# HELP {name} {help}\n# TYPE {name} counter");
+        for (key, value) in values {
+            _ = writeln!(text, "{name}{{{label}={key:?}}} {value}");
+        }
+    };
+    let stages = AckTimes::STAGES.into_iter().zip(acks.stages.map(|time| time.as_secs_f64()));
+    let help = "The time of acknowledged writes, by the stage that their last part was in.";
+    family("treering_ack_stage_seconds_total", help, "stage", stages.collect());
+    let mut by_writer = |name, help, value: fn(&Awaited) -> f64| {
+        let values = acks.writers.iter().map(|(writer, own)| (writer.as_str(), value(own)));
+        family(name, help, "writer", values.collect());
+    };
+    let help = "Acknowledged writes, by the writer that they waited for last.";
+    by_writer("treering_acks_total", help, |own| own.requests as f64);
+    let help = "Writes that took over 500 ms, by the writer that they waited for last.";
+    by_writer("treering_late_acks_total", help, |own| own.late_requests as f64);
+    let help = "The time of acknowledged writes, by the writer that they waited for last.";
+    by_writer("treering_ack_seconds_total", help, |own| own.time.as_secs_f64());
 }
 
 /// `increase` misses the event that creates a series, and for an alert that is the one that counts.

@@ -1,0 +1,82 @@
+//! Where the time of acknowledged writes went, and which writers they waited for.
+//!
+//! A request waits for all its parts, so its time is divided along the way of the part that ended last.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use treering_map::message::WriterTimes;
+
+/// The target for the 99th percentile.
+const LATE_AFTER: Duration = Duration::from_millis(500);
+/// A writer that has left keeps its series for long enough to be scraped.
+const FORGET_AFTER: Duration = Duration::from_secs(900);
+
+/// A gateway's totals since it started.
+#[derive(Clone, Debug, Default)]
+pub struct AckTimes {
+    /// In the order of [`Self::STAGES`]. They add up to the time of all writers below.
+    pub stages: [Duration; 8],
+    /// By the address of the owner of each request's last part.
+    pub writers: BTreeMap<String, Awaited>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Awaited {
+    pub requests: u64,
+    pub late_requests: u64,
+    /// The whole time of those requests.
+    pub time: Duration,
+    last_at: Duration,
+}
+
+/// A message's way to a writer, and its reply's way back.
+#[derive(Clone, Copy)]
+pub(super) struct RoundTrip {
+    pub sent_at: Duration,
+    pub answered_at: Duration,
+    pub at_writer: WriterTimes,
+}
+
+/// The moments of one request, on the gateway's clock.
+pub(super) struct Timeline {
+    pub began_at: Duration,
+    pub posted_at: Duration,
+    /// That of the part that ended last, if it was also the last to be answered for the first time.
+    pub trip: Option<RoundTrip>,
+    pub ended_at: Duration,
+}
+
+impl AckTimes {
+    /// `docs/log.md` says what each covers.
+    pub const STAGES: [&str; 8] =
+        ["route", "hold", "network", "table", "tick", "store", "apply", "retry"];
+
+    pub(super) fn add(&mut self, timeline: &Timeline, writer: &str) {
+        let Timeline { began_at, posted_at, trip, ended_at } = *timeline;
+        let RoundTrip { sent_at, answered_at, at_writer } = trip.unwrap_or(RoundTrip {
+            sent_at: posted_at,
+            answered_at: posted_at,
+            at_writer: WriterTimes::default(),
+        });
+        let WriterTimes { table, tick, store, apply } = at_writer;
+        let [route, hold, away, retry] = [
+            posted_at.saturating_sub(began_at),
+            sent_at.saturating_sub(posted_at),
+            answered_at.saturating_sub(sent_at),
+            ended_at.saturating_sub(answered_at),
+        ];
+        let network = away.saturating_sub(table + tick + store + apply);
+        let times = [route, hold, network, table, tick, store, apply, retry];
+        self.stages.iter_mut().zip(times).for_each(|(total, time)| *total += time);
+
+        if !self.writers.contains_key(writer) {
+            self.writers.retain(|_, awaited| ended_at < awaited.last_at + FORGET_AFTER);
+            self.writers.insert(writer.into(), Awaited::default());
+        }
+        let awaited = self.writers.get_mut(writer).expect("it has just been added");
+        let time = ended_at.saturating_sub(began_at);
+        awaited.requests += 1;
+        awaited.late_requests += u64::from(time > LATE_AFTER);
+        (awaited.time, awaited.last_at) = (awaited.time + time, ended_at);
+    }
+}
