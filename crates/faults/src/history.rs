@@ -213,7 +213,7 @@ pub enum Trial {
     WriterPause,
     CoordinatorPause,
     RollingRestart,
-    /// One node is restarted as a newer version, and an epoch is opened.
+    /// The first node of a newer version starts, and takes over from all the old ones.
     Upgrade,
     FailingStore,
     Outage,
@@ -314,7 +314,7 @@ pub enum Event {
     Retention(i64),
     /// The format of the bucket that the old binary has laid out.
     OldFormat(u16),
-    /// Every old node has been killed. With a node: that one has stopped, and returns as a newer version.
+    /// The first node of the new version is about to start.
     Upgrade,
     /// The address by which the map knows a node.
     Address(String),

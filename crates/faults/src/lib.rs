@@ -200,7 +200,10 @@ impl Run {
             is_secure: self.secure,
         };
         let cluster = Cluster::start(layout, history).await?;
-        cluster.client.is_old.store(self.scenario == Scenario::Upgrade, Ordering::Relaxed);
+        cluster.client.is_old.store(
+            matches!(self.scenario, Scenario::Upgrade | Scenario::RollingUpgrade),
+            Ordering::Relaxed,
+        );
         let outcome = self.exercise(&cluster, settings).await;
         cluster.stop();
         outcome?;

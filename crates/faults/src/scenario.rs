@@ -34,7 +34,7 @@ pub enum Scenario {
     Exodus,
     /// Under load, every node of --old-binary gets SIGKILL, and --binary opens the bucket; then as mixed
     Upgrade,
-    /// Nodes go from --old-binary to --binary one at a time, each version taking over from the other; then as mixed
+    /// Nodes go from --old-binary to --binary one at a time, while an old one is paused and others get requests; then as mixed
     RollingUpgrade,
     /// Nodes leave and join, so that leases move, and a fault meets most moves. In between, a node cannot PUT
     Elastic,

@@ -1,10 +1,11 @@
 //! Faults with a recovery target, one at a time, under a steady load.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering, time::Duration};
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use rand::prelude::*;
+use rustix::process::Signal;
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -97,33 +98,43 @@ pub async fn play(mut nemesis: Nemesis, trials: &[Trial]) -> Result<()> {
     Ok(())
 }
 
-/// A rolling upgrade as the manual describes it. Each mixture of versions meets a cutover and a crash of each version.
+/// Nodes are replaced one at a time. The first new one takes the whole cluster, while one old node
+/// is paused and the others stay in service, and it crashes before the next is replaced.
 pub async fn rolling_upgrade(nemesis: &mut Nemesis) -> Result<()> {
     let cluster = nemesis.cluster.clone();
     let (client, seconds) = (&cluster.client, Duration::from_secs);
     let mut order: Vec<_> = cluster.nodes().collect();
     order.shuffle(&mut nemesis.random);
+    let (first, paused) = (order[0], order[order.len() - 1]);
+    client.history.note(None, Event::OldFormat(cluster.format().await?));
     sleep(REST).await;
-    for (index, &node) in order.iter().enumerate() {
-        let (start_us, was_in_service) = (client.history.now_us(), client.is_in_service(node));
+    client.scale(first, nemesis.random.random_range(4..=7)).await;
+    sleep(seconds(nemesis.random.random_range(0..30))).await;
+
+    stop_gently(&cluster, first).await;
+    cluster.signal(paused, Signal::STOP);
+    client.history.note(Some(paused), Event::Fault("SIGSTOP".into()));
+    let start_us = client.history.now_us();
+    cluster.upgrade(first);
+    client.is_old.store(false, Ordering::Relaxed);
+    client.history.note(None, Event::Upgrade);
+    return_to_service(&cluster, first).await?;
+    // As a load balancer does with nodes that fail `/ready`.
+    order[1..].iter().for_each(|&node| client.set_drained(node, true));
+    sleep(WATCH).await;
+    client.history.record(start_us, None, Event::Trial(Upgrade));
+
+    order[1..].iter().for_each(|&node| client.set_drained(node, false));
+    cluster.signal(paused, Signal::CONT);
+    sleep(seconds(10)).await;
+    cluster.kill(first);
+    client.history.note(Some(first), Event::Fault("SIGKILL".into()));
+    sleep(seconds(6)).await;
+    return_to_service(&cluster, first).await?;
+    for &node in &order[1..] {
         stop_gently(&cluster, node).await;
         cluster.upgrade(node);
-        client.history.note(Some(node), Event::Upgrade);
         return_to_service(&cluster, node).await?;
-        client.set_drained(node, !was_in_service);
-        client.scale(node, nemesis.random.random_range(4..=7)).await;
-        sleep(seconds(25)).await;
-        client.history.record(start_us, Some(node), Event::Trial(Upgrade));
-        // The trial's last requests must end before the crashes begin.
-        sleep(seconds(5)).await;
-        for victim in [node, order[(index + 1) % order.len()]] {
-            cluster.kill(victim);
-            client.history.note(Some(victim), Event::Fault("SIGKILL".into()));
-            sleep(seconds(6)).await;
-            cluster.start_node(victim, 0, true)?;
-            client.wait_until_ready(victim).await;
-        }
-        sleep(seconds(8)).await;
     }
     Ok(())
 }

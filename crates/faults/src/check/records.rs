@@ -7,7 +7,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::map::{latest_horizon_ms, statuses};
-use super::whole_seconds::Gateway;
 use super::{CLOCK_MARGIN_MS, Damages, Report, Retention, Violation, time_of_day, whole_seconds};
 use crate::history::{
     Answer, Entry, Event, Failure, Record, SERVICES, Selection, Settings, Signal,
@@ -139,21 +138,15 @@ pub fn check(history: &[Entry], settings: &Settings, damages: &Damages, report: 
             _ => None,
         })
     };
-    let upgrades = Vec::from_iter(history.iter().filter(|it| matches!(it.event, Event::Upgrade)));
-    // If all nodes stop first, a line may count no more often than under one version.
+    let upgrade = history.iter().find(|it| matches!(it.event, Event::Upgrade));
     let was_format_2 = history.iter().any(|it| matches!(it.event, Event::OldFormat(2)));
-    let gateway = |request: &Entry| {
-        let mut later = upgrades.iter().filter(|upgrade| upgrade.start_us > request.start_us);
-        match later.find(|upgrade| upgrade.node.is_none() || upgrade.node == request.node) {
-            Some(Entry { node: None, .. }) if was_format_2 => Gateway::Current,
-            Some(Entry { node: None, .. }) => Gateway::Format1,
-            Some(_) => Gateway::Earlier,
-            None => Gateway::Current,
-        }
+    // What format 1 stored is a repeat of every copy. Other lines count as under one version.
+    let is_of_format_1 = |request: &Entry| {
+        !was_format_2 && upgrade.is_some_and(|upgrade| upgrade.start_us > request.start_us)
     };
     let lines = writes()
-        .filter(|write| write.1 == Signal::Logs)
-        .map(|(entry, _, records, _)| (&records[..], gateway(entry)));
+        .filter(|write| write.1 == Signal::Logs && !is_of_format_1(write.0))
+        .map(|(_, _, records, _)| &records[..]);
     let floors = statuses(history)
         .map(|(entry, status)| ((entry.node, entry.end_us), status.floor / 1_000_000));
     let mut ledger = Ledger {

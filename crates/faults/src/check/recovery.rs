@@ -10,6 +10,7 @@ use crate::history::{Entry, Event, Failure, Signal, Trial};
 const FAILOVER_SECONDS: f64 = 3.5;
 const CUT_SECONDS: f64 = 7.0;
 const CORDON_SECONDS: f64 = 15.0;
+const UPGRADE_SECONDS: f64 = 15.0;
 const JOIN_SECONDS: f64 = 20.0;
 
 /// Seconds from the trial's start until a status first showed that its node had a current range, or that it had none.
@@ -84,13 +85,14 @@ pub fn check(history: &[Entry], report: &mut Report) {
             Trial::RollingRestart | Trial::Leave => {
                 (errors.is_empty() && write_wait.max(read_wait) <= 2.0, waits)
             }
-            // Senders that give up early are part of this workload, so only the nodes' own errors count.
             Trial::Upgrade => {
-                let stated: Vec<_> =
-                    errors.iter().filter(|error| matches!(error, Failure::Status(..))).collect();
+                // The old nodes may serve until the new one has started and sealed their logs.
+                let seconds_in = (0..=UPGRADE_SECONDS as i64).map(|at| at * 1_000_000);
+                let pause = seconds_in.map(|us| seconds_to_resume(history, entry.start_us + us));
+                let seconds = pause.fold(0.0, f64::max);
                 (
-                    stated.is_empty(),
-                    format!("{} errors, the first {:?}", stated.len(), stated.first()),
+                    seconds <= UPGRADE_SECONDS,
+                    format!("writes paused for {seconds:.2} s, of {UPGRADE_SECONDS} s allowed"),
                 )
             }
             Trial::Join => {

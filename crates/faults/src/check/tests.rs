@@ -536,7 +536,7 @@ fn a_slow_recovery_is_caught() {
 }
 
 #[test]
-fn errors_during_an_upgrade_while_nodes_leave_or_long_after_a_link_is_cut_are_caught() {
+fn errors_while_nodes_leave_or_long_after_a_link_is_cut_are_caught() {
     let refuses_after = |trial, seconds: i64| {
         let mut story = Story::new(Signal::Logs).then(Event::Trial(trial));
         story.entries.last_mut().unwrap().end_us += 20_000_000;
@@ -546,7 +546,27 @@ fn errors_during_an_upgrade_while_nodes_leave_or_long_after_a_link_is_cut_are_ca
     refuses_after(Trial::CutLink, 6).breaks(&[]);
     refuses_after(Trial::CutLink, 8).breaks(&[SlowRecovery]);
     refuses_after(Trial::Leave, 1).breaks(&[SlowRecovery]);
-    refuses_after(Trial::Upgrade, 1).breaks(&[SlowRecovery]);
+}
+
+#[test]
+fn a_pause_of_over_15_s_in_an_upgrade_is_caught() {
+    let pauses_for = |seconds| {
+        let mut story = Story::new(Signal::Logs).then(Event::Trial(Trial::Upgrade));
+        let start_us = story.entries.last().unwrap().start_us;
+        for (at, signal) in (seconds..40).flat_map(|at| Signal::ALL.map(|signal| (at, signal))) {
+            let end_us = start_us + at * 1_000_000;
+            let records = vec![Record { time_ms: end_us / 1000, id: at as u64 * 2 + 1001, ..A }];
+            story = story.acked(&records);
+            let entry = story.entries.last_mut().unwrap();
+            (entry.start_us, entry.end_us) = (end_us - 1, end_us);
+            if let Event::Write { signal: own, .. } = &mut entry.event {
+                *own = signal;
+            }
+        }
+        story
+    };
+    pauses_for(14).breaks(&[]);
+    pauses_for(16).breaks(&[SlowRecovery]);
 }
 
 #[test]
@@ -571,27 +591,17 @@ fn a_resent_line_may_count_again_only_if_its_clock_may_have_whole_seconds_and_it
     sent(&[single], &[single, other]).lists(&[single, single, single, other]).breaks(&[Doubled]);
     sent(&[other, single], &[single, other]).lists(&[single, single, other]).breaks(&[Doubled]);
     sent(&[single], &[single, fine]).lists(&[single, single, fine]).breaks(&[Doubled]);
-    let across_versions = || {
-        Story::new(Signal::Logs)
-            .acked(&[single, other])
-            .then(Event::Upgrade)
-            .acked(&[single, other])
-    };
-    across_versions().lists(&[single, single, other]).breaks(&[]);
-    across_versions().lists(&[single, other, other]).breaks(&[Doubled]);
-    let stopping_all = |format, before: &[&[Record]], after: &[Record]| {
+    let upgrading = |format, before: &[&[Record]], after: &[Record]| {
         let story = Story::new(Signal::Logs).then(Event::OldFormat(format));
         let mut story = before.iter().copied().fold(story, Story::acked).then(Event::Upgrade);
         story.entries.last_mut().unwrap().node = None;
         story.acked(after)
     };
     let (rebatched, twice) = ([&[single][..], &[single, other]], [single, single, other]);
-    stopping_all(1, &rebatched, &[other]).lists(&twice).breaks(&[Doubled]);
-    stopping_all(2, &rebatched, &[other]).lists(&twice).breaks(&[]);
-    stopping_all(2, &rebatched, &[single])
-        .lists(&[single, single, single, other])
-        .breaks(&[Doubled]);
-    stopping_all(2, &[&[single, other]], &[single, other]).lists(&twice).breaks(&[Doubled]);
+    upgrading(1, &rebatched, &[other]).lists(&twice).breaks(&[Doubled]);
+    upgrading(2, &rebatched, &[other]).lists(&twice).breaks(&[]);
+    upgrading(2, &rebatched, &[single]).lists(&[single, single, single, other]).breaks(&[Doubled]);
+    upgrading(2, &[&[single, other]], &[single, other]).lists(&twice).breaks(&[Doubled]);
 }
 
 #[test]

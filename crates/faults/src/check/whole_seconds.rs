@@ -34,27 +34,15 @@ struct Guises {
     has_fine: bool,
 }
 
-/// The version of the node that took a request.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Gateway {
-    /// What it stored is a repeat of every copy.
-    Format1,
-    /// As the changelog warns, what it stored is no repeat of a copy that a current one takes.
-    Earlier,
-    Current,
-}
-
 /// For each line at a whole second, how many times it may count.
-pub fn allowances<'a>(
-    requests: impl Iterator<Item = (&'a [Record], Gateway)>,
-) -> BTreeMap<u64, u64> {
-    let mut all = BTreeMap::<u64, BTreeMap<Gateway, Guises>>::new();
-    for (request, gateway) in requests.filter(|(_, gateway)| *gateway != Gateway::Format1) {
+pub fn allowances<'a>(requests: impl Iterator<Item = &'a [Record]>) -> BTreeMap<u64, u64> {
+    let mut all = BTreeMap::<u64, Guises>::new();
+    for request in requests {
         // Streams have no order, and each one's lines do.
         let mut request = request.to_vec();
         request.sort_by_key(|record| record.stream);
         for record in request.iter().filter(|record| is_whole(record)) {
-            let guises = all.entry(record.id).or_default().entry(gateway).or_default();
+            let guises = all.entry(record.id).or_default();
             if shows_whole_seconds(&request, record.stream) {
                 guises.coarse.insert(request.clone());
             } else if request.iter().filter(|other| other.stream == record.stream).count() == 1 {
@@ -65,7 +53,5 @@ pub fn allowances<'a>(
         }
     }
     let times = |own: Guises| own.coarse.len() + own.alone.len().max(own.has_fine.into());
-    all.into_iter()
-        .map(|(id, guises)| (id, guises.into_values().map(times).sum::<usize>() as u64))
-        .collect()
+    all.into_iter().map(|(id, guises)| (id, times(guises) as u64)).collect()
 }
