@@ -104,9 +104,15 @@ impl Bucket {
         found.map(|object| object.bytes).ok_or_else(missing)
     }
 
-    async fn get_once(&self, path: &Path, range: Option<Range<u64>>, known: Option<&Object>) -> Result<Option<Object>> {
+    async fn get_once(
+        &self,
+        path: &Path,
+        range: Option<Range<u64>>,
+        known: Option<&Object>,
+    ) -> Result<Option<Object>> {
         let if_none_match = known.and_then(|known| known.version.e_tag.clone());
-        let options = GetOptions { range: range.map(Into::into), if_none_match, ..GetOptions::default() };
+        let options =
+            GetOptions { range: range.map(Into::into), if_none_match, ..GetOptions::default() };
         let reply = match self.store.get_opts(path, options).await {
             Err(StoreError::NotModified { .. }) if known.is_some() => return Ok(known.cloned()),
             Err(error) if is_absent(&error) => return Ok(None),

@@ -127,8 +127,9 @@ pub trait Engine: Send + Sync + 'static {
         None
     }
 
-    /// The tombstone that `list` needs if an earlier release may have given up any file without one.
-    fn tombstone_of_any(&self, _list: &[FileMeta]) -> Option<FileMeta> {
+    /// The tombstone that `list` needs if an earlier release may have dropped, without one, any file
+    /// that has records from before `below`.
+    fn tombstone_of_any(&self, _list: &[FileMeta], _below: Timestamp) -> Option<FileMeta> {
         None
     }
 

@@ -58,6 +58,7 @@ pub(crate) async fn step(
         let (newest, ()) = try_join(stop_old_writers(bucket, map), stale_maps).await?;
         bucket.swap(&layout::upgrade_marker(), None, MARKER.into()).await?;
         next.versions.insert(BEFORE_UPGRADE + 1, identity_switch(map, newest, node.started_at));
+        next.floor_at_upgrade = Some(map.floor);
     }
     if let Swap::Done(_) =
         bucket.swap(&layout::map(), Some(&object.version), next.encode().into()).await?
@@ -130,7 +131,8 @@ async fn stop_old_writers(bucket: &Bucket, map: &Map) -> Result<Timestamp> {
             newest = Timestamp::MAX;
             continue;
         };
-        let files = manifest.files().map(|file| file.time.end);
+        // The labels of living series have no end, and are no records.
+        let files = manifest.files().map(|file| file.time.end).filter(|&end| end < Timestamp::MAX);
         newest = files.chain(manifest.gaps().map(|gap| gap.time.end)).fold(newest, Timestamp::max);
         for log in &manifest.logs {
             let owner = Target { database, token: log.token };

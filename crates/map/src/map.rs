@@ -221,6 +221,9 @@ pub struct Map {
     /// Records below this are refused, hidden and in time deleted. It falls only when the
     /// retention is raised.
     pub floor: Timestamp,
+    /// Where the floor was when 0.4.0 or an earlier version was upgraded, if one was.
+    #[serde(default)]
+    pub floor_at_upgrade: Option<Timestamp>,
     /// When an epoch last expired.
     pub expired_at: Timestamp,
     /// Until then the horizon keeps close, so that the first load can soon cut the ranges anew.
@@ -277,6 +280,7 @@ impl Map {
             time: Timestamp::MIN,
             horizon: Timestamp::MIN,
             floor: Timestamp::MIN,
+            floor_at_upgrade: None,
             expired_at: Timestamp::MIN,
             young_until: Timestamp::MIN,
             retention: DEFAULT_RETENTION,

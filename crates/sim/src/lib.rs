@@ -40,6 +40,7 @@ mod spares;
 mod store;
 mod toy;
 mod turns;
+mod upgrade;
 mod vandal;
 mod wakes;
 mod world;

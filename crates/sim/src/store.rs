@@ -361,6 +361,9 @@ impl ObjectStore for Client {
                 || Error::NotFound { path: path.to_string(), source: "no such key".into() };
             let (bytes, meta) =
                 world.store.objects.lock().get(&path).cloned().ok_or_else(missing)?;
+            if options.if_none_match.is_some() && options.if_none_match == meta.e_tag {
+                return Err(Error::NotModified { path: path.to_string(), source: "304".into() });
+            }
             let range = options.range.map_or(Ok(0..meta.size), |range| range.as_range(meta.size));
             let range =
                 range.map_err(|e| Error::Generic { store: "simulated", source: e.into() })?;

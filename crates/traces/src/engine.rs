@@ -161,7 +161,8 @@ impl Engine for SpanEngine {
         index::tombstone(lost)
     }
 
-    fn tombstone_of_any(&self, list: &[FileMeta]) -> Option<FileMeta> {
+    fn tombstone_of_any(&self, list: &[FileMeta], below: Timestamp) -> Option<FileMeta> {
+        let list = &list.iter().filter(|file| file.time.start < below).cloned().collect_vec();
         let segment = list.iter().rfind(|file| file.kind != INDEX && file.level > 0)?;
         Some(index::tombstone_of_all(list, segment)).filter(|all| !list.contains(all))
     }

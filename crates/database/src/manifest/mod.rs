@@ -19,7 +19,7 @@ use treering_core::{
     Changes, Engine, FileList, FileMeta, Result, Signal, TimeRange, Timestamp, Weigh,
 };
 use treering_log::Source;
-use treering_map::{Dormant, Token, Usage, layout};
+use treering_map::{Dormant, Map, Token, Usage, layout};
 
 const MAGIC: &layout::Magic = b"TRMANI\x03\x00";
 /// Its body is the same. The number was raised so that no node of 0.4.0 claims a database again.
@@ -63,9 +63,16 @@ impl TableEntry {
     }
 
     /// Its files, with the tombstone that 0.3.0 may have failed to leave, until an owner has stored that.
-    pub fn mended_list(&self, engine: &dyn Engine) -> FileList {
+    ///
+    /// That release left none for an index that it gave up, which shows as a mark, or that expired, whose
+    /// records show again only once the floor has fallen below where it was.
+    pub fn mended_list(&self, engine: &dyn Engine, map: &Map) -> FileList {
         let list = self.files.list();
-        match self.changes.has_old_repair().then(|| engine.tombstone_of_any(list)).flatten() {
+        let below = match self.changes.has_old_repair() {
+            true => Some(Timestamp::MAX),
+            false => map.floor_at_upgrade.filter(|&floor| map.floor < floor),
+        };
+        match below.and_then(|below| engine.tombstone_of_any(list, below)) {
             Some(tombstone) => list.iter().cloned().chain([tombstone]).collect(),
             None => list.clone(),
         }

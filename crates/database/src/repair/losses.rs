@@ -161,13 +161,13 @@ impl Database {
     pub(crate) async fn mend_old_repair(&self, signal: Signal) -> Result<()> {
         let manifest = self.manifest();
         let (table, changes) = (manifest.table(signal), &self.changes[signal as usize]);
-        let mended = table.mended_list(&**self.cx.engine(signal));
+        let mended = table.mended_list(&**self.cx.engine(signal), &self.cx.view.map());
         changes.lock().forget_old_repair();
         if mended.len() == table.files.list().len() {
             return Ok(());
         }
         let (database, name) = (self.target.database, signal.as_str());
-        tracing::warn!(%database, signal = name, "0.3.0 may have given up an index, so look-ups will ask every segment");
+        tracing::warn!(%database, signal = name, "0.3.0 may have dropped an index, so look-ups will ask its segments");
         let add = |next: &mut Manifest| next.tables[signal as usize].files.set(mended);
         self.commit_repair(signal, Timestamp::MAX, add).await
     }

@@ -80,7 +80,7 @@ impl Reader {
         let id = database.id;
         let stored = |table: &TableEntry| {
             table.check_whole(selection.time)?;
-            let list = table.mended_list(&**self.cx.engine(selection.signal));
+            let list = table.mended_list(&**self.cx.engine(selection.signal), &self.cx.view.map());
             Ok(Contents { list, ..Contents::default() })
         };
         let owned = |lease, target| self.ask_owner(lease, target, selection, query);

@@ -304,12 +304,16 @@ async fn without_later_indexes() -> Database {
     database
 }
 
-/// An index that it let expire left no mark in the manifest either.
+/// An index that it let expire left no mark in the manifest either, but all its spans were below the floor.
 #[tokio::test]
-#[should_panic(expected = "stored traces are not found")]
-async fn known_issue_a_segment_whose_later_index_left_no_tombstone_is_found() {
-    let database = without_later_indexes().await;
-    assert_eq!(database.found(0..400).await.unwrap(), 400, "stored traces are not found");
+async fn a_tombstone_for_what_was_once_expired_finds_it_and_spares_later_segments() {
+    let (mut database, old_floor) = (without_later_indexes().await, start_of(300));
+    assert_eq!(database.engine.tombstone_of_any(&database.list, start_of(0)), None);
+    database.list.extend(database.engine.tombstone_of_any(&database.list, old_floor));
+    assert_eq!(database.engine.tombstone_of_any(&database.list, old_floor), None);
+    assert_eq!(database.found(0..400).await.unwrap(), 400);
+    database.lose(&database.of_kind(SEGMENT)[3]).await;
+    assert_eq!(database.found(0..300).await, Ok(300));
 }
 
 #[tokio::test]
@@ -321,8 +325,8 @@ async fn one_tombstone_stands_for_any_later_indexes_that_left_none() {
             database.compact(None).await;
         }
         assert_eq!(database.found(0..400).await.unwrap(), 200);
-        database.list.extend(database.engine.tombstone_of_any(&database.list));
-        assert_eq!(database.engine.tombstone_of_any(&database.list), None);
+        database.list.extend(database.engine.tombstone_of_any(&database.list, Timestamp::MAX));
+        assert_eq!(database.engine.tombstone_of_any(&database.list, Timestamp::MAX), None);
         assert_eq!((database.found(0..400).await.unwrap(), database.services().await), (400, 4));
         assert_eq!(database.verify().await.unwrap(), 400);
     }
@@ -335,7 +339,7 @@ async fn known_issue_a_needless_tombstone_lets_a_lost_segment_fail_no_new_trace(
     let mut database = Database::default();
     database.flush(0..100).await;
     database.compact(None).await;
-    database.list.extend(database.engine.tombstone_of_any(&database.list));
+    database.list.extend(database.engine.tombstone_of_any(&database.list, Timestamp::MAX));
     database.lose(&database.of_kind(SEGMENT)[0]).await;
     database.flush(100..200).await;
     assert_eq!(database.found(100..200).await, Ok(100), "a new trace needs the lost segment");

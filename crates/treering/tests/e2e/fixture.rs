@@ -17,18 +17,31 @@ use crate::{
 
 pub const FORMAT_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1");
 const FORMAT_2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-2");
+/// Version 0.4.0 wrote it, and was killed under load.
+const KILLED_0_4_0: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/killed-0.4.0");
 /// Version 0.2.1 stored one push in it, with a label whose name is empty.
 const EMPTY_NAME: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/empty-name");
 /// In it 0.3.0 gave up the second trace index of a dormant and of a live database, and found 48 of 80 traces.
 const LOST_INDEX: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/lost-index");
 /// Where `treering dev` keeps the bucket's prefix.
 const PREFIX: &str = "store/treering/dev";
+const FIRST_LOAD_ID: u64 = 100;
 
 /// answers.json: when each round of records was stamped, and what the writing version answered.
 #[derive(Serialize, Deserialize)]
 struct Expected {
     rounds_millis: Vec<i64>,
     answers: Vec<Answer>,
+    #[serde(default)]
+    load: Load,
+}
+
+/// The probes that were being sent when the node was killed, with ids from `FIRST_LOAD_ID`.
+#[derive(Default, Serialize, Deserialize)]
+struct Load {
+    millis: i64,
+    sent: u64,
+    acknowledged: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -87,6 +100,11 @@ fn a_bucket_of_format_2_is_read_whole_and_takes_more_writes() {
 }
 
 #[test]
+fn so_is_one_that_0_4_0_left_when_it_was_killed_under_load() {
+    read_whole_and_write_more(Path::new(KILLED_0_4_0));
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_a_line_with_an_empty_label_name_that_format_1_stored_counts_once_when_resent() {
     let dir = tempfile::tempdir().unwrap();
@@ -130,7 +148,7 @@ fn traces_are_found_although_the_release_before_gave_up_their_index() {
 
 fn read_whole_and_write_more(fixture: &Path) {
     let dir = tempfile::tempdir().unwrap();
-    let Expected { rounds_millis, answers } =
+    let Expected { rounds_millis, answers, load } =
         serde_json::from_slice(&fs::read(fixture.join("answers.json")).unwrap()).unwrap();
     copy_objects(&fixture.join("bucket"), &dir.path().join(PREFIX));
     let cluster = Cluster::start_in(dir, 1, &[]);
@@ -152,9 +170,19 @@ fn read_whole_and_write_more(fixture: &Path) {
     for (round, &millis) in rounds_millis.iter().enumerate() {
         records::send(url, round, millis);
     }
+    if load.sent > 0 {
+        let found = count_all_signals(url, load.millis);
+        assert!(
+            found.iter().all(|count| (load.acknowledged..=load.sent).contains(count)),
+            "{found:?}"
+        );
+        write_all_signals(url, FIRST_LOAD_ID..FIRST_LOAD_ID + load.sent, load.millis);
+        assert_eq!(count_all_signals(url, load.millis), [load.sent; 3]);
+    }
     // However long the bucket lay unused, its horizon catches up with today.
     let now = now_millis();
+    let before = count_all_signals(url, now);
     write_all_signals(url, 0..5, now);
-    assert_eq!(count_all_signals(url, now), [5; 3]);
+    assert_eq!(count_all_signals(url, now), before.map(|count| count + 5));
     check();
 }

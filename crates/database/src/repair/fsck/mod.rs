@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use treering_bucket::{Bucket, FileStore};
 use treering_context::Engines;
-use treering_core::{Cache, DatabaseId, Error, Files, Result, Signal, Timestamp};
+use treering_core::{Cache, DatabaseId, Error, Files, Result, Signal};
 use treering_map::{Holding, Map, Placement, layout};
 
 use self::files::Passed;
@@ -119,7 +119,7 @@ pub async fn fsck(
 
     let at_once = (memory_bytes / DATABASE_BYTES).clamp(1, PARALLEL_DATABASES);
     let cache = Cache::new(at_once * DATABASE_BYTES / 2);
-    let checker = Checker { floor: map.floor, bucket, engines, cache, replaying: Mutex::default() };
+    let checker = Checker { map: map.clone(), bucket, engines, cache, replaying: Mutex::default() };
     let mut checks = stream::iter(map.databases().collect::<Vec<_>>())
         .map(|database| checker.check(database, map.least_version(database.id)))
         .buffered(at_once as usize);
@@ -141,7 +141,7 @@ struct Checker<'a> {
     bucket: Bucket,
     engines: &'a Engines,
     cache: Cache,
-    floor: Timestamp,
+    map: Map,
     /// One database at a time, since its tables take as much memory as its owner's.
     replaying: Mutex<()>,
 }
@@ -198,11 +198,16 @@ impl Checker<'_> {
             let table = manifest.table(signal);
             // A longer retention does not bring back the labels that a shorter one has deleted.
             let floor = match is_sequential(signal) {
-                true => self.floor.max(table.changes.removed_below()),
-                false => self.floor,
+                true => self.map.floor.max(table.changes.removed_below()),
+                false => self.map.floor,
             };
             passed
-                .check((engine, &files), database, (&table.mended_list(engine), floor), report)
+                .check(
+                    (engine, &files),
+                    database,
+                    (&table.mended_list(engine, &self.map), floor),
+                    report,
+                )
                 .await?;
         }
         Ok(())
