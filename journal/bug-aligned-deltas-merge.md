@@ -48,3 +48,5 @@ Each replica also needs a millisecond for each delta, so with several hundred so
 
 The sender's address would not do: it is the collector's in both, and changes when a sender restarts.
 `known_issue_equal_deltas_of_aligned_intervals_all_count_in_separate_requests` is expected to fail.
+
+**Ended** by [refusing deltas with no sender, and knowing a delta by its whole point](otlp-deltas.md).

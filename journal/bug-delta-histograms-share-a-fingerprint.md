@@ -23,3 +23,5 @@ On a real node, A and B differed only in their buckets, and C in its sum. Each h
 Moving a point after its samples have met a conflict was not built: by then those that met none are stored. A `service.instance.id` for each replica avoids the bug.
 
 **Test.** `known_issue_delta_histograms_that_differ_only_in_their_buckets_both_count` in `e2e/translation.rs` is expected to fail.
+
+**Ended** by [refusing deltas with no sender, and knowing a delta by its whole point](otlp-deltas.md).

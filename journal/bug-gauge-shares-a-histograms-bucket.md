@@ -13,3 +13,5 @@ Only the kind is compared there. A whole spelling would differ between a gauge's
 **Test.** `translation::a_gauge_that_is_named_like_a_bucket_or_a_quantile_stays_apart`, which failed before the fix.
 
 **Cost.** A histogram or summary takes three entries, where it took two.
+
+**Replaced** by [translating with no state](otlp-names.md).

@@ -34,3 +34,5 @@ If it becomes `exported_instance`, every query and alert that names `instance="r
 The manual gives the join that works, `on (job, otel_resource_id)`.
 
 **Test.** `known_issue_a_point_with_an_instance_of_its_own_joins_target_info` in `e2e/translation.rs` is expected to fail.
+
+**Ended** by [translating with no state](otlp-names.md).

@@ -13,3 +13,5 @@ samples would then go on in the first's series, and the first's would get a new 
 
 **Cost.** A second GET beside each read, and a GET and a PUT after each addition, for which no write waits. So the spare lags by a moment. The loss of
 both goes unnoticed, and `fsck` reads neither.
+
+**Replaced** by [translating with no state](otlp-names.md).

@@ -22,3 +22,5 @@ get it right, and get the second wrong. But every new series would then cost a P
 so that they answer what they hold.
 
 **Test.** `known_issue_a_second_spelling_that_format_2_stored_counts_once_when_it_is_resent`, in the end-to-end tests, is expected to fail.
+
+**Ended** by [translating with no state](otlp-names.md): a spelling that 0.4.0 never marked now has the plain labels that 0.3.0 gave it.

@@ -57,3 +57,5 @@ and past that known pods wait for the bucket too. A [gateway that cannot PUT](bu
 So every OTLP sender would pay, for a cure that lasts for a few deployments of a large tenant.
 
 Letting only the later spelling claim its instance is not enough. A gateway that has cached the first spelling never reads again, so it would store that one plain beside it.
+
+**Ended** by [translating with no state](otlp-names.md).

@@ -13,3 +13,5 @@
 **Cost.** A full cache takes about 4% of `--memory`, which no share counts.
 
 **The limit.** Whole objects are cached, with the entries of past releases. A gateway that is too small for them still reads them again.
+
+**Replaced** by [translating with no state](otlp-names.md).

@@ -14,3 +14,5 @@ roles of gateway and querier. That alone was the first fix, and did not help a s
 **Cost.** A PUT of spellings that takes over 1 s is made twice. The other gateways and queriers carry a cordoned one's requests.
 
 **What stays.** The gateway must still be able to read the object, and a member of 0.3.0 does not help.
+
+**Replaced** by [translating with no state](otlp-names.md).

@@ -36,3 +36,5 @@ up to 50 MB of entries. A spelling that comes second is marked even if its serie
 series change labels at the upgrade, and a resend of them across it counts twice. The objects have no spare: if one is lost while no gateway remembers it, two lookalikes may swap.
 
 A log line's metadata [has no mark](bug-lines-merge-in-spelling-of-metadata.md), which is open.
+
+**Replaced** by [translating with no state](otlp-names.md).

@@ -13,3 +13,5 @@ That is worse than a name that is found wanting when a query is first written. S
 The manual now states the difference.
 
 **Test.** `known_issue_an_up_down_counter_of_unit_1_is_no_ratio` in `e2e/translation.rs` is expected to fail.
+
+**Ended** by [translating with no state](otlp-names.md).

@@ -139,12 +139,14 @@ async fn main() {
             let reply = axum::body::to_bytes(reply.into_body(), usize::MAX).await;
             assert_eq!(reply.expect("it is in memory"), "", "nothing is refused");
         };
-        post().await;
-        let start = ProcessTime::now();
+        let mut times = Vec::new();
         for _ in 0..REQUESTS {
+            let start = ProcessTime::now();
             post().await;
+            times.push(start.elapsed().as_nanos() as usize / (PODS * METRICS * POINTS));
         }
-        let points = REQUESTS * PODS * METRICS * POINTS;
-        println!("{:>8.0} ns a point  {name}", start.elapsed().as_nanos() as f64 / points as f64);
+        times.sort_unstable();
+        let (least, median) = (times[0], times[REQUESTS / 2]);
+        println!("{least:>6} ns a point at best, {median:>6} at the median  {name}");
     }
 }
