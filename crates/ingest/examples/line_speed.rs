@@ -76,20 +76,7 @@ async fn main() -> Result<()> {
     let world = World::new(Spec::larkspur(1.0 / 12.0, start_ns));
     for (name, edit, has_key) in SHAPES {
         let local = Local::new(Arc::new(LogEngine::default())).await?;
-        let config = Config {
-            max_request_bytes: 1 << 30,
-            memory_bytes: 4 << 30,
-            headroom: Default::default(),
-            tenant_records_per_sec: u64::MAX,
-            overrides: Default::default(),
-            ledger: Default::default(),
-            otlp_suffixes: true,
-            otlp_promoted: Vec::new(),
-            replica_labels: Vec::new(),
-            cores: 1,
-            store: Arc::new(object_store::memory::InMemory::new()),
-            now: Arc::new(move || Timestamp(start_ns)),
-        };
+        let config = Config::unlimited(Timestamp(start_ns));
         let router = Ingest::router(Arc::new(local.clone()), config);
         let (mut writing, mut flushing, mut lines) = (Duration::ZERO, Duration::ZERO, 0);
         for second in 0..seconds {

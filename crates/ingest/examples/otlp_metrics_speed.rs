@@ -107,20 +107,7 @@ fn export(pod: usize, data: &Data) -> ResourceMetrics {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
-    let config = Config {
-        max_request_bytes: 1 << 30,
-        memory_bytes: 4 << 30,
-        headroom: Default::default(),
-        tenant_records_per_sec: u64::MAX,
-        overrides: Default::default(),
-        ledger: Default::default(),
-        otlp_suffixes: true,
-        otlp_promoted: Vec::new(),
-        replica_labels: vec!["prometheus_replica".into()],
-        cores: 1,
-        store: Arc::new(object_store::memory::InMemory::new()),
-        now: Arc::new(|| NOW),
-    };
+    let config = Config::unlimited(NOW);
     let router = Ingest::router(Arc::new(Nowhere), config);
     for (name, data) in [
         ("cumulative sums", data(false, 2)),

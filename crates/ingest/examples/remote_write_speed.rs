@@ -52,20 +52,7 @@ async fn main() -> Result<()> {
     let spec = Spec { pods, ..Spec::larkspur(1.0, 1_800_000_000 * SECOND_NS) };
     let (start_ns, interval_ns, world) = (spec.start_ns, spec.scrape_interval_ns, World::new(spec));
     let local = Local::new(Arc::new(MetricsEngine::default())).await?;
-    let config = Config {
-        max_request_bytes: 1 << 30,
-        memory_bytes: 4 << 30,
-        headroom: Default::default(),
-        tenant_records_per_sec: u64::MAX,
-        overrides: Default::default(),
-        ledger: Default::default(),
-        otlp_suffixes: true,
-        otlp_promoted: Vec::new(),
-        replica_labels: vec!["prometheus_replica".into()],
-        cores: 1,
-        store: Arc::new(object_store::memory::InMemory::new()),
-        now: Arc::new(move || Timestamp(start_ns)),
-    };
+    let config = Config::unlimited(Timestamp(start_ns));
     let router = Ingest::router(Arc::new(local.clone()), config);
 
     let (mut stages, series) = (Stages::default(), pods * SERIES_PER_POD);

@@ -5,7 +5,7 @@ use std::{cell::RefCell, collections::BTreeMap, future::poll_fn, pin::pin, sync:
 use axum::Router;
 use bytes::Bytes;
 use metrics::{Counter, Histogram, counter, histogram};
-use object_store::ObjectStore;
+use object_store::{ObjectStore, memory::InMemory};
 use parking_lot::Mutex;
 use scopeguard::{ScopeGuard, guard};
 use tokio::{
@@ -67,6 +67,26 @@ pub struct Config {
     pub store: Arc<dyn ObjectStore>,
     /// Dates metric metadata, so it must not rest on this node's clock alone.
     pub now: Arc<dyn Fn() -> Timestamp + Send + Sync>,
+}
+
+impl Config {
+    /// Makes one for tests and benchmarks, with an empty bucket and a clock that stands at `now`.
+    pub fn unlimited(now: Timestamp) -> Self {
+        Self {
+            max_request_bytes: 1 << 30,
+            memory_bytes: 4 << 30,
+            headroom: Headroom::default(),
+            tenant_records_per_sec: u64::MAX,
+            overrides: Overrides::default(),
+            ledger: Ledger::default(),
+            otlp_suffixes: true,
+            otlp_promoted: Vec::new(),
+            replica_labels: vec!["prometheus_replica".into()],
+            cores: 1,
+            store: Arc::new(InMemory::new()),
+            now: Arc::new(move || now),
+        }
+    }
 }
 
 /// The write endpoints of one node.

@@ -141,16 +141,8 @@ impl Gateway {
         let config = Config {
             max_request_bytes: MAX_REQUEST_BYTES,
             memory_bytes,
-            headroom: Default::default(),
-            tenant_records_per_sec: u64::MAX,
-            overrides: Default::default(),
-            ledger: Default::default(),
-            otlp_suffixes: true,
             otlp_promoted: vec!["a".into()],
-            replica_labels: vec!["prometheus_replica".into()],
-            cores: 1,
-            store: Arc::new(object_store::memory::InMemory::new()),
-            now: Arc::new(|| NOW),
+            ..Config::unlimited(NOW)
         };
         Self { router: Ingest::router(kept.clone(), config), runtime, kept, _alone }
     }

@@ -49,20 +49,7 @@ impl Cluster {
     }
 
     fn gateway(self: &Arc<Self>, now: Timestamp) -> Router {
-        let config = Config {
-            max_request_bytes: 1 << 24,
-            memory_bytes: 1 << 30,
-            headroom: Default::default(),
-            tenant_records_per_sec: u64::MAX,
-            overrides: Default::default(),
-            ledger: Default::default(),
-            otlp_suffixes: true,
-            otlp_promoted: Vec::new(),
-            replica_labels: Vec::new(),
-            cores: 1,
-            store: Arc::new(object_store::memory::InMemory::new()),
-            now: Arc::new(move || now),
-        };
+        let config = Config::unlimited(now);
         Ingest::router(self.clone(), config)
     }
 

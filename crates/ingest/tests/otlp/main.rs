@@ -13,7 +13,7 @@ use axum::{
     http::{Request, StatusCode},
 };
 use futures::TryStreamExt;
-use object_store::{ObjectStore, memory::InMemory};
+use object_store::ObjectStore;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
@@ -76,22 +76,8 @@ impl Gateway {
     async fn new(switch: Timestamp, failing: f64, seed: u64) -> Self {
         let local = Local::new(Arc::new(MetricsEngine::default())).await.unwrap();
         local.scale(Timestamp::MIN, 3).await.unwrap();
-        let (bucket, overrides, ledger) =
-            (Arc::new(InMemory::new()), Overrides::default(), Ledger::default());
-        let config = Config {
-            max_request_bytes: 1 << 30,
-            memory_bytes: 1 << 30,
-            headroom: Default::default(),
-            tenant_records_per_sec: u64::MAX,
-            overrides: overrides.clone(),
-            ledger: ledger.clone(),
-            otlp_suffixes: true,
-            otlp_promoted: Vec::new(),
-            replica_labels: Vec::new(),
-            cores: 4,
-            store: bucket.clone(),
-            now: Arc::new(|| START),
-        };
+        let config = Config { cores: 4, ..Config::unlimited(START) };
+        let Config { store: bucket, overrides, ledger, .. } = config.clone();
         let random = Mutex::new(StdRng::seed_from_u64(seed));
         let databases = Databases { local: local.clone(), switch, failing, random };
         let router = Ingest::router(Arc::new(databases), config);
