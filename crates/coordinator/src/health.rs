@@ -236,6 +236,7 @@ impl Coordinator {
     async fn watch_store(&self, id: MemberId, address: &str) -> Result<()> {
         let mut quick_probes = 0;
         loop {
+            let began = self.cx.now();
             sleep(HEARTBEAT_EVERY).await;
             let (is_cordoned, controls) = self.with_roster(|roster, now| {
                 let cordon = roster.cordons.get(&id);
@@ -260,16 +261,15 @@ impl Coordinator {
                     && self.with_peer(id, |peer, _| !peer.cannot_list)?;
                 quick_probes = if is_quick { quick_probes + 1 } else { 0 };
                 self.set_cordon(id, Cordon::Store, quick_probes < PROBES_TO_RETURN)?;
+                self.cx.sleep_until(began + PROBE_PAUSE).await;
             } else if let Some(mut controls) = controls {
                 controls.sort_by_cached_key(|_| self.cx.random());
                 controls.truncate(CONTROLS);
                 if self.is_slow_alone(id, address, &controls).await? {
                     self.set_cordon(id, Cordon::Store, true)?;
                 }
-            } else {
-                continue;
+                sleep(PROBE_PAUSE).await;
             }
-            sleep(PROBE_PAUSE).await;
         }
     }
 

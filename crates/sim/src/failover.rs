@@ -276,6 +276,32 @@ fn a_node_whose_puts_fail_or_are_slow_loses_its_leases_within_15_s() {
     }
 }
 
+/// Twelve probes that start 2 s apart, the wait for the first, and a write of the map.
+#[test]
+fn a_cordon_for_the_store_is_lifted_within_26_s_however_long_each_good_probe_takes() {
+    let scenario = async |seed| {
+        let cluster = Cluster::usual(seed, 3).await;
+        let (world, victim) = (&cluster.world, cluster.other_than_coordinator());
+        let id = victim.node().unwrap().id();
+        let is_cordoned = || world.store.map().unwrap().members[&id].cordon.is_some();
+        let slow_by =
+            |millis| world.store.faults.lock().slow.insert(victim.machine, (millis, false));
+        let until_cordoned_is = async |wanted| {
+            let began = world.elapsed();
+            while is_cordoned() != wanted && world.elapsed() < began + seconds(60) {
+                sleep(Duration::from_millis(100)).await;
+            }
+            world.elapsed() - began
+        };
+        slow_by(5000..8000);
+        cluster.longest_wait(until_cordoned_is(true)).await;
+        assert!(is_cordoned(), "seed {seed}");
+        slow_by(300..400);
+        until_cordoned_is(false).await
+    };
+    assert!(worst_of("a store cordon is lifted", scenario) <= seconds(26));
+}
+
 #[test]
 fn a_store_that_fails_or_is_slow_for_all_moves_no_lease() {
     for seed in 0..SEEDS * 2 {
