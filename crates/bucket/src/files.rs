@@ -13,9 +13,9 @@ use object_store::{
 use super::{Bucket, Transfer, is_absent, unavailable};
 
 /// A query should fail, and say why, before its own deadline.
-const READ_PATIENCE: Duration = Duration::from_secs(5);
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// A flush or compaction that fails has to be computed again.
-const WRITE_PATIENCE: Duration = Duration::from_secs(60);
+const WRITE_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_RETRY_COST: Duration = Duration::from_secs(20);
 
 #[derive(Debug)]
@@ -40,7 +40,7 @@ impl FileStore {
             }
         };
         let is_upload = matches!(transfer, Transfer::Upload(_));
-        let bucket = self.0.giving_up_after(if is_upload { WRITE_PATIENCE } else { READ_PATIENCE });
+        let bucket = self.0.giving_up_after(if is_upload { WRITE_TIMEOUT } else { READ_TIMEOUT });
         let outcome = bucket.persist(transfer, classify).await;
         outcome.map_err(|error| Error::Generic { store: "retried", source: error.into() })?
     }

@@ -54,7 +54,7 @@ pub struct Bucket {
     /// How long an attempt may be silent.
     attempt_timeout: Duration,
     /// How long to keep retrying.
-    patience: Duration,
+    timeout: Duration,
 }
 
 impl Bucket {
@@ -66,7 +66,7 @@ impl Bucket {
             writes: Arc::new(Hedger::of_writes()),
             retries: Arc::new(RetryBudget::new(max_retry_cost)),
             attempt_timeout: Duration::from_secs(attempt_seconds),
-            patience: Duration::MAX,
+            timeout: Duration::MAX,
         }
     }
 
@@ -80,9 +80,9 @@ impl Bucket {
         Self::new(store, 10, Duration::from_millis(1500))
     }
 
-    /// A handle that returns the last error once `patience` has passed.
-    pub fn giving_up_after(&self, patience: Duration) -> Self {
-        Self { patience, ..self.clone() }
+    /// A handle that returns the last error once `timeout` has passed.
+    pub fn giving_up_after(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
     }
 
     /// Reads a small object.

@@ -206,8 +206,8 @@ impl Bucket {
                     _ => 0,
                 };
                 if troubled_since.elapsed()
-                    >= self.patience.saturating_add(Duration::from_secs(unseen_for))
-                    && !race.has_moved_within(self.patience.min(self.attempt_timeout))
+                    >= self.timeout.saturating_add(Duration::from_secs(unseen_for))
+                    && !race.has_moved_within(self.timeout.min(self.attempt_timeout))
                 {
                     return Err(Error::Unavailable(cause));
                 }

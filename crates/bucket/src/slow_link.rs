@@ -46,9 +46,9 @@ enum Fault {
 }
 
 impl Link {
-    fn new(bytes_per_second: u64, patience_seconds: u64) -> Self {
+    fn new(bytes_per_second: u64, timeout_seconds: u64) -> Self {
         let bucket = Bucket::data(Arc::new(InMemory::new()));
-        let bucket = bucket.giving_up_after(Duration::from_secs(patience_seconds));
+        let bucket = bucket.giving_up_after(Duration::from_secs(timeout_seconds));
         let (turn, carried) = Default::default();
         Self { bucket, bytes_per_second, buffer: 400_000, turn, carried }
     }
@@ -101,7 +101,7 @@ impl Link {
 
 #[tokio::test(start_paused = true)]
 async fn transfers_that_fill_a_link_cross_it_once() {
-    for (transfer, count, megabytes, patience) in [
+    for (transfer, count, megabytes, timeout) in [
         (Transfer::Write(8 * MB), 12, 96, u64::MAX),
         (Transfer::Upload(42 * MB), 1, 42, 60),
         (Transfer::Upload(200 * MB), 2, 400, 60),
@@ -110,7 +110,7 @@ async fn transfers_that_fill_a_link_cross_it_once() {
         (Transfer::Long, 3, 60, 5),
     ] {
         for speed in [MB / 2, 2 * MB, 4 * MB] {
-            let link = Link::new(speed, patience);
+            let link = Link::new(speed, timeout);
             join_all((0..count).map(|_| link.time(transfer, &[]))).await;
             let carried = link.carried_mb();
             assert!(carried <= megabytes * 11 / 10, "{carried} MB for {megabytes} at {speed}");

@@ -4,12 +4,12 @@
 //! randomness, network and storage come in through [`Env`]. No code here or in the crates above
 //! depends on hash order or on an unbiased `select!`, so that the simulation replays from a seed.
 
+pub mod backup;
 mod config;
 mod env;
 mod freshness;
 mod links;
 mod rounds;
-pub mod spare;
 pub mod store_clock;
 pub mod view;
 pub mod watched;

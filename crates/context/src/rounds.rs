@@ -34,10 +34,10 @@ impl<T: Clone> Rounds<T> {
         self.last.find(move |last| Some(last.as_ref().filter(|own| own.0 >= wanted)?.1.clone()))
     }
 
-    /// Rounds begin at least `gap` apart, and each waits up to `patience` more for the one before.
+    /// Rounds begin at least `gap` apart, and each waits up to `longest_wait` more for the one before.
     pub async fn keep_running<F: Future<Output = T>>(
         &self,
-        (gap, patience): (Duration, Duration),
+        (gap, longest_wait): (Duration, Duration),
         ask: impl Fn() -> F,
     ) {
         let has_ended =
@@ -45,7 +45,7 @@ impl<T: Clone> Rounds<T> {
         let due = stream::unfold(0, |before| async move {
             if before > 0 {
                 sleep(gap).await;
-                let _ = timeout(patience, self.last.until(has_ended(before))).await;
+                let _ = timeout(longest_wait, self.last.until(has_ended(before))).await;
             }
             self.numbers.until(|(begun, wanted)| wanted > begun).await;
             self.numbers.update(|(begun, _)| *begun += 1);

@@ -16,7 +16,7 @@ use treering_map::{
     timers::{FRESH_FOR, POLL_EVERY, POLL_GAP, STALL},
 };
 
-use crate::{Clock, spare, store_clock::StoreClock, watched::Watched};
+use crate::{Clock, backup, store_clock::StoreClock, watched::Watched};
 
 #[derive(Clone)]
 pub struct Seen {
@@ -139,8 +139,8 @@ impl View {
     /// Takes in the answer to a request that was sent when generation `known` had been seen.
     pub fn install_object(&self, object: Object, sent_at: Duration, known: u64) -> Result<()> {
         let map = self.decode(&object, known)?;
-        // A poll takes in a restored spare, once it has found that to be the last.
-        if !spare::is_leap(known, map.generation) {
+        // A poll takes in a restored backup, once it has found that to be the last.
+        if !backup::is_leap(known, map.generation) {
             self.install_decoded(map, object, sent_at);
         }
         Ok(())
@@ -215,8 +215,8 @@ impl View {
         let object = bucket.get_again(&layout::map(), &last_read).await?.ok_or_else(missing)?;
         *self.last_read.lock() = object.clone();
         let map = self.decode(&object, known)?;
-        if spare::is_leap(known, map.generation) {
-            spare::check_map(&map, spare::Spares::read(bucket).await?.last.as_ref())?;
+        if backup::is_leap(known, map.generation) {
+            backup::check_map(&map, backup::Backups::read(bucket).await?.last.as_ref())?;
         }
         self.install_decoded(map, object, sent_at);
         Ok(())

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, StreamExt, stream};
 use treering_context::Lane;
 use treering_core::DatabaseId;
-use treering_database::{manifest::spare_version, restore_lost_claims};
+use treering_database::{manifest::backup_version, restore_lost_claims};
 use treering_map::{Lease, Map};
 
 use super::Coordinator;
@@ -28,8 +28,8 @@ impl Coordinator {
         restore_lost_claims(&self.cx, map, &leases, |_| true, BEFORE_ELECTION).await;
     }
 
-    /// Notes the spares that were written under the leases that `new` ends, and restores any claim
-    /// that is lost already, unless an heir is quicker.
+    /// Notes the backups that were written under the leases that `new` ends, and restores any claim
+    /// that is lost already, unless a new owner is quicker.
     pub(super) fn check_ended_claims(self: &Arc<Self>, old: &Map, new: Arc<Map>) {
         let has_ended = |&(id, lease): &(DatabaseId, Lease)| {
             new.holding(id).is_some()
@@ -41,7 +41,7 @@ impl Coordinator {
             return;
         }
         self.cx.spawn(Lane::Takeover, async move {
-            let notes = Vec::from_iter(ended.iter().map(|&(id, lease)| own.note_spare(id, lease)));
+            let notes = Vec::from_iter(ended.iter().map(|&(id, lease)| own.note_backup(id, lease)));
             let notes = stream::iter(notes).buffer_unordered(AT_ONCE).count().boxed();
             let is_holder = |member| ended.iter().any(|(_, lease)| lease.member == member);
             let restore = restore_lost_claims(&own.cx, &new, &ended, is_holder, IN_OFFICE).boxed();
@@ -49,15 +49,16 @@ impl Coordinator {
         });
     }
 
-    /// An owner acknowledges nothing before it has written the spare.
-    async fn note_spare(&self, id: DatabaseId, lease: Lease) {
+    /// An owner acknowledges nothing before it has written the backup.
+    async fn note_backup(&self, id: DatabaseId, lease: Lease) {
         let claimed = lease.token.first_version();
-        if spare_version(&self.cx.data, id).await.is_ok_and(|version| version >= claimed) {
+        if backup_version(&self.cx.data, id).await.is_ok_and(|version| version >= claimed) {
             let map = self.cx.view.map();
             let _ = self.with_roster(|roster, _| {
-                let spares = &mut roster.found_spares;
-                spares.retain(|&id, own| map.holding(id).is_some() && map.least_version(id) < *own);
-                let noted = spares.entry(id).or_default();
+                let backups = &mut roster.found_backups;
+                backups
+                    .retain(|&id, own| map.holding(id).is_some() && map.least_version(id) < *own);
+                let noted = backups.entry(id).or_default();
                 *noted = claimed.max(*noted);
             });
         }

@@ -1,4 +1,4 @@
-//! Stopping the owners of dropped epochs, whose databases have no heirs to seal their logs.
+//! Stopping the owners of dropped epochs, whose databases have no new owners to seal their logs.
 //!
 //! One that was frozen with its clock would still acknowledge records. So until this is done, a raised
 //! retention gives those epochs' times to no other, and their manifests are not deleted.
@@ -22,7 +22,7 @@ impl Coordinator {
             while self.has_owner_below(first) != Ok(false) {
                 sleep(HEARTBEAT_EVERY).await;
             }
-            // One may have come back meanwhile, and its log been spared.
+            // One may have come back meanwhile, and its log been left open.
             if seal_dropped_logs(cx, first).await.is_ok()
                 && self.has_owner_below(first) == Ok(false)
             {

@@ -168,7 +168,7 @@ impl Coordinator {
             {
                 return None;
             }
-            let (silence, patience) = self.membership.silence();
+            let (silence, timeout) = self.membership.silence();
             // It last answered up to a heartbeat before the first that it did not.
             let silent_since = cx.now().saturating_sub(silence + HEARTBEAT_EVERY);
             let incumbent = first.coordinator.map(|lease| lease.member);
@@ -179,7 +179,7 @@ impl Coordinator {
                 id != cx.id && !supporters.contains(&id) && (Some(id) != incumbent || is_estranged)
             });
             let is_majority = 1 + supporters.len() > rest.count();
-            let lost_at = silent_since + patience;
+            let lost_at = silent_since + timeout;
             // The rest may have lost the bucket, or else this node would be off the map by now.
             let is_abandoned = rank < OUTSIDER
                 && !is_opposed

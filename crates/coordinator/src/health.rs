@@ -209,13 +209,13 @@ impl Coordinator {
                 return Ok(Some(true));
             }
             cx.sleep_until(began + PING_TIMEOUT).await;
-            let (is_heard, patience) = self.with_peer(id, |peer, now| {
-                (now < peer.heard_at + HEARTBEAT_EVERY * 2, peer.lapses.patience(now))
+            let (is_heard, timeout) = self.with_peer(id, |peer, now| {
+                (now < peer.heard_at + HEARTBEAT_EVERY * 2, peer.lapses.timeout(now))
             })?;
             if !is_heard || !asked.is_empty() && asked.iter().all(|&(is_up, _)| !is_up) {
                 return Ok(None);
             }
-            if cx.now() >= since + patience + PING_EVERY {
+            if cx.now() >= since + timeout + PING_EVERY {
                 return Ok(Some(false));
             }
         }

@@ -7,7 +7,7 @@ use treering_core::{Result, Timestamp, nanos};
 use treering_map::{layout, timers::WRITABLE_FOR};
 use treering_planner::TRUSTED_DRIFT;
 
-use super::{Coordinator, spare::Spared};
+use super::{Coordinator, backup::BackedUp};
 
 const SCRATCH_LIFETIME: Duration = Duration::from_secs(600);
 /// Even with no epoch expiring: a node that was paused can leave an object behind at any time.
@@ -15,7 +15,7 @@ const TIDY_EVERY: Duration = Duration::from_secs(3600);
 
 pub(super) async fn keep_tidying(
     coordinator: Arc<Coordinator>,
-    spared: Spared,
+    backed_up: BackedUp,
     first_after: Duration,
 ) {
     let cx = &coordinator.cx;
@@ -30,8 +30,8 @@ pub(super) async fn keep_tidying(
         let left = grace.saturating_sub(passed.saturating_sub(TRUSTED_DRIFT));
         let first = map.first_epoch();
         tokio::time::sleep(left.max(std::mem::replace(&mut least_wait, grace))).await;
-        // Nor may the spare map list them.
-        let unlisted_below = spared.get().map_or(0, |map| map.first_epoch()).min(first);
+        // Nor may the backup map list them.
+        let unlisted_below = backed_up.get().map_or(0, |map| map.first_epoch()).min(first);
         let sealed_below = coordinator.with_roster(|roster, _| roster.sealed_below);
         let unlisted_below = unlisted_below.min(sealed_below.unwrap_or(0));
         if tidy(cx, unlisted_below).await == Ok(true) && unlisted_below == first {

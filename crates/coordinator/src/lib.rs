@@ -4,6 +4,7 @@
 //! An election is only a compare-and-swap of the map. Two nodes that both believe they hold the
 //! office can do no harm, because each version is built on the one that it replaces.
 
+mod backup;
 mod claims;
 mod drops;
 mod election;
@@ -12,7 +13,6 @@ mod janitor;
 mod knocks;
 mod listings;
 mod shunning;
-mod spare;
 mod standbys;
 mod term;
 

@@ -2,7 +2,7 @@
 //!
 //! This test is apart from that of writes, which must work even where listings are slow for all.
 //! What is open needs no listings, so a cordon is worth its risk only if the member holds something
-//! up, and its heirs can list.
+//! up, and other writers can list.
 
 use std::time::Duration;
 
@@ -82,9 +82,9 @@ impl Coordinator {
             return None;
         }
         let writers = || map.members.iter().filter(|(_, member)| member.roles.writer);
-        let heirs = Vec::from_iter(writers().filter(|&(&other, own)| other != id && !own.leaving));
+        let others = Vec::from_iter(writers().filter(|&(&other, own)| other != id && !own.leaving));
         let is_calm = |id| roster.peers.get(id).is_some_and(|own| own.last.list_latency <= QUICK);
-        let calm = heirs.iter().filter(|(other, _)| is_calm(other));
+        let calm = others.iter().filter(|(other, _)| is_calm(other));
         let mut calm = Vec::from_iter(calm.map(|(_, member)| member.address.clone()));
         let unopened = unopened(map, roster, id);
         let needed = if is_cordoned {
@@ -93,11 +93,11 @@ impl Coordinator {
             1
         } else if unopened.iter().any(|own| own.holding.owner() == Some(id) && own.is_current(map))
         {
-            // Nearly every request fails already. Heirs that cannot list are cordoned in their turn.
+            // Nearly every request fails already. New owners that cannot list are cordoned in their turn.
             let staying = writers().filter(|(_, own)| !own.leaving || own.cordon.is_some());
             staying.count().div_ceil(2)
         } else if !unopened.is_empty() {
-            heirs.len()
+            others.len()
         } else {
             return None;
         };

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tokio::time::timeout;
 use treering_bucket::Swap;
-use treering_context::{Lane, spare, view::Seen};
+use treering_context::{Lane, backup, view::Seen};
 use treering_core::Result;
-use treering_database::{add_missing_spares, keep_collecting_logs};
+use treering_database::{add_missing_backups, keep_collecting_logs};
 use treering_map::{
     Lease, Map, layout,
     message::{Hint, Request, Sample},
@@ -16,7 +16,7 @@ use treering_map::{
 };
 use treering_planner::{Facts, Step, concerns_members};
 
-use super::{Coordinator, janitor, spare::Spared};
+use super::{Coordinator, backup::BackedUp, janitor};
 
 /// What gathering samples may take, since a failover may be waiting for the same write.
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(600);
@@ -28,7 +28,7 @@ const CHORES_AFTER: Duration = Duration::from_secs(20);
 struct Term {
     /// The version that the next one replaces.
     base: Seen,
-    spared: Spared,
+    backed_up: BackedUp,
 }
 
 impl Coordinator {
@@ -38,7 +38,7 @@ impl Coordinator {
         // The last term may have been too short for its chores, and so may this one.
         let most = if base.map.is_founded() { CHORES_AFTER } else { Duration::MAX };
         let chores_after = cx.config.delete_after.min(most);
-        let mut term = Term { base, spared: Spared::default() };
+        let mut term = Term { base, backed_up: BackedUp::default() };
         let in_office = cx.stop.child_token();
         let _ends_chores = in_office.clone().drop_guard();
         if !self.write_next(&mut term).await? {
@@ -52,7 +52,7 @@ impl Coordinator {
         cx.spawn_until(
             &in_office,
             Lane::Compaction,
-            janitor::keep_tidying(self.clone(), term.spared.clone(), chores_after),
+            janitor::keep_tidying(self.clone(), term.backed_up.clone(), chores_after),
         );
         cx.spawn_until(
             &in_office,
@@ -60,8 +60,8 @@ impl Coordinator {
             keep_collecting_logs(cx.clone(), chores_after),
         );
         cx.spawn_until(&in_office, Lane::Compaction, self.clone().keep_sealing_after_drops());
-        cx.spawn_until(&in_office, Lane::Compaction, add_missing_spares(cx.clone()));
-        cx.spawn_until(&in_office, Lane::Control, term.spared.clone().keep_renewing(cx.clone()));
+        cx.spawn_until(&in_office, Lane::Compaction, add_missing_backups(cx.clone()));
+        cx.spawn_until(&in_office, Lane::Control, term.backed_up.clone().keep_renewing(cx.clone()));
         let writes = async {
             while self.write_next(&mut term).await? {}
             Ok(())
@@ -108,11 +108,11 @@ impl Coordinator {
     }
 
     /// Does what the planner says until it has a map to store.
-    async fn next_map(&self, Term { base, spared }: &Term) -> Result<Map> {
+    async fn next_map(&self, Term { base, backed_up }: &Term) -> Result<Map> {
         let cx = &self.cx;
-        let is_restored = spare::is_restored(&cx.control, &base.map).await;
+        let is_restored = backup::is_restored(&cx.control, &base.map).await;
         loop {
-            let (own, backed_up) = (self.membership.describe(), spared.get());
+            let (own, backed_up) = (self.membership.describe(), backed_up.get());
             let step = self.with_planner(|planner, now| {
                 planner.roster.hear_ballot(own, now);
                 let (store_time, backed_up) = (cx.view.store_time().start, backed_up.as_deref());

@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, UpdateVersion, path::Path};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_bucket::{Bucket, Object, REFUSES_OWN_TAG, Swap, is_same};
-use treering_context::spare::{self, Spares};
+use treering_context::backup::{self, Backups};
 use treering_core::{Error, Result, Timestamp, nanos};
 use treering_map::{Epoch, Map, Token, check_ranges, layout};
 
@@ -16,7 +16,7 @@ use crate::{Newcomer, manifest::Stored, upgrade};
 /// A history may reach this far past the store's clock.
 const CLOCK_SLACK: Duration = Duration::from_secs(120);
 /// How long a failing store is retried before a command gives up.
-pub const PATIENCE: Duration = Duration::from_secs(5);
+pub const STORE_TIMEOUT: Duration = Duration::from_secs(5);
 const MANIFESTS_AT_ONCE: usize = 64;
 
 /// Lays out past epochs, each a start and a number of ranges, in an empty prefix. The first
@@ -32,7 +32,7 @@ pub async fn init(
         return Err(Error::Invalid("the times of a history must rise".into()));
     }
     history.iter().try_for_each(|&(_, ranges)| check_ranges(ranges))?;
-    let bucket = Bucket::control(store).giving_up_after(PATIENCE);
+    let bucket = Bucket::control(store).giving_up_after(STORE_TIMEOUT);
     let mut random = StdRng::from_seed(seed);
     let now = prove_conditions(&bucket, &mut random).await?;
     // No epoch is ever edited, and none can be put before a later one.
@@ -44,11 +44,11 @@ pub async fn init(
 }
 
 /// What the bucket shows of how new its map must be. It is read before the map, because an epoch
-/// is on that before it has a folder, and a spare is written after it.
+/// is on that before it has a folder, and a backup is written after it.
 pub struct Evidence {
     newest_epoch: Option<u64>,
-    spares: Spares,
-    /// Of any manifest. It is looked for only if a spare has been put back.
+    backups: Backups,
+    /// Of any manifest. It is looked for only if a backup has been put back.
     newest_token: Token,
 }
 
@@ -65,27 +65,27 @@ impl Evidence {
             }
             Ok(None)
         };
-        let (newest_epoch, spares) = futures::try_join!(newest_epoch, Spares::read(bucket))?;
+        let (newest_epoch, backups) = futures::try_join!(newest_epoch, Backups::read(bucket))?;
         let newest_token =
-            if spares.has_one_put_back() { newest_token(bucket).await? } else { Token::default() };
-        Ok(Self { newest_epoch, spares, newest_token })
+            if backups.has_one_put_back() { newest_token(bucket).await? } else { Token::default() };
+        Ok(Self { newest_epoch, backups, newest_token })
     }
 
-    /// Returns the spares of a later run that a backup has been copied over.
+    /// Returns the backups of a later run over which a copy of the prefix has been put back.
     pub fn check(&self, map: &Map) -> Result<Vec<Path>> {
-        if !map.is_upgraded() && self.spares.is_last_upgraded() {
+        if !map.is_upgraded() && self.backups.is_last_upgraded() {
             return Err(layout::map_from_before_upgrade());
         }
         // It would give that epoch's number to another, whose keys and times differ.
         if self.newest_epoch > map.epochs.last().map(|last| last.id.into()) {
             return Err(layout::outdated_map());
         }
-        let later_spares = self.spares.check(map)?;
-        // Only part of the backup is back, and the last spare is the cure.
-        if !later_spares.is_empty() && self.newest_token.0 > map.generation {
+        let later_backups = self.backups.check(map)?;
+        // Only part of the copy is back, and the last backup is the cure.
+        if !later_backups.is_empty() && self.newest_token.0 > map.generation {
             return Err(layout::outdated_map());
         }
-        Ok(later_spares)
+        Ok(later_backups)
     }
 }
 
@@ -103,7 +103,7 @@ async fn newest_token(bucket: &Bucket) -> Result<Token> {
 /// Reads the map, after creating it if the prefix is empty, or upgrading it if it is an old version's.
 pub async fn load_map(bucket: &Bucket, node: Newcomer, random: &mut StdRng) -> Result<Object> {
     let evidence = Evidence::gather(bucket).await?;
-    let mut has_spare = evidence.spares.is_last_upgraded();
+    let mut has_backup = evidence.backups.is_last_upgraded();
     loop {
         let Some(object) = bucket.get(&layout::map()).await? else {
             create_map(bucket, &[], random).await?;
@@ -114,10 +114,10 @@ pub async fn load_map(bucket: &Bucket, node: Newcomer, random: &mut StdRng) -> R
         bucket.delete(evidence.check(&map)?).await;
         if !map.is_upgraded() {
             upgrade::step(bucket, (&object, &map), node, random.random()).await?;
-        } else if map.identity_switch() > Timestamp::MIN && !has_spare {
+        } else if map.identity_switch() > Timestamp::MIN && !has_backup {
             // No record takes the new identity while the cure of a lost map would forget the switch.
-            spare::write(bucket, &map).await?;
-            has_spare = true;
+            backup::write(bucket, &map).await?;
+            has_backup = true;
         } else {
             return Ok(object);
         }

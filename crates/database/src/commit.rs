@@ -1,4 +1,4 @@
-//! Changing an open database's manifest and its spare, and telling readers what has changed.
+//! Changing an open database's manifest and its backup, and telling readers what has changed.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -88,30 +88,30 @@ impl Database {
         Ok(())
     }
 
-    /// Brings the spare up to date.
-    pub(super) async fn write_spare(&self) -> Result<Arc<Manifest>> {
-        let (mut spare, manifest) = (self.lock_unless_held(&self.spare).await, self.manifest());
-        spare.write(&self.cx.data, self.target, manifest.clone()).await?;
-        self.state.update(|state| state.spare = manifest.clone());
+    /// Brings the backup up to date.
+    pub(super) async fn write_backup(&self) -> Result<Arc<Manifest>> {
+        let (mut backup, manifest) = (self.lock_unless_held(&self.backup).await, self.manifest());
+        backup.write(&self.cx.data, self.target, manifest.clone()).await?;
+        self.state.update(|state| state.backup = manifest.clone());
         Ok(manifest)
     }
 
-    /// A version that its manifest and its spare have both reached.
-    pub fn spare_version(&self) -> u64 {
-        self.state.read(|state| state.spare.version)
+    /// A version that its manifest and its backup have both reached.
+    pub fn backup_version(&self) -> u64 {
+        self.state.read(|state| state.backup.version)
     }
 
-    /// Lets go of the slots that only an older spare needs, once the map would refuse that spare.
+    /// Lets go of the slots that only an older backup needs, once the map would refuse that backup.
     /// The log cannot tell its next owner that they had records.
     pub(super) async fn keep_freeing_slots(self: Arc<Self>) -> Result<()> {
         let (Target { database, token }, mut freed_by) = (self.target, 0);
         loop {
             let newer =
-                |state: &State| (state.spare.version > freed_by).then(|| state.spare.clone());
-            let spare = self.state.find(newer).await;
-            self.cx.view.until(|map| map.least_version(database) >= spare.version).await;
-            self.stream.note_flushed(spare.first_needed(token));
-            freed_by = spare.version;
+                |state: &State| (state.backup.version > freed_by).then(|| state.backup.clone());
+            let backup = self.state.find(newer).await;
+            self.cx.view.until(|map| map.least_version(database) >= backup.version).await;
+            self.stream.note_flushed(backup.first_needed(token));
+            freed_by = backup.version;
         }
     }
 
@@ -134,7 +134,7 @@ impl Database {
         })
     }
 
-    /// A name for new files, which sweeps spare until `release_stem`.
+    /// A name for new files, which sweeps backup until `release_stem`.
     pub(super) fn take_stem(&self) -> String {
         self.state.update(|state| {
             let stem = format!("{}-{}", self.target.token.0, state.next_stem);

@@ -80,12 +80,12 @@ impl Compactor {
     async fn compute_anywhere(&self, work: Compaction) -> Result<Vec<FileMeta>> {
         loop {
             let map = self.cx.view.map();
-            let (spare, busy) = self.other_compactors(&map);
-            if let Some(files) = self.try_one_of(&map, &spare, &work).await? {
+            let (idle, busy) = self.other_compactors(&map);
+            if let Some(files) = self.try_one_of(&map, &idle, &work).await? {
                 return Ok(files);
             }
             // With no compactor anywhere, files would otherwise pile up for ever.
-            let computes_here = self.cx.config.roles.compactor || spare.len() + busy.len() == 0;
+            let computes_here = self.cx.config.roles.compactor || idle.len() + busy.len() == 0;
             if computes_here && let Some(files) = self.try_here(work.clone()).await? {
                 return Ok(files);
             }

@@ -52,7 +52,7 @@ impl Database {
                 Ok(false) => {}
                 Ok(true) => {
                     self.state.update(|state| state.tables[index].flush_now());
-                    // An owner that was paused may miss a file that its heir has compacted.
+                    // An owner that was paused may miss a file that its new owner has compacted.
                     if Box::pin(self.check_granted()).await.is_ok() {
                         tracing::error!(database = %self.target.database, "a file of labels is lost: run treering fsck");
                     }

@@ -16,7 +16,7 @@ use treering_map::{
     timers::{CALL_TIMEOUT, HANDOFF_STEP},
 };
 
-use super::{Database, Opening, Replay, manifest::Spare, patience::while_at_work, write::Tail};
+use super::{Database, Opening, Replay, at_work::while_at_work, manifest::Backup, write::Tail};
 
 /// The successor asks for the release once a round of records takes no longer than this.
 const SHORT_ROUND: Duration = Duration::from_millis(30);
@@ -43,7 +43,7 @@ impl Database {
             self.flush_all().await;
         }
         self.state.update(|state| state.is_held = true);
-        drop((self.stored.lock().await, self.spare.lock().await));
+        drop((self.stored.lock().await, self.backup.lock().await));
         let mut applied = self.applied.lock();
         applied.tail = Some(Tail { from: applied.below, records: Default::default() });
         Ok(())
@@ -102,9 +102,9 @@ impl Opening {
             return Err(Error::Stale("the owner's log has a gap".into()));
         }
         if let Some(stored) = &mut self.claimed {
-            let mut spare = Spare { version: stored.spare_version.clone(), ..Spare::default() };
-            spare.write(&cx.data, target, stored.manifest.clone()).await?;
-            stored.spare_version = spare.version;
+            let mut backup = Backup { version: stored.backup_version.clone(), ..Backup::default() };
+            backup.write(&cx.data, target, stored.manifest.clone()).await?;
+            stored.backup_version = backup.version;
         }
 
         let replay = self.claim(false).await?;

@@ -2,6 +2,8 @@
 //!
 //! Durability rests on conditional writes alone. Nothing here trusts a lease or a clock.
 
+mod at_work;
+mod backups;
 pub mod bootstrap;
 mod collect;
 mod commit;
@@ -13,10 +15,8 @@ mod handoff;
 pub mod manifest;
 mod memory;
 mod open;
-mod patience;
 pub mod repair;
 mod replay;
-mod spares;
 mod state;
 mod sweep;
 mod upgrade;
@@ -24,13 +24,14 @@ mod write;
 
 use std::{sync::Arc, time::Duration};
 
+pub use backups::add_missing_backups;
 pub use bootstrap::init;
 use bytes::Bytes;
 pub use collect::{keep_collecting_logs, keep_unpinning, seal_abandoned_logs, seal_dropped_logs};
 pub use compaction::Compactor;
 pub(crate) use fill::is_sequential;
 use futures::{StreamExt, stream};
-use manifest::{Manifest, Position, Spare, Stored};
+use manifest::{Backup, Manifest, Position, Stored};
 pub use memory::Budget;
 pub use open::{Opening, explain};
 use parking_lot::Mutex;
@@ -38,14 +39,13 @@ pub use repair::{
     FsckReport, fsck, keep_noting_leases, lacks_a_claim, rest_after_restore, restore_lost_claims,
 };
 pub use replay::Replay;
-pub use spares::add_missing_spares;
 use state::{State, TableState};
 use tokio_util::sync::CancellationToken;
 use treering_context::{Context, Lane, watched::Watched};
 use treering_core::{
     Batch, Changes, Error, Query, Rate, Result, Round, Selection, Signal, Table, View,
 };
-use treering_log::{Heirs, Stream, Wal};
+use treering_log::{Replayers, Stream, Wal};
 use treering_map::{Dormant, Usage, message::Target};
 pub use upgrade::Newcomer;
 
@@ -53,7 +53,7 @@ pub use upgrade::Newcomer;
 pub struct Shared {
     pub cx: Arc<Context>,
     pub wal: Wal,
-    heirs: Heirs,
+    replayers: Replayers,
     pub budget: Arc<Budget>,
     pub compactor: Compactor,
     /// When the next flush that only its age calls for may start.
@@ -64,7 +64,7 @@ impl Shared {
     pub fn new(cx: Arc<Context>) -> Self {
         Self {
             wal: Wal::new(cx.clone()),
-            heirs: Heirs::default(),
+            replayers: Replayers::default(),
             budget: Arc::new(Budget::new(cx.config.memory_bytes, cx.config.headroom.clone())),
             compactor: Compactor::new(cx.clone()),
             timed_flush_at: Default::default(),
@@ -88,7 +88,7 @@ pub struct Database {
     /// Held for the whole of a commit.
     stored: tokio::sync::Mutex<Stored>,
     /// Held while it is written, and while garbage is judged by it.
-    spare: tokio::sync::Mutex<Spare>,
+    backup: tokio::sync::Mutex<Backup>,
     /// Held while a gap is looked into, or a loss accepted.
     mending: tokio::sync::Mutex<()>,
     state: Watched<State>,
@@ -144,7 +144,7 @@ impl Database {
             sound.for_each(|(table, _)| table.replay_from = Position::after(self.target.token));
         };
         self.commit(end_logs, None).await?;
-        Ok(self.write_spare().await?.dormant())
+        Ok(self.write_backup().await?.dormant())
     }
 
     /// Takes no more writes after the next tick, and waits until those taken are applied.

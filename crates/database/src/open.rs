@@ -12,7 +12,7 @@ use super::{
     Database, Replay, Shared,
     fill::Replayed,
     handoff::Handed,
-    manifest::{Spare, Stored},
+    manifest::{Backup, Stored},
     repair::{is_damage, restore_claims_before},
     state::State,
     write::mark,
@@ -28,7 +28,7 @@ pub struct Opening {
     pub replay: Option<Replay>,
     stream: Option<(Stream, Landings)>,
     pub(super) claimed: Option<Stored>,
-    /// Present if the last owner has handed over all its records. The spare is then written already.
+    /// Present if the last owner has handed over all its records. The backup is then written already.
     pub(super) handed: Option<Handed>,
 }
 
@@ -70,7 +70,7 @@ impl Opening {
     }
 
     /// Waits for the replay. The database takes writes at once, but acknowledges, shows and flushes
-    /// nothing before its spare is written.
+    /// nothing before its backup is written.
     pub async fn finish(self, stop: CancellationToken) -> Result<Arc<Database>> {
         let Self { shared, target, handed, .. } = self;
         let (Some(replay), Some((stream, landings)), Some(stored)) =
@@ -80,8 +80,8 @@ impl Opening {
         };
         let (cx, is_direct, started_at) = (shared.cx.clone(), handed.is_some(), replay.started_at);
         let has_history = stored.manifest.logs.len() > 1;
-        let mut spare =
-            Spare { manifest: stored.manifest.clone(), version: stored.spare_version.clone() };
+        let mut backup =
+            Backup { manifest: stored.manifest.clone(), version: stored.backup_version.clone() };
         // Only now, since it proves that no later owner was deleting slots while they were listed.
         let confirm = cx.run(Lane::Ingest, {
             let (cx, manifest) = (cx.clone(), stored.manifest.clone());
@@ -89,9 +89,9 @@ impl Opening {
                 if !is_direct {
                     let trace = leave_trace(&cx, target.database);
                     let listed = check_listed(&cx, target);
-                    futures::try_join!(spare.write(&cx.data, target, manifest), trace, listed)?;
+                    futures::try_join!(backup.write(&cx.data, target, manifest), trace, listed)?;
                 }
-                Ok(spare)
+                Ok(backup)
             }
         });
         let mut tables = replay.finish().await?;
@@ -113,7 +113,7 @@ impl Opening {
 
         let loads = handed.as_ref().map(|own| [own.load_bytes_per_second, own.weighted_load]);
         let [load, weighted_load] = loads.unwrap_or_default().map(|own| Rate::of(own, cx.now()));
-        // A backup that is put back repeats tokens, and the files that were made after it may remain.
+        // A copy of the prefix that is put back repeats tokens, and the files that were made after it may remain.
         let next_stem = cx.view.map().time.millis().unsigned_abs();
         let state = State { next_stem, ..State::new(stored.manifest.clone(), &tables, cx.now()) };
         let database = Arc::new(Database {
@@ -121,7 +121,7 @@ impl Opening {
             changes: handed.map_or(changes, |own| own.changes).map(Into::into),
             state: Watched::new(state),
             stored: stored.into(),
-            spare: Default::default(),
+            backup: Default::default(),
             mending: Default::default(),
             applied: Default::default(),
             memory_bytes: Default::default(),
@@ -161,12 +161,12 @@ impl Opening {
 impl Database {
     async fn start_once_confirmed(
         self: Arc<Self>,
-        confirm: impl Future<Output = Result<Spare>>,
+        confirm: impl Future<Output = Result<Backup>>,
     ) -> Result<()> {
-        let spare = confirm.await?;
-        let spared = spare.manifest.clone();
-        *self.spare.lock().await = spare;
-        self.state.update(|state| (state.is_confirmed, state.spare) = (true, spared));
+        let backup = confirm.await?;
+        let backed_up = backup.manifest.clone();
+        *self.backup.lock().await = backup;
+        self.state.update(|state| (state.is_confirmed, state.backup) = (true, backed_up));
         self.spawn(Lane::Flush, self.clone().keep_freeing_slots());
         self.spawn(Lane::Flush, self.clone().keep_sweeping());
         for signal in Signal::ALL {
@@ -199,7 +199,7 @@ fn describe(tables: &[Replayed], started_at: Duration) -> String {
     text
 }
 
-/// So that a database is not taken for new if its manifest and spare are lost before the map knows of them.
+/// So that a database is not taken for new if its manifest and backup are lost before the map knows of them.
 async fn leave_trace(cx: &Context, id: DatabaseId) -> Result<()> {
     match cx.view.map().least_version(id) {
         0 => cx.data.put_if_absent(&layout::opened(id), "opened".into()).await,

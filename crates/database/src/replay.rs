@@ -22,9 +22,9 @@ use treering_map::{
 
 use super::{
     Shared,
+    at_work::while_at_work,
     fill::{Feed, Replayed, fill},
     manifest::{LogEntry, Manifest, Stored},
-    patience::while_at_work,
 };
 
 /// A full log is over a thousand slots, and a round trip may take 200 ms.
@@ -84,7 +84,7 @@ impl Replay {
             let from = manifest.first_needed(log.token).into_iter().min().unwrap_or_default();
             let owner = Target { database: id, token: log.token };
             let mut scanner = Scanner::new(cx.data.clone(), log.source, owner, from);
-            scanner.heir = log.source.log().map(|log| shared.heirs.join(log));
+            scanner.replayer = log.source.log().map(|log| shared.replayers.join(log));
             (log, scanner)
         };
         let logs = manifest.logs.iter().filter(|log| Some(log.token) != own).map(scanner).collect();
@@ -113,7 +113,7 @@ impl Replay {
         }) && earlier.eq(self.logs.iter().map(|(log, _)| log))
     }
 
-    /// Starts to replay the slots that are stored now. Any heir would replay the same, as long as
+    /// Starts to replay the slots that are stored now. Any new owner would replay the same, as long as
     /// the manifest stays as it is.
     pub async fn read_ahead(&mut self) -> Result<()> {
         for (_, scanner) in &mut self.logs {

@@ -17,12 +17,12 @@ use super::{
 pub(super) struct State {
     /// The last committed manifest, as readers see it.
     pub manifest: Arc<Manifest>,
-    /// What it last wrote as the spare.
-    pub spare: Arc<Manifest>,
+    /// What it last wrote as the backup.
+    pub backup: Arc<Manifest>,
     pub tables: [TableState; 3],
-    /// No other node can answer for it, and its spare lists its log.
+    /// No other node can answer for it, and its backup lists its log.
     pub is_confirmed: bool,
-    /// A successor is replaying the manifest, so nothing may change it or its spare.
+    /// A successor is replaying the manifest, so nothing may change it or its backup.
     pub is_held: bool,
     /// Its release is stored, and every record before it applied.
     pub is_drained: bool,

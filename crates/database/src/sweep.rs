@@ -1,4 +1,4 @@
-//! A database's housekeeping: its spare manifest, when to expire records, deleting what is dead, and noticing
+//! A database's housekeeping: its backup manifest, when to expire records, deleting what is dead, and noticing
 //! that it is done.
 //!
 //! Commits say which files are dead. A listing finds whatever a crash or a late PUT leaves behind.
@@ -13,15 +13,15 @@ use super::{Database, State, TableState, expiry::Purge};
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// Even with no sign of litter. A long list of files takes many requests.
 const LIST_EVERY: Duration = Duration::from_secs(6 * 3600);
-/// Bounds the replay from a spare, however fast the database is written.
-const FLUSHES_PER_SPARE: u64 = 4;
+/// Bounds the replay from a backup, however fast the database is written.
+const FLUSHES_PER_BACKUP: u64 = 4;
 
 impl Database {
     pub(super) async fn keep_sweeping(self: Arc<Self>) -> Result<()> {
         let config = &self.cx.config;
-        // So that waiting for the spare seldom keeps a file for longer.
-        let spare_every = config.delete_after.min(config.flush_interval) * 4 / 5;
-        let (mut spared_at, mut spared_bytes) = (self.cx.now(), 0);
+        // So that waiting for the backup seldom keeps a file for longer.
+        let backup_every = config.delete_after.min(config.flush_interval) * 4 / 5;
+        let (mut backed_up_at, mut backed_up_bytes) = (self.cx.now(), 0);
         let (mut swept_at, mut listed_at) = (self.cx.now(), self.cx.now());
         let (mut was_current, purge) = (false, Purge::below(self.cx.view.map().floor));
         loop {
@@ -40,13 +40,13 @@ impl Database {
                 (state.is_done(), state.tables.iter().map(|table| table.flushed_bytes).sum::<u64>())
             });
 
-            let (manifest, spare) = (self.manifest(), self.spare.lock().await.manifest.clone());
-            let is_far_behind = now >= spared_at + spare_every
-                || flushed_bytes >= spared_bytes + FLUSHES_PER_SPARE * config.flush_bytes
-                || !spare.needed_logs().eq(manifest.needed_logs());
-            if spare.version != manifest.version && is_far_behind {
-                Box::pin(self.write_spare()).await?;
-                (spared_at, spared_bytes) = (now, flushed_bytes);
+            let (manifest, backup) = (self.manifest(), self.backup.lock().await.manifest.clone());
+            let is_far_behind = now >= backed_up_at + backup_every
+                || flushed_bytes >= backed_up_bytes + FLUSHES_PER_BACKUP * config.flush_bytes
+                || !backup.needed_logs().eq(manifest.needed_logs());
+            if backup.version != manifest.version && is_far_behind {
+                Box::pin(self.write_backup()).await?;
+                (backed_up_at, backed_up_bytes) = (now, flushed_bytes);
             }
             self.delete_dead().await;
 
@@ -75,10 +75,10 @@ impl Database {
         }
     }
 
-    /// Deletes the files that have been dead for long enough, unless the spare still lists them.
+    /// Deletes the files that have been dead for long enough, unless the backup still lists them.
     ///
     /// This is safe even in a node that was fenced out long ago. Later manifests list only files
-    /// of the one in hand, of its spare, of stems in use, or of higher tokens.
+    /// of the one in hand, of its backup, of stems in use, or of higher tokens.
     async fn delete_dead(&self) {
         let due_from = self.cx.now().saturating_sub(self.cx.config.delete_after);
         let mut due: BTreeSet<String> = self.state.read(|state| {
@@ -92,7 +92,7 @@ impl Database {
         if due.is_empty() {
             return;
         }
-        self.spare.lock().await.manifest.needed_files().for_each(|name| _ = due.remove(name));
+        self.backup.lock().await.manifest.needed_files().for_each(|name| _ = due.remove(name));
         let folder = layout::segments(self.target.database);
         let paths = due.iter().map(|name| folder.clone().join(name.as_str())).collect();
         let left = self.cx.delete_some(paths).await;
@@ -125,8 +125,8 @@ impl Database {
         let slots = Vec::from_iter(
             slots.filter(|own| !treering_log::is_seal(own)).map(|own| own.location.clone()),
         );
-        let spare = self.spare.lock().await.manifest.clone();
-        let are_needed = spare.needed_logs().any(|log| log.source.log().is_none());
+        let backup = self.backup.lock().await.manifest.clone();
+        let are_needed = backup.needed_logs().any(|log| log.source.log().is_none());
         let are_gone = slots.is_empty() || !are_needed && self.cx.delete(slots).await;
         self.state.update(|state| {
             dead.into_iter().for_each(|name| _ = state.dead.entry(name.into()).or_insert(now));

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::{StreamExt, TryStreamExt, future::try_join, stream};
 use tokio::time::sleep;
 use treering_bucket::{Bucket, Object, Swap, is_same};
-use treering_context::spare::Spares;
+use treering_context::backup::Backups;
 use treering_core::{DatabaseId, Error, Result, Timestamp, nanos};
 use treering_log::{Scanner, Source, close_log};
 use treering_map::{
@@ -74,7 +74,7 @@ async fn may_convert(bucket: &Bucket, (object, map): (&Object, &Map), own: Roles
         Result::<_>::Ok(found.is_some_and(|found| is_same(&found.version, &object.version)))
     };
     // A second upgrade would move the identity switch past records that are stored by the first.
-    if Spares::read(bucket).await?.is_last_upgraded() && is_unchanged().await? {
+    if Backups::read(bucket).await?.is_last_upgraded() && is_unchanged().await? {
         return Err(layout::map_from_before_upgrade());
     }
     let mut members = map.members.values();
@@ -112,7 +112,7 @@ fn identity_switch(map: &Map, newest: Timestamp, now: Timestamp) -> Timestamp {
     if !map.is_founded() {
         return Timestamp::MIN;
     }
-    // The map may be a restored spare, whose own horizon is behind.
+    // The map may be a restored backup, whose own horizon is behind.
     let latest = map.horizon.max(now.plus_nanos(nanos(map.max_future + HORIZON_SLACK)));
     newest.min(latest).plus_nanos(nanos(TIME_SLACK))
 }

@@ -116,7 +116,7 @@ impl Database {
         Ok(outcome)
     }
 
-    /// No seal stops a part that needs no slot, and an heir may have deleted what it repeats.
+    /// No seal stops a part that needs no slot, and a new owner may have deleted what it repeats.
     pub(super) async fn check_granted(&self) -> Result<()> {
         let map = within(WRITE_DEADLINE, "the map", self.cx.current_map()).await??;
         let is_granted = map.grants(self.target.database, self.target.token);

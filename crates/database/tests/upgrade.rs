@@ -84,18 +84,18 @@ async fn the_slots_of_format_1_name_no_times_so_its_switch_is_past_any_horizon()
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_old_map_that_is_put_back_is_refused_and_the_last_spare_keeps_the_switch() {
+async fn an_old_map_that_is_put_back_is_refused_and_the_last_backup_keeps_the_switch() {
     let old = Old::load("killed-0.4.0").await;
     let switch = old.start(1, Roles::ALL).await.unwrap().identity_switch();
-    let mut spares = old.bucket.list(&layout::spares()).await.unwrap();
-    spares.sort_by(|a, b| a.location.cmp(&b.location));
-    let spare = async |at: usize| old.bucket.download(&spares[at].location, None).await.unwrap();
-    for bytes in [old.bytes.clone(), spare(0).await] {
+    let mut backups = old.bucket.list(&layout::backups()).await.unwrap();
+    backups.sort_by(|a, b| a.location.cmp(&b.location));
+    let backup = async |at: usize| old.bucket.download(&backups[at].location, None).await.unwrap();
+    for bytes in [old.bytes.clone(), backup(0).await] {
         old.put_map(bytes).await;
         let refusal: Error = old.start(2, Roles::ALL).await.unwrap_err();
         assert_eq!(refusal, layout::map_from_before_upgrade());
     }
-    old.put_map(spare(spares.len() - 1).await).await;
+    old.put_map(backup(backups.len() - 1).await).await;
     assert_eq!(old.start(3, Roles::ALL).await.unwrap().identity_switch(), switch);
 }
 

@@ -5,12 +5,12 @@
 mod end;
 mod fetch;
 mod format1;
-mod heirs;
 mod log;
 mod pace;
 mod packed;
 mod queue;
 mod recent;
+mod replayers;
 mod scan;
 mod slot;
 mod stream;
@@ -18,7 +18,6 @@ mod stream;
 use std::{fmt, ops::Range, sync::Arc, time::Duration};
 
 pub use fetch::fetch;
-pub use heirs::Heirs;
 use log::Log;
 pub use log::MAX_SLOTS_IN_FLIGHT;
 use object_store::path::Path;
@@ -26,6 +25,7 @@ use pace::Pace;
 pub use packed::{Packed, is_text};
 use parking_lot::Mutex;
 pub use queue::Landing;
+pub use replayers::Replayers;
 pub use scan::{Scanner, Slot, close_log, is_seal, owners_in};
 use serde::{Deserialize, Serialize};
 pub use slot::Record;
@@ -122,7 +122,7 @@ impl Wal {
         self.logs.lock().0.clone()
     }
 
-    /// The databases that have been released, and whose slots are kept for their heirs.
+    /// The databases that have been released, and whose slots are kept for their new owners.
     pub fn released(&self) -> Vec<Target> {
         self.all().iter().flat_map(|log| log.queue.read(|queue| queue.released())).collect()
     }

@@ -26,7 +26,7 @@ use super::{
     slot::{Directory, Footer, INDEX_EVERY, Section},
 };
 
-/// How far the log may run ahead of its stored prefix. An heir takes any longer gap for a lost
+/// How far the log may run ahead of its stored prefix. A new owner takes any longer gap for a lost
 /// slot, so raising this changes the format.
 pub const MAX_SLOTS_IN_FLIGHT: usize = 8;
 /// Between slots that do not wait for a tick.
@@ -159,7 +159,7 @@ impl Log {
         Ok(())
     }
 
-    /// Deletes the slots that a stored one says are not needed. An heir of an idle database learns
+    /// Deletes the slots that a stored one says are not needed. A new owner of an idle database learns
     /// only from that slot that they were not lost. Returns once no manifest lists the log.
     async fn keep_trimming(&self) {
         let (folder, mut due_below, mut due) = (self.id.folder(), 0, Vec::new());
@@ -222,6 +222,6 @@ async fn store(cx: Arc<Context>, log: LogId, slot: u64, body: PutPayload) -> Res
     });
     match cx.data.swap(&path, None, body).await? {
         Swap::Done(_) => Ok(()),
-        Swap::Lost(_) => Err(Error::Stale(format!("an heir has sealed {path}"))),
+        Swap::Lost(_) => Err(Error::Stale(format!("a new owner has sealed {path}"))),
     }
 }

@@ -33,7 +33,7 @@ struct State {
     changes_at: Duration,
     window: Window,
     /// The steps that the last window had to spare. The tick is lengthened by what two agree on.
-    last_spare: u32,
+    last_slack: u32,
     /// The longest tick of any writer when writes were last late, and when that was.
     late_tick: Option<(Duration, Duration)>,
 }
@@ -94,12 +94,12 @@ impl Pace {
         }
         let Window { writes, late, longest_other, .. } = std::mem::take(window);
         let (allowed, steps) = (writes / WRITES_PER_LATE, state.steps[1]);
-        let spare = late[1..].iter().take_while(|&&late| late <= allowed).count() as u32;
+        let slack = late[1..].iter().take_while(|&&late| late <= allowed).count() as u32;
         // The nearly late may be waiting for a writer with a longer tick, which would keep this one
         // short for nothing. So one step is tried while they are few and none is late.
-        let spare = spare.max(u32::from(late[0] == 0 && late[1] * WRITES_PER_LATE <= writes * 2));
-        let agreed = spare.min(std::mem::replace(&mut state.last_spare, spare));
-        if spare > 1 {
+        let slack = slack.max(u32::from(late[0] == 0 && late[1] * WRITES_PER_LATE <= writes * 2));
+        let agreed = slack.min(std::mem::replace(&mut state.last_slack, slack));
+        if slack > 1 {
             // The store has become quicker.
             state.late_tick = None;
         }
@@ -119,7 +119,7 @@ impl Pace {
             }
         };
         if next != steps {
-            (state.steps, state.changes_at, state.last_spare) = ([steps, next], now + NOTICE, 0);
+            (state.steps, state.changes_at, state.last_slack) = ([steps, next], now + NOTICE, 0);
         }
     }
 }

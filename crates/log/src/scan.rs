@@ -23,8 +23,8 @@ use super::{
     LogId, Source,
     end::{self, End},
     format1,
-    heirs::{Found, Heir},
     log::MAX_SLOTS_IN_FLIGHT,
+    replayers::{Found, Replayer},
     slot::{self, Directory, Footer, INDEX_EVERY, SEAL_BYTES, Span},
 };
 
@@ -33,7 +33,7 @@ const USUAL_DIRECTORY_BYTES: u64 = 2 << 10;
 const FOOTERS_AT_ONCE: usize = 256;
 /// A replay reads a log of up to this size whole, in one round and not two.
 const SHORT_LOG_BYTES: u64 = 4 << 20;
-/// Or up to this size, if its heirs on the node save requests, each of which is worth so many bytes.
+/// Or up to this size, if its replayers on the node save requests, each of which is worth so many bytes.
 const SHARED_LOG_BYTES: u64 = 64 << 20;
 const REQUEST_BYTES: u64 = 8 << 10;
 /// A live writer may fill a slot before its seal arrives, so each round tries more, up to this.
@@ -127,7 +127,7 @@ pub struct Scanner {
     /// Whether `next` was free when the log was last listed.
     is_at_tail: bool,
     /// Present if the records will be fetched too.
-    pub heir: Option<Heir>,
+    pub replayer: Option<Replayer>,
 }
 
 /// What one listing, and the footers that were read after it, have said between them.
@@ -172,7 +172,7 @@ impl Scanner {
             Source::Format1 { end } => (from, end.is_some_and(|end| from >= end)),
         };
         let folder = source.folder(owner);
-        Self { bucket, source, owner, folder, next, has_ended, is_at_tail: false, heir: None }
+        Self { bucket, source, owner, folder, next, has_ended, is_at_tail: false, replayer: None }
     }
 
     /// For no database, from the first slot that may still have been on its way when `objects` were listed.
@@ -333,11 +333,11 @@ impl Scanner {
         Ok(())
     }
 
-    /// Whether to read the listed slots whole, which saves each heir a request for its sections.
+    /// Whether to read the listed slots whole, which saves each replayer a request for its sections.
     fn is_short(&self, sizes: &BTreeMap<u64, u64>) -> bool {
         let (slots, bytes) = (sizes.len() as u64, sizes.values().sum::<u64>());
-        self.heir.as_ref().is_some_and(|heir| {
-            let saved_bytes = slots * (heir.count() - 1) * REQUEST_BYTES;
+        self.replayer.as_ref().is_some_and(|replayer| {
+            let saved_bytes = slots * (replayer.count() - 1) * REQUEST_BYTES;
             slots <= FOOTERS_AT_ONCE as u64 && bytes <= SHORT_LOG_BYTES
                 || bytes <= saved_bytes.min(SHARED_LOG_BYTES)
         })
@@ -345,8 +345,8 @@ impl Scanner {
 
     async fn read_footer(&self, log: LogId, slot: u64, size: u64, is_whole: bool) -> Found {
         let read = read_footer(self.bucket.clone(), log, slot, size, is_whole);
-        match &self.heir {
-            Some(heir) => heir.read((slot, is_whole), read).await,
+        match &self.replayer {
+            Some(replayer) => replayer.read((slot, is_whole), read).await,
             None => read.await,
         }
     }

@@ -1,6 +1,6 @@
 //! The format of a slot: a section for each database and signal, then a footer that lists them.
 //!
-//! An heir needs only its own sections, and should not have to open every slot to find them. So
+//! A new owner needs only its own sections, and should not have to open every slot to find them. So
 //! a footer repeats the directory of the slot before, and every [`INDEX_EVERY`]th repeats all
 //! since the last such. A lost slot's contents are therefore known too. Nothing follows a log's
 //! last slot, so each also begins with a header, which stands in for a damaged footer.

@@ -97,7 +97,7 @@ impl Stream {
         self.log.queue.update(|queue| queue.close(self.target));
     }
 
-    /// Neither the manifest nor its spare needs these slots any more, by signal.
+    /// Neither the manifest nor its backup needs these slots any more, by signal.
     pub fn note_flushed(&self, below: [u64; 3]) {
         self.log.queue.update(|queue| queue.note_flushed(self.target, below));
     }

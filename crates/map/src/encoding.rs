@@ -42,7 +42,7 @@ impl Map {
 
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let map = Self::unframe(bytes).map_err(|error| match error {
-            // Copying a spare over a sound map is no cure.
+            // Copying a backup over a sound map is no cure.
             Error::Newer(_) => error.in_object(layout::map()),
             _ => layout::damaged_map(error),
         })?;

@@ -68,7 +68,7 @@ pub struct Ballot {
     pub is_in_office: bool,
 }
 
-/// A failure detector that grows more patient with a node whose messages have lately been late, so
+/// A failure detector that waits longer for a node whose messages have lately been late, so
 /// that load costs no lease, while a crash of a punctual node is found soon.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Lapses {
@@ -89,7 +89,7 @@ impl Lapses {
     }
 
     /// The silence after which the node counts as lost.
-    pub fn patience(&self, now: Duration) -> Duration {
+    pub fn timeout(&self, now: Duration) -> Duration {
         (LEASE + self.worst(now).saturating_sub(HEARTBEAT_EVERY * 2) * 3).min(LONGEST_LEASE)
     }
 }

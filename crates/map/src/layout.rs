@@ -16,29 +16,29 @@ pub fn map() -> Path {
 
 /// Says what is wrong with the map, and how to replace it.
 pub fn damaged_map(cause: impl Display) -> Error {
-    let cure = format!("to recover, copy the last object in {}/ over it", spares());
+    let cure = format!("to recover, copy the last object in {}/ over it", backups());
     Error::Corrupt(format!("{cause}; {cure}")).in_object(map())
 }
 
 pub fn outdated_map() -> Error {
-    let backup = "to go back to a backup, empty the prefix and copy it again";
-    damaged_map(format!("it is older than the databases ({backup}, and do nothing else)"))
+    let advice = "to go back to a copy of the prefix, empty the prefix and copy it again";
+    damaged_map(format!("it is older than the databases ({advice}, and do nothing else)"))
 }
 
 pub fn map_from_before_upgrade() -> Error {
-    let rule = "0.4.0 cannot use this bucket again, unless the prefix is emptied and a whole backup \
+    let rule = "0.4.0 cannot use this bucket again, unless the prefix is emptied and a whole copy \
                 is copied into it";
     damaged_map(format!("it is from before the upgrade to 0.5.0 ({rule})"))
 }
 
 /// Holds what can stand in for a lost map.
-pub fn spares() -> Path {
+pub fn backups() -> Path {
     Path::from("spare")
 }
 
 /// Padded, so that the newest is listed last, and after any that a node of 0.4.0 writes.
-pub fn spare(generation: u64) -> Path {
-    spares().join(format!("map-3-{generation:020}"))
+pub fn backup(generation: u64) -> Path {
+    backups().join(format!("map-3-{generation:020}"))
 }
 
 /// Holds probes of the store, which nothing needs for long.
@@ -72,7 +72,7 @@ pub fn manifest(id: DatabaseId) -> Path {
     database(id).join("manifest")
 }
 
-pub fn spare_manifest(id: DatabaseId) -> Path {
+pub fn backup_manifest(id: DatabaseId) -> Path {
     database(id).join("manifest-spare")
 }
 

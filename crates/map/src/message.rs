@@ -39,7 +39,7 @@ pub enum Request {
     /// From a successor. Gives `()`, and after it the records from that slot on. If it `releases`,
     /// they are the last, and the owner has stopped for good.
     Follow { owner: Target, from_slot: u64, releases: bool },
-    /// From an heir that would otherwise seal this node's log. Gives `()` once it need not.
+    /// From a new owner that would otherwise seal this node's log. Gives `()` once it need not.
     Release(Target),
     /// From a node that has seen this generation. Gives a line for each table that has lost records.
     AcceptLoss { generation: u64, object: String },
@@ -207,9 +207,9 @@ pub struct LeaseReport {
     pub load_bytes_per_second: u64,
     /// Only a new epoch can free much of the memory that it holds.
     pub is_bloated: bool,
-    /// A version that its manifest and its spare have both reached.
+    /// A version that its manifest and its backup have both reached.
     #[serde(default)]
-    pub spare_version: u64,
+    pub backup_version: u64,
     #[serde(default)]
     pub is_loading: bool,
     /// What no flush would free, as a share of its writer's memory for tables.

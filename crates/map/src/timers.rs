@@ -41,12 +41,12 @@ pub const LONGEST_LEASE: Duration = millis(5000);
 /// A node that has not read the map for this long has lost the bucket.
 pub const STORE_LEASE: Duration = millis(5000);
 
-/// Inside the 5 s after which the least patient sender gives up.
+/// Inside the 5 s after which the first senders give up.
 pub const WRITE_DEADLINE: Duration = millis(4500);
 /// Long enough to outlast the crash of an owner that was also the coordinator.
 pub const READ_DEADLINE: Duration = millis(12_000);
 /// For requests between nodes that only look something up.
 pub const CALL_TIMEOUT: Duration = millis(2000);
 /// A successor takes over by force if the owner's flush, or its own loading, takes longer than
-/// this. The owner serves through both, so patience is cheap.
+/// this. The owner serves through both, so waiting is cheap.
 pub const HANDOFF_STEP: Duration = millis(45_000);

@@ -1,4 +1,4 @@
-//! One database's files under two tokens: signals that flush apart, compaction, the spare manifest
+//! One database's files under two tokens: signals that flush apart, compaction, the backup manifest
 //! and deletion (`database/` in the cluster crate).
 //!
 //! The log is taken as sound, which `shared_log` shows: it is one sequence of slots, to which only
@@ -26,12 +26,12 @@ enum Safeguard {
     ManifestToken,
     /// A flush moves another signal's replay point only if that has nothing unflushed.
     CaughtUp,
-    /// A sweep spares the files of higher tokens.
+    /// A sweep backups the files of higher tokens.
     HigherFiles,
-    /// A sweep spares the files whose commit is under way.
+    /// A sweep backups the files whose commit is under way.
     StemsInUse,
-    /// A sweep spares the files that the spare manifest lists.
-    SpareFiles,
+    /// A sweep backups the files that the backup manifest lists.
+    BackupFiles,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -56,7 +56,7 @@ struct Job {
 struct Owner {
     /// The last that it knows it wrote.
     manifest: Manifest,
-    spare: Option<Manifest>,
+    backup: Option<Manifest>,
     applied_below: usize,
     unfrozen: Records,
     jobs: [Option<Job>; SIGNALS + 1],
@@ -66,7 +66,7 @@ struct Owner {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
     manifest: Manifest,
-    spare: Manifest,
+    backup: Manifest,
     slots: usize,
     /// Empty where there is no such file.
     files: [Records; FILES[0] + FILES[1]],
@@ -77,8 +77,8 @@ struct State {
 enum Step {
     /// `Stored::claim`, and the replay.
     Claim,
-    /// `Database::write_spare`.
-    WriteSpare,
+    /// `Database::write_backup`.
+    WriteBackup,
     /// `Database::apply`.
     Append,
     /// `freeze` and `write_frozen`, or computing a compaction.
@@ -164,26 +164,26 @@ impl FileLife {
 
     fn is_garbage(&self, owner: &Owner, token: usize, file: usize) -> Option<bool> {
         let is_in_use = owner.jobs.iter().flatten().any(|job| job.output == file);
-        let is_spared = owner.manifest.files >> file & 1 == 1
-            || owner.spare?.files >> file & 1 == 1 && self.holds(Safeguard::SpareFiles)
+        let is_backed_up = owner.manifest.files >> file & 1 == 1
+            || owner.backup?.files >> file & 1 == 1 && self.holds(Safeguard::BackupFiles)
             || file / FILES[0] > token && self.holds(Safeguard::HigherFiles)
             || is_in_use && self.holds(Safeguard::StemsInUse);
-        Some(!is_spared)
+        Some(!is_backed_up)
     }
 
     fn step(&self, state: &mut State, owner: &mut Owner, token: usize, step: Step) -> Option<()> {
         let may_write =
             |found: Manifest| found.token <= token || !self.holds(Safeguard::ManifestToken);
         match step {
-            Step::WriteSpare if may_write(state.spare) => {
-                (state.spare, owner.spare) = (owner.manifest, Some(owner.manifest));
+            Step::WriteBackup if may_write(state.backup) => {
+                (state.backup, owner.backup) = (owner.manifest, Some(owner.manifest));
             }
             Step::Append if state.manifest.token == token && state.slots < SLOTS.len() => {
                 state.slots += 1;
                 owner.unfrozen |= state.logged(owner.applied_below);
                 owner.applied_below = state.slots;
             }
-            Step::Start(index) if owner.spare.is_some() => {
+            Step::Start(index) if owner.backup.is_some() => {
                 self.start(state, owner, token, index)?
             }
             Step::Commit(index) if may_write(state.manifest) => {
@@ -213,7 +213,7 @@ impl Model for FileLife {
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
         let jobs =
             (0..=SIGNALS).flat_map(|job| [Step::Start(job), Step::Commit(job), Step::Hear(job)]);
-        let steps = [Step::Claim, Step::WriteSpare, Step::Append].into_iter().chain(jobs);
+        let steps = [Step::Claim, Step::WriteBackup, Step::Append].into_iter().chain(jobs);
         let steps = steps.chain((0..state.files.len()).map(Step::Delete));
         actions.extend(steps.flat_map(|step| [(0, step), (1, step)]));
     }
@@ -237,7 +237,7 @@ impl Model for FileLife {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(WHOLE, |_, state: &State| {
-                state.recovers_once(state.manifest) && state.recovers_once(state.spare)
+                state.recovers_once(state.manifest) && state.recovers_once(state.backup)
             }),
             Property::sometimes("the signals' replay points differ", |_, state: &State| {
                 state.manifest.replay_from == [2, 1]
@@ -250,7 +250,7 @@ impl Model for FileLife {
     }
 }
 
-const WHOLE: &str = "the manifest and its spare each give every record once";
+const WHOLE: &str = "the manifest and its backup each give every record once";
 
 #[test]
 fn signals_that_flush_apart_lose_and_double_nothing() {
@@ -260,7 +260,7 @@ fn signals_that_flush_apart_lose_and_double_nothing() {
 #[test]
 fn each_safeguard_of_files_is_needed() {
     use Safeguard::*;
-    for safeguard in [ManifestToken, CaughtUp, HigherFiles, StemsInUse, SpareFiles] {
+    for safeguard in [ManifestToken, CaughtUp, HigherFiles, StemsInUse, BackupFiles] {
         refute(safeguard, FileLife(Some(safeguard)), WHOLE);
     }
 }

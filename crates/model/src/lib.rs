@@ -6,6 +6,7 @@
 
 #![cfg(test)]
 
+mod backup_map;
 mod files;
 mod followers;
 mod fresh_reads;
@@ -15,7 +16,6 @@ mod repeats;
 mod retention;
 mod revisions;
 mod shared_log;
-mod spare_map;
 mod upgrade;
 
 use std::{fmt::Debug, hash::Hash};

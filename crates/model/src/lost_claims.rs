@@ -1,4 +1,4 @@
-//! An owner that dies around its first record, and a manifest and spare that are both rolled back to
+//! An owner that dies around its first record, and a manifest and backup that are both rolled back to
 //! before its claim, at any moment (`database/lost_claims.rs` and `coordinator/claims.rs`).
 
 use stateright::{Model, Property};
@@ -7,18 +7,18 @@ use crate::{prove, refute};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Safeguard {
-    /// The coordinator notes the spare of a lease that it ends.
-    NoteSpare,
+    /// The coordinator notes the backup of a lease that it ends.
+    NoteBackup,
     CoordinatorLooks,
-    HeirLooks,
-    /// An heir starts over if the manifest has lost a claim since it was loaded.
+    NewOwnerLooks,
+    /// A new owner starts over if the manifest has lost a claim since it was loaded.
     StartOver,
     ReaderLooks,
     /// The map lists the lease that has ended, as one that 0.3.0 writes does not.
     ListLease,
 }
 
-/// When the heir's process started. The first two are safe even if the map does not list the lease. A reader's is as old as the lease.
+/// When the new owner's process started. The first two are safe even if the map does not list the lease. A reader's is as old as the lease.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Start {
     BeforeFailover,
@@ -34,7 +34,7 @@ struct LostClaims {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Manifest {
     lists_owner: bool,
-    is_heirs: bool,
+    is_new_owners: bool,
 }
 
 /// How far a node has got that reads the manifest, and then looks through the owner's log.
@@ -50,8 +50,8 @@ enum Look {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
     manifest: Manifest,
-    /// The spare has the owner's claim.
-    is_spared: bool,
+    /// The backup has the owner's claim.
+    is_backed_up: bool,
     has_claimed: bool,
     has_logged: bool,
     is_acknowledged: bool,
@@ -60,7 +60,7 @@ struct State {
     has_failed_over: bool,
     is_rolled_back: bool,
     coordinator: Look,
-    heir: Look,
+    new_owner: Look,
     is_answer_short: bool,
 }
 
@@ -68,14 +68,14 @@ struct State {
 enum Step {
     Claim,
     Log,
-    WriteSpare,
+    WriteBackup,
     Acknowledge,
     Report,
     /// The owner is dead by then.
     FailOver,
     RollBack,
     Coordinator,
-    Heir,
+    NewOwner,
     /// `reader/ownerless.rs`.
     Read,
 }
@@ -88,7 +88,7 @@ impl State {
 
     /// `claim_again`, which a later token's claim stops. Returns the manifest as it was last seen.
     fn restore(&mut self, loaded: Manifest) -> Manifest {
-        if loaded.lists_owner || !self.has_logged || self.manifest.is_heirs {
+        if loaded.lists_owner || !self.has_logged || self.manifest.is_new_owners {
             return loaded;
         }
         self.manifest.lists_owner = true;
@@ -104,7 +104,7 @@ impl LostClaims {
     fn step_coordinator(&self, state: &mut State) -> Option<Look> {
         match state.coordinator {
             Look::Due => {
-                state.is_noted |= state.is_spared && self.holds(Safeguard::NoteSpare);
+                state.is_noted |= state.is_backed_up && self.holds(Safeguard::NoteBackup);
                 Some(state.load().map_or(Look::Done, Look::Loaded))
             }
             Look::Loaded(loaded) => {
@@ -118,13 +118,13 @@ impl LostClaims {
     }
 
     /// A standby loads the manifest before the failover.
-    fn step_heir(&self, state: &mut State) -> Option<Look> {
+    fn step_new_owner(&self, state: &mut State) -> Option<Look> {
         let has_started = match self.start {
             Start::BeforeFailover => true,
             Start::AfterCoordinatorsLook => state.coordinator == Look::Done,
             Start::AnyTime => state.has_failed_over,
         };
-        match state.heir {
+        match state.new_owner {
             Look::Due if has_started => state.load().map(Look::Loaded),
             Look::Loaded(loaded) if state.has_failed_over => {
                 let knows_lease = match self.start {
@@ -132,11 +132,11 @@ impl LostClaims {
                     Start::AfterCoordinatorsLook => false,
                     Start::AnyTime => self.holds(Safeguard::ListLease),
                 };
-                let looks = knows_lease && self.holds(Safeguard::HeirLooks);
+                let looks = knows_lease && self.holds(Safeguard::NewOwnerLooks);
                 Some(Look::Looked(if looks { state.restore(loaded) } else { loaded }))
             }
             Look::Looked(loaded) if loaded == state.manifest => {
-                state.manifest.is_heirs = true;
+                state.manifest.is_new_owners = true;
                 Some(Look::Done)
             }
             Look::Looked(loaded) => {
@@ -164,11 +164,11 @@ impl Model for LostClaims {
         use Step::*;
         match state.has_failed_over {
             true => steps.push(Coordinator),
-            false => steps.extend([Claim, Log, WriteSpare, Acknowledge, Report, FailOver]),
+            false => steps.extend([Claim, Log, WriteBackup, Acknowledge, Report, FailOver]),
         }
-        steps.extend([Heir, Read]);
-        // The heir's own claim is that of the next run.
-        steps.extend((!state.is_rolled_back && !state.manifest.is_heirs).then_some(RollBack));
+        steps.extend([NewOwner, Read]);
+        // The new owner's own claim is that of the next run.
+        steps.extend((!state.is_rolled_back && !state.manifest.is_new_owners).then_some(RollBack));
     }
 
     fn next_state(&self, last: &State, step: Step) -> Option<State> {
@@ -179,20 +179,20 @@ impl Model for LostClaims {
             }
             Step::Claim => return None,
             Step::Log => state.has_logged = last.has_claimed,
-            Step::WriteSpare if last.has_claimed => {
+            Step::WriteBackup if last.has_claimed => {
                 // The newer copy stands in for the other.
-                (state.is_spared, state.manifest.lists_owner) = (true, true);
+                (state.is_backed_up, state.manifest.lists_owner) = (true, true);
             }
-            Step::WriteSpare => return None,
-            Step::Acknowledge => state.is_acknowledged |= last.has_logged && last.is_spared,
-            Step::Report => state.is_noted |= last.is_spared,
+            Step::WriteBackup => return None,
+            Step::Acknowledge => state.is_acknowledged |= last.has_logged && last.is_backed_up,
+            Step::Report => state.is_noted |= last.is_backed_up,
             Step::FailOver => state.has_failed_over = true,
             Step::RollBack => {
-                (state.manifest, state.is_spared) = Default::default();
+                (state.manifest, state.is_backed_up) = Default::default();
                 state.is_rolled_back = true;
             }
             Step::Coordinator => state.coordinator = self.step_coordinator(&mut state)?,
-            Step::Heir => state.heir = self.step_heir(&mut state)?,
+            Step::NewOwner => state.new_owner = self.step_new_owner(&mut state)?,
             Step::Read => {
                 let is_behind = !last.load()?.lists_owner && last.has_logged;
                 let gives_way = self.holds(Safeguard::ReaderLooks);
@@ -205,11 +205,11 @@ impl Model for LostClaims {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(WHOLE, |_, state: &State| {
-                let Manifest { lists_owner, is_heirs } = state.manifest;
-                !(state.is_answer_short || state.is_acknowledged && is_heirs && !lists_owner)
+                let Manifest { lists_owner, is_new_owners } = state.manifest;
+                !(state.is_answer_short || state.is_acknowledged && is_new_owners && !lists_owner)
             }),
-            Property::sometimes("an heir serves after a rollback", |_, state: &State| {
-                state.is_rolled_back && state.is_acknowledged && state.manifest.is_heirs
+            Property::sometimes("a new owner serves after a rollback", |_, state: &State| {
+                state.is_rolled_back && state.is_acknowledged && state.manifest.is_new_owners
             }),
         ]
     }
@@ -219,8 +219,8 @@ impl Model for LostClaims {
 fn a_claim_that_the_map_never_learnt_of_is_not_lost() {
     use Safeguard::*;
     for (start, needed) in [
-        (Start::BeforeFailover, &[HeirLooks, StartOver, ReaderLooks][..]),
-        (Start::AfterCoordinatorsLook, &[NoteSpare, CoordinatorLooks]),
+        (Start::BeforeFailover, &[NewOwnerLooks, StartOver, ReaderLooks][..]),
+        (Start::AfterCoordinatorsLook, &[NoteBackup, CoordinatorLooks]),
         (Start::AnyTime, &[ListLease]),
     ] {
         prove(&format!("lost claims, {start:?}"), LostClaims { start, removed: None });

@@ -59,12 +59,12 @@ enum Step {
     Seal,
     Flush,
     LoseFile,
-    /// By the heir if there is a seal, and else by the owner (`Database::accept_loss`).
+    /// By the new owner if there is a seal, and else by the owner (`Database::accept_loss`).
     AcceptLoss,
 }
 
 impl State {
-    /// The first slot that an heir would not replay.
+    /// The first slot that a new owner would not replay.
     fn end(&self) -> usize {
         self.slots.iter().take_while(|slot| matches!(slot, Slot::Record | Slot::Empty)).count()
     }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
-use treering_context::{Context, spare, within};
+use treering_context::{Context, backup, within};
 use treering_core::{Error, Result, nanos};
 use treering_map::{
     Map, Scaling, SettingsChange, check_ranges,
@@ -15,7 +15,7 @@ use treering_map::{
 use super::Node;
 
 const COMMAND_DEADLINE: Duration = Duration::from_secs(20);
-const AWAITED: &str = "the change, which needs a coordinator, a spare map, expired epochs' logs \
+const AWAITED: &str = "the change, which needs a coordinator, a backup map, expired epochs' logs \
                        sealed, clocks that agree with the store's, and no other command \
                        meanwhile: see `treering status`";
 const FLOOR_SLACK: Duration = Duration::from_secs(300);
@@ -126,7 +126,7 @@ impl Node {
             outcome = send => outcome?,
             _ = watch => unreachable!("no map ends the watch"),
         };
-        spare::write(&cx.control, &map).await?;
+        backup::write(&cx.control, &map).await?;
         Ok(map)
     }
 }

@@ -30,7 +30,7 @@ use treering_coordinator::{Candidate, Coordinator};
 use treering_core::{Batch, Query, Refusals, Result, Signal, Sink, Tenant, Timestamp, wire};
 use treering_database::{
     Newcomer,
-    bootstrap::{self, PATIENCE},
+    bootstrap::{self, STORE_TIMEOUT},
     keep_noting_leases, keep_unpinning,
 };
 use treering_map::{
@@ -66,12 +66,12 @@ impl Node {
         config.settings().check()?;
         let mut random = StdRng::from_seed(env.seed);
         let control = Bucket::control(env.control_store.clone());
-        let impatient = control.giving_up_after(PATIENCE);
+        let limited = control.giving_up_after(STORE_TIMEOUT);
         let probed_at = env.clock.monotonic();
-        let store_time = bootstrap::prove_conditions(&impatient, &mut random).await?;
+        let store_time = bootstrap::prove_conditions(&limited, &mut random).await?;
         let sent_at = env.clock.monotonic();
         let newcomer = Newcomer { roles: config.roles, started_at: store_time };
-        let map = bootstrap::load_map(&impatient, newcomer, &mut random).await?;
+        let map = bootstrap::load_map(&limited, newcomer, &mut random).await?;
         let store_clock = StoreClock::new(store_time, probed_at, sent_at);
         let view = View::new(env.clock.clone(), store_clock, &map, sent_at)?;
 

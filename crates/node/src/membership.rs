@@ -210,7 +210,7 @@ impl Candidate for Membership {
         let (coordinator, now) = (self.cx.view.map().coordinator, self.cx.now());
         let state = self.state.lock();
         let since = state.unanswered_since.filter(|_| state.coordinator == coordinator);
-        (now.saturating_sub(since.unwrap_or(now)), state.lapses.patience(now))
+        (now.saturating_sub(since.unwrap_or(now)), state.lapses.timeout(now))
     }
 
     fn has_been_answered(&self) -> bool {

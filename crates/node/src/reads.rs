@@ -38,7 +38,7 @@ impl Node {
         Ok(outcome)
     }
 
-    /// Ends if `worker` falls silent, and a task about `time` need not wait for its databases' heirs.
+    /// Ends if `worker` falls silent, and a task about `time` need not wait for its databases' new owners.
     pub async fn until_not_worth_awaiting(&self, worker: MemberId, time: TimeRange) {
         reader::until_not_worth_awaiting(&self.0.cx, worker, time).await;
     }

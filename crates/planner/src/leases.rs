@@ -79,7 +79,7 @@ fn settle_all(map: &mut Map, roster: &Roster) {
     for index in 0..map.epochs.len() {
         let time = map.epoch_time(index);
         let is_live =
-            time.end > map.time && roster.unspared_from.is_none_or(|from| time.start < from);
+            time.end > map.time && roster.unbacked_from.is_none_or(|from| time.start < from);
         let epoch = &mut map.epochs[index];
         if time.start > map.time && matches!(epoch.holdings[0], Holding::Dormant(_)) {
             // An introduction to a database that has no owner yet would be lost.
@@ -90,8 +90,8 @@ fn settle_all(map: &mut Map, roster: &Roster) {
             let reports =
                 database.holding.leases().filter_map(|own| roster.report(database.id, own));
             let reached = &mut map.epochs[index].woken_from[range];
-            let found = roster.found_spares.get(&database.id).copied();
-            *reached = reports.map(|own| own.spare_version).chain(found).fold(*reached, u64::max);
+            let found = roster.found_backups.get(&database.id).copied();
+            *reached = reports.map(|own| own.backup_version).chain(found).fold(*reached, u64::max);
             // Records go first, since retention can wait.
             let is_wanted = |dormant: Dormant| match roster.requests.wake.is_empty() {
                 true => dormant.expires.is_some_and(|expires| expires <= expired_below),

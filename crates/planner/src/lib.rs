@@ -209,7 +209,7 @@ impl Planner {
             delete_before,
             sealed_below: roster.sealed_below,
         };
-        roster.unspared_from = time::unspared_from(map, backed_up);
+        roster.unbacked_from = time::unbacked_from(map, backed_up);
         time::advance(map, clocks, backed_up);
     }
 

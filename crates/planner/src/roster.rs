@@ -93,14 +93,14 @@ pub struct Roster {
     pub(super) standbys: BTreeMap<DatabaseId, MemberId>,
     /// When each member was last suspected.
     pub(super) suspected_at: BTreeMap<MemberId, Duration>,
-    /// The versions that spares had reached under leases that ended unreported.
-    pub found_spares: BTreeMap<DatabaseId, u64>,
+    /// The versions that backups had reached under leases that ended unreported.
+    pub found_backups: BTreeMap<DatabaseId, u64>,
     pub(super) loads: Loads,
     pub sleepers: Sleepers,
     drains: Drains,
     pub requests: Requests,
-    /// Epochs that start then or later are not in the spare map yet, and so get no owners.
-    pub(super) unspared_from: Option<Timestamp>,
+    /// Epochs that start then or later are not in the backup map yet, and so get no owners.
+    pub(super) unbacked_from: Option<Timestamp>,
     /// No writer can acknowledge a record for an epoch with a lower id.
     pub sealed_below: u32,
     /// How far ahead of the cluster a record has been, and when.
@@ -188,7 +188,7 @@ impl Roster {
         });
         if peer.last.sent_at <= heartbeat.sent_at {
             let silence = now.saturating_sub(peer.heard_at);
-            if silence >= peer.lapses.patience(now) {
+            if silence >= peer.lapses.timeout(now) {
                 peer.steady_since = now;
             }
             peer.lapses.note(silence, now);
@@ -212,15 +212,15 @@ impl Roster {
     ) -> impl Iterator<Item = (MemberId, Duration, Duration)> + 'a {
         let own = map.coordinator.map(|lease| lease.member);
         map.members.keys().filter(move |&&id| Some(id) != own).map(move |&id| {
-            let (since, patience) = match self.peers.get(&id) {
-                Some(peer) => (peer.heard_at, peer.lapses.patience(now)),
+            let (since, timeout) = match self.peers.get(&id) {
+                Some(peer) => (peer.heard_at, peer.lapses.timeout(now)),
                 None => (self.absent_since.get(&id).copied().unwrap_or(self.unasked_since), LEASE),
             };
-            (id, since, since + patience)
+            (id, since, since + timeout)
         })
     }
 
-    /// The members that have been silent long enough for their heirs to get ready.
+    /// The members that have been silent long enough for standbys to get ready.
     pub(super) fn suspects(&self, map: &Map, now: Duration) -> BTreeSet<MemberId> {
         let is_near = |lost_at| now + LEASE >= lost_at + SUSPECT_AFTER;
         let silent = self.silences(map, now).filter(|&(_, _, lost_at)| is_near(lost_at));

@@ -40,9 +40,9 @@ pub(super) struct Clocks {
     pub sealed_below: u32,
 }
 
-/// Puts a restored spare's horizon past any that the lost map can have had.
+/// Puts a restored backup's horizon past any that the lost map can have had.
 ///
-/// The `store` time is no earlier than the spare's copying, which came after the loss.
+/// The `store` time is no earlier than the backup's copying, which came after the loss.
 pub(super) fn lift_horizon(map: &mut Map, store: Timestamp) {
     let lead = map.backup_reach().max(USUAL_LEAD.min(map.max_future)) + TRUSTED_DRIFT;
     map.horizon = map.horizon.max(step_after(map.time.max(store).plus_nanos(nanos(lead))));
@@ -60,20 +60,21 @@ fn step_after(time: Timestamp) -> Timestamp {
     next.plus_nanos(-next.0.rem_euclid(nanos(HORIZON_STEP)))
 }
 
-/// The start of the first epoch that the horizon has yet to pass, and that the spare lacks.
-pub(super) fn unspared_from(map: &Map, spared: Option<&Map>) -> Option<Timestamp> {
-    let is_unspared = |epoch: &&Epoch| {
-        epoch.start >= map.horizon && spared.is_none_or(|spared| spared.epoch(epoch.id).is_none())
+/// The start of the first epoch that the horizon has yet to pass, and that the backup lacks.
+pub(super) fn unbacked_from(map: &Map, backed_up: Option<&Map>) -> Option<Timestamp> {
+    let is_unbacked = |epoch: &&Epoch| {
+        epoch.start >= map.horizon
+            && backed_up.is_none_or(|backed_up| backed_up.epoch(epoch.id).is_none())
     };
-    map.epochs.iter().find(is_unspared).filter(|_| map.is_founded()).map(|epoch| epoch.start)
+    map.epochs.iter().find(is_unbacked).filter(|_| map.is_founded()).map(|epoch| epoch.start)
 }
 
 /// Moves the time, horizon and floor on, and drops the epochs that lie below the floor.
 ///
-/// It admits no record that restoring the spare of `spared` would hide or delete.
-pub(super) fn advance(map: &mut Map, clocks: Clocks, spared: Option<&Map>) {
+/// It admits no record that restoring the backup of `backed_up` would hide or delete.
+pub(super) fn advance(map: &mut Map, clocks: Clocks, backed_up: Option<&Map>) {
     let Clocks { elapsed, store, members, senders_lead, delete_before, sealed_below } = clocks;
-    let (is_first, unspared_from) = (!map.is_founded(), unspared_from(map, spared));
+    let (is_first, unbacked_from) = (!map.is_founded(), unbacked_from(map, backed_up));
     let expected = map.time.plus_nanos(nanos(elapsed));
     let agreed = members.map(|members| store.min(members.half.plus_nanos(nanos(MEMBER_SKEW))));
     map.time = match agreed {
@@ -88,10 +89,10 @@ pub(super) fn advance(map: &mut Map, clocks: Clocks, spared: Option<&Map>) {
     }
 
     let lead = if map.time < map.young_until { YOUNG_LEAD } else { USUAL_LEAD };
-    let reach = spared.map_or(Duration::ZERO, Map::backup_reach);
+    let reach = backed_up.map_or(Duration::ZERO, Map::backup_reach);
     let lead = lead.max((senders_lead + HORIZON_STEP).min(reach)).min(map.max_future);
     let wanted = step_after(map.time.plus_nanos(nanos(lead)));
-    map.horizon = map.horizon.max(wanted.min(unspared_from.unwrap_or(wanted)));
+    map.horizon = map.horizon.max(wanted.min(unbacked_from.unwrap_or(wanted)));
 
     let (retention, members) = (nanos(map.retention), members.map(|members| members.most));
     let is_store_ahead = store > map.time.plus_nanos(nanos(TRUSTED_DRIFT));
@@ -110,9 +111,9 @@ pub(super) fn advance(map: &mut Map, clocks: Clocks, spared: Option<&Map>) {
             oldest.start = Timestamp::MIN;
         }
         let oldest_id = oldest.id;
-        let spared = spared.filter(|spared| spared.epochs[0].id == oldest_id);
-        let spared_floor = spared.map_or(Timestamp::MAX, Map::lowest_floor);
-        map.floor = map.lowest_floor().max(spared_floor).min(map.floor);
+        let backed_up = backed_up.filter(|backed_up| backed_up.epochs[0].id == oldest_id);
+        let backed_up_floor = backed_up.map_or(Timestamp::MAX, Map::lowest_floor);
+        map.floor = map.lowest_floor().max(backed_up_floor).min(map.floor);
     }
 
     let expired = map.epoch_at(map.floor).unwrap_or(0);

@@ -122,7 +122,7 @@ pub(super) struct Room<'a> {
     sleepers: &'a Sleepers,
     epochs: f32,
     /// Of one writer's memory, below [`ROOMY_SHARE`].
-    spare_share: f32,
+    roomy_share: f32,
     /// The same below its limit, while small databases need no turn.
     free_share: Option<f32>,
     /// The epochs with a database that is open or loading, with one that is loading, and with one
@@ -151,12 +151,12 @@ fn weight(map: &Map, index: usize) -> f32 {
 impl<'a> Room<'a> {
     pub fn new(map: &Map, roster: &'a Roster) -> Self {
         let sleepers = &roster.sleepers;
-        let (epochs, spare_share, free_share, awake, blind, loading) = Default::default();
+        let (epochs, roomy_share, free_share, awake, blind, loading) = Default::default();
         let (light, light_share, has_heavy, is_reserved, has_stalled) = Default::default();
         let mut room = Self {
             sleepers,
             epochs,
-            spare_share,
+            roomy_share,
             free_share,
             awake,
             blind,
@@ -208,7 +208,7 @@ impl<'a> Room<'a> {
         let assured = fitting(1.0).min(1.0 - open);
         let further = fitting(ROOMY_SHARE).min(FIRST_EPOCHS.max(open * 2.0));
         room.epochs += assured.max(further);
-        room.spare_share += writers as f32 * ROOMY_SHARE - held;
+        room.roomy_share += writers as f32 * ROOMY_SHARE - held;
         // Those that were small may have grown, as in an import.
         let free = writers as f32 - held;
         let large = ended_sums.iter().filter(|&sum| sum * SMALL_PARTS > free).count();
@@ -236,7 +236,7 @@ impl<'a> Room<'a> {
         self.epochs -= weight(map, index);
         match self.sleepers.shares.get(&id) {
             Some(share) => {
-                self.spare_share -= share;
+                self.roomy_share -= share;
                 self.free_share = self.free_share.map(|free| free - share);
             }
             None => _ = self.blind.insert(index),
@@ -249,7 +249,7 @@ impl<'a> Room<'a> {
     pub fn take(&mut self, map: &Map, index: usize, id: DatabaseId) -> bool {
         let is_alone = |among: &BTreeSet<usize>| among.iter().all(|&other| other == index);
         let is_safe = match self.sleepers.shares.get(&id) {
-            Some(&share) => is_alone(&self.blind) && share <= self.spare_share,
+            Some(&share) => is_alone(&self.blind) && share <= self.roomy_share,
             None => is_alone(&self.loading),
         };
         let is_small = self

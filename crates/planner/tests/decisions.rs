@@ -55,7 +55,7 @@ impl Bench {
             progress: Progress::Serving,
             load_bytes_per_second: 0,
             is_bloated: false,
-            spare_version: 0,
+            backup_version: 0,
             is_loading: false,
             resident_share: 0.0,
             cannot_sleep: false,

@@ -25,7 +25,7 @@ impl io::Write for &Logged {
 }
 
 #[test]
-fn a_file_that_an_heir_has_compacted_is_not_called_lost_but_a_lost_one_is() {
+fn a_file_that_a_new_owner_has_compacted_is_not_called_lost_but_a_lost_one_is() {
     toy::AUDITS.set(true);
     for seed in 0..SEEDS {
         simulate(async {

@@ -159,7 +159,7 @@ fn uneven_ranges_are_dealt_by_their_load_and_then_stay() {
 }
 
 #[test]
-fn a_lone_node_has_one_range_and_spare_ones_come_with_a_lasting_growth() {
+fn a_lone_node_has_one_range_and_backup_ones_come_with_a_lasting_growth() {
     simulate(async {
         let cluster = Cluster::usual(5, 1).await;
         sleep(seconds(700)).await;
@@ -206,8 +206,8 @@ fn a_starved_writer_is_drained_but_its_ranges_do_not_tour_a_cluster_that_is_all_
         assert!(cluster.longest_wait(sleep(seconds(5))).await < late);
 
         // As if one of its ranges were the cause.
-        let heir = (1..12).find(|&at| cluster.node(at).counters().handoffs > 0).unwrap();
-        *hosts[heir].write_delay.lock() = late;
+        let new_owner = (1..12).find(|&at| cluster.node(at).counters().handoffs > 0).unwrap();
+        *hosts[new_owner].write_delay.lock() = late;
         cluster.longest_wait(sleep(seconds(20))).await;
         assert_eq!(handoffs(), 4);
         cluster.audit(1).await;

@@ -17,7 +17,7 @@ use super::{
 const ID: DatabaseId = DatabaseId { epoch: 0, range: 0 };
 
 /// A killed node with 10 flushed and 5 unflushed records of each signal. Returns a copy of the base of its lines' files.
-async fn with_a_base(is_in_spare: bool) -> (Cluster, Path) {
+async fn with_a_base(is_in_backup: bool) -> (Cluster, Path) {
     let cluster = Cluster::start(50, 1, Config::new("")).await;
     for (requests, pause) in [(2, 900), (1, 0)] {
         for signal in Signal::ALL {
@@ -31,8 +31,8 @@ async fn with_a_base(is_in_spare: bool) -> (Cluster, Path) {
     let files = &mut manifest.tables[Signal::Logs as usize].files;
     assert!(!files.list().is_empty());
     files.write_base(&bucket, &folder, "base").await.unwrap();
-    let spare = is_in_spare.then(|| layout::spare_manifest(ID));
-    for path in spare.into_iter().chain([layout::manifest(ID)]) {
+    let backup = is_in_backup.then(|| layout::backup_manifest(ID));
+    for path in backup.into_iter().chain([layout::manifest(ID)]) {
         cluster.world.store.tamper(&path, Some(manifest.encode()));
     }
     (cluster, folder.join("base-1"))
@@ -62,7 +62,7 @@ fn a_base_that_is_given_up_takes_only_its_own_signal() {
 }
 
 #[test]
-fn nothing_is_given_up_while_the_spare_has_the_list() {
+fn nothing_is_given_up_while_the_backup_has_the_list() {
     simulate(async {
         let (cluster, base) = with_a_base(false).await;
         cluster.take_away("segments/base");

@@ -98,7 +98,7 @@ impl Cluster {
 }
 
 #[test]
-fn a_manifest_that_is_lost_damaged_or_rolled_back_is_restored_from_its_spare() {
+fn a_manifest_that_is_lost_damaged_or_rolled_back_is_restored_from_its_backup() {
     for case in 0..3 {
         simulate(async {
             let cluster =
@@ -412,7 +412,7 @@ fn fsck_finds_a_sound_slot_that_belongs_to_another_log() {
 }
 
 #[test]
-fn waking_a_database_does_not_hide_that_its_manifest_and_spare_were_rolled_back() {
+fn waking_a_database_does_not_hide_that_its_manifest_and_backup_were_rolled_back() {
     simulate(async {
         let cluster = Cluster::start(23, 1, hurried(DAY)).await;
         let (world, clients, began) = (&cluster.world, &cluster.clients, cluster.world.now());
@@ -431,14 +431,14 @@ fn waking_a_database_does_not_hide_that_its_manifest_and_spare_were_rolled_back(
 }
 
 #[test]
-fn a_lost_map_is_restored_from_its_spare() {
+fn a_lost_map_is_restored_from_its_backup() {
     simulate(async {
         let cluster = Cluster::start(25, 3, hurried(DAY)).await;
         let (world, clients, began) = (&cluster.world, &cluster.clients, cluster.world.now());
         cluster.send_now(Signal::Logs, 4).await;
         cluster.node(0).scale(Scaling::Fixed(2)).await.unwrap();
         sleep(seconds(90)).await;
-        // Long after the spare was written, and into a database that has since gone dormant.
+        // Long after the backup was written, and into a database that has since gone dormant.
         clients.send(Signal::Logs, clients.records(5, 64, began)).await;
         cluster.send_now(Signal::Logs, 4).await;
 
@@ -447,8 +447,8 @@ fn a_lost_map_is_restored_from_its_spare() {
             sleep(seconds(20)).await;
             let error = Node::start(Config::new("9"), world.env(&world.any_host())).await.err();
             assert!(error.as_ref().is_some_and(|e| e.to_string().contains("spare/")), "{error:?}");
-            let (_, spare) = world.store.find("spare/").pop().expect("there is a spare");
-            world.store.tamper(&layout::map(), Some(spare));
+            let (_, backup) = world.store.find("spare/").pop().expect("there is a backup");
+            world.store.tamper(&layout::map(), Some(backup));
             cluster.send_now(Signal::Logs, 1).await;
             sleep(seconds(10)).await;
             assert_eq!(cluster.audit(1).await, records);

@@ -41,7 +41,7 @@ fn violations_after_a_late_flush(seed: u64) -> Vec<String> {
         sleep(seconds(5)).await;
         sleeper.kill();
         // It too would show the manifest to be out of date.
-        world.store.tamper(&layout::spare_manifest(DatabaseId { epoch: 0, range: 0 }), None);
+        world.store.tamper(&layout::backup_manifest(DatabaseId { epoch: 0, range: 0 }), None);
         let reader = world.boot(1);
         sleep(seconds(20)).await;
         clients.audit(&reader).await;

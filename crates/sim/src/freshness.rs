@@ -139,7 +139,7 @@ fn a_node_whose_clocks_stood_still_refuses_no_current_record() {
 }
 
 #[test]
-fn an_owner_that_is_cut_off_gives_no_answer_that_lacks_its_heirs_records() {
+fn an_owner_that_is_cut_off_gives_no_answer_that_lacks_its_new_owners_records() {
     needs(Safeguard::Confirmation, async |seed| {
         let world = super::world::World::new(seed, Config::new(""), 1..10);
         world.add_machines(4);

@@ -7,6 +7,7 @@
 #![cfg(test)]
 
 mod audits;
+mod backups;
 mod balance;
 mod bases;
 mod changes;
@@ -36,7 +37,6 @@ mod recovery;
 mod retention;
 mod scale;
 mod settings;
-mod spares;
 mod store;
 mod toy;
 mod turns;

@@ -322,7 +322,7 @@ fn fsck_names_any_object_that_is_damaged_or_missing() {
             // A request that timed out and was sent again has two slots.
             let unflushed = world.store.find(open.source.log().unwrap().folder().as_ref());
             assert!(!unflushed.is_empty());
-            needed.extend([path, layout::spare_manifest(id)]);
+            needed.extend([path, layout::backup_manifest(id)]);
             needed.push(layout::segments(id).join(file.name.as_str()));
             needed.extend(unflushed.into_iter().map(|(path, _)| path));
         }

@@ -262,7 +262,7 @@ fn a_query_waits_for_a_lost_writer_only_if_it_may_need_its_unflushed_records() {
 
         let victim = cluster.other_than_coordinator();
         clients.avoided.lock().insert(victim.machine);
-        // So that no heir can open it.
+        // So that no new owner can open it.
         world.store.faults.lock().is_read_only = true;
         if seed % 2 == 0 {
             victim.kill()

@@ -1,4 +1,4 @@
-//! A manifest and its spare that are both deleted or rolled back. Nothing may be answered or deleted
+//! A manifest and its backup that are both deleted or rolled back. Nothing may be answered or deleted
 //! on the strength of that.
 
 use bytes::Bytes;
@@ -134,13 +134,13 @@ fn an_older_copy_of_a_live_manifest_hides_nothing() {
 }
 
 #[test]
-fn a_backup_that_is_copied_over_its_prefix_reuses_no_name() {
+fn a_copy_that_is_put_back_over_its_prefix_reuses_no_name() {
     simulate(async {
         let cluster = Cluster::start(46, 1, Config { flush_bytes: 50, ..Config::new("") }).await;
         cluster.kill(0).await;
-        let (backup, mut runs) = (cluster.world.store.find(""), Vec::new());
+        let (copy, mut runs) = (cluster.world.store.find(""), Vec::new());
         for _ in 0..2 {
-            cluster.put_back(backup.clone());
+            cluster.put_back(copy.clone());
             cluster.take_away("spare/");
             cluster.world.boot(0);
             sleep(seconds(15)).await;
@@ -287,7 +287,7 @@ fn a_coordinator_that_outlives_an_unreported_claim_does_not_forget_it() {
 }
 
 #[test]
-fn an_heir_that_outruns_the_coordinator_finds_a_lost_claim_itself() {
+fn a_new_owner_that_outruns_the_coordinator_finds_a_lost_claim_itself() {
     for seed in 0..SEEDS {
         simulate(async {
             let cluster = with_unreported_claim(seed).await;
@@ -360,7 +360,7 @@ fn so_does_one_that_starts_after_the_failover() {
 }
 
 #[test]
-fn a_log_whose_claim_is_lost_is_kept_until_an_heir_comes() {
+fn a_log_whose_claim_is_lost_is_kept_until_a_new_owner_comes() {
     for seed in 0..SEEDS {
         simulate(async {
             let cluster = with_unreported_claim(seed).await;
@@ -481,23 +481,23 @@ fn a_manifest_that_cannot_be_read_holds_up_no_election() {
     });
 }
 
-/// The nodes start on a map and a spare from before ten late records woke a database.
+/// The nodes start on a map and a backup from before ten late records woke a database.
 async fn with_forgotten_waking(seed: u64) -> (Cluster, Timestamp) {
     let (cluster, past) = Cluster::with_dormant_epoch(seed).await;
     let (world, clients) = (&cluster.world, &cluster.clients);
-    let (map, spares) = (world.store.map().unwrap().encode(), world.store.find("spare/"));
+    let (map, backups) = (world.store.map().unwrap().encode(), world.store.find("spare/"));
     clients.send(Signal::Logs, clients.records(10, 64, past)).await;
     world.hosts().iter().for_each(|host| host.kill());
     sleep(seconds(1)).await;
     world.store.tamper(&layout::map(), Some(map));
     cluster.take_away("spare/");
-    cluster.put_back(spares);
+    cluster.put_back(backups);
     (0..3).for_each(|machine| drop(world.boot(machine)));
     (cluster, past)
 }
 
 #[test]
-fn a_rollback_of_the_map_and_its_spare_hides_no_woken_database() {
+fn a_rollback_of_the_map_and_its_backup_hides_no_woken_database() {
     for seed in 0..SEEDS {
         simulate(async {
             let (cluster, _) = with_forgotten_waking(seed).await;

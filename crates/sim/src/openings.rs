@@ -46,8 +46,8 @@ fn an_opening_keeps_what_it_has_read_while_one_file_cannot_be() {
 }
 
 #[test]
-fn the_heirs_of_many_databases_read_each_slot_together() {
-    // A log that is short enough for a lone heir to read whole, and one that is not.
+fn the_new_owners_of_many_databases_read_each_slot_together() {
+    // A log that is short enough for a lone new owner to read whole, and one that is not.
     for busy_seconds in [30, 100] {
         simulate(async {
             let config = Config { ranges_per_writer: Some(32), ..Config::new("") };

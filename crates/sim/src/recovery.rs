@@ -43,7 +43,7 @@ fn writes_resume_within_7_s_of_a_crash_though_the_log_takes_3_s_to_read() {
 }
 
 #[test]
-fn what_an_heir_read_during_a_false_alarm_hides_nothing_that_the_owner_did_next() {
+fn what_a_new_owner_read_during_a_false_alarm_hides_nothing_that_the_owner_did_next() {
     for (seed, flush_bytes) in (0..SEEDS).zip([500, 1 << 30].into_iter().cycle()) {
         simulate(async {
             let cluster = Cluster::start(seed, 3, Config { flush_bytes, ..Config::new("") }).await;
@@ -111,7 +111,7 @@ async fn leave(cluster: &Cluster, host: &Arc<Host>) {
 }
 
 /// The longest wait while `leaving` of 8 nodes stop at once, and a table takes `load_seconds` of its
-/// heir's link to load.
+/// new owner's link to load.
 async fn leave_together(seed: u64, leaving: usize, load_seconds: u64) -> Duration {
     toy::LOAD_SECONDS.set(0);
     let config = Config { flush_bytes: 10_000, flush_interval: seconds(3), ..Config::new("") };
@@ -131,31 +131,32 @@ async fn leave_together(seed: u64, leaving: usize, load_seconds: u64) -> Duratio
 }
 
 #[test]
-fn most_nodes_leave_at_once_at_the_pace_of_their_heirs_with_no_wait_over_2_s() {
+fn most_nodes_leave_at_once_at_the_pace_of_their_new_owners_with_no_wait_over_2_s() {
     assert!(worst_of("6 of 8 leave", async |seed| leave_together(seed, 6, 16).await) <= seconds(2));
 }
 
 #[test]
-fn an_heir_that_is_stopped_while_it_loads_finishes_and_hands_on() {
+fn a_new_owner_that_is_stopped_while_it_loads_finishes_and_hands_on() {
     let scenario = async |seed| {
         toy::LOAD_SECONDS.set(0);
         let cluster = Cluster::start(seed, 3, Config::new("")).await;
         let hosts = cluster.world.hosts();
-        let stop_heir = async {
+        let stop_new_owner = async {
             sleep(seconds(5)).await;
             toy::LOAD_SECONDS.set(0);
             let map = cluster.world.store.map().unwrap();
-            let heir = map.databases().find_map(|d| d.holding.leases().nth(1)).unwrap().member;
-            leave(&cluster, hosts.iter().find(|h| h.node().unwrap().id() == heir).unwrap()).await;
+            let new_owner = map.databases().find_map(|d| d.holding.leases().nth(1)).unwrap().member;
+            leave(&cluster, hosts.iter().find(|h| h.node().unwrap().id() == new_owner).unwrap())
+                .await;
         };
         toy::LOAD_SECONDS.set(30);
         let wait = cluster
-            .longest_wait(futures::future::join(leave(&cluster, &hosts[2]), stop_heir))
+            .longest_wait(futures::future::join(leave(&cluster, &hosts[2]), stop_new_owner))
             .await;
         assert_eq!(cluster.client_errors(), 0, "seed {seed}");
         wait
     };
-    assert!(worst_of("an heir leaves", scenario) <= seconds(2));
+    assert!(worst_of("a new owner leaves", scenario) <= seconds(2));
 }
 
 #[test]

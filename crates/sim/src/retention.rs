@@ -85,7 +85,7 @@ fn what_is_sent_again_after_a_raise_is_no_repeat_of_what_was_deleted() {
 }
 
 #[test]
-fn an_owner_that_was_frozen_acknowledges_no_repeat_of_what_its_heir_deleted() {
+fn an_owner_that_was_frozen_acknowledges_no_repeat_of_what_its_new_owner_deleted() {
     toy::SKIPS_REPEATS.set(true);
     simulate(async {
         let cluster = Cluster::start(5, 1, hurried(30 * DAY)).await;

@@ -17,7 +17,7 @@ use super::{
 
 const MEMORY_BYTES: u64 = 1_000_000;
 /// Until a wait is overdue, or a load counts as stalled.
-const PATIENCE: Duration = Duration::from_secs(70);
+const STORE_TIMEOUT: Duration = Duration::from_secs(70);
 /// To open, take writes for a turn, fall quiet, and be swept.
 const TURN: Duration = Duration::from_secs(60);
 
@@ -98,7 +98,7 @@ fn a_database_that_cannot_open_lets_others_wake() {
         history.make_unreadable(0);
         history.restart().await;
         assert!(timeout(seconds(10), history.send(0, 0)).await.is_err());
-        timeout(PATIENCE, history.send(1, 0)).await.expect("the sound one wakes");
+        timeout(STORE_TIMEOUT, history.send(1, 0)).await.expect("the sound one wakes");
         history.cluster.world.store.faults.lock().unreadable = None;
         history.send(0, 0).await;
         history.cluster.audit(0).await;
@@ -114,7 +114,7 @@ fn known_issue_so_does_one_that_was_open_when_its_writer_died() {
         history.send(0, 0).await;
         history.make_unreadable(0);
         history.restart().await;
-        timeout(PATIENCE, history.send(1, 0)).await.expect("the sound one wakes");
+        timeout(STORE_TIMEOUT, history.send(1, 0)).await.expect("the sound one wakes");
     });
 }
 
@@ -154,7 +154,7 @@ fn large_ones_that_are_asked_for_while_the_store_stalls_do_not_load_together() {
             }
             faults.lock().unreadable = Some("/segments".into());
             let watch = async {
-                sleep(4 * PATIENCE).await;
+                sleep(4 * STORE_TIMEOUT).await;
                 faults.lock().unreadable = None;
                 for _ in 0..6000 {
                     let held: u64 = cluster.node(0).counters().memory_bytes.iter().sum();
@@ -177,7 +177,7 @@ fn large_ones_that_are_asked_for_while_the_store_stalls_do_not_load_together() {
 fn an_epoch_whose_ranges_woke_at_different_times_ends_its_turn() {
     simulate(async {
         let history = History::new(0, &[(1, 45), (2, 45), (2, 45)]).await;
-        let (limit, trickle) = (PATIENCE + 2 * TURN, |at, start| (at, seconds(start)));
+        let (limit, trickle) = (STORE_TIMEOUT + 2 * TURN, |at, start| (at, seconds(start)));
         let trickles = [trickle((1, 0), 0), trickle((0, 0), 8), trickle((1, 1), 68)];
         let trickles = trickles.map(|(at, start)| history.trickle(at, start, limit));
         let _ = timeout(3 * limit, join_all(trickles)).await;
@@ -188,7 +188,7 @@ fn an_epoch_whose_ranges_woke_at_different_times_ends_its_turn() {
 fn small_databases_take_writes_while_large_ones_take_turns() {
     simulate(async {
         let history = History::new(0, &[(1, 40), (1, 40), (1, 1), (1, 1), (1, 40)]).await;
-        let (long, short) = (PATIENCE + 2 * TURN, seconds(5));
+        let (long, short) = (STORE_TIMEOUT + 2 * TURN, seconds(5));
         let trickles = [(0, long), (1, long), (2, short), (3, short)];
         let trickles =
             trickles.map(|(at, limit)| history.trickle((at, 0), seconds(at as u64 * 10), limit));
@@ -215,8 +215,8 @@ fn every_waiter_gets_its_turn_in_any_mix() {
             let ranges = |index: usize| (0..shapes[index].0 as usize).map(move |at| (index, at));
             let asked = Vec::from_iter((0..old).flat_map(ranges).filter(|_| pick(4) > 0));
             // At worst each of the others has a turn first.
-            let limit = 2 * PATIENCE + TURN * asked.len() as u32;
-            let stall = if stuck.is_some() { 3 * PATIENCE } else { Duration::ZERO };
+            let limit = 2 * STORE_TIMEOUT + TURN * asked.len() as u32;
+            let stall = if stuck.is_some() { 3 * STORE_TIMEOUT } else { Duration::ZERO };
             let trickle = |at| history.trickle(at, seconds(pick(120) as u64), stall + limit);
             let live = history.trickle((old, 0), Duration::ZERO, seconds(5));
             let trickles = join(join_all(asked.into_iter().map(trickle)), live);

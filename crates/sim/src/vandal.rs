@@ -29,7 +29,7 @@ impl Cluster {
         self.world.store.objects.lock().get(path).map(|found| found.0.clone())
     }
 
-    /// One object of a kind, or a database's manifest with its spare.
+    /// One object of a kind, or a database's manifest with its backup.
     fn pick_victims(&self) -> Vec<(Path, Bytes)> {
         let world = &self.world;
         let both = format!("-{}/manifest", world.pick(0..3));

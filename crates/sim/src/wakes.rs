@@ -226,15 +226,15 @@ fn the_cure_of_a_lost_map_loads_no_database_that_is_at_rest() {
     simulate(async {
         let (cluster, late) = with_history(MEMORY_BYTES * 3 / 10).await;
         let store = &cluster.world.store;
-        let (_, spare) = store.find("spare/").pop().expect("there is a spare");
-        // The spare takes these for dormant. One is so again, and the other has a log.
+        let (_, backup) = store.find("spare/").pop().expect("there is a backup");
+        // The backup takes these for dormant. One is so again, and the other has a log.
         store.faults.lock().unwritable = Some("spare/");
         cluster.clients.send(Signal::Metrics, vec![late[3]]).await;
         sleep(seconds(120)).await;
         cluster.audit(0).await;
         cluster.clients.send(Signal::Logs, vec![late[4]]).await;
-        store.tamper(&layout::map(), Some(spare));
-        // It must still be the last spare when the node finds it, or it is rightly refused.
+        store.tamper(&layout::map(), Some(backup));
+        // It must still be the last backup when the node finds it, or it is rightly refused.
         cluster.node(0).refresh_map().await.unwrap();
         store.faults.lock().unwritable = None;
         for _ in 0..20 {

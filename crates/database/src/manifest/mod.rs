@@ -13,8 +13,8 @@ pub use gap::Gap;
 pub(crate) use gap::advise;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-pub use stored::{Listed, Spare, Stored, is_spare_whole, spare_version};
-pub(crate) use stored::{copy_to_spare, listed_logs, superseded};
+pub use stored::{Backup, Listed, Stored, backup_version, is_backup_whole};
+pub(crate) use stored::{copy_to_backup, listed_logs, superseded};
 use treering_core::{
     Changes, Engine, FileList, FileMeta, Result, Signal, TimeRange, Timestamp, Weigh,
 };

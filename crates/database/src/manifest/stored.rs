@@ -1,6 +1,6 @@
-//! Reading and claiming a manifest, and its spare.
+//! Reading and claiming a manifest, and its backup.
 //!
-//! The spare is a copy that lags by a few commits. Nothing that it needs is deleted, so it can
+//! The backup is a copy that lags by a few commits. Nothing that it needs is deleted, so it can
 //! stand in for a manifest that is lost, damaged or rolled back, at the price of a longer replay.
 
 use std::sync::Arc;
@@ -18,19 +18,19 @@ use treering_map::{
 
 use super::{LogEntry, Manifest, TableEntry};
 
-/// A manifest, and the versions of the objects that were last seen to hold it and its spare.
+/// A manifest, and the versions of the objects that were last seen to hold it and its backup.
 #[derive(Clone, Default)]
 pub struct Stored {
     pub manifest: Arc<Manifest>,
     pub version: Option<UpdateVersion>,
-    pub spare_version: Option<UpdateVersion>,
-    /// What is wrong with the object, if `manifest` is the spare's.
+    pub backup_version: Option<UpdateVersion>,
+    /// What is wrong with the object, if `manifest` is the backup's.
     pub damage: Option<Error>,
 }
 
-/// What an owner last wrote as the spare.
+/// What an owner last wrote as the backup.
 #[derive(Default)]
-pub struct Spare {
+pub struct Backup {
     pub manifest: Arc<Manifest>,
     pub version: Option<UpdateVersion>,
 }
@@ -43,7 +43,10 @@ async fn read(bucket: &Bucket, path: Path) -> Result<Copy> {
 }
 
 async fn read_both(bucket: &Bucket, id: DatabaseId) -> Result<(Copy, Copy)> {
-    futures::try_join!(read(bucket, layout::manifest(id)), read(bucket, layout::spare_manifest(id)))
+    futures::try_join!(
+        read(bucket, layout::manifest(id)),
+        read(bucket, layout::backup_manifest(id))
+    )
 }
 
 async fn resolve(mut manifest: Manifest, bucket: &Bucket, id: DatabaseId) -> Result<Arc<Manifest>> {
@@ -53,10 +56,10 @@ async fn resolve(mut manifest: Manifest, bucket: &Bucket, id: DatabaseId) -> Res
     Ok(Arc::new(manifest))
 }
 
-/// The logs that a database's manifest or its spare needs.
+/// The logs that a database's manifest or its backup needs.
 pub struct Listed {
     pub logs: Vec<LogEntry>,
-    /// The spare's. A map that has not reached it accepts older copies, which may need others.
+    /// The backup's. A map that has not reached it accepts older copies, which may need others.
     pub version: u64,
 }
 
@@ -67,24 +70,24 @@ pub(crate) async fn listed_logs(
     id: DatabaseId,
     least_version: u64,
 ) -> Result<Listed> {
-    let (own, spare) = read_both(bucket, id).await?;
-    let (own, spare) =
-        (own.ok_or_else(|| out_of_date(id))?.0?, spare.map(|own| own.0).transpose()?);
+    let (own, backup) = read_both(bucket, id).await?;
+    let (own, backup) =
+        (own.ok_or_else(|| out_of_date(id))?.0?, backup.map(|own| own.0).transpose()?);
     if own.version < least_version {
         return Err(out_of_date(id));
     }
-    let logs = [&own].into_iter().chain(&spare).flat_map(Manifest::needed_logs).collect();
-    Ok(Listed { logs, version: spare.unwrap_or(own).version })
+    let logs = [&own].into_iter().chain(&backup).flat_map(Manifest::needed_logs).collect();
+    Ok(Listed { logs, version: backup.unwrap_or(own).version })
 }
 
-/// Zero if there is no spare.
-pub async fn spare_version(bucket: &Bucket, id: DatabaseId) -> Result<u64> {
-    read(bucket, layout::spare_manifest(id)).await?.map_or(Ok(0), |(own, _)| Ok(own?.version))
+/// Zero if there is no backup.
+pub async fn backup_version(bucket: &Bucket, id: DatabaseId) -> Result<u64> {
+    read(bucket, layout::backup_manifest(id)).await?.map_or(Ok(0), |(own, _)| Ok(own?.version))
 }
 
-/// Whether the spare could stand in for a manifest of at least this version.
-pub async fn is_spare_whole(bucket: &Bucket, id: DatabaseId, version: u64) -> Result<bool> {
-    match read(bucket, layout::spare_manifest(id)).await? {
+/// Whether the backup could stand in for a manifest of at least this version.
+pub async fn is_backup_whole(bucket: &Bucket, id: DatabaseId, version: u64) -> Result<bool> {
+    match read(bucket, layout::backup_manifest(id)).await? {
         Some((Ok(own), _)) if own.version >= version => match resolve(own, bucket, id).await {
             Err(Error::Corrupt(_) | Error::Stale(_)) => Ok(false),
             resolved => resolved.map(|_| true),
@@ -93,10 +96,10 @@ pub async fn is_spare_whole(bucket: &Bucket, id: DatabaseId, version: u64) -> Re
     }
 }
 
-/// Copies a manifest of at least this version, unless it has a spare.
-pub(crate) async fn copy_to_spare(bucket: &Bucket, id: DatabaseId, version: u64) -> Result<()> {
-    let spare = layout::spare_manifest(id);
-    if bucket.get(&spare).await?.is_some() {
+/// Copies a manifest of at least this version, unless it has a backup.
+pub(crate) async fn copy_to_backup(bucket: &Bucket, id: DatabaseId, version: u64) -> Result<()> {
+    let backup = layout::backup_manifest(id);
+    if bucket.get(&backup).await?.is_some() {
         return Ok(());
     }
     let path = layout::manifest(id);
@@ -104,11 +107,11 @@ pub(crate) async fn copy_to_spare(bucket: &Bucket, id: DatabaseId, version: u64)
     if Manifest::decode(&bytes, &path)?.version < version {
         return Err(out_of_date(id));
     }
-    bucket.put_if_absent(&spare, bytes.into()).await
+    bucket.put_if_absent(&backup, bytes.into()).await
 }
 
 impl Stored {
-    /// Fails if the manifest and its spare are both missing or out of date. `least_version` is from a
+    /// Fails if the manifest and its backup are both missing or out of date. `least_version` is from a
     /// map that was read before this call.
     ///
     /// Only a database of which neither the map nor the bucket has any trace is new. It has an empty
@@ -136,23 +139,23 @@ impl Stored {
 
     /// The same, with its lists of files left for [`FileSet::resolve`](super::FileSet::resolve).
     pub async fn unresolved(bucket: &Bucket, id: DatabaseId) -> Result<Self> {
-        let (own, spare) = read_both(bucket, id).await?;
-        let ((own, version), (spare, spare_version)) = (own.unzip(), spare.unzip());
-        let (manifest, damage) = match (own, spare) {
+        let (own, backup) = read_both(bucket, id).await?;
+        let ((own, version), (backup, backup_version)) = (own.unzip(), backup.unzip());
+        let (manifest, damage) = match (own, backup) {
             (Some(Err(newer @ Error::Newer(_))), _) => return Err(newer),
-            (Some(Ok(own)), Some(Ok(spare)))
-                if own.version >= spare.version || !safeguard::holds(Safeguard::ManifestToken) =>
+            (Some(Ok(own)), Some(Ok(backup)))
+                if own.version >= backup.version || !safeguard::holds(Safeguard::ManifestToken) =>
             {
                 (own, None)
             }
-            (own, Some(Ok(spare))) => {
-                (spare, Some(own.and_then(Result::err).unwrap_or_else(|| out_of_date(id))))
+            (own, Some(Ok(backup))) => {
+                (backup, Some(own.and_then(Result::err).unwrap_or_else(|| out_of_date(id))))
             }
             (Some(own), _) => (own?, None),
             (None, Some(Err(_))) => return Err(out_of_date(id)),
             (None, None) => Default::default(),
         };
-        Ok(Self { manifest: Arc::new(manifest), version, spare_version, damage })
+        Ok(Self { manifest: Arc::new(manifest), version, backup_version, damage })
     }
 
     /// A manifest of at least this version, in one request unless it is damaged.
@@ -200,20 +203,20 @@ impl Stored {
                 return Ok(self);
             }
             if let Some(damage) = self.damage.take() {
-                tracing::warn!(%database, %damage, "restoring a manifest from its spare");
+                tracing::warn!(%database, %damage, "restoring a manifest from its backup");
                 next.tables
                     .iter_mut()
                     .for_each(|table| table.changes.mark(token.0, TimeRange::ALL));
                 // First, or its last owner could go on to delete what this one is about to replay.
                 let (path, expected) =
-                    (layout::spare_manifest(database), self.spare_version.as_ref());
+                    (layout::backup_manifest(database), self.backup_version.as_ref());
                 let Swap::Done(version) =
                     bucket.swap(&path, expected, next.encode().into()).await?
                 else {
                     self = Self::load(bucket, database, least_version).await?;
                     continue;
                 };
-                self.spare_version = Some(version);
+                self.backup_version = Some(version);
             }
             let (path, expected) = (layout::manifest(database), self.version.as_ref());
             match bucket.swap(&path, expected, next.encode().into()).await {
@@ -229,7 +232,7 @@ impl Stored {
     }
 }
 
-impl Spare {
+impl Backup {
     /// Success also proves that no later owner has deleted anything yet.
     pub async fn write(
         &mut self,
@@ -237,7 +240,7 @@ impl Spare {
         owner: Target,
         next: Arc<Manifest>,
     ) -> Result<()> {
-        let (path, body) = (layout::spare_manifest(owner.database), next.encode());
+        let (path, body) = (layout::backup_manifest(owner.database), next.encode());
         // One from an owner whose log is not listed here has records that this manifest lacks.
         let is_forebear = |found: Manifest| {
             found.token == owner.token || next.logs.iter().any(|log| log.token == found.token)

@@ -72,7 +72,7 @@ impl Database {
                          {object} had later slots than it has now"
                     ));
                 }
-                self.or_fail(self.write_spare().await)?;
+                self.or_fail(self.write_backup().await)?;
                 goes_on = goes_on.clone().and(reopen_if_sequential(signal));
                 if self.state.read(|state| state.tables[signal as usize].is_damaged) {
                     goes_on = Err(Error::Stale("a table must load without the lost file".into()));
@@ -187,7 +187,7 @@ impl Database {
         Ok(Verdict::Mended)
     }
 
-    /// Writes a lost manifest and spare, or their lists, from memory. If the bucket has a manifest after all, it may
+    /// Writes a lost manifest and backup, or their lists, from memory. If the bucket has a manifest after all, it may
     /// not list this owner's log, so the owner stops.
     async fn write_manifest_anew(&self) -> Result<Vec<String>> {
         let (cx, database) = (&self.cx, self.target.database);
@@ -208,7 +208,7 @@ impl Database {
             next.tables.iter_mut().flat_map(TableEntry::sets_mut).for_each(FileSet::drop_base);
         };
         self.or_fail(self.commit(drop_bases, None).await)?;
-        self.or_fail(self.write_spare().await)?;
+        self.or_fail(self.write_backup().await)?;
         Ok(vec![format!("nothing: the owner of database {database} has written its manifest anew")])
     }
 }

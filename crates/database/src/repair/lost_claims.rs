@@ -60,20 +60,20 @@ pub async fn lacks_a_claim(cx: &Context, id: DatabaseId, manifest: &Manifest) ->
     Ok(logged.iter().any(|(own, _)| own.database == id && !manifest.follows_claim_of(own.token)))
 }
 
-/// Restores what an heir's own claim would hide for good. It costs no request unless an earlier lease
+/// Restores what a new owner's own claim would hide for good. It costs no request unless an earlier lease
 /// seems never to have been used.
 pub(crate) async fn restore_claims_before(
     cx: &Context,
-    heir: Target,
+    claimant: Target,
     stored: Stored,
 ) -> Result<Stored> {
-    let suspects = suspects(cx, heir.database, &stored.manifest, heir.token);
+    let suspects = suspects(cx, claimant.database, &stored.manifest, claimant.token);
     if suspects.is_empty() {
         return Ok(stored);
     }
-    let mut unclaimed = [(heir.database, (Token(heir.token.0 - 1), stored))].into();
+    let mut unclaimed = [(claimant.database, (Token(claimant.token.0 - 1), stored))].into();
     claim_again(cx, &cx.view.map(), &mut unclaimed, |member| suspects.contains(&member)).await?;
-    Ok(unclaimed.remove(&heir.database).expect("it is only changed").1)
+    Ok(unclaimed.remove(&claimant.database).expect("it is only changed").1)
 }
 
 /// Lists each such log of the `is_suspect` members in its manifest again, as far as it gets `within`

@@ -10,7 +10,7 @@ use treering_core::{DatabaseId, Error, Result, Signal, TimeRange, Timestamp};
 use treering_map::{Map, Token, layout};
 
 use super::losses::{describe_loss, is_sound};
-use crate::manifest::{FileSet, Manifest, Position, Stored, is_spare_whole};
+use crate::manifest::{FileSet, Manifest, Position, Stored, is_backup_whole};
 
 /// Whether an object is the base of one of a manifest's lists.
 pub async fn is_base(cx: &Context, id: DatabaseId, object: &Path) -> Result<bool> {
@@ -18,30 +18,30 @@ pub async fn is_base(cx: &Context, id: DatabaseId, object: &Path) -> Result<bool
     Ok(found.manifest.needed_files().any(|name| layout::segments(id).join(name) == *object))
 }
 
-/// Fails unless the manifest is lost and even its spare cannot stand in for it.
+/// Fails unless the manifest is lost and even its backup cannot stand in for it.
 pub async fn check_lost(cx: &Context, map: &Map, id: DatabaseId) -> Result<()> {
     match Stored::load(&cx.data, id, map.least_version(id)).await {
         Ok(Stored { damage: None, .. }) => Err(is_sound(&layout::manifest(id))),
         Ok(_) => {
-            Err(Error::Invalid(format!("the spare of database {id} will do: nothing is lost")))
+            Err(Error::Invalid(format!("the backup of database {id} will do: nothing is lost")))
         }
         Err(Error::Corrupt(_) | Error::Stale(_)) => Ok(()),
         Err(error) => Err(error),
     }
 }
 
-/// Writes a manifest and spare with what can be read of the newest copy. It keeps no log unless that is up to date.
+/// Writes a manifest and backup with what can be read of the newest copy. It keeps no log unless that is up to date.
 pub async fn replace_manifest(cx: &Context, id: DatabaseId) -> Result<Vec<String>> {
-    let paths = [layout::manifest(id), layout::spare_manifest(id)];
+    let paths = [layout::manifest(id), layout::backup_manifest(id)];
     // Before the last look, so that a copy that is restored after it is not overwritten.
     let found = try_join_all(paths.iter().map(|path| cx.data.get(path))).await?;
     let map = cx.view.refreshed().await;
     check_lost(cx, &map, id).await?;
     let least_version = map.least_version(id).max(1);
-    if is_spare_whole(&cx.data, id, least_version).await? {
+    if is_backup_whole(&cx.data, id, least_version).await? {
         // Only the manifest names a lost base. The next owner restores one that is missing.
         return match cx.delete(vec![paths[0].clone()]).await {
-            true => Ok(vec![format!("nothing: the spare of database {id} has its files")]),
+            true => Ok(vec![format!("nothing: the backup of database {id} has its files")]),
             false => Err(Error::Unavailable(format!("object {} cannot be deleted", paths[0]))),
         };
     }
@@ -71,7 +71,7 @@ pub async fn replace_manifest(cx: &Context, id: DatabaseId) -> Result<Vec<String
     for (path, found) in paths.iter().zip(found) {
         let expected = found.map(|found| found.version);
         let swap = cx.data.swap(path, expected.as_ref(), next.encode().into()).await?;
-        // An owner that has claimed the new manifest writes the spare itself.
+        // An owner that has claimed the new manifest writes the backup itself.
         if matches!(swap, Swap::Lost(_)) && *path == paths[0] {
             return Err(Error::Unavailable(format!("object {path} has just been written")));
         }

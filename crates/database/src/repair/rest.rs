@@ -1,19 +1,19 @@
 //! Putting a database back to sleep without opening it.
 //!
-//! A spare map cannot know which databases have been woken since, so it has every one claimed anew.
+//! A backup map cannot know which databases have been woken since, so it has every one claimed anew.
 //! Loading them all would take more memory than the writers have. And one whose files cannot be read
 //! would keep its turn, while others wait to wake.
 
 use std::sync::Arc;
 
 use treering_bucket::Swap;
-use treering_context::{Context, spare::is_leap};
+use treering_context::{Context, backup::is_leap};
 use treering_core::{Result, Timestamp};
 use treering_map::{Dormant, Holding, Token, layout, message::Target};
 
 use crate::{
     Opening, Replay,
-    manifest::{Manifest, Spare, Stored},
+    manifest::{Backup, Manifest, Stored},
     repair::lost_claims::restore_claims_before,
 };
 
@@ -74,7 +74,7 @@ async fn claim_at_rest(cx: &Context, target: Target) -> Option<Arc<Manifest>> {
     let least_version = cx.view.map().least_version(database);
     let stored = Stored::load(&cx.data, database, least_version).await.ok()?;
     let stored = restore_claims_before(cx, target, stored).await.ok()?;
-    let Stored { manifest, version: Some(version), spare_version, damage: None } = stored else {
+    let Stored { manifest, version: Some(version), backup_version, damage: None } = stored else {
         return None;
     };
     if manifest.needed_logs().next().is_some() || manifest.follows_claim_of(token) {
@@ -86,7 +86,7 @@ async fn claim_at_rest(cx: &Context, target: Target) -> Option<Arc<Manifest>> {
     else {
         return None;
     };
-    let mut spare = Spare { version: spare_version, ..Spare::default() };
-    spare.write(&cx.data, target, Arc::new(next)).await.ok()?;
-    Some(spare.manifest)
+    let mut backup = Backup { version: backup_version, ..Backup::default() };
+    backup.write(&cx.data, target, Arc::new(next)).await.ok()?;
+    Some(backup.manifest)
 }

@@ -99,7 +99,7 @@ pub fn check(history: &[Entry], damages: &Damages, report: &mut Report) {
                 .any(|it| matches!(&it.event, Event::Deleted(all) if all.contains(object)))
         };
         if damaged.any(|object| object.starts_with("spare/") && was_deleted(object)) {
-            problems.retain(|problem| !problem.contains("has no spare map"));
+            problems.retain(|problem| !problem.contains("has no backup map"));
         }
         if let Some(problem) = problems.iter().find(|problem| !damages.are_named(entry, problem)) {
             report.flag(Violation::Damaged, entry, problem);

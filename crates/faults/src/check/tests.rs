@@ -393,7 +393,7 @@ fn fsck_may_miss_a_spare_map_only_if_one_was_deleted() {
         story.entries.last_mut().unwrap().end_us += 10_000_000;
         story.then(Event::Fsck {
             is_clean: false,
-            output: "problem: folder spare has no spare map".into(),
+            output: "problem: folder spare has no backup map".into(),
         })
     };
     after("spare/map-1", true).breaks(&[]);

@@ -84,8 +84,8 @@ impl Followers {
                 *is_named = true;
             }
             (Step::WriteBackup, Role::Promoting { is_claimed: true, has_backup, .. }) => {
-                (is_at_end && bucket.spare.token < Some(token)).then_some(())?;
-                (bucket.spare, *has_backup) = (node.manifest, true);
+                (is_at_end && bucket.backup.token < Some(token)).then_some(())?;
+                (bucket.backup, *has_backup) = (node.manifest, true);
             }
             _ => return None,
         }

@@ -199,7 +199,7 @@ impl Model for Followers {
     fn init_states(&self) -> Vec<State> {
         let manifest = Manifest { token: Some(0), logs: 1, ..Manifest::default() };
         let bucket =
-            Bucket { manifest: Some(manifest), spare: manifest, slots: Default::default() };
+            Bucket { manifest: Some(manifest), backup: manifest, slots: Default::default() };
         let mut nodes = [Node { manifest, ..Node::default() }; TOKENS + 1];
         nodes[0].role = Role::Serving;
         if self.follower == Some(REPLICA) {

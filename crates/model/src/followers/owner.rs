@@ -74,7 +74,7 @@ impl Followers {
                 node.manifest =
                     Manifest { replay_from: node.next, logs, flushed: node.visible, ..old };
                 // The model of shared logs has the backup's own step.
-                (bucket.manifest, bucket.spare) = (Some(node.manifest), node.manifest);
+                (bucket.manifest, bucket.backup) = (Some(node.manifest), node.manifest);
                 node.role = if is_last { Role::Resting } else { Role::Serving };
             }
             (Step::Trim(slot), Role::Serving) => {

@@ -71,7 +71,7 @@ pub enum Found {
 pub struct Bucket {
     /// `None` once it is lost.
     pub manifest: Option<Manifest>,
-    pub spare: Manifest,
+    pub backup: Manifest,
     pub slots: [[Slot; SLOTS]; TOKENS],
 }
 
@@ -89,12 +89,12 @@ impl Bucket {
 
     /// `Stored::load`.
     pub fn newest(&self) -> Manifest {
-        self.manifest.unwrap_or_default().max(self.spare)
+        self.manifest.unwrap_or_default().max(self.backup)
     }
 
     /// `listed_logs`.
     pub fn needs(&self, token: u8) -> bool {
-        self.manifest.is_none_or(|manifest| manifest.lists(token)) || self.spare.lists(token)
+        self.manifest.is_none_or(|manifest| manifest.lists(token)) || self.backup.lists(token)
     }
 
     /// Below which slot a log's slots say that it is stored, and below which that nothing needs it.

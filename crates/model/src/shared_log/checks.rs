@@ -47,7 +47,7 @@ fn two_owners_lose_nothing_even_if_the_manifest_is_lost() {
 }
 
 #[test]
-fn no_log_goes_while_the_manifest_and_its_spare_are_missing() {
+fn no_log_goes_while_the_manifest_and_its_backup_are_missing() {
     let model =
         |removed| SharedLog { scripts: RELEASED, trouble: Trouble::MissingManifests, removed };
     prove("missing manifests", model(None));
@@ -77,10 +77,10 @@ fn each_safeguard_of_a_shared_log_is_needed() {
         (Safeguard::StoredPrefix, BUSY, SURVIVES),
         (Safeguard::TrimAnnounced, IDLE, SURVIVES),
         (Safeguard::ReleasedKept, RELEASED, SURVIVES),
-        (Safeguard::SpareFirst, THREE_OWNERS, SEEN),
-        (Safeguard::SpareKept, BUSY, SURVIVES),
-        (Safeguard::SpareClaimed, BUSY, SURVIVES),
-        (Safeguard::SpareLineage, BUSY, SURVIVES),
+        (Safeguard::BackupFirst, THREE_OWNERS, SEEN),
+        (Safeguard::BackupKept, BUSY, SURVIVES),
+        (Safeguard::BackupClaimed, BUSY, SURVIVES),
+        (Safeguard::BackupLineage, BUSY, SURVIVES),
     ] {
         let model = SharedLog { scripts, trouble: Trouble::LostManifest, removed: Some(safeguard) };
         refute(safeguard, model, promise);

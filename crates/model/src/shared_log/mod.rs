@@ -1,5 +1,5 @@
 //! One database under three tokens, each in a log that it shares with other databases: sealing,
-//! releases, trimming and the spare manifest (the crates `log` and `database`).
+//! releases, trimming and the backup manifest (the crates `log` and `database`).
 //!
 //! There is no map, lease or clock here. Any token may claim at any time, and no owner ever learns
 //! from anything but the bucket that it has been replaced. A PUT that was once sent may land again
@@ -14,7 +14,7 @@ use stateright::{Model, Property};
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Safeguard {
     Seal,
-    /// After sealing, an heir looks again, in case that slot was free for having been trimmed.
+    /// After sealing, a new owner looks again, in case that slot was free for having been trimmed.
     SealChecked,
     SealKept,
     ManifestToken,
@@ -23,15 +23,15 @@ enum Safeguard {
     TrimAnnounced,
     /// A writer keeps a released database's slots until no manifest lists its log.
     ReleasedKept,
-    /// An owner shows and acknowledges nothing until it has written the spare, after its scan.
-    SpareFirst,
-    /// Slots count as flushed only once the spare says so.
-    SpareKept,
-    /// An owner that starts from the spare claims that before the manifest.
-    SpareClaimed,
-    /// An owner replaces only a spare that it knows, or one by a token whose log it lists.
-    SpareLineage,
-    /// While a manifest and its spare are both missing, every log counts as needed.
+    /// An owner shows and acknowledges nothing until it has written the backup, after its scan.
+    BackupFirst,
+    /// Slots count as flushed only once the backup says so.
+    BackupKept,
+    /// An owner that starts from the backup claims that before the manifest.
+    BackupClaimed,
+    /// An owner replaces only a backup that it knows, or one by a token whose log it lists.
+    BackupLineage,
+    /// While a manifest and its backup are both missing, every log counts as needed.
     AbsenceKeeps,
     /// A slot counts as lost only if it, and every other that seems so, did before the listing.
     SecondLook,
@@ -41,7 +41,7 @@ enum Safeguard {
 #[derive(Clone, Copy, PartialEq)]
 enum Trouble {
     LostManifest,
-    /// The manifest and its spare are taken away, and later put back.
+    /// The manifest and its backup are taken away, and later put back.
     MissingManifests,
     /// Anything may happen between a scan's listing and its reads.
     SlowScan,
@@ -72,7 +72,7 @@ struct Owner {
     stage: Stage,
     /// As it last read or wrote them.
     manifest: Option<Manifest>,
-    spare: Manifest,
+    backup: Manifest,
     /// The slots that seemed lost at its last look.
     doubted: Slots,
     is_claimed: bool,
@@ -104,8 +104,8 @@ enum Step {
     /// `Scanner::settled_look`, after its listing.
     Read,
     Seal,
-    /// `Database::write_spare`.
-    WriteSpare,
+    /// `Database::write_backup`.
+    WriteBackup,
     /// `Queue::take_slot`.
     Send,
     /// A PUT lands, and nobody hears of it.
@@ -125,7 +125,7 @@ enum Step {
 
 impl Owner {
     fn newest(&self) -> Manifest {
-        self.manifest.unwrap_or_default().max(self.spare)
+        self.manifest.unwrap_or_default().max(self.backup)
     }
 
     fn go_to_log(&mut self, log: u8, own: u8) {
@@ -146,7 +146,7 @@ impl SharedLog {
 
     /// `Queue::first_needed`.
     fn first_needed(&self, owner: &Owner, token: u8) -> u8 {
-        let kept = if self.holds(Safeguard::SpareKept) { owner.spare } else { owner.newest() };
+        let kept = if self.holds(Safeguard::BackupKept) { owner.backup } else { owner.newest() };
         let is_released = owner.has_applied(Content::Release);
         let is_free = owner.is_unpinned || is_released && !self.holds(Safeguard::ReleasedKept);
         let pins = |&slot: &u8| {
@@ -163,9 +163,9 @@ impl SharedLog {
             return None;
         }
         let next = Manifest { token: Some(token), logs: known.logs | 1 << token, ..known };
-        if owner.manifest != Some(known) && self.holds(Safeguard::SpareClaimed) {
-            (bucket.spare == owner.spare).then_some(())?;
-            (bucket.spare, owner.spare) = (next, next);
+        if owner.manifest != Some(known) && self.holds(Safeguard::BackupClaimed) {
+            (bucket.backup == owner.backup).then_some(())?;
+            (bucket.backup, owner.backup) = (next, next);
         }
         (bucket.manifest, owner.manifest, owner.is_claimed) = (Some(next), Some(next), true);
         Some(())
@@ -190,13 +190,13 @@ impl SharedLog {
             false => bucket.needs(token),
         };
         match (step, owner.stage) {
-            (Step::Load | Step::Claim | Step::WriteSpare | Step::Flush, _)
+            (Step::Load | Step::Claim | Step::WriteBackup | Step::Flush, _)
                 if state.are_both_missing =>
             {
                 return None;
             }
             (Step::Load, _) if !owner.is_claimed => {
-                (owner.manifest, owner.spare) = (bucket.manifest, bucket.spare);
+                (owner.manifest, owner.backup) = (bucket.manifest, bucket.backup);
                 (owner.visible, owner.doubted) = (owner.newest().flushed, 0);
                 owner.go_to_log(0, token);
             }
@@ -223,15 +223,15 @@ impl SharedLog {
                     owner.go_to_log(at.0 + 1, token);
                 }
             }
-            (Step::WriteSpare, _) if is_open => {
+            (Step::WriteBackup, _) if is_open => {
                 let manifest = owner.manifest?;
-                let is_forebear = match self.holds(Safeguard::SpareLineage) {
-                    true => bucket.spare.token.is_some_and(|other| manifest.lists(other)),
-                    false => bucket.spare.token < Some(token),
+                let is_forebear = match self.holds(Safeguard::BackupLineage) {
+                    true => bucket.backup.token.is_some_and(|other| manifest.lists(other)),
+                    false => bucket.backup.token < Some(token),
                 };
-                (bucket.spare == owner.spare || is_forebear).then_some(())?;
-                bucket.spare = manifest;
-                (owner.spare, owner.is_confirmed) = (bucket.spare, true);
+                (bucket.backup == owner.backup || is_forebear).then_some(())?;
+                bucket.backup = manifest;
+                (owner.backup, owner.is_confirmed) = (bucket.backup, true);
             }
             (Step::Send, _) if is_open => {
                 let slot = owner.sent.iter().position(|slot| *slot == Slot::Free)?;
@@ -304,7 +304,7 @@ impl SharedLog {
 
     fn is_serving(&self, owner: &Owner) -> bool {
         let is_open = owner.is_claimed && owner.stage == Stage::Scanned;
-        owner.is_confirmed || is_open && !self.holds(Safeguard::SpareFirst)
+        owner.is_confirmed || is_open && !self.holds(Safeguard::BackupFirst)
     }
 }
 
@@ -313,8 +313,8 @@ impl Model for SharedLog {
     type Action = (u8, Step);
 
     fn init_states(&self) -> Vec<State> {
-        let (manifest, spare, slots, owners) = Default::default();
-        let bucket = Bucket { manifest: Some(manifest), spare, slots };
+        let (manifest, backup, slots, owners) = Default::default();
+        let bucket = Bucket { manifest: Some(manifest), backup, slots };
         vec![State {
             bucket,
             owners,
@@ -329,7 +329,7 @@ impl Model for SharedLog {
         actions.extend([(0, LoseManifest), (0, PutBack)]);
         for (script, token) in self.scripts.iter().zip(0..) {
             let of_slots = (0..script.len() as u8).flat_map(|n| [Land(n), Apply(n), Trim(n)]);
-            let steps = [Load, Claim, Scan, Read, Seal, WriteSpare, Send, Flush, Unpin, Collect];
+            let steps = [Load, Claim, Scan, Read, Seal, WriteBackup, Send, Flush, Unpin, Collect];
             actions.extend(steps.into_iter().chain(of_slots).map(|step| (token, step)));
         }
     }

@@ -131,7 +131,7 @@ impl Gateway {
         let parts = routed.map(|(id, rows)| Part::new(batch, id, rows));
         let parts = parts.collect::<Result<Vec<_>>>()?;
         // A lone part's refusal wastes nothing that another writer has stored.
-        let patience = if parts.len() > 1 { deadline - BRAKE_MARGIN } else { Instant::now() };
+        let brakes_until = if parts.len() > 1 { deadline - BRAKE_MARGIN } else { Instant::now() };
         self.note_load(batch, &parts);
         let posted_at = self.cx.now();
         let note_times = |last: Option<&Part>, trip| {
@@ -159,7 +159,7 @@ impl Gateway {
                 unusual = tally.next_unusual(), if is_counting => match unusual {
                     Some((at, outcome)) => {
                         let first = targets[at].map(|_| (map.clone(), outcome));
-                        let delivery = self.deliver(batch, &parts[at], first, patience);
+                        let delivery = self.deliver(batch, &parts[at], first, brakes_until);
                         further.push(delivery.map_ok(move |refused| (at, refused)));
                     }
                     None => is_counting = false,

@@ -238,7 +238,7 @@ impl Writer {
             target: tenure.target,
             progress: tenure.progress(),
             load_bytes_per_second: tenure.database().map_or(0, |own| own.weighted_load()),
-            spare_version: tenure.database().map_or(0, |own| own.spare_version()),
+            backup_version: tenure.database().map_or(0, |own| own.backup_version()),
             is_loading: tenure.is_opening(),
             cannot_sleep: tenure.database().is_some_and(|own| own.cannot_sleep()),
             resident_share: tenure.lasting_bytes() as f32 / self.cx.config.memory_bytes as f32,

@@ -125,7 +125,7 @@ impl Writer {
         self.tenure(target).await?.hand_over(from_slot, releases).await
     }
 
-    /// Gives up a database that the map has taken away, so that its heir need not seal the log.
+    /// Gives up a database that the map has taken away, so that its new owner need not seal the log.
     pub async fn release(&self, target: Target) {
         self.tenures.lock().by_target.get(&target).inspect(|tenure| tenure.revoke());
         self.shared.wal.until_released(target).await;

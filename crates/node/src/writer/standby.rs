@@ -15,7 +15,7 @@ use super::Writer;
 
 /// Past the rest of a lease, a map write and a poll.
 const KEEP_FOR: Duration = Duration::from_secs(5);
-/// In a small cluster one heir gets several, and of two epochs around a cutover.
+/// In a small cluster one standby gets several, and of two epochs around a cutover.
 const MOST_STANDBYS: usize = 16;
 
 #[derive(Default)]

@@ -47,7 +47,9 @@ fn fsck_finds_each_signals_records_in_the_log_of_another_database() {
     let said = fsck.env("AWS_ENDPOINT", format!("http://{address}")).output().unwrap().stdout;
     let said = String::from_utf8(said).unwrap();
     assert!(
-        said.contains("log/80/000000000000 is damaged: sample") && !said.contains("spare"),
+        said.contains("log/80/000000000000 is damaged: sample")
+            && !said.contains("spare")
+            && !said.contains("backup"),
         "{said}"
     );
     for signal in ["logs", "traces"] {

@@ -1,8 +1,8 @@
 //! Checks a bucket against the promises, reading nothing else and writing nothing.
 
+mod backups;
 mod files;
 mod logs;
-mod spares;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -17,7 +17,7 @@ use treering_map::{Holding, Map, Placement, layout};
 
 use self::files::Passed;
 use crate::{
-    bootstrap::{Evidence, PATIENCE},
+    bootstrap::{Evidence, STORE_TIMEOUT},
     is_sequential,
     manifest::{Manifest, Stored, listed_logs},
 };
@@ -102,7 +102,7 @@ pub async fn fsck(
     others: &[(&str, Check)],
     memory_bytes: u64,
 ) -> Result<FsckReport> {
-    let bucket = Bucket::data(store).giving_up_after(PATIENCE);
+    let bucket = Bucket::data(store).giving_up_after(STORE_TIMEOUT);
     let no_cluster = || Error::Invalid("there is no map here: check the bucket and prefix".into());
     let evidence = Evidence::gather(&bucket).await?;
     let object = bucket.get(&layout::map()).await?.ok_or_else(no_cluster)?;
@@ -110,9 +110,9 @@ pub async fn fsck(
     let Some(map) = report.note(Map::decode(&object.bytes))? else { return Ok(report) };
     report.generation = map.generation;
     report.note(evidence.check(&map))?;
-    report.check_spare_map(&bucket, &map).await?;
+    report.check_backup_map(&bucket, &map).await?;
 
-    report.check_each(&bucket, &layout::spares(), |bytes| Map::unframe(bytes).map(drop)).await?;
+    report.check_each(&bucket, &layout::backups(), |bytes| Map::unframe(bytes).map(drop)).await?;
     for &(folder, check) in others {
         report.check_each(&bucket, &folder.into(), check).await?;
     }
@@ -156,7 +156,7 @@ impl Checker<'_> {
             let Some(found) = report.note(stored)? else { return Ok(report) };
             report.check_copies(&self.bucket, (database.id, least_version), &found).await?;
             let Stored { manifest, version, damage, .. } = found;
-            let cure = |damage| format!("{damage} (its spare will do until it is next opened)");
+            let cure = |damage| format!("{damage} (its backup will do until it is next opened)");
             match damage {
                 Some(damage) => report.problems.push(cure(damage)),
                 None if version.is_none() => {}

@@ -7,19 +7,19 @@ use treering_map::{Map, Token, layout};
 use super::FsckReport;
 use crate::manifest::Stored;
 
-/// A map learns a version only once a spare has it, but format 1 had no spares.
-fn has_been_spared(least_version: u64) -> bool {
+/// A map learns a version only once a backup has it, but format 1 had no backups.
+fn has_been_backed_up(least_version: u64) -> bool {
     least_version >= Token(1).first_version()
 }
 
 impl FsckReport {
-    /// No database is opened before a spare map has its epoch.
-    pub(super) async fn check_spare_map(&mut self, bucket: &Bucket, map: &Map) -> Result<()> {
-        let folder = layout::spares();
-        let is_due = map.databases().any(|own| has_been_spared(map.least_version(own.id)));
+    /// No database is opened before a backup map has its epoch.
+    pub(super) async fn check_backup_map(&mut self, bucket: &Bucket, map: &Map) -> Result<()> {
+        let folder = layout::backups();
+        let is_due = map.databases().any(|own| has_been_backed_up(map.least_version(own.id)));
         if is_due && bucket.list(&folder).await?.is_empty() {
             let cure = "a running cluster writes one within an hour, or when a node joins";
-            self.problems.push(format!("folder {folder} has no spare map ({cure})"));
+            self.problems.push(format!("folder {folder} has no backup map ({cure})"));
         }
         Ok(())
     }
@@ -30,9 +30,9 @@ impl FsckReport {
         (id, least_version): (DatabaseId, u64),
         stored: &Stored,
     ) -> Result<()> {
-        if stored.spare_version.is_none() && has_been_spared(least_version) {
-            let spare = layout::spare_manifest(id);
-            self.problems.push(format!("object {spare} is missing (copy its manifest to it)"));
+        if stored.backup_version.is_none() && has_been_backed_up(least_version) {
+            let backup = layout::backup_manifest(id);
+            self.problems.push(format!("object {backup} is missing (copy its manifest to it)"));
         }
         let folder = layout::segments(id);
         for table in Signal::ALL.map(|signal| stored.manifest.table(signal)) {

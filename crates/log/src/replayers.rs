@@ -1,4 +1,4 @@
-//! What the replays on one node share of a log. A writer with a hundred databases has as many heirs,
+//! What the replays on one node share of a log. A writer with a hundred databases has as many replayers,
 //! which all need the same slots at the same time.
 
 use std::{
@@ -19,32 +19,32 @@ pub(super) type Found = Result<Option<(Arc<Footer>, Option<Bytes>)>>;
 type Reads = Mutex<BTreeMap<(u64, bool), WeakJoint<Found>>>;
 
 #[derive(Default)]
-pub struct Heirs(Mutex<BTreeMap<LogId, Weak<Reads>>>);
+pub struct Replayers(Mutex<BTreeMap<LogId, Weak<Reads>>>);
 
 /// What it has read is offered to the others until it is dropped.
-pub struct Heir {
+pub struct Replayer {
     reads: Arc<Reads>,
     offered: Mutex<Vec<Joint<Found>>>,
 }
 
-impl Heirs {
-    pub fn join(&self, log: LogId) -> Heir {
+impl Replayers {
+    pub fn join(&self, log: LogId) -> Replayer {
         let mut logs = self.0.lock();
         logs.retain(|_, reads| reads.strong_count() > 0);
         let reads = logs.get(&log).and_then(Weak::upgrade).unwrap_or_default();
         logs.insert(log, Arc::downgrade(&reads));
-        Heir { reads, offered: Mutex::default() }
+        Replayer { reads, offered: Mutex::default() }
     }
 }
 
-impl Heir {
+impl Replayer {
     /// With this one.
     pub(super) fn count(&self) -> u64 {
         Arc::strong_count(&self.reads) as u64
     }
 
     /// A slot never changes, so a sound one may come from any read. That it is lost counts only from
-    /// a read that follows this heir's own listing.
+    /// a read that follows this replayer's own listing.
     pub(super) async fn read(
         &self,
         key: (u64, bool),

@@ -1,4 +1,4 @@
-//! A map that is lost, rolled back or stored anew, and its cure from the spare.
+//! A map that is lost, rolled back or stored anew, and its cure from the backup.
 
 use bytes::Bytes;
 use object_store::{ObjectStoreExt, path::Path};
@@ -19,22 +19,22 @@ use super::{
 };
 
 impl Cluster {
-    fn last_spare(&self) -> Bytes {
-        self.world.store.find("spare/").pop().expect("there is a spare").1
+    fn last_backup(&self) -> Bytes {
+        self.world.store.find("spare/").pop().expect("there is a backup").1
     }
 
     async fn lose_and_restore_map(&self) {
-        let spare = self.last_spare();
+        let backup = self.last_backup();
         self.world.store.tamper(&layout::map(), None);
         sleep(seconds(3)).await;
-        self.world.store.tamper(&layout::map(), Some(spare));
+        self.world.store.tamper(&layout::map(), Some(backup));
         self.world.store.faults.lock().unwritable = None;
         sleep(seconds(15)).await;
     }
 
-    fn copy_from(&self, backup: Vec<(Path, Bytes)>) {
+    fn copy_from(&self, copy: Vec<(Path, Bytes)>) {
         let copied_at = chrono::DateTime::from_timestamp_millis(self.world.now().millis()).unwrap();
-        for (path, bytes) in backup {
+        for (path, bytes) in copy {
             self.world.store.tamper(&path, Some(bytes));
             self.world.store.objects.lock().get_mut(&path).unwrap().1.last_modified = copied_at;
         }
@@ -67,7 +67,7 @@ fn a_setting_survives_the_cure_from_the_moment_that_its_command_returns() {
 }
 
 #[test]
-fn a_retention_that_no_spare_has_admits_no_record_and_its_command_fails() {
+fn a_retention_that_no_backup_has_admits_no_record_and_its_command_fails() {
     simulate(async {
         let cluster = Cluster::start(1, 2, hurried(30 * DAY)).await;
         cluster.world.store.faults.lock().unwritable = Some("spare/");
@@ -99,7 +99,7 @@ fn the_epoch_after_a_cure_starts_past_every_record() {
 }
 
 #[test]
-fn an_epoch_that_no_spare_has_gets_no_record_and_no_folder() {
+fn an_epoch_that_no_backup_has_gets_no_record_and_no_folder() {
     simulate(async {
         let cluster = Cluster::start(3, 2, hurried(DAY)).await;
         cluster.world.store.faults.lock().unwritable = Some("spare/");
@@ -116,7 +116,7 @@ fn an_epoch_that_no_spare_has_gets_no_record_and_no_folder() {
 }
 
 #[test]
-fn a_map_from_before_a_waking_is_refused_and_the_spare_cures_it() {
+fn a_map_from_before_a_waking_is_refused_and_the_backup_cures_it() {
     for seed in 0..SEEDS {
         simulate(async {
             let (cluster, past) = Cluster::with_dormant_epoch(seed).await;
@@ -132,7 +132,7 @@ fn a_map_from_before_a_waking_is_refused_and_the_spare_cures_it() {
             assert!(report.problems.concat().contains("older than"), "{:?}", report.problems);
             cluster.assert_no_node_starts().await;
 
-            world.store.tamper(&layout::map(), Some(cluster.last_spare()));
+            world.store.tamper(&layout::map(), Some(cluster.last_backup()));
             world.boot(0);
             sleep(seconds(15)).await;
             assert_eq!(cluster.audit(0).await, 10);
@@ -141,10 +141,10 @@ fn a_map_from_before_a_waking_is_refused_and_the_spare_cures_it() {
 }
 
 #[test]
-fn no_node_takes_a_spare_that_is_not_the_last() {
+fn no_node_takes_a_backup_that_is_not_the_last() {
     simulate(async {
         let cluster = Cluster::start(4, 2, hurried(30 * DAY)).await;
-        let (store, earlier) = (&cluster.world.store, cluster.last_spare());
+        let (store, earlier) = (&cluster.world.store, cluster.last_backup());
         cluster.keep_days(400).await;
         cluster.send_aged(100 * DAY).await;
         store.tamper(&layout::map(), Some(earlier));
@@ -182,7 +182,7 @@ fn a_map_that_is_stored_again_with_a_new_tag_stops_neither_its_coordinator_nor_a
 }
 
 #[test]
-fn a_backup_that_is_copied_over_a_later_run_is_taken_with_its_own_spare() {
+fn a_copy_that_is_put_back_over_a_later_run_is_taken_with_its_own_backup() {
     for is_killed in [true, false] {
         simulate(async {
             let cluster = Cluster::start(47, 1, Config::new("")).await;
@@ -193,31 +193,31 @@ fn a_backup_that_is_copied_over_a_later_run_is_taken_with_its_own_spare() {
                 world.any_host().run(async move { node.shutdown().await }).await;
             }
             cluster.kill(0).await;
-            let backup = world.store.find("");
+            let copy = world.store.find("");
             for _ in 0..2 {
                 world.boot(0);
                 sleep(seconds(15)).await;
             }
             cluster.kill(0).await;
-            let (later_spare, _) = world.store.find("spare/").pop().unwrap();
-            cluster.copy_from(backup);
+            let (later_backup, _) = world.store.find("spare/").pop().unwrap();
+            cluster.copy_from(copy);
             assert_eq!(cluster.problems().await, "");
             world.boot(0);
             sleep(seconds(2)).await;
-            assert!(world.store.find("spare/").pop().unwrap().0 < later_spare);
+            assert!(world.store.find("spare/").pop().unwrap().0 < later_backup);
             assert_eq!(cluster.audit(0).await, 20);
         });
     }
 }
 
 #[test]
-fn a_backups_map_and_spare_are_refused_without_the_rest_and_the_last_spare_cures_that() {
+fn a_copys_map_and_backup_are_refused_without_the_rest_and_the_last_backup_cures_that() {
     for (restarts, keeps_longer) in [(true, true), (true, false), (false, true)] {
         simulate(async {
             let cluster = Cluster::start(47, 1, hurried(30 * DAY)).await;
             let world = &cluster.world;
             cluster.send_now(Signal::Logs, 2).await;
-            let mut backup = world.store.find("");
+            let mut copy = world.store.find("");
             if restarts {
                 world.boot(0);
                 sleep(seconds(15)).await;
@@ -228,12 +228,12 @@ fn a_backups_map_and_spare_are_refused_without_the_rest_and_the_last_spare_cures
             cluster.send_aged(if keeps_longer { 100 * DAY } else { DAY }).await;
             cluster.kill(0).await;
             world.store.tamper(&layout::map(), None);
-            backup.retain(|(path, _)| !world.store.objects.lock().contains_key(path));
-            cluster.copy_from(backup);
+            copy.retain(|(path, _)| !world.store.objects.lock().contains_key(path));
+            cluster.copy_from(copy);
             assert!(cluster.problems().await.contains("older than"));
             cluster.assert_no_node_starts().await;
 
-            world.store.tamper(&layout::map(), Some(cluster.last_spare()));
+            world.store.tamper(&layout::map(), Some(cluster.last_backup()));
             world.boot(0);
             sleep(seconds(200)).await;
             assert_eq!((cluster.audit(0).await, cluster.problems().await), (20, String::new()));
@@ -264,10 +264,10 @@ fn the_horizon_leads_no_further_for_a_cure_that_comes_late() {
             let world = &cluster.world;
             cluster.send_ahead(590).await;
             sleep(seconds(3)).await;
-            let (spare, lost) = (cluster.last_spare(), world.store.map().unwrap());
+            let (backup, lost) = (cluster.last_backup(), world.store.map().unwrap());
             world.store.tamper(&layout::map(), None);
             sleep(seconds(600)).await;
-            Client::new(world, None, true).put(&layout::map(), spare.into()).await.unwrap();
+            Client::new(world, None, true).put(&layout::map(), backup.into()).await.unwrap();
             sleep(seconds(15)).await;
             let (map, most) = (world.store.map().unwrap(), nanos(seconds(675)));
             assert!(map.horizon > lost.horizon && map.generation > lost.generation);
@@ -298,18 +298,18 @@ fn a_clean_restart_after_a_cure_does_not_lift_the_horizon_again() {
 }
 
 #[test]
-fn fsck_names_each_spare_that_is_gone() {
+fn fsck_names_each_backup_that_is_gone() {
     simulate(async {
         let cluster = Cluster::start(49, 1, Config::new("")).await;
         cluster.send_now(Signal::Logs, 1).await;
         sleep(seconds(10)).await;
         cluster.kill(0).await;
-        for (name, said) in [("0-0/manifest-spare", "0-0/manifest-spare"), ("spare/", "spare map")]
+        for (name, said) in [("0-0/manifest-spare", "0-0/manifest-spare"), ("spare/", "backup map")]
         {
-            let spares = cluster.take_away(name);
+            let backups = cluster.take_away(name);
             let problems = cluster.problems().await;
             assert!(problems.contains(said) && problems.matches("db/").count() <= 1, "{problems}");
-            cluster.put_back(spares);
+            cluster.put_back(backups);
             assert_eq!(cluster.problems().await, "");
         }
         cluster.take_away("spare");

@@ -1,5 +1,5 @@
-//! The spare map, which is written after the map and may be restored at any moment
-//! (`protocol/spare.rs` and `coordinator/time.rs`). Each run follows one record.
+//! The backup map, which is written after the map and may be restored at any moment
+//! (`protocol/backup.rs` and `coordinator/time.rs`). Each run follows one record.
 
 use stateright::{Model, Property};
 
@@ -10,15 +10,15 @@ const TIMES: u8 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Safeguard {
-    /// The floor falls only as far as the spare's.
-    FloorAwaitsSpare,
-    /// The horizon passes an epoch's start only once the spare has that epoch.
-    HorizonAwaitsSpare,
+    /// The floor falls only as far as the backup's.
+    FloorAwaitsBackup,
+    /// The horizon passes an epoch's start only once the backup has that epoch.
+    HorizonAwaitsBackup,
     /// A restored horizon is lifted before any epoch opens.
     Lift,
 }
 
-struct SpareMap {
+struct BackupMap {
     removed: Option<Safeguard>,
 }
 
@@ -35,7 +35,7 @@ struct Map {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct State {
     map: Map,
-    spare: Map,
+    backup: Map,
     /// The record's time, and its epoch's cut unless that is the first.
     stored: Option<(u8, Option<bool>)>,
 }
@@ -46,7 +46,7 @@ enum Step {
     LowerFloor,
     Open(bool),
     MoveHorizon,
-    WriteSpare,
+    WriteBackup,
     Restore,
     Store(u8),
 }
@@ -60,13 +60,13 @@ impl Map {
 
 const FOUND: &str = "a record stays where queries look";
 
-impl Model for SpareMap {
+impl Model for BackupMap {
     type State = State;
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
         let map = Map { kept_from: 1, floor: 1, horizon: 2, second: None };
-        vec![State { map, spare: map, stored: None }]
+        vec![State { map, backup: map, stored: None }]
     }
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
@@ -77,7 +77,7 @@ impl Model for SpareMap {
             Open(false),
             Open(true),
             MoveHorizon,
-            WriteSpare,
+            WriteBackup,
             Restore,
         ]);
         steps.extend((0..TIMES).map(Store));
@@ -86,19 +86,19 @@ impl Model for SpareMap {
     fn next_state(&self, last: &State, step: Step) -> Option<State> {
         let holds = |safeguard| self.removed != Some(safeguard);
         let mut state = *last;
-        let State { map, spare, stored } = &mut state;
-        let is_at_unspared =
-            map.second != spare.second && map.second.is_some_and(|own| own.0 == map.horizon);
+        let State { map, backup, stored } = &mut state;
+        let is_at_unbacked =
+            map.second != backup.second && map.second.is_some_and(|own| own.0 == map.horizon);
         match step {
             Step::Raise => map.kept_from = 0,
-            Step::LowerFloor if holds(Safeguard::FloorAwaitsSpare) => map.floor = spare.floor,
+            Step::LowerFloor if holds(Safeguard::FloorAwaitsBackup) => map.floor = backup.floor,
             Step::LowerFloor => map.floor = map.kept_from,
             Step::Open(cut) => map.second = map.second.or(Some((map.horizon, cut))),
-            Step::MoveHorizon if is_at_unspared && holds(Safeguard::HorizonAwaitsSpare) => {}
+            Step::MoveHorizon if is_at_unbacked && holds(Safeguard::HorizonAwaitsBackup) => {}
             Step::MoveHorizon => map.horizon = TIMES.min(map.horizon + 1),
-            Step::WriteSpare => *spare = Map { floor: map.kept_from, ..*map },
-            Step::Restore if holds(Safeguard::Lift) => *map = Map { horizon: TIMES, ..*spare },
-            Step::Restore => *map = *spare,
+            Step::WriteBackup => *backup = Map { floor: map.kept_from, ..*map },
+            Step::Restore if holds(Safeguard::Lift) => *map = Map { horizon: TIMES, ..*backup },
+            Step::Restore => *map = *backup,
             Step::Store(time) => *stored = stored.or(Some((time, map.route(time)?))),
         }
         Some(state)
@@ -113,17 +113,20 @@ impl Model for SpareMap {
             Property::sometimes("an old record is stored", |_, state: &State| {
                 state.stored == Some((0, None))
             }),
-            Property::sometimes("a record is past the spare's horizon", |_, state: &State| {
-                state.stored.is_some_and(|(time, cut)| time >= state.spare.horizon && cut.is_some())
+            Property::sometimes("a record is past the backup's horizon", |_, state: &State| {
+                state
+                    .stored
+                    .is_some_and(|(time, cut)| time >= state.backup.horizon && cut.is_some())
             }),
         ]
     }
 }
 
 #[test]
-fn restoring_the_spare_hides_no_record() {
-    prove("spare map", SpareMap { removed: None });
-    for safeguard in [Safeguard::FloorAwaitsSpare, Safeguard::HorizonAwaitsSpare, Safeguard::Lift] {
-        refute(safeguard, SpareMap { removed: Some(safeguard) }, FOUND);
+fn restoring_the_backup_hides_no_record() {
+    prove("backup map", BackupMap { removed: None });
+    for safeguard in [Safeguard::FloorAwaitsBackup, Safeguard::HorizonAwaitsBackup, Safeguard::Lift]
+    {
+        refute(safeguard, BackupMap { removed: Some(safeguard) }, FOUND);
     }
 }

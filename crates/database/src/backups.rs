@@ -1,4 +1,4 @@
-//! Giving a spare to the databases that fell dormant in format 1, which had none.
+//! Giving a backup to the databases that fell dormant in format 1, which had none.
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,13 +7,13 @@ use treering_context::Context;
 use treering_core::DatabaseId;
 use treering_map::{Holding, Placement, Token};
 
-use super::manifest::copy_to_spare;
+use super::manifest::copy_to_backup;
 
 const MANIFESTS_AT_ONCE: usize = 8;
 const RETRY_AFTER: Duration = Duration::from_secs(600);
 
-/// Any node may, at any time: an owner's own spare is never replaced.
-pub async fn add_missing_spares(cx: Arc<Context>) {
+/// Any node may, at any time: an owner's own backup is never replaced.
+pub async fn add_missing_backups(cx: Arc<Context>) {
     let of_format_1 = |database: Placement| match database.holding {
         Holding::Dormant(dormant) => (1..Token(1).first_version())
             .contains(&dormant.manifest_version)
@@ -21,8 +21,8 @@ pub async fn add_missing_spares(cx: Arc<Context>) {
         _ => None,
     };
     let unless_copied = async |(database, version): (DatabaseId, u64)| {
-        let error = copy_to_spare(&cx.data, database, version).await.err()?;
-        tracing::warn!(%database, %error, "cannot give a manifest a spare");
+        let error = copy_to_backup(&cx.data, database, version).await.err()?;
+        tracing::warn!(%database, %error, "cannot give a manifest a backup");
         cx.view.map().database(database).and_then(of_format_1)
     };
     let mut left = Vec::from_iter(cx.view.map().databases().filter_map(of_format_1));

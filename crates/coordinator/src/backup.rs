@@ -1,10 +1,10 @@
-//! Keeps the spare map up to date, and says which map it stands for.
+//! Keeps the backup map up to date, and says which map it stands for.
 
 use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
-use treering_context::{Context, Lane, spare, view::Seen};
+use treering_context::{Context, Lane, backup, view::Seen};
 use treering_core::{Result, nanos};
 use treering_map::{Map, layout, timers::HORIZON_STEP};
 use treering_planner::USUAL_LEAD;
@@ -13,11 +13,11 @@ use treering_planner::USUAL_LEAD;
 const RENEW_EVERY: Duration = Duration::from_secs(3600);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-/// The last map whose spare this term has stored.
+/// The last map whose backup this term has stored.
 #[derive(Clone, Default)]
-pub(super) struct Spared(Arc<Mutex<Option<Arc<Map>>>>);
+pub(super) struct BackedUp(Arc<Mutex<Option<Arc<Map>>>>);
 
-impl Spared {
+impl BackedUp {
     pub fn get(&self) -> Option<Arc<Map>> {
         self.0.lock().clone()
     }
@@ -27,17 +27,17 @@ impl Spared {
             let is_sound = |seen: &Seen| {
                 seen.damage.is_none()
                     && !seen.map.epochs.is_empty()
-                    && !spare::is_like_a_spare(&seen.map)
+                    && !backup::is_like_a_backup(&seen.map)
             };
             let map = cx.view.find(|seen| is_sound(seen).then(|| seen.map.clone())).await;
             let renewed = tokio::select! {
                 biased;
-                // The last spare may be on its way over the map, and a later one would undo that cure.
+                // The last backup may be on its way over the map, and a later one would undo that cure.
                 damage = cx.view.find(|seen| seen.damage.clone()) => Err(damage),
                 renewed = self.renew(&cx, &map) => renewed,
             };
             if let Err(error) = renewed {
-                tracing::warn!(%error, "cannot write a spare map");
+                tracing::warn!(%error, "cannot write a backup map");
                 sleep(RETRY_AFTER).await;
                 continue;
             }
@@ -46,24 +46,24 @@ impl Spared {
     }
 
     async fn renew(&self, cx: &Arc<Context>, map: &Arc<Map>) -> Result<()> {
-        let path = spare::write(&cx.control, map).await?;
+        let path = backup::write(&cx.control, map).await?;
         *self.0.lock() = Some(map.clone());
         let own = cx.clone();
-        // Apart, so that a store that is slow to delete holds up no later spare.
+        // Apart, so that a store that is slow to delete holds up no later backup.
         cx.spawn(Lane::Compaction, async move {
             let bucket = own.data.giving_up_after(RETRY_AFTER);
-            let spares = bucket.list(&layout::spares()).await.into_iter().flatten();
-            let older = spares.map(|spare| spare.location).filter(|other| *other < path);
+            let backups = bucket.list(&layout::backups()).await.into_iter().flatten();
+            let older = backups.map(|backup| backup.location).filter(|other| *other < path);
             own.delete(older.collect()).await;
         });
         Ok(())
     }
 }
 
-/// Whether going back to `spared` could hide a record. Its spare also shows that up at a start.
-fn outdates(map: &Map, spared: &Map) -> bool {
+/// Whether going back to `backed_up` could hide a record. Its backup also shows that up at a start.
+fn outdates(map: &Map, backed_up: &Map) -> bool {
     let is_far = map.horizon > map.time.plus_nanos(nanos(USUAL_LEAD + HORIZON_STEP));
-    map.changed > spared.generation
-        || map.young_until != spared.young_until
-        || is_far && map.horizon > spared.horizon
+    map.changed > backed_up.generation
+        || map.young_until != backed_up.young_until
+        || is_far && map.horizon > backed_up.horizon
 }

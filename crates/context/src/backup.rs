@@ -1,8 +1,8 @@
-//! The spare map, which can be copied over a map that is lost.
+//! The backup map, which can be copied over a map that is lost.
 //!
-//! A spare has no leases, so every database is claimed anew, and its tokens are above any that the
+//! A backup has no leases, so every database is claimed anew, and its tokens are above any that the
 //! lost map can have granted. It is written after the map that it stands for. So a new epoch, a
-//! lower floor and a far horizon take effect only once a spare allows for them.
+//! lower floor and a far horizon take effect only once a backup allows for them.
 
 use object_store::path::Path;
 use treering_bucket::Bucket;
@@ -13,39 +13,39 @@ use treering_map::{Holding, Map, layout};
 const GENERATION_LEAP: u64 = 1 << 32;
 
 fn of(map: &Map) -> Map {
-    let mut spare = Map { generation: map.generation + GENERATION_LEAP, ..map.clone() };
-    (spare.coordinator, spare.deputy, spare.changed) = (None, None, spare.generation);
-    spare.floor = map.lowest_floor();
-    spare.unheard.clear();
-    spare.members.clear();
-    for epoch in &mut spare.epochs {
+    let mut backup = Map { generation: map.generation + GENERATION_LEAP, ..map.clone() };
+    (backup.coordinator, backup.deputy, backup.changed) = (None, None, backup.generation);
+    backup.floor = map.lowest_floor();
+    backup.unheard.clear();
+    backup.members.clear();
+    for epoch in &mut backup.epochs {
         for (holding, version) in epoch.holdings.iter_mut().zip(&mut epoch.woken_from) {
             if let Holding::Dormant(dormant) = std::mem::replace(holding, Holding::Vacant) {
                 *version = dormant.manifest_version.max(*version);
             }
         }
     }
-    spare
+    backup
 }
 
-/// Stores the spare of a map that has been committed. Any node may.
+/// Stores the backup of a map that has been committed. Any node may.
 pub async fn write(bucket: &Bucket, map: &Map) -> Result<Path> {
-    let spare = of(map);
-    let path = layout::spare(spare.generation);
-    bucket.swap(&path, None, spare.encode().into()).await?;
+    let backup = of(map);
+    let path = layout::backup(backup.generation);
+    bucket.swap(&path, None, backup.encode().into()).await?;
     Ok(path)
 }
 
-pub struct Spares {
+pub struct Backups {
     /// The newest, unless that is damaged or has just been replaced.
     pub last: Option<Map>,
-    /// An earlier one that was stored after it, as a backup's is, and the paths of all that follow that.
+    /// An earlier one that was stored after it, as one from a copy of the prefix is, and the paths of all that follow that.
     put_back: Option<(Map, Vec<Path>)>,
 }
 
-impl Spares {
+impl Backups {
     pub async fn read(bucket: &Bucket) -> Result<Self> {
-        let mut all = bucket.list(&layout::spares()).await?;
+        let mut all = bucket.list(&layout::backups()).await?;
         all.sort_by(|a, b| a.location.cmp(&b.location));
         let Some(last) = all.last() else { return Ok(Self { last: None, put_back: None }) };
         let get = async |path| {
@@ -55,7 +55,7 @@ impl Spares {
         let mut put_back = None;
         if let Some(at) = all.iter().rposition(|own| own.last_modified > last.last_modified) {
             let later = all[at + 1..].iter().map(|own| own.location.clone()).collect();
-            put_back = get(&all[at].location).await?.map(|spare| (spare, later));
+            put_back = get(&all[at].location).await?.map(|backup| (backup, later));
         }
         Ok(Self { last: get(&last.location).await?, put_back })
     }
@@ -68,52 +68,52 @@ impl Spares {
         self.put_back.is_some()
     }
 
-    /// A map that was put back with its own spare is a backup's. The later spares are then returned.
+    /// A map that was put back with its own backup is from a copy of the prefix. The later backups are then returned.
     /// It is still refused if it would delete records that the later run kept.
     pub fn check(&self, map: &Map) -> Result<Vec<Path>> {
         let Err(outdated) = check_map(map, self.last.as_ref()) else { return Ok(Vec::new()) };
-        // The last changes before a stop get no spare.
-        let is_its_own = |spare: &Map| {
-            spare.secret == map.secret && spare.generation <= map.generation + GENERATION_LEAP
+        // The last changes before a stop get no backup.
+        let is_its_own = |backup: &Map| {
+            backup.secret == map.secret && backup.generation <= map.generation + GENERATION_LEAP
         };
         let keeps_as_long = self.last.as_ref().is_none_or(|last| last.retention <= map.retention);
-        let own = self.put_back.as_ref().filter(|(spare, _)| keeps_as_long && is_its_own(spare));
+        let own = self.put_back.as_ref().filter(|(backup, _)| keeps_as_long && is_its_own(backup));
         own.map(|(_, later)| later.clone()).ok_or(outdated)
     }
 }
 
-/// Whether a spare has been restored between two generations.
+/// Whether a backup has been restored between two generations.
 pub fn is_leap(from: u64, to: u64) -> bool {
     to.saturating_sub(from) > GENERATION_LEAP / 2
 }
 
-/// Refuses a map that was rolled back behind the `last` spare, or is an earlier spare.
+/// Refuses a map that was rolled back behind the `last` backup, or is an earlier backup.
 pub(crate) fn check_map(map: &Map, last: Option<&Map>) -> Result<()> {
     let Some(last) = last.filter(|last| last.secret == map.secret) else { return Ok(()) };
-    let is_earlier_spare =
+    let is_earlier_backup =
         map.generation < last.generation && !is_leap(map.generation, last.generation);
-    if is_earlier_spare || map.generation + GENERATION_LEAP < last.generation {
+    if is_earlier_backup || map.generation + GENERATION_LEAP < last.generation {
         return Err(layout::outdated_map());
     }
     Ok(())
 }
 
-/// Whether no coordinator has written the map since a spare was copied over it, or that cannot be ruled out.
+/// Whether no coordinator has written the map since a backup was copied over it, or that cannot be ruled out.
 pub async fn is_restored(bucket: &Bucket, map: &Map) -> bool {
-    // Only a map that a coordinator has written follows the one that the last spare stands for.
+    // Only a map that a coordinator has written follows the one that the last backup stands for.
     let follows = |last: Map| {
         last.secret == map.secret
             && is_leap(map.generation, last.generation)
             && last.generation < map.generation + GENERATION_LEAP
             && last.horizon <= map.horizon
     };
-    is_like_a_spare(map)
-        && !Spares::read(bucket).await.is_ok_and(|all| all.last.is_some_and(follows))
+    is_like_a_backup(map)
+        && !Backups::read(bucket).await.is_ok_and(|all| all.last.is_some_and(follows))
 }
 
-/// So is the map of a cluster that was restored earlier, and has since been shut down. That gets no spare of its
+/// So is the map of a cluster that was restored earlier, and has since been shut down. That gets no backup of its
 /// own, so that the two can be told apart.
-pub fn is_like_a_spare(map: &Map) -> bool {
+pub fn is_like_a_backup(map: &Map) -> bool {
     map.generation > GENERATION_LEAP
         && map.changed == map.generation
         && map.members.is_empty()
