@@ -5,9 +5,9 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     io::{BufReader, BufWriter},
-    sync::{Arc, OnceLock},
+    sync::Arc,
     time::Duration,
 };
 
@@ -24,9 +24,8 @@ use treering_bucket::{Bucket, Object, Swap};
 use treering_core::{Error, Result};
 
 use crate::{
-    checkpoint::OUTAGE_TOLERANCE_MS,
     group::{Definition, Group, GroupKey},
-    rule::Rule,
+    lines::OUTAGE_TOLERANCE_MS,
 };
 
 pub const GROUPS_FOLDER: &str = "rules/groups";
@@ -59,18 +58,6 @@ pub struct Stored {
     /// A deleted group stays for a while, without rules, so that any node can end its alerts.
     #[serde(skip)]
     pub is_deleted: bool,
-    #[serde(skip)]
-    inputs: Inputs,
-}
-
-/// Worked out from the rules when first asked for, so it tells no two groups apart.
-#[derive(Clone, Debug, Default)]
-struct Inputs(OnceLock<BTreeSet<String>>);
-
-impl PartialEq for Inputs {
-    fn eq(&self, _: &Self) -> bool {
-        true
-    }
 }
 
 /// Rules that a group has lost. They tell any node what may have been sent, and what is on the move.
@@ -81,23 +68,6 @@ pub struct Former {
 }
 
 impl Stored {
-    /// The metrics that its rules read by name.
-    pub fn named_inputs(&self) -> &BTreeSet<String> {
-        self.inputs.0.get_or_init(|| {
-            let Self { key, group, .. } = self;
-            let rules = group.rules.iter().flat_map(|rule| Rule::new(key.language, group, rule));
-            rules.flat_map(|rule| rule.metrics_read().unwrap_or_default().to_vec()).collect()
-        })
-    }
-
-    /// When it last lost a rule of this name, and that rule's [`Group::fingerprint`].
-    pub fn last_loss(&self, name: &str) -> Option<(i64, u64)> {
-        self.former.iter().rev().find_map(|Former { until_ms, group }| {
-            let rule = group.rules.iter().find(|rule| rule.name() == name)?;
-            Some((*until_ms, group.fingerprint(rule)))
-        })
-    }
-
     fn former_after(&self, next: &Group, now: i64) -> Vec<Former> {
         let lost = Former { until_ms: now, group: self.group.rules_lost_to(next) };
         self.former.iter().cloned().chain((!lost.group.rules.is_empty()).then_some(lost)).collect()
@@ -105,8 +75,8 @@ impl Stored {
 
     pub fn deleted(&self, now: i64) -> Self {
         let (key, group) = (self.key.clone(), self.group.without_rules());
-        let (former, inputs) = (self.former_after(&group, now), Inputs::default());
-        Self { key, group, former, inputs, changed_ms: now, is_deleted: true, ..*self }
+        let former = self.former_after(&group, now);
+        Self { key, group, former, changed_ms: now, is_deleted: true, ..*self }
     }
 
     pub fn is_forgotten(&self, now: i64) -> bool {
@@ -141,6 +111,8 @@ pub struct Catalog {
     known: Mutex<([Arc<Shard>; SHARDS], u64)>,
     /// What `rules/changed` held before the last refresh, and when that was.
     listed: Mutex<Option<(Option<Bytes>, Instant)>>,
+    /// When the last [`Self::check_since`] began that found no passing failure, and its outcome.
+    checked: tokio::sync::Mutex<Option<(i64, Result<()>)>>,
 }
 
 fn changed_path() -> Path {
@@ -170,8 +142,8 @@ fn shard_of(key: &GroupKey) -> usize {
 
 impl Catalog {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        let (turns, known, listed) = Default::default();
-        Self { bucket: Bucket::data(store), turns, known, listed }
+        let (turns, known, listed, checked) = Default::default();
+        Self { bucket: Bucket::data(store), turns, known, listed, checked }
     }
 
     /// Rises whenever the groups may have changed.
@@ -190,6 +162,18 @@ impl Catalog {
         let mut groups: Vec<_> = all.filter(|stored| wanted(stored)).cloned().collect();
         groups.sort_by(|a, b| a.key.cmp(&b.key));
         groups
+    }
+
+    /// Whether every object has been read at least once.
+    pub fn is_read(&self) -> bool {
+        self.listed.lock().is_some()
+    }
+
+    /// When the oldest group was created. Deleted ones count until they are forgotten.
+    pub fn oldest_ms(&self, now: i64) -> Option<i64> {
+        let shards = self.known.lock().0.clone();
+        let all = shards.iter().flat_map(|shard| shard.groups.values());
+        all.filter(|stored| !stored.is_forgotten(now)).map(|stored| stored.created_ms).min()
     }
 
     /// It may be a deleted one.
@@ -218,6 +202,19 @@ impl Catalog {
             *self.listed.lock() = Some((tag, Instant::now()));
         }
         Ok(())
+    }
+
+    /// Like [`Self::check`], but callers share one that began at `since_ms` or later.
+    pub async fn check_since(&self, since_ms: i64, now: i64) -> Result<()> {
+        let mut checked = self.checked.lock().await;
+        if let Some((_, outcome)) = checked.as_ref().filter(|own| own.0 >= since_ms) {
+            return outcome.clone();
+        }
+        let outcome = self.check().await;
+        if matches!(outcome, Ok(()) | Err(Error::Corrupt(_))) {
+            *checked = Some((now, outcome.clone()));
+        }
+        outcome
     }
 
     /// Learns of every change that was made before the call. One bad object keeps back no other.
@@ -307,7 +304,15 @@ impl Catalog {
         let found = match self.fetch(shard).await? {
             None => Shard::default(),
             Some(Object { bytes, version, .. }) => {
-                let groups = decode(&bytes).map_err(|error| error.in_object(&path))?;
+                let mut groups = decode(&bytes).map_err(|error| error.in_object(&path))?;
+                // Tasks tell by its address that a group has not changed.
+                for (key, old) in &self.shard(shard).groups {
+                    groups
+                        .get_mut(key)
+                        .filter(|new| *new == old)
+                        .into_iter()
+                        .for_each(|new| *new = old.clone());
+                }
                 Shard { version: Some(version), groups }
             }
         };
@@ -354,7 +359,6 @@ fn changed(groups: &Groups, changes: &[(GroupKey, Option<Group>)], now: i64) -> 
                 former: old.map_or_else(Vec::new, |old| old.former_after(&group, now)),
                 group,
                 is_deleted: false,
-                inputs: Inputs::default(),
             },
         };
         groups.insert(key, Arc::new(stored));

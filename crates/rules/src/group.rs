@@ -14,7 +14,7 @@ use crate::{
     text::{Texts, nullable, shared},
 };
 
-const DEFAULT_INTERVAL_MS: i64 = 60_000;
+pub const DEFAULT_INTERVAL_MS: i64 = 60_000;
 const MIN_INTERVAL_MS: i64 = 1000;
 const MAX_NAME_BYTES: usize = 1024;
 /// Every node that answers queries holds all of them.

@@ -1,41 +1,35 @@
 //! Alerting and recording rules in PromQL and LogQL.
 //!
-//! Rule groups lie in the bucket (`catalog`). Every node works out from the map which groups are
-//! its own (`schedule`), and evaluates each at fixed times (`evaluator`). After each evaluation it
-//! stores the group's state as a hidden log line (`checkpoint`), from which a successor goes on and
-//! any node answers `/api/v1/rules`. Alerts are sent beside that (`announcer`, `notifier`).
+//! Rule groups lie in the bucket (`catalog`). Every node works out from the map which rules are its
+//! own (`schedule`), and evaluates each at fixed times (`alerts`, `recorder`). Their state is stored
+//! as hidden log lines (`lines`), from which a successor goes on and any node answers `/api/v1/rules`.
 //!
 //! Invariants:
 //! - Nothing rests on there being one evaluator. Two write the same series at the same times, which
 //!   the store keeps once.
 //! - A checkpoint is stored only after all samples up to its time.
-//! - A series or alert ends only if writes work, senders have had time to catch up, and no other rule
-//!   gives it.
-//! - A removed rule answers for an alert until it has ended it, or another rule has fired it.
+//! - One task has all the rules that can give an alert.
+//! - No alert ends at a time past the `watermark`, or while its condition holds at the present.
 //! - Evaluators never talk to each other.
 
-mod alert;
-mod announcer;
+mod alerts;
 mod api;
 mod catalog;
-mod checkpoint;
-mod clock;
-mod evaluator;
 mod group;
+mod lines;
 mod notifier;
-mod outage;
 mod output;
+mod recorder;
 mod rule;
 mod schedule;
 mod text;
 mod upload;
+mod watermark;
 mod yaml;
 
-use std::{
-    collections::BTreeMap,
-    ops::Range,
-    sync::{Arc, atomic::AtomicUsize},
-    time::Duration,
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
 };
 
 use async_trait::async_trait;
@@ -46,7 +40,7 @@ use tokio::sync::Semaphore;
 use treering_core::{Backend, Error, Query, Result, Sink, Tenant, Timestamp};
 
 pub use self::catalog::{GROUPS_FOLDER, check_groups, missing_groups};
-use self::{catalog::Catalog, clock::Jumps, notifier::Notifier, outage::Outages};
+use self::{alerts::Turns, catalog::Catalog, notifier::Notifier, watermark::Watermark};
 
 /// Work that needs a [`Query`].
 pub type Job = Box<dyn FnOnce(Query) -> BoxFuture<'static, ()> + Send>;
@@ -71,6 +65,8 @@ pub struct Config {
     pub store: Arc<dyn ObjectStore>,
     /// This node's, among [`Host::evaluators`].
     pub address: String,
+    /// It is the same on every node, and tells their alerts from those of other clusters.
+    pub cluster_id: u64,
     /// Where people reach the page, for links in alerts.
     pub external_url: String,
     /// Each gets every alert.
@@ -85,12 +81,10 @@ pub struct Ruler {
     config: Config,
     catalog: Catalog,
     notifier: Notifier,
-    started_ms: i64,
-    /// When this node could get no fresh map.
-    outages: Mutex<Outages>,
-    jumps: Mutex<Jumps>,
-    /// When one of its groups last could not write, for the groups that start after that.
-    failed_writes: Mutex<Option<Range<i64>>>,
+    watermark: Mutex<Watermark>,
+    /// The revision of the catalog that this node's tasks were last told of.
+    scheduled_revision: AtomicU64,
+    turns: Turns,
     /// What the alerts of its groups take.
     alert_bytes: AtomicUsize,
     /// YAML takes many times its size to read or write, so a node does one at a time.
@@ -100,32 +94,24 @@ pub struct Ruler {
 impl Ruler {
     pub fn new(config: Config) -> Arc<Self> {
         let (catalog, notifier) = (Catalog::new(config.store.clone()), Notifier::new(&config));
-        let (started_ms, (outages, jumps, failed_writes, alert_bytes)) =
-            (config.host.time().millis(), Default::default());
+        let (watermark, scheduled_revision, turns, alert_bytes) = Default::default();
         let yaml_turn = Arc::new(Semaphore::new(1));
         Arc::new(Self {
             config,
             catalog,
             notifier,
-            started_ms,
-            outages,
-            jumps,
-            failed_writes,
+            watermark,
+            scheduled_revision,
+            turns,
             alert_bytes,
             yaml_turn,
         })
     }
 
-    /// Evaluates this node's groups and sends their alerts, until it is dropped.
+    /// Evaluates this node's rules and sends their alerts, until it is dropped.
     pub async fn run(self: Arc<Self>) {
-        let keep_reading_the_time = async {
-            loop {
-                self.now_millis();
-                tokio::time::sleep(Duration::from_secs(1)).await;
-            }
-        };
         let (rules, alerts) = (self.catalog.follow(), self.notifier.run(&self));
-        tokio::join!(keep_reading_the_time, rules, alerts, schedule::run(&self));
+        tokio::join!(rules, alerts, watermark::keep_probing(&self), schedule::run(&self));
     }
 
     async fn query<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
@@ -140,26 +126,27 @@ impl Ruler {
         receiver.await.map_err(|_| Error::Unavailable("the query stopped early".into()))?
     }
 
-    async fn evaluators(&self) -> Result<Vec<String>> {
-        let (started, evaluators) = (self.now_millis(), self.config.host.evaluators().await);
-        let now = self.now_millis();
-        self.outages.lock().note(started..now, evaluators.is_ok());
-        if evaluators.is_err() {
-            self.jumps.lock().note_failure(started);
-        }
-        evaluators
+    /// Whether the task of this id is this node's, by a fresh map.
+    async fn is_own(&self, id: u64) -> Result<bool> {
+        Ok(schedule::is_own(self, &self.config.host.evaluators().await?, id))
     }
 
-    /// It may lock `outages`.
+    /// Whether this node's tasks have been told of all that its catalog holds.
+    fn is_scheduled(&self) -> bool {
+        self.scheduled_revision.load(Relaxed) == self.catalog.revision()
+    }
+
     fn now_millis(&self) -> i64 {
-        let mut jumps = self.jumps.lock();
-        let now = self.config.host.time().millis();
-        if let Some(outage) = jumps.read(now) {
-            let mut outages = self.outages.lock();
-            outages.note(outage.start..outage.start, false);
-            outages.note(outage, true);
-        }
-        now
+        self.config.host.time().millis()
+    }
+
+    /// The time up to which senders have had their chance. Without an outage it is not before the present.
+    fn watermark(&self) -> i64 {
+        self.watermark.lock().millis()
+    }
+
+    fn writes_work(&self) -> bool {
+        self.watermark.lock().writes_work(self.now_millis())
     }
 }
 
@@ -167,11 +154,6 @@ impl Ruler {
 pub fn check_file(text: &str, is_logql: bool) -> Result<Option<String>> {
     let language = if is_logql { group::Language::Logql } else { group::Language::Promql };
     Ok(upload::Upload::parse(text, language)?.namespace)
-}
-
-fn swap_entries<T>(map: &mut BTreeMap<u64, T>, [a, b]: [u64; 2]) {
-    let swapped = [(b, map.remove(&a)), (a, map.remove(&b))];
-    map.extend(swapped.into_iter().filter_map(|(id, value)| Some((id, value?))));
 }
 
 fn rfc3339(millis: i64) -> String {

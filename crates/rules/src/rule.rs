@@ -1,15 +1,10 @@
 //! One rule, compiled, and what it gives at one time.
 
-use std::{
-    cell::LazyCell,
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-    sync::Arc,
-};
+use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
 use treering_core::{
-    Charge, Error, Labels, METRIC_NAME, Matcher, Query, QueryLimits, Result, TimeRange, Timestamp,
+    Backend, Charge, Error, Labels, METRIC_NAME, Matcher, Query, QueryLimits, Result, Timestamp,
     budget::give_way,
 };
 use treering_eval::{Grid, Pacer};
@@ -18,7 +13,7 @@ use treering_template::alert::{AlertTemplate, Expansion, Queried, Subject};
 
 use crate::{
     Config,
-    alert::NAME_LABEL,
+    alerts::NAME_LABEL,
     group::{Definition, Group, Language, millis},
     text::Texts,
 };
@@ -40,7 +35,7 @@ pub struct Rule {
     /// The metrics that its expression reads, or `None` if that may be any.
     reads: Option<Vec<String>>,
     /// A template's `query` may read anything.
-    may_query: bool,
+    pub may_query: bool,
     /// Its group's, and then its own.
     labels: [Texts; 2],
     annotations: Texts,
@@ -111,22 +106,9 @@ impl Rule {
         })
     }
 
-    /// `None` if it may read any, or lines.
-    pub fn metrics_read(&self) -> Option<&[String]> {
-        self.reads.as_deref().filter(|_| self.language == Language::Promql && !self.may_query)
-    }
-
     pub fn may_read(&self, metric: &str) -> bool {
         self.may_query
             || self.reads.as_ref().is_none_or(|names| names.iter().any(|name| name == metric))
-    }
-
-    /// Leaves out its templates, and tries its patterns of names.
-    pub fn expr_may_read<'a>(&self, mut metrics: impl Iterator<Item = &'a str>) -> bool {
-        match &self.reads {
-            Some(names) => metrics.any(|metric| names.iter().any(|name| name == metric)),
-            None => treering_promql::may_select(&self.expr, &QueryLimits::default(), metrics),
-        }
     }
 
     /// The labels that all series of a recording rule have.
@@ -146,59 +128,20 @@ impl Rule {
         }
     }
 
-    /// Whether an alert of its name has those of its labels that are no templates.
     pub fn may_give(&self, alert: &Labels) -> bool {
-        merged(&self.labels).into_iter().all(|(name, text)| {
-            name == NAME_LABEL || is_template(text) || alert.get(name).unwrap_or("") == &**text
-        })
-    }
-
-    /// Whether an alert has no label that this series or stream would have given another value.
-    pub fn may_derive(&self, alert: &Labels, input: &Labels) -> bool {
-        let is_set = |name| self.labels.iter().flat_map(Texts::iter).any(|own| own.0 == name);
-        input.iter().all(|(name, value)| {
-            alert.get(name).is_none_or(|own| own == value || name == NAME_LABEL || is_set(name))
-        })
-    }
-
-    /// The series or streams that it selects, which have a record at these times and have not ended.
-    pub async fn live_inputs(
-        &self,
-        config: &Config,
-        query: &Query,
-        millis: Range<i64>,
-    ) -> Result<BTreeSet<Labels>> {
-        let (backend, mut live) = (&*config.backend, BTreeSet::new());
-        if self.language == Language::Logql {
-            let [start, end] = [millis.start, millis.end].map(Timestamp::from_millis);
-            let time = TimeRange::new(start, end);
-            return treering_logql::streams_read(backend, query, &self.expr, time).await;
-        }
-        let timing = Timing { lookback: millis.end - millis.start, ..Timing::instant(millis.end) };
-        let selectors = treering_promql::selectors(&self.expr, query.limits())?;
-        for text in BTreeSet::from_iter(selectors.iter().map(|own| selector_text(own))) {
-            let answer = treering_promql::evaluate(backend, query, &text, timing).await?;
-            if let Data::Vector(all) = answer.data {
-                live.extend(all.into_iter().map(|series| series.0));
-            }
-        }
-        Ok(live)
-    }
-
-    pub async fn evaluate(&self, config: &Config, query: &Query, millis: i64) -> Result<Found> {
-        let series = self.ask(config, query, &self.expr, millis).await?;
-        self.outcomes(config, query, series, millis).await
+        may_give([&self.labels[0], &self.labels[1]], alert)
     }
 
     /// At several times, in milliseconds, for the price of one query.
     pub async fn evaluate_steps(
         &self,
         config: &Config,
+        backend: &dyn Backend,
         query: &Query,
         times: Grid,
     ) -> Result<Vec<Found>> {
         let mut all = Vec::new();
-        for (step, series) in (0..).zip(self.ask_steps(config, query, &self.expr, times).await?) {
+        for (step, series) in (0..).zip(self.ask_steps(backend, query, &self.expr, times).await?) {
             all.push(self.outcomes(config, query, series, times.start + step * times.step).await?);
         }
         Ok(all)
@@ -257,7 +200,7 @@ impl Rule {
         millis: i64,
     ) -> Result<Vec<(Labels, Value)>> {
         Ok(self
-            .ask_steps(config, query, text, Grid::instant(millis))
+            .ask_steps(&*config.backend, query, text, Grid::instant(millis))
             .await?
             .pop()
             .unwrap_or_default())
@@ -265,12 +208,11 @@ impl Rule {
 
     async fn ask_steps(
         &self,
-        config: &Config,
+        backend: &dyn Backend,
         query: &Query,
         text: &str,
         Grid { start, step, len }: Grid,
     ) -> Result<Vec<Vec<(Labels, Value)>>> {
-        let backend = &*config.backend;
         if self.language == Language::Logql {
             let [start, step] = [start, step].map(|millis| Timestamp::from_millis(millis).0);
             let all =
@@ -309,13 +251,11 @@ fn merged(labels: &[Texts; 2]) -> BTreeMap<&str, &Arc<str>> {
     labels.iter().flat_map(Texts::iter).collect()
 }
 
-/// A JSON string is a PromQL string too.
-pub fn selector_text(matchers: &[Matcher]) -> String {
-    let text = |own: &Matcher| {
-        let [name, value] = [own.name(), own.value()].map(serde_json::Value::from);
-        format!("{name}{}{value}", own.op().symbol())
-    };
-    format!("{{{}}}", Vec::from_iter(matchers.iter().map(text)).join(","))
+/// Whether an alert has those of a rule's labels that are no templates. The group's come first.
+pub fn may_give(labels: [&Texts; 2], alert: &Labels) -> bool {
+    BTreeMap::from_iter(labels.into_iter().flat_map(Texts::iter)).into_iter().all(|(name, text)| {
+        name == NAME_LABEL || is_template(text) || alert.get(name).unwrap_or("") == &**text
+    })
 }
 
 fn is_template(text: &str) -> bool {

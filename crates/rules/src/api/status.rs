@@ -1,8 +1,9 @@
 //! `/api/v1/rules` and `/api/v1/alerts`, from the checkpoints of all evaluators.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use axum::{Extension, Router, extract::State, response::Response, routing::get};
+use foldhash::{HashMap, HashSet};
 use serde::Serialize;
 use serde_json::{
     Value, json,
@@ -17,68 +18,125 @@ use treering_eval::{
 use super::Failure;
 use crate::{
     Ruler,
-    alert::Alert,
+    alerts::{self, Alert, Family, Name, RuleState},
     catalog::Stored,
-    checkpoint::{Checkpoint, RuleState},
-    group::{Definition, millis},
-    labels_json, rfc3339,
+    group::{Definition, Language, millis},
+    labels_json,
+    lines::Stream,
+    recorder, rfc3339,
 };
 
 /// Go's zero time, which clients take for never.
 const NEVER: &str = "0001-01-01T00:00:00Z";
 
+#[derive(Clone)]
+struct Api(Arc<Ruler>, Language);
+
 impl Ruler {
+    /// The routes that list the rules of PromQL, or of LogQL, unless a request names its `language`.
     /// Each request must carry a [`Query`] as an extension.
-    pub fn status_routes(self: &Arc<Self>) -> Router {
+    pub fn status_routes(self: &Arc<Self>, is_logql: bool) -> Router {
+        let language = if is_logql { Language::Logql } else { Language::Promql };
         let routes = Router::new().route("/api/v1/rules", get(rules));
-        routes.route("/api/v1/alerts", get(alerts)).with_state(self.clone())
+        routes.route("/api/v1/alerts", get(alerts)).with_state(Api(self.clone(), language))
     }
+}
 
-    async fn checkpoints(
-        &self,
-        query: &Query,
-        groups: &[Arc<Stored>],
-    ) -> Result<Vec<Checkpoint>, Error> {
-        let groups: Vec<_> = groups.iter().map(|stored| &**stored).collect();
-        let found = Checkpoint::current(&*self.config.backend, query, &groups, self.now_millis());
-        Ok(found.await?.into_iter().map(Option::unwrap_or_default).collect())
+impl Api {
+    /// The tenant's groups in the languages that are asked for.
+    async fn groups(&self, query: &Query, params: &Params) -> Result<Vec<Arc<Stored>>, Failure> {
+        let languages =
+            [("promql", Some(Language::Promql)), ("logql", Some(Language::Logql)), ("all", None)];
+        let language =
+            params.read("language", "language, which is promql, logql or all", |text| {
+                Some(languages.into_iter().find(|own| own.0 == text)?.1)
+            })?;
+        let language = language.unwrap_or(Some(self.1));
+        self.0.catalog.check().await?;
+        Ok(self.0.catalog.groups(|Stored { key, .. }| {
+            key.tenant == *query.tenant() && language.is_none_or(|own| own == key.language)
+        }))
     }
+}
 
-    async fn read_alerts(
-        &self,
-        query: &Query,
-        stored: &Stored,
-        checkpoint: &mut Checkpoint,
-    ) -> Result<Charge, Error> {
-        let mut charge = Charge::new(query);
-        if checkpoint.rules.values().any(|rule| rule.worst().is_some()) {
-            // As text, and then parsed.
-            charge.add(2 * checkpoint.overflow_bytes())?;
-            checkpoint.read_overflow(&*self.config.backend, query, stored).await?;
+/// The states of some groups' alerting rules, from the checkpoints of their names.
+struct Alerting {
+    /// Each rule's stream and id, by its group's id and its place.
+    rules: HashMap<(u64, usize), (Arc<Stream>, u64)>,
+    checkpoints: BTreeMap<String, alerts::Checkpoint>,
+    /// For each stream whose overflow is in memory: how many rules have yet to be shown, and its charge.
+    overflows: HashMap<String, (usize, Option<Charge>)>,
+}
+
+impl Alerting {
+    async fn read(ruler: &Ruler, query: &Query, groups: &[Arc<Stored>]) -> Result<Self, Error> {
+        let names = HashSet::from_iter(
+            groups.iter().flat_map(|own| &own.group.rules).map(|own| &own.alert),
+        );
+        let all = ruler.catalog.groups(|stored| stored.key.tenant == *query.tenant());
+        let (now, is_wanted) = (ruler.now_millis(), |name: &Name| names.contains(&name.alert));
+        let (mut rules, mut overflows) = (HashMap::default(), HashMap::default());
+        for (name, family) in Family::of_groups(&all, now, is_wanted) {
+            let stream = Arc::new(family.stream(&name));
+            overflows.insert(stream.name.clone(), (family.members.len(), None));
+            for own in family.members {
+                rules.insert((own.stored.key.id(), own.place), (stream.clone(), own.id));
+            }
         }
-        Ok(charge)
+        let streams = Vec::from_iter(rules.values().map(|own| &*own.0));
+        let checkpoints = Stream::current(streams, &*ruler.config.backend, query, now).await?;
+        Ok(Self { rules, checkpoints, overflows })
+    }
+
+    /// A rule's state and its evaluator. Overflows are held only until all their rules are taken.
+    async fn take(
+        &mut self,
+        ruler: &Ruler,
+        query: &Query,
+        rule: (u64, usize),
+        has_alerts: bool,
+    ) -> Result<Option<(RuleState, String)>, Error> {
+        let Some((stream, id)) = self.rules.get(&rule) else { return Ok(None) };
+        let Some(checkpoint) = self.checkpoints.get_mut(&stream.name) else { return Ok(None) };
+        let (left, charge) = self.overflows.entry(stream.name.clone()).or_default();
+        let is_needed =
+            has_alerts && checkpoint.rules.get(id).is_some_and(|own| own.worst.is_some());
+        if let Some(overflow) = checkpoint.overflow.filter(|_| is_needed) {
+            // As text, and then parsed.
+            charge.insert(Charge::new(query)).add(2 * overflow.bytes)?;
+            checkpoint.read_overflow(&*ruler.config.backend, query, stream).await?;
+            checkpoint.resolved.clear();
+        }
+        *left -= 1;
+        charge.take_if(|_| *left == 0);
+        Ok(checkpoint.rules.remove(id).map(|state| (state, checkpoint.evaluator.clone())))
     }
 }
 
 async fn alerts(
-    State(ruler): State<Arc<Ruler>>,
+    State(api): State<Api>,
     Extension(query): Extension<Query>,
+    params: Params,
 ) -> Result<Response, Failure> {
-    ruler.catalog.check().await?;
-    let groups = ruler.catalog.groups(|stored| stored.key.tenant == *query.tenant());
-    let mut list = List::new("alerts");
-    for (stored, mut checkpoint) in groups.iter().zip(ruler.checkpoints(&query, &groups).await?) {
-        let _charge = ruler.read_alerts(&query, stored, &mut checkpoint).await?;
-        let rules = stored.group.rule_ids().into_iter().filter_map(|id| checkpoint.rules.get(&id));
-        for alert in rules.flat_map(|rule| rule.alerts.iter()).filter_map(alert_json) {
-            list.push(&query, &alert).await?;
+    let groups = api.groups(&query, &params).await?;
+    let (mut alerting, mut list) =
+        (Alerting::read(&api.0, &query, &groups).await?, List::new("alerts"));
+    for stored in &groups {
+        let id = stored.key.id();
+        for place in 0..stored.group.rules.len() {
+            let Some((state, _)) = alerting.take(&api.0, &query, (id, place), true).await? else {
+                continue;
+            };
+            for alert in sorted(&state) {
+                list.push(&query, &alert_json(alert)).await?;
+            }
         }
     }
     Ok(list.finish(""))
 }
 
 async fn rules(
-    State(ruler): State<Arc<Ruler>>,
+    State(api): State<Api>,
     Extension(query): Extension<Query>,
     params: Params,
 ) -> Result<Response, Failure> {
@@ -101,8 +159,7 @@ async fn rules(
             && passes("rule_name", rule.name())
             && (selectors.is_empty() || selectors.iter().any(matches))
     };
-    ruler.catalog.check().await?;
-    let mut groups = ruler.catalog.groups(|stored| stored.key.tenant == *query.tenant());
+    let (ruler, mut groups) = (&api.0, api.groups(&query, &params).await?);
     groups.retain(|stored| {
         let Stored { key, group, .. } = &**stored;
         passes("file", &key.namespace)
@@ -122,30 +179,59 @@ async fn rules(
 
     let (mut list, has_alerts) =
         (List::new("groups"), params.get("exclude_alerts") != Some("true"));
-    for (stored, mut checkpoint) in groups.iter().zip(ruler.checkpoints(&query, &groups).await?) {
-        let _charge = match has_alerts {
-            true => Some(ruler.read_alerts(&query, stored, &mut checkpoint).await?),
-            false => None,
-        };
-        let Stored { key, group, .. } = &**stored;
+    let mut alerting = Alerting::read(ruler, &query, &groups).await?;
+    let streams = groups.iter().filter(|own| recorder::has_work(own));
+    let streams = Vec::from_iter(streams.map(|own| recorder::stream(own)));
+    let mut recorded: BTreeMap<_, recorder::Checkpoint> =
+        Stream::current(&streams, &*ruler.config.backend, &query, ruler.now_millis()).await?;
+    for stored in &groups {
+        let (Stored { key, group, .. }, group_id) = (&**stored, stored.key.id());
+        let recorded = recorded.remove(&recorder::stream(stored).name).unwrap_or_default();
         // As a tree, and then as text.
         let mut shown = Charge::new(&query);
         shown.add(3 * group.bytes())?;
-        let last = checkpoint.time_ms.map_or(NEVER.into(), rfc3339);
-        let rules = group.rules.iter().zip(group.rule_ids()).filter(|(rule, _)| is_wanted(rule));
-        let rules =
-            rules.map(|(rule, id)| rule_json(rule, checkpoint.rules.get(&id), &last, has_alerts));
+        let (mut rules, mut last, mut seconds) = (Vec::new(), recorded.time_ms, recorded.seconds);
+        let mut evaluator = recorded.evaluator.clone();
+        let all = group.rules.iter().zip(group.rule_ids()).enumerate();
+        for (place, (rule, id)) in all.filter(|own| is_wanted(own.1.0)) {
+            let state = if rule.record.is_empty() {
+                alerting.take(ruler, &query, (group_id, place), has_alerts).await?
+            } else {
+                recorded.rules.get(&id).map(|own| {
+                    let (seconds, error, evaluated_ms) =
+                        (own.seconds, own.error.clone(), recorded.time_ms);
+                    let state = RuleState { seconds, error, evaluated_ms, ..RuleState::default() };
+                    (state, recorded.evaluator.clone())
+                })
+            };
+            let (state, node) = state.unwrap_or_default();
+            last = last.max(state.evaluated_ms.max(state.failed_ms));
+            seconds += if rule.record.is_empty() { f64::from(state.seconds) } else { 0.0 };
+            rules.push(rule_json(rule, &state, &node, has_alerts));
+            shown.add(
+                rules
+                    .last()
+                    .and_then(|own| own.alerts.as_ref())
+                    .into_iter()
+                    .flatten()
+                    .map(|own| own.get().len())
+                    .sum(),
+            )?;
+            if evaluator.is_empty() {
+                evaluator = node;
+            }
+        }
         let fields = json!({
             "name": key.name,
             "file": key.namespace,
             "language": key.language,
             "interval": group.interval_ms() as f64 / 1000.0,
             "limit": group.limit.unwrap_or(0),
-            "evaluator": checkpoint.evaluator,
-            "evaluationTime": checkpoint.seconds,
-            "lastEvaluation": last,
+            "evaluator": evaluator,
+            "evaluationTime": seconds,
+            "lastEvaluation": last.map_or(NEVER.into(), rfc3339),
         });
-        list.push(&query, &ShownGroup { fields, rules: rules.collect() }).await?;
+        list.push(&query, &ShownGroup { fields, rules }).await?;
     }
     Ok(list.finish(&more.unwrap_or_default()))
 }
@@ -166,50 +252,51 @@ struct ShownRule {
     alerts: Option<Vec<Box<RawValue>>>,
 }
 
-fn rule_json(
-    rule: &Definition,
-    state: Option<&RuleState>,
-    last: &str,
-    has_alerts: bool,
-) -> ShownRule {
+fn rule_json(rule: &Definition, state: &RuleState, evaluator: &str, has_alerts: bool) -> ShownRule {
+    let last = state.evaluated_ms.max(state.failed_ms);
     let mut shown = json!({
         "type": if rule.record.is_empty() { "alerting" } else { "recording" },
         "name": rule.name(),
         "query": rule.expr,
         "labels": rule.labels,
-        "health": state.map_or("unknown", |state| if state.error.is_some() { "err" } else { "ok" }),
-        "evaluationTime": state.map_or(0.0, |state| state.seconds),
-        "lastEvaluation": state.map_or(NEVER, |_| last),
+        "health": if state.error.is_some() { "err" } else { last.map_or("unknown", |_| "ok") },
+        "evaluator": evaluator,
+        "evaluationTime": state.seconds,
+        "lastEvaluation": last.map_or(NEVER.into(), rfc3339),
     });
-    if let Some(error) = state.and_then(|state| state.error.as_ref()) {
+    if let Some(error) = &state.error {
         shown["lastError"] = json!(error);
     }
     if rule.record.is_empty() {
-        shown["state"] = json!(state.and_then(RuleState::worst).unwrap_or("inactive"));
+        shown["state"] = json!(state.worst().unwrap_or("inactive"));
         shown["duration"] = json!(millis(&rule.hold) as f64 / 1000.0);
         shown["keepFiringFor"] = json!(millis(&rule.keep_firing_for) as f64 / 1000.0);
         shown["annotations"] = json!(rule.annotations);
     }
-    let alerts = state.filter(|_| has_alerts).into_iter().flat_map(|state| state.alerts.iter());
-    let text = |alert| to_raw_value(&alert_json(alert)?).ok();
+    let alerts = sorted(state).into_iter().filter(|_| has_alerts);
+    let text = |alert| to_raw_value(&alert_json(alert)).ok();
     ShownRule {
         fields: shown,
         alerts: rule.record.is_empty().then(|| alerts.filter_map(text).collect()),
     }
 }
 
-fn alert_json((labels, alert): (&Labels, &Alert)) -> Option<Value> {
+fn sorted(state: &RuleState) -> BTreeMap<&Labels, &Alert> {
+    state.alerts().collect()
+}
+
+fn alert_json((labels, alert): (&Labels, &Alert)) -> Value {
     let mut shown = json!({
         "labels": labels_json(labels),
         "annotations": labels_json(&alert.annotations),
-        "state": alert.state()?,
+        "state": alert.state(),
         "activeAt": rfc3339(alert.active_at),
         "value": alert.value,
     });
     if let Some(since) = alert.keep_firing_since {
         shown["keepFiringSince"] = json!(rfc3339(since));
     }
-    Some(shown)
+    shown
 }
 
 /// A reply that is one list, written as it grows.

@@ -1,24 +1,18 @@
-//! Asks Alertmanagers which alerts they last heard from a group.
+//! Asks Alertmanagers which alerts they last heard from this cluster.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use serde::Deserialize;
-use tokio::time::timeout;
 use treering_core::Labels;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Notifier, OWNER_LABEL, Receiver, Source, TENANT_LABEL};
+use super::{Notifier, OWNER_LABEL, Receiver, Source, TENANT_LABEL, TIMEOUT};
 use crate::{
     Config,
-    alert::{Alert, Alerts, NAME_LABEL},
+    alerts::{Alert, Alerts, NAME_LABEL},
 };
 
-/// The group's evaluations wait meanwhile.
-const PATIENCE: Duration = Duration::from_secs(3);
 const MAX_REPLY_BYTES: usize = 8 << 20;
 
 #[derive(Deserialize)]
@@ -33,20 +27,22 @@ struct Listed {
 }
 
 impl Source {
-    /// Ends an alert's link. It tells the group's alerts from those of other groups and senders.
-    pub(super) fn mark(&self, labels: &Labels) -> String {
-        let seed = self.group_id ^ self.created_ms as u64;
+    /// Ends an alert's link. It tells this tenant's alerts from those of other tenants and senders.
+    pub(super) fn mark(&self, config: &Config, labels: &Labels) -> String {
+        let seed = self.task_id ^ config.cluster_id;
         format!("{:016x}", xxh3_64_with_seed(labels.packed().as_bytes(), seed))
     }
 
-    /// `None` if it is not the group's.
+    /// It gives `None` for another's alert.
     fn own(
         &self,
+        config: &Config,
         Listed { labels, annotations, starts_at, link }: Listed,
     ) -> Option<(Labels, Alert)> {
         let [labels, annotations] = [labels, annotations].map(Labels::from_pairs);
         let unowned = [labels.with(TENANT_LABEL, ""), labels.with(OWNER_LABEL, ""), labels];
-        let labels = unowned.into_iter().find(|labels| link.ends_with(&self.mark(labels)))?;
+        let labels =
+            unowned.into_iter().find(|labels| link.ends_with(&self.mark(config, labels)))?;
         let active_at = starts_at.parse::<jiff::Timestamp>().ok()?.as_millisecond();
         Some((
             labels,
@@ -56,19 +52,15 @@ impl Source {
 }
 
 impl Notifier {
-    /// The group's firing alerts of these names, at the Alertmanagers that answer.
-    pub async fn heard(&self, config: &Config, source: &Source, names: &BTreeSet<&str>) -> Alerts {
-        if names.is_empty() {
-            return Alerts::new();
-        }
+    /// The firing alerts of this name, or `None` if there are Alertmanagers and none answers.
+    pub async fn heard(&self, config: &Config, source: &Source, name: &str) -> Option<Alerts> {
         // Alertmanagers' versions differ on escapes, so the pattern needs none.
-        let pattern = |name: &&str| name.replace(|own: char| !own.is_ascii_alphanumeric(), ".");
-        let names = Vec::from_iter(names.iter().map(pattern)).join("|");
-        let filter = format!("{NAME_LABEL}=~\"{names}\"");
+        let pattern = name.replace(|own: char| !own.is_ascii_alphanumeric(), ".");
+        let filter = format!("{NAME_LABEL}=~\"{pattern}\"");
         let lists =
-            self.receivers.iter().map(|one| timeout(PATIENCE, one.list(config, source, &filter)));
-        let lists = join_all(lists).await.into_iter().filter_map(|list| list.ok()?);
-        lists.flatten().collect()
+            join_all(self.receivers.iter().map(|one| one.list(config, source, &filter))).await;
+        let is_answered = lists.is_empty() || lists.iter().any(Option::is_some);
+        is_answered.then(|| lists.into_iter().flatten().flatten().collect())
     }
 }
 
@@ -77,7 +69,7 @@ impl Receiver {
         let (_turn, mut url) = (self.listing_turn.acquire().await, self.url.clone());
         url.query_pairs_mut().append_pair("filter", filter);
         let request = config.http.get(url).header("x-scope-orgid", source.tenant.as_str());
-        let mut reply = request.send().await.ok()?.error_for_status().ok()?;
+        let mut reply = request.timeout(TIMEOUT).send().await.ok()?.error_for_status().ok()?;
         let mut body = Vec::new();
         while let Some(chunk) = reply.chunk().await.ok()? {
             body.extend_from_slice(&chunk);
@@ -86,6 +78,6 @@ impl Receiver {
             }
         }
         let listed: Vec<Listed> = serde_json::from_slice(&body).ok()?;
-        Some(listed.into_iter().filter_map(|alert| source.own(alert)).collect())
+        Some(listed.into_iter().filter_map(|alert| source.own(config, alert)).collect())
     }
 }

@@ -12,6 +12,7 @@ use std::{
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
 use reqwest::{StatusCode, Url};
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::{
     sync::{Notify, Semaphore},
@@ -20,9 +21,7 @@ use tokio::{
 use treering_core::{Labels, Tenant};
 
 use self::queue::Queue;
-use crate::{
-    Config, Ruler, catalog::Stored, group::Language, labels_json, rfc3339, schedule::is_own,
-};
+use crate::{Config, Ruler, alerts::Name, group::Language, labels_json, rfc3339, schedule::is_own};
 
 pub const RESEND_MS: i64 = 60_000;
 const BATCH: usize = 256;
@@ -30,7 +29,7 @@ const TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// A firing alert lapses in Alertmanager after this many missed resends or evaluations.
 const LAPSES_AFTER: i64 = 4;
-/// After this many attempts to learn whose the groups are, it is taken for an outage, in which
+/// After this many attempts to learn whose the rules are, it is taken for an outage, in which
 /// nobody else will send their alerts.
 const MAP_ATTEMPTS: u32 = 5;
 const TENANT_LABEL: &str = "tenant";
@@ -42,17 +41,15 @@ const OWNER_LABEL: &str = "treering_tenant";
 pub struct Source {
     tenant: Tenant,
     language: Language,
-    group_id: u64,
-    created_ms: i64,
+    /// The id of the task that has its rule.
+    task_id: u64,
     expr: Arc<str>,
     pub interval_ms: i64,
 }
 
 impl Source {
-    pub fn new(stored: &Stored, group_id: u64, expr: Arc<str>) -> Self {
-        let (tenant, language) = (stored.key.tenant.clone(), stored.key.language);
-        let (created_ms, interval_ms) = (stored.created_ms, stored.group.interval_ms());
-        Self { tenant, language, group_id, created_ms, expr, interval_ms }
+    pub fn new(name: &Name, language: Language, expr: Arc<str>, interval_ms: i64) -> Self {
+        Self { tenant: name.tenant.clone(), language, task_id: name.id(), expr, interval_ms }
     }
 
     pub fn lapse_ms(&self) -> i64 {
@@ -61,7 +58,7 @@ impl Source {
 }
 
 /// What Alertmanager is told of an alert. Times are in milliseconds.
-#[derive(Clone)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Notice {
     pub annotations: Labels,
     pub fired_at: i64,
@@ -170,7 +167,7 @@ impl Receiver {
         }
     }
 
-    /// A group's new evaluator sends all its alerts again, and may know better. While it is not
+    /// A rule's new evaluator sends all its alerts again, and may know better. While it is not
     /// known whether there is one, the words that would end an alert wait.
     fn take(
         &self,
@@ -184,7 +181,7 @@ impl Receiver {
             let Some((labels, message)) = queue.pop() else { break };
             let would_end = message.notice.resolved_at.is_some() || message.lapses_at <= now;
             match evaluators {
-                Some(all) if !is_own(ruler, all, message.source.group_id) => {}
+                Some(all) if !is_own(ruler, all, message.source.task_id) => {}
                 None if would_end => _ = queue.push(labels, message, self.room_bytes),
                 _ => batch.push((labels, message)),
             }
@@ -238,8 +235,8 @@ impl Receiver {
 /// Waits for a fresh list, or gives `None` while there is an outage.
 async fn evaluators(ruler: &Ruler, failures: &mut u32) -> Option<Vec<String>> {
     loop {
-        let patience = if *failures < MAP_ATTEMPTS { RETRY_AFTER } else { RETRY_AFTER / 10 };
-        if let Ok(Ok(evaluators)) = timeout(patience, ruler.config.host.evaluators()).await {
+        let limit = if *failures < MAP_ATTEMPTS { RETRY_AFTER } else { RETRY_AFTER / 10 };
+        if let Ok(Ok(evaluators)) = timeout(limit, ruler.config.host.evaluators()).await {
             *failures = 0;
             return Some(evaluators);
         } else if *failures == MAP_ATTEMPTS {
@@ -257,7 +254,7 @@ impl Message {
             .append_pair("language", &format!("{:?}", source.language).to_lowercase())
             .extend_pairs([("query", &*source.expr), ("range", "3600")])
             .append_pair("tenant", source.tenant.as_str())
-            .append_pair("mark", &source.mark(labels))
+            .append_pair("mark", &source.mark(config, labels))
             .finish();
         json!({
             "labels": labels_json(&with_owner(labels, &source.tenant)),

@@ -18,7 +18,7 @@ pub struct Queue {
 }
 
 fn resolved_bytes(labels: &Labels, Message { notice, .. }: &Message) -> usize {
-    notice.resolved_at.map_or(0, |_| crate::alert::bytes(labels, &notice.annotations))
+    notice.resolved_at.map_or(0, |_| crate::alerts::bytes(labels, &notice.annotations))
 }
 
 impl Queue {

@@ -226,6 +226,7 @@ impl Cluster {
             sink: self.world.clone(),
             store: self.store.clone(),
             address: address.into(),
+            cluster_id: 1,
             external_url: String::new(),
             alertmanagers: vec![self.alertmanager.url.clone()],
             http: reqwest::Client::builder().no_proxy().build().unwrap(),
@@ -292,7 +293,7 @@ impl Cluster {
     pub async fn call(&self, method: &str, path: &str, body: &str) -> (u16, String) {
         let ruler = &self.nodes[self.calls.fetch_add(1, Relaxed) % self.nodes.len()].1;
         let routes =
-            ruler.reading_routes().merge(ruler.writing_routes()).merge(ruler.status_routes());
+            ruler.reading_routes().merge(ruler.writing_routes()).merge(ruler.status_routes(false));
         let routes = routes
             .layer(Extension(self.tenant.clone()))
             .layer(Extension(self.world.limited_query(self.tenant.clone())));

@@ -104,7 +104,7 @@ async fn load(files: Vec<PathBuf>, logql: bool, owner: &Owner) -> Result<()> {
 }
 
 async fn list(owner: &Owner) -> Result<()> {
-    let request = owner.request(Method::GET, "/api/v1/rules?exclude_alerts=true")?;
+    let request = owner.request(Method::GET, "/api/v1/rules?exclude_alerts=true&language=all")?;
     let reply: Value = owner.target.send(request).await?.json().await?;
     let items = |list: &Value| list.as_array().cloned().unwrap_or_default();
     let mut rows = Vec::new();
@@ -112,7 +112,7 @@ async fn list(owner: &Owner) -> Result<()> {
         for rule in items(&group["rules"]) {
             let cells = [&group["file"], &group["name"], &rule["name"], &rule["state"]];
             let cells =
-                cells.into_iter().chain([&group["evaluator"], &rule["health"], &rule["lastError"]]);
+                cells.into_iter().chain([&rule["evaluator"], &rule["health"], &rule["lastError"]]);
             rows.push(cells.map(|cell| cell.as_str().unwrap_or_default().to_owned()).collect());
         }
     }

@@ -147,14 +147,13 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
             args.rules.ruler(&url, &node, &queries, scatter.clone(), env.store.clone(), shares)?;
         threads.rules.spawn(ruler.clone().run());
         let prometheus = treering_promql::router(scatter.clone())
-            .layer(Extension(ReplicaNames::new(&args.replica_labels)))
-            .merge(ruler.status_routes());
+            .layer(Extension(ReplicaNames::new(&args.replica_labels)));
         let govern = |routes| queries.clone().govern(reusing_results(routes));
-        // Mimir's and Loki's prefix.
-        let reads =
-            govern(read_routes(scatter).layer(Extension(tails.clone())).merge(prometheus.clone()))
-                .nest("/prometheus", govern(prometheus))
-                .merge(ruler.reading_routes());
+        let root = read_routes(scatter).layer(Extension(tails.clone())).merge(prometheus.clone());
+        // Mimir's prefix, under which Loki lists its rules.
+        let reads = govern(root.merge(ruler.status_routes(false)))
+            .nest("/prometheus", govern(prometheus.merge(ruler.status_routes(true))))
+            .merge(ruler.reading_routes());
         routes = routes.merge(access.require(&[Right::Read], reads));
         // A rule both reads and writes.
         routes = routes.merge(access.require(&[Right::Read, Right::Write], ruler.writing_routes()));

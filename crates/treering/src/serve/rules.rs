@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use async_trait::async_trait;
 use object_store::ObjectStore;
+use sha2::{Digest, Sha256};
 use treering_core::{Backend, Batch, Error, Refusals, Sink, Tenant, Timestamp};
 use treering_node::Node;
 use treering_query::Frontend;
@@ -41,6 +42,10 @@ impl Sink for BesideSenders {
         }
         self.0.write(batch).await
     }
+
+    fn identity_switch(&self) -> Timestamp {
+        self.0.identity_switch()
+    }
 }
 
 impl RuleArgs {
@@ -54,12 +59,14 @@ impl RuleArgs {
         shares: &Shares,
     ) -> Result<Arc<Ruler>> {
         let external_url = self.external_url.as_ref().map_or(address, Url::as_str);
+        let digest = Sha256::new().chain_update("alerts").chain_update(node.secret()).finalize();
         Ok(Ruler::new(Config {
             host: Arc::new(Querier { node: node.clone(), frontend: frontend.clone() }),
             backend,
             sink: Arc::new(BesideSenders(node.clone())),
             store,
             address: address.into(),
+            cluster_id: u64::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes")),
             external_url: external_url.trim_end_matches('/').into(),
             alertmanagers: self.alertmanager.clone(),
             http: reqwest::Client::builder().build()?,

@@ -1,0 +1,124 @@
+//! What Alertmanagers have been told of one name's alerts, and when they must hear it again.
+
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+
+use treering_core::Labels;
+
+use super::alert::{self, Alert};
+use crate::notifier::{Notice, Notifier, RESEND_MS, Source};
+
+/// A resolved alert is sent for this long, in case an Alertmanager missed it.
+const KEEP_RESOLVED_MS: i64 = 15 * 60_000;
+/// The resolved alerts of one name may take this much. Those that do not fit are sent once.
+const MAX_RESOLVED_BYTES: usize = 4 << 20;
+
+pub type Resolved = BTreeMap<Labels, Notice>;
+
+#[derive(Default)]
+pub struct Announcer {
+    alerts: BTreeMap<Labels, Announced>,
+    /// Nothing is due before this.
+    pub next_ms: i64,
+}
+
+struct Announced {
+    notice: Notice,
+    rule: u64,
+    source: Arc<Source>,
+    /// When to send it. An end has no such time until a checkpoint holds it, or else a successor could
+    /// fire the alert again.
+    due_ms: Option<i64>,
+}
+
+impl Announcer {
+    pub fn fire(&mut self, labels: &Labels, alert: &Alert, rule: u64, source: &Arc<Source>) {
+        let old = self.alerts.get(labels).filter(|old| old.notice.resolved_at.is_none());
+        let (fired_at, due_ms) = match old {
+            Some(old) => (old.notice.fired_at, old.due_ms),
+            None => (alert.fired_at.unwrap_or(alert.active_at), Some(i64::MIN)),
+        };
+        let notice = Notice { annotations: alert.annotations.clone(), fired_at, resolved_at: None };
+        self.alerts
+            .insert(labels.clone(), Announced { notice, rule, source: source.clone(), due_ms });
+        self.next_ms = self.next_ms.min(due_ms.unwrap_or(i64::MAX));
+    }
+
+    pub fn resolve(&mut self, labels: &Labels, time: i64) {
+        if let Some(Announced { notice, due_ms, .. }) = self.alerts.get_mut(labels) {
+            (notice.resolved_at, *due_ms) = (Some(time.max(notice.fired_at)), None);
+        }
+    }
+
+    /// Leaves an alert to lapse, with no word on it.
+    pub fn forget(&mut self, labels: &Labels) {
+        self.alerts.remove(labels);
+    }
+
+    pub fn knows(&self, labels: &Labels) -> bool {
+        self.alerts.contains_key(labels)
+    }
+
+    /// Takes the ends that a checkpoint holds.
+    pub fn restore(&mut self, resolved: Resolved, source: &Arc<Source>) {
+        let announced =
+            |notice| Announced { notice, rule: 0, source: source.clone(), due_ms: Some(0) };
+        self.alerts.extend(resolved.into_iter().map(|(labels, own)| (labels, announced(own))));
+        self.next_ms = i64::MIN;
+    }
+
+    /// The ends that are to be sent again, and the others.
+    pub fn resolved(&self, now: i64) -> [Resolved; 2] {
+        let mut all =
+            Vec::from_iter(self.alerts.iter().filter(|own| own.1.notice.resolved_at.is_some()));
+        all.sort_by_key(|own| Reverse(own.1.notice.resolved_at));
+        let (mut parts, mut bytes) = ([Resolved::new(), Resolved::new()], 0);
+        for (labels, Announced { notice, .. }) in all {
+            bytes += alert::bytes(labels, &notice.annotations);
+            let is_kept =
+                bytes <= MAX_RESOLVED_BYTES && notice.resolved_at >= Some(now - KEEP_RESOLVED_MS);
+            parts[usize::from(!is_kept)].insert(labels.clone(), notice.clone());
+        }
+        parts
+    }
+
+    /// Sends the ends that [`Self::resolved`] gave, once a checkpoint without those alerts is stored.
+    pub fn release(&mut self, [kept, others]: [Resolved; 2], notifier: &Notifier, now: i64) {
+        for (labels, notice) in kept.iter().chain(&others) {
+            let is_same = |own: &&mut Announced| own.notice.resolved_at == notice.resolved_at;
+            let Some(own) = self.alerts.get_mut(labels).filter(is_same) else { continue };
+            if own.due_ms.is_none() {
+                notifier.send(&own.source, labels, notice, now);
+                own.due_ms = Some(now + RESEND_MS);
+            }
+            if others.contains_key(labels) {
+                self.alerts.remove(labels);
+            }
+        }
+        self.next_ms = self.next_ms.min(now + RESEND_MS);
+    }
+
+    /// Sends what is new, and what was last sent a minute ago. A firing alert is sent only if its rule
+    /// `is_trusted`.
+    pub fn send_due(&mut self, notifier: &Notifier, now: i64, is_trusted: impl Fn(u64) -> bool) {
+        if now < self.next_ms {
+            return;
+        }
+        self.alerts.retain(|_, own| {
+            own.due_ms.is_none()
+                || own.notice.resolved_at.is_none_or(|at| now - at <= KEEP_RESOLVED_MS)
+        });
+        self.next_ms = i64::MAX;
+        for (labels, Announced { notice, rule, source, due_ms }) in &mut self.alerts {
+            let Some(due_ms) =
+                due_ms.as_mut().filter(|_| notice.resolved_at.is_some() || is_trusted(*rule))
+            else {
+                continue;
+            };
+            if *due_ms <= now {
+                notifier.send(source, labels, notice, now);
+                *due_ms = now + RESEND_MS;
+            }
+            self.next_ms = self.next_ms.min(*due_ms);
+        }
+    }
+}

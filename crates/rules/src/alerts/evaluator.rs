@@ -1,0 +1,404 @@
+//! Evaluates one alerting rule: first its newest time, and then the earlier ones that can be settled.
+
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use foldhash::HashMap;
+use metrics::{counter, histogram};
+use parking_lot::Mutex;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep},
+};
+use treering_core::{Error, Result};
+use treering_eval::Grid;
+
+use super::{
+    family::Member,
+    inputs::{Inputs, Progress},
+    nap,
+    shared::Shared,
+    state::RuleState,
+};
+use crate::{
+    Ruler,
+    catalog::Stored,
+    lines::OUTAGE_TOLERANCE_MS,
+    output::Output,
+    rule::{Alerting, Found, Outcome, Rule},
+};
+
+const TIMES_PER_QUERY: i64 = 60;
+const QUERIES_PER_GROUP: usize = 4;
+/// After so many failures for a passing reason, a rule shows the error, and past times are skipped.
+const MAX_ATTEMPTS: u32 = 4;
+const SHORTEST_WAIT_MS: i64 = 250;
+const LONGEST_WAIT_MS: i64 = 10_000;
+/// Inputs that are owed for this long with no outage may never come. The rule then reads what there is.
+const INPUT_TIMEOUT_MS: i64 = 300_000;
+
+/// A group's rules are all due at once. On each node they take turns, so that they make no burst.
+#[derive(Default)]
+pub struct Turns(Mutex<HashMap<u64, Weak<Semaphore>>>);
+
+impl Turns {
+    fn of_group(&self, id: u64) -> Arc<Semaphore> {
+        let mut groups = self.0.lock();
+        if groups.len() == groups.capacity() {
+            groups.retain(|_, turns| turns.strong_count() > 0);
+        }
+        groups.get(&id).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let turns = Arc::new(Semaphore::new(QUERIES_PER_GROUP));
+            groups.insert(id, Arc::downgrade(&turns));
+            turns
+        })
+    }
+}
+
+pub struct Evaluator {
+    shared: Arc<Shared>,
+    ruler: Arc<Ruler>,
+    member: Member,
+    group_id: u64,
+    rule: Arc<Rule>,
+    alerting: Alerting,
+    turns: Arc<Semaphore>,
+    /// The revision of the catalog, and by that the earlier and all inputs, once they have been needed.
+    inputs: (u64, [Option<Arc<Inputs>>; 2]),
+    /// Whether an alert is about to change, so that all inputs must be complete.
+    is_changing: bool,
+    /// Since when its inputs have held it back, with no outage.
+    held_since_ms: Option<i64>,
+    /// How many attempts in a row have failed for a passing reason.
+    failures: u32,
+    /// How many evaluations in a row took longer than the interval.
+    overruns: u32,
+    is_awaited: bool,
+}
+
+impl Evaluator {
+    pub async fn run(shared: Arc<Shared>, member: Member) {
+        let (Stored { key, group, .. }, ruler) = (&*member.stored, shared.ruler.clone());
+        // A rule that another version took may not compile in this one.
+        let rule = match Rule::new(key.language, group, member.definition()) {
+            Ok(rule) => Arc::new(rule),
+            Err(cause) => {
+                let state =
+                    RuleState { error: Some(cause), is_silent: true, ..shared.state(member.id) };
+                return shared.commit(member.id, state, ruler.now_millis(), false);
+            }
+        };
+        let mut this = Self {
+            group_id: key.id(),
+            turns: ruler.turns.of_group(key.id()),
+            alerting: rule.alerting.expect("a family has only alerting rules"),
+            is_awaited: Inputs::are_read_from(&member),
+            inputs: Default::default(),
+            is_changing: false,
+            held_since_ms: None,
+            failures: 0,
+            overruns: 0,
+            shared,
+            ruler,
+            member,
+            rule,
+        };
+        loop {
+            // A step's future is large, and most of the time there is none.
+            let wake_ms = match this.idle_until() {
+                Some(millis) => millis,
+                None => match Box::pin(this.step()).await {
+                    Ok(None) => continue,
+                    Ok(Some(millis)) => millis,
+                    Err(_) => Box::pin(this.back_off()).await,
+                },
+            };
+            nap(&this.ruler, wake_ms).await;
+        }
+    }
+
+    fn interval_ms(&self) -> i64 {
+        self.member.stored.group.interval_ms()
+    }
+
+    fn time_at(&self, millis: i64) -> i64 {
+        self.member.stored.group.time_at(self.group_id, millis)
+    }
+
+    /// The first time that is not settled, and the first that is not evaluated.
+    fn next_times(&self, state: &RuleState, now: i64) -> [i64; 2] {
+        let Stored { created_ms, changed_ms, .. } = *self.member.stored;
+        let settled =
+            state.settled_ms.max(state.skipped_ms).unwrap_or(created_ms.max(changed_ms) - 1);
+        let settled = settled.max(now - OUTAGE_TOLERANCE_MS - self.interval_ms());
+        let evaluated = settled.max(state.evaluated_ms.max(state.failed_ms).unwrap_or(settled));
+        [settled, evaluated].map(|done| self.time_at(done) + self.interval_ms())
+    }
+
+    /// `None` if there may be something to do now.
+    fn idle_until(&self) -> Option<i64> {
+        let (state, now) = (self.shared.state(self.member.id), self.ruler.now_millis());
+        let [unsettled, due] = self.next_times(&state, now);
+        if due <= now {
+            None
+        } else if unsettled == due || state.error.is_some() {
+            Some(due)
+        } else {
+            let may_settle = unsettled <= self.ruler.watermark() && self.ruler.writes_work();
+            (!may_settle).then_some(due.min(now + 1000))
+        }
+    }
+
+    /// Returns when to go on, if it has to wait for its inputs.
+    async fn step(&mut self) -> Result<Option<i64>> {
+        let (id, now) = (self.member.id, self.ruler.now_millis());
+        let [unsettled, due] = self.next_times(&self.shared.state(id), now);
+        // Other groups are many, and are as a rule on time. They are asked only when it matters.
+        let asks_all = self.is_changing || unsettled < self.time_at(now);
+        // It is read first, so that the queries see all that it stands for.
+        let watermark = self.ruler.watermark();
+        let progress = self.progress(asks_all, unsettled).await;
+        let (time, final_ms) =
+            (self.time_at(now.min(progress.recorded_ms)), watermark.min(progress.settled_ms));
+        let mut newest = None;
+        if time >= due {
+            let Some(outcomes) = self.preview(time, asks_all).await? else { return Ok(None) };
+            newest = Some((time, outcomes));
+        }
+        let state = self.shared.state(id);
+        let last = self.time_at(final_ms.min(state.evaluated_ms.unwrap_or(0)));
+        if unsettled <= last && state.error.is_none() && self.ruler.writes_work() {
+            self.settle(unsettled, last, newest.filter(|own| own.0 == last)).await?;
+        } else if newest.is_none() {
+            let awaited = if due <= now { due } else { unsettled };
+            let wait_ms = ((now - awaited) / 2).max(self.interval_ms() / 40);
+            let most_ms = LONGEST_WAIT_MS.min(self.interval_ms());
+            return Ok(Some(now + wait_ms.min(most_ms).max(SHORTEST_WAIT_MS)));
+        }
+        self.failures = 0;
+        Ok(None)
+    }
+
+    fn inputs(&mut self, are_all: bool) -> Arc<Inputs> {
+        let revision = self.ruler.catalog.revision();
+        if self.inputs.0 != revision {
+            self.inputs = (revision, Default::default());
+        }
+        let find = if are_all { Inputs::all } else { Inputs::earlier };
+        let known = &mut self.inputs.1[usize::from(are_all)];
+        known.get_or_insert_with(|| Arc::new(find(&self.ruler, &self.member, &self.rule))).clone()
+    }
+
+    async fn progress(&mut self, asks_all: bool, unsettled: i64) -> Progress {
+        let (inputs, now) = (self.inputs(asks_all), self.ruler.now_millis());
+        if inputs.len() == 0 {
+            return Progress::COMPLETE;
+        }
+        // Nothing is recorded while writes fail.
+        let mut progress = Progress::UNKNOWN;
+        if self.ruler.writes_work() {
+            let _turn = self.turns.acquire().await;
+            let read = move |ruler, query| inputs.progress(ruler, query);
+            progress = self.ruler.query(&self.shared.name.tenant, read).await.unwrap_or(progress);
+        }
+        if self.ruler.watermark() < now || asks_all && unsettled <= progress.settled_ms {
+            self.held_since_ms = None;
+        } else if asks_all && now - *self.held_since_ms.get_or_insert(now) > INPUT_TIMEOUT_MS {
+            return Progress::COMPLETE;
+        }
+        progress
+    }
+
+    /// Evaluates the newest time, and sends the alerts that fire. It gives `None` if nothing is to be
+    /// settled on the strength of that.
+    async fn preview(&mut self, time: i64, has_all_inputs: bool) -> Result<Option<Vec<Outcome>>> {
+        let (id, turns) = (self.member.id, self.turns.clone());
+        let (turn, started) = (turns.acquire().await, Instant::now());
+        let found = self.ask(time, 1).await.map(|mut found| found.remove(0));
+        let took = started.elapsed();
+        drop(turn);
+        let outcomes = match found {
+            Ok(Found::All(outcomes)) => outcomes,
+            Ok(Found::TooMany(cause)) => return self.clear(cause, time).await.map(|()| None),
+            Err(error) => return self.fail(error, time).await.map(|()| None),
+        };
+        self.shared.adopt(id, &self.rule, &outcomes);
+        let before = self.shared.state(id);
+        if !has_all_inputs
+            && before.is_changed_by(self.alerting, &outcomes, time)
+            && self.inputs(true).len() > self.inputs(false).len()
+        {
+            self.is_changing = true;
+            return Ok(None);
+        }
+        let mut state = RuleState { seconds: took.as_secs_f32(), ..before.clone() };
+        state.preview(self.alerting, &outcomes, time);
+        if let Err(error) = self.shared.check_room(&before, &state) {
+            return self.fail(error, time).await.map(|()| None);
+        }
+        counter!("treering_rule_evaluations_total").increment(1);
+        histogram!("treering_rule_group_duration_seconds").record(took);
+        self.shared.commit(id, state, time, self.is_awaited);
+        // After a first overrun, which may have been an outage, this time is no longer the present.
+        let is_slow = took.as_millis() as i64 > self.interval_ms();
+        self.overruns = if is_slow { self.overruns.saturating_add(1) } else { 0 };
+        Ok((self.overruns != 1).then_some(outcomes))
+    }
+
+    /// Settles times from `first` on, as many up to `last` as one query takes.
+    async fn settle(
+        &mut self,
+        first: i64,
+        last: i64,
+        newest: Option<(i64, Vec<Outcome>)>,
+    ) -> Result<()> {
+        let (id, interval) = (self.member.id, self.interval_ms());
+        let before = self.shared.state(id);
+        // A rule that is too slow for its interval skips times, as in Prometheus.
+        let start = if self.overruns > 1 { last } else { first };
+        // In a query of many times, `@ end()` would mean the last of them.
+        let most = if self.rule.expr.contains('@') { 1 } else { TIMES_PER_QUERY };
+        let count = ((last - start) / interval + 1 - i64::from(newest.is_some())).min(most);
+        let mut times = Vec::new();
+        if count > 0 {
+            let _turn = self.turns.acquire().await;
+            match self.ask(start, count).await {
+                Ok(found) => times.extend((0..).map(|step| start + step * interval).zip(found)),
+                Err(error) if self.is_worth_retrying(&error).await => return Err(error),
+                // Times that fail must not keep alerts from ending.
+                Err(_) => return Ok(self.skip(before, first, (last - interval).max(first))),
+            }
+        }
+        let newest = newest.filter(|_| start + count * interval == last);
+        times.extend(newest.map(|(time, outcomes)| (time, Found::All(outcomes))));
+
+        let (mut state, mut output) = (before.clone(), Output::new(&self.shared.name.tenant));
+        for (time, found) in times {
+            let old = state.clone();
+            match found {
+                Found::All(outcomes) => state.settle(self.alerting, &outcomes, time),
+                Found::TooMany(_) => state.settled_ms = Some(time),
+            }
+            self.add_samples(&mut output, &old, &state, time);
+        }
+        state.finish_settling(&before);
+        let time = state.settled_ms.unwrap_or(last);
+        if self.shared.check_room(&before, &state).is_err() {
+            return Ok(self.skip(before, first, time));
+        }
+        if let Some(refusal) = output.store(&*self.ruler.config.sink).await? {
+            state.error = Some(refusal).filter(|_| state.settled_ms >= state.evaluated_ms);
+        }
+        counter!("treering_rule_group_times_missed_total")
+            .increment(((start - first) / interval) as u64);
+        self.is_changing = false;
+        self.shared.commit(id, state, time, self.is_awaited);
+        Ok(())
+    }
+
+    fn skip(&self, state: RuleState, first: i64, last: i64) {
+        let count = (last - first) / self.interval_ms() + 1;
+        counter!("treering_rule_group_times_missed_total").increment(count as u64);
+        self.shared.commit(
+            self.member.id,
+            RuleState { skipped_ms: Some(last), ..state },
+            last,
+            false,
+        );
+    }
+
+    fn add_samples(&self, output: &mut Output, old: &RuleState, new: &RuleState, time: i64) {
+        let millis = time - self.member.stored.group.query_offset_ms();
+        for (labels, alert) in new.settled.iter() {
+            alert
+                .samples(labels)
+                .iter()
+                .for_each(|(series, value)| output.add(series, millis, *value));
+        }
+        for (labels, alert) in old.settled.iter() {
+            let now = new.settled.get(labels);
+            if now.is_none_or(|now| now.state() != alert.state()) {
+                let given = Vec::from_iter(now.into_iter().flat_map(|now| now.samples(labels)));
+                let ended = self.shared.unshared_series(&[self.member.id], labels, alert);
+                let ended = ended.iter().filter(|series| given.iter().all(|own| own.0 != **series));
+                ended.for_each(|series| output.end(series, millis));
+            }
+        }
+    }
+
+    async fn ask(&self, first: i64, count: i64) -> Result<Vec<Found>> {
+        let start = first - self.member.stored.group.query_offset_ms();
+        let (rule, times) =
+            (self.rule.clone(), Grid { start, step: self.interval_ms(), len: count as usize });
+        let evaluate = move |ruler: Arc<Ruler>, query| async move {
+            rule.evaluate_steps(&ruler.config, &*ruler.config.backend, &query, times).await
+        };
+        self.ruler.query(&self.shared.name.tenant, evaluate).await
+    }
+
+    /// A failure of the whole cluster is no rule's error.
+    async fn is_worth_retrying(&self, error: &Error) -> bool {
+        error.is_transient() && self.failures + 1 < MAX_ATTEMPTS
+            || (error.is_transient() || matches!(error, Error::Timeout(_)))
+                && self.ruler.config.host.evaluators().await.is_err()
+    }
+
+    /// Shows an error, and leaves the alerts as they are. It fails if the time is to be tried again.
+    async fn fail(&mut self, error: Error, time: i64) -> Result<()> {
+        if self.is_worth_retrying(&error).await {
+            return Err(error);
+        }
+        let mut state = self.shared.state(self.member.id);
+        self.report(&state, &error.to_string());
+        // As in Prometheus, a rule that is at fault sends nothing.
+        state.is_silent = matches!(error, Error::Execution(_) | Error::Invalid(_));
+        state.error = Some(error.to_string());
+        state.failed_ms = Some(time).filter(|_| !error.is_transient());
+        self.shared.commit(self.member.id, state, time, self.is_awaited);
+        if error.is_transient() { Err(error) } else { Ok(()) }
+    }
+
+    /// As in Prometheus, a rule that is past its limit has no alerts, and sends nothing.
+    async fn clear(&mut self, cause: String, time: i64) -> Result<()> {
+        let (before, mut output) =
+            (self.shared.state(self.member.id), Output::new(&self.shared.name.tenant));
+        self.report(&before, &cause);
+        let done = Some(time);
+        let state = RuleState {
+            error: Some(cause),
+            is_silent: true,
+            evaluated_ms: done,
+            settled_ms: done,
+            ..RuleState::default()
+        };
+        self.add_samples(&mut output, &before, &state, time);
+        output.store(&*self.ruler.config.sink).await?;
+        self.shared.commit(self.member.id, state, time, self.is_awaited);
+        Ok(())
+    }
+
+    fn report(&self, before: &RuleState, error: &str) {
+        counter!("treering_rule_evaluations_total").increment(1);
+        counter!("treering_rule_failures_total").increment(1);
+        if before.error.is_none() {
+            let (tenant, group) = (&self.shared.name.tenant, &self.member.stored.key.name);
+            tracing::warn!(%tenant, group, error, "a rule has begun to fail");
+        }
+    }
+
+    /// Waits after a failure, and returns when to go on.
+    async fn back_off(&mut self) -> i64 {
+        counter!("treering_rule_group_waits_total").increment(1);
+        if self.ruler.config.host.evaluators().await.is_err() {
+            self.failures = 0;
+            return self.ruler.now_millis() + rand::random_range(500..1500);
+        }
+        let wait_ms =
+            (SHORTEST_WAIT_MS << (2 * self.failures.min(4))).min(self.interval_ms().max(4000));
+        self.failures = self.failures.saturating_add(1);
+        sleep(Duration::from_millis(wait_ms as u64).mul_f64(rand::random_range(0.5..1.5))).await;
+        0
+    }
+}

@@ -1,0 +1,405 @@
+//! The state of all rules of one name, which their evaluators share. It does no I/O.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use treering_core::{Error, Labels, Result, Timestamp};
+
+use super::{
+    alert::{Alert, Alerts},
+    announcer::{Announcer, Resolved},
+    checkpoint::Checkpoint,
+    family::{Family, Member, Name},
+    state::RuleState,
+};
+use crate::{
+    Ruler,
+    group::{Language, millis},
+    lines::{OUTAGE_TOLERANCE_MS, Stream},
+    notifier::Source,
+    rule::{Outcome, Rule, may_give},
+};
+
+/// Tools move a group by deleting it and then storing it.
+const MOVE_GRACE_MS: i64 = 10_000;
+/// A rule's alerts may always take this much, so that one storm silences no other rule.
+const SMALL_ALERTS_BYTES: usize = 64 << 10;
+/// Alerts that only Alertmanagers knew of are kept as those of a removed rule with this id.
+const STRAYS: u64 = 0;
+
+pub struct Shared {
+    pub ruler: Arc<Ruler>,
+    pub name: Name,
+    /// Wakes the task that stores checkpoints.
+    pub changed: Notify,
+    family: watch::Receiver<Family>,
+    inner: Mutex<Inner>,
+}
+
+#[derive(Default)]
+struct Inner {
+    family: Family,
+    stream: Option<Stream>,
+    rules: BTreeMap<u64, RuleState>,
+    /// The ids among those whose rules are removed.
+    removed: BTreeSet<u64>,
+    /// The rules that this node has seen in a group.
+    sources: HashMap<u64, Arc<Source>>,
+    announcer: Announcer,
+    /// Changes are counted. These are the last, the last that must be stored at once, and the last
+    /// that is stored.
+    version: u64,
+    urgent_version: u64,
+    stored_version: u64,
+    stored_ms: i64,
+}
+
+/// A checkpoint on its way to the store.
+pub struct Unstored {
+    pub stream: Stream,
+    pub checkpoint: Checkpoint,
+    /// The ends that it has no room for.
+    dropped: Resolved,
+    version: u64,
+}
+
+impl Shared {
+    pub fn new(
+        ruler: Arc<Ruler>,
+        name: Name,
+        checkpoint: Checkpoint,
+        family: watch::Receiver<Family>,
+    ) -> Self {
+        let current = family.borrow().clone();
+        let this = Self { ruler, name, changed: Notify::new(), family, inner: Mutex::default() };
+        let (mut inner, now) = (this.inner.lock(), this.ruler.now_millis());
+        inner.announcer.restore(checkpoint.resolved, &this.bare_source(0));
+        inner.sources.extend(current.members.iter().map(|own| (own.id, this.source(own))));
+        for (id, state) in checkpoint.rules {
+            this.put(&mut inner, id, Some(state), now);
+        }
+        drop(inner);
+        this.set_family(&current);
+        this
+    }
+
+    fn source(&self, member: &Member) -> Arc<Source> {
+        let (key, interval_ms) = (&member.stored.key, member.stored.group.interval_ms());
+        let expr = member.definition().expr.clone();
+        Arc::new(Source::new(&self.name, key.language, expr, interval_ms))
+    }
+
+    /// A source for alerts whose rule is not known.
+    fn bare_source(&self, interval_ms: i64) -> Arc<Source> {
+        Arc::new(Source::new(&self.name, Language::Promql, Arc::default(), interval_ms))
+    }
+
+    pub fn set_family(&self, family: &Family) {
+        let (inner, now) = (&mut *self.inner.lock(), self.ruler.now_millis());
+        let before = std::mem::replace(&mut inner.removed, inner.rules.keys().copied().collect());
+        let stream = family.stream(&self.name);
+        let mut is_news =
+            inner.stream.as_ref().is_some_and(|own| own.interval_ms != stream.interval_ms);
+        for member in &family.members {
+            inner.removed.remove(&member.id);
+            inner.sources.insert(member.id, self.source(member));
+            let (state, interval_ms) =
+                (inner.rules.entry(member.id).or_default(), member.stored.group.interval_ms());
+            // A longer interval had left out no time before the change.
+            if interval_ms < state.interval_ms
+                && let Some(last) = &mut state.settled_ms
+            {
+                *last = (member.stored.changed_ms.min(*last + state.interval_ms) - 1).max(*last);
+            }
+            (state.interval_ms, state.removed_ms) = (interval_ms, None);
+        }
+        for (id, state) in inner.rules.iter_mut().filter(|own| inner.removed.contains(own.0)) {
+            state.removed_ms = family.losses.get(id).copied().max(state.removed_ms).or(Some(now));
+        }
+        is_news |= before != inner.removed;
+        (inner.family, inner.stream) = (family.clone(), Some(stream));
+        if is_news {
+            self.note_change(inner, true);
+        }
+        self.changed.notify_one();
+    }
+
+    pub fn state(&self, id: u64) -> RuleState {
+        self.inner.lock().rules.get(&id).cloned().unwrap_or_default()
+    }
+
+    /// Gives a rule the removed rules' alerts that it has found. A new rule also goes on from its
+    /// namesakes' alerts, since it may be about to replace them.
+    pub fn adopt(&self, id: u64, rule: &Rule, outcomes: &[Outcome]) {
+        let (inner, now) = (&mut *self.inner.lock(), self.ruler.now_millis());
+        let Some(mut state) = inner.rules.get(&id).cloned() else { return };
+        let is_new = state.settled_ms.is_none();
+        let keeps = is_new && rule.alerting.is_some_and(|own| own.keep_firing_ms > 0);
+        let others = match is_new {
+            true => Vec::from_iter(
+                inner
+                    .rules
+                    .iter()
+                    .filter(|own| *own.0 != id && own.1.worst().is_some())
+                    .map(|own| *own.0),
+            ),
+            false => Vec::from_iter(inner.removed.iter().copied()),
+        };
+        let mut donors = Vec::new();
+        for other_id in others {
+            let (other, is_removed) = (&inner.rules[&other_id], inner.removed.contains(&other_id));
+            let found =
+                outcomes.iter().map(|own| &own.labels).filter(|own| other.get(own).is_some());
+            // Among several removed rules, it cannot tell which one it replaces.
+            let is_kept = |(labels, own): &(&Labels, &Alert)| {
+                (inner.removed.len() == 1 || own.keep_firing_since.is_some())
+                    && rule.may_give(labels)
+            };
+            let kept = (keeps && is_removed).then(|| other.alerts().filter(is_kept));
+            let taken = Vec::from_iter(found.chain(kept.into_iter().flatten().map(|own| own.0)));
+            taken.iter().for_each(|labels| state.adopt(labels, other));
+            if !taken.is_empty() {
+                let mut left = other.clone();
+                taken.iter().filter(|_| is_removed).for_each(|labels| left.remove(labels));
+                donors.push((other_id, left));
+            }
+        }
+        if !donors.is_empty() {
+            self.put(inner, id, Some(state), now);
+            donors.into_iter().for_each(|(id, left)| self.put(inner, id, Some(left), now));
+        }
+    }
+
+    /// Fails if the node has no room for what a rule's alerts would grow by.
+    pub fn check_room(&self, before: &RuleState, after: &RuleState) -> Result<()> {
+        let (bytes, limit) = (after.bytes(), self.ruler.config.alert_bytes);
+        let growth = bytes.saturating_sub(before.bytes());
+        let used = self.ruler.alert_bytes.load(Relaxed);
+        if growth == 0 || bytes <= SMALL_ALERTS_BYTES || used + growth <= limit {
+            return Ok(());
+        }
+        let limit = limit >> 20;
+        Err(Error::Limit(format!(
+            "this node's alerts would pass {limit} MiB, an eighth of --memory"
+        )))
+    }
+
+    /// Replaces a rule's state, and sends the alerts that are new. If `is_awaited`, other rules wait
+    /// for its checkpoint.
+    pub fn commit(&self, id: u64, mut state: RuleState, time: i64, is_awaited: bool) {
+        let inner = &mut *self.inner.lock();
+        let Some(old) = inner.rules.get(&id) else { return };
+        (state.interval_ms, state.removed_ms) = (old.interval_ms, old.removed_ms);
+        // A preview is as a rule settled at once, and one checkpoint will do for both.
+        let is_early = state.settled_ms < state.evaluated_ms && time <= self.ruler.watermark();
+        let is_urgent = is_awaited && !is_early || !old.looks_like(&state);
+        self.put(inner, id, Some(state), time);
+        self.note_change(inner, is_urgent);
+        self.send(inner);
+        if is_urgent || !is_early {
+            self.changed.notify_one();
+        }
+    }
+
+    fn note_change(&self, inner: &mut Inner, is_urgent: bool) {
+        inner.version += 1;
+        if is_urgent {
+            inner.urgent_version = inner.version;
+        }
+    }
+
+    /// Replaces or removes a rule's state. An alert that no rule fires any more ends at `time`.
+    fn put(&self, inner: &mut Inner, id: u64, state: Option<RuleState>, time: i64) {
+        let old = match state {
+            Some(state) => inner.rules.insert(id, state),
+            None => inner.rules.remove(&id),
+        };
+        let (old, Inner { rules, sources, announcer, .. }) = (old.unwrap_or_default(), inner);
+        let source = |id: &u64| {
+            sources.get(id).cloned().unwrap_or_else(|| self.bare_source(rules[id].interval_ms))
+        };
+        let new = rules.get(&id);
+        self.ruler.alert_bytes.fetch_add(new.map_or(0, RuleState::bytes), Relaxed);
+        self.ruler.alert_bytes.fetch_sub(old.bytes(), Relaxed);
+        if let Some(new) = new {
+            let (firing, source) = (new.alerts().filter(|own| own.1.is_announced()), source(&id));
+            firing.for_each(|(labels, alert)| announcer.fire(labels, alert, id, &source));
+        }
+        for (labels, _) in old.alerts().filter(|own| own.1.is_announced()) {
+            let fired = |state| RuleState::get(state, labels).filter(|own| own.is_announced());
+            if new.and_then(fired).is_some() {
+                continue;
+            }
+            match rules.iter().find_map(|(id, other)| Some((id, fired(other)?))) {
+                Some((id, alert)) => announcer.fire(labels, alert, *id, &source(id)),
+                None if new.is_some_and(|new| new.is_silent) => announcer.forget(labels),
+                None => announcer.resolve(labels, time),
+            }
+        }
+    }
+
+    /// Returns when more will be due.
+    pub fn send_due(&self) -> i64 {
+        let inner = &mut *self.inner.lock();
+        self.send(inner);
+        inner.announcer.next_ms
+    }
+
+    fn send(&self, Inner { rules, announcer, .. }: &mut Inner) {
+        let now = self.ruler.now_millis();
+        let is_trusted = |own: &RuleState| {
+            !own.is_silent && own.evaluated_ms > Some(now - own.interval_ms - OUTAGE_TOLERANCE_MS)
+        };
+        announcer.send_due(&self.ruler.notifier, now, |id| rules.get(&id).is_some_and(is_trusted));
+    }
+
+    /// The series of `ALERTS` and `ALERTS_FOR_STATE` that end with this alert, as no rule but these has them.
+    pub fn unshared_series(&self, ids: &[u64], labels: &Labels, alert: &Alert) -> Vec<Labels> {
+        let inner = self.inner.lock();
+        let others =
+            inner.rules.iter().filter_map(|(id, own)| Some((id, own.settled.get(labels)?)));
+        let others =
+            others.filter(|own| !ids.contains(own.0)).flat_map(|own| own.1.samples(labels));
+        let others = Vec::from_iter(others.map(|sample| sample.0));
+        alert
+            .samples(labels)
+            .into_iter()
+            .map(|own| own.0)
+            .filter(|own| !others.contains(own))
+            .collect()
+    }
+
+    /// The series that end with these rules.
+    pub fn last_series(&self, ids: &[u64]) -> BTreeSet<Labels> {
+        let settled = Vec::from_iter(ids.iter().map(|&id| self.state(id).settled));
+        let alerts = settled.iter().flat_map(|own| own.iter());
+        alerts.flat_map(|(labels, alert)| self.unshared_series(ids, labels, alert)).collect()
+    }
+
+    pub fn has_removed_rules(&self) -> bool {
+        !self.inner.lock().removed.is_empty()
+    }
+
+    /// The removed rules whose alerts no other will take over, each with the end of its grace. Unless the
+    /// catalog `is_whole`, a rule that is merely not in it does not count as removed.
+    pub fn expired(&self, is_whole: bool) -> Vec<(u64, i64)> {
+        let (inner, now) = (self.inner.lock(), self.ruler.now_millis());
+        if inner.removed.is_empty() || *self.family.borrow() != inner.family {
+            return Vec::new();
+        }
+        let waiting = |since_ms: Option<i64>| {
+            let is_waiting = |member: &&Member| {
+                let state = &inner.rules[&member.id];
+                !state.is_silent && state.settled_ms <= since_ms
+            };
+            Vec::from_iter(inner.family.members.iter().filter(is_waiting))
+        };
+        let new = waiting(None);
+        let expiry = |&id: &u64| {
+            let state = &inner.rules[&id];
+            let due_ms = state.removed_ms? + MOVE_GRACE_MS;
+            // Any rule may have given a stray. Otherwise only a new rule can be a replacement.
+            let behind = (id == STRAYS).then(|| waiting(state.removed_ms.map(|time| time - 1)));
+            let is_awaited = behind.as_ref().unwrap_or(&new).iter().any(|member| {
+                let labels = [&member.stored.group.labels, &member.definition().labels];
+                state.alerts().any(|own| may_give(labels, own.0))
+            });
+            let is_known = inner.sources.contains_key(&id) || inner.family.losses.contains_key(&id);
+            let is_due = due_ms <= self.ruler.watermark().min(now) && (is_whole || is_known);
+            (is_due && (!is_awaited || due_ms + OUTAGE_TOLERANCE_MS < now)).then_some((id, due_ms))
+        };
+        inner.removed.iter().filter_map(expiry).collect()
+    }
+
+    pub fn drop_rules(&self, ids: &[u64], now: i64) {
+        let inner = &mut *self.inner.lock();
+        for id in ids {
+            if inner.removed.remove(id) {
+                self.put(inner, *id, None, now);
+                inner.sources.remove(id);
+                self.note_change(inner, true);
+            }
+        }
+    }
+
+    /// It is `None` if no evaluation can have been left out of the checkpoint.
+    pub fn source_of_strays(&self) -> Option<Arc<Source>> {
+        let (inner, now) = (self.inner.lock(), self.ruler.now_millis());
+        let has_missed = |Member { id, stored, .. }: &Member| {
+            let last = inner.rules[id].evaluated_ms.unwrap_or(stored.created_ms);
+            last < stored.group.time_at(stored.key.id(), now)
+        };
+        let may_have =
+            inner.family.members.iter().any(has_missed) || !inner.family.losses.is_empty();
+        may_have.then(|| self.bare_source(inner.family.longest_interval_ms()))
+    }
+
+    /// Takes the firing alerts that Alertmanagers have heard of. Those that no rule finds will be resolved.
+    pub fn add_strays(&self, mut heard: Alerts) {
+        let inner = &mut *self.inner.lock();
+        heard.retain(|labels, _| !inner.announcer.knows(labels));
+        let Some(last_ms) = heard.values().map(|own| own.active_at).max() else { return };
+        // A rule that finds one goes on firing it.
+        let hold_ms = inner.family.members.iter().map(|own| millis(&own.definition().hold)).max();
+        heard.values_mut().for_each(|own| own.active_at -= hold_ms.unwrap_or(0));
+        let before = inner.rules.get(&STRAYS).cloned().unwrap_or_default();
+        let mut state =
+            RuleState { removed_ms: before.removed_ms.max(Some(last_ms)), ..before.clone() };
+        Arc::make_mut(&mut state.previewed).append(&mut heard);
+        if self.check_room(&before, &state).is_ok() {
+            self.put(inner, STRAYS, Some(state), last_ms);
+            inner.removed.insert(STRAYS);
+            self.note_change(inner, true);
+            self.changed.notify_one();
+        }
+    }
+
+    /// How often it stores a checkpoint at least.
+    pub fn interval(&self) -> Duration {
+        Duration::from_millis(
+            self.inner.lock().stream.as_ref().map_or(0, |own| own.interval_ms) as u64
+        )
+    }
+
+    /// The checkpoint to store, if one is due. Many rules of one name share one, unless an alert changes.
+    pub fn unstored(&self, date: Timestamp) -> Option<Unstored> {
+        let inner = self.inner.lock();
+        let stream = inner.stream.clone()?;
+        let is_old = date.millis() - inner.stored_ms >= stream.interval_ms / 2;
+        let awaited = if is_old { inner.version } else { inner.urgent_version };
+        (inner.stored_version < awaited).then(|| {
+            let [resolved, dropped] = inner.announcer.resolved(date.millis());
+            let (evaluator, rules) = (self.ruler.config.address.clone(), inner.rules.clone());
+            let checkpoint = Checkpoint { evaluator, rules, resolved, overflow: None };
+            Unstored { stream, checkpoint, dropped, version: inner.version }
+        })
+    }
+
+    pub fn note_stored(
+        &self,
+        Unstored { checkpoint, dropped, version, .. }: Unstored,
+        date: Timestamp,
+    ) {
+        let (mut inner, now) = (self.inner.lock(), self.ruler.now_millis());
+        (inner.stored_version, inner.stored_ms) = (version, date.millis());
+        inner.announcer.release([checkpoint.resolved, dropped], &self.ruler.notifier, now);
+    }
+
+    pub fn is_finished(&self) -> bool {
+        let inner = self.inner.lock();
+        inner.family.is_empty() && inner.rules.is_empty() && inner.stored_version == inner.version
+    }
+}
+
+impl Drop for Shared {
+    fn drop(&mut self) {
+        let bytes = self.inner.get_mut().rules.values().map(RuleState::bytes).sum();
+        self.ruler.alert_bytes.fetch_sub(bytes, Relaxed);
+    }
+}

@@ -1,0 +1,157 @@
+//! The state of one alerting rule, and how evaluations change it. Nothing here does I/O.
+//!
+//! Each time is evaluated once it is due. If it is past the watermark, that is a *preview*, which may
+//! begin and fire alerts but ends none. Times up to the watermark are *settled*, in order, and go as
+//! in Prometheus.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use treering_core::Labels;
+
+use super::alert::{self, Alert, Alerts};
+use crate::rule::{Alerting, Outcome};
+
+/// Times are in milliseconds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RuleState {
+    pub interval_ms: i64,
+    /// The newest time that was evaluated.
+    pub evaluated_ms: Option<i64>,
+    pub settled_ms: Option<i64>,
+    /// The times up to this will not be settled.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub skipped_ms: Option<i64>,
+    /// The newest time, if it failed for good.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub failed_ms: Option<i64>,
+    /// When the rule was removed or changed. Its alerts wait for other rules to take them over.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub removed_ms: Option<i64>,
+    pub seconds: f32,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
+    /// Whether that error stops its alerts from being sent.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_silent: bool,
+    /// The alerts at the settled time.
+    #[serde(skip_serializing_if = "Alerts::is_empty")]
+    pub settled: Arc<Alerts>,
+    /// The alerts that previews have found since, for as long as they hold or once they have fired.
+    #[serde(skip_serializing_if = "Alerts::is_empty")]
+    pub previewed: Arc<Alerts>,
+    /// [`Self::worst`], while the alerts are in a checkpoint's overflow.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub worst: Option<String>,
+}
+
+impl RuleState {
+    pub fn get(&self, labels: &Labels) -> Option<&Alert> {
+        self.previewed.get(labels).or_else(|| self.settled.get(labels))
+    }
+
+    /// The alerts as they are now.
+    pub fn alerts(&self) -> impl Iterator<Item = (&Labels, &Alert)> {
+        let settled = self.settled.iter().filter(|own| !self.previewed.contains_key(own.0));
+        settled.chain(self.previewed.iter())
+    }
+
+    /// `firing` if any of its alerts is, or else `pending` if any is.
+    pub fn worst(&self) -> Option<&str> {
+        self.alerts().map(|own| own.1.state()).min().or(self.worst.as_deref())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.alerts().map(|(labels, alert)| alert::bytes(labels, &alert.annotations)).sum()
+    }
+
+    /// Whether the two have the same alerts in the same states, and the same health.
+    pub fn looks_like(&self, other: &Self) -> bool {
+        let is_in = |a: &Self, b: &Self| {
+            a.alerts().all(|(labels, own)| b.get(labels).map(Alert::state) == Some(own.state()))
+        };
+        let health = |own: &Self| (own.evaluated_ms.is_some(), own.error.is_some());
+        health(self) == health(other) && is_in(self, other) && is_in(other, self)
+    }
+
+    /// Whether these outcomes would begin, fire or end an alert.
+    pub fn is_changed_by(&self, rule: Alerting, outcomes: &[Outcome], time: i64) -> bool {
+        let stays = |outcome: &Outcome| {
+            self.get(&outcome.labels)
+                .is_some_and(|own| own.fired_at.is_some() || time - own.active_at < rule.hold_ms)
+        };
+        outcomes.len() != self.alerts().count() || !outcomes.iter().all(stays)
+    }
+
+    /// Gives it another rule's alert, unless it has those labels from an earlier start.
+    pub fn adopt(&mut self, labels: &Labels, other: &Self) {
+        let Some(alert) = other.get(labels) else { return };
+        if self.get(labels).is_none_or(|own| alert.active_at < own.active_at) {
+            Arc::make_mut(&mut self.previewed).insert(labels.clone(), alert.clone());
+        }
+        if let Some(settled) = other.settled.get(labels) {
+            Arc::make_mut(&mut self.settled).entry(labels.clone()).or_insert(settled.clone());
+        }
+    }
+
+    pub fn remove(&mut self, labels: &Labels) {
+        Arc::make_mut(&mut self.settled).remove(labels);
+        Arc::make_mut(&mut self.previewed).remove(labels);
+    }
+
+    pub fn preview(&mut self, rule: Alerting, outcomes: &[Outcome], time: i64) {
+        let fired = self.previewed.iter().filter(|own| own.1.fired_at.is_some());
+        let mut previewed = Alerts::from_iter(fired.map(|own| (own.0.clone(), own.1.clone())));
+        for outcome in outcomes {
+            // Settled times may have shown that it began earlier.
+            let both = [&self.previewed, &self.settled].map(|own| own.get(&outcome.labels));
+            let before = both.into_iter().flatten().min_by_key(|own| own.active_at);
+            previewed.insert(outcome.labels.clone(), Alert::found(before, rule, outcome, time));
+        }
+        self.previewed = Arc::new(previewed);
+        (self.evaluated_ms, self.failed_ms) = (Some(time), None);
+        (self.error, self.is_silent) = (None, false);
+    }
+
+    /// Takes the next settled time, whose alerts count as past until [`Self::finish_settling`].
+    pub fn settle(&mut self, rule: Alerting, outcomes: &[Outcome], time: i64) {
+        let has_skipped = self.settled_ms.is_none_or(|last| time - last > self.interval_ms);
+        let kept = |(labels, own): (&Labels, &Alert)| Some((labels.clone(), own.kept(rule, time)?));
+        let mut settled = Alerts::from_iter(self.settled.iter().filter_map(kept));
+        for outcome in outcomes {
+            // An alert that has fired and holds again is not taken back for a gap in the past.
+            let previewed = self
+                .previewed
+                .get(&outcome.labels)
+                .filter(|own| own.active_at <= time && (has_skipped || own.fired_at.is_some()));
+            let before = self.settled.get(&outcome.labels).into_iter().chain(previewed);
+            let alert = Alert::found(before.min_by_key(|own| own.active_at), rule, outcome, time);
+            settled.insert(outcome.labels.clone(), alert);
+        }
+        for (labels, own) in self.previewed.iter().filter(|own| own.1.found_at < time) {
+            if has_skipped && !settled.contains_key(labels) {
+                settled.extend(kept((labels, own)));
+            }
+        }
+        let is_open = |labels: &Labels, own: &Alert| {
+            own.found_at > time
+                && (own.fired_at.is_some() || own.active_at > time || settled.contains_key(labels))
+        };
+        if !self.previewed.iter().all(|(labels, own)| is_open(labels, own)) {
+            Arc::make_mut(&mut self.previewed).retain(|labels, own| is_open(labels, own));
+        }
+        (self.settled, self.settled_ms, self.skipped_ms) = (Arc::new(settled), Some(time), None);
+    }
+
+    /// Keeps back from Alertmanagers what has fired only in the past, given the state before those times.
+    pub fn finish_settling(&mut self, before: &Self) {
+        if self.settled_ms < self.evaluated_ms {
+            for (labels, alert) in Arc::make_mut(&mut self.settled) {
+                alert.is_past = !before.get(labels).is_some_and(Alert::is_announced);
+            }
+        } else if self.settled.values().any(|own| own.is_past) {
+            Arc::make_mut(&mut self.settled).values_mut().for_each(|own| own.is_past = false);
+        }
+    }
+}
