@@ -268,6 +268,11 @@ impl Cluster {
         tokio::time::sleep(Duration::from_secs(secs)).await;
     }
 
+    /// Waits for a second after the start.
+    pub async fn wait_until(&self, second: i64) {
+        tokio::time::sleep_until(self.world.started + Duration::from_secs(second as u64)).await;
+    }
+
     /// The others learn of it only after so many seconds.
     pub async fn kill(&mut self, address: &str, secs: u64) {
         self.stop(address);

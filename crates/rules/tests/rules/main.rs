@@ -6,6 +6,7 @@ mod arrears;
 mod cluster;
 mod files;
 mod losses;
+mod model;
 mod outages;
 mod removals;
 mod rows;
