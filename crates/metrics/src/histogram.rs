@@ -51,7 +51,7 @@ impl Histogram {
 
     /// Whether both are one observation. Prometheus reads a sample back with a hint of resets that it
     /// did not send, and with the empty buckets of its neighbours.
-    pub(crate) fn is_repeat_of(&self, other: &Self) -> bool {
+    pub fn is_repeat_of(&self, other: &Self) -> bool {
         fn numbers(own: &Histogram) -> impl Iterator<Item = u64> {
             let is_gauge = f64::from(own.counter_reset_hint == CounterResetHint::Gauge);
             let scalars = [is_gauge, own.schema.into(), own.zero_threshold, own.zero_count];

@@ -26,6 +26,7 @@ use treering_core::{Error, Result};
 use crate::{
     group::{Definition, Group, GroupKey},
     lines::OUTAGE_TOLERANCE_MS,
+    recorder::Spans,
 };
 
 pub const GROUPS_FOLDER: &str = "rules/groups";
@@ -52,6 +53,8 @@ pub struct Stored {
     #[serde(default)]
     pub changed_ms: i64,
     pub group: Group,
+    #[serde(default, skip_serializing_if = "Spans::is_empty")]
+    pub spans: Spans,
     /// Oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former: Vec<Former>,
@@ -65,18 +68,29 @@ pub struct Stored {
 pub struct Former {
     pub until_ms: i64,
     pub group: Group,
+    #[serde(default, skip_serializing_if = "Spans::is_empty")]
+    pub spans: Spans,
 }
 
 impl Stored {
     fn former_after(&self, next: &Group, now: i64) -> Vec<Former> {
-        let lost = Former { until_ms: now, group: self.group.rules_lost_to(next) };
+        let group = self.group.rules_lost_to(next);
+        let lost = Former { until_ms: now, spans: Spans::ended(self, &group, now), group };
         self.former.iter().cloned().chain((!lost.group.rules.is_empty()).then_some(lost)).collect()
     }
 
     pub fn deleted(&self, now: i64) -> Self {
         let (key, group) = (self.key.clone(), self.group.without_rules());
         let former = self.former_after(&group, now);
-        Self { key, group, former, changed_ms: now, is_deleted: true, ..*self }
+        Self {
+            key,
+            group,
+            spans: Spans::default(),
+            former,
+            changed_ms: now,
+            is_deleted: true,
+            ..*self
+        }
     }
 
     pub fn is_forgotten(&self, now: i64) -> bool {
@@ -357,6 +371,7 @@ fn changed(groups: &Groups, changes: &[(GroupKey, Option<Group>)], now: i64) -> 
                 revived_ms: old.map_or(0, |old| if old.is_deleted { now } else { old.revived_ms }),
                 changed_ms: now,
                 former: old.map_or_else(Vec::new, |old| old.former_after(&group, now)),
+                spans: Spans::after(old.map(|old| &**old), &group, now),
                 group,
                 is_deleted: false,
             },

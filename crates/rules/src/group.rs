@@ -149,7 +149,7 @@ impl Group {
         xxh3_64(&serde_json::to_vec(&parts).expect("strings are JSON"))
     }
 
-    /// Tells apart all that decides a recording rule's samples and their times.
+    /// Tells apart all that decides a recording rule's samples and their times. Part of the storage format.
     pub fn recipe(&self, rule: &Definition) -> u64 {
         let parts = (self.fingerprint(rule), self.interval_ms(), self.query_offset_ms());
         xxh3_64(&serde_json::to_vec(&parts).expect("numbers are JSON"))
@@ -163,9 +163,13 @@ impl Group {
 
     /// Its rules that `next` does not have as they are, without their annotations.
     pub fn rules_lost_to(&self, next: &Self) -> Self {
-        let kept = BTreeSet::from_iter(next.rules.iter().map(|rule| next.fingerprint(rule)));
+        let identity = |group: &Self, rule: &Definition| match rule.record.is_empty() {
+            true => group.fingerprint(rule),
+            false => group.recipe(rule),
+        };
+        let kept = BTreeSet::from_iter(next.rules.iter().map(|rule| identity(next, rule)));
         let lost = (self.rules.iter())
-            .filter(|rule| !kept.contains(&self.fingerprint(rule)))
+            .filter(|rule| !kept.contains(&identity(self, rule)))
             .map(|rule| Definition { annotations: Texts::default(), ..rule.clone() });
         let (rules, labels) = (lost.collect(), self.labels.clone());
         Self { rules, labels, limit: self.limit, ..self.without_rules() }

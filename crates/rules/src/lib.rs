@@ -37,7 +37,7 @@ use futures::future::BoxFuture;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use treering_core::{Backend, Error, Query, Result, Sink, Tenant, Timestamp};
+use treering_core::{Backend, Error, Query, Result, Scope, Sink, Survey, Tenant, Timestamp};
 
 pub use self::catalog::{GROUPS_FOLDER, check_groups, missing_groups};
 use self::{alerts::Turns, catalog::Catalog, notifier::Notifier, watermark::Watermark};
@@ -53,6 +53,9 @@ pub trait Host: Send + Sync + 'static {
 
     /// The addresses of the nodes that evaluate rules, from a fresh map.
     async fn evaluators(&self) -> Result<Vec<String>>;
+
+    /// When each database that the scope overlaps has been written.
+    async fn changes(&self, query: &Query, scope: &Scope) -> Result<Survey>;
 
     /// Runs a job as a query, ahead of those that are not rules.
     async fn run(&self, tenant: Tenant, job: Job) -> Result<()>;
@@ -85,6 +88,8 @@ pub struct Ruler {
     /// The revision of the catalog that this node's tasks were last told of.
     scheduled_revision: AtomicU64,
     turns: Turns,
+    /// Bounds the queries by which recording rules backfill and revise.
+    rounds: Semaphore,
     /// What the alerts of its groups take.
     alert_bytes: AtomicUsize,
     /// YAML takes many times its size to read or write, so a node does one at a time.
@@ -103,6 +108,7 @@ impl Ruler {
             watermark,
             scheduled_revision,
             turns,
+            rounds: Semaphore::new(recorder::ROUNDS_AT_ONCE),
             alert_bytes,
             yaml_turn,
         })

@@ -32,7 +32,6 @@ pub struct Rule {
     pub language: Language,
     /// Present if it is an alerting rule.
     pub alerting: Option<Alerting>,
-    /// The metrics that its expression reads, or `None` if that may be any.
     reads: Option<Vec<String>>,
     /// A template's `query` may read anything.
     pub may_query: bool,
@@ -104,6 +103,11 @@ impl Rule {
             annotations: rule.annotations.clone(),
             limit: if is_alerting { limit.min(MAX_ALERTS) } else { limit },
         })
+    }
+
+    /// The metrics that its expression reads, or `None` if that may be any.
+    pub fn metrics_read(&self) -> Option<&[String]> {
+        self.reads.as_deref()
     }
 
     pub fn may_read(&self, metric: &str) -> bool {
@@ -338,4 +342,13 @@ impl Expander<'_> {
             self.queried.push((text, series.collect()));
         }
     }
+}
+
+/// A JSON string is a PromQL string too.
+pub fn selector_text(matchers: &[Matcher]) -> String {
+    let text = |own: &Matcher| {
+        let [name, value] = [own.name(), own.value()].map(serde_json::Value::from);
+        format!("{name}{}{value}", own.op().symbol())
+    };
+    format!("{{{}}}", Vec::from_iter(matchers.iter().map(text)).join(","))
 }

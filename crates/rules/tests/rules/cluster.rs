@@ -20,8 +20,8 @@ use serde_json::Value;
 use tokio::{task::JoinHandle, time::Instant};
 use tower::ServiceExt;
 use treering_core::{
-    Backend, Batch, Error, Labels, Matcher, Query, QueryLimits, Reason, Refusals, Result, Scope,
-    Signal, Sink, Tenant, TimeRange, Timestamp, local::Local,
+    Backend, Batch, Databases, Error, Labels, Matcher, Query, QueryLimits, Reason, Refusals,
+    Result, Scope, Signal, Sink, Survey, Tenant, TimeRange, Timestamp, local::Local,
 };
 use treering_logs::LogBatchBuilder;
 use treering_metrics::{MetricsEngine, SampleBatch};
@@ -100,6 +100,10 @@ impl Host for World {
         unless(&self.faults.reads).map(|()| self.members.lock().clone())
     }
 
+    async fn changes(&self, query: &Query, scope: &Scope) -> Result<Survey> {
+        Ok(self.local(scope.signal).changes(query, scope).await?.unwrap())
+    }
+
     async fn run(&self, tenant: Tenant, job: Job) -> Result<()> {
         unless(&self.faults.reads)?;
         job(self.limited_query(tenant)).await;
@@ -122,6 +126,10 @@ impl Host for Node {
     async fn evaluators(&self) -> Result<Vec<String>> {
         unless(&self.0.cut_off.lock().contains(&self.1).into())?;
         self.0.evaluators().await
+    }
+
+    async fn changes(&self, query: &Query, scope: &Scope) -> Result<Survey> {
+        self.0.changes(query, scope).await
     }
 
     async fn run(&self, tenant: Tenant, job: Job) -> Result<()> {

@@ -6,7 +6,9 @@ use anyhow::Result;
 use async_trait::async_trait;
 use object_store::ObjectStore;
 use sha2::{Digest, Sha256};
-use treering_core::{Backend, Batch, Error, Refusals, Sink, Tenant, Timestamp};
+use treering_core::{
+    Backend, Batch, Databases, Error, Query, Refusals, Scope, Sink, Survey, Tenant, Timestamp,
+};
 use treering_node::Node;
 use treering_query::Frontend;
 use treering_rules::{Config, Host, Job, Ruler};
@@ -88,6 +90,10 @@ impl Host for Querier {
         let has_well = queriers().any(|member| !member.leaving);
         let able = queriers().filter(|member| !has_well || !member.leaving);
         Ok(able.map(|member| member.address.clone()).collect())
+    }
+
+    async fn changes(&self, query: &Query, scope: &Scope) -> treering_core::Result<Survey> {
+        Ok(self.node.changes(query, scope).await?.expect("a node's databases track their changes"))
     }
 
     async fn run(&self, tenant: Tenant, job: Job) -> treering_core::Result<()> {

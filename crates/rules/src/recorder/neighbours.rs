@@ -1,0 +1,94 @@
+//! How far other groups have got, which decides when series end and when alerts may trust them.
+
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+
+use super::{
+    Checkpoint, Recording,
+    reconcile::{KNOWN_WITHIN_MS, LOOKBACK_MS},
+    stream,
+    versions::times_of,
+};
+use crate::{catalog::Stored, lines::Stream};
+
+fn metrics_of(stored: &Stored) -> impl Iterator<Item = &str> {
+    stored.group.rules.iter().map(|rule| &*rule.record).filter(|own| !own.is_empty())
+}
+
+impl Recording {
+    /// Lets each version that is over end its series, once the rules that may have taken them over
+    /// have recorded. A rule that has moved then leaves no gap.
+    pub(super) async fn allow_ends(&mut self, now_ms: i64) {
+        let (own, sample_ms) = (self.stored.clone(), self.sample_ms(now_ms));
+        // Tools move a group by deleting it and then storing it.
+        if own.is_deleted && now_ms < own.changed_ms + KNOWN_WITHIN_MS {
+            return;
+        }
+        let is_due = |track: &super::Track| {
+            !track.may_end && track.end_ms().is_some_and(|own| own <= sample_ms)
+        };
+        let due = self.tracks.iter().filter(|track| is_due(track));
+        let metrics = HashSet::from_iter(due.map(|track| track.version.metric.clone()));
+        if metrics.is_empty() {
+            return;
+        }
+        let groups = self.groups_recording(|metric| metrics.contains(metric));
+        let mut namesakes = HashMap::<_, Vec<_>>::default();
+        for (other, checkpoint) in groups.iter().zip(self.checkpoints(&groups).await) {
+            let recorded_ms = checkpoint
+                .filter(|own| own.changed_ms == other.changed_ms)
+                .and_then(|own| own.recorded_ms);
+            for metric in HashSet::from_iter(metrics_of(other)) {
+                namesakes.entry(metric).or_default().push((other, recorded_ms));
+            }
+        }
+        for track in self.tracks.iter_mut().filter(|track| is_due(track)) {
+            let (version, end_ms) = (&track.version, track.end_ms().unwrap_or_default());
+            let has_recorded = |&(other, recorded_ms): &(&Arc<Stored>, Option<i64>)| {
+                let last_ms = recorded_ms.map(|own| own - other.group.query_offset_ms());
+                other.key == own.key && version.shares_times_with(times_of(other, &other.group))
+                    || last_ms > Some(end_ms - version.recorder.interval_ms)
+                        && recorded_ms >= Some(other.changed_ms)
+            };
+            let mut namesakes = namesakes.get(&*version.metric).into_iter().flatten();
+            track.may_end = namesakes.all(has_recorded) || sample_ms > end_ms + LOOKBACK_MS;
+        }
+    }
+
+    /// Whether the groups that record what this one reads have settled their times up to `time_ms`.
+    pub(super) async fn are_inputs_settled(&self, time_ms: i64) -> bool {
+        let rules =
+            Vec::from_iter(self.tracks.iter().filter_map(|track| track.version.rule.as_ref()));
+        let named = HashSet::from_iter(
+            rules.iter().filter_map(|rule| rule.metrics_read()).flatten().map(String::as_str),
+        );
+        let unnamed = Vec::from_iter(rules.iter().filter(|rule| rule.metrics_read().is_none()));
+        let mut groups = self.groups_recording(|metric| {
+            named.contains(metric) || unnamed.iter().any(|rule| rule.may_read(metric))
+        });
+        groups.retain(|other| other.key != self.stored.key);
+        groups.iter().zip(self.checkpoints(&groups).await).all(|(other, checkpoint)| {
+            let settled_ms = checkpoint.and_then(|own| own.settled_ms).unwrap_or(other.created_ms);
+            other.group.time_at(other.key.id(), time_ms) <= settled_ms
+        })
+    }
+
+    fn groups_recording(&self, is_wanted: impl Fn(&str) -> bool) -> Vec<Arc<Stored>> {
+        let tenant = &self.stored.key.tenant;
+        self.ruler
+            .catalog
+            .groups(|other| other.key.tenant == *tenant && metrics_of(other).any(&is_wanted))
+    }
+
+    /// A group has none if it is not running, or if they cannot be read.
+    async fn checkpoints(&self, groups: &[Arc<Stored>]) -> Vec<Option<Checkpoint>> {
+        let streams = Arc::<[_]>::from_iter(groups.iter().map(|other| stream(other)));
+        let sought = streams.clone();
+        let found = self.ruler.query(&self.stored.key.tenant, async move |ruler, query| {
+            Stream::current(sought.iter(), &*ruler.config.backend, &query, ruler.now_millis()).await
+        });
+        let mut found = found.await.unwrap_or_default();
+        streams.iter().map(|stream| found.remove(&stream.name)).collect()
+    }
+}

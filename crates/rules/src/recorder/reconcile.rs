@@ -1,0 +1,253 @@
+//! Finds the revisions that make some times of one rule what the rule now gives.
+//!
+//! The stored samples are read first, then the rule's input, and each revision takes the place after
+//! the one that was read. So a revision that is stored has read all that the one before it read, and
+//! an evaluator that was paused meanwhile is refused. `crates/model/src/revisions.rs` checks this.
+
+use std::collections::BTreeMap;
+
+use foldhash::{HashMap, HashSet};
+use treering_core::{Backend, Error, Labels, METRIC_NAME, Matcher, Query, Result};
+use treering_eval::{Grid, Pacer};
+use treering_metrics::{ENDED_NAN, MAX_REVISIONS, RECORDED_BY, Recorder, WITHDRAWN_NAN};
+use treering_promql::{Data, Points, Timing, Value};
+
+use super::versions::Version;
+use crate::{
+    Config,
+    rule::{Found, selector_text},
+};
+
+/// How long PromQL shows a series that has no end.
+pub const LOOKBACK_MS: i64 = 300_000;
+/// Every node knows of a change to the rules within this time.
+pub const KNOWN_WITHIN_MS: i64 = 10_000;
+
+pub fn last_of(times: Grid) -> i64 {
+    times.start + (times.len as i64 - 1) * times.step
+}
+
+/// One revision.
+#[derive(Clone)]
+pub enum Sample {
+    Value(Value),
+    Ended,
+    Withdrawn,
+}
+
+impl Sample {
+    /// A NaN that a rule gives must not pass for one of the others.
+    fn given(value: Value) -> Self {
+        match value {
+            Value::Float(own) if own.is_nan() => Self::Value(f64::NAN.into()),
+            value => Self::Value(value),
+        }
+    }
+
+    fn stored(value: Value) -> Self {
+        match value {
+            Value::Float(own) if own.to_bits() == ENDED_NAN.to_bits() => Self::Ended,
+            Value::Float(own) if own.to_bits() == WITHDRAWN_NAN.to_bits() => Self::Withdrawn,
+            value => Self::Value(value),
+        }
+    }
+
+    fn is_value(&self) -> bool {
+        matches!(self, Self::Value(_))
+    }
+
+    fn is_same(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Value(Value::Float(a)), Self::Value(Value::Float(b))) => {
+                a.to_bits() == b.to_bits()
+            }
+            (Self::Value(Value::Histogram(a)), Self::Value(Value::Histogram(b))) => {
+                a.to_stored().is_repeat_of(&b.to_stored())
+            }
+            (Self::Ended, Self::Ended) | (Self::Withdrawn, Self::Withdrawn) => true,
+            _ => false,
+        }
+    }
+}
+
+/// What is stored for one time.
+#[derive(Default)]
+struct Stored {
+    /// Each series' newest revision, and the millisecond that it has.
+    own: HashMap<Labels, (i64, Sample)>,
+    /// The series to which an earlier release gave a value.
+    inherited: HashSet<Labels>,
+}
+
+#[derive(Default)]
+pub struct Revisions {
+    /// Each series' revisions, at the milliseconds that they are to take, which rise.
+    pub series: HashMap<Labels, Vec<(i64, Sample)>>,
+    /// How many series the last time has.
+    pub series_count: usize,
+    /// Why the rule gives nothing at the last time, by its own fault.
+    pub fault: Option<Error>,
+    /// Why the stored samples could not be read. Only first revisions of the last time are given then.
+    pub unread: Option<Error>,
+}
+
+pub struct Reconciler<'a> {
+    pub config: &'a Config,
+    pub backend: &'a dyn Backend,
+    pub query: &'a Query,
+    pub version: &'a Version,
+}
+
+impl Reconciler<'_> {
+    /// Series end at a rule's first success after their last sample, which is sought within
+    /// `look_back_ms`. Several times fail as a whole if one of them does.
+    pub async fn reconcile(&self, times: Grid, look_back_ms: i64) -> Result<Revisions> {
+        let (version, mut out, mut pacer) = (self.version, Revisions::default(), Pacer::default());
+        let last_ms = last_of(times);
+        let (mut stored, times) = match self.read_back(times.start - look_back_ms, last_ms).await {
+            Ok(stored) => (stored, times),
+            Err(error) if version.is_current() => {
+                out.unread = Some(error);
+                (BTreeMap::new(), Grid { start: last_ms, len: 1, ..times })
+            }
+            Err(error) => return Err(error),
+        };
+        let mut results = self.evaluate(times).await?.into_iter();
+        let mut living =
+            stored.range(..times.start).next_back().map(|own| own.1.living()).unwrap_or_default();
+        for time_ms in (times.start..=last_ms).step_by(times.step as usize) {
+            let (stored, is_over) =
+                (stored.remove(&time_ms).unwrap_or_default(), time_ms >= version.span.end);
+            let mut wanted = HashMap::default();
+            match results.next().unwrap_or_else(|| Ok(Vec::new())) {
+                _ if version.is_recursive && !is_over && !stored.own.is_empty() => {
+                    living = stored.living();
+                    continue;
+                }
+                // As in Prometheus, a rule that fails ends no series.
+                Err(fault) => out.fault = Some(fault),
+                Ok(given) => {
+                    wanted.extend(given.into_iter().map(|own| (own.0, Sample::given(own.1))));
+                    let given = wanted.keys().chain(&stored.inherited).cloned().collect();
+                    let mut ended = std::mem::replace(&mut living, given);
+                    ended.retain(|labels| !living.contains(labels));
+                    if is_over && !ended.is_empty() {
+                        self.keep_those_without_successor(&mut ended, time_ms).await?;
+                    }
+                    wanted.extend(ended.into_iter().map(|labels| (labels, Sample::Ended)));
+                    out.fault = None;
+                }
+            }
+            for (labels, (_, sample)) in &stored.own {
+                // An end may be that of a sample which lies further back than was read.
+                if is_over || sample.is_value() {
+                    wanted.entry(labels.clone()).or_insert(Sample::Withdrawn);
+                }
+            }
+            for (labels, sample) in wanted {
+                pacer.series(labels.packed().len()).await;
+                let place_ms = match stored.own.get(&labels) {
+                    Some((_, old)) if old.is_same(&sample) => continue,
+                    Some((old_ms, _)) => old_ms + 1,
+                    None => time_ms,
+                };
+                if place_ms - time_ms < MAX_REVISIONS {
+                    out.series.entry(labels).or_default().push((place_ms, sample));
+                }
+            }
+        }
+        out.series_count = if out.fault.is_some() { 0 } else { living.len() };
+        Ok(out)
+    }
+
+    /// What the rule gives at those of the times that are in its span. The inner errors are its own.
+    async fn evaluate(&self, times: Grid) -> Result<Vec<Result<Vec<(Labels, Value)>>>> {
+        let is_in_span = |step: &i64| times.start + step * times.step < self.version.span.end;
+        let times = Grid { len: (0..times.len as i64).take_while(is_in_span).count(), ..times };
+        let Some(rule) = self.version.rule.as_ref().filter(|_| times.len > 0) else {
+            return Ok(Vec::new());
+        };
+        let result = |found| match found {
+            Found::All(all) => {
+                Ok(Vec::from_iter(all.into_iter().map(|own| (own.labels, own.value))))
+            }
+            Found::TooMany(cause) => Err(Error::Execution(cause)),
+        };
+        match rule.evaluate_steps(self.config, self.backend, self.query, times).await {
+            Ok(all) => Ok(all.into_iter().map(result).collect()),
+            Err(fault @ (Error::Execution(_) | Error::Invalid(_))) if times.len == 1 => {
+                Ok(vec![Err(fault)])
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// What is stored for the times from `first_ms` to `last_ms`.
+    async fn read_back(&self, first_ms: i64, last_ms: i64) -> Result<BTreeMap<i64, Stored>> {
+        let (recorder, mut all) = (self.version.recorder, BTreeMap::<_, Stored>::new());
+        let own = Matcher::equal(RECORDED_BY, recorder.to_string());
+        for Points { labels, points } in self.read(own, first_ms, last_ms).await? {
+            let labels = labels.with(RECORDED_BY, "");
+            for (place_ms, value) in points {
+                let stored = all.entry(recorder.time_at(place_ms)).or_default();
+                stored.own.insert(labels.clone(), (place_ms, Sample::stored(value)));
+            }
+            treering_core::budget::give_way().await;
+        }
+        if self.version.rule.is_none() {
+            let plain = Matcher::equal(RECORDED_BY, "");
+            for Points { labels, points } in self.read(plain, first_ms, last_ms).await? {
+                for (time_ms, _) in
+                    points.into_iter().filter(|own| recorder.time_at(own.0) == own.0)
+                {
+                    all.entry(time_ms).or_default().inherited.insert(labels.clone());
+                }
+            }
+        }
+        Ok(all)
+    }
+
+    /// A version that is over leaves a series to any rule that gives it later, at other times, as
+    /// when it has moved. At the same times that rule's value wins anyway.
+    async fn keep_those_without_successor(
+        &self,
+        ended: &mut HashSet<Labels>,
+        end_ms: i64,
+    ) -> Result<()> {
+        let any = Matcher::new(RECORDED_BY, treering_core::MatchOp::NotEqual, "")?;
+        let first_ms = end_ms - self.version.recorder.interval_ms + 1;
+        for Points { labels, points } in self.read(any, first_ms, end_ms + LOOKBACK_MS).await? {
+            let other = labels.get(RECORDED_BY).and_then(|text| text.parse::<Recorder>().ok());
+            let Some(other) = other.filter(|&own| !self.version.shares_times_with(own)) else {
+                continue;
+            };
+            let by_time =
+                points.into_iter().map(|own| (other.time_at(own.0), Sample::stored(own.1)));
+            let soon = first_ms..=end_ms + other.interval_ms + KNOWN_WITHIN_MS;
+            if BTreeMap::from_iter(by_time).range(soon).any(|own| own.1.is_value()) {
+                ended.remove(&labels.with(RECORDED_BY, ""));
+            }
+        }
+        Ok(())
+    }
+
+    /// The series of the rule's metric as they are stored, with every revision of some times.
+    async fn read(&self, recorder: Matcher, first_ms: i64, last_ms: i64) -> Result<Vec<Points>> {
+        let selector =
+            selector_text(&[Matcher::equal(METRIC_NAME, &self.version.metric), recorder]);
+        let end_ms = last_ms + MAX_REVISIONS - 1;
+        let (text, timing) =
+            (format!("{selector}[{}ms]", end_ms - first_ms + 1), Timing::instant(end_ms));
+        match treering_promql::evaluate(self.backend, self.query, &text, timing).await?.data {
+            Data::Matrix(all) => Ok(all),
+            _ => unreachable!("a range selector gives a matrix"),
+        }
+    }
+}
+
+impl Stored {
+    fn living(&self) -> HashSet<Labels> {
+        let own = self.own.iter().filter(|own| own.1.1.is_value()).map(|own| own.0);
+        own.chain(&self.inherited).cloned().collect()
+    }
+}

@@ -1,0 +1,170 @@
+//! Learns which recorded times a write may have changed, and paces their revision.
+//!
+//! Rules are evaluated through a backend that notes the keys and times which they read, in either
+//! language. The databases of those keys then tell at which times they have been written, as they do
+//! for the result cache. That includes a rule's own series, so whatever another evaluator adds is checked.
+
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use treering_core::{
+    Backend, DatabaseId, KeySet, Query, Result, Revision, Scope, Signal, Tenant, TimeRange,
+    Timestamp,
+};
+
+use treering_eval::Grid;
+
+use super::reconcile::last_of;
+use crate::Ruler;
+
+/// The shortest stretch that is revised at once, in its periods.
+const DEPTH_IN_PERIODS: i64 = 4;
+/// Every stretch may be revised this often.
+const LONGEST_PERIOD_MS: i64 = 300_000;
+const LEVELS: usize = 24;
+
+/// A backend that notes what is read through it.
+pub struct Noting {
+    backend: Arc<dyn Backend>,
+    scopes: Mutex<Vec<Scope>>,
+}
+
+impl Noting {
+    pub fn new(backend: Arc<dyn Backend>) -> Self {
+        Self { backend, scopes: Mutex::default() }
+    }
+
+    pub fn into_scopes(self) -> Vec<Scope> {
+        self.scopes.into_inner()
+    }
+}
+
+#[async_trait]
+impl Backend for Noting {
+    async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
+        self.scopes.lock().push(scope.clone());
+        self.backend.scatter(query, scope, task).await
+    }
+}
+
+/// How far before and after one of its times a rule reads records.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Reach {
+    pub before_ms: i64,
+    pub after_ms: i64,
+}
+
+impl Reach {
+    /// That of an evaluation of some times, which has `read` these.
+    pub fn of(read: TimeRange, times: Grid) -> Self {
+        let [start_ms, end_ms] = [read.start, read.end.plus_nanos(-1)].map(Timestamp::millis);
+        Self { before_ms: times.start - start_ms, after_ms: end_ms - last_of(times) }
+    }
+
+    pub fn widen(&mut self, other: Self) {
+        self.before_ms = self.before_ms.max(other.before_ms);
+        self.after_ms = self.after_ms.max(other.after_ms);
+    }
+
+    /// The times of a rule that read a record in `written`.
+    pub fn touched_by(self, written: TimeRange) -> Range<i64> {
+        written.start.millis() - self.after_ms..written.end.millis() + self.before_ms + 1
+    }
+}
+
+/// What one group reads of one signal.
+#[derive(Default)]
+struct Watched {
+    keys: KeySet,
+    reach: Reach,
+    /// A database that is not here counts as changed wherever it has ever been written.
+    seen: BTreeMap<DatabaseId, Revision>,
+}
+
+#[derive(Default)]
+pub struct Watch {
+    signals: BTreeMap<Signal, Watched>,
+    /// Records before this are past retention.
+    pub floor_ms: i64,
+    /// When the last look that succeeded began.
+    pub looked_ms: Option<i64>,
+    /// When to look next, unless a pass does so first.
+    pub due_ms: i64,
+}
+
+impl Watch {
+    pub fn note(&mut self, signal: Signal, keys: &KeySet, reach: Reach) {
+        let watched = self.signals.entry(signal).or_default();
+        watched.reach.widen(reach);
+        if watched.keys.intersect(keys) != *keys {
+            (watched.keys, self.due_ms) = (watched.keys.union(keys), 0);
+        }
+    }
+
+    /// The times of the records that were written since it last succeeded, as far as the group reads
+    /// them at its `times`.
+    pub async fn look(
+        &mut self,
+        ruler: &Arc<Ruler>,
+        tenant: &Tenant,
+        times: Range<i64>,
+    ) -> Result<Vec<(Signal, TimeRange)>> {
+        let scopes =
+            Vec::from_iter(self.signals.iter().map(|(&signal, Watched { keys, reach, .. })| {
+                let [start, end] = [times.start - reach.before_ms, times.end + reach.after_ms];
+                let time =
+                    TimeRange::new(Timestamp::from_millis(start), Timestamp::from_millis(end));
+                Scope { signal, keys: keys.clone(), time }
+            }));
+        let surveys = ruler.query(tenant, async move |ruler, query| {
+            let surveys = scopes.iter().map(|scope| ruler.config.host.changes(&query, scope));
+            futures::future::try_join_all(Vec::from_iter(surveys)).await
+        });
+        let mut written = Vec::new();
+        for ((&signal, watched), survey) in self.signals.iter_mut().zip(surveys.await?) {
+            for (id, changes) in &survey.databases {
+                let seen = watched.seen.get(id).copied().unwrap_or_default();
+                written.extend(changes.since(seen).map(|time| (signal, time)));
+            }
+            watched.seen = survey.databases.iter().map(|own| (own.0, own.1.revision())).collect();
+            self.floor_ms = survey.floor.millis();
+        }
+        Ok(written)
+    }
+}
+
+/// Says how far back a group may revise now. Twice as far back is revised half as often, so a
+/// sender that is always late costs the logarithm of its delay. One that seldom is waits for nothing.
+pub struct Pace {
+    period_ms: i64,
+    /// When each level may next be revised. Level `n` has `2^n` periods.
+    due_ms: [i64; LEVELS],
+}
+
+impl Pace {
+    /// Groups that start together take their first look at the past at different times.
+    pub fn new(period_ms: i64, now_ms: i64) -> Self {
+        let (mut this, share) = (Self { period_ms, due_ms: [0; LEVELS] }, rand::random::<f64>());
+        this.due_ms = std::array::from_fn(|own| now_ms + (share * this.wait_ms(own) as f64) as i64);
+        this
+    }
+
+    fn wait_ms(&self, level: usize) -> i64 {
+        (self.period_ms << level).min(LONGEST_PERIOD_MS)
+    }
+
+    pub fn depth_ms(&self, level: usize) -> i64 {
+        DEPTH_IN_PERIODS * (self.period_ms << level)
+    }
+
+    /// Takes a turn, if one is due, to revise up to `wanted_ms` back. Returns how far it may go.
+    pub fn take_turn(&mut self, now_ms: i64, wanted_ms: i64) -> Option<i64> {
+        let needed = (0..LEVELS).find(|&own| self.depth_ms(own) >= wanted_ms).unwrap_or(LEVELS - 1);
+        // Each pass revises the first level by itself, if it can.
+        let level = (needed.min(1)..=needed).rev().find(|&own| self.due_ms[own] <= now_ms)?;
+        (0..=level).for_each(|own| self.due_ms[own] = now_ms + self.wait_ms(own));
+        Some(self.depth_ms(level))
+    }
+}
