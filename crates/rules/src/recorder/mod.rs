@@ -8,13 +8,14 @@
 mod checkpoint;
 mod neighbours;
 mod reconcile;
+mod times;
 mod track;
 mod upgrade;
 mod versions;
 mod watch;
 mod writes;
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use foldhash::{HashMap, HashSet};
 use metrics::{counter, histogram};
@@ -198,9 +199,8 @@ impl Recording {
         let next = |own: &Track| own.version.time_from(own.reached_ms + 1) + offset_ms;
         // A rule that does not compile has no track, but has an error to show.
         let (group, id) = (&self.stored.group, self.stored.key.id());
-        let own = self
-            .has_rules()
-            .then(|| group.time_at(id, self.checkpoint.time_ms.unwrap_or(0)) + group.interval_ms());
+        let last_ms = self.checkpoint.time_ms.unwrap_or(0).max(self.stored.changed_ms - 1);
+        let own = self.has_rules().then(|| group.time_at(id, last_ms) + group.interval_ms());
         self.tracks.iter().map(next).chain(own).min().unwrap_or(i64::MAX)
     }
 
@@ -217,6 +217,7 @@ impl Recording {
         self.allow_ends(now_ms).await;
         self.give_up_old_times();
         let mut writes = Writes::new(&self.stored.key.tenant);
+        let late_ms = now_ms + self.stored.group.interval_ms() / 2;
         for at in 0..self.tracks.len() {
             let (track, started) = (&mut self.tracks[at], Instant::now());
             let version = track.version.clone();
@@ -225,6 +226,11 @@ impl Recording {
             let missed = track.reach(version.recorder.time_at(sample_ms));
             counter!("treering_rule_group_times_missed_total")
                 .increment(missed * u64::from(at == 0));
+            // Failures take time too. A round tries the rule again.
+            if track.is_failing && self.ruler.now_millis() >= late_ms {
+                failed.insert(version.metric.clone());
+                continue;
+            }
             let Some(mut times) = track.take_present(sample_ms - self.pace.depth_ms(0)) else {
                 continue;
             };
@@ -292,11 +298,14 @@ impl Recording {
 
     /// Makes one query of a round. Returns false if there was none to make.
     async fn revise(&mut self) -> bool {
-        if !self.tracks.iter().any(Track::is_in_round) {
+        // Rules that fail go last, and hold up no other's next round.
+        let is_next = |own: &Track| own.is_in_round() && !own.is_failing;
+        if !self.tracks.iter().any(is_next) {
             self.plan_round().await;
         }
         let ruler = self.ruler.clone();
-        let Some(at) = self.tracks.iter().position(Track::is_in_round) else { return false };
+        let failing = || self.tracks.iter().position(Track::is_in_round);
+        let Some(at) = self.tracks.iter().position(is_next).or_else(failing) else { return false };
         let wait_ms =
             self.next_pass_ms().saturating_sub(ruler.now_millis()).clamp(0, WAKE_EVERY_MS);
         let Ok(turn) = timeout(Duration::from_millis(wait_ms as u64), ruler.rounds.acquire()).await
@@ -317,18 +326,15 @@ impl Recording {
     }
 
     async fn plan_round(&mut self) {
+        let doubted = self.settle().await;
         let now_ms = self.ruler.now_millis();
-        let mut from_ms = self.settle(now_ms).await;
         if self.watch.due_ms <= now_ms {
             _ = self.look().await;
         }
         self.give_up_old_times();
-        let sample_ms = self.sample_ms(now_ms);
-        if let Some(stale_ms) = self.tracks.iter().filter_map(Track::stale_ms).min()
-            && let Some(depth_ms) = self.pace.take_turn(now_ms, sample_ms - stale_ms)
-        {
-            from_ms = Some(from_ms.unwrap_or(i64::MAX).min(sample_ms - depth_ms));
-        }
+        let is_stale = |stretch: &_| self.tracks.iter().any(|own| own.is_stale(stretch));
+        let mut revised = self.pace.take_turns(now_ms, self.sample_ms(now_ms), is_stale);
+        revised.extend(doubted);
         let is_missing = self.tracks.iter().any(|own| own.missing_ms().is_some());
         let (retry_ms, wait_ms) = self.retry;
         let backfills = is_missing && retry_ms <= now_ms;
@@ -337,26 +343,29 @@ impl Recording {
         } else if !is_missing {
             self.retry = (0, RETRY_MS[0]);
         }
-        self.tracks.iter_mut().for_each(|own| own.join_round(from_ms, backfills));
+        let have_had_turns = !self.tracks.iter().any(Track::is_in_round);
+        let joining = self.tracks.iter_mut().filter(|own| have_had_turns || !own.is_failing);
+        joining.for_each(|own| own.join_round(&revised, backfills));
     }
 
     /// Ends a doubt by one round after senders, and then the groups that this one reads, have
-    /// caught up. Returns the time of a sample from which on the next round must revise.
-    async fn settle(&mut self, now_ms: i64) -> Option<i64> {
+    /// caught up. Returns the times of samples that the next round must revise.
+    async fn settle(&mut self) -> Option<Range<i64>> {
         self.note_progress();
-        let mut doubt = self.doubt?;
-        let (complete_ms, from_ms) = (doubt.complete_ms?, self.sample_ms(doubt.settled_ms));
-        if doubt.is_ending && !self.tracks.iter().any(|own| own.has_failed) {
+        let (mut doubt, now_ms) = (self.doubt?, self.ruler.now_millis());
+        let complete_ms = doubt.complete_ms?;
+        // After a failure, the next pass shows whether it is worth trying again.
+        let is_failing = self.tracks.iter().any(|own| own.is_failing && own.version.is_current());
+        if doubt.is_ending && !is_failing {
             self.doubt = None;
             return None;
         }
-        doubt.is_ending = self.retry.0 <= now_ms
+        doubt.is_ending = !is_failing
             && (now_ms > complete_ms + INPUTS_TIMEOUT_MS
                 || self.are_inputs_settled(complete_ms).await)
             && self.look().await.is_ok();
-        self.tracks.iter_mut().for_each(|own| own.has_failed = false);
         self.doubt = Some(doubt);
-        doubt.is_ending.then_some(from_ms)
+        doubt.is_ending.then(|| self.sample_ms(doubt.settled_ms)..i64::MAX)
     }
 
     /// Works out the checkpoint's times.
@@ -427,13 +436,12 @@ impl Recording {
     }
 
     async fn ask(&mut self, at: usize, times: Grid) -> Result<Revisions> {
-        let (version, look_back_ms) =
-            (self.tracks[at].version.clone(), self.tracks[at].look_back_ms());
+        let (version, known) = (self.tracks[at].version.clone(), self.tracks[at].known());
         let answer = self.ruler.query(&self.stored.key.tenant, async move |ruler, query| {
             let (config, backend) = (&ruler.config, Noting::new(ruler.config.backend.clone()));
             let reconciler =
                 Reconciler { config, backend: &backend, query: &query, version: &version };
-            let revisions = reconciler.reconcile(times, look_back_ms).await;
+            let revisions = reconciler.reconcile(times, known).await;
             Ok((revisions, backend.into_scopes(), query.stats().margin_nanos))
         });
         counter!("treering_rule_times_evaluated_total").increment(times.len as u64);
@@ -446,7 +454,7 @@ impl Recording {
         revisions
     }
 
-    /// Returns false if the times have to be evaluated again.
+    /// Returns false if the rule has failed for a passing reason.
     fn accept(
         &mut self,
         at: usize,
@@ -455,13 +463,19 @@ impl Recording {
         writes: &mut Writes,
     ) -> bool {
         let track = &mut self.tracks[at];
-        let Revisions { series, series_count, fault, unread } = answer
-            .unwrap_or_else(|error| Revisions { unread: Some(error), ..Revisions::default() });
-        let is_done = !unread.as_ref().is_some_and(may_pass);
-        let error = unread.or(fault);
-        track.note_answer(times, series_count, error.as_ref());
-        writes.add((at, track), (times, is_done), series);
-        is_done
+        match answer {
+            Ok(Revisions { series, series_count, fault, unread }) => {
+                let is_right = unread.is_none();
+                track.note_answer(times, series_count, fault.as_ref());
+                writes.add((at, track), (times, is_right), series);
+                true
+            }
+            Err(error) => {
+                track.note_answer(times, 0, Some(&error));
+                track.finish(times, !may_pass(&error), !may_pass(&error));
+                !may_pass(&error)
+            }
+        }
     }
 }
 

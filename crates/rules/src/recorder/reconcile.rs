@@ -87,8 +87,17 @@ pub struct Revisions {
     pub series_count: usize,
     /// Why the rule gives nothing at the last time, by its own fault.
     pub fault: Option<Error>,
-    /// Why the stored samples could not be read. Only first revisions of the last time are given then.
+    /// Why the stored samples could not be read. Only new times' first revisions are given then.
     pub unread: Option<Error>,
+}
+
+/// What earlier evaluations tell of a rule.
+#[derive(Clone, Copy)]
+pub struct Known {
+    /// Series end at its first success after their last sample, which is sought this far back.
+    pub look_back_ms: i64,
+    /// The times from this on are probably not recorded yet.
+    pub next_ms: i64,
 }
 
 pub struct Reconciler<'a> {
@@ -99,19 +108,23 @@ pub struct Reconciler<'a> {
 }
 
 impl Reconciler<'_> {
-    /// Series end at a rule's first success after their last sample, which is sought within
-    /// `look_back_ms`. Several times fail as a whole if one of them does.
-    pub async fn reconcile(&self, times: Grid, look_back_ms: i64) -> Result<Revisions> {
+    /// Several times fail as a whole if one of them does.
+    pub async fn reconcile(&self, times: Grid, known: Known) -> Result<Revisions> {
         let (version, mut out, mut pacer) = (self.version, Revisions::default(), Pacer::default());
         let last_ms = last_of(times);
-        let (mut stored, times) = match self.read_back(times.start - look_back_ms, last_ms).await {
-            Ok(stored) => (stored, times),
-            Err(error) if version.is_current() => {
-                out.unread = Some(error);
-                (BTreeMap::new(), Grid { start: last_ms, len: 1, ..times })
-            }
-            Err(error) => return Err(error),
-        };
+        let (mut stored, times) =
+            match self.read_back(times.start - known.look_back_ms, last_ms).await {
+                Ok(stored) => (stored, times),
+                Err(error) if version.is_current() && known.next_ms <= last_ms => {
+                    out.unread = Some(error);
+                    let start = version.time_from(known.next_ms).max(times.start);
+                    (
+                        BTreeMap::new(),
+                        Grid { start, len: ((last_ms - start) / times.step) as usize + 1, ..times },
+                    )
+                }
+                Err(error) => return Err(error),
+            };
         let mut results = self.evaluate(times).await?.into_iter();
         let mut living =
             stored.range(..times.start).next_back().map(|own| own.1.living()).unwrap_or_default();

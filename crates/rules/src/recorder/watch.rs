@@ -19,11 +19,14 @@ use treering_eval::Grid;
 use super::reconcile::last_of;
 use crate::Ruler;
 
-/// The shortest stretch that is revised at once, in its periods.
+/// A level reaches back so many of its periods.
 const DEPTH_IN_PERIODS: i64 = 4;
-/// Every stretch may be revised this often.
+/// Every time may be revised this often.
 const LONGEST_PERIOD_MS: i64 = 300_000;
-const LEVELS: usize = 24;
+/// Enough for the least interval to reach that.
+const LEVELS: usize = 10;
+/// A backlog comes in several requests, and a revision is a write that must be checked in its turn.
+const SAVED_TURNS: i64 = 3;
 
 /// A backend that notes what is read through it.
 pub struct Noting {
@@ -135,11 +138,11 @@ impl Watch {
     }
 }
 
-/// Says how far back a group may revise now. Twice as far back is revised half as often, so a
-/// sender that is always late costs the logarithm of its delay. One that seldom is waits for nothing.
+/// Says which stretches of the past a group may revise now. Times that are twice as old are revised
+/// half as often, so a sender that is always late costs little. One that seldom is waits for nothing.
 pub struct Pace {
     period_ms: i64,
-    /// When each level may next be revised. Level `n` has `2^n` periods.
+    /// When each level may next be revised. Level `n` is revised every `2^n` periods.
     due_ms: [i64; LEVELS],
 }
 
@@ -155,16 +158,35 @@ impl Pace {
         (self.period_ms << level).min(LONGEST_PERIOD_MS)
     }
 
+    /// The age of a level's oldest times.
     pub fn depth_ms(&self, level: usize) -> i64 {
         DEPTH_IN_PERIODS * (self.period_ms << level)
     }
 
-    /// Takes a turn, if one is due, to revise up to `wanted_ms` back. Returns how far it may go.
-    pub fn take_turn(&mut self, now_ms: i64, wanted_ms: i64) -> Option<i64> {
-        let needed = (0..LEVELS).find(|&own| self.depth_ms(own) >= wanted_ms).unwrap_or(LEVELS - 1);
-        // Each pass revises the first level by itself, if it can.
-        let level = (needed.min(1)..=needed).rev().find(|&own| self.due_ms[own] <= now_ms)?;
-        (0..=level).for_each(|own| self.due_ms[own] = now_ms + self.wait_ms(own));
-        Some(self.depth_ms(level))
+    /// Takes the turns that are due, of the levels that have stale times. Returns their stretches,
+    /// which are counted back from `sample_ms`.
+    pub fn take_turns(
+        &mut self,
+        now_ms: i64,
+        sample_ms: i64,
+        is_stale: impl Fn(&Range<i64>) -> bool,
+    ) -> Vec<Range<i64>> {
+        let (mut stretches, mut end_ms) = (Vec::new(), i64::MAX);
+        for level in 0..LEVELS {
+            let wait_ms = self.wait_ms(level);
+            // All times that are revised as seldom as any make one level.
+            let is_last = wait_ms == LONGEST_PERIOD_MS;
+            let stretch = if is_last { 0 } else { sample_ms - self.depth_ms(level) }..end_ms;
+            end_ms = stretch.start;
+            if self.due_ms[level] <= now_ms && is_stale(&stretch) {
+                self.due_ms[level] =
+                    self.due_ms[level].max(now_ms - SAVED_TURNS * wait_ms) + wait_ms;
+                stretches.push(stretch);
+            }
+            if is_last {
+                break;
+            }
+        }
+        stretches
     }
 }

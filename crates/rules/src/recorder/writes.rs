@@ -20,8 +20,8 @@ struct Share {
     track: usize,
     times: Grid,
     rows: Range<u32>,
-    /// Whether those times are done once the rows are stored.
-    is_whole: bool,
+    /// Whether the rows are all that those times need.
+    is_right: bool,
 }
 
 pub struct Writes {
@@ -45,7 +45,7 @@ impl Writes {
     pub fn add(
         &mut self,
         (position, track): (usize, &mut Track),
-        (times, is_whole): (Grid, bool),
+        (times, is_right): (Grid, bool),
         series: impl IntoIterator<Item = (Labels, Vec<(i64, Sample)>)>,
     ) {
         let (recorder, first_row) = (track.version.recorder, self.batch.len() as u32);
@@ -73,7 +73,7 @@ impl Writes {
         if !rows.is_empty() {
             self.metrics.insert(track.version.metric.clone());
         }
-        self.shares.push(Share { track: position, times, rows, is_whole });
+        self.shares.push(Share { track: position, times, rows, is_right });
     }
 
     /// Stores what was added, and tells each track what became of its times.
@@ -84,25 +84,21 @@ impl Writes {
         } else {
             sink.write(Arc::new(batch)).await
         };
-        for Share { track, times, rows, is_whole } in shares {
+        for Share { track, times, rows, is_right } in shares {
             let track = &mut tracks[track];
             let refusals = match &written {
                 Ok(refusals) => refusals.within(rows),
                 Err(_) if rows.is_empty() => Default::default(),
                 Err(_) => {
                     counter!("treering_rule_group_waits_total").increment(1);
-                    track.fail(times);
+                    track.finish(times, false, false);
                     continue;
                 }
             };
             let has = |reason| refusals.iter().any(|own| own.reason == reason);
-            if is_whole && !has(Reason::Damaged) {
-                track.finish(times);
-            }
             // A conflict is another evaluator's revision, which may have read less.
-            if !is_whole || has(Reason::Damaged) || has(Reason::Conflict) {
-                track.fail(times);
-            }
+            let is_right = is_right && !has(Reason::Damaged) && !has(Reason::Conflict);
+            track.finish(times, !has(Reason::Damaged), is_right);
             if let Some(first) = refusals.iter().find(|own| own.reason != Reason::Conflict) {
                 track.state.error = Some(refusal(first.reason, &first.example));
             }

@@ -1,0 +1,73 @@
+//! Sets of times, in milliseconds.
+
+use std::ops::Range;
+
+/// Its stretches rise, and neither touch nor are empty.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Times(Vec<Range<i64>>);
+
+impl Times {
+    pub fn first(&self) -> Option<Range<i64>> {
+        self.0.first().cloned()
+    }
+
+    pub fn overlaps(&self, other: &Range<i64>) -> bool {
+        self.0.iter().any(|own| own.start.max(other.start) < own.end.min(other.end))
+    }
+
+    pub fn add(&mut self, new: Range<i64>) {
+        if new.is_empty() {
+            return;
+        }
+        let from = self.0.partition_point(|own| own.end < new.start);
+        let to = self.0.partition_point(|own| own.start <= new.end);
+        let joined =
+            self.0[from..to].iter().fold(new, |a, b| a.start.min(b.start)..a.end.max(b.end));
+        self.0.splice(from..to, [joined]);
+    }
+
+    pub fn extend(&mut self, other: Self) {
+        other.0.into_iter().for_each(|own| self.add(own));
+    }
+
+    /// Removes and returns the times that are `within` a stretch.
+    pub fn take(&mut self, within: Range<i64>) -> Self {
+        let mut taken = Self::default();
+        for own in std::mem::take(&mut self.0) {
+            taken.add(own.start.max(within.start)..own.end.min(within.end));
+            self.add(own.start..own.end.min(within.start));
+            self.add(own.start.max(within.end)..own.end);
+        }
+        taken
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn it_holds_what_a_set_would() {
+        let (mut random, mut times, mut set) =
+            (StdRng::seed_from_u64(1), Times::default(), BTreeSet::new());
+        let members = |times: &Times| Vec::from_iter(times.0.iter().cloned().flatten());
+        for _ in 0..2000 {
+            let start = random.random_range(0..100);
+            let stretch = start..start + random.random_range(-2..12);
+            assert_eq!(times.overlaps(&stretch), set.iter().any(|own| stretch.contains(own)));
+            if random.random() {
+                times.add(stretch.clone());
+                set.extend(stretch);
+            } else {
+                let taken = Vec::from_iter(set.extract_if(.., |own| stretch.contains(own)));
+                assert_eq!(members(&times.take(stretch)), taken);
+            }
+            assert!(members(&times).iter().eq(&set));
+            assert!(times.0.is_sorted_by(|a, b| a.end < b.start));
+        }
+    }
+}
