@@ -24,15 +24,20 @@ pub const WITHDRAWN_NAN: f64 = f64::from_bits(0x7ff8_0000_7265_0002);
 pub struct Recorder {
     pub id: u64,
     pub interval_ms: i64,
-    /// Each of its times is this much past a multiple of the interval.
-    pub phase_ms: i64,
+    /// Its first time, or an earlier one that is whole intervals away.
+    pub first_ms: i64,
 }
 
 impl Recorder {
     /// Its last time that is not after `millis`. A sample at `millis` is a revision of that time.
     #[inline]
     pub fn time_at(self, millis: i64) -> i64 {
-        millis - (millis - self.phase_ms).rem_euclid(self.interval_ms)
+        millis - (millis - self.first_ms).rem_euclid(self.interval_ms)
+    }
+
+    /// Its first time that is not before `millis`.
+    pub fn time_from(self, millis: i64) -> i64 {
+        self.time_at(millis + self.interval_ms - 1)
     }
 
     /// The value of a series' [`RECORDED_BY`], which sorts before nearly all other labels.
@@ -50,7 +55,7 @@ impl Recorder {
 
 impl fmt::Display for Recorder {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}/{}/{}", self.id, self.interval_ms, self.phase_ms)
+        write!(f, "{:016x}/{}/{}", self.id, self.interval_ms, self.first_ms)
     }
 }
 
@@ -60,10 +65,10 @@ impl FromStr for Recorder {
     fn from_str(text: &str) -> Result<Self, ()> {
         let parse = || {
             let (id, times) = text.split_once('/')?;
-            let (interval, phase) = times.split_once('/')?;
-            let (interval_ms, phase_ms) = (interval.parse().ok()?, phase.parse().ok()?);
-            let own = Self { id: u64::from_str_radix(id, 16).ok()?, interval_ms, phase_ms };
-            (interval_ms >= MAX_REVISIONS && (0..interval_ms).contains(&phase_ms)).then_some(own)
+            let (interval, first) = times.split_once('/')?;
+            let (interval_ms, first_ms) = (interval.parse().ok()?, first.parse().ok()?);
+            let own = Self { id: u64::from_str_radix(id, 16).ok()?, interval_ms, first_ms };
+            (interval_ms >= MAX_REVISIONS && first_ms >= 0).then_some(own)
         };
         parse().ok_or(())
     }

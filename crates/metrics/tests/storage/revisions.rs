@@ -12,9 +12,9 @@ use crate::{Answer, Value, float, histogram, labels, local, millis, read, shard,
 
 /// The first two share their times, and some of the third's revisions fall on those.
 const RECORDERS: [Recorder; 3] = [
-    Recorder { id: 1, interval_ms: 1000, phase_ms: 999 },
-    Recorder { id: 2, interval_ms: 2000, phase_ms: 999 },
-    Recorder { id: 3, interval_ms: 1500, phase_ms: 498 },
+    Recorder { id: 1, interval_ms: 1000, first_ms: 999 },
+    Recorder { id: 2, interval_ms: 2000, first_ms: 999 },
+    Recorder { id: 3, interval_ms: 1500, first_ms: 498 },
 ];
 const END_MS: i64 = 20_000;
 

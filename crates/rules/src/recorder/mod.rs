@@ -196,7 +196,7 @@ impl Recording {
 
     fn next_pass_ms(&self) -> i64 {
         let offset_ms = self.stored.group.query_offset_ms();
-        let next = |own: &Track| own.version.time_from(own.reached_ms + 1) + offset_ms;
+        let next = |own: &Track| own.version.recorder.time_from(own.reached_ms + 1) + offset_ms;
         // A rule that does not compile has no track, but has an error to show.
         let (group, id) = (&self.stored.group, self.stored.key.id());
         let last_ms = self.checkpoint.time_ms.unwrap_or(0).max(self.stored.changed_ms - 1);
@@ -218,16 +218,24 @@ impl Recording {
         self.give_up_old_times();
         let mut writes = Writes::new(&self.stored.key.tenant);
         let late_ms = now_ms + self.stored.group.interval_ms() / 2;
+        let missed = self.tracks.iter_mut().map(|own| own.reach(sample_ms)).max().unwrap_or(0);
+        counter!("treering_rule_group_times_missed_total").increment(missed);
+        // Each time of a recursive rule builds on the one before, so rounds take them in order.
+        let is_ring_behind = self.tracks.iter().any(|own| {
+            own.version.is_recursive
+                && !own.is_failing
+                && own.missing_ms().is_some_and(|ms| ms < own.reached_ms)
+        });
         for at in 0..self.tracks.len() {
             let (track, started) = (&mut self.tracks[at], Instant::now());
             let version = track.version.clone();
             track.may_end &=
                 version.is_current() || !failed.contains(&version.metric) || track.has_ended();
-            let missed = track.reach(version.recorder.time_at(sample_ms));
-            counter!("treering_rule_group_times_missed_total")
-                .increment(missed * u64::from(at == 0));
             // Failures take time too. A round tries the rule again.
-            if track.is_failing && self.ruler.now_millis() >= late_ms {
+            let is_behind = is_ring_behind || track.missing_ms() < Some(track.reached_ms);
+            if track.is_failing && self.ruler.now_millis() >= late_ms
+                || version.is_recursive && is_behind
+            {
                 failed.insert(version.metric.clone());
                 continue;
             }
@@ -305,7 +313,17 @@ impl Recording {
         }
         let ruler = self.ruler.clone();
         let failing = || self.tracks.iter().position(Track::is_in_round);
-        let Some(at) = self.tracks.iter().position(is_next).or_else(failing) else { return false };
+        let Some(mut at) = self.tracks.iter().position(is_next).or_else(failing) else {
+            return false;
+        };
+        if self.tracks[at].version.is_recursive {
+            let ring = self
+                .tracks
+                .iter()
+                .enumerate()
+                .filter(|own| is_next(own.1) && own.1.version.is_recursive);
+            at = ring.min_by_key(|own| own.1.round_ms()).map_or(at, |own| own.0);
+        }
         let wait_ms =
             self.next_pass_ms().saturating_sub(ruler.now_millis()).clamp(0, WAKE_EVERY_MS);
         let Ok(turn) = timeout(Duration::from_millis(wait_ms as u64), ruler.rounds.acquire()).await
@@ -335,17 +353,15 @@ impl Recording {
         let is_stale = |stretch: &_| self.tracks.iter().any(|own| own.is_stale(stretch));
         let mut revised = self.pace.take_turns(now_ms, self.sample_ms(now_ms), is_stale);
         revised.extend(doubted);
-        let is_missing = self.tracks.iter().any(|own| own.missing_ms().is_some());
         let (retry_ms, wait_ms) = self.retry;
-        let backfills = is_missing && retry_ms <= now_ms;
-        if backfills {
-            self.retry = (now_ms + wait_ms, (2 * wait_ms).min(RETRY_MS[1]));
-        } else if !is_missing {
+        let is_retried = retry_ms <= now_ms && !self.tracks.iter().any(Track::is_in_round);
+        if !self.tracks.iter().any(|own| own.is_failing) {
             self.retry = (0, RETRY_MS[0]);
+        } else if is_retried {
+            self.retry = (now_ms + wait_ms, (2 * wait_ms).min(RETRY_MS[1]));
         }
-        let have_had_turns = !self.tracks.iter().any(Track::is_in_round);
-        let joining = self.tracks.iter_mut().filter(|own| have_had_turns || !own.is_failing);
-        joining.for_each(|own| own.join_round(&revised, backfills));
+        let joining = self.tracks.iter_mut().filter(|own| is_retried || !own.is_failing);
+        joining.for_each(|own| own.join_round(&revised));
     }
 
     /// Ends a doubt by one round after senders, and then the groups that this one reads, have

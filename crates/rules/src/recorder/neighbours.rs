@@ -8,7 +8,6 @@ use super::{
     Checkpoint, Recording,
     reconcile::{KNOWN_WITHIN_MS, LOOKBACK_MS},
     stream,
-    versions::times_of,
 };
 use crate::{catalog::Stored, lines::Stream};
 
@@ -33,6 +32,11 @@ impl Recording {
         if metrics.is_empty() {
             return;
         }
+        // A pass records its own group's namesakes first.
+        let is_own_time = |millis: i64| {
+            let time_ms = millis + own.group.query_offset_ms();
+            own.group.time_at(own.key.id(), time_ms) == time_ms
+        };
         let groups = self.groups_recording(|metric| metrics.contains(metric));
         let mut namesakes = HashMap::<_, Vec<_>>::default();
         for (other, checkpoint) in groups.iter().zip(self.checkpoints(&groups).await) {
@@ -47,7 +51,7 @@ impl Recording {
             let (version, end_ms) = (&track.version, track.end_ms().unwrap_or_default());
             let has_recorded = |&(other, recorded_ms): &(&Arc<Stored>, Option<i64>)| {
                 let last_ms = recorded_ms.map(|own| own - other.group.query_offset_ms());
-                other.key == own.key && version.shares_times_with(times_of(other, &other.group))
+                other.key == own.key && is_own_time(end_ms)
                     || last_ms > Some(end_ms - version.recorder.interval_ms)
                         && recorded_ms >= Some(other.changed_ms)
             };

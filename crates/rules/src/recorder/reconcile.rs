@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
-use treering_core::{Backend, Error, Labels, METRIC_NAME, Matcher, Query, Result};
+use treering_core::{Backend, Error, Labels, METRIC_NAME, MatchOp, Matcher, Query, Result};
 use treering_eval::{Grid, Pacer};
 use treering_metrics::{ENDED_NAN, MAX_REVISIONS, RECORDED_BY, Recorder, WITHDRAWN_NAN};
 use treering_promql::{Data, Points, Timing, Value};
@@ -117,7 +117,7 @@ impl Reconciler<'_> {
                 Ok(stored) => (stored, times),
                 Err(error) if version.is_current() && known.next_ms <= last_ms => {
                     out.unread = Some(error);
-                    let start = version.time_from(known.next_ms).max(times.start);
+                    let start = version.recorder.time_from(known.next_ms).max(times.start);
                     (
                         BTreeMap::new(),
                         Grid { start, len: ((last_ms - start) / times.step) as usize + 1, ..times },
@@ -220,24 +220,25 @@ impl Reconciler<'_> {
         Ok(all)
     }
 
-    /// A version that is over leaves a series to any rule that gives it later, at other times, as
-    /// when it has moved. At the same times that rule's value wins anyway.
+    /// A version that is over leaves a series to a rule that gives it at that rule's next time, as
+    /// when it has moved. At the very same time, that rule's value wins anyway.
     async fn keep_those_without_successor(
         &self,
         ended: &mut HashSet<Labels>,
         end_ms: i64,
     ) -> Result<()> {
-        let any = Matcher::new(RECORDED_BY, treering_core::MatchOp::NotEqual, "")?;
-        let first_ms = end_ms - self.version.recorder.interval_ms + 1;
-        for Points { labels, points } in self.read(any, first_ms, end_ms + LOOKBACK_MS).await? {
+        let any = Matcher::new(RECORDED_BY, MatchOp::NotEqual, "")?;
+        let after_ms = end_ms - self.version.recorder.interval_ms + 1;
+        for Points { labels, points } in self.read(any, after_ms, end_ms + LOOKBACK_MS).await? {
             let other = labels.get(RECORDED_BY).and_then(|text| text.parse::<Recorder>().ok());
-            let Some(other) = other.filter(|&own| !self.version.shares_times_with(own)) else {
-                continue;
-            };
-            let by_time =
-                points.into_iter().map(|own| (other.time_at(own.0), Sample::stored(own.1)));
-            let soon = first_ms..=end_ms + other.interval_ms + KNOWN_WITHIN_MS;
-            if BTreeMap::from_iter(by_time).range(soon).any(|own| own.1.is_value()) {
+            let Some(other) = other else { continue };
+            let next_ms = other.time_from(after_ms.max(other.first_ms));
+            let is_in_time = next_ms - other.interval_ms < self.version.span.end + KNOWN_WITHIN_MS;
+            let newest = points.into_iter().rfind(|own| other.time_at(own.0) == next_ms);
+            if is_in_time
+                && next_ms != end_ms
+                && newest.is_some_and(|own| Sample::stored(own.1).is_value())
+            {
                 ended.remove(&labels.with(RECORDED_BY, ""));
             }
         }

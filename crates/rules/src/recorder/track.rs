@@ -73,8 +73,9 @@ impl Track {
         Self { version: Arc::new(version), ..self }
     }
 
-    /// Notes that a pass has come to `time_ms`. Returns how many times it has skipped.
-    pub fn reach(&mut self, time_ms: i64) -> u64 {
+    /// Notes that a pass has come to `millis`. Returns how many times it has skipped.
+    pub fn reach(&mut self, millis: i64) -> u64 {
+        let time_ms = self.version.recorder.time_at(millis);
         let skipped = (time_ms - self.reached_ms) / self.version.recorder.interval_ms - 1;
         self.reached_ms = self.reached_ms.max(time_ms);
         skipped.max(0) as u64
@@ -82,7 +83,7 @@ impl Track {
 
     /// The time at which a version that is over ends its series.
     pub fn end_ms(&self) -> Option<i64> {
-        (!self.version.is_current()).then(|| self.version.time_from(self.version.span.end))
+        (!self.version.is_current()).then(|| self.version.recorder.time_from(self.version.span.end))
     }
 
     pub fn has_ended(&self) -> bool {
@@ -99,7 +100,7 @@ impl Track {
 
     /// The first time that a pass has reached and that is not recorded.
     pub fn missing_ms(&self) -> Option<i64> {
-        Some(self.version.time_from(self.next_ms)).filter(|&own| own <= self.last_ms())
+        Some(self.version.recorder.time_from(self.next_ms)).filter(|&own| own <= self.last_ms())
     }
 
     /// The first time that a successor would have to revise.
@@ -115,7 +116,7 @@ impl Track {
     fn distrust(&mut self, times: Range<i64>) {
         let version = &self.version;
         if !version.is_recursive {
-            let start = version.time_from(times.start.max(version.span.start));
+            let start = version.recorder.time_from(times.start.max(version.span.start));
             self.stale.add(start..version.recorder.time_at(self.reached_ms.min(times.end - 1)) + 1);
         }
     }
@@ -139,35 +140,39 @@ impl Track {
         let (step, last_ms) = (self.version.recorder.interval_ms, self.last_ms());
         let missing_ms = self.missing_ms()?;
         let from_ms = from_ms.clamp(last_ms - (self.times_at_once() as i64 - 1) * step, last_ms);
-        // Each of a recursive rule's times builds on the one before.
-        if self.version.is_recursive && missing_ms < from_ms {
-            return None;
-        }
         let stale = self.stale.take(from_ms..last_ms + 1).first();
         let start = self
             .version
+            .recorder
             .time_from(stale.map_or(missing_ms, |own| own.start.min(missing_ms)).max(from_ms));
         Some(Grid { start, step, len: ((last_ms - start) / step) as usize + 1 })
     }
 
-    /// Joins a round that revises some stretches, and may also record the missing times.
-    pub fn join_round(&mut self, revised: &[Range<i64>], backfills: bool) {
+    /// Joins a round that revises some stretches, and records the missing times.
+    pub fn join_round(&mut self, revised: &[Range<i64>]) {
         let end_ms = self.last_ms() + 1;
-        let missing = self.missing_ms().filter(|_| backfills).map(|own| own..end_ms);
+        let missing = self.missing_ms().map(|own| own..end_ms);
         for stretch in revised.iter().chain(&missing) {
             self.round.extend(self.stale.take(stretch.start..stretch.end.min(end_ms)));
         }
         self.round.add(missing.unwrap_or_default());
     }
 
+    /// The next time that the round under way has for it.
+    pub fn round_ms(&self) -> Option<i64> {
+        self.round.first().map(|own| own.start)
+    }
+
     pub fn is_in_round(&self) -> bool {
-        self.round.first().is_some()
+        self.round_ms().is_some()
     }
 
     /// The next times of the round under way.
     pub fn take_past(&mut self) -> Option<Grid> {
-        let (step, start) =
-            (self.version.recorder.interval_ms, self.version.time_from(self.round.first()?.start));
+        let (step, start) = (
+            self.version.recorder.interval_ms,
+            self.version.recorder.time_from(self.round.first()?.start),
+        );
         let limit_ms = (self.last_ms() + 1).min(start + self.times_at_once() as i64 * step);
         let mut end_ms = start;
         while let Some(next) =

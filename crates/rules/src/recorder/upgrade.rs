@@ -78,10 +78,10 @@ impl Unended {
     pub fn version(&self, stored: &Stored) -> Version {
         let Self { metric, sampled_ms, interval_ms } = self.clone();
         let text = crate::lines::to_json(&(stored.key.id(), self));
-        let (id, phase_ms) =
+        let (id, first_ms) =
             (xxhash_rust::xxh3::xxh3_64(text.as_bytes()), sampled_ms.rem_euclid(interval_ms));
         Version {
-            recorder: Recorder { id, interval_ms, phase_ms },
+            recorder: Recorder { id, interval_ms, first_ms },
             metric,
             rule: None,
             span: sampled_ms + 1..sampled_ms + 1,

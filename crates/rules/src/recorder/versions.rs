@@ -74,22 +74,13 @@ pub struct Version {
     pub span: Range<i64>,
     /// Its positions among the group's rules, if it is still there.
     pub places: Vec<usize>,
-    /// Whether it reads what it records. Evaluating a time again would then build on the last result.
+    /// Whether it reads what it records, even through others. Evaluating a time again would then build on the last result.
     pub is_recursive: bool,
 }
 
 impl Version {
     pub fn is_current(&self) -> bool {
         self.span.end == i64::MAX
-    }
-
-    /// Its first time that is not before `millis`.
-    pub fn time_from(&self, millis: i64) -> i64 {
-        self.recorder.time_at(millis + self.recorder.interval_ms - 1)
-    }
-
-    pub fn shares_times_with(&self, other: Recorder) -> bool {
-        other == Recorder { id: other.id, ..self.recorder }
     }
 
     /// Whether it may read any of these metrics.
@@ -115,13 +106,6 @@ impl Version {
     }
 }
 
-/// The times at which a group records.
-pub fn times_of(stored: &Stored, group: &Group) -> Recorder {
-    let interval_ms = group.interval_ms();
-    let first = group.time_at(stored.key.id(), 0) - group.query_offset_ms();
-    Recorder { id: 0, interval_ms, phase_ms: first.rem_euclid(interval_ms) }
-}
-
 /// A group's former versions, oldest first, and then its rules in order. Those that an earlier
 /// release stored begin at `upgraded_ms`. A rule that does not compile in this release has none.
 pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
@@ -130,16 +114,18 @@ pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
         stored.former.iter().filter_map(|own| Some((&own.group, &own.spans, own.spans.end_ms?)));
     let (mut all, mut positions) = (Vec::<Version>::new(), HashMap::default());
     for (group, spans, end_ms) in former.chain([(&stored.group, &stored.spans, i64::MAX)]) {
-        let times = times_of(stored, group);
+        let (interval_ms, time_ms) = (group.interval_ms(), group.time_at(stored.key.id(), 0));
+        let times = Recorder { id: 0, interval_ms, first_ms: time_ms - group.query_offset_ms() };
         let records = group.rules.iter().enumerate().filter(|own| !own.1.record.is_empty());
         for (place, definition) in records {
             let Ok(rule) = Rule::new(stored.key.language, group, definition) else { continue };
             let recipe = group.recipe(definition);
             let start_ms = spans.start_ms(recipe);
             let id = xxh3_64(to_json(&(stored.key.id(), recipe, start_ms)).as_bytes());
+            let recorder = Recorder { id, interval_ms, first_ms: times.time_from(start_ms) };
             let start_ms = if start_ms == BEFORE_UPGRADE { upgraded_ms } else { start_ms };
             let version = Version {
-                recorder: Recorder { id, ..times },
+                recorder,
                 metric: definition.record.clone(),
                 rule: Some(Arc::new(rule)),
                 span: start_ms.min(end_ms)..end_ms,
@@ -159,7 +145,7 @@ pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
     all
 }
 
-/// Marks the rule at which each ring of rules closes. The others in it then have inputs that stay.
+/// Marks the rules that read their own samples, directly or through others of their group.
 fn mark_recursive(all: &mut [Version]) {
     let outputs = Vec::from_iter(all.iter().map(Version::output));
     let mut by_metric = HashMap::<_, Vec<_>>::default();
@@ -177,18 +163,18 @@ fn mark_recursive(all: &mut [Version]) {
             .retain(|&own| all[own].span.end >= all[reader].span.end && may_select(&outputs[own]));
         inputs
     };
-    let closes_ring = |reader: usize| {
-        let (mut pending, mut seen) = (inputs(reader), HashSet::default());
-        pending.retain(|&own| own >= reader);
-        while !pending.contains(&reader) {
+    let is_in_ring = |reader: usize, mut pending: Vec<usize>| {
+        let mut seen = HashSet::default();
+        while !pending.is_empty() && !pending.contains(&reader) {
             pending.retain(|&own| seen.insert(own));
-            if pending.is_empty() {
-                return false;
-            }
             pending = pending.into_iter().flat_map(inputs).collect();
         }
-        true
+        !pending.is_empty()
     };
-    let marks = Vec::from_iter((0..all.len()).map(closes_ring));
-    all.iter_mut().zip(marks).for_each(|(version, mark)| version.is_recursive = mark);
+    // Some rule of each ring reads itself or a later one, which is quick to rule out.
+    let later = |reader| Vec::from_iter(inputs(reader).into_iter().filter(|&own| own >= reader));
+    if (0..all.len()).any(|own| is_in_ring(own, later(own))) {
+        let marks = Vec::from_iter((0..all.len()).map(|own| is_in_ring(own, inputs(own))));
+        all.iter_mut().zip(marks).for_each(|(version, mark)| version.is_recursive = mark);
+    }
 }

@@ -20,9 +20,10 @@ use serde_json::Value;
 use tokio::{task::JoinHandle, time::Instant};
 use tower::ServiceExt;
 use treering_core::{
-    Backend, Batch, Databases, Error, Labels, Matcher, Query, QueryLimits, Reason, Refusals,
-    Result, Scope, Signal, Sink, Survey, Tenant, TimeRange, Timestamp, local::Local,
+    Backend, Batch, Databases, Error, Labels, Query, QueryLimits, Reason, Refusals, Result, Scope,
+    Signal, Sink, Survey, Tenant, Timestamp, local::Local,
 };
+use treering_eval::Grid;
 use treering_logs::LogBatchBuilder;
 use treering_metrics::{MetricsEngine, SampleBatch};
 use treering_promql::{Data, Timing};
@@ -56,6 +57,8 @@ pub struct Faults {
     pub little_memory: AtomicBool,
     /// Unless it is 0, nodes' time stands here until a clock that is 90 s slow passes it.
     pub map_time_ms: AtomicI64,
+    /// The next write of samples takes so many seconds, as if its node had paused just before.
+    pub paused_write_secs: AtomicI64,
     /// Reads of a signal that reach back before this time need a missing file.
     pub lost: Mutex<Option<(Signal, i64)>>,
 }
@@ -69,6 +72,7 @@ struct World {
     cut_off: Mutex<Vec<String>>,
     faults: Arc<Faults>,
     log_reads: AtomicUsize,
+    sample_reads: Mutex<(usize, i64)>,
 }
 
 fn unless(fails: &AtomicBool) -> Result<()> {
@@ -141,6 +145,18 @@ impl Host for Node {
 impl Sink for World {
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
         tokio::time::sleep(Duration::from_millis(300)).await;
+        if batch.signal() == Signal::Metrics {
+            let secs = self.faults.paused_write_secs.swap(0, Relaxed);
+            if secs > 0 {
+                // What has been sent arrives, even if its evaluator has been stopped meanwhile.
+                let metrics = self.metrics.clone();
+                return tokio::spawn(async move {
+                    tokio::time::sleep(Duration::from_secs(secs as u64)).await;
+                    metrics.write(batch).await
+                })
+                .await?;
+            }
+        }
         if let Err(error) = unless(&self.faults.writes) {
             if batch.signal() == Signal::Logs && self.faults.stored_failures.load(Relaxed) {
                 self.logs.write(batch).await?;
@@ -179,6 +195,11 @@ impl Backend for World {
                 tokio::time::sleep(Duration::from_millis(200)).await;
             }
             unless(&self.faults.refused_samples)?;
+            let mut reads = self.sample_reads.lock();
+            *reads = (
+                reads.0 + 1,
+                reads.1 + (scope.time.end.millis() - scope.time.start.millis()) / 1000,
+            );
         } else {
             self.log_reads.fetch_add(1, Relaxed);
         }
@@ -211,13 +232,14 @@ impl Cluster {
         let metrics = Local::new(Arc::new(MetricsEngine::default())).await.unwrap();
         let logs = Local::new(Arc::new(treering_logs::LogEngine::default())).await.unwrap();
         let world = Arc::new(World {
-            metrics: metrics.with_worker(treering_promql::work),
+            metrics: metrics.with_worker(treering_promql::work).reusing_results(),
             logs: logs.with_worker(treering_logql::work),
             started: Instant::now(),
             members: Mutex::new(addresses.iter().map(|&address| address.into()).collect()),
             cut_off: Mutex::default(),
             faults: Arc::default(),
             log_reads: AtomicUsize::default(),
+            sample_reads: Mutex::default(),
         });
         let alertmanager = Alertmanager::start(world.clone()).await;
         let (nodes, store, calls, tenant) = Default::default();
@@ -362,25 +384,63 @@ impl Cluster {
         assert!(self.world.logs.write(Arc::new(batch.finish())).await.unwrap().is_empty());
     }
 
-    /// Stores the newest checkpoint of a group of 1 s again, as release 0.3.0 would have.
-    pub async fn date_back_checkpoint(&self) {
-        let query = query(self.tenant.annex("rules"));
-        let (stream, time) =
-            (Matcher::equal("interval", "1000"), TimeRange::new(Timestamp::MIN, Timestamp::MAX));
-        let lines =
-            treering_logql::lines(&*self.world, &query, vec![stream], time, 1).await.unwrap();
-        let (stream, time, line) = &lines[0];
-        let mut state: Value = serde_json::from_str(&line[line.find('{').unwrap()..]).unwrap();
-        state.as_object_mut().unwrap().retain(|name, _| ["time_ms", "rules"].contains(&&**name));
-        for rule in state["rules"].as_object_mut().unwrap().values_mut() {
-            rule.as_object_mut()
-                .unwrap()
-                .retain(|name, _| name != "ledger" && name != "definition");
+    /// The databases of samples and of lines, for a test that flushes or takes them over.
+    pub fn databases(&self) -> [&Local; 2] {
+        [&self.world.metrics, &self.world.logs]
+    }
+
+    /// How many reads of samples there have been, and how many seconds they have spanned in all.
+    pub fn sample_reads(&self) -> (usize, i64) {
+        *self.world.sample_reads.lock()
+    }
+
+    /// Makes the objects of groups as release 0.4.0 would have, and returns their groups.
+    pub async fn date_back_rules(&self) -> Vec<Value> {
+        let (listed, mut all) =
+            (self.store.list_with_delimiter(Some(&"rules/groups".into())).await, Vec::new());
+        for object in listed.unwrap().objects {
+            let bytes = self.store.get(&object.location).await.unwrap().bytes().await.unwrap();
+            let mut contents: Value =
+                serde_json::from_slice(&zstd::decode_all(&*bytes).unwrap()).unwrap();
+            for group in contents["groups"].as_array_mut().unwrap() {
+                group.as_object_mut().unwrap().remove("spans");
+                all.push(group.clone());
+            }
+            let bytes = zstd::encode_all(contents.to_string().as_bytes(), 1).unwrap();
+            self.store.put(&object.location, bytes.into()).await.unwrap();
         }
-        let mut batch = LogBatchBuilder::new(query.tenant());
-        batch.stream(stream.iter());
-        batch.push(time.plus_nanos(1), &format!("0 0 1 {state}"), Default::default());
-        self.world.logs.write(Arc::new(batch.finish())).await.unwrap();
+        all
+    }
+
+    /// What a query in either language gives at some times. A PromQL selector looks so far back.
+    pub async fn ask_steps(
+        &self,
+        text: &str,
+        times: Grid,
+        lookback: i64,
+    ) -> Vec<Option<Vec<(Labels, f64)>>> {
+        let mut all = Vec::new();
+        for millis in (0..times.len as i64).map(|step| times.start + step * times.step) {
+            let (query, nanos) = (query(self.tenant.clone()), Timestamp::from_millis(millis).0);
+            if text.contains("{app=") {
+                let found =
+                    treering_logql::steps(&*self.world, &query, text, Grid::instant(nanos)).await;
+                all.push(found.unwrap().pop());
+                continue;
+            }
+            let timing = Timing { lookback, ..Timing::instant(millis) };
+            all.push(treering_promql::evaluate(&*self.world, &query, text, timing).await.ok().map(
+                |answer| {
+                    let Data::Vector(series) = answer.data else { panic!("{text} is no vector") };
+                    let number = |value| match value {
+                        treering_promql::Value::Float(value) => value,
+                        treering_promql::Value::Histogram(histogram) => histogram.count,
+                    };
+                    series.into_iter().map(|(labels, value)| (labels, number(value))).collect()
+                },
+            ));
+        }
+        all
     }
 
     async fn ask(&self, text: &str) -> Data {

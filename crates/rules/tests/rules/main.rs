@@ -2,13 +2,14 @@
 
 mod alertmanager;
 mod alerts;
-mod arrears;
+mod backfill;
 mod cluster;
 mod files;
 mod losses;
 mod model;
 mod outages;
 mod removals;
+mod revisions;
 mod rows;
 mod series;
 

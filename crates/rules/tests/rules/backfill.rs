@@ -1,4 +1,4 @@
-//! Times that are recorded late get the samples that they would have had, or none.
+//! Times that are recorded late get the samples that they would have had, whatever has been edited since.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -90,8 +90,7 @@ async fn groups_that_read_each_other_record_their_skipped_times() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "z has old values")]
-async fn known_issue_a_rule_records_no_old_value_of_one_that_is_refused() {
+async fn a_rule_keeps_no_old_value_of_one_that_is_refused() {
     let cluster = Cluster::start(1).await;
     let rules = json!([
         record("long", "rate(none[2d])"),
@@ -256,7 +255,13 @@ async fn nor_does_one_that_fails() {
     cluster.start_node("a");
     cluster.wait(900).await;
     assert_eq!(steps(&cluster.samples("y").await), [2000], "it has a hole");
-    assert_ne!(steps(&cluster.samples("both").await), [2000]);
+    assert_eq!(steps(&cluster.samples("both").await), [2000]);
+    *cluster.faults.lost.lock() = None;
+    cluster.wait(330).await;
+    assert!(
+        cluster.samples("both").await.iter().all(|own| own.1 == 2.0),
+        "it lacks the failed part"
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -270,19 +275,68 @@ async fn a_reader_keeps_no_hole_where_an_input_that_was_edited_has_samples() {
     assert_eq!(steps(&cluster.samples("y").await), [5000]);
 }
 
-#[tokio::test(start_paused = true)]
-async fn times_that_are_skipped_right_after_an_upgrade_are_recorded() {
+/// A group of 1 s has recorded for 20 s on an earlier release, whose `checkpoint` is given its last
+/// time. The series `x{n}` copies `up{n}`, of which the second ends just before the upgrade.
+async fn upgraded(stopped_secs: u64, checkpoint: impl Fn(i64) -> Value) -> (Cluster, i64) {
     let mut cluster = Cluster::start(1).await;
-    let rules = json!([record("x", "time()"), record("y", "x")]);
+    cluster.set_members(&[]);
+    let rules = json!([record("x", "max_over_time(up[1s])"), record("y", "time()")]);
     cluster.store("ns", &file([group("g", "1s", rules)])).await;
-    cluster.wait(20).await;
     cluster.stop("a");
-    cluster.date_back_checkpoint().await;
-    cluster.wait(160).await;
+    let stored = cluster.date_back_rules().await.remove(0);
+    let key = ["tenant", "language", "namespace", "name"].map(|name| stored["key"][name].clone());
+    let id = xxhash_rust::xxh3::xxh3_64(json!(key).to_string().as_bytes());
+    let last = START_MS + 19_000 + (id % 1000) as i64;
+    let until = |last: i64| {
+        Vec::from_iter((START_MS + last % 1000..=last).step_by(1000).map(|ms| (ms, 1.0)))
+    };
+    cluster.write(&[("__name__", "up"), ("n", "1")], &until(last + 2_000_000)).await;
+    cluster.write(&[("__name__", "up"), ("n", "2")], &until(last - 5000)).await;
+    for labels in [
+        &[("__name__", "x"), ("n", "1")][..],
+        &[("__name__", "x"), ("n", "2")],
+        &[("__name__", "y")],
+        &[("__name__", "removed")],
+    ] {
+        cluster.write(labels, &until(last)).await;
+    }
+    let stream = format!("{:016x}", id ^ stored["created_ms"].as_u64().unwrap());
+    cluster.tenant = cluster.tenant.annex("rules");
+    let line = format!("0 0 1 {}", checkpoint(last));
+    cluster.write_line(&[("interval", "1000"), ("service_name", &stream)], last, &line).await;
+    cluster.tenant = Default::default();
+    cluster.wait(20 + stopped_secs).await;
     cluster.start_node("a");
-    cluster.wait(1200).await;
-    assert_current(&cluster, "y", 0.01, "").await;
-    assert_eq!(steps(&cluster.samples("y").await), [1000], "it has a hole");
+    cluster.set_members(&["a"]);
+    (cluster, last)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upgrade_goes_on_with_each_series_and_ends_those_that_have_gone() {
+    for (is_of_0_4, stopped_secs) in [(true, 1), (true, 160), (false, 1), (false, 160)] {
+        let rule = |name, last| json!({"record": name, "sampled_ms": last, "series": [1]});
+        let (cluster, last) = upgraded(stopped_secs, |last| match is_of_0_4 {
+            true => {
+                let rules =
+                    json!({"1": rule("x", last), "2": rule("y", last), "3": rule("removed", last)});
+                json!({"time_ms": last, "interval_ms": 1000, "rules": rules})
+            }
+            false => json!({"time_ms": last, "rules": {"1": {"seconds": 0.1}}}),
+        })
+        .await;
+        cluster.wait(10).await;
+        assert_eq!([cluster.now("x").await, cluster.now("y").await], [1, 1]);
+        assert_eq!(cluster.now("removed").await, usize::from(!is_of_0_4));
+        cluster.wait(400).await;
+        assert_eq!(cluster.samples("x{n='2'}").await.last().unwrap().0, last);
+        assert_eq!(cluster.now(&format!("x @ {}", (last + 1000) as f64 / 1e3)).await, 1);
+        for name in ["x{n='1'}", "y"] {
+            assert_eq!(steps(&cluster.samples(name).await), [1000], "{name} has a hole");
+        }
+        let is_right =
+            |&(ms, value): &(i64, f64)| value == if ms <= last { 1.0 } else { ms as f64 / 1e3 };
+        assert!(cluster.samples("y").await.iter().all(is_right));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,421 @@
+//! Every recorded sample ends up as what its rule gives at its time, whatever came late.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use serde_json::{Value, json};
+use treering_core::{Labels, Phase, Signal, Sink, Timestamp};
+use treering_eval::Grid;
+use treering_metrics::{Histogram, SampleBatch, Span};
+
+use crate::{START_MS, cluster::Cluster, file, group, steps};
+
+const LOOKBACK_MS: i64 = 300_000;
+const SENDERS: usize = 3;
+
+fn record(name: &str, expr: &str) -> Value {
+    json!({"record": name, "expr": expr})
+}
+
+/// What an edit can change of the first group.
+#[derive(Clone, Copy)]
+struct Edition {
+    since_ms: i64,
+    name: u32,
+    interval_secs: i64,
+    offset_secs: i64,
+    factor: u32,
+    team: u32,
+}
+
+impl Edition {
+    /// They end and begin series, read each other, need old files, and fail by their own fault.
+    fn rules(self) -> [(&'static str, String); 7] {
+        let last = "last_over_time(load[6s])";
+        [
+            ("clock", "vector(time())".into()),
+            ("total", format!("sum({last}) * {}", self.factor)),
+            ("low", format!("{last} < 3")),
+            ("silent", "absent_over_time(load{sender='0'}[6s])".into()),
+            ("twice", "2 * total".into()),
+            ("long", "sum(count_over_time(load[10s]) or rate(none[2d]))".into()),
+            ("lone", format!("label_replace({last} < 2, 'sender', '', '', '')")),
+        ]
+    }
+
+    fn file(self) -> String {
+        let rules = self.rules().map(|(name, expr)| record(name, &expr));
+        let mut first =
+            group(&format!("g{}", self.name), &format!("{}s", self.interval_secs), json!(rules));
+        first["labels"] = json!({"team": self.team.to_string()});
+        first["query_offset"] = json!(format!("{}s", self.offset_secs));
+        let far = READERS.map(|(name, expr)| record(name, expr));
+        file([first, group("far", "5s", json!(far))])
+    }
+}
+
+const READERS: [(&str, &str); 2] = [
+    ("far_clock", "vector(time())"),
+    ("far", "sum(sum_over_time(twice[10s])) + sum(lines or vector(0))"),
+];
+const LINES: &str = r#"sum(count_over_time({app="a"}[8s]))"#;
+
+/// A sender keeps its records until its next delivery.
+#[derive(Default)]
+struct Sender {
+    backlog: Vec<(i64, f64)>,
+    due_secs: u64,
+}
+
+/// Compares a recorded series with its expression, at one time.
+async fn assert_right(
+    cluster: &Cluster,
+    (name, expr): (&str, &str),
+    millis: i64,
+    may_linger: bool,
+    case: &str,
+) {
+    let ask = async |text, lookback| {
+        let all = cluster.ask_steps(text, Grid::instant(millis), lookback).await.remove(0)?;
+        let bare = |labels: Labels| labels.retain(|name| !["__name__", "team"].contains(&name));
+        let mut all = Vec::from_iter(all.into_iter().map(|own| (bare(own.0).to_string(), own.1)));
+        all.sort_by(|a, b| a.0.cmp(&b.0));
+        Some(all)
+    };
+    let (wanted, at) = (ask(expr, LOOKBACK_MS).await, millis - START_MS);
+    assert_eq!(
+        ask(name, 1).await.unwrap(),
+        wanted.clone().unwrap_or_default(),
+        "{case}: {name} at {at}"
+    );
+    if wanted.is_some() && !may_linger {
+        assert_eq!(ask(name, LOOKBACK_MS).await, wanted, "{case}: {name} lingers at {at}");
+    }
+}
+
+async fn run(seed: u64) {
+    let (mut random, case) = (StdRng::seed_from_u64(seed), format!("seed {seed}"));
+    // Two nodes with one address both evaluate its groups.
+    let addresses = [["a", "b"], ["a", "a"]][seed as usize % 2];
+    let mut cluster = Cluster::start_with(&addresses).await;
+    let mut editions = vec![Edition {
+        since_ms: START_MS,
+        name: 0,
+        interval_secs: 2,
+        offset_secs: 0,
+        factor: 1,
+        team: 0,
+    }];
+    cluster.store("ns", &editions[0].file()).await;
+    let lines = group("lines", "3s", json!([record("lines", LINES)])).to_string();
+    assert_eq!(cluster.call("POST", "/loki/api/v1/rules/ns", &lines).await.0, 202);
+    let (faults, mut senders) = (cluster.faults.clone(), [(); SENDERS].map(|()| Sender::default()));
+    let (mut trouble_until, busy_secs) = (0, 240);
+    for second in 0..busy_secs + 300 {
+        let (now, is_busy) = (cluster.now_ms(), second < busy_secs);
+        for (number, sender) in senders.iter_mut().enumerate() {
+            if second % 2 == 0 && (second / 20 + number as u64) % 4 > 0 {
+                sender.backlog.push((now, f64::from(random.random_range(0..10))));
+            }
+            if second >= sender.due_secs || !is_busy {
+                let samples = std::mem::take(&mut sender.backlog);
+                if !samples.is_empty() {
+                    cluster
+                        .write(&[("__name__", "load"), ("sender", &number.to_string())], &samples)
+                        .await;
+                }
+                for (millis, _) in samples {
+                    cluster.write_line(&[("app", "a")], millis, &number.to_string()).await;
+                }
+                sender.due_secs = second
+                    + if random.random_ratio(1, 12) { random.random_range(5..120) } else { 2 };
+            }
+        }
+        if second == trouble_until || !is_busy {
+            for fault in [
+                &faults.reads,
+                &faults.writes,
+                &faults.refused_samples,
+                &faults.damaged_writes,
+                &faults.skipped_lines,
+            ] {
+                fault.store(false, Relaxed);
+            }
+            *faults.lost.lock() = None;
+        }
+        let mut next = Edition { since_ms: now, ..*editions.last().unwrap() };
+        match random.random_range(0..if is_busy { 120 } else { 1 }) {
+            1..6 if now > editions.last().unwrap().since_ms + 25_000 => {
+                match random.random_range(0..5) {
+                    0 => next.name += 1,
+                    1 => next.interval_secs = 5 - next.interval_secs,
+                    2 => next.offset_secs = 3 - next.offset_secs,
+                    3 => next.factor += 1,
+                    _ => next.team += 1,
+                }
+                cluster.store("ns", &next.file()).await;
+                editions.push(next);
+            }
+            choice @ 6..12 if second > trouble_until => {
+                let all = [
+                    &faults.reads,
+                    &faults.writes,
+                    &faults.refused_samples,
+                    &faults.damaged_writes,
+                    &faults.skipped_lines,
+                ];
+                match all.get(choice - 6) {
+                    Some(fault) => fault.store(true, Relaxed),
+                    None => *faults.lost.lock() = Some((Signal::Metrics, START_MS - 3_600_000)),
+                }
+                trouble_until = second + random.random_range(2..50);
+            }
+            12..16 => faults.paused_write_secs.store(random.random_range(1..60), Relaxed),
+            16 | 17 => cluster.set_members(&addresses[random.random_range(0..2)..][..1]),
+            18 => {
+                cluster.stop("a");
+                addresses.iter().filter(|own| **own == "a").for_each(|own| cluster.start_node(own));
+            }
+            choice @ 19..28 => {
+                let databases = cluster.databases()[usize::from(random.random_ratio(1, 4))];
+                match choice {
+                    19 => {
+                        databases
+                            .scale(Timestamp::from_millis(now + 2000), random.random_range(1..4))
+                            .await
+                    }
+                    20 | 21 => databases.compact(Phase::Closed).await,
+                    22 | 23 => databases.reopen().await,
+                    _ => databases.flush().await,
+                }
+                .unwrap();
+            }
+            _ => {}
+        }
+        cluster.wait(1).await;
+    }
+
+    let end_ms = START_MS + 1000 * (busy_secs as i64 + 30);
+    let times = async |name| {
+        let mut times = Vec::from_iter(cluster.samples(name).await.into_iter().map(|own| own.0));
+        times.sort_unstable();
+        times.retain(|&own| own < end_ms);
+        times
+    };
+    // Each edition begins where the one before ends, which is that one's offset before the edit.
+    let starts = editions.iter().scan(0, |offset_secs, own| {
+        Some((own.since_ms - 1000 * std::mem::replace(offset_secs, own.offset_secs), *own))
+    });
+    let (starts, clock) = (BTreeMap::from_iter(starts), times("clock").await);
+    for ((&start_ms, edition), until_ms) in
+        starts.iter().zip(starts.keys().skip(1).chain([&end_ms]))
+    {
+        let own =
+            Vec::from_iter(clock.iter().copied().filter(|own| (start_ms..*until_ms).contains(own)));
+        let step = 1000 * edition.interval_secs;
+        assert!(
+            own.iter()
+                .copied()
+                .eq((start_ms + (own[0] - start_ms) % step..*until_ms).step_by(step as usize)),
+            "{case}: {own:?}"
+        );
+        for &millis in &own {
+            // A former version ends its series at its own next time, and a failing one ends none.
+            for (name, expr) in edition.rules() {
+                let may_linger = millis < start_ms + 3000 || name == "lone" && editions.len() > 1;
+                assert_right(&cluster, (name, &expr), millis, may_linger, &case).await;
+            }
+        }
+    }
+    let far = times("far_clock").await;
+    assert!(far.len() > 50 && far.is_sorted_by(|a, b| b - a == 5000), "{case}: {far:?}");
+    for millis in far {
+        assert_right(&cluster, READERS[1], millis, false, &case).await;
+    }
+    for millis in (START_MS + times("lines").await[0] % 3000..end_ms).step_by(3000) {
+        assert_right(&cluster, ("lines", LINES), millis, false, &case).await;
+    }
+    assert_eq!(cluster.call("DELETE", "/config/v1/rules/ns", "").await.0, 202);
+    cluster.wait(40).await;
+    assert_eq!(cluster.now("{__name__=~'.+', __name__!~'load|lines|lone'}").await, 0, "{case}");
+}
+
+/// `SEEDS=100..200` tries others.
+#[test]
+fn random_lateness_outages_edits_and_pauses_leave_every_sample_right() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..6".into());
+    let (first, end) = seeds.split_once("..").unwrap();
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        let mut runtime = tokio::runtime::Builder::new_current_thread();
+        runtime.enable_all().start_paused(true).build().unwrap().block_on(run(seed));
+    }
+}
+
+/// Sends a 1 every 15 s, so many seconds late.
+async fn send(cluster: &Cluster, sender: &str, late_secs: i64) {
+    let labels = [("__name__", "load"), ("sender", sender)];
+    cluster.write(&labels, &[(cluster.now_ms() - 1000 * late_secs, 1.0)]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_an_hour_is_in_chained_sums_within_three_times() {
+    let (mut cluster, mut backlog) = (Cluster::start(2).await, Vec::new());
+    let groups = [("first", "sum(load)"), ("second", "first * 10")];
+    cluster
+        .store("ns", &file(groups.map(|own| group(own.0, "1m", json!([record(own.0, own.1)])))))
+        .await;
+    for quarter in 0..240 {
+        send(&cluster, "prompt", 0).await;
+        backlog.push((cluster.now_ms(), 1.0));
+        if quarter == 200 {
+            cluster.kill("a", 0).await;
+        }
+        cluster.wait(15).await;
+    }
+    cluster.write(&[("__name__", "load"), ("sender", "late")], &backlog).await;
+    cluster.wait(180).await;
+    let second = cluster.samples("second").await;
+    assert!(second.len() >= 59 && second.iter().all(|own| own.1 == 20.0), "{second:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sender_that_is_always_late_costs_few_queries() {
+    let mut costs = Vec::new();
+    for late_secs in [5, 120, 600, 1800, 3300] {
+        let (cluster, mut before) = (Cluster::start(1).await, (0, 0));
+        cluster
+            .store("ns", &group("g", "1m", json!([record("sum", "sum(load)")])).to_string())
+            .await;
+        for quarter in 0..480 {
+            before = if quarter == 240 { cluster.sample_reads() } else { before };
+            send(&cluster, "prompt", 5).await;
+            send(&cluster, "late", late_secs).await;
+            cluster.wait(15).await;
+        }
+        let after = cluster.sample_reads();
+        costs.push((late_secs, after.0 - before.0, after.1 - before.1));
+        let settled = format!("sum offset {}s", late_secs + 400);
+        assert_eq!(cluster.now(&format!("min_over_time(({settled})[30m:1m]) == 2")).await, 1);
+    }
+    println!("{costs:?}");
+    assert!(
+        costs.iter().all(|own| own.1 <= 2 * costs[0].1 && own.2 <= 4 * costs[0].2),
+        "{costs:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_evaluator_that_wakes_replaces_no_later_revision_and_its_own_series_is_withdrawn() {
+    let cluster = Cluster::start(2).await;
+    cluster.set_members(&["a"]);
+    let rules = [
+        record("sum", "sum(max_over_time(load[1h]))"),
+        record("few", "count(max_over_time(load[1h])) < 2"),
+    ];
+    send(&cluster, "prompt", 0).await;
+    cluster.store("ns", &group("g", "5s", json!(rules)).to_string()).await;
+    cluster.wait(20).await;
+    cluster.faults.paused_write_secs.store(40, Relaxed);
+    cluster.wait(6).await;
+    cluster.set_members(&["b"]);
+    send(&cluster, "late", 26).await;
+    cluster.wait(20).await;
+    for _ in 0..60 {
+        assert!(cluster.samples("sum").await.iter().all(|own| own.1 == 2.0));
+        cluster.wait(1).await;
+    }
+    assert_eq!(
+        (steps(&cluster.samples("sum").await), cluster.samples("few").await),
+        (vec![5000], vec![])
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_senders_sample_in_a_recorded_series_stays() {
+    let cluster = Cluster::start(1).await;
+    cluster
+        .store(
+            "ns",
+            &group("g", "5s", json!([record("count", "count(load) or vector(0)")])).to_string(),
+        )
+        .await;
+    cluster.wait(30).await;
+    let millis = cluster.samples("count").await[2].0;
+    cluster.write(&[("__name__", "count")], &[(millis, 7.0)]).await;
+    send(&cluster, "late", 30).await;
+    cluster.wait(30).await;
+    let samples = cluster.samples("count").await;
+    assert!(
+        samples.iter().all(|own| own.1 == if own.0 == millis { 7.0 } else { 1.0 }),
+        "{samples:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_reads_itself_counts_each_time_once_and_in_order() {
+    let mut cluster = Cluster::start(1).await;
+    let rules = [
+        record("ticks", "(sum(copy) or vector(0)) + 1"),
+        record("copy", "ticks"),
+        record("own", "(sum(own) or vector(0)) + 1"),
+    ];
+    cluster.store("ns", &group("g", "5s", json!([rules[2]])).to_string()).await;
+    cluster.store("ring", &group("g", "5s", json!(rules[..2])).to_string()).await;
+    for second in 0..200 {
+        send(&cluster, "late", 50).await;
+        if second == 100 {
+            cluster.stop("a");
+            cluster.wait(60).await;
+            cluster.start_node("a");
+        }
+        cluster.wait(1).await;
+    }
+    for name in ["own", "ticks"] {
+        let samples = cluster.samples(name).await;
+        assert!(
+            samples.len() > 45 && (1..).zip(&samples).all(|(n, own)| own.1 == f64::from(n)),
+            "{samples:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_time_is_evaluated_as_an_instant_and_a_right_one_is_not_written_again() {
+    let cluster = Cluster::start(1).await;
+    let rules = [
+        record("pinned", "timestamp(vector(1)) - scalar(timestamp(load @ end()))"),
+        record("spread", "sum(latency)"),
+        record("undefined", "vector(0) / 0"),
+    ];
+    cluster.store("ns", &group("g", "2s", json!(rules)).to_string()).await;
+    cluster.wait(40).await;
+    let times = (START_MS..START_MS + 40_000).step_by(1000);
+    cluster
+        .write(&[("__name__", "load")], &Vec::from_iter(times.clone().map(|own| (own, 1.0))))
+        .await;
+    let mut batch = SampleBatch::new(&cluster.tenant);
+    batch.series(Labels::from_pairs([("__name__", "latency")]).iter());
+    let (positive_spans, positive_buckets) =
+        (vec![Span { offset: 1, length: 3 }], vec![1.0, 0.0, 2.0]);
+    batch.histogram(
+        START_MS,
+        &Histogram {
+            count: 3.0,
+            sum: 0.3,
+            positive_spans,
+            positive_buckets,
+            ..Histogram::default()
+        },
+    );
+    cluster.databases()[0].write(Arc::new(batch)).await.unwrap();
+    cluster.wait(60).await;
+    assert!(cluster.samples("pinned").await[..19].iter().all(|own| (0.0..1.0).contains(&own.1)));
+    for name in ["spread", "undefined"] {
+        let count = |matchers| format!("count_over_time({name}{{{matchers}}}[1h] offset 5s)");
+        let text = format!("sum({}) - sum({} > 40) <= 1", count("__recorded_by__!=''"), count(""));
+        assert_eq!(cluster.now(&text).await, 1, "{name}");
+    }
+}
