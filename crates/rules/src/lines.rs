@@ -30,7 +30,7 @@ const LATEST_LINES: usize = 64;
 /// After a longer time without an evaluation, a rule starts afresh.
 pub const OUTAGE_TOLERANCE_MS: i64 = 3_600_000;
 /// A checkpoint that is this much older than two intervals is not current.
-const LATENESS_MS: i64 = 30_000;
+pub const LATENESS_MS: i64 = 30_000;
 /// Up to this many streams are looked up by name.
 const MAX_NAMED: usize = 32;
 /// A missing file looks like a passing failure. A checkpoint that lies in one is sought this long.

@@ -16,7 +16,7 @@ use super::{
 use crate::{
     Ruler,
     catalog::Stored,
-    lines::{OUTAGE_TOLERANCE_MS, Overflow, Stream, to_json},
+    lines::{LATENESS_MS, OUTAGE_TOLERANCE_MS, Overflow, Stream, to_json},
     notifier::Notice,
 };
 
@@ -77,7 +77,9 @@ impl Checkpoint {
 
     /// The one that a name goes on from. It is empty if there is none, or it is lost.
     pub async fn load(ruler: &Arc<Ruler>, name: &Name, family: &Family) -> Self {
-        let since_ms = ruler.now_millis() - OUTAGE_TOLERANCE_MS - family.longest_interval_ms();
+        let created_ms = family.groups().map(|own| own.created_ms - LATENESS_MS).min().unwrap_or(0);
+        let since_ms =
+            created_ms.max(ruler.now_millis() - OUTAGE_TOLERANCE_MS) - family.longest_interval_ms();
         let stream = family.stream(name);
         let read = move |ruler: Arc<Ruler>, query| {
             let stream = stream.clone();
@@ -100,9 +102,7 @@ impl Checkpoint {
 
     /// Gathers a name's alerts from the checkpoints of the groups that have or had a rule of that name.
     async fn convert(ruler: &Arc<Ruler>, name: &Name, family: &Family, since_ms: i64) -> Self {
-        let groups =
-            family.members.iter().map(|member| &member.stored).chain(&family.former_groups);
-        let groups = BTreeMap::from_iter(groups.map(|stored| (stored.key.clone(), stored.clone())));
+        let groups = BTreeMap::from_iter(family.groups().map(|own| (own.key.clone(), own.clone())));
         let load = |stored: Arc<Stored>| async move {
             let stream = Stream::legacy(&stored);
             let read = move |ruler, query| Legacy::read(ruler, query, stream.clone(), since_ms);

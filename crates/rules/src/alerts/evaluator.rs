@@ -75,7 +75,6 @@ pub struct Evaluator {
     failures: u32,
     /// How many evaluations in a row took longer than the interval.
     overruns: u32,
-    is_awaited: bool,
 }
 
 impl Evaluator {
@@ -94,7 +93,6 @@ impl Evaluator {
             group_id: key.id(),
             turns: ruler.turns.of_group(key.id()),
             alerting: rule.alerting.expect("a family has only alerting rules"),
-            is_awaited: Inputs::are_read_from(&member),
             inputs: Default::default(),
             is_changing: false,
             held_since_ms: None,
@@ -193,7 +191,8 @@ impl Evaluator {
 
     async fn progress(&mut self, asks_all: bool, unsettled: i64) -> Progress {
         let (inputs, now) = (self.inputs(asks_all), self.ruler.now_millis());
-        if inputs.len() == 0 {
+        let mut is_out = self.ruler.watermark() < now;
+        if inputs.len() == 0 || is_out && inputs.are_for_templates() {
             return Progress::COMPLETE;
         }
         // Nothing is recorded while writes fail.
@@ -201,9 +200,12 @@ impl Evaluator {
         if self.ruler.writes_work() {
             let _turn = self.turns.acquire().await;
             let read = move |ruler, query| inputs.progress(ruler, query);
-            progress = self.ruler.query(&self.shared.name.tenant, read).await.unwrap_or(progress);
+            match self.ruler.query(&self.shared.name.tenant, read).await {
+                Ok(found) => progress = found,
+                Err(_) => is_out |= self.ruler.config.host.evaluators().await.is_err(),
+            }
         }
-        if self.ruler.watermark() < now || asks_all && unsettled <= progress.settled_ms {
+        if is_out || asks_all && unsettled <= progress.settled_ms {
             self.held_since_ms = None;
         } else if asks_all && now - *self.held_since_ms.get_or_insert(now) > INPUT_TIMEOUT_MS {
             return Progress::COMPLETE;
@@ -240,7 +242,7 @@ impl Evaluator {
         }
         counter!("treering_rule_evaluations_total").increment(1);
         histogram!("treering_rule_group_duration_seconds").record(took);
-        self.shared.commit(id, state, time, self.is_awaited);
+        self.shared.commit(id, state, time, self.member.is_awaited);
         // After a first overrun, which may have been an outage, this time is no longer the present.
         let is_slow = took.as_millis() as i64 > self.interval_ms();
         self.overruns = if is_slow { self.overruns.saturating_add(1) } else { 0 };
@@ -255,7 +257,6 @@ impl Evaluator {
         newest: Option<(i64, Vec<Outcome>)>,
     ) -> Result<()> {
         let (id, interval) = (self.member.id, self.interval_ms());
-        let before = self.shared.state(id);
         // A rule that is too slow for its interval skips times, as in Prometheus.
         let start = if self.overruns > 1 { last } else { first };
         // In a query of many times, `@ end()` would mean the last of them.
@@ -268,12 +269,18 @@ impl Evaluator {
                 Ok(found) => times.extend((0..).map(|step| start + step * interval).zip(found)),
                 Err(error) if self.is_worth_retrying(&error).await => return Err(error),
                 // Times that fail must not keep alerts from ending.
-                Err(_) => return Ok(self.skip(before, first, (last - interval).max(first))),
+                Err(_) => return Ok(self.skip(first, (last - interval).max(first))),
             }
         }
         let newest = newest.filter(|_| start + count * interval == last);
         times.extend(newest.map(|(time, outcomes)| (time, Found::All(outcomes))));
 
+        for (_, found) in &times[..count as usize] {
+            if let Found::All(outcomes) = found {
+                self.shared.adopt(id, &self.rule, outcomes);
+            }
+        }
+        let before = self.shared.state(id);
         let (mut state, mut output) = (before.clone(), Output::new(&self.shared.name.tenant));
         for (time, found) in times {
             let old = state.clone();
@@ -286,7 +293,7 @@ impl Evaluator {
         state.finish_settling(&before);
         let time = state.settled_ms.unwrap_or(last);
         if self.shared.check_room(&before, &state).is_err() {
-            return Ok(self.skip(before, first, time));
+            return Ok(self.skip(first, time));
         }
         if let Some(refusal) = output.store(&*self.ruler.config.sink).await? {
             state.error = Some(refusal).filter(|_| state.settled_ms >= state.evaluated_ms);
@@ -294,11 +301,12 @@ impl Evaluator {
         counter!("treering_rule_group_times_missed_total")
             .increment(((start - first) / interval) as u64);
         self.is_changing = false;
-        self.shared.commit(id, state, time, self.is_awaited);
+        self.shared.commit(id, state, time, self.member.is_awaited);
         Ok(())
     }
 
-    fn skip(&self, state: RuleState, first: i64, last: i64) {
+    fn skip(&self, first: i64, last: i64) {
+        let state = self.shared.state(self.member.id);
         let count = (last - first) / self.interval_ms() + 1;
         counter!("treering_rule_group_times_missed_total").increment(count as u64);
         self.shared.commit(
@@ -356,7 +364,7 @@ impl Evaluator {
         state.is_silent = matches!(error, Error::Execution(_) | Error::Invalid(_));
         state.error = Some(error.to_string());
         state.failed_ms = Some(time).filter(|_| !error.is_transient());
-        self.shared.commit(self.member.id, state, time, self.is_awaited);
+        self.shared.commit(self.member.id, state, time, self.member.is_awaited);
         if error.is_transient() { Err(error) } else { Ok(()) }
     }
 
@@ -375,7 +383,7 @@ impl Evaluator {
         };
         self.add_samples(&mut output, &before, &state, time);
         output.store(&*self.ruler.config.sink).await?;
-        self.shared.commit(self.member.id, state, time, self.is_awaited);
+        self.shared.commit(self.member.id, state, time, self.member.is_awaited);
         Ok(())
     }
 

@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use treering_core::Tenant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::alert::ALERT_METRICS;
 use crate::{
     catalog::Stored,
     group::{DEFAULT_INTERVAL_MS, Definition, Group, millis},
@@ -33,6 +34,8 @@ pub struct Member {
     pub id: u64,
     pub stored: Arc<Stored>,
     pub place: usize,
+    /// Whether a later rule of its group reads the series of alerts, and so waits for its checkpoints.
+    pub is_awaited: bool,
 }
 
 impl Member {
@@ -53,7 +56,7 @@ pub struct Family {
     /// When a group last lost each rule, within the last hour.
     pub losses: BTreeMap<u64, i64>,
     /// The groups that lost them.
-    pub former_groups: Vec<Arc<Stored>>,
+    former_groups: Vec<Arc<Stored>>,
 }
 
 impl Family {
@@ -69,12 +72,14 @@ impl Family {
                 let name = Name { tenant: stored.key.tenant.clone(), alert: rule.alert.clone() };
                 (!name.alert.is_empty() && wanted(&name)).then_some(name)
             };
+            let reads_alerts = |rule: &Definition| rule.expr.contains(ALERT_METRICS[0]);
+            let last_reader = stored.group.rules.iter().rposition(reads_alerts);
             for (place, rule) in stored.group.rules.iter().enumerate() {
                 let Some(name) = name_of(rule) else { continue };
                 let first = first_id(&stored.group, rule);
                 let copy = copies.entry((name.id(), first)).and_modify(|n| *n += 1).or_insert(0);
-                let member =
-                    Member { id: first.wrapping_add(*copy), stored: stored.clone(), place };
+                let (id, is_awaited) = (first.wrapping_add(*copy), Some(place) < last_reader);
+                let member = Member { id, stored: stored.clone(), place, is_awaited };
                 families.entry(name).or_default().members.push(member);
             }
             for former in
@@ -96,9 +101,13 @@ impl Family {
         self.members.is_empty() && self.losses.is_empty()
     }
 
+    /// The groups that have or had its rules. One may come more than once.
+    pub fn groups(&self) -> impl Iterator<Item = &Arc<Stored>> {
+        self.members.iter().map(|own| &own.stored).chain(&self.former_groups)
+    }
+
     pub fn longest_interval_ms(&self) -> i64 {
-        let groups = self.members.iter().map(|own| &own.stored).chain(&self.former_groups);
-        groups.map(|stored| stored.group.interval_ms()).max().unwrap_or(DEFAULT_INTERVAL_MS)
+        self.groups().map(|stored| stored.group.interval_ms()).max().unwrap_or(DEFAULT_INTERVAL_MS)
     }
 
     pub fn stream(&self, name: &Name) -> Stream {

@@ -111,6 +111,11 @@ impl Shared {
             inner.sources.insert(member.id, self.source(member));
             let (state, interval_ms) =
                 (inner.rules.entry(member.id).or_default(), member.stored.group.interval_ms());
+            if state.settled_ms.is_none() || state.removed_ms.is_some() {
+                let next =
+                    state.evaluated_ms.filter(|_| state.removed_ms.is_some()).map(|own| own + 1);
+                state.added_ms = next.or(state.added_ms).or(Some(0));
+            }
             // A longer interval had left out no time before the change.
             if interval_ms < state.interval_ms
                 && let Some(last) = &mut state.settled_ms
@@ -139,7 +144,7 @@ impl Shared {
     pub fn adopt(&self, id: u64, rule: &Rule, outcomes: &[Outcome]) {
         let (inner, now) = (&mut *self.inner.lock(), self.ruler.now_millis());
         let Some(mut state) = inner.rules.get(&id).cloned() else { return };
-        let is_new = state.settled_ms.is_none();
+        let is_new = state.added_ms.is_some();
         let keeps = is_new && rule.alerting.is_some_and(|own| own.keep_firing_ms > 0);
         let others = match is_new {
             true => Vec::from_iter(
@@ -293,20 +298,16 @@ impl Shared {
         if inner.removed.is_empty() || *self.family.borrow() != inner.family {
             return Vec::new();
         }
-        let waiting = |since_ms: Option<i64>| {
-            let is_waiting = |member: &&Member| {
-                let state = &inner.rules[&member.id];
-                !state.is_silent && state.settled_ms <= since_ms
-            };
-            Vec::from_iter(inner.family.members.iter().filter(is_waiting))
-        };
-        let new = waiting(None);
+        let is_new = |state: &RuleState| state.added_ms.is_some() && !state.is_silent;
+        let new =
+            Vec::from_iter(inner.family.members.iter().filter(|own| is_new(&inner.rules[&own.id])));
+        // A new rule may be on the move itself.
+        let moving = inner.removed.iter().map(|id| &inner.rules[id]).filter(|own| is_new(own));
+        let moved_ms = moving.filter_map(|own| own.removed_ms).max();
         let expiry = |&id: &u64| {
             let state = &inner.rules[&id];
-            let due_ms = state.removed_ms? + MOVE_GRACE_MS;
-            // Any rule may have given a stray. Otherwise only a new rule can be a replacement.
-            let behind = (id == STRAYS).then(|| waiting(state.removed_ms.map(|time| time - 1)));
-            let is_awaited = behind.as_ref().unwrap_or(&new).iter().any(|member| {
+            let due_ms = state.removed_ms.max(moved_ms)? + MOVE_GRACE_MS;
+            let is_awaited = new.iter().any(|member| {
                 let labels = [&member.stored.group.labels, &member.definition().labels];
                 state.alerts().any(|own| may_give(labels, own.0))
             });
@@ -355,6 +356,10 @@ impl Shared {
         if self.check_room(&before, &state).is_ok() {
             self.put(inner, STRAYS, Some(state), last_ms);
             inner.removed.insert(STRAYS);
+            for state in inner.rules.values_mut().filter(|own| own.removed_ms.is_none()) {
+                state.added_ms =
+                    state.added_ms.max(Some(last_ms).filter(|_| state.settled_ms < Some(last_ms)));
+            }
             self.note_change(inner, true);
             self.changed.notify_one();
         }

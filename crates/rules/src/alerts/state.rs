@@ -26,6 +26,9 @@ pub struct RuleState {
     /// The newest time, if it failed for good.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub failed_ms: Option<i64>,
+    /// Until it has settled this time, it may still take over the alerts of removed rules.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub added_ms: Option<i64>,
     /// When the rule was removed or changed. Its alerts wait for other rules to take them over.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub removed_ms: Option<i64>,
@@ -146,6 +149,7 @@ impl RuleState {
 
     /// Keeps back from Alertmanagers what has fired only in the past, given the state before those times.
     pub fn finish_settling(&mut self, before: &Self) {
+        self.added_ms.take_if(|added| Some(*added) <= self.settled_ms);
         if self.settled_ms < self.evaluated_ms {
             for (labels, alert) in Arc::make_mut(&mut self.settled) {
                 alert.is_past = !before.get(labels).is_some_and(Alert::is_announced);

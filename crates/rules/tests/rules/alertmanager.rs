@@ -15,13 +15,15 @@ use treering_rules::Host;
 #[derive(Default)]
 pub struct State {
     pub is_down: bool,
-    pub lists_nothing: bool,
+    pub refuses_lists: bool,
     pub delay: Duration,
     /// When each alert ends, by its labels as JSON.
     ends: BTreeMap<String, i64>,
     last_words: BTreeMap<String, Value>,
     /// The alerts that have been heard as resolved, or had lapsed when they were heard again.
     pub ended: Vec<String>,
+    /// How often it has heard the same end again.
+    pub repeated_ends: usize,
     pub fired: BTreeSet<String>,
     /// Every `startsAt` that it has heard.
     pub starts: BTreeSet<String>,
@@ -41,9 +43,9 @@ impl Alertmanager {
         let (state, clock) = (this.state.clone(), host.clone());
         let list = async move || {
             let (state, now) = (state.lock(), clock.time().millis());
-            let words = state.last_words.iter().filter(|_| !state.lists_nothing);
-            let firing = words.filter(|word| state.ends[word.0] > now);
-            Json(Vec::from_iter(firing.map(|word| word.1.clone())))
+            let firing = state.last_words.iter().filter(|word| state.ends[word.0] > now);
+            let list = Json(Vec::from_iter(firing.map(|word| word.1.clone())));
+            if state.refuses_lists { Err(StatusCode::SERVICE_UNAVAILABLE) } else { Ok(list) }
         };
         let state = this.state.clone();
         let hear = async move |Json(alerts): Json<Vec<Value>>| {
@@ -60,7 +62,9 @@ impl Alertmanager {
                 state.starts.insert(alert["startsAt"].to_string());
                 let before = state.ends.insert(labels.clone(), end);
                 state.last_words.insert(labels.clone(), alert);
-                if before.unwrap_or(end).min(end) <= now {
+                if before == Some(end) && end <= now {
+                    state.repeated_ends += 1;
+                } else if before.unwrap_or(end).min(end) <= now {
                     state.ended.push(labels);
                 }
             }

@@ -231,7 +231,7 @@ async fn alerts_that_keep_changing_their_labels_are_resolved_and_not_kept() {
     assert_eq!(cluster.groups().await[0]["rules"][0]["health"], "ok");
     // A resolved alert that is still kept is sent again after a minute.
     let ended = cluster.alertmanager.ended();
-    assert_eq!(std::collections::BTreeSet::from_iter(&ended).len(), ended.len());
+    assert_eq!(cluster.alertmanager.state.lock().repeated_ends, 0);
     assert!(ended.len() > 8000, "{}", ended.len());
 }
 
@@ -305,27 +305,21 @@ async fn a_renamed_rule_takes_no_alerts_of_its_namesake() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_new_rule_seeks_former_alerts_only_where_it_can_have_had_any() {
-    let log_reads = async |keep: &str, label: &str, prefixes: &[&str]| {
-        let cluster = Cluster::start(1).await;
-        let first = json!([{"alert": "Down", "expr": "vector(1)"}]);
-        cluster.store("first", &group("g", "10s", first).to_string()).await;
-        for prefix in prefixes {
-            cluster.wait(20).await;
-            let groups = (0..10).map(|n| {
-                let labels = json!({"service": format!("{label}{n}")});
-                let rule =
-                    json!({"alert": "Down", "expr": "up", "keep_firing_for": keep, "labels": labels});
-                group(&format!("{prefix}{n}"), "10s", json!([rule]))
-            });
-            cluster.store("rest", &file(groups)).await;
-        }
-        cluster.wait(20).await;
-        cluster.log_reads()
+async fn renaming_groups_reads_no_checkpoint() {
+    let cluster = Cluster::start(1).await;
+    let groups = |prefix| {
+        file((0..10).map(|n| {
+            let rule =
+                json!({"alert": format!("Down{n}"), "expr": "vector(1)", "keep_firing_for": "5m"});
+            group(&format!("{prefix}{n}"), "10s", json!([rule]))
+        }))
     };
-    for (label, prefixes) in [("{{$value}}", &["new"][..]), ("s", &["old", "new"])] {
-        assert_eq!(log_reads("5m", label, prefixes).await, log_reads("0", label, prefixes).await);
-    }
+    cluster.store("ns", &groups("old")).await;
+    cluster.wait(20).await;
+    let reads = cluster.log_reads();
+    cluster.store("ns", &groups("new")).await;
+    cluster.wait(40).await;
+    assert_eq!((cluster.log_reads(), cluster.alertmanager.firing().len()), (reads, 10));
 }
 
 #[tokio::test(start_paused = true)]

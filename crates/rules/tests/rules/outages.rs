@@ -141,6 +141,7 @@ async fn a_sum_waits_for_the_slower_of_its_senders() {
 #[tokio::test(start_paused = true)]
 async fn a_stop_of_the_only_node_ends_nothing() {
     assert_nothing_is_missed("30s", [130, 130], async |cluster, second| match second {
+        0 => cluster.stop("b"),
         100 => cluster.stop("a"),
         125 => cluster.start_node("a"),
         _ => {}
@@ -483,6 +484,7 @@ async fn a_quick_restart_holds_back_no_group() {
 async fn a_short_stop_of_the_only_node_between_two_probes_ends_nothing() {
     for start_at in [106, 115, 128] {
         assert_nothing_is_missed("1m", [start_at + 4; 2], async |cluster, second| match second {
+            0 => cluster.stop("b"),
             100 => cluster.stop("a"),
             _ if second == start_at => cluster.start_node("a"),
             _ => {}
@@ -512,8 +514,7 @@ async fn after_an_outage_no_alert_fires_on_what_another_group_recorded_before_it
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "Lasting")]
-async fn known_issue_while_writes_fail_no_alert_fires_on_the_last_sample_before() {
+async fn while_writes_fail_no_alert_fires_on_the_last_sample_before() {
     assert_spike_fires_nothing(false, "or vector(0)").await;
 }
 
@@ -687,8 +688,7 @@ async fn groups_that_share_a_name_or_read_each_other_go_on_after_an_outage() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it lingers")]
-async fn known_issue_an_ended_alert_goes_while_its_node_is_stopped_again_and_again() {
+async fn an_ended_alert_goes_while_its_node_is_stopped_again_and_again() {
     let mut cluster = Cluster::start(1).await;
     let rules = json!([{"alert": "Over", "expr": format!("({}) unless up", between(0, 40))}]);
     cluster.store("ns", &group("g", "2s", rules).to_string()).await;
@@ -716,15 +716,24 @@ async fn an_alertmanager_that_restarts_in_an_outage_hears_the_alerts_again() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_alert_on_a_recorded_series_fires_while_writes_fail() {
+async fn an_alert_on_a_recorded_series_keeps_its_state_while_that_is_owed() {
     let cluster = Cluster::start(1).await;
     let records = json!([{"record": "fault", "expr": between(20, 9999)}]);
-    let alerts = json!([{"alert": "Lasting", "expr": "fault > 0", "for": "20s"}]);
+    let alerts = json!([
+        {"alert": "Lasting", "expr": "fault > 0", "for": "20s"},
+        {"alert": "Recent", "expr": "last_over_time(fault[10s])"},
+        {"alert": "Lacking", "expr": format!("absent_over_time(fault[10s]) and on () {}", between(35, 999))},
+    ]);
     cluster.store("ns", &file([group("r", "5s", records), group("a", "5s", alerts)])).await;
-    cluster.wait(30).await;
+    cluster.wait(35).await;
     cluster.faults.writes.store(true, Relaxed);
     cluster.wait(40).await;
+    assert_eq!(cluster.alertmanager.firing(), [r#"{"alertname":"Recent"}"#]);
+    cluster.faults.writes.store(false, Relaxed);
+    cluster.wait(15).await;
     assert!(cluster.alertmanager.is_firing("Lasting"));
+    cluster.wait(100).await;
+    assert_eq!((cluster.alertmanager.firing().len(), cluster.alertmanager.ended()), (2, vec![]));
 }
 
 #[tokio::test(start_paused = true)]

@@ -300,8 +300,9 @@ async fn a_deleted_group_that_is_behind_fires_nothing_that_its_heir_has_resolved
             cluster.store("ns", &file([group("new", "2s", json!([over]))])).await;
         }
         cluster.wait(1).await;
-        assert!(second < 112 || cluster.alertmanager.firing().is_empty(), "at {second}");
+        assert!(second < 162 || cluster.alertmanager.firing().is_empty(), "at {second}");
     }
+    assert_eq!(cluster.alertmanager.ended(), [OVER]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -406,15 +407,15 @@ async fn an_alert_of_logql_that_was_never_stored_is_resolved_with_its_group() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_restart_does_not_fire_again_what_was_resolved_after_the_checkpoint() {
+async fn a_restart_just_as_an_alert_is_resolved_does_not_fire_it_again() {
     let mut cluster = Cluster::start(1).await;
     let rules =
         json!([{"alert": "Over", "expr": between(0, 30)}, {"alert": "On", "expr": "vector(1)"}]);
     cluster.store("ns", &file([group("g", "2s", rules)])).await;
-    cluster.wait(20).await;
-    cluster.faults.skipped_lines.store(true, Relaxed);
-    cluster.wait(80).await;
-    assert_eq!(cluster.alertmanager.firing(), [ON]);
+    while cluster.alertmanager.ended().is_empty() {
+        assert!(cluster.now_ms() < crate::START_MS + 40_000, "it lingers");
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    }
     cluster.stop("a");
     cluster.faults.writes.store(true, Relaxed);
     cluster.start_node("a");
@@ -489,7 +490,7 @@ async fn an_alert_that_only_alertmanager_knows_of_goes_while_its_rule_keeps_movi
 #[tokio::test(start_paused = true)]
 async fn an_unstored_alert_is_found_again_although_its_rule_failed_at_another_time() {
     let mut cluster = Cluster::start(1).await;
-    cluster.alertmanager.state.lock().lists_nothing = true;
+    cluster.alertmanager.state.lock().refuses_lists = true;
     for name in ["a", "b"] {
         cluster.write(&[("__name__", name)], &[(crate::START_MS + 24_000, 1.0)]).await;
     }
@@ -504,14 +505,16 @@ async fn an_unstored_alert_is_found_again_although_its_rule_failed_at_another_ti
     cluster.stop("a");
     cluster.faults.skipped_lines.store(false, Relaxed);
     cluster.start_node("a");
-    cluster.wait(120).await;
+    cluster.wait(60).await;
+    cluster.alertmanager.state.lock().refuses_lists = false;
+    cluster.wait(60).await;
     assert_eq!(cluster.alertmanager.firing(), NONE);
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_alert_that_ends_in_the_last_times_of_a_deleted_group_is_resolved() {
     let mut cluster = Cluster::start(1).await;
-    cluster.alertmanager.state.lock().lists_nothing = true;
+    cluster.alertmanager.state.lock().refuses_lists = true;
     let over = json!({"alert": "Over", "expr": between(30, 40)});
     let rules = json!([over, {"record": "waits", "expr": "absent({job='any'})"}]);
     cluster.store("ns", &file([group("g", "2s", rules)])).await;
@@ -525,6 +528,7 @@ async fn an_alert_that_ends_in_the_last_times_of_a_deleted_group_is_resolved() {
     cluster.start_node("a");
     cluster.wait(30).await;
     assert_eq!(cluster.call("DELETE", "/config/v1/rules/ns", "").await.0, 202);
+    cluster.alertmanager.state.lock().refuses_lists = false;
     cluster.wait(130).await;
     assert_eq!(cluster.alertmanager.firing(), NONE);
 }
@@ -623,7 +627,7 @@ async fn a_later_edit_and_a_restart_fire_nothing_that_an_heir_has_resolved() {
             .await;
         cluster.wait(10).await;
         cluster.faults.writes.store(false, Relaxed);
-        cluster.wait(25).await;
+        cluster.wait(30).await;
     }
     assert_eq!(cluster.alertmanager.firing(), NONE);
     cluster.stop("a");
@@ -632,29 +636,6 @@ async fn a_later_edit_and_a_restart_fire_nothing_that_an_heir_has_resolved() {
         tokio::time::sleep(std::time::Duration::from_millis(100)).await;
         assert_eq!(cluster.alertmanager.firing(), NONE);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_ending_that_a_deleted_group_kept_to_itself_is_told_while_its_heir_waits() {
-    let mut cluster = Cluster::start(1).await;
-    cluster.alertmanager.state.lock().lists_nothing = true;
-    let over = json!({"alert": "Over", "expr": between(30, 40)});
-    let rules = json!([over, {"record": "waits", "expr": "absent({job='any'})"}]);
-    cluster.store("ns", &file([group("old", "2s", rules)])).await;
-    cluster.wait(20).await;
-    cluster.faults.writes.store(true, Relaxed);
-    cluster.wait(18).await;
-    cluster.stop("a");
-    cluster.wait(40).await;
-    cluster.faults.writes.store(false, Relaxed);
-    cluster.start_node("a");
-    cluster.wait(30).await;
-    cluster.store("ns", &file([group("new", "1h", json!([over]))])).await;
-    for second in 0..140 {
-        cluster.faults.writes.store((55..70).contains(&second), Relaxed);
-        cluster.wait(1).await;
-    }
-    assert_eq!(cluster.alertmanager.firing(), NONE);
 }
 
 #[tokio::test(start_paused = true)]

@@ -86,8 +86,7 @@ async fn a_moved_alert_whose_return_has_yet_to_be_resent_is_not_resolved() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it holds")]
-async fn known_issue_nor_is_one_whose_series_had_stopped() {
+async fn nor_is_one_whose_series_had_stopped() {
     let row = Row { kills: outages(), back_off: 15, gap: 25..150, ..Row::default() };
     Row { renames: vec![175], is_silent: true, ..row }.assert_stays_once_back().await;
 }
@@ -123,25 +122,24 @@ async fn a_kept_alert_inherits_no_end_from_before_its_return() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_deleted_group_probes_steadily_enough_to_end_an_alert_on_a_busy_node() {
+async fn a_moved_alert_ends_after_an_outage_although_queries_take_longer_than_its_interval() {
     let cluster = Cluster::start(1).await;
-    let rules = json!([{"alert": "Over", "expr": between(0, 40)}]);
+    let rules = json!([{"alert": "Over", "expr": format!("({}) unless up", between(0, 40))}]);
     cluster.store("ns", &file([group("old", "2s", rules.clone())])).await;
     cluster.wait(20).await;
-    cluster.store("ns", &file([group("new", "1h", rules)])).await;
+    cluster.store("ns", &file([group("new", "2s", rules)])).await;
     cluster.wait(15).await;
     cluster.faults.writes.store(true, Relaxed);
     cluster.wait(30).await;
     assert!(cluster.alertmanager.is_firing("Over"));
     cluster.faults.writes.store(false, Relaxed);
     cluster.faults.late_samples.store(true, Relaxed);
-    cluster.wait(100).await;
+    cluster.wait(80).await;
     assert!(!cluster.alertmanager.is_firing("Over"), "it lingers");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it fires again")]
-async fn known_issue_an_ended_alert_stays_resolved_after_its_rule_has_moved_to_and_fro() {
+async fn an_ended_alert_stays_resolved_after_its_rule_has_moved_to_and_fro() {
     let failing_writes = vec![32..62, 96..116, 140..165, 195..226];
     let row = Row { failing_writes, renames: vec![116, 144, 200], gap: 150..999, ..Row::default() };
     assert!(row.changes().await.len() <= 2, "it fires again");
