@@ -31,6 +31,7 @@ use crate::{
 };
 
 const TIMES_PER_QUERY: i64 = 60;
+const NEWS_MS: i64 = 60_000;
 const QUERIES_PER_GROUP: usize = 4;
 /// After so many failures for a passing reason, a rule shows the error, and past times are skipped.
 const MAX_ATTEMPTS: u32 = 4;
@@ -127,11 +128,11 @@ impl Evaluator {
 
     /// The first time that is not settled, and the first that is not evaluated.
     fn next_times(&self, state: &RuleState, now: i64) -> [i64; 2] {
-        let Stored { created_ms, changed_ms, .. } = *self.member.stored;
-        let settled =
-            state.settled_ms.max(state.skipped_ms).unwrap_or(created_ms.max(changed_ms) - 1);
-        let settled = settled.max(now - OUTAGE_TOLERANCE_MS - self.interval_ms());
+        let oldest = now - OUTAGE_TOLERANCE_MS - self.interval_ms();
+        let settled = state.settled_ms.max(state.skipped_ms).unwrap_or(oldest).max(oldest);
         let evaluated = settled.max(state.evaluated_ms.max(state.failed_ms).unwrap_or(settled));
+        // A rule that has come to other times does not take one of those for the present, if it is long past.
+        let evaluated = evaluated.max(self.member.stored.changed_ms.min(now - NEWS_MS) - 1);
         [settled, evaluated].map(|done| self.time_at(done) + self.interval_ms())
     }
 
@@ -141,7 +142,7 @@ impl Evaluator {
         let [unsettled, due] = self.next_times(&state, now);
         if due <= now {
             None
-        } else if unsettled == due || state.error.is_some() {
+        } else if Some(unsettled) > state.evaluated_ms || state.error.is_some() {
             Some(due)
         } else {
             let may_settle = unsettled <= self.ruler.watermark() && self.ruler.writes_work();

@@ -28,6 +28,8 @@ use crate::{
 
 /// Tools move a group by deleting it and then storing it.
 const MOVE_GRACE_MS: i64 = 10_000;
+/// Namesakes that keep being removed hold back a rule's end for this long.
+const LONGEST_MOVE_MS: i64 = 300_000;
 /// A rule's alerts may always take this much, so that one storm silences no other rule.
 const SMALL_ALERTS_BYTES: usize = 64 << 10;
 /// Alerts that only Alertmanagers knew of are kept as those of a removed rule with this id.
@@ -106,15 +108,21 @@ impl Shared {
         let stream = family.stream(&self.name);
         let mut is_news =
             inner.stream.as_ref().is_some_and(|own| own.interval_ms != stream.interval_ms);
+        family.members.iter().for_each(|member| _ = inner.removed.remove(&member.id));
+        let done = |id| inner.rules[id].settled_ms.max(inner.rules[id].skipped_ms);
+        let replaced_ms = inner.removed.iter().filter_map(done).max();
         for member in &family.members {
-            inner.removed.remove(&member.id);
             inner.sources.insert(member.id, self.source(member));
             let (state, interval_ms) =
                 (inner.rules.entry(member.id).or_default(), member.stored.group.interval_ms());
-            if state.settled_ms.is_none() || state.removed_ms.is_some() {
-                let next =
-                    state.evaluated_ms.filter(|_| state.removed_ms.is_some()).map(|own| own + 1);
-                state.added_ms = next.or(state.added_ms).or(Some(0));
+            if state.settled_ms.max(state.skipped_ms).is_none() {
+                // A new rule goes on from the last time of those that it may replace.
+                let stored_ms = member.stored.created_ms.max(member.stored.changed_ms);
+                let start_ms = replaced_ms.unwrap_or(stored_ms - 1);
+                (state.skipped_ms, state.added_ms) = (Some(start_ms), Some(stored_ms));
+            } else if state.removed_ms.is_some() {
+                state.added_ms =
+                    Some(member.stored.changed_ms).max(state.evaluated_ms.map(|own| own + 1));
             }
             // A longer interval had left out no time before the change.
             if interval_ms < state.interval_ms
@@ -161,11 +169,8 @@ impl Shared {
             let (other, is_removed) = (&inner.rules[&other_id], inner.removed.contains(&other_id));
             let found =
                 outcomes.iter().map(|own| &own.labels).filter(|own| other.get(own).is_some());
-            // Among several removed rules, it cannot tell which one it replaces.
-            let is_kept = |(labels, own): &(&Labels, &Alert)| {
-                (inner.removed.len() == 1 || own.keep_firing_since.is_some())
-                    && rule.may_give(labels)
-            };
+            let is_kept =
+                |own: &(&Labels, &Alert)| own.1.fired_at.is_some() && rule.may_give(own.0);
             let kept = (keeps && is_removed).then(|| other.alerts().filter(is_kept));
             let taken = Vec::from_iter(found.chain(kept.into_iter().flatten().map(|own| own.0)));
             taken.iter().for_each(|labels| state.adopt(labels, other));
@@ -301,12 +306,15 @@ impl Shared {
         let is_new = |state: &RuleState| state.added_ms.is_some() && !state.is_silent;
         let new =
             Vec::from_iter(inner.family.members.iter().filter(|own| is_new(&inner.rules[&own.id])));
-        // A new rule may be on the move itself.
-        let moving = inner.removed.iter().map(|id| &inner.rules[id]).filter(|own| is_new(own));
-        let moved_ms = moving.filter_map(|own| own.removed_ms).max();
+        // A replacement may be on the move itself, before this node has even seen it.
+        let is_gone = |id| inner.rules.get(id).is_none_or(|own| own.removed_ms.is_some());
+        let last_loss_ms =
+            inner.family.losses.iter().filter(|own| is_gone(own.0)).map(|own| *own.1).max();
         let expiry = |&id: &u64| {
             let state = &inner.rules[&id];
-            let due_ms = state.removed_ms.max(moved_ms)? + MOVE_GRACE_MS;
+            let removed_ms = state.removed_ms?;
+            let due_ms = last_loss_ms.unwrap_or(0).clamp(removed_ms, removed_ms + LONGEST_MOVE_MS)
+                + MOVE_GRACE_MS;
             let is_awaited = new.iter().any(|member| {
                 let labels = [&member.stored.group.labels, &member.definition().labels];
                 state.alerts().any(|own| may_give(labels, own.0))

@@ -110,6 +110,8 @@ impl RuleState {
             // Settled times may have shown that it began earlier.
             let both = [&self.previewed, &self.settled].map(|own| own.get(&outcome.labels));
             let before = both.into_iter().flatten().min_by_key(|own| own.active_at);
+            // It may come from a rule that had got further.
+            let time = both.into_iter().flatten().map(|own| own.found_at).fold(time, i64::max);
             previewed.insert(outcome.labels.clone(), Alert::found(before, rule, outcome, time));
         }
         self.previewed = Arc::new(previewed);

@@ -171,9 +171,10 @@ impl Shown {
         } else if has_changed && self.spell.is_some_and(|own| now < spells[own].end + alert.keep) {
             return Err("it is resolved before its end");
         }
-        let seen = history.delivered_at(spell.start).unwrap_or(now);
-        let due =
-            (seen + alert.hold).min((spell.start + alert.hold).max(seen + 2 * RESOLVED_WITHIN));
+        // `for` counts from the last resend at the latest, and from the true start once that is settled.
+        let resent = history.is_delivered.iter().rposition(|own| !own).map_or(0, |at| at as i64);
+        let is_settled = history.worked_since(spell.start) > RESOLVED_WITHIN + SLACK;
+        let due = alert.hold + if is_settled { spell.start } else { spell.start.max(resent) };
         if !is_firing
             && (due + SLACK..spell.end).contains(&now)
             && history.is_calm_since(now - SLACK)
