@@ -330,9 +330,13 @@ impl Evaluator {
             let now = new.settled.get(labels);
             if now.is_none_or(|now| now.state() != alert.state()) {
                 let given = Vec::from_iter(now.into_iter().flat_map(|now| now.samples(labels)));
-                let ended = self.shared.unshared_series(&[self.member.id], labels, alert);
-                let ended = ended.iter().filter(|series| given.iter().all(|own| own.0 != **series));
-                ended.for_each(|series| output.end(series, millis));
+                for (series, _) in alert.samples(labels) {
+                    if given.iter().all(|own| own.0 != series)
+                        && !self.shared.is_given(Some(self.member.id), labels, &series)
+                    {
+                        output.end(&series, millis);
+                    }
+                }
             }
         }
     }

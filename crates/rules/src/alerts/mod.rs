@@ -109,7 +109,8 @@ async fn keep_storing(shared: &Shared) {
         let mut pause = RETRY_AFTER;
         if ruler.writes_work() {
             let stored = async {
-                end_removed_rules(shared).await?;
+                end_removed_rules(shared).await;
+                end_series(shared).await?;
                 // It is dated first, so that a pause from here on cannot put it after a successor's.
                 let date = ruler.config.host.time().max(dated.plus_nanos(1));
                 let Some(unstored) = shared.unstored(date) else { return Ok(0) };
@@ -135,25 +136,28 @@ async fn store(shared: &Shared, unstored: shared::Unstored, date: Timestamp) -> 
     Ok(bytes)
 }
 
-async fn end_removed_rules(shared: &Shared) -> Result<()> {
+async fn end_removed_rules(shared: &Shared) {
     let ruler = &shared.ruler;
     let Some(due_ms) = shared.expired(true).into_iter().map(|own| own.1).max() else {
-        return Ok(());
+        return;
     };
     // A rule may be on its way to another group. Nothing is added to an object that is damaged.
     let is_whole = match ruler.catalog.check_since(due_ms, ruler.now_millis()).await {
         Ok(()) => true,
         Err(Error::Corrupt(_)) => false,
-        Err(_) => return Ok(()),
+        Err(_) => return,
     };
     if !ruler.is_scheduled() {
-        return Ok(());
+        return;
     }
     let expired = shared.expired(is_whole).into_iter().filter(|own| own.1 <= due_ms);
-    let (ids, now) = (Vec::from_iter(expired.map(|own| own.0)), ruler.now_millis());
-    let mut output = Output::new(&shared.name.tenant);
-    shared.last_series(&ids).iter().for_each(|series| output.end(series, now));
-    output.store(&*ruler.config.sink).await?;
-    shared.drop_rules(&ids, now);
-    Ok(())
+    shared.drop_rules(&Vec::from_iter(expired.map(|own| own.0)));
+}
+
+async fn end_series(shared: &Shared) -> Result<()> {
+    let ((ended, millis), mut output) = (shared.take_ended(), Output::new(&shared.name.tenant));
+    let ungiven = ended.iter().filter(|(series, labels)| !shared.is_given(None, labels, series));
+    ungiven.for_each(|(series, _)| output.end(series, millis));
+    let stored = output.store(&*shared.ruler.config.sink).await;
+    stored.map(drop).inspect_err(|_| shared.return_ended(ended))
 }

@@ -54,6 +54,10 @@ struct Inner {
     /// The rules that this node has seen in a group.
     sources: HashMap<u64, Arc<Source>>,
     announcer: Announcer,
+    /// Rules that share an alert, or hand it on, cannot tell which of them gave its last samples. So
+    /// once a name has had several, its series are also ended in one place.
+    has_had_several: bool,
+    ended: BTreeMap<Labels, Labels>,
     /// Changes are counted. These are the last, the last that must be stored at once, and the last
     /// that is stored.
     version: u64,
@@ -135,6 +139,7 @@ impl Shared {
         for (id, state) in inner.rules.iter_mut().filter(|own| inner.removed.contains(own.0)) {
             state.removed_ms = family.losses.get(id).copied().max(state.removed_ms).or(Some(now));
         }
+        inner.has_had_several |= inner.rules.len() > 1 || !inner.removed.is_empty();
         is_news |= before != inner.removed;
         (inner.family, inner.stream) = (family.clone(), Some(stream));
         if is_news {
@@ -230,7 +235,18 @@ impl Shared {
             Some(state) => inner.rules.insert(id, state),
             None => inner.rules.remove(&id),
         };
-        let (old, Inner { rules, sources, announcer, .. }) = (old.unwrap_or_default(), inner);
+        let old = old.unwrap_or_default();
+        if inner.has_had_several {
+            let new = |labels| inner.rules.get(&id)?.settled.get(labels);
+            let changed = old
+                .settled
+                .iter()
+                .filter(|own| new(own.0).map(Alert::state) != Some(own.1.state()));
+            for (labels, alert) in changed {
+                inner.ended.extend(alert.samples(labels).map(|own| (own.0, labels.clone())));
+            }
+        }
+        let Inner { rules, sources, announcer, .. } = inner;
         let source = |id: &u64| {
             sources.get(id).cloned().unwrap_or_else(|| self.bare_source(rules[id].interval_ms))
         };
@@ -269,27 +285,23 @@ impl Shared {
         announcer.send_due(&self.ruler.notifier, now, |id| rules.get(&id).is_some_and(is_trusted));
     }
 
-    /// The series of `ALERTS` and `ALERTS_FOR_STATE` that end with this alert, as no rule but these has them.
-    pub fn unshared_series(&self, ids: &[u64], labels: &Labels, alert: &Alert) -> Vec<Labels> {
+    /// Whether a rule but this one gives a series of an alert.
+    pub fn is_given(&self, but: Option<u64>, labels: &Labels, series: &Labels) -> bool {
         let inner = self.inner.lock();
-        let others =
-            inner.rules.iter().filter_map(|(id, own)| Some((id, own.settled.get(labels)?)));
-        let others =
-            others.filter(|own| !ids.contains(own.0)).flat_map(|own| own.1.samples(labels));
-        let others = Vec::from_iter(others.map(|sample| sample.0));
-        alert
-            .samples(labels)
-            .into_iter()
-            .map(|own| own.0)
-            .filter(|own| !others.contains(own))
-            .collect()
+        let others = inner.rules.iter().filter(|own| Some(*own.0) != but);
+        let mut alerts = others.filter_map(|own| own.1.settled.get(labels));
+        alerts.any(|alert| alert.samples(labels).iter().any(|own| own.0 == *series))
     }
 
-    /// The series that end with these rules.
-    pub fn last_series(&self, ids: &[u64]) -> BTreeSet<Labels> {
-        let settled = Vec::from_iter(ids.iter().map(|&id| self.state(id).settled));
-        let alerts = settled.iter().flat_map(|own| own.iter());
-        alerts.flat_map(|(labels, alert)| self.unshared_series(ids, labels, alert)).collect()
+    /// Takes the series that rules have stopped giving, each with its alert, and a time after their samples.
+    pub fn take_ended(&self) -> (BTreeMap<Labels, Labels>, i64) {
+        let inner = &mut *self.inner.lock();
+        let offsets = inner.family.groups().map(|own| own.group.query_offset_ms());
+        (std::mem::take(&mut inner.ended), self.ruler.now_millis() - offsets.min().unwrap_or(0))
+    }
+
+    pub fn return_ended(&self, mut ended: BTreeMap<Labels, Labels>) {
+        self.inner.lock().ended.append(&mut ended);
     }
 
     pub fn has_removed_rules(&self) -> bool {
@@ -326,8 +338,8 @@ impl Shared {
         inner.removed.iter().filter_map(expiry).collect()
     }
 
-    pub fn drop_rules(&self, ids: &[u64], now: i64) {
-        let inner = &mut *self.inner.lock();
+    pub fn drop_rules(&self, ids: &[u64]) {
+        let (inner, now) = (&mut *self.inner.lock(), self.ruler.now_millis());
         for id in ids {
             if inner.removed.remove(id) {
                 self.put(inner, *id, None, now);

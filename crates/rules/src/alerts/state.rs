@@ -4,7 +4,7 @@
 //! begin and fire alerts but ends none. Times up to the watermark are *settled*, in order, and go as
 //! in Prometheus.
 
-use std::sync::Arc;
+use std::{cmp::Reverse, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use treering_core::Labels;
@@ -87,14 +87,19 @@ impl RuleState {
         outcomes.len() != self.alerts().count() || !outcomes.iter().all(stays)
     }
 
-    /// Gives it another rule's alert, unless it has those labels from an earlier start.
+    /// Gives it another rule's alert, unless it has one with those labels that began earlier or held later.
     pub fn adopt(&mut self, labels: &Labels, other: &Self) {
-        let Some(alert) = other.get(labels) else { return };
-        if self.get(labels).is_none_or(|own| alert.active_at < own.active_at) {
-            Arc::make_mut(&mut self.previewed).insert(labels.clone(), alert.clone());
-        }
-        if let Some(settled) = other.settled.get(labels) {
-            Arc::make_mut(&mut self.settled).entry(labels.clone()).or_insert(settled.clone());
+        let rank = |alert: &Alert| (Reverse(alert.active_at), alert.found_at);
+        let both = [
+            (&mut self.previewed, other.get(labels)),
+            (&mut self.settled, other.settled.get(labels)),
+        ];
+        for (alerts, alert) in both {
+            if let Some(alert) =
+                alert.filter(|alert| alerts.get(labels).map(rank) < Some(rank(alert)))
+            {
+                Arc::make_mut(alerts).insert(labels.clone(), alert.clone());
+            }
         }
     }
 
