@@ -176,8 +176,10 @@ impl Pace {
             let wait_ms = self.wait_ms(level);
             // All times that are revised as seldom as any make one level.
             let is_last = wait_ms == LONGEST_PERIOD_MS;
-            let stretch = if is_last { 0 } else { sample_ms - self.depth_ms(level) }..end_ms;
-            end_ms = stretch.start;
+            let start_ms = sample_ms - self.depth_ms(level);
+            // It takes in the times that have grown too old for it while they waited.
+            let stretch = if is_last { 0 } else { start_ms - wait_ms }..end_ms;
+            end_ms = start_ms;
             if self.due_ms[level] <= now_ms && is_stale(&stretch) {
                 self.due_ms[level] =
                     self.due_ms[level].max(now_ms - SAVED_TURNS * wait_ms) + wait_ms;

@@ -114,7 +114,8 @@ async fn run(seed: u64) {
     assert_eq!(cluster.call("POST", "/loki/api/v1/rules/ns", &lines).await.0, 202);
     let (faults, mut senders) = (cluster.faults.clone(), [(); SENDERS].map(|()| Sender::default()));
     let (mut trouble_until, busy_secs) = (0, 240);
-    for second in 0..busy_secs + 300 {
+    // Each of two groups in a chain may wait five minutes for its turn.
+    for second in 0..busy_secs + 600 {
         let (now, is_busy) = (cluster.now_ms(), second < busy_secs);
         for (number, sender) in senders.iter_mut().enumerate() {
             if second % 2 == 0 && (second / 20 + number as u64) % 4 > 0 {
