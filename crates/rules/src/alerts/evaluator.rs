@@ -87,7 +87,8 @@ impl Evaluator {
             Err(cause) => {
                 let state =
                     RuleState { error: Some(cause), is_silent: true, ..shared.state(member.id) };
-                return shared.commit(member.id, state, ruler.now_millis(), false);
+                shared.commit(member.id, state, ruler.now_millis());
+                return shared.save(member.id, false);
             }
         };
         let mut this = Self {
@@ -104,15 +105,21 @@ impl Evaluator {
             member,
             rule,
         };
+        // The evaluator that it replaces may have been stopped within a step.
+        this.shared.save(this.member.id, false);
         loop {
-            // A step's future is large, and most of the time there is none.
             let wake_ms = match this.idle_until() {
                 Some(millis) => millis,
-                None => match Box::pin(this.step()).await {
-                    Ok(None) => continue,
-                    Ok(Some(millis)) => millis,
-                    Err(_) => Box::pin(this.back_off()).await,
-                },
+                None => {
+                    // A step's future is large, and most of the time there is none.
+                    let outcome = Box::pin(this.step()).await;
+                    this.shared.save(this.member.id, this.member.is_awaited);
+                    match outcome {
+                        Ok(None) => continue,
+                        Ok(Some(millis)) => millis,
+                        Err(_) => Box::pin(this.back_off()).await,
+                    }
+                }
             };
             nap(&this.ruler, wake_ms).await;
         }
@@ -155,7 +162,7 @@ impl Evaluator {
         let (id, now) = (self.member.id, self.ruler.now_millis());
         let [unsettled, due] = self.next_times(&self.shared.state(id), now);
         // Other groups are many, and are as a rule on time. They are asked only when it matters.
-        let asks_all = self.is_changing || unsettled < self.time_at(now);
+        let asks_all = self.is_changing || unsettled < due.max(self.time_at(now));
         // It is read first, so that the queries see all that it stands for.
         let watermark = self.ruler.watermark();
         let progress = self.progress(asks_all, unsettled).await;
@@ -243,7 +250,7 @@ impl Evaluator {
         }
         counter!("treering_rule_evaluations_total").increment(1);
         histogram!("treering_rule_group_duration_seconds").record(took);
-        self.shared.commit(id, state, time, self.member.is_awaited);
+        self.shared.commit(id, state, time);
         // After a first overrun, which may have been an outage, this time is no longer the present.
         let is_slow = took.as_millis() as i64 > self.interval_ms();
         self.overruns = if is_slow { self.overruns.saturating_add(1) } else { 0 };
@@ -302,7 +309,7 @@ impl Evaluator {
         counter!("treering_rule_group_times_missed_total")
             .increment(((start - first) / interval) as u64);
         self.is_changing = false;
-        self.shared.commit(id, state, time, self.member.is_awaited);
+        self.shared.commit(id, state, time);
         Ok(())
     }
 
@@ -310,12 +317,7 @@ impl Evaluator {
         let state = self.shared.state(self.member.id);
         let count = (last - first) / self.interval_ms() + 1;
         counter!("treering_rule_group_times_missed_total").increment(count as u64);
-        self.shared.commit(
-            self.member.id,
-            RuleState { skipped_ms: Some(last), ..state },
-            last,
-            false,
-        );
+        self.shared.commit(self.member.id, RuleState { skipped_ms: Some(last), ..state }, last);
     }
 
     fn add_samples(&self, output: &mut Output, old: &RuleState, new: &RuleState, time: i64) {
@@ -369,7 +371,7 @@ impl Evaluator {
         state.is_silent = matches!(error, Error::Execution(_) | Error::Invalid(_));
         state.error = Some(error.to_string());
         state.failed_ms = Some(time).filter(|_| !error.is_transient());
-        self.shared.commit(self.member.id, state, time, self.member.is_awaited);
+        self.shared.commit(self.member.id, state, time);
         if error.is_transient() { Err(error) } else { Ok(()) }
     }
 
@@ -388,7 +390,7 @@ impl Evaluator {
         };
         self.add_samples(&mut output, &before, &state, time);
         output.store(&*self.ruler.config.sink).await?;
-        self.shared.commit(self.member.id, state, time, self.member.is_awaited);
+        self.shared.commit(self.member.id, state, time);
         Ok(())
     }
 

@@ -58,6 +58,8 @@ struct Inner {
     /// once a name has had several, its series are also ended in one place.
     has_had_several: bool,
     ended: BTreeMap<Labels, Labels>,
+    /// The rules that have committed since they saved, and whether an alert or their health changed.
+    unsaved: HashMap<u64, bool>,
     /// Changes are counted. These are the last, the last that must be stored at once, and the last
     /// that is stored.
     version: u64,
@@ -205,20 +207,22 @@ impl Shared {
         )))
     }
 
-    /// Replaces a rule's state, and sends the alerts that are new. If `is_awaited`, other rules wait
-    /// for its checkpoint.
-    pub fn commit(&self, id: u64, mut state: RuleState, time: i64, is_awaited: bool) {
+    /// Replaces a rule's state, and sends the alerts that are new.
+    pub fn commit(&self, id: u64, mut state: RuleState, time: i64) {
         let inner = &mut *self.inner.lock();
         let Some(old) = inner.rules.get(&id) else { return };
         (state.interval_ms, state.removed_ms) = (old.interval_ms, old.removed_ms);
-        // A preview is as a rule settled at once, and one checkpoint will do for both.
-        let is_early = state.settled_ms < state.evaluated_ms && time <= self.ruler.watermark();
-        let is_urgent = is_awaited && !is_early || !old.looks_like(&state);
+        let is_urgent = !old.looks_like(&state);
+        *inner.unsaved.entry(id).or_default() |= is_urgent;
         self.put(inner, id, Some(state), time);
-        self.note_change(inner, is_urgent);
         self.send(inner);
-        if is_urgent || !is_early {
-            self.changed.notify_one();
+    }
+
+    /// Asks for one checkpoint of all that a rule has committed. If `is_awaited`, other rules wait for it.
+    pub fn save(&self, id: u64, is_awaited: bool) {
+        let inner = &mut *self.inner.lock();
+        if let Some(is_urgent) = inner.unsaved.remove(&id) {
+            self.note_change(inner, is_urgent || is_awaited);
         }
     }
 
@@ -227,6 +231,7 @@ impl Shared {
         if is_urgent {
             inner.urgent_version = inner.version;
         }
+        self.changed.notify_one();
     }
 
     /// Replaces or removes a rule's state. An alert that no rule fires any more ends at `time`.
@@ -381,7 +386,6 @@ impl Shared {
                     state.added_ms.max(Some(last_ms).filter(|_| state.settled_ms < Some(last_ms)));
             }
             self.note_change(inner, true);
-            self.changed.notify_one();
         }
     }
 

@@ -118,8 +118,9 @@ async fn assert_nothing_is_missed(
             cluster.store("ns", &file(groups.clone())).await;
         }
         cluster.wait(1).await;
+        assert_eq!(cluster.alertmanager.ended(), NONE, "at {second}");
     }
-    assert_eq!((cluster.alertmanager.ended(), cluster.alertmanager.firing().len()), (vec![], 30));
+    assert_eq!(cluster.alertmanager.firing().len(), 30);
     for n in 0..10 {
         let sums = cluster.samples(&format!("sum{{n='{n}'}}")).await;
         assert!(sums.len() >= 5 && steps(&sums).len() == 1, "{sums:?}");

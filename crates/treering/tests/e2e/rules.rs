@@ -80,14 +80,14 @@ fn alerts_reach_alertmanager_through_the_loss_of_their_evaluator() {
     assert_eq!(deliver(push).0, 202);
 
     let group = |url: &str| -> Value {
-        let request = HTTP.get(format!("{url}/prometheus/api/v1/rules?rule_group[]=shop"));
+        let request = HTTP.get(format!("{url}/api/v1/rules?rule_group[]=shop"));
         serde_json::from_str::<Value>(&deliver(request).1).unwrap()["data"]["groups"][0].take()
     };
     let before = eventually("a pending alert", || {
         Some(group(url)).filter(|group| group["rules"][2]["state"] == "pending")
     });
     let (lost, others): (Vec<_>, Vec<_>) =
-        cluster.nodes.iter().partition(|node| before["evaluator"] == node.url);
+        cluster.nodes.iter().partition(|node| before["rules"][2]["evaluator"] == node.url);
     signal(lost[0].pid, Signal::KILL);
 
     let url = &others[0].url;
@@ -122,7 +122,15 @@ fn alerts_reach_alertmanager_through_the_loss_of_their_evaluator() {
         promql(url, "wait", now)[0]["histogram"]
     );
 
-    assert!(treering(&["rules", "list", "--url", url]).contains("firing"));
+    let listed = treering(&["rules", "list", "--url", url]);
+    assert_eq!(listed.matches("firing").count(), 1, "{listed}");
+    assert!(listed.contains("ShopDown") && listed.contains("Errors"), "{listed}");
+    // Grafana's two data sources ask at these paths.
+    for (path, language) in [("/api/v1/rules", "promql"), ("/prometheus/api/v1/rules", "logql")] {
+        let groups = get_json(url, path, &[])["data"]["groups"].take();
+        let languages = groups.as_array().unwrap().iter().map(|group| &group["language"]);
+        assert_eq!(Vec::from_iter(languages), [language]);
+    }
     treering(&["rules", "delete", "logs", "--logql", "--url", url]);
     eventually("Errors to resolve", || heard("Errors").is_null().then_some(()));
 }
