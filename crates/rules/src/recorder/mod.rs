@@ -182,6 +182,9 @@ impl Recording {
             }
             is_busy = self.revise().await;
             self.store_checkpoint().await;
+        } else if self.next_pass_ms() <= self.ruler.now_millis() {
+            counter!("treering_rule_group_waits_total").increment(1);
+            return sleep(Duration::from_millis(WAKE_EVERY_MS as u64)).await;
         }
         if !is_busy {
             let retry_ms =

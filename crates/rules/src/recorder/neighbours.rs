@@ -20,15 +20,25 @@ impl Recording {
     /// have recorded. A rule that has moved then leaves no gap.
     pub(super) async fn allow_ends(&mut self, now_ms: i64) {
         let (own, sample_ms) = (self.stored.clone(), self.sample_ms(now_ms));
-        // Tools move a group by deleting it and then storing it.
-        if own.is_deleted && now_ms < own.changed_ms + KNOWN_WITHIN_MS {
-            return;
-        }
         let is_due = |track: &super::Track| {
             !track.may_end && track.end_ms().is_some_and(|own| own <= sample_ms)
         };
         let due = self.tracks.iter().filter(|track| is_due(track));
-        let metrics = HashSet::from_iter(due.map(|track| track.version.metric.clone()));
+        let mut metrics = HashSet::from_iter(due.map(|track| track.version.metric.clone()));
+        if !metrics.is_empty() {
+            // Tools move a group by deleting it and then storing it.
+            let is_moving = |other: &Stored| {
+                other.is_deleted
+                    && other.key.tenant == own.key.tenant
+                    && now_ms < other.changed_ms + KNOWN_WITHIN_MS
+            };
+            let moving = self.ruler.catalog.with_deleted(is_moving);
+            let rules = moving
+                .iter()
+                .flat_map(|other| other.former.last())
+                .flat_map(|own| &own.group.rules);
+            rules.for_each(|rule| _ = metrics.remove(&rule.record));
+        }
         if metrics.is_empty() {
             return;
         }
@@ -47,7 +57,11 @@ impl Recording {
                 namesakes.entry(metric).or_default().push((other, recorded_ms));
             }
         }
-        for track in self.tracks.iter_mut().filter(|track| is_due(track)) {
+        for track in self
+            .tracks
+            .iter_mut()
+            .filter(|own| is_due(own) && metrics.contains(&own.version.metric))
+        {
             let (version, end_ms) = (&track.version, track.end_ms().unwrap_or_default());
             let has_recorded = |&(other, recorded_ms): &(&Arc<Stored>, Option<i64>)| {
                 let last_ms = recorded_ms.map(|own| own - other.group.query_offset_ms());

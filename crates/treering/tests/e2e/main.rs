@@ -22,6 +22,7 @@ mod page;
 mod proxied_commands;
 mod queries;
 mod reads;
+mod recording;
 mod remote_write;
 mod repeats;
 mod rules;
