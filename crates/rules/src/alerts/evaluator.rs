@@ -277,7 +277,10 @@ impl Evaluator {
                 Ok(found) => times.extend((0..).map(|step| start + step * interval).zip(found)),
                 Err(error) if self.is_worth_retrying(&error).await => return Err(error),
                 // Times that fail must not keep alerts from ending.
-                Err(_) => return Ok(self.skip(first, (last - interval).max(first))),
+                Err(_) => {
+                    self.skip(first, (last - interval).max(first));
+                    return Ok(());
+                }
             }
         }
         let newest = newest.filter(|_| start + count * interval == last);
@@ -301,7 +304,8 @@ impl Evaluator {
         state.finish_settling(&before);
         let time = state.settled_ms.unwrap_or(last);
         if self.shared.check_room(&before, &state).is_err() {
-            return Ok(self.skip(first, time));
+            self.skip(first, time);
+            return Ok(());
         }
         if let Some(refusal) = output.store(&*self.ruler.config.sink).await? {
             state.error = Some(refusal).filter(|_| state.settled_ms >= state.evaluated_ms);

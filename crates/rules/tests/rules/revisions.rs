@@ -118,7 +118,7 @@ async fn run(seed: u64) {
     for second in 0..busy_secs + 600 {
         let (now, is_busy) = (cluster.now_ms(), second < busy_secs);
         for (number, sender) in senders.iter_mut().enumerate() {
-            if second % 2 == 0 && (second / 20 + number as u64) % 4 > 0 {
+            if second % 2 == 0 && !(second / 20 + number as u64).is_multiple_of(4) {
                 sender.backlog.push((now, f64::from(random.random_range(0..10))));
             }
             if second >= sender.due_secs || !is_busy {
