@@ -102,7 +102,11 @@ pub fn write_all_signals(url: &str, ids: std::ops::Range<u64>, millis: i64) {
         scope.spawn(|| {
             assert_eq!(deliver(remote_write(url, samples.collect())), (204, String::new()))
         });
-        scope.spawn(|| assert_eq!(deliver(loki_push(url, lines.collect())), (204, String::new())));
+        scope.spawn(|| {
+            // Part of a request that is sent again may be taken for twins, and named.
+            let (status, text) = deliver(loki_push(url, lines.collect()));
+            assert!(status == 204 || text.contains(" refused as a repeat"), "{status}: {text}");
+        });
         assert_eq!(deliver(otlp_spans(url, spans.collect())), (200, "{}".into()));
     });
 }
