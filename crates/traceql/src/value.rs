@@ -18,6 +18,9 @@ pub const KINDS: [&str; 6] =
 pub const STATUS_ERROR: i64 = 2;
 pub const KIND_SERVER: i64 = 2;
 pub const KIND_CLIENT: i64 = 3;
+/// The attribute of a link that stands for an OpenTracing reference, and its value for a parent.
+pub const REFERENCE_TYPE: &str = "opentracing.ref_type";
+pub const CHILD_OF: &str = "child_of";
 pub const NANOS_PER_SECOND: f64 = 1e9;
 
 /// The name of a status or kind. A number that OTLP does not define has the first name.
@@ -89,7 +92,7 @@ pub enum Value<'a> {
     SpanId(u64),
     TraceId([u8; 16]),
     Array(Elements<'a>),
-    /// Bytes or a map, which exist but equal nothing.
+    /// Null, bytes or a map. At most it equals its [stand-in](Stored::stand_in).
     Opaque(Stored<'a>),
 }
 
@@ -183,9 +186,16 @@ impl<'a> Value<'a> {
             (Self::SpanId(_) | Self::TraceId(_), Value::Text(text)) if comparison.is_equality() => {
                 equality(self.as_id() == parse_id(text))
             }
-            (Self::Text(_), Value::SpanId(_) | Value::TraceId(_)) => {
-                other.compare_scalar(comparison.flipped(), self)
+            (Self::Opaque(stored), Value::Text(text)) if comparison == Comparison::Equal => {
+                Some(stored.stand_in()? == text)
             }
+            (Self::Float(float), Value::Text(_)) if float.is_nan() => {
+                Self::Opaque(Stored::Double(float)).compare_scalar(comparison, other)
+            }
+            (
+                Self::Text(_),
+                Value::SpanId(_) | Value::TraceId(_) | Value::Opaque(_) | Value::Float(_),
+            ) => other.compare_scalar(comparison.flipped(), self),
             _ => match (self.as_float(), other.as_float()) {
                 (Some(own), Some(other)) => Some(comparison.holds(&own, &other)),
                 _ => Some(comparison.holds(&self.as_text()?, &other.as_text()?)),

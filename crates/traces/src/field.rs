@@ -92,25 +92,28 @@ impl Place {
 pub struct Field {
     pub place: Place,
     pub key: String,
+    /// See [`Self::of_roots`].
+    pub(crate) is_of_roots: bool,
 }
 
 impl Field {
     pub fn new(place: Place, key: impl Into<String>) -> Self {
-        Self { place, key: key.into() }
+        Self { place, key: key.into(), is_of_roots: false }
     }
 
     pub fn service() -> Self {
         Self::new(Place::ResourceAttribute, SERVICE_KEY)
     }
 
-    /// The name of a span without a parent. Other spans may lack it, which spares a reader of whole
+    /// The field of spans without a parent. Other spans may lack it, which spares a reader of whole
     /// traces most of their blocks' values.
-    pub fn root_name() -> Self {
-        Self::new(Place::Name, ROOT_KEY)
+    #[must_use]
+    pub fn of_roots(self) -> Self {
+        Self { is_of_roots: true, ..self }
     }
 
-    pub(crate) fn is_root_name(&self) -> bool {
-        self.place == Place::Name && self.key == ROOT_KEY
+    pub(crate) fn of_all(&self) -> Self {
+        Self::new(self.place, &self.key)
     }
 
     pub(crate) fn is_service(&self) -> bool {
@@ -133,7 +136,6 @@ impl Field {
     }
 }
 
-const ROOT_KEY: &str = "root";
 pub(crate) const SERVICE_KEY: &str = "service.name";
 
 impl From<Place> for Field {

@@ -30,7 +30,7 @@ pub enum Filter {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Test {
     Present,
-    /// A string that the matcher accepts. Its name is not used.
+    /// A string that the matcher accepts, or a value whose [stand-in](Value::stand_in) equals it. Its name is not used.
     Text(Matcher),
     /// An integer or double within these bounds, both included, when compared as a double.
     Number {
@@ -138,6 +138,10 @@ impl Test {
         match (self, value) {
             (Self::Present, _) => true,
             (Self::Text(matcher), Value::Str(text)) => may_match(matcher, text),
+            (Self::Text(matcher), _) => {
+                matcher.op() == MatchOp::Equal
+                    && value.stand_in().is_some_and(|text| text == matcher.value())
+            }
             (Self::Number { min, max }, Value::Int(n)) => (*min..=*max).contains(&(n as f64)),
             (Self::Number { min, max }, Value::Double(n)) => (*min..=*max).contains(&n),
             (Self::Bool(wanted), Value::Bool(truth)) => *wanted == truth,

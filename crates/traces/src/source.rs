@@ -7,7 +7,7 @@ use treering_columns::cursor::damaged;
 use treering_core::{Charge, Error, Key, Result, TimeRange, Timestamp};
 
 use crate::{
-    Field, Filter, Place, TraceId,
+    Field, Filter, TraceId,
     column::{Column, MAX_ORIGIN_VALUES, keep},
     record::{Items, slots},
     rows::{HEADER_BYTES, Header, PREFETCH_ROWS, Rows},
@@ -280,9 +280,6 @@ impl RowSource {
     }
 
     pub fn new_column(&self, field: &Field) -> Column {
-        if field.is_root_name() {
-            return self.new_column(&Place::Name.into());
-        }
         let (catalog, place) = (&self.all.catalog, field.place);
         let (mut cells, mut own) = (Column::default(), Interner::default());
         // For each layout, the positions, types and items of the field.

@@ -4,7 +4,7 @@
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Place, Test,
+    Place, Test, Value,
     value::{Type, raw_elements, read_number},
 };
 
@@ -61,9 +61,14 @@ impl Tokens {
         match kind {
             Type::Str => Some(self.text(bytes)),
             Type::Int => Some(self.number(read_number(bytes) as i64 as f64)),
-            Type::Double => Some(self.number(f64::from_bits(read_number(bytes)))),
+            Type::Double
+                if let number = f64::from_bits(read_number(bytes))
+                    && !number.is_nan() =>
+            {
+                Some(self.number(number))
+            }
             Type::Bool => Some(self.truth(!bytes.is_empty())),
-            _ => None,
+            _ => Value::read(kind, bytes).stand_in().map(|text| self.text(text.as_bytes())),
         }
     }
 

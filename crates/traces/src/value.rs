@@ -1,6 +1,9 @@
 //! Values. Each is stored as a type and the one byte string that stands for it, so that equal
 //! values have equal bytes however they were sent.
 
+use std::borrow::Cow;
+
+use base64::{Engine, prelude::BASE64_STANDARD};
 use opentelemetry_proto::tonic::common::v1::{
     AnyValue, ArrayValue, KeyValue, KeyValueList, any_value,
 };
@@ -65,6 +68,16 @@ impl<'a> Value<'a> {
 
     pub fn as_str(self) -> Option<&'a str> {
         if let Self::Str(text) = self { Some(text) } else { None }
+    }
+
+    /// The text that stands for a value which a query has no other way to write.
+    pub fn stand_in(self) -> Option<Cow<'static, str>> {
+        match self {
+            Self::Empty => Some("".into()),
+            Self::Bytes(bytes) => Some(BASE64_STANDARD.encode(bytes).into()),
+            Self::Double(number) if number.is_nan() => Some("NaN".into()),
+            _ => None,
+        }
     }
 
     pub fn as_int(self) -> Option<i64> {

@@ -54,6 +54,14 @@ impl Node {
         })
     }
 
+    /// Binds an expression by which spans are grouped, or which is summed.
+    pub fn aggregated(expr: &Expr, projection: &mut Projection, is_summed: bool) -> Result<Self> {
+        let (node, mut sources) = (Self::new(expr, projection)?, Vec::new());
+        node.sources(&mut sources);
+        sources.into_iter().flatten().for_each(|own| _ = projection.aggregate(own, is_summed));
+        Ok(node)
+    }
+
     pub fn value<'a>(&'a self, frame: &Frame<'a>, at: At) -> Value<'a> {
         if frame.is_abandoned() {
             return Value::Nil;

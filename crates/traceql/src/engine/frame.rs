@@ -2,6 +2,7 @@
 
 use std::{
     cell::{Cell, OnceCell, RefCell},
+    cmp::Reverse,
     ops::Range,
     sync::Weak,
 };
@@ -13,7 +14,7 @@ use treering_traces::{self as traces, Place, Spans, Value as Stored};
 use super::{Row, notes::Notes, tree::Forest};
 use crate::{
     syntax::{AttributeScope, Field, Intrinsic},
-    value::Value,
+    value::{CHILD_OF, REFERENCE_TYPE, Value},
 };
 
 pub fn place_of(scope: AttributeScope) -> Place {
@@ -115,6 +116,10 @@ pub struct Projection {
     columns: HashMap<traces::Field, usize>,
     /// Set if a tree may be needed.
     kind: Option<Slot>,
+    /// The traces and kinds of roots' links, if a trace's root may be needed.
+    root_links: Option<[Slot; 2]>,
+    /// The fields of events and links that are grouped or summed, each with whether it is summed.
+    aggregated: Vec<(Slot, bool)>,
     numbers_every_trace: bool,
     pub whole_traces: bool,
     /// Whether a span's fields or relations depend on the other spans of its trace.
@@ -138,7 +143,27 @@ impl Projection {
 
     /// The name of each span without a parent, which is cheaper to read than every span's.
     pub fn names_of_roots(&mut self) -> Source {
-        Source::Stored(self.slot(traces::Field::root_name()))
+        self.need_root();
+        Source::Stored(self.slot(traces::Field::from(Place::Name).of_roots()))
+    }
+
+    fn need_root(&mut self) {
+        let kind = traces::Field::new(Place::LinkAttribute, REFERENCE_TYPE);
+        self.root_links =
+            Some([Place::LinkTraceId.into(), kind].map(|own| self.slot(own.of_roots())));
+    }
+
+    /// Says that spans are grouped by a source, or that it is summed. See [`Frame::of_one_item`].
+    pub fn aggregate(&mut self, source: Source, is_summed: bool) -> Source {
+        if let Source::Stored(slot) = source
+            && slot.repeated().is_some()
+        {
+            match self.aggregated.iter_mut().find(|own| own.0 == slot) {
+                Some(own) => own.1 |= is_summed,
+                None => self.aggregated.push((slot, is_summed)),
+            }
+        }
+        source
     }
 
     pub fn need_tree(&mut self) {
@@ -155,9 +180,11 @@ impl Projection {
             (_, &[slot]) => Source::Stored(slot),
             (Field::Attribute(..), _) => Source::Either(slots[0], slots[1]),
             (Field::Intrinsic(Intrinsic::RootName), _) => {
-                Source::OfRoot(self.slot(traces::Field::root_name()))
+                self.need_root();
+                Source::OfRoot(self.slot(traces::Field::from(Place::Name).of_roots()))
             }
             (Field::Intrinsic(Intrinsic::RootService), _) => {
+                self.need_root();
                 Source::OfRoot(self.slot(traces::Field::service()))
             }
             (&Field::Intrinsic(intrinsic), _) => {
@@ -186,7 +213,7 @@ pub struct At {
 
 #[derive(Clone, Copy)]
 pub struct TraceFacts {
-    /// The earliest span without a parent.
+    /// The earliest span that names no parent, by its id or in a link.
     pub root: Option<Row>,
     pub duration_nanos: u64,
 }
@@ -318,12 +345,23 @@ impl<'a> Frame<'a> {
             let ends =
                 rows.clone().map(|row| since_start(row).saturating_add(durations_nanos[row]));
             TraceFacts {
-                root: rows.clone().find(|&row| parent_ids[row] == 0).map(|row| row as Row),
+                root: (rows.clone().filter(|&row| parent_ids[row] == 0).map(|row| row as Row))
+                    .find(|&row| !self.links_to_parent(row)),
                 duration_nanos: ends.max().unwrap_or(0),
             }
         };
         self.facts.get_or_init(|| traces.iter().map(|trace| of_trace(trace.1.clone())).collect())
             [trace]
+    }
+
+    /// Whether a span has an OpenTracing reference to a parent in its own trace.
+    fn links_to_parent(&self, row: Row) -> bool {
+        let Some([trace, kind]) = self.projection.root_links else { return false };
+        self.spans.columns[kind.column].items(row as usize).iter().any(|&link| {
+            let of_link = |slot| self.value(Source::Stored(slot), At { row, items: [None, Some(link)] });
+            let own = self.spans.traces[self.trace_of(row)].0;
+            matches!((of_link(kind), of_link(trace)), (Value::Text(CHILD_OF), Value::TraceId(id)) if id == own)
+        })
     }
 
     /// Trees are built only for the traces that get this far.
@@ -342,7 +380,29 @@ impl<'a> Frame<'a> {
     /// The span, with the event and link through which it came out of the pipeline.
     #[inline]
     pub fn at(&self, row: Row) -> At {
-        self.notes.borrow().at(row)
+        self.of_one_item(self.notes.borrow().at(row))
+    }
+
+    /// Chooses the event and link that no filter has, so that values which are aggregated together
+    /// were sent together. It is the first that has the most of those summed, and then of the others.
+    #[inline]
+    pub fn of_one_item(&self, mut at: At) -> At {
+        if self.projection.aggregated.len() < 2 {
+            return at;
+        }
+        for kind in [Repeated::Events, Repeated::Links] {
+            let slots =
+                self.projection.aggregated.iter().filter(|own| own.0.repeated() == Some(kind));
+            let items = |slot: Slot| self.spans.columns[slot.column].items(at.row as usize);
+            let rank = |&item: &u32| {
+                let had = slots.clone().filter(|own| items(own.0).binary_search(&item).is_ok());
+                Reverse((had.clone().filter(|own| own.1).count(), had.count(), Reverse(item)))
+            };
+            let candidates = slots.clone().flat_map(|own| items(own.0)).copied();
+            let best = || candidates.take_while(|_| !self.is_abandoned()).min_by_key(rank);
+            at.items[kind as usize] = at.items[kind as usize].or_else(best);
+        }
+        at
     }
 
     #[inline(always)]

@@ -111,14 +111,15 @@ impl Program {
                 of: match aggregate {
                     Aggregate::Count => None,
                     Aggregate::Of(reducer, expr) => {
-                        Some((*reducer, Node::new(expr, &mut self.projection)?))
+                        Some((*reducer, Node::aggregated(expr, &mut self.projection, true)?))
                     }
                 },
                 test: (*comparison, threshold.clone()),
             },
-            Stage::By(expr) => {
-                Step::By(format!("by({expr})").into(), Node::new(expr, &mut self.projection)?)
-            }
+            Stage::By(expr) => Step::By(
+                format!("by({expr})").into(),
+                Node::aggregated(expr, &mut self.projection, false)?,
+            ),
             Stage::Coalesce => Step::Coalesce,
             Stage::Select(_) => Step::Sequence(Vec::new()),
         })
@@ -338,7 +339,7 @@ impl Run<'_> {
         let (mut groups, mut positions) = (Vec::new(), HashMap::<Datum, usize>::default());
         for &row in set.rows.iter().take_while(|_| !self.frame.is_abandoned()) {
             let mut copied_bytes = 0;
-            let key = node.value(self.frame, notes.at(row)).into();
+            let key = node.value(self.frame, self.frame.of_one_item(notes.at(row))).into();
             let position = *positions.entry(key).or_insert_with_key(|key| {
                 let mut attributes = set.attributes.clone();
                 attributes.push((name.clone(), key.clone()));
@@ -364,7 +365,8 @@ impl Run<'_> {
         rows: &[Row],
         notes: &Notes,
     ) -> Value<'a> {
-        let values = rows.iter().map(|&row| node.value(self.frame, notes.at(row)));
+        let values =
+            rows.iter().map(|&row| node.value(self.frame, self.frame.of_one_item(notes.at(row))));
         let mut count = 0;
         let numbers = values.filter(|value| value.as_float().is_some()).inspect(|_| count += 1);
         let total = numbers.reduce(|kept, next| match (reducer, kept, next) {

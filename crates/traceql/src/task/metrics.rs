@@ -111,9 +111,13 @@ impl Measure {
             scan(shard, program, steps.time, digest, &mut total).await?;
             return Ok(total.into_tally());
         }
+        let mut bind = |field, is_summed| {
+            let source = program.projection.bind(field);
+            program.projection.aggregate(source, is_summed)
+        };
         let grouper = Grouper {
-            by: metrics.by.iter().map(|field| program.projection.bind(field)).collect(),
-            operand: metrics.function.operand().map(|field| program.projection.bind(field)),
+            by: metrics.by.iter().map(|field| bind(field, false)).collect(),
+            operand: metrics.function.operand().map(|field| bind(field, true)),
             buckets: matches!(metrics.function, Function::Quantiles(..) | Function::Histogram(_)),
             steps,
         };

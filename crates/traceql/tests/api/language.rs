@@ -271,3 +271,101 @@ async fn a_span_that_meets_several_filters_is_grouped_by_the_event_that_brought_
         assert_eq!(series(&server, &query).await, expected, "{query}");
     }
 }
+
+/// Runs `check` on these spans in the table, in a flushed file and in a compacted one.
+async fn in_each_layout(spans: &[Span], check: impl AsyncFn(&Server)) {
+    let server = Server::new().await;
+    for half in spans.chunks(spans.len().div_ceil(2)) {
+        server.local.flush().await.unwrap();
+        server.write(half).await;
+    }
+    check(&server).await;
+    server.local.flush().await.unwrap();
+    check(&server).await;
+    server.local.compact(treering_core::Phase::Closed).await.unwrap();
+    check(&server).await;
+}
+
+#[tokio::test]
+async fn a_span_that_names_its_parent_in_a_link_is_not_the_root() {
+    let link = |trace, kind| (trace, 2, json!({ "opentracing.ref_type": kind }));
+    let cases = [
+        (vec![(0, 2, json!({})), link(1, "child_of")], "caller"),
+        (vec![link(2, "follows_from")], "callee"),
+        (vec![link(9, "child_of"), link(3, "follows_from")], "callee"),
+    ];
+    let callees = (1..).zip(&cases).map(|(trace, (links, _))| Span {
+        links: links.clone(),
+        ..span(trace, 1, 0, "callee", "callee")
+    });
+    let spans = callees.chain((1..=3).map(|trace| span(trace, 2, 0, "caller", "caller")));
+    in_each_layout(&Vec::from_iter(spans), async |server| {
+        for (trace, (_, root)) in (1..).zip(&cases) {
+            let query = format!(r#"{{ trace:id = "{trace}" }}"#);
+            let found = &server.json("/api/search", &[("q", &query)]).await["traces"][0];
+            assert_eq!([&found["rootServiceName"], &found["rootTraceName"]], [root; 2], "{trace}");
+        }
+        for field in ["trace:rootService", "trace:rootName"] {
+            assert_eq!(server.span_ids(&format!(r#"{{ {field} = "caller" }}"#)).await, [1, 2]);
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn bytes_null_and_nan_are_found_by_the_text_that_is_shown() {
+    let values = [
+        (json!({ "$bytes": "abc" }), "YWJj"),
+        (json!([{ "$bytes": "ab" }]), "YWI="),
+        (json!({}), ""),
+        (json!({ "$nan": true }), "NaN"),
+    ];
+    let spans = (1..).zip(&values).map(|(id, (value, _))| Span {
+        attributes: json!({ "key": value }),
+        ..span(id.into(), id, 0, "web", "get")
+    });
+    in_each_layout(&Vec::from_iter(spans), async |server| {
+        for (id, (_, shown)) in (1..).zip(&values) {
+            assert_eq!(server.span_ids(&format!(r#"{{ span.key = "{shown}" }}"#)).await, [id]);
+            let tag = format!("key:{shown}");
+            let params = [("service", "web"), ("start", "1"), ("tag", &tag)];
+            let found = server.json("/jaeger/api/traces", &params).await;
+            let ids = Vec::from_iter(items(&found["data"]).iter().map(|own| &own["traceID"]));
+            assert_eq!(ids, [&format!("{id:016x}")]);
+            let found = server.json("/api/search", &[("tags", &format!("key={shown}"))]).await;
+            assert_eq!(crate::server::span_ids(&found), [id]);
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn values_that_are_grouped_together_come_from_one_event() {
+    let with = |id, events: &[Json]| Span {
+        events: events.iter().map(|attributes| ("event", attributes.clone())).collect(),
+        ..span(1, id, 0, "web", "get")
+    };
+    let spans = [
+        with(1, &[json!({ "a": 1 }), json!({ "b": 2 })]),
+        with(2, &[json!({ "a": 3 }), json!({ "b": 9 }), json!({ "a": 4, "b": 5 })]),
+    ];
+    in_each_layout(&spans, async |server| {
+        let series = async |query: &str| {
+            let range = [T0 - 60, T0 + 60].map(|time| time.to_string());
+            let params = [("q", query), ("start", &range[0]), ("end", &range[1])];
+            let reply = server.json("/api/metrics/query", &params).await;
+            let shown = items(&reply["series"]).iter().map(|own| {
+                let labels = items(&own["labels"]).iter();
+                let labels = labels.filter_map(|label| label["value"]["intValue"].as_str());
+                format!("{} {}", String::from_iter(labels), own["value"].as_f64().unwrap())
+            });
+            Vec::from_iter(std::collections::BTreeSet::from_iter(shown))
+        };
+        assert_eq!(series("{} | count_over_time() by (event.a, event.b)").await, ["1 1", "45 1"]);
+        assert_eq!(series("{} | count_over_time() by (event.b)").await, ["2 1", "9 1"]);
+        assert_eq!(series("{} | sum_over_time(event.b) by (event.a)").await, [" 2", "4 5"]);
+        let query = "{} | by(event.a) | max(event.b - event.a) = 1";
+        assert_eq!(server.span_ids(query).await, [2]);
+    })
+    .await;
+}

@@ -141,6 +141,10 @@ fn any_value(json: &Json) -> AnyValue {
         }
         // Null stands for no attribute, so this stands for an attribute with no value.
         Json::Object(fields) if fields.is_empty() => return AnyValue::default(),
+        Json::Object(fields) if let Some(Json::String(text)) = fields.get("$bytes") => {
+            Value::BytesValue(text.clone().into())
+        }
+        Json::Object(fields) if fields.contains_key("$nan") => Value::DoubleValue(f64::NAN),
         Json::Object(_) => Value::KvlistValue(KeyValueList { values: attributes(json) }),
         other => Value::StringValue(other.as_str().unwrap().into()),
     };

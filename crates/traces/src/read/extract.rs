@@ -8,7 +8,7 @@ use treering_core::{Charge, Key, Query, Result, TimeRange, Weigh, budget};
 
 use super::{Hits, Spans};
 use crate::{
-    Column, Field, Filter, Place,
+    Column, Field, Filter,
     rows::Rows,
     segment::stored::{Decoded, ScannedRows, Stored},
     service::{ALL_SERVICES, narrow_to_services},
@@ -61,8 +61,9 @@ impl<'a> Wish<'a> {
         self.filter.tests(&mut tests);
         let service = is_cut.then(Field::service);
         let mut read = tests.iter().map(|test| test.0).chain(fields).chain(&service);
-        read.any(|field| {
-            !stored.is_in_front(block, field) && (may_have_root || !field.is_root_name())
+        read.any(|field| match field.is_of_roots {
+            true => may_have_root && !stored.is_in_front(block, &field.of_all()),
+            false => !stored.is_in_front(block, field),
         })
     }
 
@@ -121,8 +122,8 @@ impl Extract {
             return Self::new(query, frame, Vec::new(), Some(whole));
         };
         let columns = fields.iter().map(|field| {
-            let all = match field.is_root_name() {
-                true if source.frame().has_root(rows) => source.column(&Place::Name.into())?,
+            let all = match field.is_of_roots {
+                true if source.frame().has_root(rows) => source.column(&field.of_all())?,
                 true => Arc::default(),
                 false => source.column(field)?,
             };

@@ -74,6 +74,10 @@ fn test_passes(test: &Test, value: &AnyValue, in_array: bool) -> bool {
             array.values.iter().any(|element| test_passes(test, element, true))
         }
         (Test::Text(matcher), Some(Value::StringValue(text))) => matcher.matches(text),
+        (_, None | Some(Value::BytesValue(_))) if *test == Test::Text(Matcher::equal("", "")) => {
+            // The only bytes whose base64 is among the words are the empty ones.
+            !matches!(&value.value, Some(Value::BytesValue(bytes)) if !bytes.is_empty())
+        }
         (Test::Number { min, max }, Some(Value::IntValue(n))) => {
             (*min..=*max).contains(&(*n as f64))
         }

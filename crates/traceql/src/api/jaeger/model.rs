@@ -21,7 +21,7 @@ use super::kind_name;
 use crate::{
     api::{otlp_json::push_batches, plain_json},
     task::shown_service,
-    value::Value,
+    value::{CHILD_OF, REFERENCE_TYPE, Value},
 };
 
 const SERVICE: &str = "service.name";
@@ -32,7 +32,6 @@ const DROPPED_EVENTS: &str = "otel.dropped_events_count";
 const DROPPED_LINKS: &str = "otel.dropped_links_count";
 const TRACE_STATE: &str = "w3c.tracestate";
 const LINK_PREFIX: &str = "otel.link.";
-const REFERENCE_TYPE: &str = "opentracing.ref_type";
 /// What a tag takes in a reply, besides its key and value.
 const TAG_BYTES: usize = 40;
 const MAX_EXACT_IN_JAVASCRIPT: u64 = (1 << 53) - 1;
@@ -193,7 +192,7 @@ fn span(span: &Span, scope: Option<&InstrumentationScope>, process_id: &str) -> 
     let has_parent = span.parent_span_id.iter().any(|&byte| byte != 0);
     let parent = has_parent.then(|| reference(true, &span.trace_id, &span.parent_span_id));
     let link = |link: &Link| {
-        let is_child = text_of(&link.attributes, REFERENCE_TYPE) == Some("child_of");
+        let is_child = text_of(&link.attributes, REFERENCE_TYPE) == Some(CHILD_OF);
         reference(is_child, &link.trace_id, &link.span_id)
     };
     json!({
