@@ -10,6 +10,8 @@ use axum::{
 };
 use treering_core::{Error, Result, Timestamp};
 
+use crate::times::Grammar;
+
 /// A request's parameters: those of a form body, then those of the query string.
 #[derive(Clone, Debug, Default)]
 pub struct Params(pub Vec<(String, String)>);
@@ -40,7 +42,7 @@ impl Params {
         self.all(name).next().filter(|value| !value.is_empty())
     }
 
-    /// Reads a parameter with a parser from [`crate::text`]. `kind` names it in the error.
+    /// Reads a parameter. `kind` names it in the error.
     pub fn read<T>(
         &self,
         name: &str,
@@ -59,14 +61,8 @@ impl Params {
         self.read(name, "number", |text| text.parse().ok())
     }
 
-    /// See [`crate::text::parse_time`].
-    pub fn time(&self, name: &str) -> Result<Option<Timestamp>> {
-        self.read(name, "timestamp", crate::text::parse_time)
-    }
-
-    /// Seconds or a duration with units, in nanoseconds.
-    pub fn duration_nanos(&self, name: &str) -> Result<Option<i64>> {
-        self.read(name, "duration", crate::text::parse_step)
+    pub fn read_as<T>(&self, name: &str, grammar: Grammar<T>) -> Result<Option<T>> {
+        self.read(name, &format!("value: expected {}", grammar.expected), grammar.parse)
     }
 }
 

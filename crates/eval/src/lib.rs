@@ -20,6 +20,7 @@ mod rank;
 mod relabel;
 mod series;
 pub mod text;
+pub mod times;
 
 pub use accumulator::{Accumulator, Aggregation};
 pub use aggregate::Aggregator;

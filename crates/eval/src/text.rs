@@ -90,30 +90,10 @@ fn scaled(number: &str, unit: i64) -> Option<i64> {
     whole.checked_mul(unit)?.checked_add((fraction * unit as f64).round() as i64)
 }
 
-/// Reads seconds with an optional fraction, or a duration with units, in nanoseconds.
-pub fn parse_step(text: &str) -> Option<i64> {
-    let nanos = text.parse::<f64>().ok().map(|seconds| (seconds * 1e9).round());
-    let nanos = nanos.filter(|nanos| nanos.abs() < i64::MAX as f64);
-    nanos.map(|nanos| nanos as i64).or_else(|| parse_duration(text))
-}
-
-/// Reads an RFC 3339 time. One that nanoseconds cannot reach becomes the nearest that they can.
-pub fn parse_rfc3339(text: &str) -> Option<Timestamp> {
-    let nanos = text.parse::<jiff::Timestamp>().ok()?.as_nanosecond();
-    Some(Timestamp(nanos.clamp(i64::MIN.into(), i64::MAX.into()) as i64))
-}
-
-/// Reads a time as Loki and Tempo do: seconds if it has a dot or up to 10 digits, else
-/// nanoseconds, or RFC 3339.
+/// Reads a time on a command line: as in Tempo's metrics, or in any form of ISO 8601 that has a zone.
 pub fn parse_time(text: &str) -> Option<Timestamp> {
-    match text.parse::<i64>() {
-        Ok(seconds) if text.len() <= 10 => Some(Timestamp::from_secs(seconds)),
-        Ok(nanos) => Some(Timestamp(nanos)),
-        Err(_) => parse_duration(&format!("{text}s"))
-            .filter(|_| text.parse::<f64>().is_ok())
-            .map(Timestamp)
-            .or_else(|| parse_rfc3339(text)),
-    }
+    let iso = || text.parse::<jiff::Timestamp>().ok()?.as_nanosecond().try_into().ok();
+    (crate::times::TEMPO_TIME.parse)(text).or_else(|| iso().map(Timestamp))
 }
 
 #[cfg(test)]
@@ -141,11 +121,10 @@ mod tests {
     #[test]
     fn durations_and_times_are_exact_or_refused() {
         assert_eq!(parse_duration("1h1.5s"), Some(3_601_500_000_000));
-        assert_eq!(parse_step("0.25"), parse_step("250ms"));
         for bad in ["", "5", "s", "1x", "1..s", "300y", "1s2", "NaN"] {
             assert_eq!(parse_duration(bad), None, "{bad}");
         }
-        for text in ["1700000000.123", "1700000000123000000", "2023-11-14T23:13:20.123+01:00"] {
+        for text in ["1700000000.123", "1700000000123000000", "2023-11-14 23:13:20.123+0100"] {
             assert_eq!(parse_time(text), Some(Timestamp::from_millis(1_700_000_000_123)));
         }
     }

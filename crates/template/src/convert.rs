@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use treering_core::literal::quoted;
 use treering_core::re2::{self, Regex};
-use treering_eval::text::parse_duration;
+use treering_eval::times::GO_DURATION;
 
 pub const SECOND: i64 = 1_000_000_000;
 
@@ -71,7 +71,7 @@ fn without_separators(text: &str, radix: u32) -> Option<String> {
 
 /// A label's duration, such as `1h2.5m`, in nanoseconds. Unlike a query's, it has no days.
 pub fn duration(text: &str) -> Result<i64, String> {
-    parse_duration(text).filter(|_| !text.contains(['d', 'w', 'y'])).ok_or_else(|| {
+    (GO_DURATION.parse)(text).ok_or_else(|| {
         let numeric = |c: char| c.is_ascii_digit() || c == '.';
         let body = text.strip_prefix(['-', '+']).unwrap_or(text);
         let known = |unit: &&str| matches!(*unit, "" | "ns" | "us" | "µs" | "ms" | "s" | "m" | "h");

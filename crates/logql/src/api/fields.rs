@@ -72,7 +72,7 @@ fn limit(request: &Request) -> Result<usize> {
 
 /// Reads the newest `line_limit` lines as JSON, or as logfmt where that fails.
 async fn sample(request: &Request) -> Result<BTreeMap<String, Field>> {
-    let (logs, time) = (request.selector()?, request.time()?);
+    let (logs, time) = (request.selector()?, request.time_with_step()?);
     let task = Entries {
         logs,
         time,

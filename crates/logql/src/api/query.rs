@@ -6,6 +6,7 @@ use axum::{
 };
 use serde_json::json;
 use treering_core::{Error, Result};
+use treering_eval::times::{LOKI_TIME, SECONDS_OR_PROMETHEUS_DURATION};
 use treering_eval::{
     Column, Grid, Series,
     http::{json_reply, now},
@@ -23,7 +24,7 @@ use crate::{
 const POINT_BYTES: usize = 32;
 
 pub async fn instant(request: Request) -> Result<String> {
-    let time = request.params.time("time")?.unwrap_or_else(now);
+    let time = request.params.read_as("time", LOKI_TIME)?.unwrap_or_else(now);
     match syntax::parse(request.text(), request.query.limits())? {
         Expr::Logs(_) => Err(Error::Invalid(
             "log queries are not supported as an instant query type, \
@@ -41,6 +42,10 @@ pub async fn instant(request: Request) -> Result<String> {
 }
 
 pub async fn range(request: Request) -> Result<String> {
+    let interval = request.params.read_as("interval", SECONDS_OR_PROMETHEUS_DURATION)?.unwrap_or(0);
+    if interval < 0 {
+        return Err(Error::Invalid("interval must be >= 0".into()));
+    }
     let logs = match syntax::parse(request.text(), request.query.limits())? {
         Expr::Logs(logs) => logs,
         Expr::Metric(metric) => {
@@ -48,12 +53,12 @@ pub async fn range(request: Request) -> Result<String> {
             return matrix(&request, &answer(request.source(), &metric, grid).await?, grid);
         }
     };
-    let (time, order, limit) = (request.time()?, request.order()?, request.entry_limit("limit")?);
+    let (time, order, limit) =
+        (request.time_with_step()?, request.order()?, request.entry_limit("limit")?);
     let task = Entries { logs, time, order, limit };
-    let entries = match request.params.duration_nanos("interval")? {
-        None | Some(0) => task.fetch(request.source()).await?,
-        Some(..0) => return Err(Error::Invalid("interval must be >= 0".into())),
-        Some(interval) => task.fetch_spaced(request.source(), interval).await?,
+    let entries = match interval {
+        0 => task.fetch(request.source()).await?,
+        _ => task.fetch_spaced(request.source(), interval).await?,
     };
     Ok(reply(&request, "streams", entries.len(), |out| {
         streams::push(out, &entries, request.categorizes)

@@ -8,6 +8,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use treering_core::{Backend, Error, Matcher, Query, Result, TimeRange};
+use treering_eval::times::{LOKI_TIME, PROMETHEUS_DURATION, SECONDS_OR_PROMETHEUS_DURATION};
 use treering_eval::{
     Grid,
     http::{Params, now},
@@ -84,10 +85,14 @@ impl Request {
     }
 
     pub fn time(&self) -> Result<TimeRange> {
-        let since = self.params.duration_nanos("since")?.unwrap_or(DEFAULT_SINCE_NANOS);
-        let end = self.params.time("end")?.unwrap_or_else(now);
-        let start = self.params.time("start")?.unwrap_or(end.min(now()).plus_nanos(-since));
-        if end < start {
+        let since =
+            self.params.read_as("since", PROMETHEUS_DURATION)?.unwrap_or(DEFAULT_SINCE_NANOS);
+        let end = self.params.read_as("end", LOKI_TIME)?.unwrap_or_else(now);
+        let start =
+            self.params.read_as("start", LOKI_TIME)?.unwrap_or(end.min(now()).plus_nanos(-since));
+        if start.0 < 0 {
+            return Err(Error::Invalid("end and since give a start before 1970: set start".into()));
+        } else if end < start {
             return Err(Error::Invalid("end timestamp must not be before start time".into()));
         }
         Ok(TimeRange::new(start, end))
@@ -96,7 +101,13 @@ impl Request {
     pub fn grid(&self) -> Result<Grid> {
         let TimeRange { start, end } = self.time()?;
         let default_step = (end.0.saturating_sub(start.0) / DEFAULT_STEPS / SECOND).max(1) * SECOND;
-        Grid::new(start.0, end.0, self.params.duration_nanos("step")?.unwrap_or(default_step))
+        let step = self.params.read_as("step", SECONDS_OR_PROMETHEUS_DURATION)?;
+        Grid::new(start.0, end.0, step.unwrap_or(default_step))
+    }
+
+    /// The time range, once a step that comes with it has been checked, as Loki does though it is unused.
+    pub fn time_with_step(&self) -> Result<TimeRange> {
+        self.params.get("step").map(|_| self.grid()).transpose().and_then(|_| self.time())
     }
 
     /// The ends of the whole steps that cover the time range.
@@ -119,12 +130,12 @@ impl Request {
     }
 
     pub fn order(&self) -> Result<Order> {
-        let order =
-            self.params.read("direction", "direction", |text| match &*text.to_lowercase() {
-                "forward" => Some(Order::OldestFirst),
-                "backward" => Some(Order::NewestFirst),
-                _ => None,
-            });
+        let parse = |text: &str| match &*text.to_lowercase() {
+            "forward" => Some(Order::OldestFirst),
+            "backward" => Some(Order::NewestFirst),
+            _ => None,
+        };
+        let order = self.params.read("direction", "direction", parse);
         Ok(order?.unwrap_or(Order::NewestFirst))
     }
 }

@@ -31,6 +31,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 use treering_core::{Error, Result, TimeRange, Timestamp};
+use treering_eval::times::{Grammar, LOKI_TIME, PROMETHEUS_DURATION};
 use treering_eval::{
     Column, Grid, Grouping,
     http::now,
@@ -147,10 +148,16 @@ impl Tail {
         let Expr::Logs(logs) = syntax::parse(request.text(), request.query.limits())? else {
             return Err(Error::Invalid("only log queries can be tailed".into()));
         };
-        let start = match request.params.time("start")? {
+        // Loki reads the other bounds, and then goes by the start alone.
+        request.params.read_as("end", LOKI_TIME)?;
+        request.params.read_as("since", PROMETHEUS_DURATION)?;
+        let start = match request.params.read_as("start", LOKI_TIME)? {
             Some(start) => start,
             None => request.time()?.start,
         };
+        // No line needs a delay here, however late it comes.
+        let parse = |text: &str| text.parse::<u8>().ok().filter(|&seconds| seconds <= 5);
+        request.params.read_as("delay_for", Grammar { expected: "0 to 5 seconds", parse })?;
         let history = Some(request.entry_limit("limit")?);
         let (floor, distant_end) = (start.max(Timestamp(0)), now().0 / SECOND - PAST_COUNTS);
         Ok(Self {

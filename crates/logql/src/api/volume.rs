@@ -16,7 +16,7 @@ use crate::{
 const DEFAULT_LIMIT: usize = 100;
 
 pub async fn stats(request: Request) -> Result<String> {
-    let task = Volumes { matchers: request.matchers()?, time: request.time()? };
+    let task = Volumes { matchers: request.matchers()?, time: request.time_with_step()? };
     let streams = task.fetch(request.source()).await?;
     let total =
         |size: fn(&treering_logs::StreamVolume) -> u64| streams.iter().map(size).sum::<u64>();

@@ -124,7 +124,8 @@ async fn evaluate(store: &Store, command: &str, body: &[String]) -> Result<(), S
     };
     let query =
         words[..skipped].iter().fold(command, |rest, word| &rest.trim_start()[word.len()..]);
-    let [first, last, width] = [start.to_string(), end.to_string(), format!("{step}ns")];
+    let [first, last, width] =
+        [start.to_string(), end.to_string(), (step as f64 / 1e9).to_string()];
     let params =
         [("query", query), ("time", &first), ("start", &first), ("end", &last), ("step", &width)];
     let reply = store.call(path, &params).await;

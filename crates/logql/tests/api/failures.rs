@@ -120,3 +120,41 @@ async fn a_rare_token_in_a_month_is_found_by_scanning_few_lines() {
     let scanned = data["stats"]["summary"]["totalLinesProcessed"].as_i64().unwrap();
     assert!(scanned < LINES / 5, "{scanned} lines were scanned");
 }
+
+#[tokio::test]
+async fn times_and_durations_are_read_as_loki_reads_them() {
+    let store = Store::new(Layout::Head, &[Line::new(r#"app="a""#, START, "x", "")]).await;
+    let (logs, metric) = ("{app=`a`}", "rate({app=`a`}[1m])");
+    let ranged = [
+        ("query_range", logs),
+        ("query_range", metric),
+        ("index/stats", logs),
+        ("index/volume_range", logs),
+        ("detected_fields", logs),
+        ("patterns", logs),
+    ];
+    let listed = [("labels", logs), ("series", logs), ("index/volume", logs)];
+    let check = async |(path, query): (&str, &str), name, accepted: &[&str], refused: &[&str]| {
+        for (status, values) in [(200, accepted), (400, refused)] {
+            for value in values {
+                let reply = store.call(path, &[("query", query), (name, value)]).await;
+                let given = reply.map_or_else(|failure| failure.0, |_| 200);
+                assert_eq!(given, status, "{path} of {query} with {name}={value}");
+            }
+        }
+    };
+    let times = ["1700000000", "1.7e9", "1700000000000000000", "2023-11-14T22:13:20+01:00"];
+    let others = ["17e8", "-1", "9999999999", "1700000000000.0", "2023-11-14 22:13:20Z"];
+    check(("query", metric), "time", &times, &others).await;
+    for call in ranged.into_iter().chain(listed) {
+        check(call, "start", &times, &others).await;
+        check(call, "end", &times, &[&others[..], &["60"]].concat()).await;
+        check(call, "since", &["1d2h"], &["1.5h", "3600", "-1h", "1m1h"]).await;
+    }
+    for call in ranged {
+        check(call, "step", &["1.5", "1m30s"], &["1.5s", "0", "-1", "100ms"]).await;
+    }
+    for call in &ranged[..2] {
+        check(*call, "interval", &["0", "1.5", "1s"], &["-1", "1.5s"]).await;
+    }
+}

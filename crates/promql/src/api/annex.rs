@@ -127,6 +127,9 @@ pub(super) async fn exemplars(
     call: Call,
 ) -> Result<Reply, Failure> {
     let (expr, time) = (call.expression()?, call.time_range()?);
+    if time == TimeRange::EMPTY {
+        return Err(super::invalid("end", "end timestamp must not be before start time").into());
+    }
     let Extension(ReplicaNames(names)) = names.unwrap_or_default();
     let (replica_labels, mut reads) = (ReplicaLabels::of(&names), Vec::new());
     for selector in expr.walk().filter_map(Expr::selector) {

@@ -16,7 +16,10 @@ use axum::{
 };
 use serde_json::json;
 use treering_core::{Backend, Error, Query, Result, TimeRange, Timestamp};
-use treering_eval::{http::Params, text::parse_rfc3339};
+use treering_eval::{
+    http::Params,
+    times::{Grammar, RFC_3339},
+};
 
 pub use self::annex::ReplicaNames;
 use self::reply::Reply;
@@ -78,22 +81,21 @@ impl FromRequest<Arc<dyn Backend>> for Call {
 impl Call {
     /// A time in seconds or RFC 3339, as milliseconds.
     fn time(&self, name: &str) -> Result<Option<i64>> {
-        self.params.read(name, "timestamp", |text| match text.parse::<f64>() {
+        let parse = |text: &str| match text.parse::<f64>() {
             Ok(seconds) => Timing::millis(seconds.clamp(-1e15, 1e15)),
             Err(_) if text == ALWAYS[0] => Some(Timestamp::MIN.millis()),
             Err(_) if text == ALWAYS[1] => Some(Timestamp::MAX.millis()),
-            Err(_) => parse_rfc3339(text).map(Timestamp::millis),
-        })
+            Err(_) => (RFC_3339.parse)(text).map(Timestamp::millis),
+        };
+        let expected = "seconds since 1970, or a time such as 2027-01-05T12:00:00Z";
+        self.params.read_as(name, Grammar { expected, parse })
     }
 
     /// From `start` to `end`, both included and either optional.
     fn time_range(&self) -> Result<TimeRange> {
         let start = self.time("start")?.map_or(Timestamp::MIN, Timestamp::from_millis);
         let end = self.time("end")?.map_or(Timestamp::MAX, Timestamp::from_millis);
-        if end < start {
-            return Err(invalid("end", "end timestamp must not be before start time"));
-        }
-        Ok(TimeRange::inclusive(start, end))
+        Ok(if end < start { TimeRange::EMPTY } else { TimeRange::inclusive(start, end) })
     }
 
     /// The most items to return. Zero is no limit.

@@ -40,7 +40,10 @@ pub(super) async fn format(call: Call) -> Result<Reply, Failure> {
 
 impl Call {
     fn millis(&self, name: &str) -> Result<Option<i64>> {
-        Ok(self.params.duration_nanos(name)?.map(|nanos| nanos / 1_000_000))
+        Ok(self
+            .params
+            .read_as(name, treering_eval::times::SECONDS_OR_PROMETHEUS_DURATION)?
+            .map(|nanos| nanos / 1_000_000))
     }
 
     fn text(&self) -> &str {

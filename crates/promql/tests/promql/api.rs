@@ -454,3 +454,29 @@ async fn stop_slow_matchers(layout: Layout, operator: &str, end: &str) {
     }
     assert!(longest < Duration::from_millis(200), "no yield for {longest:?}");
 }
+
+#[tokio::test]
+async fn times_and_durations_are_read_as_prometheus_reads_them() {
+    let api = Client::new().await;
+    let check = async |path, others: &[(&str, &str)], name, accepted: &[&str], refused: &[&str]| {
+        for (status, values) in [(200, accepted), (400, refused)] {
+            for value in values {
+                let params =
+                    [&[("query", "up"), ("match[]", "up"), (name, value)], others].concat();
+                assert_eq!(api.post(path, &params).await.0, status, "{path} with {name}={value}");
+            }
+        }
+    };
+    let times = ["17e8", "-1.5", "1700000000000", "2023-11-14T22:13:20.5+01:00"];
+    let others = ["now", "2023-11-14", "2023-11-14 22:13:20Z", "2023-11-14T22:13Z"];
+    check("query", &[], "time", &times, &others).await;
+    let (durations, wrong) = (["90.5", "1m30s", "1d"], ["1.5m", "30s1m", "-1m", "500000us"]);
+    check("query_range", &[("start", "0"), ("end", "600")], "step", &durations, &wrong).await;
+    for name in ["timeout", "lookback_delta"] {
+        check("query", &[], name, &durations, &wrong).await;
+    }
+    for path in ["series", "labels", "label/job/values"] {
+        check(path, &[("end", "5")], "start", &times, &others).await;
+    }
+    check("query_exemplars", &[("end", "5")], "start", &[], &["6"]).await;
+}

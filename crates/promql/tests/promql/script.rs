@@ -5,13 +5,14 @@ use std::{collections::BTreeMap, sync::LazyLock};
 use regex::Regex;
 use treering_core::literal::quoted;
 use treering_core::{Labels, METRIC_NAME};
-use treering_eval::text::parse_step;
+use treering_eval::times::SECONDS_OR_PROMETHEUS_DURATION;
 use treering_metrics::{CUSTOM_BUCKETS_SCHEMA, CounterResetHint, Histogram, STALE_NAN, Span};
 
 use crate::store::{Data, Sample};
 
 pub fn millis(text: &str) -> i64 {
-    parse_step(text).unwrap_or_else(|| panic!("{text} is no duration")) / 1_000_000
+    (SECONDS_OR_PROMETHEUS_DURATION.parse)(text).unwrap_or_else(|| panic!("{text} is no duration"))
+        / 1_000_000
 }
 
 /// A line's labels, and the rest of it.

@@ -4,6 +4,7 @@ use std::fmt::Write;
 
 use serde_json::json;
 use treering_core::{Error, Result, Timestamp};
+use treering_eval::times::{PROMETHEUS_DURATION, SECONDS_OR_GO_DURATION, TEMPO_TIME};
 use treering_eval::{
     http::{Params, json_reply, now},
     is_absent,
@@ -27,9 +28,10 @@ const DEFAULT_EXEMPLARS: usize = 100;
 const DEFAULT_POINTS: i64 = 240;
 
 fn bounds(params: &Params) -> Result<(Timestamp, Timestamp)> {
-    let since = params.duration_nanos("since")?.unwrap_or(3_600 * SECOND);
-    let end = params.time("end")?.unwrap_or_else(now);
-    let start = params.time("start")?.unwrap_or_else(|| end.min(now()).plus_nanos(-since));
+    let since = params.read_as("since", PROMETHEUS_DURATION)?.unwrap_or(3_600 * SECOND);
+    let end = params.read_as("end", TEMPO_TIME)?.unwrap_or_else(now);
+    let start =
+        params.read_as("start", TEMPO_TIME)?.unwrap_or_else(|| end.min(now()).plus_nanos(-since));
     time_range(start, end).map(|_| (start, end))
 }
 
@@ -58,7 +60,7 @@ async fn measure(querier: &Querier, params: &Params, steps: Steps) -> Result<Vec
 
 pub async fn range(querier: Querier, params: Params) -> Reply {
     let (start, end) = bounds(&params)?;
-    let step = params.duration_nanos("step")?;
+    let step = params.read_as("step", SECONDS_OR_GO_DURATION)?;
     let step = step.unwrap_or_else(|| default_step_nanos(end.0.saturating_sub(start.0)));
     let steps = Steps::aligned(start, end, step)?;
     let mut body = String::from("{\"series\":");

@@ -8,7 +8,7 @@ mod search;
 mod tags;
 mod trace;
 
-use std::sync::Arc;
+use std::{str::FromStr, sync::Arc};
 
 use axum::{
     Extension, Json, Router,
@@ -20,7 +20,10 @@ use axum::{
 pub use otlp_json::plain_json;
 use serde_json::{Value as JsonValue, json};
 use treering_core::{Backend, Error, Query, Result, TimeRange, Timestamp};
-use treering_eval::http::{Params, status};
+use treering_eval::{
+    http::{Params, status},
+    times::Grammar,
+};
 use treering_traces::TraceId;
 
 use crate::{task::Querier, value::parse_id};
@@ -97,10 +100,28 @@ fn time_range(start: Timestamp, end: Timestamp) -> Result<TimeRange> {
     Ok(TimeRange::inclusive(start, end))
 }
 
-/// Tempo's `start` and `end`. One that is missing or 0 sets no bound.
+/// Tempo's `start` and `end`, in seconds that fit a `T`. One that is missing or 0 sets no bound.
+fn bounds_in_seconds<T: FromStr + Into<i64>>(params: &Params) -> Result<[Option<Timestamp>; 2]> {
+    let bound = |name| {
+        let parse = |text: &str| text.parse::<T>().ok().map(T::into);
+        let expected = "whole seconds since 1970, and not milliseconds or a date";
+        let seconds = params.read_as(name, Grammar { expected, parse })?;
+        Result::<_>::Ok(seconds.filter(|&seconds| seconds != 0).map(Timestamp::from_secs))
+    };
+    Ok([bound("start")?, bound("end")?])
+}
+
+/// The range of a look-up of tags.
 fn optional_time_range(params: &Params) -> Result<TimeRange> {
-    let bound = |name| params.time(name).map(|time| time.filter(|time| time.0 != 0));
-    time_range(bound("start")?.unwrap_or(Timestamp::MIN), bound("end")?.unwrap_or(Timestamp::MAX))
+    let [start, end] = bounds_in_seconds::<i32>(params)?;
+    time_range(start.unwrap_or(Timestamp::MIN), end.unwrap_or(Timestamp::MAX))
+}
+
+fn search_time_range(params: &Params) -> Result<TimeRange> {
+    match bounds_in_seconds::<u32>(params)? {
+        [Some(_), None] => Err(Error::Invalid("a search with a start needs an end".into())),
+        [start, end] => time_range(start.unwrap_or(Timestamp::MIN), end.unwrap_or(Timestamp::MAX)),
+    }
 }
 
 /// The most traces that one search returns.

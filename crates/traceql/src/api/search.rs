@@ -3,7 +3,7 @@
 use treering_core::{Error, QueryLimits, Result};
 use treering_eval::http::{Params, json_reply};
 
-use super::{Reply, check_trace_limit, hits_json::HitsJson, optional_time_range, usage};
+use super::{Reply, check_trace_limit, hits_json::HitsJson, search_time_range, usage};
 use crate::{
     syntax::{self, AttributeScope, Comparison, Expr, Field, Intrinsic, SetOp, Stage},
     task::Querier,
@@ -22,7 +22,7 @@ pub async fn search(querier: Querier, params: Params) -> Reply {
         Some(0) => usize::MAX,
         spans => spans.unwrap_or(DEFAULT_SPANS_PER_SET),
     };
-    let ids = querier.find(&pipeline, optional_time_range(&params)?, limit).await?;
+    let ids = querier.find(&pipeline, search_time_range(&params)?, limit).await?;
     let hits = querier.describe(pipeline, ids, spans_per_set).await?;
     let mut reply = HitsJson::new(&querier.query);
     reply.push_hits(&hits).await?;
@@ -58,7 +58,7 @@ fn pipeline(params: &Params, limits: &QueryLimits) -> Result<Vec<Stage>> {
 
 /// The conditions that a least and a greatest duration make. 0 sets no bound.
 pub fn duration_bounds(params: &Params, names: [&str; 2], of: Intrinsic) -> Result<Vec<Expr>> {
-    let read = |name| params.read(name, "duration", treering_eval::text::parse_duration);
+    let read = |name| params.read_as(name, treering_eval::times::GO_DURATION);
     let [min, max] = [read(names[0])?, read(names[1])?].map(|bound| bound.filter(|&n| n != 0));
     if min.zip(max).is_some_and(|(min, max)| max < min) {
         return Err(Error::Invalid(format!(
@@ -151,7 +151,9 @@ fn tag_condition(key: &str, value: &str) -> Result<Expr> {
     };
     let pattern = format!(".*{}.*", regex::escape(value));
     let tests = fields.into_iter().flat_map(|field| {
-        let equal = typed_readings(value).map(|literal| is(field.clone(), literal));
+        // Only equality finds a value by the text that stands for it, such as the base64 of bytes.
+        let readings = typed_readings(value).into_iter().chain([Literal::Text(value.into())]);
+        let equal = Vec::from_iter(readings.map(|literal| is(field.clone(), literal)));
         let operand = Box::new(Expr::Field(field));
         equal.into_iter().chain([Expr::Matches { operand, pattern: pattern.clone(), wanted: true }])
     });

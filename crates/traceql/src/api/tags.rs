@@ -36,9 +36,9 @@ async fn names(querier: &Querier, params: &Params) -> Result<Vec<(&'static str, 
             vec![AttributeScope::named(name).ok_or_else(unknown)?]
         }
     };
-    let (limit, mut names) = (limit(params)?, Vec::new());
+    let (limit, time, mut names) = (limit(params)?, optional_time_range(params)?, Vec::new());
     if !scopes.is_empty() {
-        let (pipeline, time) = (pipeline(querier, params)?, optional_time_range(params)?);
+        let pipeline = pipeline(querier, params)?;
         let fields = querier.tag_names(pipeline, time).await?;
         names.extend(scopes.into_iter().map(|scope| {
             let own =

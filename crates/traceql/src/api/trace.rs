@@ -11,6 +11,8 @@ use axum::{
 use bytes::Bytes;
 use prost::Message;
 use treering_core::Result;
+use treering_core::Timestamp;
+use treering_eval::http::Params;
 use treering_eval::http::json_reply;
 
 use super::{Reply, otlp_json::Dialect, trace_id, usage};
@@ -41,7 +43,24 @@ async fn as_json(querier: &Querier, trace: Bytes, [before, after]: [&str; 2]) ->
     Ok(json_reply(body + after))
 }
 
-pub async fn v1(querier: Querier, Path(id): Path<String>, headers: HeaderMap) -> Reply {
+/// The range is only a hint to Tempo, and a trace is found here without it.
+fn check_time_range(params: &Params) -> Result<()> {
+    match super::bounds_in_seconds::<i64>(params)? {
+        // Times past the year 2262 all read as the last one.
+        [Some(start), Some(end)] if start < Timestamp::MAX => {
+            super::time_range(start, end).map(drop)
+        }
+        _ => Ok(()),
+    }
+}
+
+pub async fn v1(
+    querier: Querier,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+    params: Params,
+) -> Reply {
+    check_time_range(&params)?;
     let Some(trace) = fetch(&querier, &id).await? else {
         return Ok((StatusCode::NOT_FOUND, "trace not found").into_response());
     };
@@ -52,7 +71,13 @@ pub async fn v1(querier: Querier, Path(id): Path<String>, headers: HeaderMap) ->
 }
 
 /// An unknown id gives an empty trace: Grafana takes a 404 to mean that this route is missing.
-pub async fn v2(querier: Querier, Path(id): Path<String>, headers: HeaderMap) -> Reply {
+pub async fn v2(
+    querier: Querier,
+    Path(id): Path<String>,
+    headers: HeaderMap,
+    params: Params,
+) -> Reply {
+    check_time_range(&params)?;
     let trace = fetch(&querier, &id).await?.unwrap_or_default();
     if wants_protobuf(&headers) {
         let response = TraceByIdResponse { trace: Some(trace), metrics: Some(()) };

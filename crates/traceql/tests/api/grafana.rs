@@ -99,11 +99,10 @@ async fn a_search_reply_has_tempos_fields_and_no_others() {
 #[tokio::test]
 async fn a_search_keeps_to_its_range_and_limit_and_takes_the_older_tags() {
     let server = shop().await;
-    let cases: [(Pairs, &[&str]); 9] = [
+    let cases: [(Pairs, &[&str]); 8] = [
         (&[], &["b", "a"]),
         (&[("limit", "1")], &["b"]),
         (&[("start", "1700002700"), ("end", "1700002799")], &[]),
-        (&[("q", "{} | count() = 5"), ("start", "1700002800.005"), ("end", "1700002801")], &["a"]),
         (&[("tags", "service.name=ar name=\"T /c\" http.status_code=500 error=true")], &["a"]),
         (&[("tags", "name=.*")], &[]),
         (&[("root.service.name", "job"), ("status.code", "ok")], &["b"]),
@@ -282,4 +281,16 @@ async fn extreme_parameters_are_answered_or_refused() {
             assert!(matches!(status, 200 | 400), "{path} {params:?}: {status} {body}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_search_sees_the_spans_of_a_trace_that_lie_outside_its_range() {
+    use crate::server::{SECOND, Server, Span, T0, span};
+
+    let server = Server::new().await;
+    let early = Span { start_nanos: (T0 - 5) * SECOND, ..span(1, 1, 0, "web", "get") };
+    server.write(&[early, span(1, 2, 1, "web", "load")]).await;
+    let range = [T0, T0 + 1].map(|time| time.to_string());
+    let params = [("q", "{} | count() = 2"), ("start", &range[0]), ("end", &range[1])];
+    assert_eq!(items(&server.json("/api/search", &params).await["traces"]).len(), 1);
 }

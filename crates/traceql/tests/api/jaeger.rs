@@ -6,7 +6,7 @@ use opentelemetry_proto::tonic::trace::v1::TracesData;
 use prost::Message;
 use serde_json::{Value as Json, json};
 use treering_core::{Phase, testing::corpus};
-use treering_eval::text::parse_rfc3339;
+use treering_eval::times::RFC_3339;
 
 use crate::{
     language::shop,
@@ -83,7 +83,7 @@ async fn jaegers_fixtures_are_found_by_its_queries_and_come_back_unchanged() {
 
 async fn check_query(server: &Server, query: &Json, expected: Vec<&Json>) {
     let text = |name: &str| query[name].as_str().unwrap();
-    let micros = |name| (parse_rfc3339(text(name)).unwrap().0 / 1_000).to_string();
+    let micros = |name| ((RFC_3339.parse)(text(name)).unwrap().0 / 1_000).to_string();
     let tags = if query["Tags"].is_null() { String::new() } else { query["Tags"].to_string() };
     let [min, max] = ["DurationMin", "DurationMax"].map(|name| format!("{}ns", query[name]));
     let v3 = [

@@ -10,3 +10,4 @@ mod large;
 mod peer;
 mod server;
 mod shortcuts;
+mod times;

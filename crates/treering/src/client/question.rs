@@ -114,7 +114,12 @@ impl Question {
 
         let step_secs = (end.0.saturating_sub(start.0) / DEFAULT_STEPS / SECOND_NANOS).max(1);
         let step = self.step.map_or(step_secs as f64, |step| step.as_secs_f64());
-        let (start, end) = (rfc3339(start)?, rfc3339(end)?);
+        let (start, end) = if path == "/api/search" || language == Language::Trace {
+            let whole_seconds = |nanos: i64| (nanos.max(0) / SECOND_NANOS).to_string();
+            (whole_seconds(start.0), whole_seconds(end.0.saturating_add(SECOND_NANOS - 1)))
+        } else {
+            (rfc3339(start)?, rfc3339(end)?)
+        };
         let mut parameters = vec![("time", end.clone()), ("step", step.to_string())];
         if language != Language::Trace || chosen_start.is_some() {
             parameters.extend([("start", start), ("end", end)]);

@@ -59,7 +59,12 @@ export const LANGUAGES = {
     async run(ask, q, period, actions) {
       const { start, end, step } = period;
       if (!TRACE_METRICS.test(q.replace(STRINGS, ""))) {
-        const { traces = [] } = await ask("api/search", { q, start, end, limit: MAX_TRACES + 1 });
+        const { traces = [] } = await ask("api/search", {
+          q,
+          start: Math.floor(start),
+          end: Math.ceil(end),
+          limit: MAX_TRACES + 1,
+        });
         if (traces.length === 0) return nothing();
         const cut =
           traces.length > MAX_TRACES ? `Only ${MAX_TRACES} traces are shown, and more match.` : "";

@@ -9,7 +9,10 @@ use axum::{
 use itertools::Itertools;
 use serde_json::{Value as JsonValue, json};
 use treering_core::{Error, Result, TimeRange, Timestamp};
-use treering_eval::http::{Params, json_reply, now, status};
+use treering_eval::{
+    http::{Params, json_reply, now, status},
+    times::Grammar,
+};
 use treering_traces::TraceId;
 
 use super::{Criteria, is_service, json_tags, model, service_required, span_names};
@@ -20,6 +23,13 @@ use crate::{
 };
 
 const DAY_MILLIS: i64 = 86_400_000;
+const MILLIS: Grammar<i64> =
+    Grammar { expected: "whole milliseconds since 1970", parse: |text| text.parse().ok() };
+const MICROS: Grammar<i64> = Grammar { expected: "whole microseconds since 1970", ..MILLIS };
+const LOOKBACK: Grammar<i64> = Grammar {
+    expected: "a positive number of milliseconds",
+    parse: |text| text.parse().ok().filter(|millis| (1..=i64::MAX / 1_000_000).contains(millis)),
+};
 const NOT_FOUND: &str = "trace not found";
 
 pub struct Failure(StatusCode, String);
@@ -60,8 +70,8 @@ pub async fn operations(querier: Querier, params: Params) -> Reply {
 }
 
 pub async fn dependencies(querier: Querier, params: Params) -> Reply {
-    let end = params.number("endTs")?.unwrap_or_else(|| now().millis());
-    let start = end.saturating_sub(params.number("lookback")?.unwrap_or(DAY_MILLIS));
+    let end = params.read_as("endTs", MILLIS)?.unwrap_or_else(|| now().millis());
+    let start = end.saturating_sub(params.read_as("lookback", LOOKBACK)?.unwrap_or(DAY_MILLIS));
     let time = TimeRange::inclusive(Timestamp::from_millis(start), Timestamp::from_millis(end));
     listing(querier.dependencies(time).await?.into_iter().map(
         |((parent, child), count)| json!({ "parent": parent, "child": child, "callCount": count }),
@@ -85,7 +95,9 @@ async fn traces(querier: &Querier, ids: &[TraceId]) -> Result<(Response, bool)> 
     Ok((json_reply(body), !found.is_empty()))
 }
 
-pub async fn trace(querier: Querier, Path(id): Path<String>) -> Reply {
+pub async fn trace(querier: Querier, Path(id): Path<String>, params: Params) -> Reply {
+    // These are hints to Jaeger, and a trace is found here without them.
+    params.read_as("start", MICROS).and(params.read_as("end", MICROS))?;
     match traces(&querier, &[trace_id(&id)?]).await? {
         (reply, true) => Ok(reply),
         _ => Err(Failure(StatusCode::NOT_FOUND, NOT_FOUND.into())),
@@ -114,16 +126,17 @@ fn criteria(params: &Params) -> Result<Criteria<'_>> {
         tags.extend(json_tags("tags", text)?);
     }
     let from_micros = |micros: i64| Timestamp(micros.saturating_mul(1_000));
-    let start = params.number("start")?.map(from_micros);
+    let start = params.read_as("start", MICROS)?.map(from_micros);
     let start = start.unwrap_or_else(|| Timestamp::from_millis(now().millis() - 2 * DAY_MILLIS));
-    // The whole of the last microsecond counts.
-    let end = params.number("end")?.map_or_else(now, from_micros).plus_nanos(999);
+    let end = params.read_as("end", MICROS)?.map_or_else(now, from_micros);
+    let time = crate::api::time_range(start, end)?;
     Ok(Criteria {
         service: Some(params.get("service").ok_or_else(service_required)?),
         operation: params.get("operation"),
         tags,
         durations: duration_bounds(params, ["minDuration", "maxDuration"], Intrinsic::Duration)?,
-        time: crate::api::time_range(start, end)?,
+        // The whole of the last microsecond counts.
+        time: TimeRange { end: time.end.plus_nanos(999), ..time },
         limit: params.number("limit")?,
     })
 }

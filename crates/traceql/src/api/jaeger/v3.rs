@@ -11,7 +11,7 @@ use serde_json::json;
 use treering_core::{Error, Result};
 use treering_eval::{
     http::{Params, json_reply, status},
-    text::parse_rfc3339,
+    times::RFC_3339,
 };
 use treering_traces::TraceId;
 
@@ -77,7 +77,9 @@ async fn traces(querier: &Querier, ids: &[TraceId]) -> Reply {
     Ok(json_reply(body + "}}"))
 }
 
-pub async fn trace(querier: Querier, Path(id): Path<String>) -> Reply {
+pub async fn trace(querier: Querier, Path(id): Path<String>, params: Params) -> Reply {
+    let params = respelled(params);
+    params.read_as("startTime", RFC_3339).and(params.read_as("endTime", RFC_3339))?;
     traces(&querier, &[trace_id(&id)?]).await
 }
 
@@ -91,7 +93,7 @@ pub async fn search(querier: Querier, params: Params) -> Reply {
     let time = |name: &str| {
         let missing =
             || Error::Invalid("query.startTimeMin and query.startTimeMax are required".into());
-        params.read(name, "RFC 3339 time", parse_rfc3339)?.ok_or_else(missing)
+        params.read_as(name, RFC_3339)?.ok_or_else(missing)
     };
     let tags = params.get("query.attributes").map(|text| json_tags("query.attributes", text));
     let durations = ["query.durationMin", "query.durationMax"];
