@@ -50,3 +50,5 @@ segment that it had at the upgrade, until those expire. While a node of 0.3.0 ow
 
 **Still open,** by a reading: 0.3.0 marked nothing when an index expired. If that was not the oldest, and the retention is then raised over spans that a later segment has kept, those take the command.
 `known_issue_a_segment_whose_later_index_left_no_tombstone_is_found` is expected to fail.
+
+**Closed for a retention that is raised after the upgrade to 0.5.0.** See [upgrade-at-one-point.md](upgrade-at-one-point.md).

@@ -14,3 +14,5 @@
 
 **Still open.** With four nodes or more, the first winner can take so long to drop the other half that this elects its own, up to 5.7 s after the cut. With the grant wait, writes then wait over 7 s.
 `known_issue_and_one_goes_on_within_7_s` is expected to fail. Denying that rule to such members was rejected without building: the death of a new coordinator would then cost 5.5 s.
+
+**Closed: the grant wait is gone, so writes go on with the last election, which the test above bounds.** See [upgrade-at-one-point.md](upgrade-at-one-point.md).

@@ -21,3 +21,5 @@ until it has, which is the shorter wait. `nor_when_its_only_peer_has_just_starte
 
 **Still open** for about a second after the peer is ready, until it is the deputy and has renewed the coordinator's read lease. Writes then wait about 4.4 s. Skipping that wait could give stale answers.
 `known_issue_nor_at_the_moment_that_it_is_ready` is expected to fail.
+
+**Closed: the grant wait is gone, and `nor_at_the_moment_that_it_is_ready` passes with 2.5 s.** See [upgrade-at-one-point.md](upgrade-at-one-point.md).

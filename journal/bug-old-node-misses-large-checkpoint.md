@@ -18,3 +18,5 @@ had, `for` still begins again.
 - Keeping all alerts where 0.3.0 reads them. It reads them in one query, and [its group stops](bug-large-checkpoint-stops-group.md) once they pass `--query-memory`.
 - Keeping up to 1 MiB there always. [Listing rules](bug-rule-list-fails-with-many-alerts.md) then fails again.
 - Doing so only beside a node of 0.3.0. A member's entry in the map is the same in both releases, so that needs a new layout, and would not help a rollback.
+
+**Closed: no old node takes a group after a new one.** See [upgrade-at-one-point.md](upgrade-at-one-point.md).

@@ -31,3 +31,5 @@ The same goes for a line [with U+FFFD](bug-lines-merge-in-bytes-that-are-no-text
 
 **Test.** `treering-faults run --scenario rolling-upgrade` shows it. It allows copies through gateways of both versions, and fails for the second case. It needs a build of d01889f, so CI does not run it.
 `known_issue_a_resend_counts_once_although_a_node_of_format_2_compacts_both_copies` and `known_issue_so_it_does_if_both_gateways_are_new_and_only_one_knows_its_clock` are expected to fail, with a stand-in for the old compactor.
+
+**Closed: versions no longer serve together.** See [upgrade-at-one-point.md](upgrade-at-one-point.md).
