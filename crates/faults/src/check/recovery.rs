@@ -43,6 +43,19 @@ fn seconds_to_resume(history: &[Entry], since_us: i64) -> f64 {
     waits.into_iter().map(|wait| wait.unwrap_or(f64::INFINITY)).fold(0.0, f64::max)
 }
 
+/// The most seconds of a trial in which some signal had no request answered.
+fn longest_pause(history: &[Entry], trial: &Entry) -> f64 {
+    let pause_us = |wanted| {
+        let is_stored = |entry: &&Entry| matches!(&entry.event, Event::Write { signal, reply: Ok(_), .. } if *signal == wanted);
+        let ends = history.iter().filter(is_stored).map(|entry| entry.end_us);
+        let within = ends.filter(|end_us| (trial.start_us..trial.end_us).contains(end_us));
+        let mut ends = Vec::from_iter(within.chain([trial.start_us, trial.end_us]));
+        ends.sort_unstable();
+        ends.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0)
+    };
+    Signal::ALL.map(pause_us).into_iter().max().unwrap_or(0) as f64 / 1e6
+}
+
 pub fn check(history: &[Entry], report: &mut Report) {
     for entry in history {
         let Event::Trial(trial) = entry.event else { continue };
@@ -86,10 +99,7 @@ pub fn check(history: &[Entry], report: &mut Report) {
                 (errors.is_empty() && write_wait.max(read_wait) <= 2.0, waits)
             }
             Trial::Upgrade => {
-                // The old nodes may serve until the new one has started and sealed their logs.
-                let seconds_in = (0..=UPGRADE_SECONDS as i64).map(|at| at * 1_000_000);
-                let pause = seconds_in.map(|us| seconds_to_resume(history, entry.start_us + us));
-                let seconds = pause.fold(0.0, f64::max);
+                let seconds = longest_pause(history, entry);
                 (
                     seconds <= UPGRADE_SECONDS,
                     format!("writes paused for {seconds:.2} s, of {UPGRADE_SECONDS} s allowed"),

@@ -552,7 +552,9 @@ fn errors_while_nodes_leave_or_long_after_a_link_is_cut_are_caught() {
 fn a_pause_of_over_15_s_in_an_upgrade_is_caught() {
     let pauses_for = |seconds| {
         let mut story = Story::new(Signal::Logs).then(Event::Trial(Trial::Upgrade));
-        let start_us = story.entries.last().unwrap().start_us;
+        let trial = story.entries.last_mut().unwrap();
+        let start_us = trial.start_us;
+        trial.end_us = start_us + 40_000_000;
         for (at, signal) in (seconds..40).flat_map(|at| Signal::ALL.map(|signal| (at, signal))) {
             let end_us = start_us + at * 1_000_000;
             let records = vec![Record { time_ms: end_us / 1000, id: at as u64 * 2 + 1001, ..A }];
