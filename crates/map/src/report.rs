@@ -8,6 +8,9 @@ use crate::{Cordon, Roles, Scaling};
 /// Nodes are named by address. Arrays of three are by signal: metrics, logs, traces.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
+    /// The cluster version. A node of 0.4.0 reports none.
+    #[serde(default)]
+    pub version: u32,
     pub generation: u64,
     pub time: Timestamp,
     pub horizon: Timestamp,
@@ -29,6 +32,9 @@ pub struct MemberStatus {
     pub roles: Roles,
     pub leaving: bool,
     pub cordon: Option<Cordon>,
+    /// The highest cluster version that it can run.
+    #[serde(default)]
+    pub version: u32,
     /// Describes each of its flags for the cluster's settings that is not in force.
     pub ignored_flags: Vec<String>,
     /// `None` if it did not answer.

@@ -14,7 +14,7 @@ enum Safeguard {
     /// A new owner starts over if the manifest has lost a claim since it was loaded.
     StartOver,
     ReaderLooks,
-    /// The map lists the lease that has ended, as one that 0.3.0 writes does not.
+    /// The map lists the lease that has ended, as one that was restored may not.
     ListLease,
 }
 

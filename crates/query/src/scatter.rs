@@ -62,7 +62,7 @@ impl Job<'_> {
             task: self.task.clone(),
             may_reuse_results: self.may_reuse_results,
             helpers: share.helpers,
-            basis: Some(self.basis),
+            basis: self.basis,
             addressee: None,
         };
         let is_remote = |&id: &MemberId| id != node.id() && node.direct_address(id).is_some();

@@ -22,9 +22,7 @@ pub struct Assignment {
     pub may_reuse_results: bool,
     /// Nodes with which the worker may share the task, if it proves heavy.
     pub helpers: Vec<MemberId>,
-    /// Without one, as from an earlier release's querier, the worker has the map confirmed itself.
-    #[serde(default)]
-    pub basis: Option<Basis>,
+    pub basis: Basis,
     /// The node at its address may by now be another, even one on a copy of the bucket.
     #[serde(default)]
     pub addressee: Option<MemberId>,

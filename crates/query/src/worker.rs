@@ -10,7 +10,7 @@ use treering_core::{
     results::{Helpers, Results},
     wire,
 };
-use treering_node::{Basis, Node, Reading};
+use treering_node::{Node, Reading};
 use treering_rpc::Client;
 
 use super::task::{Assignment, Reply};
@@ -57,22 +57,14 @@ impl Worker {
     }
 
     pub(super) async fn run(self, query: Query, assignment: Assignment) -> Result<Bytes> {
-        match assignment.basis {
-            Some(basis) => self.run_on(basis, &query, &assignment).await,
-            None => self.node.read(&query, |basis| self.run_on(basis, &query, &assignment)).await,
-        }
-    }
-
-    async fn run_on(&self, basis: Basis, query: &Query, assignment: &Assignment) -> Result<Bytes> {
         // Before the task can join another's run, which then has that map too.
-        let reading = self.node.reading(basis).await?;
-        let assignment = assignment.clone();
-        let surroundings = Arc::new(Surroundings { worker: self.clone(), reading, assignment });
+        let reading = self.node.reading(assignment.basis).await?;
+        let surroundings = Arc::new(Surroundings { worker: self, reading, assignment });
         let (Surroundings { worker, assignment, .. }, mut restarts) = (&*surroundings, 0);
         loop {
             let (keys, databases) = (assignment.keys.clone(), surroundings.clone());
             let shard = Shard { query: query.for_task(), keys, databases };
-            let result = (self.language)(assignment.signal)(shard, assignment.task.clone()).await;
+            let result = (worker.language)(assignment.signal)(shard, assignment.task.clone()).await;
             let stale = matches!(result, Err(Error::Stale(_)));
             if !stale || restarts == MAX_RESTARTS || worker.node.refresh_map().await.is_err() {
                 return result;
@@ -122,7 +114,7 @@ impl Helpers for Surroundings {
             task,
             may_reuse_results: false,
             helpers: Vec::new(),
-            basis: Some(reading.basis()),
+            basis: reading.basis(),
             ..assignment.clone()
         };
         piece.send(node, peers, assignment.helpers[helper], query).await
