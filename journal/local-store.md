@@ -23,3 +23,24 @@ And it shares a machine with the cluster, so it must be cheap. No alternative be
 The PUT figure looked like a fault of the store, and memory was expected to be much cheaper than disk. Both guesses were
 wrong: nine tenths is system time, and `dd` took 4.8 s to write 1 GB on the same machine. Touching fresh memory is what
 costs there, so the one extra copy of each body was left in.
+
+## A profile like S3's
+
+**Problem.** A uniform 20 to 200 ms has no tail, charges nothing for bytes, answers a 304 as slowly as a PUT and never throttles. A write waits for
+the slowest of all writers' PUTs, so the tail decides its 99th percentile, and a design that polls with conditional GETs looks ten times slower than it is.
+
+| Decision | Why | Instead of |
+| --- | --- | --- |
+| `s3` is a value of `--latency` | `store`, `dev` and `/_faults` all had that setting, so there is no new flag and no pair that conflicts | `--profile`, or a file of parameters. Rules in `/_faults` already add a worse tail or more throttling on top |
+| The slow end of each published range: 63 and 85 ms for a GET, 100 and 195 for a PUT | A gate that holds here holds at the quick end | The middle. The slow end's GETs vary little, so hedged reads gain less here than at 26 and 85 ms |
+| Log-normal times | Two percentiles fix the curve | A table of percentiles, which are not published |
+| HEAD as GET, LIST and DELETE as PUT, and a 99th percentile of 20 ms for a 304 | **Assumed.** The published figures do not cover them | |
+| Bodies are paced piece by piece | The nodes tell a slow transfer from a hung one by its progress | One delay of size / speed, which makes a file of 256 MB look hung for 2.8 s |
+| Two meanings of "prefix": each folder (`s3`), or the whole bucket (`s3-cold`) | S3 partitions a bucket as load persists, so the truth lies between them | Only one, which would either never throttle or always do |
+| A conditional read takes effect after half of a 304's time | Its answer decides its latency, so it must be known first | A look at the index before the request, which could disagree with the answer |
+| A kind is a key with `*` for each part that has a digit | The store knows nothing of the layout, so a new kind of object shows by itself | A list of folders, kept in step by hand |
+| What is stored is counted at each change | `/_stats` is polled each second, and its walk of the index held the lock that PUTs need | A walk, now slower for working out each key's kind |
+
+[The manual](../docs/devstore.md#a-store-like-s3) has the measurements. Percentiles come out 1 to 5 ms above the stated ones, from the timer's
+millisecond and the client. The caps admitted 99.9% of what they allow. The most that was offered, 15,000 requests or 1 GB a second, took at most 1.2 cores
+and added 3 ms at the 99th percentile, so the store's own limit was not reached. Only `--memory` was measured.
