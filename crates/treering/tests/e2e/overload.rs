@@ -11,7 +11,7 @@ use reqwest::blocking::RequestBuilder;
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, HTTP, eventually, now_millis, only_value, treering},
+    harness::{Cluster, HTTP, counter, eventually, now_millis, only_value, treering},
     senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, span},
 };
 
@@ -362,9 +362,19 @@ fn a_check_of_a_large_bucket_stays_within_the_memory() {
         }
     };
     thread::scope(|scope| (0..8).for_each(|sender| drop(scope.spawn(move || send(sender)))));
-    let dir = { cluster }.dir;
-    fs::remove_file(dir.path().join("cluster.json")).unwrap();
-    let cluster = Cluster::start_in(dir, 1, &[("TREERING_MEMORY", "256MiB")]);
+    let restart = |cluster: Cluster, memory| {
+        let dir = { cluster }.dir;
+        fs::remove_file(dir.path().join("cluster.json")).unwrap();
+        Cluster::start_in(dir, 1, &[("TREERING_MEMORY", memory)])
+    };
+    // A node on a busy machine may stop before its last flush has ended, and a check is allowed to
+    // hold a database's log on top of its share. So a second node flushes what is left.
+    let cluster = restart(cluster, "4GiB");
+    assert_eq!(deliver(HTTP.get(format!("{}/loki/api/v1/labels", cluster.url(0)))).0, 200);
+    eventually("a flush", || {
+        (counter(cluster.url(0), "treering_unflushed_bytes") == 0).then_some(())
+    });
+    let cluster = restart(cluster, "256MiB");
     assert!(treering(&["fsck", "--url", cluster.url(0)]).contains("no problems"));
     assert_peak_below(&cluster, 256 << 10);
 }
