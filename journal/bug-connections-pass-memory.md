@@ -23,3 +23,5 @@ a node of 1 GiB then got no replies, where d01889f answered them. Those are now 
 `senders_whose_requests_have_arrived_are_answered_though_their_buffers_pass_the_share`, which failed on the first version, and two in `connections.rs`.
 
 **Cost.** A clock reading for each read and write of a socket. Past the share a client sees a closed connection, and not a 503. Senders retry both.
+
+A newcomer could still be closed in place of a flood that the node read late: see [trusted-tests.md](trusted-tests.md#the-three-tests).

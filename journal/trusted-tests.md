@@ -27,14 +27,15 @@ two of the known issues pin themselves to cores and measure time.
 
 nextest hides what a passing test prints, so a skip would have been silent. `scripts/test` lists the skips from the JUnit report.
 
-FIVE
+The whole run took 390 s on 11 cores. With five of them kept busy by other programs it took 582 s, of which 191 s were a cold Clippy. Neither passed: one lost a test's binary
+to a clean-up of the disk, and the other found the fourth test below and a failing seed of the simulation. **Five passes in a row have not been shown.** The quick check took 106 s on three cores.
 
 ## The three tests
 
 **`connections_that_stop_in_mid_request_…` was a fault of the node.** It failed once in 9 runs, three at a time on three cores: an ordinary write's connection was reset. Past its share of memory, a
 node closes the connections that have been silent longest, and it dated a connection by when it *read* it. A node that is behind accepts thousands of a flood's connections, then
 the sender's, and only then reads the flood's bytes, which had been in the kernel all along. The sender then looks the most silent. Now a connection's first 72 KiB date from
-its accept. `a_newcomer_outlasts_a_flood_that_came_before_it_and_is_read_after_it` failed before that. CONN
+its accept. `a_newcomer_outlasts_a_flood_that_came_before_it_and_is_read_after_it` failed before that. The test then passed 36 of 36 runs, four at a time on three cores.
 
 | Also weighed | Why not |
 | --- | --- |
@@ -53,6 +54,10 @@ With the usual 28,000 ports it is far rarer, and the failed runs left no logs, s
 
 The first guess was that a stall makes a fifth file, by a second flush or a retried PUT, while the test waits for exactly four. It was wrong. There were four files after each of 225 runs with the node,
 the store or both paused for up to 9 s, and after each of 12 with a PUT slowed, dropped or its reply lost. On their own the two tests passed 48 and 1,500 times.
+
+**A fourth, `a_check_of_a_large_bucket_stays_within_the_memory`, was a fault of the test.** It failed once in 4 runs on three cores, at 308 MiB against 256. It stops a node of 4 GiB and takes all to be flushed,
+but on a busy machine the node stopped first. The node of 256 MiB then replayed 76 MiB of log, and `fsck` replayed it again, which the manual allows on top of its share. The test now lets
+a second large node flush what is left. It passed twice with the first node killed and 210 MiB unflushed. That a check holds a second copy of a database's log remains a limit.
 
 ## Ports
 
