@@ -92,7 +92,8 @@ impl Place {
 pub struct Field {
     pub place: Place,
     pub key: String,
-    /// See [`Self::of_roots`].
+    /// See [`Self::of_roots`]. Only readers set it, and files store a field without it.
+    #[serde(skip)]
     pub(crate) is_of_roots: bool,
 }
 
