@@ -20,4 +20,4 @@ is raised, and was not built.
 
 **Test.** `otlp::deltas::tests::known_issue_deltas_keep_their_places_when_their_claims_are_gone` is expected to fail. It covers the choice of places, and takes the deletion as given.
 
-**Still open.** [Four more options](otlp-deltas.md#not-fixed-claims-that-are-deleted-apart-from-their-values) were weighed.
+**Ended** by [refusing the deltas of times that have lost samples](otlp-deltas.md#claims-that-are-deleted-apart-from-their-values).

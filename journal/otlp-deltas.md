@@ -51,14 +51,25 @@ and a fifth of all writes lost before or after they are stored. It failed with t
 
 On real nodes, 0.4.0 or 0.3.0 stored deltas and was killed. All were sent again to this version in another order, and no total changed.
 
-## Not fixed: claims that are deleted apart from their values
+## Claims that are deleted apart from their values
 
-[The bug](bug-delta-claims-go-apart-from-values.md) needs two deltas in one millisecond, then `accept-loss` or a raised retention, and then a resend in the other order. Its proof stands: an exact answer needs the fingerprint
-in the same file as the value. These options were reasoned, and none was built.
+[The bug](bug-delta-claims-go-apart-from-values.md) needs two deltas in one millisecond, then `accept-loss` or a raised retention, and then a resend in the other order. Its proof stands: once a claim is gone,
+nothing that is left says whose the stored value is. But the database knows when it deletes samples, so it can refuse to guess.
 
-| Option | Why not |
+| Option | Verdict |
 | --- | --- |
-| A kind of sample with a fingerprint | Exact, and it saves the claim's round trip. But each series of a histogram can be lost alone, so each needs the 4 random bytes: 68 for a point with 15 buckets, where the claim takes 4. Every reader and summary needs the new kind, and claims must stay for points before the switch |
-| Refuse the loser, and move nothing | Exact. But 100 unnamed replicas that export once a minute meet in a millisecond in 8% of minutes, and all but one of a dropped attribute's points would be refused |
-| Refuse moves at times that may have lost claims | It needs a new time in the map, set by two commands, and is still wrong if the first value was lost with the claims |
-| Order a request's claims by fingerprint | It mends the test, and not the bug, since the two can come in separate requests |
+| A kind of sample with a fingerprint | Reasoned. It is exact, and saves the claim's round trip. But each series of a histogram can be lost alone, so each needs the 4 random bytes: 68 for a point with 15 buckets, where the claim takes 4. Every reader and summary needs the new kind |
+| A fingerprint beside moved deltas only | Reasoned. A new delta that equals the one that did not move still passes for it |
+| Refuse the loser, and move nothing | Reasoned. 100 unnamed replicas that export once a minute meet in a millisecond in 8% of minutes, and all but one of a dropped attribute's points would be refused |
+| Take a conflict of values under a fresh claim as proof | Reasoned. Equal values give no conflict, and by then the claim is taken |
+| Refuse only moves at times that may have lost claims | Reasoned. If the first value was lost with the claims, the moved one takes its place and counts twice |
+| A time in the map | Reasoned. `accept-loss` learns a loss's times from the owner that commits it, so the map would follow too late, and for all databases |
+| **A time in the manifest, below which that database refuses claims** | Built |
+
+`samples_lost_below` rises in the commit that deletes, or in one just before it: when files expire or are rewritten without expired records, and when a file, a slot or a manifest is given up. The table checks it after it has judged a part,
+so no deletion can fall between the check and the judgment. A claim that is stored and then called refused does no harm, since nothing at its time is accepted again.
+
+**Cost.** Deltas cannot be sent again to fill a loss, or the history that a raised retention opens. A lost manifest or file of labels may cover any time up to the horizon, so that database also refuses current deltas for up to two minutes.
+A sound bucket pays ten bytes a manifest, and a look at the tenant's name for each part. Deletions that an earlier version made are not known.
+
+The four tests in `e2e/lost_deltas.rs` cover a file, a slot, a manifest and the retention, on real nodes. Each failed before, when the resend was accepted. They lose values with the claims, so they show the refusal and not the double itself. They replace the expected failure, which took the deletion as given.

@@ -277,6 +277,12 @@ pub trait Log: Send + Sync {
     fn epoch(&self) -> u32 {
         0
     }
+
+    /// The database may have deleted samples from before this time, and none from after it. It
+    /// rises before the table learns of such a deletion.
+    fn samples_lost_below(&self) -> Timestamp {
+        Timestamp::MIN
+    }
 }
 
 /// What became of a part.

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use tokio::sync::{Mutex, MutexGuard};
 use treering_bucket::Swap;
-use treering_core::{Result, Signal};
+use treering_core::{Result, Signal, Timestamp};
 use treering_map::{
     layout,
     message::Target,
@@ -86,6 +86,15 @@ impl Database {
             }
         }
         Ok(())
+    }
+
+    /// Records that a signal's records from before `end` are about to be deleted, if they are samples.
+    pub(super) async fn announce_loss(&self, signal: Signal, end: Timestamp) -> Result<()> {
+        let end = end.min(self.cx.view.map().horizon);
+        if signal != Signal::Metrics || self.manifest().samples_lost_below >= Some(end) {
+            return Ok(());
+        }
+        self.commit(|next| next.lose_samples_below(end), None).await
     }
 
     /// Brings the backup up to date.

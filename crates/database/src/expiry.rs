@@ -35,6 +35,7 @@ impl Database {
             return Ok(());
         }
         let drop_expired = |next: &mut Manifest| {
+            next.lose_samples_below(floor);
             for (table, signal) in next.tables.iter_mut().zip(Signal::ALL) {
                 table.gaps.retain(|gap| gap.time.end > floor);
                 if table.files.list().iter().any(|file| file.time.end <= floor) {
@@ -56,6 +57,7 @@ impl Database {
         self.spawn(Lane::Flush, async move {
             let (_turn, mut damaged) = (turn, BTreeSet::new());
             while let Some((signal, job)) = database.next_purge(floor, &damaged) {
+                database.announce_loss(signal, floor).await?;
                 let rewrite = database.compact(signal, job);
                 damaged.extend(database.deleting_below(floor, rewrite).await?.1);
             }

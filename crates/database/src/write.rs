@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use treering_context::within;
-use treering_core::{Bounds, Changes, Error, Log, Outcome, Result, Signal, TimeRange};
+use treering_core::{Bounds, Changes, Error, Log, Outcome, Result, Signal, TimeRange, Timestamp};
 use treering_log::{Landing, Landings, Packed, Record};
 use treering_map::{Token, message::load_of, timers::WRITE_DEADLINE};
 
@@ -58,6 +58,10 @@ impl Log for Appender<'_> {
 
     fn epoch(&self) -> u32 {
         self.database.target.database.epoch
+    }
+
+    fn samples_lost_below(&self) -> Timestamp {
+        self.database.manifest().samples_lost_below.unwrap_or(Timestamp::MIN)
     }
 }
 

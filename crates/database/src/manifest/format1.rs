@@ -28,8 +28,15 @@ pub(super) fn decode(bytes: &[u8], at: &Path) -> Result<Manifest> {
         table.files.set(list);
         table
     });
-    let mut manifest =
-        Manifest { version, token, logs: logs.collect(), tables, next_sequence, last_flush };
+    let mut manifest = Manifest {
+        version,
+        token,
+        logs: logs.collect(),
+        tables,
+        next_sequence,
+        last_flush,
+        samples_lost_below: None,
+    };
     manifest.drop_flushed_logs();
     Ok(manifest)
 }

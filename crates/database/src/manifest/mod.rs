@@ -22,7 +22,7 @@ use treering_log::Source;
 use treering_map::{Dormant, Map, Token, Usage, layout};
 
 const MAGIC: &layout::Magic = b"TRMANI\x03\x00";
-/// Its body is the same. The number was raised so that no node of 0.4.0 claims a database again.
+/// Its body lacks [`Manifest::samples_lost_below`]. No node of 0.4.0 claims a manifest of a later number.
 const FORMAT_2_MAGIC: &layout::Magic = b"TRMANI\x02\x00";
 
 /// A place in the chain of a database's logs.
@@ -94,11 +94,15 @@ pub struct Manifest {
     /// Above the sequence of every committed flush.
     pub next_sequence: u64,
     pub last_flush: Option<Timestamp>,
+    /// The retention or `accept-loss` may have deleted samples from before this. It never falls, and
+    /// is stored after the other fields.
+    #[serde(skip)]
+    pub samples_lost_below: Option<Timestamp>,
 }
 
 impl Manifest {
     pub fn encode(&self) -> Bytes {
-        layout::encode(MAGIC, self)
+        layout::encode(MAGIC, &(self, self.samples_lost_below))
     }
 
     /// Its lists of files are left for [`FileSet::resolve`].
@@ -106,7 +110,8 @@ impl Manifest {
         let mut manifest: Self = match bytes.first_chunk() {
             Some(format1::MAGIC) => format1::decode(bytes, at),
             Some(FORMAT_2_MAGIC) => layout::decode(FORMAT_2_MAGIC, bytes, at),
-            _ => layout::decode(MAGIC, bytes, at),
+            _ => layout::decode(MAGIC, bytes, at)
+                .map(|(manifest, samples_lost_below)| Self { samples_lost_below, ..manifest }),
         }?;
         // Format 2 gave no cause to a gap whose log it had guessed to be whole, and was still watching.
         let gaps = manifest.tables.iter_mut().flat_map(|table| &mut table.gaps);
@@ -114,6 +119,10 @@ impl Manifest {
             gap.awaiting_command().into_iter().for_each(|open| *gap = open);
         }
         Ok(manifest)
+    }
+
+    pub fn lose_samples_below(&mut self, end: Timestamp) {
+        self.samples_lost_below = self.samples_lost_below.max(Some(end));
     }
 
     /// Whether `token`, or a later one, has claimed it.

@@ -120,6 +120,9 @@ impl Database {
             }
         };
         let written = self.write_salvage(salvage).await?;
+        if let Verdict::GivenUp(time) = verdict {
+            self.or_fail(self.announce_loss(signal, time.end).await)?;
+        }
         self.or_fail(self.close_gap(signal, gap, written).await)?;
         Ok(Some(verdict))
     }
@@ -147,14 +150,16 @@ impl Database {
             drop_from(&mut table.files);
             table.gaps.iter_mut().for_each(|gap| drop_from(&mut gap.files));
         };
-        self.or_fail(self.commit_repair(signal, Timestamp::MAX, let_go).await)?;
         // Its own times end with the records that could be read, and a gap's may need it too.
         let needs_it = |gap: &&Gap| {
             self.cx.engine(signal).is_dictionary(file)
                 && gap.files.list().iter().any(|own| own.name == file.name)
         };
         let gaps = table.gaps.iter().filter(needs_it);
-        Ok(Some(Verdict::GivenUp(gaps.fold(file.time, |all, gap| all.hull(gap.time)))))
+        let time = gaps.fold(file.time, |all, gap| all.hull(gap.time));
+        self.or_fail(self.announce_loss(signal, time.end).await)?;
+        self.or_fail(self.commit_repair(signal, Timestamp::MAX, let_go).await)?;
+        Ok(Some(Verdict::GivenUp(time)))
     }
 
     /// Stores what readers of the manifest have been adding, before any other commit or any read.

@@ -51,6 +51,7 @@ pub async fn replace_manifest(cx: &Context, id: DatabaseId) -> Result<Vec<String
     };
     let mut losses = drop_lost_lists(cx, id, &mut next).await?;
     if next.version < least_version {
+        next.lose_samples_below(map.horizon);
         next.logs.clear();
         losses.push(match next.last_flush.map(Timestamp::millis) {
             Some(at) => {
@@ -86,21 +87,26 @@ async fn drop_lost_lists(cx: &Context, id: DatabaseId, next: &mut Manifest) -> R
         Err(Error::Corrupt(_) | Error::Stale(_)) => Ok(true),
         resolved => resolved.map(|()| false),
     };
-    let mut losses = Vec::new();
+    let (mut losses, mut loses_samples) = (Vec::new(), false);
     for (table, signal) in next.tables.iter_mut().zip(Signal::ALL) {
+        let before = losses.len();
         let gaps = std::mem::take(&mut table.gaps);
         if is_lost(&mut table.files).await? {
             // Its records in the log may build on those files.
             (table.files, table.replay_from) = (FileSet::default(), Position::after(next.token));
             losses.push(format!("all {} of database {id}", signal.as_str()));
-            continue;
-        }
-        for mut gap in gaps {
-            match is_lost(&mut gap.files).await? {
-                true => losses.push(describe_loss(signal, id, gap.time)),
-                false => table.gaps.push(gap),
+        } else {
+            for mut gap in gaps {
+                match is_lost(&mut gap.files).await? {
+                    true => losses.push(describe_loss(signal, id, gap.time)),
+                    false => table.gaps.push(gap),
+                }
             }
         }
+        loses_samples |= signal == Signal::Metrics && losses.len() > before;
+    }
+    if loses_samples {
+        next.lose_samples_below(cx.view.map().horizon);
     }
     Ok(losses)
 }

@@ -4,7 +4,8 @@
 //! retry. Each delta therefore first claims its millisecond: it writes a fingerprint of itself as a
 //! sample of a hidden series. A retry finds its own fingerprint there. Another point gets a
 //! conflict, and tries an earlier millisecond that its fingerprint chooses. Claims never change, so
-//! a point ends in the same place however often and with whatever neighbours it is sent.
+//! a point ends in the same place however often and with whatever neighbours it is sent. A database
+//! refuses claims at times from which it has deleted samples.
 //!
 //! Replicas that have one resource, and export on the same whole seconds, send equal deltas that are
 //! no retries. Nothing can tell those from a resend, so such deltas are refused.
@@ -238,27 +239,5 @@ mod tests {
         let expected =
             [Some(Err(Reason::TooNew)), Some(moved), Some(Err(Reason::SeriesLimit)), None];
         assert_eq!([0, 1, 2, 3].map(outcome), expected);
-    }
-
-    /// As when retention has dropped the file of their claims, and not that of their values.
-    #[tokio::test]
-    #[should_panic(expected = "a resend has a third place")]
-    async fn known_issue_deltas_keep_their_places_when_their_claims_are_gone() {
-        let mut places = std::collections::BTreeSet::new();
-        for order in [[1, 2], [2, 1]] {
-            let claims =
-                order.map(|own| Claim { name: 0, series: 0, millis: 5000, fingerprint: own });
-            // With no claim stored, the first to come gets the millisecond.
-            let write = async |batch: Arc<dyn Batch>| {
-                let mut refusals = Refusals::default();
-                if batch.places().len() == 2 {
-                    refusals.add_row(Reason::Conflict, 1, String::new);
-                }
-                Ok(refusals)
-            };
-            let moves = settle(&Tenant::default(), &claims, write).await.unwrap();
-            places.extend([0, 1].map(|at| moves.of(at).map_or(5000, |own| own.clone().unwrap())));
-        }
-        assert_eq!(places.len(), 2, "a resend has a third place");
     }
 }

@@ -5,6 +5,7 @@
 
 mod admit;
 mod chunks;
+mod deltas;
 mod ending;
 mod findings;
 mod flush;
@@ -271,7 +272,7 @@ impl Table for SampleTable {
         let (bytes, mut findings) = (part, Findings::default());
         let part = ParsedPart::parse(&bytes, bounds)?;
         let mut turn = None;
-        let (outcome, appended) = loop {
+        let (mut outcome, appended) = loop {
             let start_ms = bounds.time.start.millis();
             let progress = self.try_write(&part, start_ms, &mut findings, log)?;
             if turn.is_none() && !matches!(progress, Progress::Done(..)) {
@@ -286,6 +287,9 @@ impl Table for SampleTable {
                 }
             }
         };
+        if outcome.incomplete.is_empty() {
+            deltas::refuse_unverifiable(&part, log, &mut outcome.refusals);
+        }
         drop(part);
         drop((bytes, findings, turn));
         if let Some((appended, _unanswered)) = appended {

@@ -12,6 +12,7 @@ mod deploy;
 mod fixture;
 mod harness;
 mod lifecycle;
+mod lost_deltas;
 mod lost_objects;
 mod moving_in;
 mod otlp_metrics;

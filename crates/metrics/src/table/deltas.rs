@@ -1,0 +1,32 @@
+//! Refuses the claims of OTLP deltas at times from which samples have been deleted.
+//!
+//! A claim says which delta has a millisecond, and may lie in another file or database than that
+//! delta's value. Once it is gone, a resend could be given a second millisecond, and count twice.
+
+use foldhash::HashSet;
+use treering_core::{Log, Reason, Refusals, Timestamp, annex};
+
+use crate::part::ParsedPart;
+
+/// This is called once the part is judged, so that no deletion can fall between the two. A claim
+/// that was stored all the same does no harm, since every later one of its time is refused too.
+pub fn refuse_unverifiable(part: &ParsedPart<'_>, log: &dyn Log, refusals: &mut Refusals) {
+    if part.tenant.split_once('/').is_none_or(|(_, own)| own != annex::DELTAS) {
+        return;
+    }
+    let (lost_below, refused) =
+        (log.samples_lost_below(), HashSet::from_iter(refusals.rows.clone()));
+    for (row, own) in (0..).zip(&part.rows) {
+        if Timestamp::from_millis(own.time_ms) < lost_below && !refused.contains(&row) {
+            refusals.add_row(Reason::TooOld, row, || {
+                format!(
+                    "a delta at {} ms cannot be told from a resend, since the retention or \
+                     `treering accept-loss` has deleted samples from before {} ms. Later deltas \
+                     are accepted",
+                    own.time_ms,
+                    lost_below.millis()
+                )
+            });
+        }
+    }
+}

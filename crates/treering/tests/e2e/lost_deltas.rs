@@ -1,0 +1,143 @@
+//! A delta is refused, and never counted again, once its claim may have been deleted.
+
+use std::{fs, path::PathBuf, process::Command};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{
+        Cluster, TREERING, eventually, get_json, now_millis, only_value, promql, signal, treering,
+    },
+    lost_objects::{object, slots},
+    senders::{deliver, remote_write, series},
+    translation::{post, resource},
+};
+
+const DAY_MS: i64 = 86_400_000;
+
+/// Sends a delta of 1 that ends some microseconds into a millisecond, and returns the reply.
+fn send(url: &str, millis: i64, micros: i64) -> Value {
+    let point = json!({"timeUnixNano": (millis * 1000 + micros) * 1000, "asInt": 1});
+    let sum = json!({"aggregationTemporality": 1, "dataPoints": [point]});
+    let export = resource(&[], json!([{"name": "jobs", "sum": sum}]));
+    post(url, "metrics", &json!({"resourceMetrics": [export]}))
+}
+
+fn total(url: &str, millis: i64) -> f64 {
+    only_value(&promql(url, "sum_over_time(jobs[1m]) or vector(0)", millis + 1))
+}
+
+/// Resends the second delta before the first, and then a new one that looks like them.
+fn check_refused(url: &str, millis: i64) {
+    let before = total(url, millis);
+    for micros in [200, 100, 300] {
+        let refusal = send(url, millis, micros)["partialSuccess"].take();
+        assert_eq!(total(url, millis), before);
+        assert_eq!(refusal["rejectedDataPoints"], "1");
+        assert!(refusal["errorMessage"].as_str().unwrap().contains("accept-loss"), "{refusal}");
+    }
+    let sample = series(&[("__name__", "other")], &[(millis, 1.0)]);
+    assert_eq!(deliver(remote_write(url, vec![sample])).0, 204);
+}
+
+fn check_accepted(url: &str, millis: i64) {
+    for micros in [100, 200, 200, 100] {
+        assert_eq!(send(url, millis, micros), json!({}));
+    }
+    assert_eq!(total(url, millis), 2.0);
+}
+
+/// Stops a cluster, deletes the files that `lose` chooses, and starts it again.
+fn restart_without(
+    mut cluster: Cluster,
+    lose: impl FnOnce(&std::path::Path) -> Vec<PathBuf>,
+) -> (Cluster, Vec<PathBuf>) {
+    let dir = std::mem::replace(&mut cluster.dir, tempfile::tempdir().unwrap());
+    drop(cluster);
+    let lost = lose(dir.path());
+    fs::remove_file(dir.path().join("cluster.json")).unwrap();
+    lost.iter().for_each(|file| fs::remove_file(file).unwrap());
+    (Cluster::start_in(dir, 1, &[]), lost)
+}
+
+/// Lists the files of every database, or of its folder `within`.
+fn files(dir: &std::path::Path, within: &str) -> Vec<PathBuf> {
+    let databases = fs::read_dir(dir.join("store/treering/dev/db")).unwrap();
+    let folders = databases.filter_map(|own| fs::read_dir(own.unwrap().path().join(within)).ok());
+    folders.flatten().map(|file| file.unwrap().path()).collect()
+}
+
+#[test]
+fn after_files_are_given_up_the_deltas_of_their_times_are_refused_through_a_restart() {
+    let (cluster, at) = (Cluster::start(1, &[]), now_millis() - DAY_MS);
+    check_accepted(cluster.url(0), at);
+    let (cluster, lost) = restart_without(cluster, |dir| files(dir, "segments"));
+    for file in lost {
+        // The database opens anew after each, and cannot take the next until then.
+        let arguments = ["accept-loss", &object(&file), "--url", cluster.url(0)];
+        eventually("the file to be given up", || {
+            Command::new(TREERING).args(arguments).output().unwrap().status.success().then_some(())
+        });
+    }
+    check_refused(cluster.url(0), at);
+    let (cluster, _) = restart_without(cluster, |_| Vec::new());
+    check_refused(cluster.url(0), at);
+    // The labels that were given up served all times up to the horizon.
+    check_accepted(cluster.url(0), now_millis() + 300_000);
+}
+
+#[test]
+fn after_a_slot_is_given_up_the_deltas_of_its_times_are_refused() {
+    let (cluster, at) = (Cluster::start(1, &[]), now_millis() - DAY_MS);
+    check_accepted(cluster.url(0), at);
+    signal(cluster.nodes[0].pid, Signal::KILL);
+    // The first slot with records has the first claim. A seal has 12 bytes.
+    let has_records = |own: &PathBuf| fs::metadata(own).unwrap().len() > 12;
+    let first = |dir: &_| Vec::from_iter(slots(dir).into_iter().find(has_records));
+    let (cluster, lost) = restart_without(cluster, first);
+    treering(&["accept-loss", &object(&lost[0]), "--url", cluster.url(0)]);
+    check_refused(cluster.url(0), at);
+    check_accepted(cluster.url(0), now_millis() - 1000);
+}
+
+#[test]
+fn after_a_manifest_is_given_up_the_deltas_of_its_times_are_refused() {
+    let (cluster, at) = (Cluster::start(1, &[]), now_millis() - DAY_MS);
+    check_accepted(cluster.url(0), at);
+    let is_manifest =
+        |file: &PathBuf| file.file_name().unwrap().to_str().unwrap().contains("manifest");
+    let manifests = |dir: &_| files(dir, "").into_iter().filter(is_manifest).collect();
+    let (cluster, lost) = restart_without(cluster, manifests);
+    for file in lost.iter().filter(|file| file.file_stem().unwrap() == "manifest") {
+        if object(file).contains("/0-") {
+            treering(&["accept-loss", &object(file), "--url", cluster.url(0)]);
+        }
+    }
+    check_refused(cluster.url(0), at);
+}
+
+#[test]
+fn after_the_retention_is_raised_the_deltas_of_the_times_that_it_deleted_are_refused() {
+    let stamp = |days| jiff::Timestamp::from_millisecond(now_millis() - days * DAY_MS).unwrap();
+    let history = format!("{:.0}=1,{:.0}=1", stamp(29), stamp(1));
+    let variables = [("TREERING_QUIET_AFTER", "3s")];
+    let cluster =
+        Cluster::start_with(tempfile::tempdir().unwrap(), 1, &["--history", &history], &variables);
+    let (url, [old, new]) = (cluster.url(0), [20, 2].map(|days| stamp(days).as_millisecond()));
+    let await_samples = |count: u64| {
+        eventually("the ended epoch's files", || {
+            let status = get_json(url, "/admin/status", &[]);
+            (status["epochs"][0]["databases"][0]["usage"]["records"][0] == count).then_some(())
+        })
+    };
+    // Each time has two deltas and their claims.
+    check_accepted(url, old);
+    check_accepted(url, new);
+    await_samples(8);
+    treering(&["settings", "--retention", "7d", "--delete-older", "--url", url]);
+    await_samples(4);
+    treering(&["settings", "--retention", "30d", "--url", url]);
+    check_refused(url, old);
+    check_accepted(url, new);
+}
