@@ -18,8 +18,7 @@ pub const KINDS: [&str; 6] =
 pub const STATUS_ERROR: i64 = 2;
 pub const KIND_SERVER: i64 = 2;
 pub const KIND_CLIENT: i64 = 3;
-/// The attribute of a link that stands for an OpenTracing reference, and its value for a parent.
-pub const REFERENCE_TYPE: &str = "opentracing.ref_type";
+/// The [kind](treering_traces::REFERENCE_TYPE) of a link to a parent.
 pub const CHILD_OF: &str = "child_of";
 pub const NANOS_PER_SECOND: f64 = 1e9;
 

@@ -87,34 +87,40 @@ impl Place {
     }
 }
 
-/// An attribute, or an intrinsic, whose key is empty.
+/// An attribute, or an intrinsic, whose key is empty. Files store it as it is declared.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Field {
     pub place: Place,
     pub key: String,
-    /// See [`Self::of_roots`]. Only readers set it, and files store a field without it.
-    #[serde(skip)]
-    pub(crate) is_of_roots: bool,
 }
 
 impl Field {
     pub fn new(place: Place, key: impl Into<String>) -> Self {
-        Self { place, key: key.into(), is_of_roots: false }
+        Self { place, key: key.into() }
     }
 
     pub fn service() -> Self {
         Self::new(Place::ResourceAttribute, SERVICE_KEY)
     }
 
-    /// The field of spans without a parent. Other spans may lack it, which spares a reader of whole
+    /// The name of a span without a parent. Other spans may lack it, which spares a reader of whole
     /// traces most of their blocks' values.
-    #[must_use]
-    pub fn of_roots(self) -> Self {
-        Self { is_of_roots: true, ..self }
+    pub fn root_name() -> Self {
+        Self::new(Place::Name, ROOT_KEY)
     }
 
-    pub(crate) fn of_all(&self) -> Self {
-        Self::new(self.place, &self.key)
+    /// The trace and the [kind](REFERENCE_TYPE) of each of such a span's links, likewise.
+    pub fn root_links() -> [Self; 2] {
+        [Place::LinkTraceId, Place::LinkSpanId].map(|place| Self::new(place, ROOT_KEY))
+    }
+
+    /// The stored field, if this is one that only spans without a parent need have.
+    pub(crate) fn of_any_span(&self) -> Option<Self> {
+        match self.place {
+            place if place.is_attribute() || self.key != ROOT_KEY => None,
+            Place::LinkSpanId => Some(Self::new(Place::LinkAttribute, REFERENCE_TYPE)),
+            place => Some(place.into()),
+        }
     }
 
     pub(crate) fn is_service(&self) -> bool {
@@ -137,6 +143,9 @@ impl Field {
     }
 }
 
+/// The attribute of a link that stands for an OpenTracing reference.
+pub const REFERENCE_TYPE: &str = "opentracing.ref_type";
+const ROOT_KEY: &str = "root";
 pub(crate) const SERVICE_KEY: &str = "service.name";
 
 impl From<Place> for Field {

@@ -33,7 +33,7 @@ mod verify;
 pub use batch::SpanBatch;
 pub use column::Column;
 pub use engine::SpanEngine;
-pub use field::{Field, Place, TraceId};
+pub use field::{Field, Place, REFERENCE_TYPE, TraceId};
 pub use filter::{Filter, Test};
 pub use otlp::shred::{MAX_SPAN_BYTES, MAX_SPAN_VALUES};
 pub use read::{Reader, Search, Spans, Unit};

@@ -280,6 +280,9 @@ impl RowSource {
     }
 
     pub fn new_column(&self, field: &Field) -> Column {
+        if let Some(stored) = field.of_any_span() {
+            return self.new_column(&stored);
+        }
         let (catalog, place) = (&self.all.catalog, field.place);
         let (mut cells, mut own) = (Column::default(), Interner::default());
         // For each layout, the positions, types and items of the field.

@@ -80,6 +80,10 @@ impl<'a> Value<'a> {
         }
     }
 
+    pub(crate) fn may_be_stand_in(text: &str) -> bool {
+        text == "NaN" || BASE64_STANDARD.decode(text).is_ok()
+    }
+
     pub fn as_int(self) -> Option<i64> {
         if let Self::Int(number) = self { Some(number) } else { None }
     }

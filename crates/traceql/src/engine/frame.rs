@@ -14,7 +14,7 @@ use treering_traces::{self as traces, Place, Spans, Value as Stored};
 use super::{Row, notes::Notes, tree::Forest};
 use crate::{
     syntax::{AttributeScope, Field, Intrinsic},
-    value::{CHILD_OF, REFERENCE_TYPE, Value},
+    value::{CHILD_OF, Value},
 };
 
 pub fn place_of(scope: AttributeScope) -> Place {
@@ -144,13 +144,11 @@ impl Projection {
     /// The name of each span without a parent, which is cheaper to read than every span's.
     pub fn names_of_roots(&mut self) -> Source {
         self.need_root();
-        Source::Stored(self.slot(traces::Field::from(Place::Name).of_roots()))
+        Source::Stored(self.slot(traces::Field::root_name()))
     }
 
     fn need_root(&mut self) {
-        let kind = traces::Field::new(Place::LinkAttribute, REFERENCE_TYPE);
-        self.root_links =
-            Some([Place::LinkTraceId.into(), kind].map(|own| self.slot(own.of_roots())));
+        self.root_links = Some(traces::Field::root_links().map(|field| self.slot(field)));
     }
 
     /// Says that spans are grouped by a source, or that it is summed. See [`Frame::of_one_item`].
@@ -181,7 +179,7 @@ impl Projection {
             (Field::Attribute(..), _) => Source::Either(slots[0], slots[1]),
             (Field::Intrinsic(Intrinsic::RootName), _) => {
                 self.need_root();
-                Source::OfRoot(self.slot(traces::Field::from(Place::Name).of_roots()))
+                Source::OfRoot(self.slot(traces::Field::root_name()))
             }
             (Field::Intrinsic(Intrinsic::RootService), _) => {
                 self.need_root();

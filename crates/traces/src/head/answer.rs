@@ -158,7 +158,7 @@ impl Reading<'_> {
                             && let Some(fields) =
                                 &chunk.parsed(self.selection.tenant.as_str())?.fields
                         {
-                            for Field { place, key, .. } in
+                            for Field { place, key } in
                                 fields.values().filter(|own| own.place.is_attribute())
                             {
                                 found.intern(

@@ -61,9 +61,9 @@ impl<'a> Wish<'a> {
         self.filter.tests(&mut tests);
         let service = is_cut.then(Field::service);
         let mut read = tests.iter().map(|test| test.0).chain(fields).chain(&service);
-        read.any(|field| match field.is_of_roots {
-            true => may_have_root && !stored.is_in_front(block, &field.of_all()),
-            false => !stored.is_in_front(block, field),
+        read.any(|field| match field.of_any_span() {
+            Some(field) => may_have_root && !stored.is_in_front(block, &field),
+            None => !stored.is_in_front(block, field),
         })
     }
 
@@ -122,10 +122,10 @@ impl Extract {
             return Self::new(query, frame, Vec::new(), Some(whole));
         };
         let columns = fields.iter().map(|field| {
-            let all = match field.is_of_roots {
-                true if source.frame().has_root(rows) => source.column(&field.of_all())?,
-                true => Arc::default(),
-                false => source.column(field)?,
+            let all = match field.of_any_span() {
+                Some(stored) if source.frame().has_root(rows) => source.column(&stored)?,
+                Some(_) => Arc::default(),
+                None => source.column(field)?,
             };
             let is_all = rows.len() == source.frame().len();
             Ok((field.clone(), if is_all { all } else { Arc::new(all.select(rows)) }))

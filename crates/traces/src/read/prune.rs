@@ -5,11 +5,11 @@ use futures::future::try_join_all;
 use treering_core::{KeySet, Result, TimeRange};
 
 use crate::{
-    Field, Filter, Place, Test,
+    Filter, Place, Test,
     segment::{
         directory::{ServiceEntry, duration_class},
         stored::Stored,
-        value_index::hashes_of,
+        value_index::Probe,
     },
     service::{ODD_SERVICE, service_hash},
     summary::FORMAT_1_SEGMENT,
@@ -33,12 +33,12 @@ enum Need {
 
 pub(super) struct Pruner {
     need: Need,
-    probes: Vec<(Field, Vec<u64>)>,
+    probes: Vec<Probe>,
     filter: Filter,
 }
 
 impl Need {
-    fn of(filter: &Filter, probes: &mut Vec<(Field, Vec<u64>)>) -> Self {
+    fn of(filter: &Filter, probes: &mut Vec<Probe>) -> Self {
         match filter {
             Filter::And(all) => Self::And(all.iter().map(|one| Self::of(one, probes)).collect()),
             Filter::Or(any) => Self::Or(any.iter().map(|one| Self::of(one, probes)).collect()),
@@ -59,8 +59,8 @@ impl Need {
                 }
                 None => Self::Nothing,
             },
-            Filter::Field(field, test) if let Some(hashes) = hashes_of(field, test) => {
-                probes.push((field.clone(), hashes));
+            Filter::Field(field, test) if let Some(probe) = Probe::of(field, test) => {
+                probes.push(probe);
                 Self::Value(probes.len() - 1)
             }
             _ => Self::Nothing,
@@ -125,7 +125,7 @@ impl Pruner {
             let timed = own.map(|(block, entry)| (block, entry.time.intersect(time)));
             return Ok(timed.filter(|(_, time)| !time.is_empty()).collect());
         }
-        let absent = self.probes.iter().map(|(field, _)| (!stored.has_field(field)).then(Vec::new));
+        let absent = self.probes.iter().map(|own| (!stored.has_field(&own.field)).then(Vec::new));
         let mut values: Vec<_> = absent.collect();
         let services = self.need.services(&|probe| values[probe].is_some());
         if services.is_some() || values.iter().all(Option::is_some) {
@@ -137,8 +137,8 @@ impl Pruner {
         }
         let (file, count) = ((stored.files(), stored.file()), section.blocks.len());
         let open = self.probes.iter().zip(&mut values).filter(|(_, blocks)| blocks.is_none());
-        try_join_all(open.map(|((field, hashes), blocks)| async move {
-            *blocks = Some(section.values.blocks(file, field, hashes, count).await?);
+        try_join_all(open.map(|(probe, blocks)| async move {
+            *blocks = Some(section.values.blocks(file, probe, count).await?);
             Result::<_>::Ok(())
         }))
         .await?;

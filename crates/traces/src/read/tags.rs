@@ -252,9 +252,7 @@ impl Listing<'_> {
             Subject::Values(field) => names.values(field, &self.filter),
             Subject::Attributes => {
                 let mut values = Values::default();
-                for Field { place, key, .. } in
-                    names.fields.iter().filter(|f| f.place.is_attribute())
-                {
+                for Field { place, key } in names.fields.iter().filter(|f| f.place.is_attribute()) {
                     values.push(Type::Bytes, &Subject::attribute(*place, key.as_bytes()));
                 }
                 Some(values)

@@ -265,7 +265,7 @@ impl Dictionary {
     /// Appends a layout in its canonical form.
     pub fn put_layout(&self, layout: u32, out: &mut Vec<u8>) {
         for &(column, kind) in &self.layouts[layout as usize] {
-            let Field { place, key, .. } = &self.fields[column as usize];
+            let Field { place, key } = &self.fields[column as usize];
             Slot { place: *place, kind, key: key.as_bytes() }.put(out);
         }
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use treering_core::{Extent, FileBuilder, FileMeta, Files, Result};
 
 use super::postings::{Postings, entry};
-use crate::{Field, Place, Test, token::Tokens, value::Type};
+use crate::{Field, Place, Test, Value, token::Tokens, value::Type};
 
 /// A field with fewer entries shares its postings.
 const OWN_ENTRIES: usize = 1024;
@@ -20,6 +20,9 @@ const MAX_MEASUREMENTS: u32 = 128;
 const RECENT_ENTRIES: usize = 1 << 14;
 /// What a field takes here, in a dictionary, in the directories and among the names.
 const FIELD_BYTES: usize = 2 << 10;
+/// An empty entry for this hash, which is no field's, says that an index has the tokens of
+/// [stand-ins](crate::Value::stand_in). Those of format 2 lack them.
+const HAS_STAND_INS: u64 = 0;
 
 fn is_indexed(place: Place) -> bool {
     use Place::*;
@@ -34,8 +37,24 @@ pub(crate) struct ValueIndex {
     shared: Postings,
 }
 
-/// The hashes of which a zone must have one for any of its spans to pass, if the index can tell.
-pub(crate) fn hashes_of(field: &Field, test: &Test) -> Option<Vec<u64>> {
+/// What to look up for a test of a field.
+pub(crate) struct Probe {
+    pub field: Field,
+    /// A zone must have one of these for any of its spans to pass.
+    hashes: Vec<u64>,
+    may_want_stand_in: bool,
+}
+
+impl Probe {
+    /// `None` if the index cannot tell.
+    pub fn of(field: &Field, test: &Test) -> Option<Self> {
+        let texts = test.texts().filter(|_| field.place.is_attribute()).unwrap_or_default();
+        let may_want_stand_in = texts.into_iter().any(Value::may_be_stand_in);
+        Some(Self { field: field.clone(), hashes: hashes_of(field, test)?, may_want_stand_in })
+    }
+}
+
+fn hashes_of(field: &Field, test: &Test) -> Option<Vec<u64>> {
     let tokens = Tokens::of(field.place, field.key.as_bytes());
     match tokens.of_test(test) {
         _ if !is_indexed(field.place) || test.passes_without(field) => None,
@@ -49,15 +68,17 @@ pub(crate) fn hashes_of(field: &Field, test: &Test) -> Option<Vec<u64>> {
 }
 
 impl ValueIndex {
-    /// For each of the section's `count` blocks, whether it may have one of the field's `hashes`.
+    /// For each of the section's `count` blocks, whether it may have what the probe seeks.
     pub async fn blocks(
         &self,
         (files, file): (&Files, &FileMeta),
-        field: &Field,
-        hashes: &[u64],
+        Probe { field, hashes, may_want_stand_in }: &Probe,
         count: usize,
     ) -> Result<Vec<bool>> {
-        let Tokens(seed) = Tokens::of(field.place, field.key.as_bytes());
+        let tokens @ Tokens(seed) = Tokens::of(field.place, field.key.as_bytes());
+        let is_blind =
+            *may_want_stand_in && self.own.first().is_none_or(|own| own.0 != HAS_STAND_INS);
+        let hashes = if is_blind { &[tokens.present()][..] } else { hashes };
         let own = self.own.binary_search_by_key(&seed, |&(seed, _)| seed);
         let postings = own.map_or(&self.shared, |position| &self.own[position].1);
         let mut blocks = vec![false; count];
@@ -147,7 +168,8 @@ impl ValueIndexWriter {
     }
 
     pub async fn finish(self, sparsity: usize, file: &mut FileBuilder) -> ValueIndex {
-        let (count, mut shared, mut own) = (self.zones.len(), Vec::new(), Vec::new());
+        let (count, mut shared, mut own) =
+            (self.zones.len(), Vec::new(), vec![(HAS_STAND_INS, Postings::default())]);
         for FieldEntries { tokens, entries, .. } in self.fields {
             if entries.len() < OWN_ENTRIES {
                 shared.extend(entries);

@@ -23,6 +23,8 @@ const KILLED_0_4_0: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/
 const EMPTY_NAME: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/empty-name");
 /// In it 0.3.0 gave up the second trace index of a dormant and of a live database, and found 48 of 80 traces.
 const LOST_INDEX: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/lost-index");
+/// Version 0.4.0 flushed four spans in it, whose attribute `key` is bytes, null, NaN and text.
+const ODD_VALUES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/odd-values");
 /// Where `treering dev` keeps the bucket's prefix.
 const PREFIX: &str = "store/treering/dev";
 const FIRST_LOAD_ID: u64 = 100;
@@ -143,6 +145,19 @@ fn traces_are_found_although_the_release_before_gave_up_their_index() {
         dir = std::mem::replace(&mut cluster.dir, tempfile::tempdir().unwrap());
         drop(cluster);
         fs::remove_file(dir.path().join("cluster.json")).unwrap();
+    }
+}
+
+#[test]
+fn bytes_null_and_nan_are_found_although_the_release_before_did_not_index_them() {
+    let dir = tempfile::tempdir().unwrap();
+    copy_objects(Path::new(ODD_VALUES), &dir.path().join(PREFIX));
+    let cluster = Cluster::start_in(dir, 1, &[]);
+    for (id, shown) in (1..).zip(["YWJj", "", "NaN", "other"]) {
+        let query = format!(r#"{{ span.key = "{shown}" }}"#);
+        let found = get_json(cluster.url(0), "/api/search", &[("q", &query)]);
+        let ids = found["traces"].as_array().into_iter().flatten().map(|own| &own["traceID"]);
+        assert_eq!(Vec::from_iter(ids), [&format!("{id:032x}")], "{query}");
     }
 }
 

@@ -16,12 +16,13 @@ use prost::Message;
 use serde_json::{Value as Json, json};
 use treering_core::{Charge, Query, Result};
 use treering_eval::json::push_list;
+use treering_traces::REFERENCE_TYPE;
 
 use super::kind_name;
 use crate::{
     api::{otlp_json::push_batches, plain_json},
     task::shown_service,
-    value::{CHILD_OF, REFERENCE_TYPE, Value},
+    value::{CHILD_OF, Value},
 };
 
 const SERVICE: &str = "service.name";
