@@ -9,7 +9,11 @@ use std::hash::Hash;
 
 use hashbrown::{HashMap, HashSet, hash_map::Entry};
 
-use crate::{batch::Row, entry::identity_of};
+use crate::{
+    batch::Row,
+    entry::{identity_of, metadata_of},
+    origin::POSITIONS,
+};
 
 pub(crate) const SECOND_NANOS: i64 = 1_000_000_000;
 /// An ordinal's bits above these are its origin, and are stored apart.
@@ -74,8 +78,9 @@ impl Origin {
         Self(PLACED | (place as u64) << HASH_BITS | order | lines)
     }
 
-    pub fn keyed(request: Request) -> Self {
-        Self(KEYED | (request.order % KEYED))
+    /// A key does not stand alone for its request, or an agent with one fixed header would lose lines.
+    pub fn keyed(request: Request, key: u64) -> Self {
+        Self(KEYED | ((request.lines ^ key) % KEYED))
     }
 
     /// Format 2's origin for a line that has U+FFFD in place of bytes with this hash.
@@ -259,8 +264,13 @@ pub(crate) fn count_identical(rows: &mut [Row], texts: &[u8]) {
     let mut counts = HashMap::new();
     let instants = rows.chunk_by_mut(|a, b| (a.stream, a.time) == (b.stream, b.time));
     for row in instants.filter(|rows| rows.len() > 1).flatten() {
-        let line = (row.stream, row.time, row.ordinal, identity_of(&texts[row.text.clone()]));
+        let text = &texts[row.text.clone()];
+        let line = (row.stream, row.time, row.ordinal, identity_of(text));
         let (before, (origin, count)) = (counts.entry(line).or_insert(0), split(row.ordinal));
+        // A collector may batch a retry beside its original. Format 2's texts have no derived part.
+        if *before > 0 && line.3.len() < text.len() && metadata_of(text, &POSITIONS).is_some() {
+            continue;
+        }
         row.ordinal = origin.first_ordinal() | ((u64::from(count) + *before) % (1 << COUNT_BITS));
         *before += 1;
     }

@@ -68,13 +68,12 @@ pub(crate) fn set_origins(
         let has_offsets = is_current && tells_lines_apart(offset, stream, texts);
         for (at, row) in (start..).zip(stream) {
             let (text, is_whole) = (&texts[row.text.clone()], is_whole(row));
-            let mut hashed =
-                || *request.get_or_insert_with(|| hash(rows, texts, key, &stream_hash));
+            let mut hashed = || *request.get_or_insert_with(|| hash(rows, texts, &stream_hash));
             let mut of = |place| Origin::of(hashed(), place);
             let has_position = || is_current && metadata_of(text, &POSITIONS).is_some();
             let origin = match first_until.filter(|_| is_whole) {
                 _ if (is_whole || key.is_some() || storm.is_some()) && has_position() => continue,
-                _ if key.is_some() => Origin::keyed(hashed()),
+                _ if let Some(key) = key => Origin::keyed(hashed(), key),
                 _ if is_whole && has_offsets && offset(text).is_some() => Origin::OBSERVED,
                 _ if is_whole && observes_each_line && finely_observed(text).is_some() => {
                     Origin::OBSERVED
@@ -100,12 +99,11 @@ pub(crate) fn set_origins(
     ordinals.into_iter().for_each(|(at, ordinal)| rows[at].ordinal |= ordinal);
 }
 
-/// Sums, since senders list streams in any order. A key does not stand alone for its request, or
-/// an agent that is given one fixed header would lose lines.
-fn hash(rows: &[Row], texts: &[u8], key: Option<u64>, stream_hash: impl Fn(u32) -> u64) -> Request {
+/// Sums, since senders list streams in any order.
+fn hash(rows: &[Row], texts: &[u8], stream_hash: impl Fn(u32) -> u64) -> Request {
     let mut request = Request::default();
     for stream in by_stream(rows) {
-        let (seed, mut chain) = (stream_hash(stream[0].stream), key.unwrap_or(0));
+        let (seed, mut chain) = (stream_hash(stream[0].stream), 0);
         for row in stream {
             let own = row.hash(texts, seed ^ row.time.0 as u64);
             request.lines = request.lines.wrapping_add(own);

@@ -22,9 +22,10 @@ fn string_end(text: &[u8], open: usize) -> Option<usize> {
 }
 
 /// The first such field of the object that the line begins with, or else of an object directly in it.
+/// A number counts only if none is text.
 pub(super) fn in_json(line: &str) -> Option<&str> {
     let (text, mut at) = (line.as_bytes(), 0);
-    let (mut objects, mut arrays, mut nested) = (0, 0, None);
+    let (mut objects, mut arrays, mut nested, mut number) = (0, 0, None, None);
     while let Some(&byte) = text.get(at) {
         match byte {
             b'"' => {
@@ -32,11 +33,14 @@ pub(super) fn in_json(line: &str) -> Option<&str> {
                 let (name, rest) = (&line[at + 1..end - 1], line[end..].trim_ascii_start());
                 if let Some(value) = rest.strip_prefix(':')
                     && (FIELDS.contains(&name) || name == DOTTED)
-                    && let Some(value) = value.trim_ascii_start().strip_prefix('"')
                 {
-                    match (objects, arrays) {
-                        (1, 0) => return Some(value),
-                        (2, 0) => nested = nested.or(Some(value)),
+                    let value = value.trim_ascii_start();
+                    match (objects, arrays, value.strip_prefix('"')) {
+                        (1, 0, Some(text)) => return Some(text),
+                        (2, 0, Some(text)) => nested = nested.or(Some(text)),
+                        (1, 0, None) if value.starts_with(|c: char| c.is_ascii_digit()) => {
+                            number = Some(value);
+                        }
                         _ => {}
                     }
                 }
@@ -51,7 +55,7 @@ pub(super) fn in_json(line: &str) -> Option<&str> {
         }
         at += 1;
     }
-    nested
+    nested.or(number)
 }
 
 /// The field whose name, in any case, comes first among the [`FIELDS`].

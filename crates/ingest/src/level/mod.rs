@@ -85,17 +85,31 @@ pub(crate) fn detect<'a>(
 
 /// A field of the line itself, or else the first word that is a level.
 fn of_line(line: &str) -> &'static str {
-    let level = |value: &str| known(letters(value));
+    // What comes before the fields, such as a container runtime's prefix, may name a level too.
+    let prefix = |mark| lone_word(&line[..memchr::memchr(mark, line.as_bytes()).unwrap_or(0)]);
     let found = if line.trim_ascii_start().starts_with('{') {
-        fields::in_json(line).and_then(level)
+        fields::in_json(line).map(of_field)
+    } else if let Some(value) = fields::in_logfmt(line) {
+        Some(of_field(value).or_else(|| prefix(b'=')))
     } else {
-        // JSON may follow a prefix, such as a container runtime's.
-        fields::in_logfmt(line).and_then(level).or_else(|| {
-            let open = memchr::memchr(b'{', line.as_bytes())?;
-            lone_word(&line[..open]).or_else(|| fields::in_json(&line[open..]).and_then(level))
-        })
+        let json = memchr::memchr(b'{', line.as_bytes()).map(|open| &line[open..]);
+        json.and_then(fields::in_json).map(|value| prefix(b'{').or(of_field(value)))
     };
-    found.or_else(|| lone_word(line)).unwrap_or(UNKNOWN)
+    found.unwrap_or_else(|| lone_word(line)).unwrap_or(UNKNOWN)
+}
+
+fn of_field(value: &str) -> Option<&'static str> {
+    const OTHERS: [(&str, &str); 7] = [
+        ("notice", "info"),
+        ("severe", "error"),
+        ("crit", "critical"),
+        ("alert", "critical"),
+        ("emerg", "fatal"),
+        ("emergency", "fatal"),
+        ("panic", "fatal"),
+    ];
+    let name = letters(value);
+    known(name).or_else(|| Some(OTHERS.iter().find(|own| own.0.eq_ignore_ascii_case(name))?.1))
 }
 
 fn letters(text: &str) -> &str {
@@ -188,6 +202,10 @@ mod tests {
             (r#"{"msg":"debug","log.level":"error","text":"cut sho"#, "error"),
             (r#"stdout F {"msg":"error budget ok","level":"info"}"#, "info"),
             (r#"ERROR bad reply {"level":"debug"}"#, "error"),
+            (r#"{"level":"notice","msg":"no error found"}"#, "info"),
+            (r#"{"level":30,"msg":"recovered after error"}"#, "unknown"),
+            (r#"msg="no error found" level=audit"#, "unknown"),
+            ("ERROR cannot compress at level=9", "error"),
             ("Warning: disk", "warn"),
             ("GET /terror/information 200", "unknown"),
         ] {

@@ -47,6 +47,13 @@ impl Agent {
 
     /// Streams come in any order. `life` counts the agent's restarts.
     fn body(&self, places: &[usize], life: i64, rng: &mut StdRng) -> Vec<u8> {
+        let mut places = places.to_vec();
+        if matches!(self.marks, Marks::Position(name) if name != "offset") && rng.random() {
+            // A collector batches a retry beside its original.
+            places.extend_from_within(..rng.random_range(0..=places.len()));
+        } else if self.marks == Marks::Key && rng.random() {
+            places.reverse();
+        }
         let mut streams = Vec::from_iter(places.iter().into_group_map_by(|&&at| self.log[at].0));
         streams.sort_by_key(|own| own.0);
         if rng.random() {
