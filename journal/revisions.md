@@ -1,0 +1,66 @@
+# Recorded samples have revisions
+
+**Problem.** A recorded sample was final. A sender that was cut off for 25 s left 9 of 14 sums wrong for good, with no fault in the cluster. Five known issues had
+that one cause. Around it had grown waits for senders (8 s, 48 s, 60 s), a wait for other groups, a ledger of owed times for each rule, and rules for when an edit makes a
+hole permanent. Each was a guess at when the input is complete, and nothing can know that.
+
+**What must hold.** A sample ends up as what its rule gives at its time. An evaluator that wakes cannot undo a later revision. Senders' samples stay final, and cost no more.
+
+## Where a revision is stored
+
+The first idea was that revisions are rare. They are not: remote write delivers up to 5 s late, so a rule with no offset misses the newest scrape of a third of its targets, and
+nearly every `rate` is revised once. Whatever holds a revision is on the ordinary path.
+
+| Option | Verdict |
+| --- | --- |
+| Overwrite in place, newest wins | Smallest on disk. But "the older file wins" is in the flush, the merge, long series, point look-ups and the repair of gaps, and a compaction sees only ids, so it cannot tell a rule's series from a sender's. The order would need a number beside each sample, or a fence in each table. Not built. |
+| A tagged list in the files of histograms, highest number wins | Merges in any order. But each sample is then an allocation when read, and a rule's first sample cannot be told from a sender's unless it goes that way too. Not built. |
+| A sibling series for each revision number | No change to storage. But every recorded series becomes two, or ten with a late sender, and they count against the limit that refuses senders. Not built. |
+| **The rule's own series, with revision `n` of time `t` at `t + n` ms** | Chosen. |
+
+Intervals are at least a second, so 999 milliseconds after each time are free. The table already takes one value for each series and millisecond and refuses a second, durably and across
+takeovers. That is a compare-and-swap on the revision before. So tables, logs, files, compaction, `fsck` and the result cache did not change: the store gained 290 lines, all in the reader and the key.
+The usual revision is written just before the next time's first sample, so it is an append in order.
+
+The hidden label names the rule's version, which gives three more things. A rule reads back only its own series, though 6,000 groups may share a metric. Two rules that give one series never conflict.
+And a sender's sample is in another stored series, so no rule can touch it.
+
+The price: superseded revisions stay until retention, a query of recorded series is planned twice (it needs a second more of data), and summaries cannot be used.
+
+## Order
+
+"Ordered by the input that they read" needs no number for the input. An evaluator reads the stored sample, then the input, and writes the next millisecond. If that succeeds, its read of the
+input began after the revision before was stored. The model (`crates/model/src/revisions.rs`, 430,798 states) fails without each of seven rules.
+
+One of them was not in the plan. No order among writes stops a woken evaluator from adding a series that its successor never gave, or a value where the successor found nothing to change. The
+successor has nothing there to win with. So it treats a write to its own output like a late record. That also makes chained rules need no code.
+
+## What to evaluate again
+
+| Option | Verdict |
+| --- | --- |
+| Work out each query's window from its syntax | Twice, for two languages, with subqueries, `@`, offsets and the margin of HA pairs. Not built. |
+| **Evaluate through a backend that notes the keys and times that it is asked for** | Chosen: 30 lines. The databases of those keys tell when they were written, as for the result cache. |
+
+Those marks are for a whole database, so one late sender touches every rule there. Finer marks would be work for each sample, which was ruled out. The pace bounds it instead: times that are twice as old are revised half as often.
+
+What failed on the way:
+
+- Revising a time once it has waited a quarter of its age looks the same, but if each batch runs up to the present it is quadratic. Dropped on paper for fixed levels.
+- With one turn for each level, the check of a backfill's own write used the turn, and the senders' backlog that came 2 s later waited for the next. A level now saves three.
+- A time could grow too old for its level while it waited, and wait again in the next. The random test found that in 1 of 60 seeds.
+
+## Edits
+
+The catalog stores from when each definition holds, and keeps former ones for an hour. What should be recorded is then a function of the catalog and the records, and one operation,
+which reconciles some times of one version with the store, does the present, backfills, revisions, late-learned edits and ends. `bug-edits-falsify-late-samples.md` had dropped this on paper because a late sample of
+the old definition would lie after its marker. Now the marker can be withdrawn.
+
+The random test found that a series lingered after a rename if the successor gave it again a few times later. "Has a value soon" became "has a value at its own next time", for which the label holds the rule's first time.
+
+A rule that reads itself is not revised, since its own sample at that time would be its input. Marking only the rule that closes a ring was tried first: after an outage the ring's counter stood still for the whole gap,
+because one member was backfilled before the other. All members now go time by time.
+
+## Cost
+
+COST_SECTION
