@@ -2,10 +2,20 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use super::upgrade::{OldCheckpoint, Upgrade};
-use crate::{Ruler, catalog::Stored, lines::Stream};
+use super::{
+    Recording,
+    track::Track,
+    upgrade::{OldCheckpoint, Upgrade},
+};
+use crate::{
+    Ruler,
+    catalog::Stored,
+    lines::{Stream, to_json},
+    rule::Rule,
+};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -63,5 +73,50 @@ impl Checkpoint {
 
     fn upgraded(stored: &Stored, old: OldCheckpoint) -> Self {
         Self { time_ms: old.time_ms, upgrade: Upgrade::new(stored, old), ..Self::default() }
+    }
+}
+
+impl Recording {
+    /// Stores one after each pass, and once the group has caught up.
+    pub(super) async fn store_checkpoint(&mut self) {
+        self.note_progress();
+        if std::mem::replace(&mut self.is_checkpoint_stored, true) || !self.has_rules() {
+            return;
+        }
+        let (ruler, Stored { key, group, changed_ms, .. }) = (&self.ruler, &*self.stored);
+        let places = self
+            .tracks
+            .iter()
+            .flat_map(|own| own.version.places.iter().map(|&place| (place, &own.state)));
+        let (states, checkpoint) = (HashMap::from_iter(places), &mut self.checkpoint);
+        let old = std::mem::take(&mut checkpoint.rules);
+        for (place, (id, rule)) in group.rule_ids().into_iter().zip(&group.rules).enumerate() {
+            if rule.record.is_empty() {
+                continue;
+            }
+            let uncompiled =
+                || RuleState { seconds: 0.0, error: Rule::new(key.language, group, rule).err() };
+            let state = states.get(&place).map_or_else(uncompiled, |&own| own.clone());
+            if let Some(error) =
+                state.error.as_ref().filter(|_| old.get(&id).is_none_or(|own| own.error.is_none()))
+            {
+                tracing::warn!(tenant = %key.tenant, group = key.name, error, "a rule has begun to fail");
+            }
+            checkpoint.rules.insert(id, state);
+        }
+        checkpoint.next_ms =
+            self.tracks.iter().map(|own| (own.version.recorder.id, own.next_ms)).collect();
+        checkpoint.unrevised_ms = self.tracks.iter().filter_map(Track::unrevised_ms).min();
+        checkpoint.changed_ms = *changed_ms;
+        checkpoint.evaluator.clone_from(&ruler.config.address);
+        // Dated first, so that a pause from here on cannot put it after a successor's.
+        let date = ruler.config.host.time();
+        let write = async {
+            match ruler.is_own(key.id()).await? {
+                true => stream(&self.stored).write(ruler, date, &to_json(checkpoint)).await,
+                false => Ok(()),
+            }
+        };
+        self.is_checkpoint_stored = write.await.is_ok();
     }
 }

@@ -213,7 +213,8 @@ impl Track {
         if times.len == self.most_times && error.is_none() {
             self.most_times = (2 * self.most_times).min(MAX_TIMES);
         }
-        if last_of(times) == self.last_ms() {
+        // A recursive rule does not come to the present while an earlier time fails.
+        if last_of(times) == self.last_ms() || self.version.is_recursive {
             self.state.error = error.map(Error::to_string);
         }
     }

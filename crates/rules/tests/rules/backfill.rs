@@ -358,3 +358,18 @@ async fn a_rule_that_fails_leaves_its_readers_and_their_alerts_as_in_prometheus(
     cluster.wait(60).await;
     assert!(cluster.alertmanager.is_firing("Gone"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn times_whose_queries_timed_out_are_recorded_later() {
+    let cluster = Cluster::start(1).await;
+    cluster.write_pods(1).await;
+    cluster
+        .store("ns", &group("g", "5s", json!([record("x", "count_over_time(up[1h])")])).to_string())
+        .await;
+    cluster.wait(20).await;
+    cluster.faults.slow_samples.store(true, Relaxed);
+    cluster.wait(900).await;
+    cluster.faults.slow_samples.store(false, Relaxed);
+    cluster.wait(600).await;
+    assert_eq!(steps(&cluster.samples("x").await), [5000]);
+}

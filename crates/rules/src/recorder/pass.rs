@@ -1,0 +1,74 @@
+//! A pass: a group's rules, in order, at its present time.
+
+use std::time::Duration;
+
+use foldhash::HashSet;
+use metrics::{counter, histogram};
+use tokio::time::{Instant, timeout};
+
+use super::{Recording, needs_dividing, writes::Writes};
+
+/// A slower look does not hold up a pass.
+const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Recording {
+    /// Evaluates the present, and with it the last few times if they need that. A rule sees what
+    /// those before it gave, and only one that may read it waits for the store.
+    pub(super) async fn pass(&mut self) {
+        let (started, now_ms) = (Instant::now(), self.ruler.now_millis());
+        let (sample_ms, mut failed) = (self.sample_ms(now_ms), HashSet::default());
+        _ = timeout(LOOK_TIMEOUT, self.look()).await;
+        self.allow_ends(now_ms).await;
+        self.give_up_old_times();
+        let mut writes = Writes::new(&self.stored.key.tenant);
+        let late_ms = now_ms + self.stored.group.interval_ms() / 2;
+        let missed = self.tracks.iter_mut().map(|own| own.reach(sample_ms)).max().unwrap_or(0);
+        counter!("treering_rule_group_times_missed_total").increment(missed);
+        // Each time of a recursive rule builds on the one before, so rounds take them in order.
+        let is_ring_behind = self.tracks.iter().any(|own| {
+            own.version.is_recursive
+                && !own.is_failing
+                && own.missing_ms().is_some_and(|ms| ms < own.reached_ms)
+        });
+        for at in 0..self.tracks.len() {
+            let (track, started) = (&mut self.tracks[at], Instant::now());
+            let version = track.version.clone();
+            track.may_end &=
+                version.is_current() || !failed.contains(&version.metric) || track.has_ended();
+            // Failures take time too. A round tries the rule again.
+            let is_behind = is_ring_behind || track.missing_ms() < Some(track.reached_ms);
+            if track.is_failing && self.ruler.now_millis() >= late_ms
+                || version.is_recursive && is_behind
+            {
+                failed.insert(version.metric.clone());
+                continue;
+            }
+            let Some(mut times) = track.take_present(sample_ms - self.pace.depth_ms(0)) else {
+                continue;
+            };
+            if writes.is_full() || version.reads_any(&writes.metrics) {
+                writes.store(&*self.ruler.config.sink, &mut self.tracks).await;
+            }
+            let mut answer = self.ask(at, times).await;
+            if needs_dividing(&answer, times) {
+                times = self.tracks[at].keep_last(times);
+                answer = self.ask(at, times).await;
+            }
+            if !self.accept(at, times, answer, &mut writes) {
+                failed.insert(version.metric.clone());
+            }
+            self.tracks[at].state.seconds = started.elapsed().as_secs_f32();
+        }
+        writes.store(&*self.ruler.config.sink, &mut self.tracks).await;
+        let time_ms = self.stored.group.time_at(self.stored.key.id(), now_ms);
+        if self.checkpoint.time_ms.replace(time_ms) != Some(time_ms) && self.has_rules() {
+            let current = self.tracks.iter().filter(|own| own.version.is_current());
+            counter!("treering_rule_evaluations_total").increment(current.clone().count() as u64);
+            let failures = current.filter(|own| own.state.error.is_some()).count();
+            counter!("treering_rule_failures_total").increment(failures as u64);
+            histogram!("treering_rule_group_duration_seconds").record(started.elapsed());
+        }
+        (self.checkpoint.seconds, self.is_checkpoint_stored) =
+            (started.elapsed().as_secs_f64(), false);
+    }
+}
