@@ -310,6 +310,12 @@ impl<'a> SeriesReader<'a> {
         for own in writers {
             self.read_stored(own)?;
             let Buffers { floats, histograms } = &mut self.series;
+            if let Some(only) = recorder(&own[0]).filter(|_| own.len() == hits.len())
+                && histograms.times.is_empty()
+            {
+                revisions::keep_newest(only, floats);
+                return Ok(());
+            }
             let samples = floats.times.len() + histograms.times.len();
             self.longest.grow(samples * revisions::SAMPLE_WEIGHT)?;
             self.revised.add(recorder(&own[0]), floats, histograms);

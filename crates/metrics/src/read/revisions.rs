@@ -8,6 +8,7 @@ use itertools::Itertools;
 use crate::{
     STALE_NAN,
     histogram::Flat,
+    is_stale,
     recorded::{ENDED_NAN, Recorder, WITHDRAWN_NAN},
     samples::Pieces,
 };
@@ -27,6 +28,36 @@ enum Value {
     Float(f64),
     /// A position in [`Revised::histograms`].
     Histogram(usize),
+}
+
+/// What a rule's newest revision shows.
+#[inline]
+fn shown(value: f64) -> Option<f64> {
+    let bits = value.to_bits();
+    (bits != WITHDRAWN_NAN.to_bits()).then_some(if bits == ENDED_NAN.to_bits() {
+        STALE_NAN
+    } else {
+        value
+    })
+}
+
+/// Does in place what [`Revised`] does, for the usual series: one recorder's floats.
+pub fn keep_newest(recorder: Recorder, floats: &mut Pieces<f64>) {
+    floats.sort();
+    let Pieces { times, values, .. } = floats;
+    let (mut kept, mut time_ms) = (0, times.first().map_or(0, |&first| recorder.time_at(first)));
+    for at in 0..times.len() {
+        let next_ms = time_ms + recorder.interval_ms;
+        let following = times.get(at + 1).copied().unwrap_or(next_ms);
+        if following >= next_ms {
+            if let Some(value) = shown(values[at]) {
+                (times[kept], values[kept], kept) = (time_ms, value, kept + 1);
+            }
+            time_ms = if following == next_ms { next_ms } else { recorder.time_at(following) };
+        }
+    }
+    times.truncate(kept);
+    values.truncate(kept);
 }
 
 #[derive(Default)]
@@ -59,11 +90,12 @@ impl Revised {
                 value = newer.1;
             }
             self.samples.push(match value {
-                Value::Float(own) if own.to_bits() == WITHDRAWN_NAN.to_bits() => continue,
-                Value::Float(own) if own.to_bits() == ENDED_NAN.to_bits() => {
-                    (time_ms, Precedence::Ended, Value::Float(STALE_NAN))
-                }
-                _ => (time_ms, Precedence::Recorded, value),
+                Value::Float(own) => match shown(own) {
+                    Some(own) if is_stale(own) => (time_ms, Precedence::Ended, Value::Float(own)),
+                    Some(_) => (time_ms, Precedence::Recorded, value),
+                    None => continue,
+                },
+                Value::Histogram(_) => (time_ms, Precedence::Recorded, value),
             });
         }
     }

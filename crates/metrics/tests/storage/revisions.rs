@@ -58,14 +58,16 @@ async fn the_newest_revision_shows_through_flushes_compactions_takeovers_and_cut
             for _ in 0..random.random_range(1..20) {
                 let pod = random.random_range(0..4);
                 let shown = labels(&format!("m,pod={pod}{}", ["", ",Zone=a"][pod % 2]));
-                let recorder = *RECORDERS.choose(&mut random).unwrap();
+                // The first pod has one recorder's floats alone.
+                let recorder =
+                    if pod == 0 { RECORDERS[2] } else { *RECORDERS.choose(&mut random).unwrap() };
                 let time_ms = recorder.time_at(random.random_range(2000..END_MS));
-                let recorder = random.random_ratio(19, 20).then_some(recorder);
+                let recorder = (pod == 0 || random.random_ratio(19, 20)).then_some(recorder);
                 let number = f64::from(random.random_range(0..100));
                 let value = match random.random_range(0..8) {
                     0 if recorder.is_some() => float(ENDED_NAN),
                     1 if recorder.is_some() => float(WITHDRAWN_NAN),
-                    2 => histogram(number, &[number]),
+                    2 if pod > 0 => histogram(number, &[number]),
                     _ => float(number),
                 };
                 let revisions = model.0.entry((shown.clone(), time_ms, recorder)).or_default();
