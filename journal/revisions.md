@@ -8,8 +8,8 @@ hole permanent. Each was a guess at when the input is complete, and nothing can 
 
 ## Where a revision is stored
 
-The first idea was that revisions are rare. They are not: remote write delivers up to 5 s late, so a rule with no offset misses the newest scrape of a third of its targets, and
-nearly every `rate` is revised once. Whatever holds a revision is on the ordinary path.
+The first idea was that revisions are rare. They are not: remote write delivers up to 5 s late, so a rule with no offset misses the newest scrape of some targets, and
+its sums over them are all revised once. Whatever holds a revision is on the ordinary path.
 
 | Option | Verdict |
 | --- | --- |
@@ -63,4 +63,32 @@ because one member was backfilled before the other. All members now go time by t
 
 ## Cost
 
-COST_SECTION
+One node with two cores, release builds, the store at 20 to 200 ms, on a busy machine. 5,000 series are scraped every 5 s and sent 2 s later. Each of 50 groups records 100 rates and their sum every 5 s.
+CPU is the node's, over 80 s, in each of three runs. Without rules it is 0.7 to 0.8 s. Wrong samples are of one group's sums.
+
+| Senders | Version | CPU, s | Times evaluated for each rule's time | Samples revised, of 80,800 | Wrong |
+| --- | --- | --- | --- | --- | --- |
+| Prompt | 0.4.0 | 4.10, 3.74, 4.07 | 1 | | 0 of 39 |
+| Prompt | This | 5.06, 4.67, 5.16 | 2.9 | 28,000 | 0 of 39 |
+| A tenth always 60 s late | 0.4.0 | 3.99, 3.70, 4.08 | 1 | | 18 of 18 |
+| A tenth always 60 s late | This | 8.92, 7.99, 9.11 | 11 | 85,000 | 0 of 19 |
+
+So recording costs a quarter more, and a sender that is twelve intervals late costs 1.8 times that. Each late sample lies in twelve windows there, and the pace makes that about one revision for each sample.
+
+In simulated time, one rule of 1 m makes these reads in an hour, with one of its two senders always so late (`a_sender_that_is_always_late_costs_few_queries`). Without batches, each further minute would add 120.
+
+| Late by | 5 s | 2 min | 10 min | 30 min | 55 min |
+| --- | --- | --- | --- | --- | --- |
+| Reads | READS |
+
+Reading 30 days of 100 series of random fractions, at one a minute, in the optimised test build:
+
+| Series | ns a shown sample, at first | With revisions dropped in place | Bytes a time |
+| --- | --- | --- | --- |
+| A sender's | 6.5 | 5.8 | 5.9 |
+| Recorded | 27 | 8.5 | 5.9 |
+| Recorded, each revised once | 40 | 17.5 | 12.1 |
+
+A sender's series pays one comparison when it is read, and a test of a bit mask when it is written. Neither was timed apart.
+
+**Left.** A compaction could drop superseded revisions if it knew the labels, which would also let summaries back in. A block of labels that has any recorded series is matched without its cached hashes, as with HA pairs.
