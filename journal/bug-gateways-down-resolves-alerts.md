@@ -15,3 +15,5 @@ while writes fail.
 
 **Still open.** Gateways that run but that senders cannot reach, as behind a failed load balancer, see the same as if the senders had died, and that needs an answer. So no fix is possible.
 `known_issue_rules_wait_for_senders_that_could_reach_no_gateway` is expected to fail.
+
+**Closed** for recorded series by [revisions.md](revisions.md): they are revised once the senders get through.

@@ -48,6 +48,7 @@ What failed on the way:
 
 - Revising a time once it has waited a quarter of its age looks the same, but if each batch runs up to the present it is quadratic. Dropped on paper for fixed levels.
 - With one turn for each level, the check of a backfill's own write used the turn, and the senders' backlog that came 2 s later waited for the next. A level now saves three.
+- A new evaluator's random delay was first taken from those saved turns. Ten minutes after a takeover, a chain then sometimes waited five more.
 - A time could grow too old for its level while it waited, and wait again in the next. The random test found that in 1 of 60 seeds.
 
 ## Edits
@@ -75,11 +76,12 @@ CPU is the node's, over 80 s, in each of three runs. Without rules it is 0.7 to 
 
 So recording costs a quarter more, and a sender that is twelve intervals late costs 1.8 times that. Each late sample lies in twelve windows there, and the pace makes that about one revision for each sample.
 
-In simulated time, one rule of 1 m makes these reads in an hour, with one of its two senders always so late (`a_sender_that_is_always_late_costs_few_queries`). Without batches, each further minute would add 120.
+In simulated time, one rule of 1 m makes these reads in an hour, with one of its two senders always so late (`a_sender_that_is_always_late_costs_few_queries`).
 
 | Late by | 5 s | 2 min | 10 min | 30 min | 55 min |
 | --- | --- | --- | --- | --- | --- |
-| Reads | READS |
+| Reads | 120 | 120 | 180 | 144 | 144 |
+| Seconds that they span, in thousands | 29 | 36 | 68 | 46 | 46 |
 
 Reading 30 days of 100 series of random fractions, at one a minute, in the optimised test build:
 

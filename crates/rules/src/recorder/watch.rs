@@ -142,16 +142,17 @@ impl Watch {
 /// half as often, so a sender that is always late costs little. One that seldom is waits for nothing.
 pub struct Pace {
     period_ms: i64,
+    started_ms: i64,
+    /// The share of each level's wait that comes before its first turn, so that groups which start
+    /// together look at the past at different times.
+    first_wait: f64,
     /// When each level may next be revised. Level `n` is revised every `2^n` periods.
     due_ms: [i64; LEVELS],
 }
 
 impl Pace {
-    /// Groups that start together take their first look at the past at different times.
-    pub fn new(period_ms: i64, now_ms: i64) -> Self {
-        let (mut this, share) = (Self { period_ms, due_ms: [0; LEVELS] }, rand::random::<f64>());
-        this.due_ms = std::array::from_fn(|own| now_ms + (share * this.wait_ms(own) as f64) as i64);
-        this
+    pub fn new(period_ms: i64, started_ms: i64) -> Self {
+        Self { period_ms, started_ms, first_wait: rand::random(), due_ms: [0; LEVELS] }
     }
 
     fn wait_ms(&self, level: usize) -> i64 {
@@ -180,7 +181,8 @@ impl Pace {
             // It takes in the times that have grown too old for it while they waited.
             let stretch = if is_last { 0 } else { start_ms - wait_ms }..end_ms;
             end_ms = start_ms;
-            if self.due_ms[level] <= now_ms && is_stale(&stretch) {
+            let first_ms = self.started_ms + (self.first_wait * wait_ms as f64) as i64;
+            if self.due_ms[level].max(first_ms) <= now_ms && is_stale(&stretch) {
                 self.due_ms[level] =
                     self.due_ms[level].max(now_ms - SAVED_TURNS * wait_ms) + wait_ms;
                 stretches.push(stretch);
