@@ -61,6 +61,11 @@ Three old nodes took all signals with resends, at 20 to 200 ms of store latency,
 | 0.4.0 | 7.5 s | 15,160 | 0 |
 | 0.3.0 | 7.0 s | 14,380 | 0 |
 
+With the switch mended, a second run from 0.4.0 paused for 5.8 s, and the switch lay 1.6 s before the upgrade's end. The outside checker found every promise kept when all nodes of 0.2.1, 0.3.0 or 0.4.0 were killed under load,
+and in a rolling upgrade from 0.4.0, where writes paused for 9.7 s. An old node takes about 25 s to stop after the upgrade, since it waits to hand over its databases.
+
+That check also caught a later change that had added a field to a struct which files of spans store by position. No old file of spans could be read. The fixtures fail on that too.
+
 In simulation, with the first new node killed at a random step and started again, the longest wait of 40 seeds was 12.3 s.
 
 ## What went with the old versions
