@@ -117,7 +117,10 @@ impl Evaluator {
                     match outcome {
                         Ok(None) => continue,
                         Ok(Some(millis)) => millis,
-                        Err(_) => Box::pin(this.back_off()).await,
+                        Err(_) => {
+                            Box::pin(this.back_off()).await;
+                            continue;
+                        }
                     }
                 }
             };
@@ -407,17 +410,18 @@ impl Evaluator {
         }
     }
 
-    /// Waits after a failure, and returns when to go on.
-    async fn back_off(&mut self) -> i64 {
+    async fn back_off(&mut self) {
         counter!("treering_rule_group_waits_total").increment(1);
         if self.ruler.config.host.evaluators().await.is_err() {
             self.failures = 0;
-            return self.ruler.now_millis() + rand::random_range(500..1500);
+            return sleep(Duration::from_millis(rand::random_range(500..1500))).await;
         }
-        let wait_ms =
-            (SHORTEST_WAIT_MS << (2 * self.failures.min(4))).min(self.interval_ms().max(4000));
+        // The rule's next time does not wait for a past one that fails.
+        let now = self.ruler.now_millis();
+        let left_ms = self.time_at(now) + self.interval_ms() - now;
+        let wait_ms = (SHORTEST_WAIT_MS << (2 * self.failures.min(4))) as f64;
         self.failures = self.failures.saturating_add(1);
-        sleep(Duration::from_millis(wait_ms as u64).mul_f64(rand::random_range(0.5..1.5))).await;
-        0
+        let wait_ms = (wait_ms * rand::random_range(0.5..1.5)) as i64;
+        sleep(Duration::from_millis(wait_ms.min(left_ms).max(SHORTEST_WAIT_MS) as u64)).await;
     }
 }

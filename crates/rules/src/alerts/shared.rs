@@ -161,19 +161,16 @@ impl Shared {
         let Some(mut state) = inner.rules.get(&id).cloned() else { return };
         let is_new = state.added_ms.is_some();
         let keeps = is_new && rule.alerting.is_some_and(|own| own.keep_firing_ms > 0);
-        let others = match is_new {
-            true => Vec::from_iter(
-                inner
-                    .rules
-                    .iter()
-                    .filter(|own| *own.0 != id && own.1.worst().is_some())
-                    .map(|own| *own.0),
-            ),
+        let others = match is_new && !outcomes.is_empty() {
+            true => Vec::from_iter(inner.rules.keys().copied().filter(|&own| own != id)),
             false => Vec::from_iter(inner.removed.iter().copied()),
         };
         let mut donors = Vec::new();
         for other_id in others {
             let (other, is_removed) = (&inner.rules[&other_id], inner.removed.contains(&other_id));
+            if !is_removed && outcomes.iter().all(|own| state.get(&own.labels).is_some()) {
+                continue;
+            }
             let found =
                 outcomes.iter().map(|own| &own.labels).filter(|own| other.get(own).is_some());
             let is_kept =
@@ -212,6 +209,7 @@ impl Shared {
         let inner = &mut *self.inner.lock();
         let Some(old) = inner.rules.get(&id) else { return };
         (state.interval_ms, state.removed_ms) = (old.interval_ms, old.removed_ms);
+        state.added_ms = old.added_ms.filter(|&added| state.settled_ms < Some(added));
         let is_urgent = !old.looks_like(&state);
         *inner.unsaved.entry(id).or_default() |= is_urgent;
         self.put(inner, id, Some(state), time);

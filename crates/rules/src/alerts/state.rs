@@ -156,7 +156,6 @@ impl RuleState {
 
     /// Keeps back from Alertmanagers what has fired only in the past, given the state before those times.
     pub fn finish_settling(&mut self, before: &Self) {
-        self.added_ms.take_if(|added| Some(*added) <= self.settled_ms);
         if self.settled_ms < self.evaluated_ms {
             for (labels, alert) in Arc::make_mut(&mut self.settled) {
                 alert.is_past = !before.get(labels).is_some_and(Alert::is_announced);

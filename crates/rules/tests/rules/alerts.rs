@@ -5,7 +5,11 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 use serde_json::{Value, json};
 use treering_core::Tenant;
 
-use crate::{NONE, between, cluster::Cluster, file, group};
+use crate::{
+    NONE, between,
+    cluster::{Cluster, START_MS},
+    file, group,
+};
 
 #[tokio::test(start_paused = true)]
 async fn a_renamed_or_moved_group_ends_only_what_has_ended() {
@@ -400,4 +404,97 @@ async fn so_does_one_that_held_before_or_after_them_too() {
         cluster.wait(20).await;
         assert_eq!(cluster.alertmanager.firing(), NONE);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn alerts_go_on_from_the_groups_checkpoints_of_earlier_releases() {
+    for is_overflow in [false, true] {
+        let mut cluster = Cluster::start(1).await;
+        cluster.set_members(&[]);
+        let rules = json!([
+            {"alert": "Fired", "expr": "vector(1)", "for": "1h"},
+            {"alert": "Pending", "expr": "vector(1)", "for": "1h"},
+            {"alert": "Kept", "expr": between(0, 0), "keep_firing_for": "1h"},
+            {"alert": "Ended", "expr": between(0, 0)},
+        ]);
+        cluster.store("ns", &file([group("g", "1s", rules)])).await;
+        cluster.stop("a");
+        let stored = cluster.date_back_rules().await.remove(0);
+        let hash = |parts: Value| xxhash_rust::xxh3::xxh3_64(parts.to_string().as_bytes());
+        let key = ["tenant", "language", "namespace", "name"].map(|name| &stored["key"][name]);
+        let stream = format!("{:016x}", hash(json!(key)) ^ stored["created_ms"].as_u64().unwrap());
+
+        let (last, ago) = (START_MS, |secs: i64| START_MS - 1000 * secs);
+        let states = [
+            ("Fired", json!({"active_at": ago(4000), "fired_at": ago(400), "resolved_at": null})),
+            ("Pending", json!({"active_at": ago(3550), "fired_at": null, "resolved_at": null})),
+            (
+                "Kept",
+                json!({"active_at": ago(90), "fired_at": ago(90), "keep_firing_since": ago(60)}),
+            ),
+            ("Ended", json!({"active_at": ago(90), "fired_at": ago(90)})),
+        ]
+        .map(|(name, alert)| {
+            let labels = treering_core::Labels::from_pairs([("alertname", name)]);
+            (hash(json!(["", name, {}])), json!({labels.packed(): alert}))
+        });
+        let inline =
+            |alerts: &Value| if is_overflow { json!({}) } else { json!({"alerts": alerts}) };
+        let rules: Value = states.iter().map(|(id, own)| (id.to_string(), inline(own))).collect();
+        let lists = Value::from_iter(states.iter().map(|(id, own)| json!([id, own, []])));
+        let overflow = json!({"time": last * 1_000_000, "nonce": 7, "pieces": 1, "bytes": 1});
+        let head =
+            json!({"time_ms": last, "rules": rules, "overflow": is_overflow.then_some(overflow)});
+        cluster.tenant = cluster.tenant.annex("rules");
+        let overflow = format!("{stream}-overflow");
+        cluster.write_line(&[("service_name", &overflow)], last, &format!("7 {lists}")).await;
+        let labels = [("interval", "1000"), ("service_name", &stream)];
+        cluster.write_line(&labels, last, &format!("7 0 1 {head}")).await;
+        cluster.tenant = Tenant::default();
+
+        cluster.wait(10).await;
+        cluster.start_node("a");
+        cluster.set_members(&["a"]);
+        cluster.wait(38).await;
+        let named = |name| format!(r#"{{"alertname":"{name}"}}"#);
+        assert_eq!(cluster.alertmanager.firing(), ["Fired", "Kept"].map(named));
+        cluster.wait(5).await;
+        assert_eq!(cluster.alertmanager.firing(), ["Fired", "Kept", "Pending"].map(named));
+        assert_eq!(cluster.alertmanager.ended(), [named("Ended")]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_sees_the_alerts_before_it_in_its_group_at_the_same_time() {
+    let cluster = Cluster::start(3).await;
+    let holds = between(20, 9999);
+    let rules = json!([
+        {"alert": "Cause", "expr": holds},
+        {"alert": "Symptom", "expr": format!("({holds}) unless on () ALERTS{{alertname='Cause'}}")},
+        {"alert": "Any", "expr": "count(ALERTS{alertname!='Any'})"},
+        {"alert": "Echo", "expr": "count(ALERTS{alertname='Any'})"},
+    ]);
+    cluster.store("ns", &group("g", "10s", rules).to_string()).await;
+    cluster.wait(60).await;
+    assert_eq!(cluster.alertmanager.state.lock().fired.len(), 3);
+    let times =
+        async |name: &str| cluster.samples(&format!("ALERTS{{alertname='{name}'}}")).await[0].0;
+    assert_eq!([times("Any").await, times("Echo").await], [times("Cause").await; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_goes_on_without_an_input_that_is_owed_for_five_minutes() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([
+        {"record": "one", "expr": "vector(1)"},
+        {"alert": "Late", "expr": format!("one < 0 or {}", between(200, 9999))},
+    ]);
+    cluster.store("ns", &group("g", "10s", rules).to_string()).await;
+    cluster.wait(20).await;
+    // The recording rule's progress cannot be seen.
+    cluster.faults.skipped_lines.store(true, Relaxed);
+    cluster.wait(280).await;
+    assert_eq!(cluster.alertmanager.firing(), NONE);
+    cluster.wait(70).await;
+    assert!(cluster.alertmanager.is_firing("Late"));
 }

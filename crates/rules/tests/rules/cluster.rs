@@ -143,6 +143,11 @@ impl Host for Node {
 
 #[async_trait]
 impl Sink for World {
+    /// The earlier release stopped at the start.
+    fn identity_switch(&self) -> Timestamp {
+        Timestamp::from_millis(START_MS)
+    }
+
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
         tokio::time::sleep(Duration::from_millis(300)).await;
         if batch.signal() == Signal::Metrics {

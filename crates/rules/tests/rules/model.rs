@@ -314,7 +314,7 @@ async fn run(seed: u64, inputs: &[Input]) {
 }
 
 fn run_seeds(inputs: &[Input]) {
-    let seeds = std::env::var("TREERING_SEEDS").unwrap_or("6".into());
+    let seeds = std::env::var("TREERING_SEEDS").unwrap_or("8".into());
     let (first, end) = seeds.split_once("..").unwrap_or(("0", &seeds));
     let fails = |&seed: &u64| {
         let mut runtime = tokio::runtime::Builder::new_current_thread();

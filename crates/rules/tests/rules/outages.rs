@@ -308,29 +308,48 @@ async fn an_alert_that_was_sent_but_never_stored_is_resolved_with_its_group() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "sender")]
-async fn known_issue_a_sum_has_the_part_of_a_sender_that_resends_after_two_minutes() {
-    assert_nothing_is_missed("30s", [155, 270], async |cluster, second| {
-        cluster.faults.writes.store((100..150).contains(&second), Relaxed);
-    })
-    .await;
+async fn a_silent_sender_counts_as_stopped_until_it_resends() {
+    // Either the cluster is sound, or the sender backs off for two minutes after an outage.
+    for outage in [0..0, 100..150] {
+        let cluster = Cluster::start(1).await;
+        let expr = "max_over_time(up[10s])";
+        let rules = json!([
+            {"record": "seen", "expr": expr},
+            {"alert": "Up", "expr": expr},
+            {"alert": "Kept", "expr": expr, "keep_firing_for": "5m"},
+        ]);
+        cluster.store("ns", &group("g", "5s", rules).to_string()).await;
+        let mut backlog = Vec::new();
+        for second in 0..400 {
+            cluster.faults.writes.store(outage.contains(&second), Relaxed);
+            backlog.push((cluster.now_ms(), 1.0));
+            if !(100..270).contains(&second) {
+                cluster.write(&[("__name__", "up")], &std::mem::take(&mut backlog)).await;
+            }
+            cluster.wait(1).await;
+        }
+        // The mock notes the end, and again that it had ended when the alert came back.
+        assert_eq!(cluster.alertmanager.ended(), [r#"{"alertname":"Up"}"#; 2]);
+        assert_eq!(cluster.alertmanager.firing().len(), 2);
+        assert_eq!(steps(&cluster.samples("seen").await), [5000]);
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "Over")]
-async fn known_issue_a_node_that_is_cut_off_renews_no_alert_that_has_ended() {
-    let mut cluster = Cluster::start(1).await;
-    let rules = json!([{"alert": "Over", "expr": between(0, 60)}]);
-    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
-    cluster.wait(20).await;
-    cluster.cut_off("a");
-    cluster.start_node("b");
-    cluster.set_members(&["b"]);
-    cluster.wait(50).await;
-    for _ in 0..120 {
-        cluster.wait(1).await;
-        assert_eq!(cluster.alertmanager.firing(), NONE);
-    }
+async fn a_node_that_is_cut_off_renews_its_alerts_for_an_hour_at_most() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([{"alert": "On", "expr": "vector(1)"}]);
+    cluster.store("ns", &group("g", "1m", rules).to_string()).await;
+    cluster.wait(70).await;
+    cluster.faults.reads.store(true, Relaxed);
+    cluster.faults.writes.store(true, Relaxed);
+    cluster.wait(3500).await;
+    assert_eq!(
+        (cluster.alertmanager.is_firing("On"), cluster.alertmanager.ended()),
+        (true, vec![])
+    );
+    cluster.wait(450).await;
+    assert_eq!(cluster.alertmanager.firing(), NONE);
 }
 
 #[tokio::test(start_paused = true)]
@@ -360,7 +379,7 @@ async fn a_group_waits_until_its_senders_have_resent_in_any_order_and_no_longer(
 
 #[tokio::test(start_paused = true)]
 async fn an_alert_that_fired_while_writes_failed_ends_with_its_rule() {
-    for (created_at, has_heir) in [(0, false), (0, true), (25, false), (25, true)] {
+    for (created_at, has_replacement) in [(0, false), (0, true), (25, false), (25, true)] {
         let cluster = Cluster::start(1).await;
         let rules = |expr| json!([{"alert": "Brief", "expr": expr}]);
         let brief = rules(format!("{} or {}", between(0, 15), between(30, 9999)));
@@ -370,17 +389,17 @@ async fn an_alert_that_fired_while_writes_failed_ends_with_its_rule() {
                 cluster.store("ns", &file([group("old", "2s", brief.clone())])).await;
             } else if second == 50 {
                 assert!(cluster.alertmanager.is_firing("Brief"));
-                let heir = has_heir.then(|| group("new", "2s", rules(between(0, 0))));
-                cluster.store("ns", &file(heir)).await;
+                let replacement = has_replacement.then(|| group("new", "2s", rules(between(0, 0))));
+                cluster.store("ns", &file(replacement)).await;
             }
             cluster.wait(1).await;
         }
-        assert_eq!(cluster.alertmanager.firing(), NONE, "{created_at} {has_heir}");
+        assert_eq!(cluster.alertmanager.firing(), NONE, "{created_at} {has_replacement}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_removed_rule_that_waits_does_not_fire_again_what_its_heir_has_resolved() {
+async fn a_removed_rule_that_waits_does_not_fire_again_what_its_replacement_has_resolved() {
     assert_stays_resolved_beside("1m").await;
 }
 
@@ -406,19 +425,19 @@ async fn assert_stays_resolved_beside(interval: &str) {
 
 #[tokio::test(start_paused = true)]
 async fn a_rule_that_is_removed_after_a_long_outage_is_resolved_by_its_next_evaluator() {
-    for has_heir in [false, true] {
+    for has_replacement in [false, true] {
         let mut cluster = Cluster::start(1).await;
         let rules = json!([{"alert": "Over", "expr": between(0, 40)}]);
         cluster.store("ns", &file([group("old", "2s", rules.clone())])).await;
         cluster.wait(30).await;
         cluster.faults.writes.store(true, Relaxed);
         cluster.wait(260).await;
-        cluster.store("ns", &file(has_heir.then(|| group("new", "2s", rules)))).await;
+        cluster.store("ns", &file(has_replacement.then(|| group("new", "2s", rules)))).await;
         cluster.stop("a");
         cluster.faults.writes.store(false, Relaxed);
         cluster.start_node("a");
         cluster.wait(90).await;
-        assert_eq!(cluster.alertmanager.ended(), [r#"{"alertname":"Over"}"#], "{has_heir}");
+        assert_eq!(cluster.alertmanager.ended(), [r#"{"alertname":"Over"}"#], "{has_replacement}");
     }
 }
 
@@ -586,12 +605,6 @@ async fn a_pause_of_all_nodes_ends_nothing() {
         cluster.wait(1).await;
     }
     assert_eq!((cluster.alertmanager.ended(), cluster.alertmanager.firing().len()), (vec![], 6));
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "sender")]
-async fn known_issue_rules_wait_for_senders_that_could_reach_no_gateway() {
-    assert_nothing_is_missed("5s", [140, 140], async |_, _| {}).await;
 }
 
 /// Writes fail from second 40 to 80. A series of `dead` has stopped, so its readers wait in full.

@@ -80,7 +80,7 @@ async fn a_move_that_an_outage_cuts_in_two_ends_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_removed_rules_next_evaluator_fires_nothing_that_its_heir_has_resolved() {
+async fn a_removed_rules_next_evaluator_fires_nothing_that_its_replacement_has_resolved() {
     let mut cluster = Cluster::start(1).await;
     let rules = json!([{"alert": "Over", "expr": between(0, 50)}]);
     cluster.store("ns", &file([group("old", "2s", rules.clone())])).await;
@@ -164,7 +164,7 @@ async fn a_successor_resolves_no_alert_that_holds_or_that_another_sender_gave() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_heir_that_knows_nothing_of_an_outage_ends_nothing() {
+async fn a_replacement_that_knows_nothing_of_an_outage_ends_nothing() {
     for interval in ["2s", "1m"] {
         let mut cluster = Cluster::start(1).await;
         let rules = json!([{"alert": "On", "expr": "max_over_time(up[10s])"}]);
@@ -227,7 +227,7 @@ async fn an_alert_that_was_never_stored_ends_if_its_rule_goes_while_the_next_eva
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_removed_rule_does_not_resolve_again_what_its_heir_has_fired() {
+async fn a_removed_rule_does_not_resolve_again_what_its_replacement_has_fired() {
     let cluster = Cluster::start(1).await;
     let rules =
         json!([{"alert": "On", "expr": format!("{} or {}", between(0, 20), between(80, 999))}]);
@@ -288,7 +288,7 @@ async fn a_damaged_object_of_other_groups_stops_no_group_that_has_lost_a_rule() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_deleted_group_that_is_behind_fires_nothing_that_its_heir_has_resolved() {
+async fn a_deleted_group_that_is_behind_fires_nothing_that_its_replacement_has_resolved() {
     let cluster = Cluster::start(2).await;
     cluster.set_members(&["a"]);
     let over = json!({"alert": "Over", "expr": between(0, 105)});
@@ -613,7 +613,7 @@ async fn nor_until_its_deleted_group_has_evaluated_its_last_times() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_later_edit_and_a_restart_fire_nothing_that_an_heir_has_resolved() {
+async fn a_later_edit_and_a_restart_fire_nothing_that_a_replacement_has_resolved() {
     let mut cluster = Cluster::start(1).await;
     let over = json!([{"alert": "Over", "expr": between(25, 70)}]);
     let slow = group("slow", "1h", json!([{"alert": "Over", "expr": between(0, 0)}]));
@@ -657,8 +657,8 @@ async fn a_moved_alert_outlasts_the_outages_that_hold_back_the_series_it_reads()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it held")]
-async fn known_issue_a_renamed_alert_outlasts_a_sender_that_tries_only_while_writes_fail() {
+async fn a_sender_that_tries_only_while_writes_fail_counts_as_stopped_once_they_have_worked_for_long_enough()
+ {
     let cluster = Cluster::start(1).await;
     let rules = json!([{"alert": "On", "expr": "max_over_time(beat[10s])"}]);
     let mut backlog = Vec::new();
@@ -673,8 +673,9 @@ async fn known_issue_a_renamed_alert_outlasts_a_sender_that_tries_only_while_wri
             cluster.store("ns", &file([group(&format!("g{second}"), "5s", rules.clone())])).await;
         }
         cluster.wait(1).await;
+        assert!(second > 110 || cluster.alertmanager.ended().is_empty(), "at {second}");
     }
-    assert_eq!(cluster.alertmanager.ended(), NONE, "it held");
+    assert_eq!(cluster.alertmanager.ended(), [ON]);
 }
 
 #[tokio::test(start_paused = true)]

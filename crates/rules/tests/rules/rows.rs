@@ -92,7 +92,7 @@ async fn nor_is_one_whose_series_had_stopped() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_deleted_group_repeats_no_end_of_an_alert_that_its_heir_has_fired_again() {
+async fn a_deleted_group_repeats_no_end_of_an_alert_that_its_replacement_has_fired_again() {
     let row = Row { failing_writes: vec![70..100, 107..160], renames: vec![90], ..Row::default() };
     Row { gap: 55..80, ..row }.assert_stays_once_back().await;
 }
