@@ -70,3 +70,5 @@ A moved alert that has ended can also fire again, until the group that sent it l
 Traces showed two causes. A waiting heir renews what it found in a preview, after the removed rule has resolved it. Or the old group renews its stored alert, or sends it after a restart, though an heir has resolved it.
 Neither hears of the other's word, since a waiting group stores nothing. Not renewing what a preview fails to find would let an alert that holds lapse in a long outage, so that was not built.
 `known_issue_an_ended_alert_stays_resolved_after_its_rule_has_moved_to_and_fro` is expected to fail.
+
+**Closed** by [alerts.md](alerts.md). The watermark moves on through a row of outages, and one task has every word on an alert. Both tests that were expected to fail now pass.

@@ -23,3 +23,5 @@ and the probes that it read back showed the other causes. Joining outages up to 
 
 **Still open** if a sender's every attempt falls into an outage, while writes work for a minute in all between them. Its records are then those of a sender that has stopped, whose alert
 [must go](bug-ended-alerts-linger-after-outage.md), so no fix is possible. `known_issue_a_renamed_alert_outlasts_a_sender_that_tries_only_while_writes_fail` is expected to fail.
+
+**Closed** by [alerts.md](alerts.md). A rename no longer matters. A sender that never gets through counts as stopped, which the manual states as a rule.

@@ -29,3 +29,5 @@ A group that catches up makes one more query for a rule's ends at each time.
 
 **Still open.** A series that had stopped, and comes back during an outage, shows nothing until it is resent. Its alert's earlier end can be sent before that, unless another input lacks records and the outage is under 8 s past.
 Waiting 48 s after each outage for every such end would bring back the alerts that linger. `known_issue_nor_is_one_whose_series_had_stopped` is expected to fail.
+
+**Closed** by [alerts.md](alerts.md). No end is sent past the watermark, or for an alert that is found at present. The test that was expected to fail now passes. A return that has yet to be resent still cannot be known.

@@ -27,3 +27,5 @@ that it lost in a restart, or that went to another member behind the same addres
 
 Asking for its time of start as well would show a restart, but a list and a status may come from different members behind one address. Nor does a missing alert say who resolved it, or whether the condition has held again since.
 So whatever Alertmanager answers, a node without a map cannot rule out a true alert that nobody else will send. It keeps to the error that silences none.
+
+**Closed** by [alerts.md](alerts.md). What a node that is cut off renews is now a rule in the manual.

@@ -21,3 +21,5 @@ fix is possible. `known_issue_while_writes_fail_no_alert_fires_on_the_last_sampl
 
 **What did not work.** While writes failed, no alert was started on what another group records. That test then passed, but a fault that lasted got no alert for as long as writes failed:
 `an_alert_on_a_recorded_series_fires_while_writes_fail` failed, and the change was undone. It would not have helped with senders' own series.
+
+**Closed** by [alerts.md](alerts.md). An alert keeps its state while its recorded input is owed, and the test that was expected to fail now passes.

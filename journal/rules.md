@@ -69,3 +69,5 @@ Then 3,000 queries a second hit the two nodes that were left, far more than they
 The first guess, that a discount would do, was wrong: a rule that had used 4 ms ranked with every newcomer, and newcomers never stop. The two rows
 are not of one change alone, since queries also became cheaper between them, and the oldest gained turns of their own. A storm that began while groups were
 still starting failed 820 of 12,599, all shed for cores: seats and the oldest query's turns went by age alone. Rules now come first there too, which has not been measured.
+
+**Since then,** alerts go by their name and no longer by their group: [alerts.md](alerts.md).
