@@ -68,8 +68,6 @@ struct World {
     logs: Local,
     started: Instant,
     members: Mutex<Vec<String>>,
-    /// The nodes that get no map.
-    cut_off: Mutex<Vec<String>>,
     faults: Arc<Faults>,
     log_reads: AtomicUsize,
     sample_reads: Mutex<(usize, i64)>,
@@ -115,8 +113,8 @@ impl Host for World {
     }
 }
 
-/// The world as the node of an address sees it.
-struct Node(Arc<World>, String);
+/// The world as a node sees it.
+struct Node(Arc<World>);
 
 #[async_trait]
 impl Host for Node {
@@ -128,7 +126,6 @@ impl Host for Node {
     }
 
     async fn evaluators(&self) -> Result<Vec<String>> {
-        unless(&self.0.cut_off.lock().contains(&self.1).into())?;
         self.0.evaluators().await
     }
 
@@ -241,7 +238,6 @@ impl Cluster {
             logs: logs.with_worker(treering_logql::work),
             started: Instant::now(),
             members: Mutex::new(addresses.iter().map(|&address| address.into()).collect()),
-            cut_off: Mutex::default(),
             faults: Arc::default(),
             log_reads: AtomicUsize::default(),
             sample_reads: Mutex::default(),
@@ -256,7 +252,7 @@ impl Cluster {
 
     pub fn start_node(&mut self, address: &str) {
         let ruler = Ruler::new(Config {
-            host: Arc::new(Node(self.world.clone(), address.into())),
+            host: Arc::new(Node(self.world.clone())),
             backend: self.world.clone(),
             sink: self.world.clone(),
             store: self.store.clone(),
@@ -288,10 +284,6 @@ impl Cluster {
             self.store.delete(&object.location).await.unwrap();
         }
         self.store.put(&"rules/changed".into(), self.now_ms().to_string().into()).await.unwrap();
-    }
-
-    pub fn cut_off(&self, address: &str) {
-        self.world.cut_off.lock().push(address.into());
     }
 
     /// It stays a member.
