@@ -231,7 +231,7 @@ impl Account {
         struct CancelOnDrop<'a>(&'a Account);
         impl Drop for CancelOnDrop<'_> {
             fn drop(&mut self) {
-                self.0.refuse(Refusal::Cancelled);
+                self.0.cancel();
             }
         }
         let Some(usage) = self.usage() else { return Ok(self.spawn(query).await) };
@@ -245,9 +245,10 @@ impl Account {
         outcome
     }
 
-    fn refuse(&self, refusal: Refusal) {
+    /// Stops a query's tasks. Other queries may count at once on the memory that those hold.
+    pub fn cancel(&self) {
         if let Some(usage) = self.usage() {
-            self.budget().with_queue(|queue| queue.refuse(usage.id, refusal));
+            self.budget().with_queue(|queue| queue.refuse(usage.id, Refusal::Cancelled));
         }
     }
 }

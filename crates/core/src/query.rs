@@ -183,6 +183,11 @@ impl Query {
         }
     }
 
+    /// See [`Account::cancel`].
+    pub fn cancel(&self) {
+        self.account().inspect(|account| account.cancel());
+    }
+
     /// Starts a task on the query's account, from any thread.
     pub fn spawn<T: Send + 'static>(
         &self,

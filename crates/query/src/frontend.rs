@@ -51,6 +51,10 @@ impl Frontend {
         charge.add(QUERY_BYTES)?;
         request.extensions_mut().insert(query.clone());
         let response = query.until_deadline(query.run(next.run(request))).await??;
+        // Its other tasks free their memory only when next scheduled, which can be after the client's next query.
+        if response.status() >= StatusCode::BAD_REQUEST {
+            query.cancel();
+        }
         // A client may take its time over a reply, long after the query has ended.
         let (head, body) = response.into_parts();
         let body = axum::body::to_bytes(body, usize::MAX).await;
@@ -110,4 +114,38 @@ fn refusal(api: &str, error: &Error) -> Response {
     let body =
         serde_json::json!({"status": "error", "errorType": kind, "error": error.to_string()});
     (status, Json(body)).into_response()
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{body::Body, routing::get};
+    use tokio::runtime::Handle;
+    use tower::ServiceExt;
+    use treering_core::budget::Config;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn what_a_failed_query_has_yet_to_free_fails_no_other() {
+        const SHARE: u64 = 320 << 20;
+        let config = Config { query_bytes: SHARE, ..Config::default() };
+        let frontend = Frontend {
+            budget: Budget::start(config, Handle::current()).unwrap(),
+            limits: QueryLimits { memory_bytes: SHARE, ..QueryLimits::default() },
+            overrides: Overrides::default(),
+        };
+        let fail = async |Extension(query): Extension<Query>| {
+            let task = query.for_task();
+            let status = match task.charge(250 << 20) {
+                Ok(()) => StatusCode::UNPROCESSABLE_ENTITY,
+                Err(_) => StatusCode::SERVICE_UNAVAILABLE,
+            };
+            (status, Extension(task))
+        };
+        let routes = frontend.govern(Router::new().route("/", get(fail)));
+        let routes = routes.layer(Extension(Tenant::default()));
+        let ask = async || routes.clone().oneshot(Request::new(Body::empty())).await.unwrap();
+        let (first, second) = (ask().await, ask().await);
+        assert_eq!([first.status(), second.status()], [StatusCode::UNPROCESSABLE_ENTITY; 2]);
+    }
 }
