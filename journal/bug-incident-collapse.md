@@ -42,4 +42,5 @@ nodes hold 2,000 to 3,000.
 **Still open.** Writers that run out of cores [collapse still](bug-collapse-short-of-cores.md).
 `tests/known-issues/starved_writers_store_nothing.py` is expected to fail: 24 nodes on one core store 7,000 records a second, and none once the load is 20 times that.
 
-**Not shown.** The full size has not been run again.
+**At full size,** 0.4.0 later rode it with an exact audit, and missed both gates. One slow machine made over half of all writes late for 48 s, and one kill 90% for 24 s.
+17% of queries failed, while 82 of 192 cores idled. [followers.md](followers.md) is the design that answers both.
