@@ -235,6 +235,7 @@ async fn alerts_that_keep_changing_their_labels_are_resolved_and_not_kept() {
     assert_eq!(cluster.groups().await[0]["rules"][0]["health"], "ok");
     // A resolved alert that is still kept is sent again after a minute.
     let ended = cluster.alertmanager.ended();
+    assert_eq!(std::collections::BTreeSet::from_iter(&ended).len(), ended.len());
     assert_eq!(cluster.alertmanager.state.lock().repeated_ends, 0);
     assert!(ended.len() > 8000, "{}", ended.len());
 }
