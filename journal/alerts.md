@@ -71,7 +71,7 @@ The outside check, with a real Alertmanager: 10 minutes, `--nodes 3 --rate 2`, u
 | 0.4.0, from [its last runs](bug-ended-alerts-linger-after-outage.md) | 72 s | 78 s | 96 s, and **104 s** |
 | Now | 66 s | 60 s | 56 s |
 
-`experiments/rules/tenants.py` has 29,070 rules a minute in 1,000 tenants, on three nodes with no senders. One run each, on a busy machine. 0.4.0 is a release build and this one is not, so their cores do not compare.
+`experiments/rules/many_tenants.py` has 29,070 rules a minute in 1,000 tenants, on three nodes with no senders. One run each, on a busy machine. 0.4.0 is a release build and this one is not, so their cores do not compare.
 
 | | PUTs a second | GETs a second | Cores | Memory | Rules that failed |
 | --- | --- | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 """Counts the bucket's requests at 30,000 rules a minute in 1,000 tenants of uneven size, on three nodes.
 
-Usage: PYTHONPATH=experiments/overload tenants.py BINARY PORT
+Usage: PYTHONPATH=experiments/overload many_tenants.py BINARY PORT
 
 Each group has two recording rules and eight alerting rules, of which two read what it records. One
 alert in a hundred fires. There are no senders, so every request is one that rules cause.
