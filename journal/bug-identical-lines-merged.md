@@ -56,3 +56,5 @@ that stream's finer times. Each gateway has 4 MiB for that. The outside
 check demanded once for those bytes, so its allowance grew by exactly that case, and by a request whose lines change their order within a stream. In
 return its probe sends a quiet stream's twin lines, and no longer avoids whole seconds before an upgrade. Streams of milliseconds that have ties pay
 one more hash of each line.
+
+**Ended** for lines with [a position or a key](line-identity.md). Without either, this is a stated rule.

@@ -19,3 +19,5 @@ against 100 without the change. That breaks the brief's own promise, in order to
 **Left to try.** A format whose identity leaves out a detected level.
 
 **Test.** `known_issue_a_level_inside_a_quoted_message_yields_to_the_lines_own` is expected to fail.
+
+**Ended** by [knowing a line by what was sent](line-identity.md), for lines dated after the upgrade.

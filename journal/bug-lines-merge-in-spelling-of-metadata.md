@@ -18,3 +18,5 @@ then counted 200 for good, where it counts 100 without the change: [an old write
 **Left to try.** The same hash, in a release that no longer runs beside 0.3.0.
 
 **Test.** `known_issue_lines_that_differ_only_in_the_spelling_of_metadata_both_count` is expected to fail.
+
+**Ended** by [knowing a line by what was sent](line-identity.md), for lines dated after the upgrade.

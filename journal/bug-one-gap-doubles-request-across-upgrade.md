@@ -24,3 +24,5 @@ without them is its alias ([origins](../docs/format/logs.md#origins)).
 But a resend across an upgrade from 32010e1 doubled again: `an_unchanged_resend_counts_once_across_an_upgrade_in_either_order` counted 3 for 2.
 
 `known_issue_whole_seconds_all_count_in_requests_that_differ_only_in_another_lines_gaps` shows the first, and is expected to fail.
+
+**Ended** by [knowing a line by what was sent](line-identity.md), for lines dated after the upgrade.

@@ -25,3 +25,5 @@ on `.000`, with no other line of their stream in the request, are the same case.
 
 **Tests.** In `crates/logs/tests/repeats`: `whole_seconds_that_were_finely_observed_count_once_however_they_are_split` and
 `an_unchanged_resend_counts_once_across_an_upgrade_in_either_order`. `known_issue_whole_seconds_that_are_batched_anew_count_once` is expected to fail.
+
+**Ended** for lines with [a position or a key](line-identity.md). Without either, this is a stated rule.

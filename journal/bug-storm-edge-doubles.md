@@ -18,3 +18,5 @@ Asking more of a storm was the tester's idea. It would still double the frame th
 
 **Still open.** A resend that is cut anew inside an edge's millisecond, or that begins with just the millisecond in which the first request ended, doubles that millisecond's
 recurring lines. A storm that goes on sends the same bytes, and must lose nothing. `known_issue_a_resend_that_begins_with_the_last_trace_counts_it_once` is expected to fail.
+
+**Ended** for lines with [a position or a key](line-identity.md). Without either, this is a stated rule.

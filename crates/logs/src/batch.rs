@@ -24,6 +24,8 @@ pub struct LogBatchBuilder {
     tenant_seed: u64,
     stream_numbers: HashMap<StreamId, u32>,
     current: Option<u32>,
+    /// Whether any sender's line has a position or an offset. Most requests need no search for them.
+    has_positions: bool,
 }
 
 /// A sender's line.
@@ -84,7 +86,13 @@ impl LogBatchBuilder {
             texts: Vec::new(),
             places: Vec::new(),
         };
-        Self { batch, tenant_seed: tenant.seed(), stream_numbers: HashMap::new(), current: None }
+        Self {
+            batch,
+            tenant_seed: tenant.seed(),
+            stream_numbers: HashMap::new(),
+            current: None,
+            has_positions: false,
+        }
     }
 
     /// Makes room for this many bytes of lines and metadata.
@@ -118,7 +126,9 @@ impl LogBatchBuilder {
         if texts.capacity() - texts.len() < bytes {
             texts.reserve_exact(bytes.max(texts.len() / 2));
         }
-        self.push_row(line.time, count, |texts| put_derived_text(line, texts));
+        let mut has_position = false;
+        self.push_row(line.time, count, |texts| has_position = put_derived_text(line, texts));
+        self.has_positions |= has_position;
     }
 
     #[inline]
@@ -140,7 +150,8 @@ impl LogBatchBuilder {
         let LogBatch { rows, texts, streams, .. } = &mut self.batch;
         rows.sort_by_key(|row| row.stream);
         let stream_hash = |stream| streams[stream as usize].0.0;
-        origin::set_origins(rows, texts, (identity, fine_clocks), stream_hash);
+        let key = if let Identity::Current { key } = identity { key } else { None };
+        origin::set_origins(rows, texts, (key, self.has_positions, fine_clocks), stream_hash);
         self.finish()
     }
 

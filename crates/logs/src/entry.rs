@@ -9,7 +9,7 @@ use treering_core::LabelsRef;
 use crate::{
     batch::Line,
     ordinal::Seen,
-    origin::{OBSERVED, POSITIONS},
+    origin::{OBSERVED, OFFSET, POSITIONS},
 };
 
 pub(crate) const END: u8 = 0xff;
@@ -34,13 +34,15 @@ pub(crate) fn put_text(line: &str, metadata: LabelsRef<'_>, out: &mut Vec<u8>) {
 }
 
 /// Like [`put_text`], and then the labels that another copy of the line may have otherwise.
+/// Returns whether the line has a position or an offset.
 #[inline]
-pub(crate) fn put_derived_text(line: &Line<'_>, out: &mut Vec<u8>) {
+pub(crate) fn put_derived_text(line: &Line<'_>, out: &mut Vec<u8>) -> bool {
     out.extend_from_slice(line.text.as_bytes());
     out.push(END);
-    let (mut has_position, mut observed) = (false, None);
+    let (mut has_position, mut has_offset, mut observed) = (false, false, None);
     for (name, value) in line.metadata.clone() {
         has_position |= POSITIONS.contains(&name);
+        has_offset |= name == OFFSET;
         // An agent that reads a file again observes its lines anew. Positions sort before this name.
         if has_position && name == OBSERVED {
             observed = Some((name, value));
@@ -52,6 +54,7 @@ pub(crate) fn put_derived_text(line: &Line<'_>, out: &mut Vec<u8>) {
     for (name, value) in line.derived.into_iter().chain(observed) {
         put_label(name.as_bytes(), value.as_bytes(), out);
     }
+    has_position || has_offset
 }
 
 /// The start of a text, which is all that two copies of an entry share.

@@ -17,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     FineClocks,
-    batch::{Identity, Row},
+    batch::Row,
     entry::{identity_of, metadata_of},
     ordinal::{Origin, Place, Request, SECOND_NANOS},
 };
@@ -25,6 +25,7 @@ use crate::{
 const MILLISECOND_NANOS: i64 = 1_000_000;
 /// The metadata that has the time at which an OTLP sender read a line.
 pub(crate) const OBSERVED: &str = "observed_timestamp";
+pub(crate) const OFFSET: &str = "offset";
 /// The metadata in which agents put a line's place in its source.
 pub(crate) const POSITIONS: [&str; 4] =
     ["log_file_record_number", "log_file_record_offset", "log_offset", "log_record_uid"];
@@ -46,16 +47,12 @@ fn by_stream(rows: &[Row]) -> impl Iterator<Item = &[Row]> {
 pub(crate) fn set_origins(
     rows: &mut [Row],
     texts: &[u8],
-    (identity, fine_clocks): (Identity, &FineClocks),
+    (key, has_positions, fine_clocks): (Option<u64>, bool, &FineClocks),
     stream_hash: impl Fn(u32) -> u64,
 ) {
     // One line alone says nothing of its clock, but a request of several whole seconds does.
     let all_are_coarse = rows.iter().all(is_whole) && rows.iter().any(|r| r.time != rows[0].time);
     let observes_each_line = tells_lines_apart(finely_observed, rows, texts);
-    let (is_current, key) = match identity {
-        Identity::Format2 => (false, None),
-        Identity::Current { key } => (true, key),
-    };
     let (mut request, mut ordinals, mut start) = (None, Vec::new(), 0);
     for stream in by_stream(rows) {
         let is_coarse = all_are_coarse || has_coarse_clock(stream);
@@ -65,12 +62,12 @@ pub(crate) fn set_origins(
             fine_clocks.insert(own_hash);
         }
         let has_unknown_clock = stream.len() == 1 && !fine_clocks.contains(own_hash);
-        let has_offsets = is_current && tells_lines_apart(offset, stream, texts);
+        let has_offsets = has_positions && tells_lines_apart(offset, stream, texts);
         for (at, row) in (start..).zip(stream) {
             let (text, is_whole) = (&texts[row.text.clone()], is_whole(row));
             let mut hashed = || *request.get_or_insert_with(|| hash(rows, texts, &stream_hash));
             let mut of = |place| Origin::of(hashed(), place);
-            let has_position = || is_current && metadata_of(text, &POSITIONS).is_some();
+            let has_position = || has_positions && metadata_of(text, &POSITIONS).is_some();
             let origin = match first_until.filter(|_| is_whole) {
                 _ if (is_whole || key.is_some() || storm.is_some()) && has_position() => continue,
                 _ if let Some(key) = key => Origin::keyed(hashed(), key),
@@ -126,7 +123,7 @@ fn number(text: &[u8], name: &str) -> Option<i64> {
 }
 
 fn offset(text: &[u8]) -> Option<i64> {
-    number(text, "offset")
+    number(text, OFFSET)
 }
 
 /// The time in the line's metadata, if it is finer than a millisecond.
