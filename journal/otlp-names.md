@@ -40,7 +40,10 @@ A source is all of its resource's attributes, less a fixed list. The list is sho
 | --- | --- |
 | `telemetry.sdk.*`, `service.version`, `os.*` | They do not change while a process runs, and listing them would rename nearly every stored series |
 | `process.pid`, `container.id` | They may be all that tells two workers apart |
-| Labels of a resource that names no sender or host | They may be all that tells two pods apart. A merge is wrong for good, and a split for five minutes |
+| Labels of a resource that names no sender | They may be all that tells two pods apart. A merge is wrong for good, and a split for five minutes |
+
+At first `host.name` was enough for labels to be left out. A test from outside then merged two containers of one host that differed only in a label, and two machines named `localhost`.
+Now a workload's labels need a named sender, and a host's need that or `host.id`.
 
 A `service.instance.id` of `1` and of `"1"` were kept apart by the table. Now the one that is not text gets `otel_resource_id`.
 
@@ -55,7 +58,7 @@ This needs no state, and a resend writes the same marker. `rate` loses one inter
 `ingest/tests/otlp/format2.rs` replays random requests that a real 0.4.0 took, with the table that it wrote, and expects every sample in the same series and millisecond. Five more seeds agreed when tried once.
 On a real node that was killed and upgraded, three sources' gauges summed to 330 before and after.
 
-`ingest/tests/otlp/names.rs` has the model: 13 sources that must stay apart, 8 streams in two spellings each, resources that change, and shuffled, joined and failing requests. It failed with the list of attributes, the refusal
+`ingest/tests/otlp/names.rs` has the model: 18 sources that must stay apart, 8 streams in two spellings each, resources that change, and shuffled, joined and failing requests. It failed with the list of attributes, the refusal
 or the stale markers taken out.
 
 ## Speed

@@ -33,18 +33,24 @@ pub(super) enum Rules {
     Format2,
 }
 
-/// Tells whether a resource's attribute can change while its sender runs on. Series' labels rest on
-/// this list, so it never changes.
-fn only_describes(key: &[u8]) -> bool {
+/// What an attribute describes, if it can change while its sender runs on.
+#[derive(Clone, Copy)]
+enum Subject {
+    Workload,
+    Host,
+}
+
+/// Series' labels rest on this list, so it never changes.
+fn only_describes(key: &[u8]) -> Option<Subject> {
     let mut words = key.split(|&byte| byte == b'.');
-    matches!(
-        [(); 4].map(|()| words.next().unwrap_or_default()),
+    match [(); 4].map(|()| words.next().unwrap_or_default()) {
         [b"k8s", _, b"label" | b"labels" | b"annotation" | b"annotations", [_, ..]]
-            | [b"container", b"label" | b"labels", [_, ..], _]
-            | [b"ec2" | b"azure", b"tag", [_, ..], _]
-            | [b"gcp", b"gce", b"instance", b"labels"]
-            | [b"host", b"ip" | b"mac", [], []]
-    )
+        | [b"container", b"label" | b"labels", [_, ..], _] => Some(Subject::Workload),
+        [b"ec2" | b"azure", b"tag", [_, ..], _]
+        | [b"gcp", b"gce", b"instance", b"labels"]
+        | [b"host", b"ip" | b"mac", [], []] => Some(Subject::Host),
+        _ => None,
+    }
 }
 
 #[derive(Default)]
@@ -83,7 +89,7 @@ impl Source {
     pub fn read_resource(&mut self, resource: &[u8], promote: &[String]) -> Result<()> {
         let [mut namespace, mut service, mut instance] = [const { String::new() }; 3];
         // Hashes are summed, because senders order attributes freely.
-        let (mut hash, mut describing_hash, mut describing) = (0u64, 0u64, 0);
+        let (mut hash, mut by_subject) = (0u64, [(0u64, 0); 2]);
         self.typed_hash = 0;
         self.attributes.clear();
         self.promoted.clear();
@@ -110,8 +116,9 @@ impl Source {
                 None => push_identifying(&mut self.attributes, "", attribute)?,
             };
             hash = hash.wrapping_add(own);
-            if only_describes(key) {
-                (describing_hash, describing) = (describing_hash.wrapping_add(own), describing + 1);
+            if let Some(subject) = only_describes(key) {
+                let (hash, count) = &mut by_subject[subject as usize];
+                (*hash, *count) = (hash.wrapping_add(own), *count + 1);
             }
         }
         if service.is_empty() && !namespace.is_empty() {
@@ -123,9 +130,11 @@ impl Source {
             || has_any(&SENDERS)
             || has_any(&HOSTS) && has_any(&["process_pid"]);
         // Where nothing else says which pod or host it is, its labels may be all that tells.
-        if !self.names_sender && !has_any(&HOSTS) {
-            (describing_hash, describing) = (0, 0);
-        }
+        let (describing_hash, describing) = match by_subject {
+            [own, host] if self.names_sender => (own.0.wrapping_add(host.0), own.1 + host.1),
+            [_, host] if has_any(&["host_id"]) => host,
+            _ => (0, 0),
+        };
         let is_unclear = [&namespace, &service, &instance]
             .iter()
             .any(|part| part.contains(['/', char::REPLACEMENT_CHARACTER]));

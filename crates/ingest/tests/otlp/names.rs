@@ -19,8 +19,8 @@ const DESCRIBING: [&str; 6] = [
     "host.ip",
 ];
 
-/// Returns resources that must all stay apart, and whether each says which pod or host it is.
-fn sources() -> Vec<(Value, bool)> {
+/// Returns resources that must all stay apart, each with the attributes that only describe it.
+fn sources() -> Vec<(Value, &'static [&'static str])> {
     let placed = [
         json!({"service.instance.id": "1"}),
         json!({"service.instance.id": "2", "service.version": "1"}),
@@ -32,10 +32,21 @@ fn sources() -> Vec<(Value, bool)> {
         json!({"k8s.pod.name": "p", "process.pid": 2}),
         json!({"k8s.pod.name": "p", "process_pid": 2}),
         json!({"k8s.pod.name": "p", "process.pid": "2"}),
-        json!({"host.name": "h"}),
     ];
-    let others = [json!({"k8s.pod.label.role": "a"}), json!({"k8s.pod.label.role": "b"})];
-    placed.map(|own| (own, true)).into_iter().chain(others.map(|own| (own, false))).collect()
+    let others = [
+        json!({"k8s.pod.label.role": "a"}),
+        json!({"k8s.pod.label.role": "b"}),
+        json!({"host.name": "h", "container.label.number": "1"}),
+        json!({"host.name": "h", "container.label.number": "2"}),
+        json!({"host.name": "localhost", "host.ip": "10.0.0.1"}),
+        json!({"host.name": "localhost", "host.ip": "10.0.0.2"}),
+    ];
+    let on_host = ["a", "b"].map(|role| json!({"host.id": "h", "k8s.pod.label.role": role}));
+    let placed = placed.map(|own| (own, &DESCRIBING[..])).into_iter();
+    placed
+        .chain(on_host.map(|own| (own, &DESCRIBING[4..])))
+        .chain(others.map(|own| (own, &[][..])))
+        .collect()
 }
 
 /// The name that Prometheus gives each stream.
@@ -73,7 +84,7 @@ fn value(source: usize, stream: usize, round: i64) -> i64 {
 async fn send(gateway: &Gateway, seed: u64, switch: Timestamp) -> BTreeSet<(i64, i64)> {
     let random = &mut StdRng::seed_from_u64(seed);
     let (mut exports, mut expected) = (Vec::new(), BTreeSet::new());
-    for (source, (mut own, is_placed)) in sources().into_iter().enumerate() {
+    for (source, (mut own, describing)) in sources().into_iter().enumerate() {
         own["service.name"] = "shop".into();
         // Format 2 kept these apart by its spellings, which this bucket has none of.
         if switch > START && own["service.instance.id"] == 3 {
@@ -84,8 +95,8 @@ async fn send(gateway: &Gateway, seed: u64, switch: Timestamp) -> BTreeSet<(i64,
             let time = START.0 + round * STEP + source as i64 * SECOND;
             // Format 2 took these changes for other sources and streams.
             let may_change = round == 0 || time > switch.0 + LOOKBACK_MS * 1_000_000;
-            if is_placed && may_change && random.random_bool(0.6) {
-                let key = *DESCRIBING.choose(random).unwrap();
+            if !describing.is_empty() && may_change && random.random_bool(0.6) {
+                let key = *describing.choose(random).unwrap();
                 if own.as_object_mut().unwrap().remove(key).is_none() {
                     own[key] = random.random_range(0..3).into();
                 }

@@ -59,6 +59,15 @@ const CASES = {
     await shows("#refused", "unsupported content-type");
   },
 
+  async "deltas that name no sender"() {
+    const dataPoints = [{ timeUnixNano: `${SECOND}000000000`, asInt: 1 }];
+    const metrics = [{ name: "jobs", sum: { aggregationTemporality: 1, dataPoints } }];
+    const resource = { attributes: [{ key: "service.name", value: { stringValue: "<b>cart" } }] };
+    await deliver("v1/metrics", { resourceMetrics: [{ resource, scopeMetrics: [{ metrics }] }] });
+    await shows("#refused", "red, service <b>cart: 1 records of metrics, no sender");
+    await shows("#refused", "service.instance.id");
+  },
+
   async "fixing the time keeps the window on screen"() {
     const asked = page.waitForRequest(/query_range\?query=2&/);
     await run("promql", "2");
