@@ -36,6 +36,7 @@ PANELS = (
             "dashboard_p99_ms": "dashboard p99",
         },
     ),
+    Panel("% of writes", "linear", {"late_writes_percent": "over 500 ms"}),
     Panel("all nodes", "linear", {"cores": "cores", "memory_gib": "GiB of memory"}),
     Panel(
         "own delay p99, ms",
@@ -53,7 +54,7 @@ def main(image: str, timeline: str) -> None:
     for row in rows:
         row["memory_gib"] = row["memory_bytes"] / 2**30
 
-    figure, all_axes = pyplot.subplots(len(PANELS), sharex=True, figsize=(9, 11))
+    figure, all_axes = pyplot.subplots(len(PANELS), sharex=True, figsize=(9, 13))
     for axes, panel in zip(all_axes, PANELS):
         for column, label in panel.labels.items():
             # A logarithmic axis has no zero, so a second without any is a gap.

@@ -1,12 +1,11 @@
 //! A trickle of Larkspur's data, so that a new cluster has something to show.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::task::JoinSet;
 
 use crate::clock::Clock;
-use crate::data::{SECOND_NS, Signal, Spec, World, now_ns};
+use crate::data::{Company, SECOND_NS, Signal, Spec, now_ns};
 use crate::send::{Pace, Part, Plan, Protocol, Sender};
 use crate::target::{Pool, Product};
 
@@ -15,7 +14,7 @@ const SCALE: f64 = 0.0005;
 
 /// Sends all three signals to these nodes until it is dropped. The trace ids in the log lines are of traces that it sends.
 pub async fn demo(urls: Vec<String>) -> anyhow::Result<()> {
-    let world = Arc::new(World::new(Spec::larkspur(SCALE, now_ns() / SECOND_NS * SECOND_NS)));
+    let company = Company::single(Spec::larkspur(SCALE, now_ns() / SECOND_NS * SECOND_NS));
     let (pool, mut tasks, mut senders) =
         (Pool::new(&urls, &Default::default(), false)?, JoinSet::new(), Vec::new());
     pool.watch_health(&mut tasks);
@@ -26,12 +25,13 @@ pub async fn demo(urls: Vec<String>) -> anyhow::Result<()> {
             product: Product::Treering,
             pool: pool.clone(),
             request_records: 2000,
+            small_senders: 0.0,
             pace: Pace::OnSchedule,
             part: Part::WHOLE,
             end_ns: i64::MAX,
             give_up: Duration::from_secs(300),
         };
-        let sender = Sender::new(world.clone(), plan, Clock::start())?;
+        let sender = Sender::new(&company, plan, Clock::start())?;
         tasks.spawn(sender.clone().run());
         senders.push(sender);
     }

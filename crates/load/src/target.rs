@@ -5,11 +5,12 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
-use reqwest::header::HeaderMap;
-use reqwest::{Client, Url};
+use reqwest::header::{HeaderMap, HeaderName};
+use reqwest::{Client, RequestBuilder, Url};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
+pub const TENANT_HEADER: HeaderName = HeaderName::from_static("x-scope-orgid");
 const HEALTH_INTERVAL: Duration = Duration::from_millis(500);
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -46,6 +47,11 @@ pub fn parse_url(text: &str) -> anyhow::Result<String> {
 /// A client for the addresses that the user gave, and no others.
 pub fn client() -> reqwest::ClientBuilder {
     Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none())
+}
+
+/// Without a tenant, a request goes to the one that the client's own headers choose.
+pub fn for_tenant(request: RequestBuilder, tenant: Option<&str>) -> RequestBuilder {
+    tenant.into_iter().fold(request, |request, tenant| request.header(TENANT_HEADER, tenant))
 }
 
 impl Member {

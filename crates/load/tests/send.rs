@@ -132,6 +132,10 @@ async fn mistaken_flags_are_refused_with_the_cause() {
         ("--part 1/2 --start 2026-01-01T00:00:00Z --steps send,audit", "--meet"),
         ("--report Cargo.toml", "not written by --record"),
         ("--backfill 1e6", "three"),
+        ("--small-senders 10", "from 0 to 1"),
+        ("--look-ups=-1", "--look-ups"),
+        ("--deploy-at 1s", "--shape wide"),
+        ("--shape wide --product victoria", "--tenants 1"),
         ("--protocols loki,loki,otlp-http", "cannot carry samples"),
         ("--data-dir no-such-directory", "not a directory"),
     ] {

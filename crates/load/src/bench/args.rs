@@ -8,10 +8,14 @@ use reqwest::header::{AUTHORIZATION, HeaderName, HeaderValue};
 
 use super::bill::{DOLLARS_PER_BUCKET_GB, DOLLARS_PER_DISK_GB};
 use super::record::Run;
+use super::shape::Shape;
 use super::summary::Phase;
-use crate::data::{MILLISECOND_NS, SECOND_NS, SERIES_PER_POD, Signal, Spec, Surge, now_ns};
+use crate::check::panels::Rates;
+use crate::data::{
+    Company, MILLISECOND_NS, SECOND_NS, SERIES_PER_POD, Signal, Spec, Surge, now_ns,
+};
 use crate::send::{Pace, Part, Protocol};
-use crate::target::{Product, parse_url};
+use crate::target::{Product, TENANT_HEADER, parse_url};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Step {
@@ -69,7 +73,13 @@ pub struct Args {
     #[arg(long, value_parser = parse_header, help_heading = "Target")]
     pub header: Vec<(HeaderName, HeaderValue)>,
 
-    /// The share of Larkspur: 1 is 18M series, and 3M samples, 250k lines and 400k spans a second
+    /// Sets the series and their interval, and the defaults of the flags that name it
+    #[arg(long, default_value = "larkspur", help_heading = "Data")]
+    pub shape: Shape,
+    /// Tenants, whose sizes fall as 1/rank [default: 1; with --shape wide, 1000 times --scale, and at least 10]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=100_000), help_heading = "Data")]
+    pub tenants: Option<u32>,
+    /// The share of the shape's series, and of 3M samples, 250k lines and 400k spans a second
     #[arg(long, default_value_t = 0.01, help_heading = "Data")]
     pub scale: f64,
     /// The time that the data covers
@@ -99,6 +109,9 @@ pub struct Args {
     /// A pod's typical life [default: 4h; with --backfill, a quarter of the duration]
     #[arg(long, value_parser = humantime::parse_duration, help_heading = "Data")]
     pub pod_lifetime: Option<Duration>,
+    /// With --shape wide, deploy the largest service this long after the start
+    #[arg(long, value_name = "AFTER", value_parser = humantime::parse_duration, help_heading = "Data")]
+    pub deploy_at: Option<Duration>,
     /// Thin the data to these totals, such as 1e9,1e8,1e8, and send it flat out. --scale still sets the number of pods
     #[arg(
         long,
@@ -132,14 +145,26 @@ pub struct Args {
     /// Samples, lines and spans in a request
     #[arg(long, value_delimiter = ',', default_value = "2000,1000,1000", value_parser = clap::value_parser!(u32).range(1..=1_000_000), help_heading = "Sending")]
     pub request_size: Vec<u32>,
+    /// The share of pods that send small requests of their own [default: 0; with --shape wide, 0.1]
+    #[arg(long, value_name = "SHARE", help_heading = "Sending")]
+    pub small_senders: Option<f64>,
     /// Drop a request that has been failing for this long
     #[arg(long, default_value = "5m", value_parser = humantime::parse_duration, help_heading = "Sending")]
     pub give_up: Duration,
 
-    /// This generator's queries a second, while sending on schedule [default: its share of 200 times --scale, and at least 5]
+    /// This generator's queries a second, while sending on schedule [default: its share of 200 times --scale, and at least 5]. With 0, the next three default to 0
     #[arg(long, value_parser = clap::value_parser!(u32).range(..=10_000), help_heading = "Queries")]
     pub dashboards: Option<u32>,
-    /// How many times as many queries arrive during --incident
+    /// This generator's further rules a second [default: 0; with --shape wide, its share of 500 times --scale]
+    #[arg(long, value_name = "RATE", help_heading = "Queries")]
+    pub rules: Option<f64>,
+    /// Its look-ups of labels a second [default: 0; with --shape wide, its share of 20 times --scale, and at least 1]
+    #[arg(long, value_name = "RATE", help_heading = "Queries")]
+    pub look_ups: Option<f64>,
+    /// Its dashboards of 20 panels a second [default: 0; with --shape wide, its share of 10 times --scale, and at least 0.5]
+    #[arg(long, value_name = "RATE", help_heading = "Queries")]
+    pub whole_dashboards: Option<f64>,
+    /// How many times as many queries arrive during --incident, but for --rules
     #[arg(long, default_value_t = 5.0, help_heading = "Queries")]
     pub query_surge: f64,
     /// How long an acknowledged record may take to show in dashboards [default: 0s; 45s for peers]
@@ -190,8 +215,6 @@ pub struct Args {
     pub phase: Vec<Phase>,
 }
 
-const TENANT_HEADER: HeaderName = HeaderName::from_static("x-scope-orgid");
-
 fn parse_header(text: &str) -> anyhow::Result<(HeaderName, HeaderValue)> {
     let (name, value) = text.split_once(':').context("expected 'Name: value'")?;
     Ok((name.trim().parse()?, value.trim().parse()?))
@@ -220,7 +243,7 @@ struct Cluster {
     nodes: Vec<Process>,
 }
 
-const LARKSPUR_QUERIES_PER_SECOND: f64 = 200.0;
+const TENANT: &str = "bench";
 const FALL_NS: i64 = 20 * SECOND_NS;
 const LONGEST: Duration = Duration::from_secs(3650 * 86_400);
 
@@ -230,12 +253,27 @@ impl Args {
         ensure!(self.scale > 0.0 && self.scale <= 30.0, "--scale must be above 0 and at most 30");
         ensure!((1.0..=100.0).contains(&self.query_surge), "--query-surge must be from 1 to 100");
         ensure!(self.duration.as_secs() >= 1, "--duration must be at least 1s");
+        ensure!((0.0..=1.0).contains(&self.small_senders()), "--small-senders must be from 0 to 1");
+        let mut rates = [self.rules, self.look_ups, self.whole_dashboards].into_iter().flatten();
+        ensure!(
+            rates.all(|rate| rate == 0.0 || (0.01..=10_000.0).contains(&rate)),
+            "--rules, --look-ups and --whole-dashboards must be 0, or from 0.01 to 10,000"
+        );
+        ensure!(
+            self.deploy_at.is_none() || self.shape == Shape::Wide,
+            "--deploy-at needs --shape wide, since Larkspur's pods are replaced one at a time"
+        );
+        ensure!(
+            self.tenants() == 1 || self.product != Product::Victoria,
+            "Victoria does not choose tenants by a header: give --tenants 1"
+        );
         let times = [
             Some(self.duration),
             Some(self.ramp),
             self.incident,
             self.calm_at,
             self.pod_lifetime,
+            self.deploy_at,
             self.dashboard_lag,
         ];
         ensure!(
@@ -292,7 +330,7 @@ impl Args {
         // The audit counts all that a tenant holds, and the demo and agents use the default one.
         let chooses_tenant = |name: &HeaderName| name == TENANT_HEADER || name == AUTHORIZATION;
         if self.product == Product::Treering && !self.header.iter().any(|h| chooses_tenant(&h.0)) {
-            self.header.push((TENANT_HEADER, HeaderValue::from_static("bench")));
+            self.header.push((TENANT_HEADER, HeaderValue::from_static(TENANT)));
         }
         self.flat_out |= !self.backfill.is_empty();
         self.signals =
@@ -315,12 +353,30 @@ impl Args {
         self.duration.as_secs() as i64 * SECOND_NS
     }
 
-    pub(super) fn spec(&self) -> Spec {
+    fn tenants(&self) -> usize {
+        self.tenants.map_or(self.shape.tenants(self.scale), |count| count as usize)
+    }
+
+    pub(super) fn small_senders(&self) -> f64 {
+        self.small_senders.unwrap_or(self.shape.small_senders())
+    }
+
+    pub(super) fn company(&self) -> anyhow::Result<Company> {
+        let named = self.header.iter().rfind(|(name, _)| name == TENANT_HEADER);
+        let prefix = named.map(|(_, value)| value.to_str()).transpose()?.unwrap_or(TENANT);
+        Ok(match self.tenants() {
+            1 => Company::single(self.spec()),
+            count => Company::with_tenants(self.spec(), count, prefix),
+        })
+    }
+
+    fn spec(&self) -> Spec {
         let own_start_ns =
             if self.flat_out { now_ns() - self.duration_ns() } else { now_ns() + 2 * SECOND_NS };
         let start_ns =
             self.start.map_or(own_start_ns / SECOND_NS, jiff::Timestamp::as_second) * SECOND_NS;
-        let mut spec = Spec { seed: self.seed, ..Spec::larkspur(self.scale, start_ns) };
+        let deploy_ns = self.deploy_at.map(|after| start_ns + after.as_nanos() as i64);
+        let mut spec = Spec { seed: self.seed, deploy_ns, ..self.shape.spec(self.scale, start_ns) };
         if let [samples, lines, spans] = self.backfill[..] {
             let duration_s = self.duration.as_secs() as f64;
             let interval_ms = (spec.pods * SERIES_PER_POD) as f64 * duration_s * 1000.0 / samples;
@@ -345,22 +401,29 @@ impl Args {
         self.part == Part::WHOLE || self.meet.is_some()
     }
 
-    pub(super) fn run(&self, spec: &Spec) -> Run {
+    pub(super) fn run(&self, Company { spec, tenants, .. }: &Company) -> Run {
         let on_disk = self.product == Product::Victoria;
         Run {
             data_ns: spec.start_ns..spec.start_ns + self.duration_ns(),
             signals: self.signals.clone(),
             scale: self.scale,
+            series: spec.pods * SERIES_PER_POD,
             surge: spec.surge.clone().map(|surge| (surge.ramp_ns, surge.factor)),
             fall_ns: spec.surge.clone().and_then(|surge| surge.fall_ns),
             on_schedule: !self.flat_out,
             thinned: !self.backfill.is_empty(),
             dollars_per_gb: if on_disk { DOLLARS_PER_DISK_GB } else { DOLLARS_PER_BUCKET_GB },
             machine: self.machine,
-            data: format!("{spec:?} of {:?}", self.signals),
+            data: format!("{spec:?} of {:?} in {} tenants", self.signals, tenants.len()),
             sharing: format!(
                 "{:?}",
-                (self.part.of, &self.protocols, &self.request_size, self.pace())
+                (
+                    self.part.of,
+                    &self.protocols,
+                    &self.request_size,
+                    self.small_senders(),
+                    self.pace()
+                )
             ),
         }
     }
@@ -380,9 +443,17 @@ impl Args {
         if otlp && !self.otlp_url.is_empty() { &self.otlp_url } else { self.urls(signal) }
     }
 
-    pub(super) fn dashboards_per_second(&self) -> f64 {
-        let usual = (LARKSPUR_QUERIES_PER_SECOND * self.scale).max(5.0) / self.part.of as f64;
-        self.dashboards.map_or(usual, f64::from)
+    pub(super) fn query_rates(&self) -> Rates {
+        let share = if self.dashboards == Some(0) { 0.0 } else { 1.0 / self.part.of as f64 };
+        let [queries, rules, look_ups, dashboards] =
+            self.shape.readers(self.scale).map(|rate| rate * share);
+        Rates {
+            queries: self.dashboards.map_or(queries, f64::from),
+            rules: self.rules.unwrap_or(rules),
+            look_ups: self.look_ups.unwrap_or(look_ups),
+            dashboards: self.whole_dashboards.unwrap_or(dashboards),
+            surge: self.query_surge,
+        }
     }
 
     /// Treering promises that an acknowledged record is visible. The peers do not.

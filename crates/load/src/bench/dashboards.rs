@@ -12,7 +12,7 @@ use super::Bench;
 use super::meeting::Meeting;
 use super::queries::Verdicts;
 use super::record::{Entry, Second};
-use crate::check::panels::{Focus, Mix, Panel};
+use crate::check::panels::{Focus, Mix, Panel, View, Visit};
 use crate::check::{Scope, Verdict};
 use crate::clock::Clock;
 use crate::data::{Random, SECOND_NS, now_ns};
@@ -23,12 +23,33 @@ use crate::target::Pool;
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A check that recomputes more records than this, about 20 ms of work, is a large one.
 const SMALL_CHECK_RECORDS: u64 = 500_000;
+/// A check of more records would keep all other large ones out for a minute.
+const MOST_CHECK_RECORDS: u64 = 1_000_000_000;
 const SMALL_CHECKS_WAITING: usize = 256;
 
 /// Checks as many answers as a quarter of the cores can, or two threads, so that checking never delays sending.
 struct Checkers {
     small: (rayon::ThreadPool, Semaphore),
     large: (rayon::ThreadPool, Semaphore),
+}
+
+/// What became of one query.
+struct Outcome {
+    latency: Duration,
+    verdict: Verdict,
+    is_unchecked: bool,
+    was_retried: bool,
+}
+
+/// A dashboard is as slow as its slowest panel and as wrong as its worst. It is unchecked only if all are.
+fn together(outcomes: Vec<Outcome>) -> Verdicts {
+    let latency = outcomes.iter().map(|own| own.latency).max().unwrap_or_default();
+    let unchecked = outcomes.iter().all(|own| own.is_unchecked);
+    let retried = outcomes.iter().any(|own| own.was_retried);
+    let worst = outcomes.into_iter().map(|own| own.verdict).max().expect("a visit has a panel");
+    let mut verdicts = Verdicts::from((latency, worst));
+    (verdicts.unchecked, verdicts.retried) = (unchecked.into(), retried.into());
+    verdicts
 }
 
 impl Checkers {
@@ -41,18 +62,19 @@ impl Checkers {
         })
     }
 
-    async fn ask(&self, panel: Panel, pool: &Pool, clock: Clock, due_ns: i64) -> Verdicts {
+    async fn ask(&self, panel: Panel, pool: &Pool, clock: Clock, due_ns: i64) -> Outcome {
         let Panel { mut question, check } = panel;
         (question.allows_result_cache, question.timeout) = (true, CLIENT_TIMEOUT);
         let mut reply = question.fetch(pool).await;
-        let asked_again = reply.body.is_err();
-        if asked_again {
+        let was_retried = reply.body.is_err();
+        if was_retried {
             reply = question.fetch(pool).await;
         }
         let latency = clock.since(due_ns);
+        let check = check.filter(|check| check.records <= MOST_CHECK_RECORDS);
         let is_large = check.as_ref().is_some_and(|check| check.records > SMALL_CHECK_RECORDS);
         let (threads, places) = if is_large { &self.large } else { &self.small };
-        let (verdict, unchecked) =
+        let (verdict, is_unchecked) =
             match (check.filter(|_| reply.body.is_ok()), places.try_acquire()) {
                 (Some(check), Ok(_place)) => {
                     let (sender, verdict) = oneshot::channel();
@@ -64,9 +86,7 @@ impl Checkers {
                     Err(error) => (Verdict::Failed(question.describe(&error)), false),
                 },
             };
-        let mut verdicts = Verdicts::from((latency, verdict));
-        (verdicts.unchecked, verdicts.retried) = (unchecked.into(), asked_again.into());
-        verdicts
+        Outcome { latency, verdict, is_unchecked, was_retried }
     }
 }
 
@@ -77,17 +97,17 @@ impl Bench {
         senders: &[Arc<Sender>],
         meeting: &Meeting,
     ) -> anyhow::Result<()> {
-        let (args, usual_rate) = (&self.args, self.args.dashboards_per_second());
-        if usual_rate == 0.0 || args.flat_out {
+        let (args, company) = (&self.args, &self.company);
+        let sent = args.signals.iter().map(|&signal| (signal, args.protocols[signal as usize]));
+        let mix = Mix::new(args.product, &Vec::from_iter(sent), args.query_rates());
+        if mix.per_second(false) == 0.0 || args.flat_out {
             return Ok(());
         }
         if !args.knows_all_parts() {
             eprintln!("no dashboards are loaded: a part can only check them with --meet");
             return Ok(());
         }
-        let sent = args.signals.iter().map(|&signal| (signal, args.protocols[signal as usize]));
-        let (mix, checkers) =
-            (Mix::new(args.product, &Vec::from_iter(sent)), Arc::new(Checkers::new()?));
+        let checkers = Arc::new(Checkers::new()?);
         // One entry for each second and batch of answers keeps the record small.
         let record = |answers: Vec<(i64, &str, Verdicts)>| {
             let mut seconds = BTreeMap::<_, Second>::new();
@@ -103,26 +123,36 @@ impl Bench {
         let (mut random, mut asking) = (Random::new(now_ns() as u64), JoinSet::new());
         let (mut due_ns, mut recorded_s) = (self.clock.now_ns(), 0);
         while senders.iter().any(|sender| sender.answered_ns() < self.end_ns) {
-            let factor = if self.world.is_incident(due_ns) { args.query_surge } else { 1.0 };
-            due_ns += (-(1.0 - random.unit()).ln() / (usual_rate * factor) * 1e9) as i64;
+            let per_second = mix.per_second(company.largest().is_incident(due_ns));
+            due_ns += (-(1.0 - random.unit()).ln() / per_second * 1e9) as i64;
             self.clock.sleep_until(due_ns).await;
             if std::mem::replace(&mut recorded_s, due_ns / SECOND_NS) != recorded_s {
                 record(std::iter::from_fn(|| asking.try_join_next()).try_collect()?)?;
             }
-            let (kind, service) = mix.draw(&self.world, due_ns, &mut random);
-            let known_ns = meeting.answered_ns(kind.signal) - 1 - args.dashboard_lag_ns();
-            let window_ns = self.world.spec.start_ns..known_ns / SECOND_NS * SECOND_NS;
-            if window_ns.is_empty() {
-                continue;
-            }
-            let scope = Scope { window_ns, random: random.at(1), ..self.scope(kind.signal) };
-            let focus = Focus { scope, service, now_ns: due_ns };
-            let (checkers, pool, clock) =
-                (checkers.clone(), self.pool(kind.signal).clone(), self.clock);
-            asking.spawn(async move {
-                let verdicts = checkers.ask((kind.make)(focus), &pool, clock, due_ns).await;
-                (due_ns / SECOND_NS, kind.name, verdicts)
+            let Visit { name, panels, world, service } = mix.draw(company, due_ns, &mut random);
+            let queries = panels.iter().zip(View::draw(panels.len(), &mut random));
+            let queries = queries.map(|(&kind, view)| {
+                let known_ns = meeting.answered_ns(kind.signal) - 1 - args.dashboard_lag_ns();
+                let window_ns = company.spec.start_ns..known_ns / SECOND_NS * SECOND_NS;
+                if window_ns.is_empty() {
+                    return None;
+                }
+                let (world, random) = (world.clone(), Random::new(random.bits()));
+                let scope =
+                    Scope { world: world.clone(), window_ns, random, ..self.scope(kind.signal) };
+                let focus = Focus { scope, service, now_ns: due_ns, view };
+                let (checkers, pool, clock) =
+                    (checkers.clone(), self.pool(kind.signal).clone(), self.clock);
+                Some(async move {
+                    let Panel { question, check } = (kind.make)(focus);
+                    let panel = Panel { question: question.about(&world), check };
+                    checkers.ask(panel, &pool, clock, due_ns).await
+                })
             });
+            if let Some(queries) = queries.collect::<Option<Vec<_>>>() {
+                let all = futures::future::join_all(queries);
+                asking.spawn(async move { (due_ns / SECOND_NS, name, together(all.await)) });
+            }
         }
         record(asking.join_all().await)
     }

@@ -10,6 +10,7 @@ use super::Bench;
 use super::meeting::Meeting;
 use super::meter::{ProcessMeter, StoreMeter, read_stores, read_writing_nodes, stored_bytes};
 use super::record::{Entry, Generator, Second, Stored};
+use super::summary::LATE_WRITE;
 use crate::data::{SECOND_NS, Signal};
 use crate::send::{Plan, Sender};
 use crate::target::Product;
@@ -29,9 +30,20 @@ impl Bench {
         let (pool, end_ns) = (self.write_pool(signal).clone(), self.end_ns);
         let request_records = args.request_size[signal as usize] as usize;
         let (product, pace, part, give_up) = (args.product, args.pace(), args.part, args.give_up);
-        let plan =
-            Plan { signal, protocol, product, pool, request_records, pace, part, end_ns, give_up };
-        Sender::new(self.world.clone(), plan, self.clock)
+        let small_senders = args.small_senders();
+        let plan = Plan {
+            signal,
+            protocol,
+            product,
+            pool,
+            request_records,
+            small_senders,
+            pace,
+            part,
+            end_ns,
+            give_up,
+        };
+        Sender::new(&self.company, plan, self.clock)
     }
 
     /// The cluster is the same for all parts, so only the first one measures it.
@@ -62,7 +74,7 @@ impl Bench {
         let meters = self.start_meters().await?;
         let (part, of) = (args.part.number, args.part.of);
         let began_ns =
-            self.clock.now_ns().max(if args.flat_out { 0 } else { self.world.spec.start_ns });
+            self.clock.now_ns().max(if args.flat_out { 0 } else { self.company.spec.start_ns });
         self.record.lock().add(Entry::Sending { part, of, began_ns })?;
 
         let send = async |sender: &Arc<Sender>| {
@@ -214,12 +226,13 @@ impl Bench {
         let [samples, lines, spans] =
             Signal::ALL.map(|signal| second.flows.get(&signal).map_or(0, |flow| flow.acknowledged));
         // The newest second's slow requests are still on their way.
-        let p99 = record.sum(unix_s - 3..unix_s + 1).flow().latencies.percentile_ms(99);
+        let latencies = record.sum(unix_s - 3..unix_s + 1).flow().latencies;
+        let (p99, late) = (latencies.percentile_ms(99), latencies.percent_above(LATE_WRITE));
         let retrying = second.flows.iter().find(|(_, flow)| flow.retries > 0);
         let retrying = retrying.and_then(|(signal, _)| record.last_retries.get(signal));
         let retrying = retrying.map(|problem| format!("; retrying: {:.200}", problem.trim()));
         eprintln!(
-            "{tick:>5} s: {samples} samples, {lines} lines and {spans} spans a second, p99 {p99:.0} ms, {:.1} s behind{}",
+            "{tick:>5} s: {samples} samples, {lines} lines and {spans} spans a second, p99 {p99:.0} ms, {late:.1}% late, {:.1} s behind{}",
             second.behind_s(),
             retrying.unwrap_or_default()
         );

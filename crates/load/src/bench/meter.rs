@@ -187,6 +187,9 @@ pub struct StoreUse {
     pub cores_available: usize,
     /// The least and the most that it adds to a request on purpose.
     pub latency_ms: (f64, f64),
+    /// Whether that follows its profile of S3.
+    #[serde(default)]
+    pub is_like_s3: bool,
     /// What it added beyond that.
     pub own_delays: Latencies,
     /// How long request bodies took to arrive.
@@ -200,6 +203,7 @@ impl StoreUse {
         self.counts = self.counts.plus(1.0, other.counts);
         self.process.add(&other.process);
         (self.cores_available, self.latency_ms) = (other.cores_available, other.latency_ms);
+        self.is_like_s3 = other.is_like_s3;
         self.own_delays.add(&other.own_delays);
         self.uploads.add(&other.uploads);
         self.refused_when_full += other.refused_when_full;
@@ -213,6 +217,7 @@ struct StoreEffort {
     cpu_ms: u64,
     memory_bytes: u64,
     cores: usize,
+    latency: String,
     latency_ms: (f64, f64),
     own_delay_micros: Latencies,
     upload_micros: Latencies,
@@ -243,6 +248,7 @@ impl StoreMeter {
             process: ProcessUse { cpu_ms, memory_bytes, sent_bytes: 0 },
             cores_available: effort.cores,
             latency_ms: effort.latency_ms,
+            is_like_s3: effort.latency.starts_with("s3"),
             own_delays: effort.own_delay_micros,
             uploads: effort.upload_micros,
             refused_when_full: effort.refused_when_full,

@@ -9,6 +9,7 @@ mod meter;
 mod queries;
 mod record;
 mod report;
+mod shape;
 mod summary;
 mod timeline;
 
@@ -24,7 +25,7 @@ use serde_json::json;
 use tokio::task::JoinSet;
 
 use crate::clock::Clock;
-use crate::data::{SECOND_NS, SERIES_PER_POD, Signal, World};
+use crate::data::{Company, SECOND_NS, Signal};
 use crate::send::Protocol;
 use crate::target::{self, Pool};
 pub use args::Args;
@@ -34,7 +35,7 @@ use report::Report;
 
 struct Bench {
     args: Args,
-    world: Arc<World>,
+    company: Arc<Company>,
     end_ns: i64,
     clock: Clock,
     client: reqwest::Client,
@@ -96,14 +97,14 @@ impl Bench {
                 pools.insert((urls, grpc), pool);
             }
         }
-        let world = Arc::new(World::new(args.spec()));
-        let record = Record::create(args.run(&world.spec), args.record.as_deref())?;
+        let company = Arc::new(args.company()?);
+        let record = Record::create(args.run(&company), args.record.as_deref())?;
         let (end_ns, clock) = (record.run.data_ns.end, Clock::start());
-        Ok(Self { args, world, end_ns, clock, client, pools, record: Mutex::new(record) })
+        Ok(Self { args, company, end_ns, clock, client, pools, record: Mutex::new(record) })
     }
 
     async fn take_steps(&self, report: &mut Report) -> anyhow::Result<()> {
-        let (args, spec, mut health_checks) = (&self.args, &self.world.spec, JoinSet::new());
+        let (args, spec, mut health_checks) = (&self.args, &self.company.spec, JoinSet::new());
         self.pools.values().for_each(|pool| pool.watch_health(&mut health_checks));
         for pool in args.signals.iter().map(|&signal| self.pool(signal)) {
             let probes = pool.urls().map(|url| {
@@ -116,7 +117,12 @@ impl Bench {
             futures::future::select_ok(probes).await.context("none of the addresses answers")?;
         }
         let start = jiff::Timestamp::from_second(spec.start_ns / SECOND_NS)?.to_string();
-        report.add("data", json!({"start": start, "services": self.world.services.len(), "series": spec.pods * SERIES_PER_POD}));
+        let (tenants, services) = (self.company.tenants.len(), self.company.service_count());
+        let series = self.record.lock().run.series;
+        report.add(
+            "data",
+            json!({"start": start, "tenants": tenants, "services": services, "series": series}),
+        );
         let sends = args.steps.contains(&Step::Send);
         if sends {
             let outcome = self.ingest().await;

@@ -20,6 +20,8 @@ use crate::target::Pool;
 
 const AUDIT_QUERIES_PER_ADDRESS: usize = 2;
 const FEWEST_AUDIT_QUERIES: usize = 4;
+/// So many of a small tenant's queries count as one in flight.
+const SMALL_QUERIES_AS_ONE: usize = 8;
 const BACK_OFF_S: [u64; 6] = [1, 2, 4, 8, 16, 32];
 /// A query that runs out of time gets a 503 too, and is not worth many tries.
 const PATIENCE: Duration = Duration::from_secs(100);
@@ -97,7 +99,9 @@ impl Verdicts {
 }
 
 async fn prepare(mut scope: Scope, ask: Ask) -> Question {
-    spawn_blocking(move || ask(&mut scope)).await.expect("preparing a question cannot fail")
+    spawn_blocking(move || ask(&mut scope).about(&scope.world))
+        .await
+        .expect("preparing a question cannot fail")
 }
 
 /// Asks again after each pause while the answer is a 503. Returns the last answer, and how often it asked again.
@@ -123,10 +127,10 @@ impl Bench {
     /// Questions differ from run to run, so that a second run does not meet the first one's cached results.
     pub(super) fn scope(&self, signal: Signal) -> Scope {
         Scope {
-            world: self.world.clone(),
+            world: self.company.largest().clone(),
             product: self.args.product,
             protocol: self.args.protocols[signal as usize],
-            window_ns: self.world.spec.start_ns..self.end_ns,
+            window_ns: self.company.spec.start_ns..self.end_ns,
             data_end_ns: self.end_ns,
             random: Random::new(now_ns() as u64),
         }
@@ -136,8 +140,8 @@ impl Bench {
         let part = self.args.part;
         // Working out one signal's answers overlaps with asking about another.
         let prepared = self.args.signals.iter().map(|&signal| {
-            let mut scope = self.scope(signal);
-            (signal, spawn_blocking(move || check::audit(&mut scope, signal, part)))
+            let (company, scope) = (self.company.clone(), self.scope(signal));
+            (signal, spawn_blocking(move || check::audit(&company, scope, signal, part)))
         });
         for (signal, questions) in Vec::from_iter(prepared) {
             let began_ns = self.clock.now_ns();
@@ -172,8 +176,13 @@ impl Bench {
         // A busy node may refuse a query, so those that fail get a second turn, alone. A wrong answer never does.
         // One that fails again is replaced by its pieces, if it has any, and they get the same two turns.
         let turns = [(in_flight.div_ceil(parts), false), (1, true)];
-        for (in_flight, is_second_turn) in turns.repeat(2) {
-            let asked = std::mem::take(&mut left).into_iter().map(|question| {
+        let small_turn = (SMALL_QUERIES_AS_ONE * turns[0].0, false);
+        for (turn, (in_flight, is_second_turn)) in
+            [small_turn].into_iter().chain(turns.repeat(2)).enumerate()
+        {
+            let asked =
+                Vec::from_iter(left.extract_if(.., |question| turn > 0 || question.is_small()));
+            let asked = asked.into_iter().map(|question| {
                 let pool = pool.clone();
                 let pauses_s = if is_second_turn { &BACK_OFF_S[..] } else { &[] };
                 tokio::spawn(

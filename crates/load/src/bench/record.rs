@@ -21,6 +21,9 @@ pub struct Run {
     pub data_ns: Range<i64>,
     pub signals: Vec<Signal>,
     pub scale: f64,
+    /// Outside a surge.
+    #[serde(default)]
+    pub series: usize,
     /// When the load grows, and to how many times the usual.
     pub surge: Option<(Range<i64>, usize)>,
     /// When it falls back to the usual.

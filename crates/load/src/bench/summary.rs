@@ -9,13 +9,17 @@ use itertools::Itertools;
 use serde_json::json;
 
 use super::bill::Measured;
+use super::queries::Verdicts;
 use super::record::{Record, Second};
 use super::report::Report;
+use crate::check::panels::WHOLE_DASHBOARD;
 use crate::data::{SECOND_NS, Signal};
 
 const SETTLED_LOG_SHARE: f64 = 0.01;
-const LARKSPUR_SERIES: f64 = 18e6;
-const ACKNOWLEDGMENT_P99: Duration = Duration::from_millis(500);
+/// One write in a hundred may take longer.
+pub const LATE_WRITE: Duration = Duration::from_millis(500);
+/// No write should take longer.
+pub const STALLED_WRITE: Duration = Duration::from_millis(1500);
 const DASHBOARD_P99: Duration = Duration::from_secs(1);
 const STORE_LATENCY_MS: (f64, f64) = (20.0, 200.0);
 /// An instrument is a limit once it adds a twentieth of the allowed latency, or has hardly any idle time.
@@ -161,8 +165,11 @@ impl Record {
         }
         let readings = self.within(whole.unix_s).flat_map(|second| second.stores.values());
         need(
-            readings.map(|store| store.latency_ms).all_equal_value() == Ok(STORE_LATENCY_MS),
-            "the store was not seen to answer in 20 to 200 ms".into(),
+            readings
+                .map(|store| store.is_like_s3 || store.latency_ms == STORE_LATENCY_MS)
+                .all_equal_value()
+                == Ok(true),
+            "the store was not seen to answer in 20 to 200 ms, or like S3".into(),
         );
         let because = (!reasons.is_empty()).then(|| reasons.join("; "));
         report.add("verdict", json!({"counts": reasons.is_empty(), "not_because": because}));
@@ -179,30 +186,27 @@ impl Stretch<'_> {
     }
 
     fn missed_limits(&self) -> Vec<String> {
-        let (acks, dashboards) = (self.all.flow().latencies, self.all.dashboards());
+        let acks = self.all.flow().latencies;
         // A dashboard that fails never loads, however quickly it fails.
-        let quick_failures =
-            dashboards.failed.count() - dashboards.failed.count_above(DASHBOARD_P99);
-        let late_dashboards = dashboards.latencies.count_above(DASHBOARD_P99) + quick_failures;
+        let loads = |name, Verdicts { latencies, failed, .. }: &Verdicts| {
+            let quick_failures = failed.count() - failed.count_above(DASHBOARD_P99);
+            let late = latencies.count_above(DASHBOARD_P99) + quick_failures;
+            (name, latencies.count(), late, "failed or took over 1 s")
+        };
         let kinds = [
-            (
-                "acknowledgments",
-                acks.count(),
-                acks.count_above(ACKNOWLEDGMENT_P99),
-                "took over 500 ms",
-            ),
-            (
-                "dashboards",
-                dashboards.latencies.count(),
-                late_dashboards,
-                "failed or took over 1 s",
-            ),
+            ("acknowledgments", acks.count(), acks.count_above(LATE_WRITE), "took over 500 ms"),
+            loads("dashboards", &self.all.dashboards()),
         ];
-        let missed = kinds.into_iter().filter_map(|(name, count, late, limit)| match count {
-            0 => Some(format!("there were no {name}")),
-            _ => (late * 100 > count)
-                .then(|| format!("{:.2}% of {name} {limit}", late as f64 * 100.0 / count as f64)),
-        });
+        // They are too few to show among the single queries.
+        let whole =
+            self.all.dashboards.get(WHOLE_DASHBOARD).map(|own| loads("whole dashboards", own));
+        let missed =
+            kinds.into_iter().chain(whole).filter_map(|(name, count, late, limit)| match count {
+                0 => Some(format!("there were no {name}")),
+                _ => (late * 100 > count).then(|| {
+                    format!("{:.2}% of {name} {limit}", late as f64 * 100.0 / count as f64)
+                }),
+            });
         missed.collect()
     }
 
@@ -216,23 +220,45 @@ impl Stretch<'_> {
             "parts": (self.record.senders.of > 1).then(|| format!("{} of {}", self.record.senders.numbers.len(), self.record.senders.of)),
         });
         self.add(report, "all writes", figures);
+        self.report_late_writes(report);
         if !self.all.dashboards.is_empty() {
             self.all.dashboards().report(&format!("{}dashboards", self.prefix), json!({}), report);
         }
-        if self.is_whole() {
-            // Their faults are among those above.
-            let fault_count = report.faults.len();
-            for (kind, verdicts) in &self.all.dashboards {
-                verdicts.report(&format!("dashboards: {kind}"), json!({}), report);
+        // Their faults are among those above.
+        let fault_count = report.faults.len();
+        for (kind, verdicts) in &self.all.dashboards {
+            if self.is_whole() || kind == WHOLE_DASHBOARD {
+                verdicts.report(&format!("{}dashboards: {kind}", self.prefix), json!({}), report);
             }
-            report.faults.truncate(fault_count);
         }
+        report.faults.truncate(fault_count);
         self.report_generators(report);
         self.report_stores(report);
         // One part's records against the whole cluster's use would give a wrong cost.
         if self.record.senders.are_all() {
             self.report_cost(report);
         }
+    }
+
+    fn report_late_writes(&self, report: &mut Report) {
+        let (record, all) = (self.record, self.all.flow().latencies);
+        if !record.run.on_schedule {
+            return;
+        }
+        let seconds = record.seconds.iter().filter(|(unix_s, _)| self.unix_s.contains(unix_s));
+        let shares =
+            seconds.map(|(unix_s, own)| (unix_s, own.flow().latencies.percent_above(LATE_WRITE)));
+        let late = Vec::from_iter(shares.filter(|(_, percent)| *percent > 1.0));
+        let worst = late.iter().max_by(|a, b| a.1.total_cmp(&b.1)).map(|(unix_s, percent)| {
+            json!({"second": *unix_s - record.run.data_ns.start / SECOND_NS, "percent": percent})
+        });
+        let figures = json!({
+            "percent": all.percent_above(LATE_WRITE),
+            "over_1500_ms": all.count_above(STALLED_WRITE),
+            "seconds_with_over_1_percent": late.len(),
+            "worst": worst,
+        });
+        self.add(report, "late writes", figures);
     }
 
     fn report_flow(&self, signal: Signal, report: &mut Report) {
@@ -337,7 +363,7 @@ impl Stretch<'_> {
                 "cores": self.sending.nodes_use().cpu_s() / self.sending_s,
                 "records_per_cpu_second": alone.map(|count| count / cpu_s),
                 "peak_memory_mib": peak_memory_bytes / MIB,
-                "memory_bytes_per_series": (run.signals == [Signal::Metrics]).then(|| peak_memory_bytes / (self.peak_scale() * LARKSPUR_SERIES)),
+                "memory_bytes_per_series": (run.signals == [Signal::Metrics]).then(|| peak_memory_bytes / (self.peak_scale() / run.scale * run.series as f64)),
                 "busiest": busiest.map(|(name, node)| json!({"node": name, "cores": node.cpu_s() / self.sending_s})),
                 "largest_memory_mib": busiest.map(|_| most(nodes.map(|(_, node)| node.memory_bytes as f64)) / MIB),
             });

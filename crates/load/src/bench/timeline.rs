@@ -3,10 +3,11 @@
 use itertools::Itertools;
 
 use super::record::{Record, Second};
+use super::summary::{LATE_WRITE, STALLED_WRITE};
 use crate::data::{SECOND_NS, Signal};
 
 /// Those that need no other second.
-fn columns(second: &Second) -> [(&'static str, f64); 24] {
+fn columns(second: &Second) -> [(&'static str, f64); 27] {
     let (flow, nodes, stores) = (second.flow(), second.nodes_use(), second.stores_use());
     let acknowledged =
         |signal| second.flows.get(&signal).map_or(0, |flow| flow.acknowledged) as f64;
@@ -20,6 +21,9 @@ fn columns(second: &Second) -> [(&'static str, f64); 24] {
         ("dropped", flow.dropped as f64),
         ("ack_p50_ms", flow.latencies.percentile_ms(50)),
         ("ack_p99_ms", flow.latencies.percentile_ms(99)),
+        ("writes", flow.latencies.count() as f64),
+        ("late_writes_percent", flow.latencies.percent_above(LATE_WRITE)),
+        ("writes_over_1500_ms", flow.latencies.count_above(STALLED_WRITE) as f64),
         ("dashboards", dashboards.latencies.count() as f64),
         ("dashboard_p99_ms", dashboards.latencies.percentile_ms(99)),
         ("dashboards_failed", dashboards.failed.count() as f64),

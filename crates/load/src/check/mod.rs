@@ -12,14 +12,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use rayon::prelude::*;
 use reqwest::StatusCode;
 
-use crate::data::{Random, SECOND_NS, Service, Signal, World};
+use crate::data::{Company, Random, SECOND_NS, Service, Signal, World};
 use crate::send::{Part, Protocol};
-use crate::target::{Pool, Product};
+use crate::target::{Pool, Product, for_tenant};
 use answer::{Answer, Expected, Format};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(300);
+const SMALL_COUNT: u64 = 100_000;
 const SPOT_CHECKS: usize = 50;
 /// A store that has lost everything must not flood the terminal.
 const MOST_WRONG_ANSWERS_SHOWN: usize = 20;
@@ -38,6 +40,7 @@ pub struct Scope {
 }
 
 pub type Ask = fn(&mut Scope) -> Question;
+type CountAll = fn(&Scope, Part) -> Vec<Question>;
 
 /// The queries whose speed is measured once the data is in.
 pub const SUITE: [(&str, Signal, Ask); 15] = [
@@ -59,13 +62,22 @@ pub const SUITE: [(&str, Signal, Ask); 15] = [
 ];
 
 /// A part's share of the questions that together count every record of a signal, and then some that read records back whole.
-pub fn audit(scope: &mut Scope, signal: Signal, part: Part) -> Vec<Question> {
-    let (mut questions, spot_check): (_, Ask) = match signal {
-        Signal::Metrics => (metrics::count_all(scope, part), metrics::one_pod),
-        Signal::Logs => (logs::count_all(scope, part), logs::some_lines),
-        Signal::Traces => (traces::count_all(scope, part), traces::present),
+pub fn audit(company: &Company, mut scope: Scope, signal: Signal, part: Part) -> Vec<Question> {
+    let (count_all, spot_check): (CountAll, Ask) = match signal {
+        Signal::Metrics => (metrics::count_all, metrics::one_pod),
+        Signal::Logs => (logs::count_all, logs::some_lines),
+        Signal::Traces => (traces::count_all, traces::present),
     };
-    questions.extend((0..SPOT_CHECKS).map(|_| spot_check(scope)));
+    let counts = company.tenants.par_iter().enumerate().flat_map_iter(|(index, world)| {
+        let own = count_all(&Scope { world: world.clone(), ..scope.clone() }, part.turned(index));
+        own.into_iter().map(|question| question.about(world))
+    });
+    let mut questions: Vec<_> = counts.collect();
+    for _ in 0..SPOT_CHECKS {
+        let service = scope.random.below(company.service_count() as u64) as usize;
+        scope.world = company.service(service).0.clone();
+        questions.push(spot_check(&mut scope).about(&scope.world));
+    }
     questions
 }
 
@@ -125,6 +137,7 @@ fn rfc3339(time_ns: i64) -> String {
 }
 
 pub struct Question {
+    tenant: Option<String>,
     path: String,
     parameters: Vec<(&'static str, String)>,
     format: Format,
@@ -146,6 +159,8 @@ pub struct Reply {
     pub body: anyhow::Result<bytes::Bytes>,
 }
 
+/// The worse is the greater.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub enum Verdict {
     /// It moved on if an address took the query, and then died or fell silent.
     Right {
@@ -164,6 +179,7 @@ impl Question {
         expected: Expected,
     ) -> Self {
         Self {
+            tenant: None,
             path: path.into(),
             parameters,
             format,
@@ -191,6 +207,18 @@ impl Question {
         Self::new("/select/logsql/query", vec![("query", query)], format, expected)
     }
 
+    /// Addresses it to the tenant whose data it asks about.
+    #[must_use]
+    pub fn about(self, world: &World) -> Self {
+        let pieces = self.pieces.into_iter().map(|piece| piece.about(world)).collect();
+        Self { tenant: world.spec.tenant.clone(), pieces, ..self }
+    }
+
+    /// Whether it counts so few records of one of many tenants that it mostly waits.
+    pub fn is_small(&self) -> bool {
+        self.tenant.is_some() && self.counts < SMALL_COUNT
+    }
+
     fn counting(self) -> Self {
         Self { counts: self.expected.total() as u64, ..self }
     }
@@ -209,7 +237,12 @@ impl Question {
     }
 
     pub fn describe(&self, error: &anyhow::Error) -> String {
-        format!("{error:#}; asked {} {:.600}", self.path, format!("{:?}", self.parameters))
+        format!("{error:#}; asked {:.700}", self.spelt())
+    }
+
+    fn spelt(&self) -> String {
+        let tenant = self.tenant.as_ref().map(|name| format!(" of {name}")).unwrap_or_default();
+        format!("{}{tenant} {:?}", self.path, self.parameters)
     }
 
     /// A wrong answer is printed at once.
@@ -236,8 +269,8 @@ impl Question {
         };
         if WRONG_ANSWERS.fetch_add(1, Relaxed) < MOST_WRONG_ANSWERS_SHOWN {
             eprintln!(
-                "WRONG ANSWER at {asked_at}: {error:#}\n  asked {url}{} {:?}\n{details}",
-                self.path, self.parameters
+                "WRONG ANSWER at {asked_at}: {error:#}\n  asked {url}{}\n{details}",
+                self.spelt()
             );
         }
         Verdict::Wrong(self.describe(&error))
@@ -273,6 +306,7 @@ impl Question {
 
     async fn get(&self, pool: &Pool, url: &str) -> reqwest::Result<(StatusCode, bytes::Bytes)> {
         let request = pool.client.get(format!("{url}{}", self.path)).query(&self.parameters);
+        let request = for_tenant(request, self.tenant.as_deref());
         let mut request = request.header("accept", self.format.media_type());
         if !self.allows_result_cache {
             request = request.header("cache-control", "no-store");

@@ -155,7 +155,7 @@ impl World {
     /// Targets are spread evenly over the interval, in the order of their slots.
     fn first_scrape_ns(&self, slot: usize) -> i64 {
         let (interval_ns, pods) = (self.spec.scrape_interval_ns, self.spec.pods);
-        let phase_ns = interval_ns / pods as i64 * (slot % pods) as i64;
+        let phase_ns = self.spec.phase_ns + interval_ns / pods as i64 * (slot % pods) as i64;
         let start_ns = self.slots[slot].life_ns.start;
         start_ns + (self.spec.start_ns + phase_ns - start_ns).rem_euclid(interval_ns)
     }

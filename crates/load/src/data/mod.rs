@@ -5,6 +5,7 @@
 //! Traces come from *lanes*, each a steady flow of requests into one service.
 
 mod cadence;
+mod company;
 mod logs;
 mod metrics;
 mod random;
@@ -14,6 +15,7 @@ mod words;
 mod world;
 
 pub use cadence::Cadence;
+pub use company::Company;
 pub use logs::{Line, LineFormat};
 pub use metrics::{BUCKET_BOUNDS, Kind, SERIES_PER_POD, Scrape, Series};
 pub use random::Random;

@@ -21,21 +21,31 @@ const TRACES_PER_LANE_PER_SECOND: f64 = 40.0;
 /// Everything that the data depends on.
 #[derive(Clone, Debug)]
 pub struct Spec {
+    /// Its name, if the company has several tenants.
+    pub tenant: Option<String>,
     pub seed: u64,
     /// No record is earlier than this.
     pub start_ns: i64,
     /// Each pod has [`SERIES_PER_POD`] series and one log stream.
     pub pods: usize,
     pub scrape_interval_ns: i64,
+    /// How far into the interval the first pod is scraped.
+    pub phase_ns: i64,
     pub lines_per_second: f64,
     pub spans_per_second: f64,
     /// The typical time until a pod is replaced by one with a new name.
     pub pod_lifetime_ns: i64,
+    /// If set, all pods of a service are replaced within this time. Otherwise each keeps its own pace.
+    pub rollout_ns: Option<i64>,
+    /// When one of the largest service's rollouts starts.
+    pub deploy_ns: Option<i64>,
     pub surge: Option<Surge>,
+    /// How many services an incident is about.
+    pub failing_services: usize,
 }
 
 /// New pods and lanes join at an even pace, until there are `factor` times as many.
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Surge {
     pub ramp_ns: Range<i64>,
     pub factor: usize,
@@ -43,30 +53,33 @@ pub struct Surge {
     pub fall_ns: Option<Range<i64>>,
 }
 
-/// Record files name their run by this text, so it leaves out a fall that there is not.
-impl std::fmt::Debug for Surge {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        let mut text = formatter.debug_struct("Surge");
-        text.field("ramp_ns", &self.ramp_ns).field("factor", &self.factor);
-        if let Some(fall_ns) = &self.fall_ns {
-            text.field("fall_ns", fall_ns);
-        }
-        text.finish()
-    }
-}
-
 impl Spec {
     /// At a `scale` of 1: 18M series, and 3M samples, 250k lines and 400k spans a second.
     pub fn larkspur(scale: f64, start_ns: i64) -> Self {
         Self {
+            tenant: None,
             seed: 1,
             start_ns,
             pods: ((18e6 * scale / SERIES_PER_POD as f64).round() as usize).max(1),
             scrape_interval_ns: 6 * SECOND_NS,
+            phase_ns: 0,
             lines_per_second: Signal::Logs.larkspur_rate() * scale,
             spans_per_second: Signal::Traces.larkspur_rate() * scale,
             pod_lifetime_ns: 4 * 3600 * SECOND_NS,
+            rollout_ns: None,
+            deploy_ns: None,
             surge: None,
+            failing_services: FAILING_SERVICES,
+        }
+    }
+
+    /// Larkspur's rates from five times the series, scraped every 30 s, with whole services deployed at once.
+    pub fn wide(scale: f64, start_ns: i64) -> Self {
+        Self {
+            pods: Self::larkspur(5.0 * scale, start_ns).pods,
+            scrape_interval_ns: 30 * SECOND_NS,
+            rollout_ns: Some(30 * SECOND_NS),
+            ..Self::larkspur(scale, start_ns)
         }
     }
 
@@ -174,6 +187,8 @@ pub struct World {
     pub(super) slots: Vec<Slot>,
     pub(super) lanes: Vec<Lane>,
     usual_lanes: usize,
+    /// The service with the most pods.
+    largest: usize,
     pub(super) random: Random,
 }
 
@@ -194,6 +209,7 @@ impl World {
             slots: Vec::new(),
             lanes: Vec::new(),
             usual_lanes,
+            largest: 0,
             random,
         };
         world.add_slots();
@@ -216,10 +232,11 @@ impl World {
         let large =
             pods.values().filter(|&pods| pods * SERIES_PER_POD > FAILING_SERVICE_SERIES).count();
         let largest = (0..service_count).sorted_by_key(|service| Reverse(pods[service]));
+        self.largest = largest.as_slice()[0];
         let drawn = largest
             .take(large.max(FAILING_SERVICES))
             .sorted_by_key(|&service| self.random.at(13).at(service as u64).bits());
-        self.failing = drawn.take(FAILING_SERVICES).collect();
+        self.failing = drawn.take(self.spec.failing_services).collect();
         let storms = |slot: usize| slot >= usual && self.failing.contains(&service_of(slot));
         let loudness =
             |slot: usize| chattiness(slot) * if storms(slot) { STORM_FACTOR } else { 1.0 };
@@ -318,8 +335,17 @@ impl World {
 
     /// The life of the pod that fills a slot at some time. First pods were started before the data begins.
     pub fn pod_life_ns(&self, slot: usize, time_ns: i64) -> Range<i64> {
-        let lifetime_ns = self.service_of(slot).lifetime_ns;
-        let head_start_ns = self.random.at(8).at(slot as u64).below(lifetime_ns as u64) as i64;
+        let (service, spec) = (self.service_of(slot), &self.spec);
+        let (lifetime_ns, mut random) = (service.lifetime_ns, self.random.at(8).at(slot as u64));
+        let head_start_ns = match spec.rollout_ns {
+            None => random.below(lifetime_ns as u64) as i64,
+            Some(rollout_ns) => {
+                let drawn_ns = service.random.at(15).below(lifetime_ns as u64) as i64;
+                let chosen = spec.deploy_ns.filter(|_| self.slots[slot].service == self.largest);
+                let deploy_ns = chosen.unwrap_or(spec.start_ns + drawn_ns);
+                spec.start_ns - deploy_ns - random.below(rollout_ns as u64) as i64
+            }
+        };
         let born_ns =
             time_ns - (time_ns - self.spec.start_ns + head_start_ns).rem_euclid(lifetime_ns);
         born_ns..born_ns + lifetime_ns

@@ -9,6 +9,7 @@ use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceResponse
 use prost::Message;
 
 use super::{Protocol, Sender};
+use crate::target::for_tenant;
 
 /// Prometheus's backoff.
 const FIRST_BACKOFF: Duration = Duration::from_millis(30);
@@ -32,12 +33,18 @@ enum Outcome {
 
 impl Sender {
     /// Latency runs from `due_ns`, so it includes every retry and any wait behind earlier requests.
-    pub(super) async fn deliver(&self, body: Bytes, records: u64, due_ns: i64) {
+    pub(super) async fn deliver(
+        &self,
+        tenant: Option<&str>,
+        body: Bytes,
+        records: u64,
+        due_ns: i64,
+    ) {
         let (mut backoff, pool) = (FIRST_BACKOFF, &self.plan.pool);
         let (lost, problem) = loop {
             let member = pool.next();
             self.count(self.clock.now_ns(), |flow| flow.sent_bytes += body.len() as u64);
-            let attempt = self.attempt(&member.url, body.clone(), records);
+            let attempt = self.attempt(&member.url, tenant, body.clone(), records);
             let (problem, failed_over) = match member.unless_silent(attempt).await {
                 Some(Ok(Outcome::Stored)) => break (0, None),
                 Some(Ok(Outcome::Refused(count, problem))) => {
@@ -70,7 +77,13 @@ impl Sender {
         }
     }
 
-    async fn attempt(&self, url: &str, body: Bytes, records: u64) -> reqwest::Result<Outcome> {
+    async fn attempt(
+        &self,
+        url: &str,
+        tenant: Option<&str>,
+        body: Bytes,
+        records: u64,
+    ) -> reqwest::Result<Outcome> {
         let (protocol, plan) = (self.plan.protocol, &self.plan);
         let request =
             plan.pool.client.post(format!("{url}{}", protocol.path(plan.signal, plan.product)));
@@ -78,7 +91,8 @@ impl Sender {
             .headers()
             .iter()
             .fold(request, |request, &(name, value)| request.header(name, value));
-        let reply = request.timeout(protocol.timeout()).body(body).send().await?;
+        let reply =
+            for_tenant(request, tenant).timeout(protocol.timeout()).body(body).send().await?;
         let (mut head, body) = http::Response::from(reply).into_parts();
         let body = body.collect().await?;
         head.headers.extend(body.trailers().cloned().unwrap_or_default());

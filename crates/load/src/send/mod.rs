@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::clock::Clock;
-use crate::data::{MILLISECOND_NS, SECOND_NS, Signal, World};
+use crate::data::{Company, MILLISECOND_NS, SECOND_NS, Signal, World};
 use crate::target::{Pool, Product};
 use crate::wire::{Batch, Scratch};
 use pack::Packer;
@@ -28,6 +28,8 @@ pub use tally::{Flow, Latencies, Tally};
 
 /// A batch is encoded this long before it is due, so that the generator's own work is not counted as latency.
 const ENCODE_AHEAD_NS: i64 = 250 * MILLISECOND_NS;
+/// Every query asks how far sending has come, and there can be 100,000 agents to look at.
+const PROGRESS_EVERY_NS: i64 = 50 * MILLISECOND_NS;
 
 thread_local! {
     static BUFFERS: RefCell<(Scratch, Packer)> = RefCell::default();
@@ -39,6 +41,8 @@ pub struct Plan {
     pub product: Product,
     pub pool: Arc<Pool>,
     pub request_records: usize,
+    /// The share of pods that send requests of their own, and not through an agent.
+    pub small_senders: f64,
     pub pace: Pace,
     pub part: Part,
     pub end_ns: i64,
@@ -50,36 +54,42 @@ pub struct Sender {
     pub plan: Plan,
     tally: parking_lot::Mutex<Tally>,
     clock: Clock,
-    world: Arc<World>,
     schedule: Schedule,
     /// For each agent, the time before which all its records have been answered.
     answered_ns: Vec<AtomicI64>,
+    /// The least of those, and when it was found.
+    all_answered_ns: parking_lot::Mutex<(i64, i64)>,
     /// For each agent, when its oldest unanswered batch is due.
     due_ns: Vec<AtomicI64>,
     batches_in_flight: Semaphore,
 }
 
 impl Sender {
-    pub fn new(world: Arc<World>, plan: Plan, clock: Clock) -> anyhow::Result<Arc<Self>> {
+    pub fn new(company: &Company, plan: Plan, clock: Clock) -> anyhow::Result<Arc<Self>> {
         plan.protocol.check_carries(plan.signal)?;
-        let schedule = Schedule::new(&world, &plan);
+        let schedule = Schedule::new(company, &plan);
         let for_each_agent =
             |time_ns| schedule.agents.iter().map(|_| AtomicI64::new(time_ns)).collect();
         Ok(Arc::new(Self {
-            answered_ns: for_each_agent(world.spec.start_ns),
+            answered_ns: for_each_agent(company.spec.start_ns),
+            all_answered_ns: (company.spec.start_ns, 0).into(),
             due_ns: for_each_agent(i64::MAX),
             clock,
             batches_in_flight: Semaphore::new(schedule.batches_in_flight),
             tally: Default::default(),
             plan,
-            world,
             schedule,
         }))
     }
 
     /// Every record before this time has been answered.
     pub fn answered_ns(&self) -> i64 {
-        self.answered_ns.iter().map(|time| time.load(Relaxed)).min().unwrap_or(self.plan.end_ns)
+        let (now_ns, mut found) = (self.clock.now_ns(), self.all_answered_ns.lock());
+        if now_ns - found.1 >= PROGRESS_EVERY_NS {
+            let least_ns = self.answered_ns.iter().map(|time| time.load(Relaxed)).min();
+            *found = (least_ns.unwrap_or(self.plan.end_ns), now_ns);
+        }
+        found.0
     }
 
     /// The age of the oldest request that is due and unanswered.
@@ -104,9 +114,10 @@ impl Sender {
     }
 
     async fn run_agent(self: Arc<Self>, agent: usize) {
-        let run_ns = self.world.spec.start_ns..self.plan.end_ns;
-        let batches = || self.schedule.batches(agent, run_ns.clone(), self.plan.request_records);
-        let rounds = futures::stream::iter(batches()).map(|batch| self.send_batch(batch));
+        let (own, end_ns) = (&self.schedule.agents[agent], self.plan.end_ns);
+        let batches = || own.batches(end_ns);
+        let rounds =
+            futures::stream::iter(batches()).map(|batch| self.send_batch(&own.world, batch));
         let mut rounds = rounds.buffered(self.schedule.rounds_in_flight);
         for Batch { window_ns, .. } in batches() {
             self.due_ns[agent].store(window_ns.end, Relaxed);
@@ -117,7 +128,7 @@ impl Sender {
     }
 
     /// On schedule, a batch is due when its window ends. A generator that starts late is behind, and that is latency too.
-    async fn send_batch(&self, batch: Batch) {
+    async fn send_batch(&self, world: &Arc<World>, batch: Batch) {
         let scheduled_ns = (self.plan.pace == Pace::OnSchedule).then_some(batch.window_ns.end);
         let free_ns = self.clock.now_ns();
         if let Some(due_ns) = scheduled_ns {
@@ -125,20 +136,21 @@ impl Sender {
         }
         let _in_flight = self.batches_in_flight.acquire().await;
         let could_go_ns = scheduled_ns.map_or(self.clock.now_ns(), |due_ns| due_ns.max(free_ns));
-        let requests = self.encode(batch).await;
+        let requests = self.encode(world.clone(), batch).await;
         if requests.is_empty() {
             return;
         }
         let due_ns = scheduled_ns.unwrap_or(self.clock.now_ns());
         self.clock.sleep_until(due_ns).await;
         self.count(due_ns, |flow| flow.own_delays.record(self.clock.since(could_go_ns)));
+        let tenant = world.spec.tenant.as_deref();
         let deliveries =
-            requests.into_iter().map(|(body, records)| self.deliver(body, records, due_ns));
+            requests.into_iter().map(|(body, records)| self.deliver(tenant, body, records, due_ns));
         futures::future::join_all(deliveries).await;
     }
 
-    async fn encode(&self, batch: Batch) -> Vec<(Bytes, u64)> {
-        let (world, protocol, signal) = (self.world.clone(), self.plan.protocol, self.plan.signal);
+    async fn encode(&self, world: Arc<World>, batch: Batch) -> Vec<(Bytes, u64)> {
+        let (protocol, signal) = (self.plan.protocol, self.plan.signal);
         let (done, result) = tokio::sync::oneshot::channel();
         rayon::spawn_fifo(move || {
             let mut requests = Vec::new();

@@ -2,15 +2,22 @@
 
 use std::ops::Range;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use tokio::sync::Semaphore;
 
 use super::{Plan, Protocol};
-use crate::data::{MILLISECOND_NS, SECOND_NS, SERIES_PER_POD, Signal, World};
+use crate::data::{Company, MILLISECOND_NS, Random, SECOND_NS, SERIES_PER_POD, Signal, World};
 use crate::wire::Batch;
 
 /// Agents for logs and traces flush this often.
 const FLUSH_NS: i64 = SECOND_NS;
+/// A pod that sends for itself flushes lines and spans this often.
+const OWN_FLUSH_NS: i64 = 5 * SECOND_NS;
+/// The most spans in such a pod's request.
+const OWN_REQUEST_SPANS: usize = 50;
+/// An agent holds a sample for at most this long, however few pods it has.
+const SEND_DEADLINE_NS: i64 = 6 * SECOND_NS;
 /// As the OpenTelemetry Collector's queue allows.
 const ROUNDS_IN_FLIGHT: usize = 10;
 /// An agent flushes once even a late scrape of its last pod is in.
@@ -34,6 +41,12 @@ pub struct Part {
 impl Part {
     pub const WHOLE: Self = Self { number: 1, of: 1 };
 
+    /// The same part, for items that are dealt out starting so many parts earlier.
+    #[must_use]
+    pub fn turned(self, by: usize) -> Self {
+        Self { number: (self.number - 1 + by) % self.of + 1, ..self }
+    }
+
     /// Deals out the items in turn, and keeps this part's.
     pub fn share<T>(self, items: impl IntoIterator<Item = T>) -> impl Iterator<Item = T> {
         items.into_iter().skip(self.number - 1).step_by(self.of)
@@ -53,20 +66,52 @@ impl FromStr for Part {
 }
 
 pub struct Agent {
+    pub world: Arc<World>,
     sources: Range<usize>,
     /// When its first window ends, after the start. Agents are staggered, so that the load is even.
     phase_ns: i64,
+    window_ns: i64,
+    request_records: usize,
 }
 
 pub struct Schedule {
     pub agents: Vec<Agent>,
     pub rounds_in_flight: usize,
     pub batches_in_flight: usize,
-    window_ns: i64,
+}
+
+impl Plan {
+    fn requests_per_batch(&self) -> usize {
+        match (self.signal, self.protocol) {
+            (_, Protocol::RemoteWrite1 | Protocol::RemoteWrite2) => 8,
+            (Signal::Metrics, _) => 1,
+            _ => 4,
+        }
+    }
 }
 
 impl Schedule {
-    pub fn new(world: &World, plan: &Plan) -> Self {
+    pub fn new(company: &Company, plan: &Plan) -> Self {
+        // Every part needs an agent, however small the run.
+        let fewest = plan.part.of.div_ceil(company.tenants.len());
+        let all = company.tenants.iter().flat_map(|world| Agent::all_of(world, plan, fewest));
+        let agents: Vec<_> = plan.part.share(all).collect();
+        let (batches_in_flight, rounds_in_flight) = match plan.pace {
+            Pace::OnSchedule => (Semaphore::MAX_PERMITS, ROUNDS_IN_FLIGHT),
+            Pace::FlatOut(requests) => {
+                let batches = requests.div_ceil(plan.requests_per_batch());
+                (batches, batches.div_ceil(agents.len().max(1)))
+            }
+        };
+        // Prometheus never lets a series' samples overtake each other.
+        let rounds_in_flight = if plan.signal == Signal::Metrics { 1 } else { rounds_in_flight };
+        Self { agents, rounds_in_flight, batches_in_flight }
+    }
+}
+
+impl Agent {
+    /// A tenant's agents, and its pods that send for themselves.
+    fn all_of(world: &Arc<World>, plan: &Plan, fewest: usize) -> Vec<Self> {
         let spec = &world.spec;
         let series = spec.pods * SERIES_PER_POD;
         let (usual, all, per_second) = match plan.signal {
@@ -78,12 +123,7 @@ impl Schedule {
             Signal::Logs => (spec.pods, world.slot_count(), spec.lines_per_second),
             Signal::Traces => (world.usual_lane_count(), world.lane_count(), spec.spans_per_second),
         };
-        let requests_per_batch = match (plan.signal, plan.protocol) {
-            (_, Protocol::RemoteWrite1 | Protocol::RemoteWrite2) => 8,
-            (Signal::Metrics, _) => 1,
-            _ => 4,
-        };
-        let batch_records = (requests_per_batch * plan.request_records) as f64;
+        let batch_records = (plan.requests_per_batch() * plan.request_records) as f64;
         let window_ns = match (plan.signal, plan.pace) {
             (Signal::Metrics, Pace::OnSchedule) => spec.scrape_interval_ns,
             (_, Pace::OnSchedule) => FLUSH_NS,
@@ -97,46 +137,56 @@ impl Schedule {
                 ((batch_records / per_second * 1e9) as i64).clamp(FLUSH_NS, 86_400 * SECOND_NS)
             }
         };
+        let for_deadline =
+            if plan.pace == Pace::OnSchedule { window_ns / SEND_DEADLINE_NS } else { 1 };
         let source_records = per_second * window_ns as f64 / 1e9 / usual as f64;
         let per_agent = ((batch_records / source_records).round() as usize)
-            .clamp(1, usual.div_ceil(plan.part.of));
+            .clamp(1, usual.div_ceil(fewest.max(for_deadline as usize)));
 
-        // A surge's sources come in further blocks of the usual size, which repeat the first block's phases.
-        let firsts = (0..all)
-            .step_by(usual)
-            .flat_map(|block| (0..usual).step_by(per_agent).map(move |first| (block, first)));
-        let agents = plan.part.share(firsts).map(|(block, first)| {
-            let end = usual.min(first + per_agent);
-            Agent {
-                sources: block + first..block + end,
-                phase_ns: window_ns / usual as i64 * (end - 1) as i64 + AFTER_SCRAPE_NS,
-            }
-        });
-        let agents: Vec<_> = agents.collect();
-        let (batches_in_flight, rounds_in_flight) = match plan.pace {
-            Pace::OnSchedule => (Semaphore::MAX_PERMITS, ROUNDS_IN_FLIGHT),
-            Pace::FlatOut(requests) => {
-                let batches = requests.div_ceil(requests_per_batch);
-                (batches, batches.div_ceil(agents.len().max(1)))
-            }
+        let shared = |sources: Range<usize>| {
+            let last_ns = window_ns / usual as i64 * ((sources.end - 1) % usual) as i64;
+            let phase_ns = (spec.phase_ns + last_ns) % window_ns + AFTER_SCRAPE_NS;
+            let (world, request_records) = (world.clone(), plan.request_records);
+            Self { world, sources, phase_ns, window_ns, request_records }
         };
-        // Prometheus never lets a series' samples overtake each other.
-        let rounds_in_flight = if plan.signal == Signal::Metrics { 1 } else { rounds_in_flight };
-        Self { agents, rounds_in_flight, batches_in_flight, window_ns }
+        let alone = |source: usize| {
+            let agent = shared(source..source + 1);
+            if plan.signal == Signal::Metrics {
+                return agent;
+            }
+            let window_ns = window_ns.max(OWN_FLUSH_NS);
+            let phase_ns = Random::new(spec.seed).at(source as u64).below(window_ns as u64) as i64;
+            // A lane's spans come from many pods, so it is only cut into requests of their size.
+            let most = if plan.signal == Signal::Traces { OWN_REQUEST_SPANS } else { usize::MAX };
+            Self { phase_ns, window_ns, request_records: most.min(plan.request_records), ..agent }
+        };
+        // The offset lets tenants of a few pods have their share too.
+        let offset = Random::new(spec.seed).unit();
+        let alone_before = |source: usize| (source as f64 * plan.small_senders + offset) as usize;
+        let mut agents = Vec::new();
+        // A surge's sources come in further blocks of the usual size, which repeat the first block's phases.
+        for block in (0..all).step_by(usual) {
+            for first in (0..usual).step_by(per_agent) {
+                let end = usual.min(first + per_agent);
+                let rest = end.min(first + alone_before(end) - alone_before(first));
+                agents.extend((block + first..block + rest).map(alone));
+                agents.extend((rest < end).then(|| shared(block + rest..block + end)));
+            }
+        }
+        agents
     }
 
-    /// An agent's batches, whose windows tile `run_ns`.
-    pub fn batches(
-        &self,
-        agent: usize,
-        run_ns: Range<i64>,
-        request_records: usize,
-    ) -> impl Iterator<Item = Batch> {
-        let Agent { sources, phase_ns } = &self.agents[agent];
-        let first = run_ns.start..run_ns.end.min(run_ns.start + phase_ns);
+    /// Its batches, whose windows tile the run.
+    pub fn batches(&self, end_ns: i64) -> impl Iterator<Item = Batch> {
+        let (start_ns, request_records) = (self.world.spec.start_ns, self.request_records);
+        let first = start_ns..end_ns.min(start_ns + self.phase_ns);
         let windows = std::iter::successors(Some(first), move |last| {
-            (last.end < run_ns.end).then(|| last.end..run_ns.end.min(last.end + self.window_ns))
+            (last.end < end_ns).then(|| last.end..end_ns.min(last.end + self.window_ns))
         });
-        windows.map(move |window_ns| Batch { sources: sources.clone(), window_ns, request_records })
+        windows.map(move |window_ns| Batch {
+            sources: self.sources.clone(),
+            window_ns,
+            request_records,
+        })
     }
 }

@@ -40,6 +40,11 @@ impl Latencies {
     }
 
     /// Zero if nothing was recorded.
+    pub fn percent_above(&self, limit: Duration) -> f64 {
+        100.0 * self.count_above(limit) as f64 / self.count().max(1) as f64
+    }
+
+    /// Zero if nothing was recorded.
     pub fn percentile_ms(&self, percent: u64) -> f64 {
         let (rank, mut seen) = ((self.count() * percent).div_ceil(100), 0);
         let reached = self.0.iter().find(|&(_, count)| {

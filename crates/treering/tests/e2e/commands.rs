@@ -86,6 +86,23 @@ fn the_benchmark_gets_right_answers_beside_the_demo() {
 }
 
 #[test]
+fn the_benchmark_gets_right_answers_from_many_tenants_in_either_protocol() {
+    let cluster = Cluster::start_with(tempfile::tempdir().unwrap(), 1, &[], &[]);
+    for (tenant, protocols) in [("a", "rw1,loki,otlp-http"), ("b", "otlp-http,otlp-grpc,otlp-grpc")]
+    {
+        // It starts in the past, so that the readers have minutes of samples to check.
+        let start = jiff::Timestamp::from_millisecond(now_millis() - 150_000).unwrap();
+        let flags = format!(
+            "bench --shape wide --scale 0.0001 --tenants 3 --start {start} --duration 160s --deploy-at 60s \
+            --incident 100s --ramp 20s --query-surge 1 --look-ups 5 --whole-dashboards 1 --settle 0s \
+            --steps send,audit --protocols {protocols} --header X-Scope-OrgID:{tenant} --url {}",
+            cluster.url(0)
+        );
+        treering(&Vec::from_iter(flags.split_whitespace()));
+    }
+}
+
+#[test]
 fn a_shorter_retention_deletes_each_signals_older_records_and_takes_them_again_once_raised() {
     const DAY_MS: i64 = 86_400_000;
     let stamp =

@@ -46,7 +46,7 @@ fn expect_page(
     Expected { optional: optional.into_iter().collect(), ..required.into_iter().collect() }
 }
 
-fn newest_with(mut focus: Focus, phrase: Option<&'static str>, one_in: u64) -> Panel {
+fn newest_with(focus: Focus, phrase: Option<&'static str>, one_in: u64) -> Panel {
     let (window_ns, selector) = (focus.window_ns(), service_selector(&focus));
     let Focus { scope, service, .. } = focus;
     let question = page(&scope, selector, phrase, &window_ns, Expected::default());

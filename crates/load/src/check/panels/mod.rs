@@ -4,16 +4,17 @@
 //! and whoever asks decides when there is time.
 
 mod logs;
+mod lookups;
 mod metrics;
+mod mix;
 mod traces;
 
 use std::ops::Range;
 
 use super::answer::{Answer, Expected};
 use super::{Question, Scope};
-use crate::data::{Random, SECOND_NS, Signal, World};
-use crate::send::Protocol;
-use crate::target::Product;
+use crate::data::{Random, SECOND_NS};
+pub use mix::{Mix, Rates, Visit, WHOLE_DASHBOARD};
 
 const MINUTE_NS: i64 = 60 * SECOND_NS;
 const WINDOW_MINUTES: [i64; 6] = [5, 5, 15, 15, 30, 60];
@@ -25,6 +26,30 @@ pub struct Focus {
     pub scope: Scope,
     pub service: usize,
     pub now_ns: i64,
+    pub view: View,
+}
+
+/// How a client has set up its panel. The panels of a dashboard differ only in their variant.
+#[derive(Clone, Copy)]
+pub struct View {
+    minutes: i64,
+    /// Grafana rounds both ends down to the step. Scripts, a quarter of the clients, do not.
+    is_aligned: bool,
+    /// Chooses among the quantiles or metrics that a kind of panel can show.
+    variant: usize,
+}
+
+impl View {
+    /// One for each of so many panels that are shown together.
+    pub fn draw(panels: usize, random: &mut Random) -> impl Iterator<Item = Self> + use<> {
+        let (minutes, first) = (random.pick(&WINDOW_MINUTES), random.below(1 << 16) as usize);
+        let is_aligned = panels > 1 || random.chance(0.75);
+        (first..first + panels).map(move |variant| Self { minutes, is_aligned, variant })
+    }
+
+    fn pick<T: Copy>(self, choices: &[T]) -> T {
+        choices[self.variant % choices.len()]
+    }
 }
 
 pub struct Panel {
@@ -38,92 +63,6 @@ pub struct Check {
     pub records: u64,
     /// It takes out of the answer what cannot be known.
     pub expect: Box<dyn FnOnce(&mut Answer) -> Expected + Send>,
-}
-
-pub struct Kind {
-    pub name: &'static str,
-    pub signal: Signal,
-    /// Of a hundred queries.
-    share: u64,
-    needs: Needs,
-    pub make: fn(Focus) -> Panel,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum Needs {
-    Nothing,
-    /// A rule is evaluated for each service alike.
-    EveryService,
-    /// LogQL or TraceQL, which the Victoria servers lack.
-    Language,
-    /// Labels that only remote write and Loki's push give these names.
-    PodLabels,
-}
-
-#[rustfmt::skip]
-const KINDS: [Kind; 19] = {
-    use {Needs::*, Signal::*};
-    const fn kind(name: &'static str, signal: Signal, share: u64, needs: Needs, make: fn(Focus) -> Panel) -> Kind {
-        Kind { name, signal, share, needs, make }
-    }
-    [
-        kind("error-rate rule", Metrics, 15, EveryService, metrics::error_rule),
-        kind("latency rule", Metrics, 12, EveryService, metrics::latency_rule),
-        kind("requests by code", Metrics, 14, Nothing, metrics::requests_by_code),
-        kind("latency quantile", Metrics, 12, Nothing, metrics::latency_quantile),
-        kind("memory of a service", Metrics, 6, Nothing, metrics::memory),
-        kind("samples of a pod", Metrics, 3, PodLabels, metrics::pod_samples),
-        kind("CPU of a namespace", Metrics, 3, PodLabels, metrics::namespace_cpu),
-        kind("requests of a cluster", Metrics, 2, PodLabels, metrics::cluster_requests),
-        kind("newest lines", Logs, 7, Nothing, logs::newest),
-        kind("filtered lines", Logs, 4, Nothing, logs::filtered),
-        kind("log volume", Logs, 4, Language, logs::volume),
-        kind("parsed errors", Logs, 3, Language, logs::parsed_errors),
-        kind("lines of a pod", Logs, 1, PodLabels, logs::of_pod),
-        kind("id in a namespace", Logs, 1, PodLabels, logs::id_in_namespace),
-        kind("trace by id", Traces, 7, Nothing, traces::by_id),
-        kind("failed traces", Traces, 3, Language, traces::failed),
-        kind("slow traces", Traces, 1, Language, traces::slow),
-        kind("trace by attribute", Traces, 1, Language, traces::by_attribute),
-        kind("spans of a service", Traces, 1, Language, traces::span_counts),
-    ]
-};
-
-/// Draws the kind of each query, and its service.
-pub struct Mix(Vec<&'static Kind>);
-
-impl Mix {
-    /// Of the kinds that suit the product, and each signal that is sent with its protocol.
-    pub fn new(product: Product, sent: &[(Signal, Protocol)]) -> Self {
-        let suits = |kind: &&Kind| {
-            let Some(&(_, protocol)) = sent.iter().find(|(signal, _)| *signal == kind.signal)
-            else {
-                return false;
-            };
-            let has_language = product != Product::Victoria || kind.signal == Signal::Metrics;
-            let is_otlp = matches!(protocol, Protocol::OtlpHttp | Protocol::OtlpGrpc);
-            match kind.needs {
-                Needs::Nothing | Needs::EveryService => true,
-                Needs::Language => has_language,
-                Needs::PodLabels => has_language && !is_otlp,
-            }
-        };
-        let kinds = KINDS.iter().filter(suits);
-        Self(kinds.flat_map(|kind| std::iter::repeat_n(kind, kind.share as usize)).collect())
-    }
-
-    pub fn draw(&self, world: &World, now_ns: i64, random: &mut Random) -> (&'static Kind, usize) {
-        let (kind, services) = (random.pick(&self.0), world.services.len() as u64);
-        let service = if world.is_incident(now_ns) && random.chance(1.0 / 3.0) {
-            random.pick(&world.failing) as u64
-        } else if kind.needs == Needs::EveryService {
-            random.below(services)
-        } else {
-            // Popularity falls as 1/rank, whatever a service's size.
-            Random::new(world.spec.seed).at(random.skewed(services)).below(services)
-        };
-        (kind, service as usize)
-    }
 }
 
 /// The times of a range query.
@@ -145,13 +84,12 @@ impl Focus {
     }
 
     /// Five minutes to an hour, up to the present.
-    fn window_ns(&mut self) -> Range<i64> {
-        self.now_ns - self.scope.random.pick(&WINDOW_MINUTES) * MINUTE_NS..self.now_ns
+    fn window_ns(&self) -> Range<i64> {
+        self.now_ns - self.view.minutes * MINUTE_NS..self.now_ns
     }
 
-    /// Grafana rounds both ends down to the step. Scripts, a quarter of the clients, do not.
-    fn steps(&mut self) -> Steps {
-        let unit_ns = if self.scope.random.chance(0.25) { SECOND_NS } else { STEP_NS };
+    fn steps(&self) -> Steps {
+        let unit_ns = if self.view.is_aligned { STEP_NS } else { SECOND_NS };
         let Range { start, end } = self.window_ns();
         Steps { start_ns: start / unit_ns * unit_ns, end_ns: end / unit_ns * unit_ns }
     }

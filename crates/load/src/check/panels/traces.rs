@@ -59,7 +59,7 @@ fn expect_found(
     Expected { optional, ..required.take(SEARCH_LIMIT).collect() }
 }
 
-fn of_service(mut focus: Focus, condition: &str, is_wanted: fn(&Span) -> bool) -> Panel {
+fn of_service(focus: Focus, condition: &str, is_wanted: fn(&Span) -> bool) -> Panel {
     let (window_ns, Focus { scope, service, .. }) = (focus.window_ns(), focus);
     let name = &scope.world.services[service].name;
     let query = format!("{{ resource.service.name = \"{name}\" && {condition} }}");
