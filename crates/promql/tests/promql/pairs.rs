@@ -324,6 +324,39 @@ async fn a_switch_is_never_taken_for_a_reset() {
     assert!(spliced > 200 && stepped_back > 10, "{spliced} {stepped_back}");
 }
 
+/// The target is out of reach for minutes, and one clock is 90 s ahead.
+#[tokio::test]
+async fn nor_is_it_beside_a_restart_or_where_the_target_answers_for_less_than_the_skew() {
+    let seconds =
+        |all: &[(i64, i64)]| Vec::from_iter(all.iter().map(|own| own.0 * 1000..own.1 * 1000));
+    let cases = [
+        (seconds(&[(1065, 1245)]), seconds(&[(600, 1020)]), Vec::new(), 2220.0),
+        (Vec::new(), Vec::new(), seconds(&[(600, 960), (1020, 1380)]), 2400.0),
+    ];
+    for ((restarts, outages, failures, truth), ahead) in itertools::iproduct!(cases, 0..2) {
+        let mut replicas = vec![
+            Replica { phase_ms: 1000, skew_ms: 0, outages, failures: failures.clone() },
+            Replica { phase_ms: 8000, skew_ms: 0, outages: Vec::new(), failures },
+        ];
+        replicas[ahead].skew_ms = 90_000;
+        let world = World {
+            interval_ms: 15_000,
+            end_ms: 2_400_000,
+            restarts,
+            replicas,
+            deploys: Vec::new(),
+        };
+        let (local, window) = (store(&world.data(), Layout::Head).await, -600_000..3_000_000);
+        assert_eq!(
+            number(&local, "resets(hits_total$)", &window).await,
+            world.restarts.len() as f64
+        );
+        // Each of up to three stretches that are filled may add the skew.
+        let increase = number(&local, "increase(hits_total$)", &window).await / 1000.0;
+        assert!((truth - 30.0..truth + 270.0).contains(&increase), "{increase} {world:?}");
+    }
+}
+
 #[tokio::test]
 async fn nor_is_it_in_a_subquery_of_a_selector() {
     let mut stepped_back = 0;
