@@ -6,6 +6,7 @@
 use std::{borrow::Cow, cmp::Reverse, ops::Range};
 
 use itertools::Itertools;
+use treering_eval::Grid;
 use treering_metrics::{Series, is_stale};
 
 /// The longest that one replica is waited for while another has samples.
@@ -37,7 +38,11 @@ pub struct Run {
 }
 
 /// The replicas of one series, in the order of their names.
-pub struct Timelines<'a>(Vec<Timeline<'a>>);
+pub struct Timelines<'a> {
+    all: Vec<Timeline<'a>>,
+    /// A step up to this is no missed scrape in any window.
+    surely_whole_ms: i64,
+}
 
 impl<'a> Timeline<'a> {
     fn of(series: &Series<'a>) -> Self {
@@ -122,10 +127,25 @@ impl<'a> Timelines<'a> {
     pub fn of(series: &Series<'a>) -> Self {
         let mut all = Vec::from_iter(series.replicas().map(|own| Timeline::of(&own)));
         let shortest_ms = all.iter().flat_map(Timeline::steps_ms).min().unwrap_or_default();
+        let surely_whole_ms = with_jitter(shortest_ms);
         for own in &mut all {
-            own.pauses = own.steps_ms().positions(|step| step > with_jitter(shortest_ms)).collect();
+            own.pauses = own.steps_ms().positions(|step| step > surely_whole_ms).collect();
         }
-        Self(all)
+        Self { all, surely_whole_ms }
+    }
+
+    /// For each window, whether [`Self::window`] is sure to read the first replica. That is the
+    /// usual case, and this finds it with no search.
+    pub fn first_is_whole(&self, ends: Grid, width: i64) -> impl Iterator<Item = bool> {
+        let Timeline { values, pauses, .. } = &self.all[0];
+        let mut pauses = pauses.iter().peekable();
+        ends.windows(values, width).zip(ends.times()).map(move |(within, end)| {
+            while pauses.next_if(|&&at| at < within.start).is_some() {}
+            !within.is_empty()
+                && pauses.peek().is_none_or(|&&at| at + 1 >= within.end)
+                && values[within.start] - (end - width) <= self.surely_whole_ms
+                && end - values[within.end - 1] <= self.surely_whole_ms
+        })
     }
 
     /// The samples that a range selector reads after `start`, up to and including `end`.
@@ -134,14 +154,16 @@ impl<'a> Timelines<'a> {
     /// of the fullest, with its holes of over a minute filled from the others.
     pub fn window(&self, start: i64, end: i64, out: &mut Vec<Run>) {
         out.clear();
-        let present = self.0.iter().map(|own| between(&own.values, start, end)).enumerate();
+        let present = self.all.iter().map(|own| between(&own.values, start, end)).enumerate();
         let mut present = Vec::from_iter(present.filter(|(_, within)| !within.is_empty()));
-        let intervals = present.iter().filter_map(|(own, within)| self.0[*own].interval_ms(within));
+        let intervals =
+            present.iter().filter_map(|(own, within)| self.all[*own].interval_ms(within));
         // Where none has two samples, none is known to have missed one.
         let interval_ms = intervals.min().unwrap_or(end - start);
         let longest_ms = with_jitter(interval_ms);
         for (replica, within) in present.iter().cloned() {
-            if let Ok((first_ms, last_ms)) = self.0[replica].runs(within, longest_ms).exactly_one()
+            if let Ok((first_ms, last_ms)) =
+                self.all[replica].runs(within, longest_ms).exactly_one()
                 && (first_ms - start).max(end - last_ms) <= longest_ms
             {
                 return out.push(Run { replica, first_ms, last_ms });
@@ -153,7 +175,7 @@ impl<'a> Timelines<'a> {
             for at in 0..=known {
                 let before = at.checked_sub(1).map(|at| out[at].last_ms);
                 let after = out[..known].get(at).map(|run| run.first_ms);
-                let runs = self.0[replica].fill([before, after], (start, end), interval_ms);
+                let runs = self.all[replica].fill([before, after], (start, end), interval_ms);
                 out.extend(runs.map(|(first_ms, last_ms)| Run { replica, first_ms, last_ms }));
             }
             out.sort_by_key(|run| run.first_ms);
@@ -176,8 +198,8 @@ impl<'a> Timelines<'a> {
             let marker_ms = around(&own.markers, start, end).0?;
             (around(&own.values, start, end).0 < Some(marker_ms)).then_some(marker_ms)
         };
-        let ended_ms = self.0.iter().filter_map(ending).max();
-        let latest = self.0.iter().enumerate().filter_map(|(replica, own)| {
+        let ended_ms = self.all.iter().filter_map(ending).max();
+        let latest = self.all.iter().enumerate().filter_map(|(replica, own)| {
             let (latest_ms, next_ms) = around(&own.values, start, end);
             let carries_on = ended_ms.is_none_or(|ended_ms| {
                 // Endings within a minute of each other are one ending, seen by two clocks.
@@ -192,7 +214,7 @@ impl<'a> Timelines<'a> {
         let is_overdue = |age_ms: i64| {
             let interval = |own: &Timeline<'_>| own.interval_ms(&between(&own.values, start, end));
             age_ms > MAX_HOLE_MS
-                && self.0.iter().filter_map(interval).any(|own| age_ms > with_jitter(own))
+                && self.all.iter().filter_map(interval).any(|own| age_ms > with_jitter(own))
         };
         let newest = || latest.clone().min_by_key(|&(_, time)| Reverse(time));
         latest.clone().find(|&(_, time)| !is_overdue(end - time)).or_else(newest)

@@ -39,6 +39,24 @@ impl Switch {
         let earlier = new.between(i64::MIN, old_ms.min(new_ms - 1)).last();
         Self { at, earlier: earlier.map(|(time, own)| (time + later_ms, own)), later }
     }
+
+    fn earlier<R: Reading>(&self) -> Option<(i64, &R)> {
+        self.earlier.as_ref().and_then(|(time, own)| Some((*time, R::of(own)?)))
+    }
+
+    /// The least of the replicas' own steps around it that are no resets.
+    fn bound<'a, R: Reading>(&'a self, [before, now]: [&'a R; 2]) -> Option<[&'a R; 2]> {
+        let later = self.later.as_ref().and_then(R::of);
+        let steps = [self.earlier().map(|own| [own.1, now]), later.map(|own| [before, own])];
+        let rises = steps.into_iter().flatten().filter(|[from, to]| !to.is_reset_since(from));
+        rises.min_by(|one, other| size(*one).total_cmp(&size(*other)))
+    }
+
+    /// Whether its two readings are in order as they are, which they mostly are if clocks agree.
+    pub fn is_in_order(&self, floats: &[f64]) -> bool {
+        let step @ [before, now] = [&floats[self.at - 1], &floats[self.at]];
+        !now.is_reset_since(before) && self.bound(step).is_some_and(|own| size(step) <= size(own))
+    }
 }
 
 /// A float or a native histogram.
@@ -100,32 +118,31 @@ impl Reading for Arc<Histogram> {
     }
 }
 
+fn size<R: Reading>([from, to]: [&R; 2]) -> f64 {
+    to.size() - from.size()
+}
+
 /// Moves the readings after each switch, so that they go on from those before it.
 pub fn join<R: Reading>(times: &[i64], readings: &mut [R], switches: &[Switch]) {
     let Some(mut before) = readings.first().cloned() else { return };
-    let (mut switches, mut reset_ms, mut is_moved) = (switches.iter().peekable(), i64::MIN, false);
+    let mut switches = switches.iter().peekable();
+    let (mut reset_ms, mut is_moved) = (i64::MIN, false);
     for at in 1..readings.len() {
         let now = readings[at].clone();
         let (mut is_reset, mut rise) = (now.is_reset_since(&before), [&before, &now]);
-        if let Some(Switch { earlier, later, .. }) = switches.next_if(|switch| switch.at == at) {
-            let earlier = earlier.as_ref().and_then(|(time, own)| Some((*time, R::of(own)?)));
-            let later = later.as_ref().and_then(R::of);
-            let seen = [earlier.map(|own| [own.1, &now]), later.map(|own| [&before, own])];
-            let seen = seen.into_iter().flatten().filter(|[from, to]| !to.is_reset_since(from));
-            let size = |[from, to]: [&R; 2]| to.size() - from.size();
+        if let Some(switch) = switches.next_if(|switch| switch.at == at) {
+            let bound = switch.bound(rise);
             // With no bound, a rise beside a reset may lead back to the count from before that reset.
-            let is_near_reset = later.is_some() || reset_ms > times[at] - MAX_SKEW_MS;
-            if is_reset || seen.clone().next().is_none() && is_near_reset {
+            let is_near_reset = switch.later.is_some() || reset_ms > times[at] - MAX_SKEW_MS;
+            if is_reset || bound.is_none() && is_near_reset {
                 (rise, is_moved) = ([&now, &now], true);
-            }
-            for bound in seen {
-                if size(bound) < size(rise) {
-                    (rise, is_moved) = (bound, true);
-                }
+            } else if let Some(bound) = bound.filter(|&bound| size(bound) < size(rise)) {
+                (rise, is_moved) = (bound, true);
             }
             // The other replica may have shown the same reset since.
-            is_reset &=
-                earlier.is_some_and(|(time, own)| time >= reset_ms && now.is_reset_since(own));
+            is_reset &= switch
+                .earlier()
+                .is_some_and(|(time, own)| time >= reset_ms && now.is_reset_since(own));
         }
         if is_reset {
             // What is read before it may have been moved so low that the reset would not show.

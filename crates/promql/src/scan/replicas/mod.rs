@@ -147,20 +147,32 @@ impl<'a> Pair<'a> {
     ) -> Result<()> {
         let (ends, width) = windows.extent.with_margins();
         let (mut chosen, mut runs) = (Vec::with_capacity(ends.len), Vec::new());
-        for end in ends.times() {
+        let (mut spliced, mut of_spliced) = (Spliced::default(), Values::absent(ends.len));
+        let (labels, is_counter) = (&self.series.labels, windows.looks_for_resets());
+        for (step, is_whole) in self.timelines.first_is_whole(ends, width).enumerate() {
+            if is_whole {
+                chosen.push(Some(0));
+                continue;
+            }
+            let end = ends.time(step);
             self.timelines.window(end - width, end, &mut runs);
             chosen.push(runs.iter().exactly_one().ok().map(|run| run.replica));
+            if runs.len() > 1 {
+                let samples = self.window(&runs, (end - width, end), &mut spliced, is_counter);
+                windows.redo(step, labels, samples, &mut of_spliced, context).await?;
+            }
             context.budget.pace(CHOICE_POINTS * (self.samples.len() + runs.len())).await?;
         }
         let usual = self.read_usual(chosen.iter().flatten().copied(), source, out, context).await?;
-        let mut spliced = Spliced::default();
-        for (step, end) in ends.times().enumerate().filter(|own| chosen[own.0] != Some(usual)) {
-            self.timelines.window(end - width, end, &mut runs);
-            let samples =
-                self.window(&runs, (end - width, end), &mut spliced, windows.looks_for_resets());
-            windows.redo(step, &self.series.labels, samples, out, context).await?;
+        for (step, replica) in chosen.into_iter().enumerate().filter(|own| own.1 != Some(usual)) {
+            let Some(replica) = replica else {
+                out.set(step, of_spliced.get(step));
+                continue;
+            };
+            let samples = self.samples[replica].between(ends.time(step) - width, ends.time(step));
+            windows.redo(step, labels, samples, out, context).await?;
         }
-        windows.check_counter(&self.series.labels, out, &mut context.notes);
+        windows.check_counter(labels, out, &mut context.notes);
         Ok(())
     }
 
@@ -235,7 +247,9 @@ impl Spliced {
     fn samples(&mut self, is_counter: bool) -> Samples<'_> {
         let Self { times, floats, histogram_times, histograms, switches, .. } = self;
         if is_counter && histograms.is_empty() {
-            counter::join(times, floats, switches);
+            if !switches.iter().all(|switch| switch.is_in_order(floats)) {
+                counter::join(times, floats, switches);
+            }
         } else if is_counter && floats.is_empty() {
             counter::join(histogram_times, histograms, switches);
         }
