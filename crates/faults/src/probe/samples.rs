@@ -109,10 +109,9 @@ impl Samples {
     fn latest(&self, done: usize, time_ms: i64) -> Option<f64> {
         let (replicas, window) = (self.replicas(done), time_ms - LOOKBACK_MS + 1..=time_ms);
         let [first, second] = replicas.each_ref().map(|own| own.range(window.clone()));
-        let has_interval = second.clone().count() > 1;
         match (first.last(), second.last()) {
             (Some((&first_ms, &Some(value))), Some((&second_ms, &newer))) => {
-                let is_overdue = has_interval && time_ms - first_ms > MAX_HOLE_MS;
+                let is_overdue = time_ms - first_ms > MAX_HOLE_MS;
                 if is_overdue && second_ms > first_ms { newer } else { Some(value) }
             }
             (_, Some((_, &value))) | (Some((_, &value)), None) => value,

@@ -110,6 +110,10 @@ impl Windows {
         true
     }
 
+    pub fn reads_last_two(&self) -> bool {
+        self.function.is_some_and(|own| matches!(own.name, "irate" | "idelta"))
+    }
+
     pub fn looks_for_resets(&self) -> bool {
         self.function
             .is_some_and(|own| matches!(own.name, "rate" | "increase" | "irate" | "resets"))

@@ -263,7 +263,10 @@ async fn a_switch_is_never_taken_for_a_reset() {
     for (seed, world) in worlds(400) {
         let local = store(&world.data(), Layout::Head).await;
         let skews = world.replicas.iter().map(|own| own.skew_ms).minmax().into_option().unwrap();
-        for window in world.windows(seed) {
+        // Some windows end just after a switch.
+        let all = over(&local, "source$", &(0..world.end_ms)).await;
+        let switched = all.array_windows().filter(|[a, b]| a.1 != b.1).map(|[_, b]| 0..b.0);
+        for window in world.windows(seed).into_iter().chain(switched) {
             let (case, shown) =
                 (format!("{window:?} {world:?}"), over(&local, "hits_total$", &window).await);
             let sources = over(&local, "source$", &window).await;
@@ -304,9 +307,11 @@ async fn a_switch_is_never_taken_for_a_reset() {
                 let sampled = (shown[shown.len() - 1].0 - shown[0].0) as f64;
                 assert!(increase >= sampled - excess as f64 - 1.0, "{increase}: {case}");
                 assert!(excess > 0 || increase <= width + 1.0, "{increase}: {case}");
-                let fastest = 1.0 + (skews.1 - skews.0) as f64 / (world.interval_ms / 8) as f64;
+                let newest = &world.replicas[sources[sources.len() - 1].1 as usize];
+                let is_own = world.dates(newest, &window).len() > 1;
+                let fastest = if is_own { 0 } else { excess * 8 / world.interval_ms + 1 } + 1;
                 let rate = number(&local, "irate(hits_total$)", &window).await;
-                assert!(rate <= 1001.0 * fastest, "{rate}: {case}");
+                assert!(rate <= 1001.0 * fastest as f64, "{rate}: {case}");
             }
             for text in ["increase(@$)", "resets(@$)", "irate(@$)", "increase(@$ anchored)"] {
                 let float = number(&local, &text.replace('@', "hits_total"), &window).await;
@@ -453,6 +458,30 @@ async fn a_series_and_its_successor_take_turns_even_at_the_live_edge() {
             let counts = ask(&local, "count(build)", Timing::range(60_000, 599_000, 1000)).await;
             assert!(counts.len() == 540 && counts.iter().all(|own| own.1 == 1.0), "{world:?}");
         }
+    }
+}
+
+#[tokio::test]
+async fn a_handover_and_a_scrape_missed_at_a_windows_edge_cost_nothing() {
+    let pair = |interval_ms: i64, phase_ms, first: Range<i64>, second: Range<i64>| {
+        let replica =
+            |phase_ms, outage| Replica { phase_ms, outages: vec![outage], ..Replica::default() };
+        let replicas = vec![replica(0, first), replica(phase_ms, second)];
+        World { interval_ms, end_ms: 30 * MINUTE, replicas, ..World::default() }
+    };
+    for (interval_ms, phase) in itertools::iproduct!([30_000, MINUTE, 2 * MINUTE], 1..8) {
+        let (phase_ms, at) = (interval_ms * phase / 8, 10 * MINUTE);
+        let steps = Timing::range(6 * MINUTE, 20 * MINUTE, 1000);
+        let world = pair(interval_ms, phase_ms, at + 1..i64::MAX, -MINUTE..at);
+        let shown = ask(&store(&world.data(), Layout::Head).await, "hits_total", steps).await;
+        assert!(shown.is_sorted_by_key(|own| own.1), "it went back to a dead replica: {world:?}");
+        let world = pair(interval_ms, phase_ms, at..at + 1, 0..0);
+        let rates =
+            ask(&store(&world.data(), Layout::Head).await, "rate(hits_total[5m])", steps).await;
+        assert!(
+            rates.len() == 841 && rates.iter().all(|own| (own.1 - 1000.0).abs() < 1.0),
+            "{world:?}"
+        );
     }
 }
 

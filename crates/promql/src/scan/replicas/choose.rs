@@ -19,6 +19,11 @@ fn with_jitter(interval_ms: i64) -> i64 {
     interval_ms + interval_ms / 4
 }
 
+/// Whether a window's edge is so near to a sample that `rate` extrapolates all the way to it.
+fn is_reached(distance_ms: i64, interval_ms: i64) -> bool {
+    distance_ms < interval_ms + interval_ms / 10
+}
+
 /// When one replica had samples.
 struct Timeline<'a> {
     /// The times of its floats and histograms.
@@ -40,8 +45,8 @@ pub struct Run {
 /// The replicas of one series, in the order of their names.
 pub struct Timelines<'a> {
     all: Vec<Timeline<'a>>,
-    /// A step up to this is no missed scrape in any window.
-    surely_whole_ms: i64,
+    /// The shortest step, below which no window's interval lies.
+    shortest_ms: i64,
 }
 
 impl<'a> Timeline<'a> {
@@ -127,11 +132,10 @@ impl<'a> Timelines<'a> {
     pub fn of(series: &Series<'a>) -> Self {
         let mut all = Vec::from_iter(series.replicas().map(|own| Timeline::of(&own)));
         let shortest_ms = all.iter().flat_map(Timeline::steps_ms).min().unwrap_or_default();
-        let surely_whole_ms = with_jitter(shortest_ms);
         for own in &mut all {
-            own.pauses = own.steps_ms().positions(|step| step > surely_whole_ms).collect();
+            own.pauses = own.steps_ms().positions(|step| step > with_jitter(shortest_ms)).collect();
         }
-        Self { all, surely_whole_ms }
+        Self { all, shortest_ms }
     }
 
     /// For each window, whether [`Self::window`] is sure to read the first replica. That is the
@@ -143,8 +147,8 @@ impl<'a> Timelines<'a> {
             while pauses.next_if(|&&at| at < within.start).is_some() {}
             !within.is_empty()
                 && pauses.peek().is_none_or(|&&at| at + 1 >= within.end)
-                && values[within.start] - (end - width) <= self.surely_whole_ms
-                && end - values[within.end - 1] <= self.surely_whole_ms
+                && is_reached(values[within.start] - (end - width), self.shortest_ms)
+                && is_reached(end - values[within.end - 1], self.shortest_ms)
         })
     }
 
@@ -164,7 +168,7 @@ impl<'a> Timelines<'a> {
         for (replica, within) in present.iter().cloned() {
             if let Ok((first_ms, last_ms)) =
                 self.all[replica].runs(within, longest_ms).exactly_one()
-                && (first_ms - start).max(end - last_ms) <= longest_ms
+                && is_reached((first_ms - start).max(end - last_ms), interval_ms)
             {
                 return out.push(Run { replica, first_ms, last_ms });
             }
@@ -214,7 +218,8 @@ impl<'a> Timelines<'a> {
         let is_overdue = |age_ms: i64| {
             let interval = |own: &Timeline<'_>| own.interval_ms(&between(&own.values, start, end));
             age_ms > MAX_HOLE_MS
-                && self.all.iter().filter_map(interval).any(|own| age_ms > with_jitter(own))
+                && age_ms
+                    > with_jitter(self.all.iter().filter_map(interval).min().unwrap_or_default())
         };
         let newest = || latest.clone().min_by_key(|&(_, time)| Reverse(time));
         latest.clone().find(|&(_, time)| !is_overdue(end - time)).or_else(newest)

@@ -156,6 +156,13 @@ impl<'a> Pair<'a> {
             }
             let end = ends.time(step);
             self.timelines.window(end - width, end, &mut runs);
+            // Two samples of different replicas can be a moment apart, and a skew would be all their difference.
+            if let [_, .., last] = runs[..]
+                && windows.reads_last_two()
+                && self.samples[last.replica].between(end - width, end).len() > 1
+            {
+                runs.drain(..runs.len() - 1);
+            }
             chosen.push(runs.iter().exactly_one().ok().map(|run| run.replica));
             if runs.len() > 1 {
                 let samples = self.window(&runs, (end - width, end), &mut spliced, is_counter);
