@@ -15,3 +15,5 @@ Some queries could be spared: those in which the first replica has no gap, and n
 was not built. A selector that names the replica label has no margin.
 
 **Test.** `pairs::known_issue_a_pairs_new_samples_can_be_read_just_after_a_lost_file` is expected to fail.
+
+**Since 0.5.0** a pair is [read one window at a time](ha-by-window.md), and the rules and tests above are gone.

@@ -14,3 +14,5 @@ distance as well, 100,000 passed once.
 **Test.** `pairs::replicas_with_a_few_unlike_values_fill_each_others_gaps` and `a_gauge_that_falls_only_at_a_switch_has_its_gap_filled`, which failed before the fix.
 
 **Cost.** None that a test shows.
+
+**Since 0.5.0** a pair is [read one window at a time](ha-by-window.md), and the rules and tests above are gone.

@@ -84,3 +84,5 @@ No lag fits either if the replicas scrape less often than every 6 s and within t
 | For scrapes at one instant: if no lag fits, try every second reading | 20 of the 31 | 61 generated histories came out of order, and a gauge had a hole |
 | Order by values at any interval, if 12 steps overlap | All 27 | Fits by chance: 6 more of 80,000 crash loops came out of order, and 5 of 600 gauges of random zeros and ones had a hole |
 | The same with 32 steps | 26 of the 27 | 1 more of 80,000, and 3 of 1,200 |
+
+**Since 0.5.0** a pair is [read one window at a time](ha-by-window.md), and the rules and tests above are gone.

@@ -20,3 +20,5 @@ Of 600 generated idle gauges with right clocks, 19 had holes, of up to 330 s.
 
 **Cost.** A counter with a gauge's name, which is reset right after its only rise, has no guard against a lag for ten minutes. A gauge with a counter's name
 [still has the holes](bug-ha-gauge-named-like-a-counter-vanishes.md).
+
+**Since 0.5.0** a pair is [read one window at a time](ha-by-window.md), and the rules and tests above are gone.

@@ -49,3 +49,5 @@ b's later samples of other series prove nothing, since a sender's queues run apa
 
 **No fix is possible until the other replica's next sample arrives.** A marker from one replica is the same whether a label changed or its scrape failed, and in the second case the series must go on.
 So a query of the last interval can still see both. `known_issue_a_series_and_its_successor_take_turns_before_the_other_replica_has_seen_it` is expected to fail.
+
+**Since 0.5.0** a pair is [read one window at a time](ha-by-window.md), and the rules and tests above are gone.

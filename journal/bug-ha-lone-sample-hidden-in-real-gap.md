@@ -27,3 +27,5 @@ Stray samples that happen to be evenly spaced read as slow scrapes. In 350 gener
 **No rule can show those.** A first replica has samples at 10,000 and 12,000 s, and the second at 10,900 and 12,900 s. They may be strays in an outage of both, and then all four should show.
 Or the pair scraped every 2,000 s for a while, and showing all four counts it twice. The stored samples are the same, and a sample does not carry its interval. Matching on the replica label shows all.
 `lone::known_issue_stray_samples_that_are_evenly_spaced_fill_a_gap` is expected to fail.
+
+**Since 0.5.0** a pair is [read one window at a time](ha-by-window.md), and the rules and tests above are gone.

@@ -52,3 +52,5 @@ And a target that restarts like clockwork, as often as the replica lags, has no 
 | Resets, if the first replica stops at 600 s | 6 | 7 |
 
 Both replicas send the same samples in both, and clocks are taken to be right. `pairs::known_issue_a_lag_of_one_whole_run_adds_no_fall` is expected to fail.
+
+**Since 0.5.0** a pair is [read one window at a time](ha-by-window.md), and the rules and tests above are gone.

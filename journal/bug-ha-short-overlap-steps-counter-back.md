@@ -12,3 +12,5 @@ before one of the other's. [The other HA bug](bug-ha-restart-after-switch-steps-
 
 **Test.** `pairs::a_target_that_answers_for_less_than_the_skew_does_not_fall`, which failed before the fix, and
 `replicas_that_cannot_be_reading_one_counter_fill_each_others_gaps`.
+
+**Since 0.5.0** a pair is [read one window at a time](ha-by-window.md), and the rules and tests above are gone.

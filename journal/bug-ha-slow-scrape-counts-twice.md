@@ -29,3 +29,5 @@ The test above now goes up to an interval of a day. `a_pair_that_scrapes_every_t
 kept results are void after any write within 50 hours.
 
 **The limit.** Replicas must scrape at least once a day. With over an hour between scrapes, the second's sample can show for five minutes if the first is in another epoch or has ended.
+
+**Since 0.5.0** a pair is [read one window at a time](ha-by-window.md), and the rules and tests above are gone.

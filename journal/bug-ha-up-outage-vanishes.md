@@ -13,3 +13,5 @@ A target that flaps between scrapes fits no lag, since the replicas see differen
 **Tests.** `pairs::a_targets_outage_in_a_gap_is_shown_at_any_interval` and `a_target_that_flaps_between_scrapes_has_its_gap_filled`, which failed before the fix.
 
 **Cost.** One more pass over the samples around each gap. With a lag, a dip of such a series can show twice.
+
+**Since 0.5.0** a pair is [read one window at a time](ha-by-window.md), and the rules and tests above are gone.

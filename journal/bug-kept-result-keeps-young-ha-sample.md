@@ -13,3 +13,5 @@ A shared scan now passes this to all its tasks, with the floors that it read by,
 **Test.** `kept::a_slow_pairs_sample_that_showed_only_while_it_was_young_is_not_kept`, which failed before the fix.
 
 **Cost.** The latest five minutes of a query of HA pairs are not used again. While samples arrive, they were not anyway.
+
+**Since 0.5.0** a pair is [read one window at a time](ha-by-window.md), and the rules and tests above are gone.

@@ -49,3 +49,5 @@ Replicas must have one key, so that they meet in one shard, and a key may never 
 | **The gateway adds `__replica_labels__`, which names the series' replica labels** | Chosen. The key follows from the stored labels alone, and selectors and indexes see the label as it was sent. |
 
 A remote write is searched once for each such name, so senders without one pay nothing for each series.
+
+**Since 0.5.0** a pair is [read one window at a time](ha-by-window.md), and the rules and tests above are gone.

@@ -6,25 +6,21 @@ With no binary it runs the options in options.py. A binary gets the same samples
 """
 
 import collections
-import http.client
 import itertools
 import json
 import random
-import struct
 import sys
-import tempfile
 import time
 from collections.abc import Callable, Iterator
-from pathlib import Path
 
+import node
 import options
-from lab import Lab, call
+from lab import call
 from options import LOOKBACK, Samples, Shown
 
 MINUTE, SPAN = 60_000, 3_600_000
 END = (int(time.time()) // 60 - 20) * MINUTE
 START = END - SPAN
-STALE = struct.pack("<Q", 0x7FF0_0000_0000_0002)
 
 
 class Pair:
@@ -94,40 +90,18 @@ class Option:
         return sum(bool(own) and own[-1][1] is not None for own in each)
 
 
-def varint(number: int) -> bytes:
-    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
-
-
-def field(number: int, body: bytes) -> bytes:
-    return varint(number << 3 | 2) + varint(len(body)) + body
-
-
 class Binary(Option):
-    def __init__(self, lab: Lab, pairs: list[Pair]):
-        lab.env["AWS_ENDPOINT"] = (
-            f"http://127.0.0.1:{lab.listen('store', '--dir', str(lab.folder / 'b'))}"
-        )
-        [self.port] = lab.start_nodes(1)
+    def __init__(self, port: int, pairs: list[Pair]):
+        self.port = port
         for at in range(0, len(pairs), 20):
-            plain = b"".join(own for pair in pairs[at : at + 20] for own in self.encode(pair))
-            body = varint(len(plain)) + b"\xfc" + struct.pack("<I", len(plain) - 1) + plain
-            link = http.client.HTTPConnection("127.0.0.1", self.port, timeout=60)
-            link.request("POST", "/api/v1/write", body, {"Content-Encoding": "snappy"})
-            reply = link.getresponse()
-            assert reply.status == 204, reply.read()
+            node.write(port, (own for pair in pairs[at : at + 20] for own in self.encode(pair)))
 
-    def encode(self, pair: Pair) -> Iterator[bytes]:
+    def encode(self, pair: Pair) -> Iterator[tuple[dict[str, str], bytes]]:
         for key, replicas in pair.series.items():
             name, _, version = key.partition("/")
             for replica, samples in zip("ab", replicas, strict=True):
                 labels = {"__name__": name, "__replica__": replica, "pair": pair.name, "v": version}
-                body = [
-                    field(1, field(1, k.encode()) + field(2, v.encode())) for k, v in labels.items()
-                ]
-                for date, value in samples:
-                    bits = STALE if value is None else struct.pack("<d", value)
-                    body.append(field(2, b"\x09" + bits + b"\x10" + varint(date)))
-                yield field(1, b"".join(body))
+                yield labels, node.samples(samples)
 
     def ask(self, query: str, at: int) -> list[list]:
         status, text = call(self.port, "/api/v1/query", query=query, time=at / 1000)
@@ -193,13 +167,8 @@ def report(name: str, option: Option, pairs: list[Pair]) -> None:
 def main(count: int, binaries: list[str]) -> None:
     pairs = [Pair(seed, skew) for skew in (0, 90_000) for seed in range(count)]
     for binary in binaries:
-        with tempfile.TemporaryDirectory() as folder:
-            lab = Lab(binary, Path(folder))
-            try:
-                report(binary, Binary(lab, pairs), pairs)
-            finally:
-                for port in list(lab.processes):
-                    lab.kill(port)
+        with node.running(binary) as (port, _):
+            report(binary, Binary(port, pairs), pairs)
     if not binaries:
         report("one for each window", Option(options.one_for_each_window, False), pairs)
         report("elected", Option(options.elected, False), pairs)
