@@ -26,11 +26,11 @@ enum Safeguard {
     ManifestToken,
     /// A flush moves another signal's replay point only if that has nothing unflushed.
     CaughtUp,
-    /// A sweep backups the files of higher tokens.
+    /// A sweep spares the files of higher tokens.
     HigherFiles,
-    /// A sweep backups the files whose commit is under way.
+    /// A sweep spares the files whose commit is under way.
     StemsInUse,
-    /// A sweep backups the files that the backup manifest lists.
+    /// A sweep spares the files that the backup manifest lists.
     BackupFiles,
 }
 

@@ -193,7 +193,7 @@ impl FreshReads {
             {
                 tenure.stage = Stage::Serving;
             }
-            // `Drain` only backups writes a retry, so safety must hold without it.
+            // `Drain` only spares writes a retry, so safety must hold without it.
             (Step::Open(_), Stage::Following(owner)) if state.fence < Some(token) => {
                 (state.fence, tenure.head, tenure.stage) =
                     (Some(token), state.stored, Stage::OpenedBeside(owner));
