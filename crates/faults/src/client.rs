@@ -28,7 +28,7 @@ pub struct Client {
     pub http: reqwest::Client,
     grpc: reqwest::Client,
     pub tenant: String,
-    /// Whether the nodes still run a version of format 1, which lacks what some probes need.
+    /// Whether the nodes still run an earlier release, which lacks what some probes need.
     pub is_old: AtomicBool,
     /// Nodes that a load balancer has taken out of service.
     drained: Vec<AtomicBool>,

@@ -116,9 +116,9 @@ pub async fn rolling_upgrade(nemesis: &mut Nemesis) -> Result<()> {
     client.history.note(Some(paused), Event::Fault("SIGSTOP".into()));
     let start_us = client.history.now_us();
     cluster.upgrade(first);
-    client.is_old.store(false, Ordering::Relaxed);
     client.history.note(None, Event::Upgrade);
     return_to_service(&cluster, first).await?;
+    client.is_old.store(false, Ordering::Relaxed);
     // As a load balancer does with nodes that fail `/ready`.
     order[1..].iter().for_each(|&node| client.set_drained(node, true));
     sleep(WATCH).await;

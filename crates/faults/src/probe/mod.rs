@@ -218,6 +218,10 @@ impl Prober {
 
     /// Whether the node answered.
     async fn ask(&self, node: usize, ask: &Ask) -> bool {
+        // Earlier releases read an HA pair by another rule. What they stored is asked for later.
+        if matches!(ask.probe, Probe::Failover) && self.client.is_old.load(Ordering::Relaxed) {
+            return false;
+        }
         let start_us = self.client.history.now_us();
         let request = self.client.get(node, &ask.path).header(TENANT_HEADER, self.tenant());
         let reply = exchange(request).await.and_then(|(status, body)| match status {
