@@ -451,3 +451,31 @@ Seed 91001 was run again only to find its cause. It held on seven cores and on t
 1,950 and 2,067 probes never accepted when the runs were stopped. So the fixes between those commits did not cause it.
 
 On `1819f0c`, seeds 92001 to 92007 ran on two or three cores each, and all held: `mixed` twice, once with split roles and TLS, `cutovers` and `zombie`, all with every probe, and `damage`, `loss` and `upgrade` from `d01889f`.
+
+## Format 3, `19578bd` to `5312064`
+
+The read leases and the grant wait were gone, so these runs aimed at stale reads and acknowledgments around takeovers, wakes and handoffs. Up to three clusters shared three cores of a
+busy machine, with dev builds, so no timing counts. No record was lost or doubled, no answer was stale, and `fsck` was clean.
+
+| Commit | Seed | Run | Faults and scalings | Records acknowledged | Answers | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `19578bd` | 7101 | An outside script with a quick store, and a fault every few seconds | 29 | 794,920 | 19,921 | Held |
+| `19578bd` | 7201 | An outside checker: frozen clocks, also on all nodes while a new one takes over, in a handoff, and with a GET of the map in flight | 16 | 144,452 | 8,342 | One false alarm |
+| `323d125` | 7302, 7303 | `frozen`, `damage` | 22 | 88,247 | 59,075 | Held |
+| `e144cc1` | 7203 | The outside checker, with all its faults and a rolling upgrade from `df938de` | 21 | 155,029 | 8,637 | Two false alarms |
+| `e144cc1` | 7305 | `rolling-upgrade` from `df938de`, with every probe | 10 | 49,182 | 12,369 | 106 wrong answers, all of the old release |
+| `e144cc1` | 7306, 7307, 7309 | `exodus` and `elastic` with every probe, and `alerts` | 25 | 125,555 | 56,408 | Held |
+
+| Alarm | Cause |
+| --- | --- |
+| 7201: whole-second lines that were resent in other batches counted again | The stated rule. `df938de` gives the same count for the same requests. |
+| 7203: 69 manifests changed and kept their version | The upgrade stores each open manifest again in the new format. All 69 fell within 0.3 s of that step. |
+| 7203: four files reached below their range | Their bounds were rounded outwards to 2^20 keys, as a trace index's are. `fsck` places each record. |
+| 7305: the `failover` probe | It held 0.4.0 to the new rule for HA pairs. The last such answer came 1.9 s before the upgrade. The probe now writes to an old release, and asks only the new one. |
+
+The fault runs ask few kinds of query, so a script tried 24 read endpoints of all four APIs. It froze the only node with its clock, had a new node take over and acknowledge records, and killed that one,
+so that nobody could tell the first. The first then woke with the requests in hand, and with its reads of the map delayed by 2 s. All 24 answers had the new records, for a current database and for an old one, and a second value
+for a sample was not acknowledged.
+
+Of 85 scripts for earlier bugs, 79 passed on `19578bd`. Four show cases that the manual states as rules: identical requests, re-batched whole seconds, a log's last slot, and a sample within a lost file's times.
+One is the known issue of a request that 0.2.1 stored, and one is out of date. Those two end alike on `df938de`.
