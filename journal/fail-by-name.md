@@ -24,7 +24,7 @@ A gap is now one time range and one error in the table. The exemption for times 
 
 **Cost.** Sound samples within those times get 503 for a minute, and are then refused as `damaged` until the object is back or given up.
 A gap reaches from the lost slot to its writer's last, which is at most a flush interval, and further if a sender's clock was fast or its records late.
-A gap that no footer describes reaches to the horizon, so current samples of its databases are refused for about two minutes.
+A gap that no footer describes reaches to the horizon, so current samples of its databases are refused for about two minutes, of which senders drop the second.
 The outside script `lost-file-blocks-new-samples` asks that a lagging sender's samples inside a lost file's times be stored, and so is out of date.
 `losses::an_owner_that_never_read_a_lost_file_defers_the_samples_of_its_times_until_it_is_back` takes its place.
 

@@ -36,6 +36,7 @@ pub struct MemberStatus {
     #[serde(default)]
     pub version: u32,
     /// Describes each of its flags for the cluster's settings that is not in force.
+    #[serde(default)]
     pub ignored_flags: Vec<String>,
     /// `None` if it did not answer.
     pub counters: Option<Counters>,

@@ -82,7 +82,13 @@ impl Gap {
     }
 
     pub fn error(&self) -> Error {
-        advise(&self.cause, &self.object)
+        match self.open_ends().any(|log| log.folder().as_ref() == self.object) {
+            true => Error::Corrupt(format!(
+                "{}; once all of the log is restored, run `treering accept-loss {}`",
+                self.cause, self.object
+            )),
+            false => advise(&self.cause, &self.object),
+        }
     }
 
     /// No footer may have given its times, but none is past the `horizon` of a map that was read after

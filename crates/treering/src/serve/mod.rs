@@ -44,7 +44,7 @@ use self::{
     caches::Caches,
     listener::{Certificate, Listener},
     peers::{Incoming, Outgoing},
-    starting::{Routes, Switch},
+    starting::Routes,
     telemetry::Telemetry,
     threads::Threads,
 };
@@ -67,8 +67,8 @@ pub fn run(args: Args) -> Result<()> {
 async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     let listener =
         Listener::bind(args.listen, args.tls_cert.as_deref().zip(args.tls_key.as_deref()))?;
-    let (switch, routes) = Routes::starting();
-    let port = Port { address: listener.address()?, certificate: listener.certificate(), switch };
+    let (routes, certificate) = (Routes::default(), listener.certificate());
+    let port = Port { address: listener.address()?, certificate, routes: routes.clone() };
     listener.serve(routes, shares.connections as usize, run_node(args, shares, threads, port)).await
 }
 
@@ -76,7 +76,7 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
 struct Port {
     address: SocketAddr,
     certificate: Option<Certificate>,
-    switch: Switch,
+    routes: Routes,
 }
 
 /// Starts the node, and returns once it has been told to stop and has handed over.
@@ -160,7 +160,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     }
 
     tracing::info!(%url, store = %args.store, "serving");
-    port.switch.open(routes);
+    port.routes.open(routes);
     stop.await;
     tracing::info!("handing over and stopping");
     tokio::join!(tails.close(), node.shutdown());

@@ -40,9 +40,11 @@ fn a_starting_node_waits_out_throttling_and_dropped_connections_and_is_healthy_m
     for (_, url) in &nodes {
         let probe = |path| HTTP.get(format!("{url}{path}")).send().unwrap();
         assert_eq!(probe("/-/healthy").status(), 200);
-        let ready = probe("/ready");
-        assert_eq!(ready.status(), 503);
-        assert!(ready.text().unwrap().contains("waiting for the object store"));
+        let write = HTTP.post(format!("{url}/api/v1/write")).send().unwrap();
+        for reply in [probe("/ready"), write] {
+            assert_eq!(reply.status(), 503);
+            assert!(reply.text().unwrap().contains("still starting"));
+        }
     }
     set_faults(&[]);
     for (node, url) in &mut nodes {
