@@ -47,7 +47,7 @@ const RECORDED_ELSEWHERE: &[(&str, &str)] = &[
     ("treering_store_overdue_requests", "Requests to the object store that still have no reply after 2 s, and 1 s for each MB sent, or whose reply has stalled for 2 s."),
     ("treering_query_task_retries_total", "Query tasks sent elsewhere because their worker failed."),
     ("treering_query_tasks_shared_total", "Pieces of heavy tasks that this node gave to others."),
-    ("treering_result_cache_hits_total", "Query tasks answered, at least in part, from a kept result or a shared run."),
+    ("treering_result_cache_hits_total", "Query tasks answered, at least in part, from the result cache or a shared run."),
     ("treering_disk_cache_reads_total", "Blocks looked for in --cache-dir, by outcome."),
     ("treering_write_duration_seconds", "Time from decoding a write to acknowledging it."),
     ("treering_query_duration_seconds", "Time to answer a query, its wait in the queue included. Status 499 means that its client gave up after a second or more."),
