@@ -459,12 +459,14 @@ busy machine, with dev builds, so no timing counts. No record was lost or double
 
 | Commit | Seed | Run | Faults and scalings | Records acknowledged | Answers | Result |
 | --- | --- | --- | --- | --- | --- | --- |
-| `19578bd` | 7101 | An outside script with a quick store, and a fault every few seconds | 29 | 794,920 | 19,921 | Held |
+| `19578bd` | 7101 | An outside script with a quick store, and a fault every few seconds | 29 | 794,920, with resends | 19,921 | Held |
 | `19578bd` | 7201 | An outside checker: frozen clocks, also on all nodes while a new one takes over, in a handoff, and with a GET of the map in flight | 16 | 144,452 | 8,342 | One false alarm |
 | `323d125` | 7302, 7303 | `frozen`, `damage` | 22 | 88,247 | 59,075 | Held |
 | `e144cc1` | 7203 | The outside checker, with all its faults and a rolling upgrade from `df938de` | 21 | 155,029 | 8,637 | Two false alarms |
 | `e144cc1` | 7305 | `rolling-upgrade` from `df938de`, with every probe | 10 | 49,182 | 12,369 | 106 wrong answers, all of the old release |
 | `e144cc1` | 7306, 7307, 7309 | `exodus` and `elastic` with every probe, and `alerts` | 25 | 125,555 | 56,408 | Held |
+| `e144cc1` | 7308, 7310 to 7312 | `zombie` with split roles, `loss`, `minority`, `deletion` | 27 | 145,601 | 91,845 | Held |
+| `5312064` | 7313 | As 7305, with the probe mended | 7 | 51,406 | 22,779 | Held |
 
 | Alarm | Cause |
 | --- | --- |
