@@ -1,4 +1,4 @@
-//! Which record times a database has been written at, and when, so that a kept result can be
+//! Which record times a database has been written at, and when, so that a cached result can be
 //! proved to be still true without reading any record.
 //!
 //! Only writes and deletions count. A flush, a compaction or a handoff moves records and changes no answer.

@@ -102,7 +102,7 @@ impl Local {
         Self { cache: Cache::new(CACHE_BYTES), is_remote: true, ..self.clone() }
     }
 
-    /// The same databases, with results kept from query to query.
+    /// The same databases, with results cached from query to query.
     #[must_use]
     pub fn reusing_results(&self) -> Self {
         Self { results: Some(Arc::new(Results::new(CACHE_BYTES >> 6))), ..self.clone() }

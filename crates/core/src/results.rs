@@ -1,4 +1,4 @@
-//! Keeps the replies of tasks step by step, so that a window that has moved computes only its new
+//! The result cache holds the replies of tasks step by step, so that a window that has moved computes only its new
 //! edge and the steps that a write has touched since.
 //!
 //! A step is used again only if fresh [`Changes`](crate::Changes) show no write within the time
@@ -115,9 +115,9 @@ impl Weighter<Question, Arc<Entry>> for ByBytes {
     }
 }
 
-/// One node's kept replies, and the runs under way.
+/// One node's cached replies, and the runs under way.
 pub struct Results {
-    kept: Cache<Question, Arc<Entry>, ByBytes>,
+    cache: Cache<Question, Arc<Entry>, ByBytes>,
     running: Mutex<HashMap<Question, WeakJoint<Result<Arc<Entry>>>>>,
     tickets: AtomicU64,
     costs: Costs,
@@ -133,12 +133,12 @@ impl Results {
             .build()
             .expect("both capacities are set");
         let (hasher, lifecycle) = Default::default();
-        let kept = Cache::with_options(options, ByBytes, hasher, lifecycle);
-        Self { kept, running: Mutex::default(), tickets: AtomicU64::new(0), costs: Costs::new() }
+        let cache = Cache::with_options(options, ByBytes, hasher, lifecycle);
+        Self { cache, running: Mutex::default(), tickets: AtomicU64::new(0), costs: Costs::new() }
     }
 
     pub fn clear(&self) {
-        self.kept.clear();
+        self.cache.clear();
     }
 
     fn ticket(&self) -> u64 {
@@ -191,7 +191,7 @@ impl Results {
         shard: Shard,
         task: Arc<T>,
     ) -> Result<Arc<Entry>> {
-        let (ticket, wanted, old) = (self.ticket(), task.steps(), self.kept.get(&question));
+        let (ticket, wanted, old) = (self.ticket(), task.steps(), self.cache.get(&question));
         let mut is_whole = old.as_ref().is_some_and(|old| old.is_whole);
         let old = old.filter(|old| !is_whole || old.known.steps() == wanted);
         let mut known = old
@@ -235,7 +235,7 @@ impl Results {
         known.learn(wanted, &shard.query.stats());
         let entry = Arc::new(Entry { reply, known, is_whole, ticket });
         if survey.is_some() {
-            self.kept.insert(question, entry.clone());
+            self.cache.insert(question, entry.clone());
         }
         Ok(entry)
     }
@@ -277,7 +277,7 @@ fn count_hit() {
 }
 
 impl Shard {
-    /// The task's reply. Where results are kept, it computes only the steps that are not known.
+    /// The task's reply. Where results are cached, it computes only the steps that are not known.
     pub async fn reusing<T: Stepped>(&self, task: T) -> Result<Bytes> {
         match self.databases.results() {
             Some(results) => {

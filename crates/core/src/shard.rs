@@ -106,7 +106,7 @@ pub trait Databases: Send + Sync + 'static {
         Ok(None)
     }
 
-    /// Where replies are kept, if this query may use them.
+    /// Where replies are cached, if this query may use them.
     fn results(&self) -> Option<Arc<Results>> {
         None
     }

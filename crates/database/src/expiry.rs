@@ -84,7 +84,7 @@ impl Database {
         })
     }
 
-    /// Voids the kept results that a `deletion` makes untrue, should the floor fall again.
+    /// Voids the cached results that a `deletion` makes untrue, should the floor fall again.
     ///
     /// The first mark is stored with it. The second is for results that were made meanwhile.
     async fn deleting_below<T>(&self, floor: Timestamp, deletion: impl Future<Output = T>) -> T {

@@ -319,7 +319,7 @@ impl Panes {
         column
     }
 
-    /// Shards cut their panes where they splice kept results, so one's may lie inside another's.
+    /// Shards cut their panes where they splice cached results, so one's may lie inside another's.
     /// They are taken in chains in which both ends rise.
     fn slide(&mut self, op: RangeOp, windows: Windows) -> Vec<f64> {
         let mut steps = vec![None; windows.grid.len];

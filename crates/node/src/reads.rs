@@ -52,7 +52,7 @@ impl Node {
 
 impl Reading {
     /// On this, another node sees all that this one has seen so far, which may be more than the
-    /// query must. Kept results, and queries that share its run, rest on that.
+    /// query must. Cached results, and queries that share its run, rest on that.
     pub fn basis(&self) -> Basis {
         Basis(self.0.map().changed)
     }

@@ -1,4 +1,4 @@
-//! What databases say of the times that were written, on which kept results rest.
+//! What databases say of the times that were written, on which cached results rest.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

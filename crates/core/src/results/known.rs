@@ -1,4 +1,4 @@
-//! Which steps of a kept reply are still true.
+//! Which steps of a cached reply are still true.
 
 use std::ops::Range;
 

@@ -142,7 +142,7 @@ pub fn check(history: &[Entry], settings: &Settings, damages: &Damages, report: 
     report.figures.push(format!(
         "{faults} faults and scalings; {unavailable} requests got 503 and {unanswered} no reply"
     ));
-    report.figures.push(format!("{reused} kept results were used again"));
+    report.figures.push(format!("{reused} cached results were used again"));
     report.figures.push(format!(
         "peaks: {} MiB a node, {peak_reroutes} reroutes a request",
         peak_bytes >> 20

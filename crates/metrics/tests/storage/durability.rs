@@ -340,7 +340,7 @@ async fn series_that_share_a_prefix_of_their_hashes_are_never_confused() {
 async fn a_repeat_waits_until_the_log_has_answered_for_its_original() {
     let database = Stepped::new().await;
     let original = database.start(&row("up", 5, 1.0));
-    // A database tells its kept results of a record after it has applied it.
+    // A database tells its cached results of a record after it has applied it.
     let (record, sender) = database.waiting.lock().pop_front().unwrap();
     database.table.apply(record).unwrap();
     let repeat = database.start(&row("up", 5, 1.0));

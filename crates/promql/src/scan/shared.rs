@@ -51,7 +51,7 @@ pub async fn columns(shard: &Shard, scan: Scan, reduce: Reduce) -> Result<Bytes>
         && !matches!(scan.source.read, Read::InfoTime(_))
         && scan.most_steps() <= MAX_STEPS
         && is_short(scan.source.time());
-    // A query that takes no kept result wants to be timed alone.
+    // A query that takes no cached result wants to be timed alone.
     if let Some(results) = shard.databases.results().filter(|_| is_light) {
         let node = Arc::as_ptr(&results).addr();
         let key = wire::encode(&(node, shard.query.tenant(), &shard.keys, &scan.source.matchers));

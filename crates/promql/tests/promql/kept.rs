@@ -1,4 +1,4 @@
-//! A kept result rests on nothing but the records.
+//! A cached result rests on nothing but the records.
 
 use treering_core::{Labels, Query};
 use treering_promql::{Timing, evaluate};
