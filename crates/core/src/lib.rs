@@ -4,12 +4,12 @@
 //! [`Batch`] and a [`Table`], and keeps lists of [`FileMeta`]. The query languages know nothing
 //! of nodes: they hand a task to a [`Backend`], which runs it on each [`Shard`].
 
-pub mod annex;
 mod cache;
 mod changes;
 mod error;
 mod file;
 mod files;
+pub mod internal;
 mod joint;
 mod key;
 mod labels;

@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::RwLock;
 
-use crate::{QueryLimits, Tenant, annex};
+use crate::{QueryLimits, Tenant, internal};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TenantLimits {
@@ -23,11 +23,12 @@ pub struct Overrides(Arc<RwLock<HashMap<u64, TenantLimits>>>);
 
 impl Overrides {
     pub fn replace(&self, all: impl IntoIterator<Item = (Tenant, TenantLimits)>) {
-        let with_annexes = |(tenant, own): (Tenant, TenantLimits)| {
-            let annexes = [annex::DELTAS, annex::EXEMPLARS].map(|name| tenant.annex(name));
-            annexes.into_iter().chain([tenant]).map(move |tenant| (tenant.seed(), own))
+        let with_internal = |(tenant, own): (Tenant, TenantLimits)| {
+            let own_tenants =
+                [internal::DELTAS, internal::EXEMPLARS].map(|name| tenant.internal(name));
+            own_tenants.into_iter().chain([tenant]).map(move |tenant| (tenant.seed(), own))
         };
-        *self.0.write() = all.into_iter().flat_map(with_annexes).collect();
+        *self.0.write() = all.into_iter().flat_map(with_internal).collect();
     }
 
     pub fn of(&self, tenant_seed: u64) -> TenantLimits {
@@ -52,6 +53,6 @@ mod tests {
         let (overrides, tenant) = (Overrides::default(), Tenant::default());
         overrides
             .replace([(tenant.clone(), TenantLimits { series: Some(7), ..Default::default() })]);
-        assert_eq!(overrides.of(tenant.annex(annex::DELTAS).seed()).series, Some(7));
+        assert_eq!(overrides.of(tenant.internal(internal::DELTAS).seed()).series, Some(7));
     }
 }

@@ -207,10 +207,10 @@ impl Query {
         })
     }
 
-    /// The same query, reading one of its tenant's annexes.
+    /// The same query, reading one of its tenant's internal tenants.
     #[must_use]
-    pub fn annex(&self, purpose: &str) -> Self {
-        Self { tenant: self.tenant.annex(purpose), ..self.clone() }
+    pub fn internal(&self, purpose: &str) -> Self {
+        Self { tenant: self.tenant.internal(purpose), ..self.clone() }
     }
 
     /// Set once its querier knows which map holds all that was acknowledged before it came.

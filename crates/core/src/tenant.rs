@@ -24,18 +24,18 @@ impl Tenant {
         Ok(Self(name.into()))
     }
 
-    /// A name read back from storage, which may be an annex.
+    /// A name read back from storage, which may be an internal tenant's.
     pub fn from_stored(name: &str) -> Self {
         Self(name.into())
     }
 
-    /// A side space of this tenant that no client can name, such as its exemplars.
+    /// A tenant that belongs to this one and that no client can name, such as that of its exemplars.
     #[must_use]
-    pub fn annex(&self, purpose: &str) -> Self {
+    pub fn internal(&self, purpose: &str) -> Self {
         Self(format!("{}/{purpose}", self.0).into())
     }
 
-    pub fn is_annex(&self) -> bool {
+    pub fn is_internal(&self) -> bool {
         self.0.contains('/')
     }
 

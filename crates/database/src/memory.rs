@@ -62,12 +62,12 @@ impl Budget {
 
     /// Every signal may always hold an eighth of the limit. Past that, logs and traces are
     /// refused at three quarters full, which leaves the rest for the metrics that alerts need, and
-    /// their annexes.
+    /// their internal tenants.
     /// A tenant may go up to an eighth further, the less it sends beside the busiest.
     pub fn admit(
         self: &Arc<Self>,
         signal: Signal,
-        is_annex: bool,
+        is_internal: bool,
         tenant: u64,
         part_bytes: usize,
         now: Duration,
@@ -77,7 +77,8 @@ impl Budget {
         let mut held = self.held_bytes.lock();
         let total = held.iter().sum::<u64>();
         let eighth = self.present_limit(total) / 8;
-        let ceiling = if signal == Signal::Metrics || is_annex { 8 * eighth } else { 6 * eighth };
+        let ceiling =
+            if signal == Signal::Metrics || is_internal { 8 * eighth } else { 6 * eighth };
         let extra = (eighth as f64 * leeway) as u64;
         if held[signal as usize] >= eighth + extra && total >= ceiling + extra {
             return Err(Error::Overloaded(format!(

@@ -6,7 +6,7 @@ use std::{hash::BuildHasher, sync::Arc};
 use foldhash::{HashSet, fast::FixedState};
 use treering_core::{
     Batch, Labels, LabelsRef, METRIC_NAME, Reason, Refusals, Result, Timestamp,
-    annex::{self, Exemplar, Metadata},
+    internal::{self, Exemplar, Metadata},
 };
 use treering_logs::LogBatchBuilder;
 use treering_metrics::{Histogram, RECORDED_BY, Recorder, SampleBatch, list_replica_labels};
@@ -224,7 +224,7 @@ impl<'a> Samples<'a> {
             let owned = |labels: &LabelsRef<'_>| Labels::from_packed(labels.packed());
             let exemplar = Exemplar { series: owned(series), labels: owned(labels), value };
             let (stream, line) = (exemplar.stream(), exemplar.line());
-            let new = || LogBatchBuilder::new(&self.context.tenant.annex(annex::EXEMPLARS));
+            let new = || LogBatchBuilder::new(&self.context.tenant.internal(internal::EXEMPLARS));
             let lines = self.exemplars.get_or_insert_with(new);
             lines.stream(stream.iter());
             lines.push(Timestamp::from_millis(millis), line.packed(), LabelsRef::default());
@@ -245,12 +245,12 @@ impl<'a> Samples<'a> {
             });
             return Ok(());
         }
-        let period = now.millis() / annex::METADATA_PERIOD.as_millis() as i64;
+        let period = now.millis() / internal::METADATA_PERIOD.as_millis() as i64;
         let hash = FixedState::default().hash_one((tenant, period, metadata));
         if self.described.insert(hash) && seen_metadata.get(&hash).is_none() {
             let line = metadata.line();
             let lines = self.metadata.get_or_insert_with(|| {
-                let mut lines = LogBatchBuilder::new(&tenant.annex(annex::METADATA));
+                let mut lines = LogBatchBuilder::new(&tenant.internal(internal::METADATA));
                 lines.stream(Metadata::stream().iter());
                 lines
             });

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use treering_columns::cursor::damaged;
 use treering_core::{
-    Bounds, Labels, Reason, Refusals, Result, Tenant, TimeRange, Timestamp, annex,
+    Bounds, Labels, Reason, Refusals, Result, Tenant, TimeRange, Timestamp, internal,
 };
 
 use crate::{
@@ -38,8 +38,8 @@ pub(crate) fn admit(
     let part = Part::parse(&record)?;
     let tenant = Tenant::from_stored(part.tenant);
     let Checked { streams, sections, endings, time } = check(part.clone(), tenant.seed(), bounds)?;
-    // Of the annexes, only that of exemplars has streams that a sender's labels make.
-    let is_limited = part.tenant.split_once('/').is_none_or(|(_, own)| own == annex::EXEMPLARS);
+    // Of the internal tenants, only that of exemplars has streams that a sender's labels make.
+    let is_limited = part.tenant.split_once('/').is_none_or(|(_, own)| own == internal::EXEMPLARS);
     let refused =
         if is_limited { active.admit(tenant.seed(), &streams, tenure) } else { Vec::new() };
     let mut refusals = Refusals::default();

@@ -64,7 +64,7 @@ impl World {
     }
 
     fn tenant(&mut self) -> Tenant {
-        self.pick(&[Tenant::default(), Tenant::default(), Tenant::default().annex("exemplars")])
+        self.pick(&[Tenant::default(), Tenant::default(), Tenant::default().internal("exemplars")])
     }
 
     fn time(&mut self) -> Timestamp {

@@ -147,7 +147,7 @@ pub struct PartHead {
     pub is_compressed: bool,
     /// Exemplars and metadata are stored as lines, but a request of samples fails without them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_annex: bool,
+    pub is_internal: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -101,7 +101,7 @@ impl Stream {
         labels: Labels,
         lines: Vec<(Timestamp, String)>,
     ) -> Result<()> {
-        let mut batch = LogBatchBuilder::new(&self.tenant.annex(PURPOSE));
+        let mut batch = LogBatchBuilder::new(&self.tenant.internal(PURPOSE));
         batch.stream(labels.iter());
         lines.into_iter().for_each(|(time, line)| batch.push(time, &line, LabelsRef::default()));
         let refusals = ruler.config.sink.write(Arc::new(batch.finish())).await?;
@@ -232,7 +232,7 @@ async fn read(
     time: TimeRange,
     limit: usize,
 ) -> Result<Vec<(Labels, Timestamp, String)>> {
-    treering_logql::lines(backend, &query.annex(PURPOSE), vec![matcher], time, limit).await
+    treering_logql::lines(backend, &query.internal(PURPOSE), vec![matcher], time, limit).await
 }
 
 fn pieces(mut rest: &str) -> Vec<&str> {

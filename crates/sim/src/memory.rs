@@ -44,7 +44,8 @@ fn exemplars_share_the_room_that_is_kept_for_samples() {
             host.run(async move { node.write(batch).await }).await.unwrap().is_ok()
         };
         let tenants = (0..400).map(|number| Tenant::from_stored(&format!("t{number}")));
-        let taken = join_all(tenants.chain([Tenant::default().annex("exemplars")]).map(send)).await;
+        let taken =
+            join_all(tenants.chain([Tenant::default().internal("exemplars")]).map(send)).await;
         assert!(taken[0] && !taken[399], "logs fill the writer");
         assert!(taken[400]);
     });

@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashMap;
 use treering_core::{
-    Batch, Labels, METRIC_NAME, Reason, Refusals, Result, Tenant, annex, proto::Fields,
+    Batch, Labels, METRIC_NAME, Reason, Refusals, Result, Tenant, internal, proto::Fields,
 };
 use treering_metrics::SampleBatch;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
@@ -189,7 +189,7 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
         if pending.is_empty() {
             break;
         }
-        let mut batch = SampleBatch::new(&tenant.annex(annex::DELTAS));
+        let mut batch = SampleBatch::new(&tenant.internal(internal::DELTAS));
         for claim in pending.iter().map(|&delta| &claims[delta]) {
             batch.series(claim.labels().iter());
             batch.float(claim.millis_at(attempt), claim.fingerprint.into());

@@ -8,7 +8,7 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use treering_core::{
     Error, Result,
-    annex::Metadata,
+    internal::Metadata,
     proto::{Fields, Malformed, Value},
 };
 

@@ -9,7 +9,7 @@ use std::cell::LazyCell;
 
 use treering_core::{
     Error, LabelsRef, METRIC_NAME, Reason, Result,
-    annex::Metadata,
+    internal::Metadata,
     proto::{Fields, Malformed, Value},
 };
 

@@ -4,14 +4,14 @@
 //! delta's value. Once it is gone, a resend could be given a second millisecond, and count twice.
 
 use foldhash::HashSet;
-use treering_core::{Log, Reason, Refusals, Timestamp, annex};
+use treering_core::{Log, Reason, Refusals, Timestamp, internal};
 
 use crate::part::ParsedPart;
 
 /// This is called once the part is judged, so that no deletion can fall between the two. A claim
 /// that was stored all the same does no harm, since every later one of its time is refused too.
 pub fn refuse_unverifiable(part: &ParsedPart<'_>, log: &dyn Log, refusals: &mut Refusals) {
-    if part.tenant.split_once('/').is_none_or(|(_, own)| own != annex::DELTAS) {
+    if part.tenant.split_once('/').is_none_or(|(_, own)| own != internal::DELTAS) {
         return;
     }
     let (lost_below, refused) =

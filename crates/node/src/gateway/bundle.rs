@@ -110,7 +110,7 @@ pub(super) fn head_of(
     part: &Packed,
 ) -> PartHead {
     let (length, is_compressed) = (part.bytes.len() as u64, part.is_compressed);
-    let (signal, tenant, is_annex) =
-        (batch.signal(), batch.tenant().seed(), batch.tenant().is_annex());
-    PartHead { target, signal, tenant, newest, length, is_compressed, is_annex }
+    let (signal, tenant, is_internal) =
+        (batch.signal(), batch.tenant().seed(), batch.tenant().is_internal());
+    PartHead { target, signal, tenant, newest, length, is_compressed, is_internal }
 }

@@ -144,7 +144,7 @@ impl Writer {
         let part = Packed { bytes: part, is_compressed: head.is_compressed };
         let admitted = self.shared.budget.admit(
             head.signal,
-            head.is_annex,
+            head.is_internal,
             head.tenant,
             part.plain_length(),
             arrived_at,

@@ -1,6 +1,6 @@
 //! The Prometheus query API.
 
-mod annex;
+mod internal;
 mod lookup;
 mod query;
 mod reply;
@@ -21,7 +21,7 @@ use treering_eval::{
     times::{Grammar, RFC_3339},
 };
 
-pub use self::annex::ReplicaNames;
+pub use self::internal::ReplicaNames;
 use self::reply::Reply;
 use crate::Timing;
 
@@ -48,8 +48,8 @@ pub fn router(backend: Arc<dyn Backend>) -> Router {
         .route("/api/v1/series", get(lookup::series).post(lookup::series))
         .route("/api/v1/labels", get(lookup::names).post(lookup::names))
         .route("/api/v1/label/{name}/values", get(lookup::values).post(lookup::values))
-        .route("/api/v1/metadata", get(annex::metadata))
-        .route("/api/v1/query_exemplars", get(annex::exemplars).post(annex::exemplars))
+        .route("/api/v1/metadata", get(internal::metadata))
+        .route("/api/v1/query_exemplars", get(internal::exemplars).post(internal::exemplars))
         .route("/api/v1/status/tsdb", get(tsdb::status))
         .route("/api/v1/status/buildinfo", fixed(build))
         .with_state(backend)

@@ -8,7 +8,7 @@ use serde_json::{Value as Json, json};
 use tower::ServiceExt;
 use treering_core::{
     Backend, Labels, Query, QueryLimits, Sink, Tenant, Timestamp,
-    annex::{EXEMPLARS, Exemplar, METADATA, Metadata},
+    internal::{EXEMPLARS, Exemplar, METADATA, Metadata},
     local::Local,
 };
 use treering_logs::{LogBatchBuilder, LogEngine};
@@ -167,7 +167,7 @@ async fn autocomplete_lists_names_values_and_series() {
 }
 
 #[tokio::test]
-async fn exemplars_and_metadata_come_from_their_annexes() {
+async fn exemplars_and_metadata_come_from_internal_tenants() {
     let local =
         Local::new(Arc::new(LogEngine::default())).await.unwrap().with_worker(treering_logql::work);
     let series = Labels::from_pairs([("__name__", "wait_bucket"), ("le", "1")]);
@@ -175,12 +175,12 @@ async fn exemplars_and_metadata_come_from_their_annexes() {
         Exemplar { series, labels: Labels::from_pairs([("trace_id", "ab")]), value: 0.25 };
     let metadata = Metadata { metric: "wait", kind: "histogram", help: "Waiting.", unit: "" };
     let now = treering_eval::http::now();
-    for (annex, stream, line, time) in [
+    for (purpose, stream, line, time) in [
         (EXEMPLARS, exemplar.stream(), exemplar.line(), Timestamp::from_millis(1500)),
         (METADATA, Metadata::stream(), metadata.line(), now),
         (METADATA, Metadata::stream(), metadata.line(), now.plus_nanos(-1)),
     ] {
-        let mut batch = LogBatchBuilder::new(&Tenant::default().annex(annex));
+        let mut batch = LogBatchBuilder::new(&Tenant::default().internal(purpose));
         batch.stream(stream.iter());
         batch.push(time, line.packed(), Default::default());
         local.write(Arc::new(batch.finish())).await.unwrap();
@@ -203,7 +203,7 @@ async fn an_ha_pairs_exemplars_read_as_one_series_unless_a_replica_is_named() {
     for name in ["__replica__", "twin"] {
         let engine = Arc::new(LogEngine::default());
         let local = Local::new(engine).await.unwrap().with_worker(treering_logql::work);
-        let mut batch = LogBatchBuilder::new(&Tenant::default().annex(EXEMPLARS));
+        let mut batch = LogBatchBuilder::new(&Tenant::default().internal(EXEMPLARS));
         // Without a time of its own, an exemplar takes that of each replica's scrape.
         for (replica, trace, secs) in
             [("a", "x", 1), ("b", "x", 1), ("a", "y", 2), ("b", "y", 3), ("b", "z", 4)]
@@ -379,7 +379,7 @@ async fn metadata_that_many_gateways_stored_takes_the_memory_of_one_copy() {
         Local::new(Arc::new(LogEngine::default())).await.unwrap().with_worker(treering_logql::work);
     let (now, help) = (treering_eval::http::now(), "Words. ".repeat(20));
     for gateway in 0..150 {
-        let mut batch = LogBatchBuilder::new(&Tenant::default().annex(METADATA));
+        let mut batch = LogBatchBuilder::new(&Tenant::default().internal(METADATA));
         batch.stream(Metadata::stream().iter());
         // The last metric is this gateway's alone.
         for number in (0..2000).chain([2000 + gateway]) {
@@ -401,7 +401,7 @@ async fn a_reply_of_metadata_counts_against_its_query() {
         Local::new(Arc::new(LogEngine::default())).await.unwrap().with_worker(treering_logql::work);
     // JSON takes six bytes for each of these.
     let (now, help) = (treering_eval::http::now(), "\u{1}".repeat(1000));
-    let mut batch = LogBatchBuilder::new(&Tenant::default().annex(METADATA));
+    let mut batch = LogBatchBuilder::new(&Tenant::default().internal(METADATA));
     batch.stream(Metadata::stream().iter());
     for number in 0..10_000 {
         let line = Metadata { metric: &format!("m{number}"), kind: "gauge", help: &help, unit: "" };

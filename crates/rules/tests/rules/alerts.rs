@@ -446,7 +446,7 @@ async fn alerts_go_on_from_the_groups_checkpoints_of_earlier_releases() {
         let overflow = json!({"time": last * 1_000_000, "nonce": 7, "pieces": 1, "bytes": 1});
         let head =
             json!({"time_ms": last, "rules": rules, "overflow": is_overflow.then_some(overflow)});
-        cluster.tenant = cluster.tenant.annex("rules");
+        cluster.tenant = cluster.tenant.internal("rules");
         let overflow = format!("{stream}-overflow");
         cluster.write_line(&[("service_name", &overflow)], last, &format!("7 {lists}")).await;
         let labels = [("interval", "1000"), ("service_name", &stream)];

@@ -301,7 +301,7 @@ async fn upgraded(stopped_secs: u64, checkpoint: impl Fn(i64) -> Value) -> (Clus
         cluster.write(labels, &until(last)).await;
     }
     let stream = format!("{:016x}", id ^ stored["created_ms"].as_u64().unwrap());
-    cluster.tenant = cluster.tenant.annex("rules");
+    cluster.tenant = cluster.tenant.internal("rules");
     let line = format!("0 0 1 {}", checkpoint(last));
     cluster.write_line(&[("interval", "1000"), ("service_name", &stream)], last, &line).await;
     cluster.tenant = Default::default();

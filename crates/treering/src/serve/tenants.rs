@@ -122,7 +122,7 @@ pub fn routes(
     let client = crate::client::http_builder(authority)?.no_proxy().timeout(ASK_TIMEOUT).build()?;
     let own = async move || {
         let mut series = engine.active_series();
-        series.retain(|(tenant, ..)| !tenant.is_annex());
+        series.retain(|(tenant, ..)| !tenant.is_internal());
         Json(OwnReport { tenants: ledger.usage(), series })
     };
     let gather = async move |mut headers: HeaderMap| {

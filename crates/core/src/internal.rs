@@ -1,4 +1,4 @@
-//! Exemplars and metric metadata, kept as log lines in annexes of their tenant.
+//! Exemplars and metric metadata, kept as log lines of internal tenants.
 //!
 //! They get durability, retention and exactly-once from the logs engine, and cost the sample path
 //! nothing. Each line is a packed label set. Part of the storage format.

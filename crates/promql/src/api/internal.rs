@@ -1,4 +1,4 @@
-//! Exemplars and metric metadata, which are stored as log lines in annexes of the tenant.
+//! Exemplars and metric metadata, which are stored as log lines of internal tenants.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,7 +11,7 @@ use futures::{TryFutureExt, future::try_join_all};
 use serde_json::json;
 use treering_core::{
     Error, Labels, Matcher, Result, TimeRange, Timestamp,
-    annex::{EXEMPLARS, Exemplar, METADATA, METADATA_LOOKBACK, Metadata},
+    internal::{EXEMPLARS, Exemplar, METADATA, METADATA_LOOKBACK, Metadata},
 };
 use treering_eval::{
     http::now,
@@ -49,16 +49,16 @@ impl Call {
     /// Every matching line, or an error if there are more than `most`.
     async fn lines(
         &self,
-        annex: &str,
+        purpose: &str,
         matchers: Vec<Matcher>,
         time: TimeRange,
         most: usize,
     ) -> Result<Vec<(Labels, Timestamp, String)>> {
-        let query = self.query.annex(annex);
+        let query = self.query.internal(purpose);
         let lines = treering_logql::lines(&*self.backend, &query, matchers, time, most + 1).await?;
         if lines.len() > most {
             return Err(Error::Limit(format!(
-                "the query matches more than {most} {annex} records"
+                "the query matches more than {most} {purpose} records"
             )));
         }
         Ok(lines)
@@ -68,7 +68,7 @@ impl Call {
     async fn metadata_lines(&self, mut time: TimeRange) -> Result<BTreeSet<String>> {
         let (mut distinct, mut most) = (BTreeSet::new(), METADATA_PAGE_LINES);
         loop {
-            let query = self.query.for_task().annex(METADATA);
+            let query = self.query.for_task().internal(METADATA);
             let page =
                 treering_logql::lines(&*self.backend, &query, Metadata::matchers(), time, most);
             let page = page.await?;
