@@ -29,3 +29,5 @@ and in groups that read lines or any metric. Alerts still fire on time. Each met
 
 **Still open** for a sender that takes longer, and no fix is possible. A sender that has died and one that has yet to resend leave the same records, and
 the first needs an answer. `known_issue_a_sum_has_the_part_of_a_sender_that_resends_after_two_minutes` shows it.
+
+**Closed** by [revisions.md](revisions.md): a recorded sample is evaluated again when its input changes, and the mechanism above is gone.

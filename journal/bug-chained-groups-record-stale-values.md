@@ -16,3 +16,5 @@
 Each waited for the other's checkpoint. A group now waits for none that reads from it, directly or through others: `groups_that_share_a_name_or_read_each_other_go_on_after_an_outage` failed before.
 
 **What did not work.** Storing a checkpoint before each wait ended the deadlock, but the groups caught up by turns, hardly faster than time passes. Leaving out only a group's direct readers missed rings of three.
+
+**Closed** by [revisions.md](revisions.md): a recorded sample is evaluated again when its input changes, and the mechanism above is gone.

@@ -20,3 +20,5 @@ its own times. `a_rule_that_meets_damage_keeps_back_no_skipped_time_of_the_other
 `losses::a_rule_that_is_edited_during_damage_is_not_recorded_again_in_the_past` and `nor_is_one_that_moves_in_from_another_group` failed before. It took [three fixes](bug-edits-falsify-late-samples.md).
 
 **Limits.** `ALERTS` is not made up for.
+
+**Closed** by [revisions.md](revisions.md): a recorded sample is evaluated again when its input changes, and the mechanism above is gone.

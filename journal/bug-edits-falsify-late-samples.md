@@ -44,3 +44,5 @@ Recording now and again later is no way out, since a stored sample cannot be rep
 
 **What did not work.** Leaving out a rule at times before its group had lost one of that name, and then also at times before it had joined. Each missed other edits, and the first left holes that readers recorded.
 Dropped on paper: keeping the old definition for its owed times. Its late samples would lie after the markers that ended it, beside its successor's.
+
+**Closed** by [revisions.md](revisions.md): a recorded sample is evaluated again when its input changes, and the mechanism above is gone.

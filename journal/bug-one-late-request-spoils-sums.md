@@ -11,3 +11,5 @@
 **Test.** `a_group_waits_for_the_last_request_of_a_sender`, which failed before.
 
 **Cost.** A group that reads a series whose interval does not divide a minute may wait the whole 48 s.
+
+**Closed** by [revisions.md](revisions.md): a recorded sample is evaluated again when its input changes, and the mechanism above is gone.

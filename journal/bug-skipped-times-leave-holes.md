@@ -14,3 +14,5 @@
 `ALERTS` is not made up for, and a rule that read the series meanwhile keeps what it recorded.
 
 **What did not work.** Dropped on paper: never skipping. A group that is always too slow would then resolve its alerts up to 60 intervals late.
+
+**Closed** by [revisions.md](revisions.md): a recorded sample is evaluated again when its input changes, and the mechanism above is gone.

@@ -11,3 +11,5 @@
 **Test.** `the_wait_for_senders_takes_nothing_from_the_sixty_times_that_are_made_up_for`.
 
 **Cost.** Up to a minute's more evaluations after a long outage.
+
+**Closed** by [revisions.md](revisions.md): a recorded sample is evaluated again when its input changes, and the mechanism above is gone.
