@@ -71,16 +71,17 @@ The outside check, with a real Alertmanager: 10 minutes, `--nodes 3 --rate 2`, u
 | 0.4.0, from [its last runs](bug-ended-alerts-linger-after-outage.md) | 72 s | 78 s | 96 s, and **104 s** |
 | Now | 66 s | 60 s | 56 s |
 
-`experiments/rules/many_tenants.py` has 29,070 rules a minute in 1,000 tenants, on three nodes with no senders. One run each, on a busy machine. 0.4.0 is a release build and this one is not, so their cores do not compare.
+`experiments/rules/many_tenants.py` has 29,070 rules a minute in 1,000 tenants, on three nodes with no senders. The two release builds ran once, side by side, on a busy machine. An earlier run of 0.4.0 took 0.49 cores.
 
 | | PUTs a second | GETs a second | Cores | Memory | Rules that failed |
 | --- | --- | --- | --- | --- | --- |
 | No rules | 0.3 | 3.3 | 0.04 | 181 MiB | |
-| 0.4.0 | 12.7 | 59.0 | 0.49 | 327 MiB | 0 of 29,010 |
-| Now, with revisions | 12.9 | 59.7 | 1.78 | 561 MiB | 0 of 28,999 |
+| 0.4.0 | 12.7 | 58.9 | 0.47 | 330 MiB | 0 of 29,000 |
+| Now, with revisions | 12.7 | 60.2 | 1.17 | 554 MiB | 0 of 29,088 |
 
 The PUTs are the three writers' ticks, so rules add none where those are busy. A task for each name makes about nine times as many checkpoints as one for each group did here.
-What that costs in CPU has not been measured apart from the build.
+Those, the reads of groups' progress and the revisions together cost 0.7 cores more, or 1.4 ms for each evaluation. No profile has told them apart. One write for the checkpoints
+of a group's names on a node is the first thing to try.
 
 Real buckets of 0.3.0 and 0.4.0 were killed with 201 alerts firing, one kept by `keep_firing_for` and one pending. After the upgrade none was resolved, each had its start, and the pending one fired on time.
 
