@@ -111,3 +111,10 @@ skew by a moment, and gave 5 for 1.
 
 `crates/promql/tests/promql/pairs.rs` generates two or three replicas, scrapes of 0.5 s to 10 minutes with jitter, skews, outages, failed scrapes, crash loops and label changes, as
 floats and native histograms. `PAIRS=20000` sets the number of seeds, and the tests of holes and of switches passed that once.
+
+## Still open
+
+Both need clocks that differ, and each has a `known_issue_` test in `pairs.rs`.
+
+- A counter function over a subquery of anything but a plain selector, such as `resets(sum(x)[14m:15s])`, does not know the switches.
+- Under a skew of over a minute, a label change shows both series for as long as the skew.

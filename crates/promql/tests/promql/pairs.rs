@@ -547,3 +547,32 @@ async fn a_step_is_the_same_in_every_range_layout_and_cached_result() {
         }
     }
 }
+
+/// Two replicas that scrape every 15 s for 20 minutes. The second's clock is 90 s behind.
+fn skewed(first_outages: Vec<Range<i64>>, deploys: Vec<i64>) -> World {
+    let first = Replica { outages: first_outages, ..Replica::default() };
+    let second = Replica { phase_ms: 7000, skew_ms: -90_000, ..Replica::default() };
+    let replicas = vec![first, second];
+    World { interval_ms: 15_000, end_ms: 20 * MINUTE, restarts: Vec::new(), deploys, replicas }
+}
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn known_issue_a_switch_is_no_reset_in_a_subquery_of_any_expression() {
+    let world = skewed(Vec::from([5 * MINUTE..10 * MINUTE; 1]), Vec::new());
+    let (local, timing) = (store(&world.data(), Layout::Head).await, Timing::instant(15 * MINUTE));
+    assert_eq!(ask(&local, "resets(hits_total[14m:15s])", timing).await[0].1, 0.0);
+    assert_eq!(
+        ask(&local, "resets(sum(hits_total)[14m:15s])", timing).await[0].1,
+        0.0,
+        "known issue"
+    );
+}
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn known_issue_a_series_and_its_successor_take_turns_under_a_skew_of_over_a_minute() {
+    let local = store(&skewed(Vec::new(), vec![10 * MINUTE]).data(), Layout::Head).await;
+    let counts = ask(&local, "count(build)", Timing::range(MINUTE, 15 * MINUTE, 5000)).await;
+    assert!(counts.iter().all(|own| own.1 == 1.0), "known issue");
+}
