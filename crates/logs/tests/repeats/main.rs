@@ -271,6 +271,18 @@ async fn a_line_that_ends_one_request_and_begins_the_next_counts_once_and_is_nam
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_twin_at_an_edge_counts_or_is_named_when_its_requests_come_out_of_order() {
+    let local = Local::new(Arc::new(LogEngine::default())).await.unwrap();
+    let (earlier, later) = ([(0, 1, 0), (0, 2, 1)], [(0, 2, 1), (0, 3, 0)]);
+    assert!(local.write(today(&later)).await.unwrap().is_empty());
+    let named = local.write(today(&earlier)).await.unwrap().count();
+    let counted = count([&later[..], &earlier]).await;
+    assert!(counted >= 3, "{counted}");
+    assert_eq!(counted + named, 4, "known issue: the twin is taken for a repeat in silence");
+}
+
+#[tokio::test]
 async fn a_line_that_goes_on_with_a_second_is_kept() {
     let cases: [[&[Line]; 2]; 7] = [
         // After a slow request's line.
