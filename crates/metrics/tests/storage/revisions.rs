@@ -128,3 +128,13 @@ async fn a_rules_label_shows_only_to_a_selector_that_names_it() {
     let raw = read(&shard, &named, all).await.unwrap();
     assert_eq!((raw[&stored("a")].len(), raw[&stored("b")].len()), (2, 1));
 }
+
+#[tokio::test]
+#[should_panic(expected = "it is listed")]
+async fn known_issue_a_series_whose_samples_are_all_withdrawn_is_not_listed() {
+    let (local, stored) = (local().await, labels("m").with(RECORDED_BY, &RECORDERS[0].to_string()));
+    write(&local, &[(stored.clone(), 999, float(1.0)), (stored, 1000, float(WITHDRAWN_NAN))]).await;
+    let shard = shard(&local, &Tenant::default());
+    assert_eq!(read(&shard, &[], TimeRange::ALL).await.unwrap(), Answer::new());
+    assert_eq!(series(&shard, &[], TimeRange::ALL).await.unwrap(), [], "it is listed");
+}

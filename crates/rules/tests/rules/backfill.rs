@@ -373,3 +373,35 @@ async fn times_whose_queries_timed_out_are_recorded_later() {
     cluster.wait(600).await;
     assert_eq!(steps(&cluster.samples("x").await), [5000]);
 }
+
+/// The steps between a clock's samples, after it has moved to a group with another `query_offset`.
+async fn steps_across_a_move(offsets: [&str; 2]) -> Vec<i64> {
+    let cluster = Cluster::start(1).await;
+    for (name, offset) in ["old", "new"].into_iter().zip(offsets) {
+        let mut moved = group(name, "2s", json!([record("clock", "time()")]));
+        moved["query_offset"] = json!(offset);
+        cluster.store("ns", &file([moved])).await;
+        cluster.wait(120).await;
+    }
+    steps(&cluster.samples("clock").await)
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it has a gap")]
+async fn known_issue_a_move_to_a_shorter_query_offset_leaves_no_gap() {
+    let steps = steps_across_a_move(["30s", "0s"]).await;
+    assert!(steps.iter().all(|&step| step < 4000), "it has a gap: {steps:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is recorded twice")]
+async fn known_issue_a_move_to_a_longer_query_offset_records_no_stretch_twice() {
+    let steps = steps_across_a_move(["0s", "30s"]).await;
+    assert!(steps.len() <= 3, "it is recorded twice: {steps:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_that_keeps_its_query_offset_leaves_no_gap_and_doubles_nothing() {
+    let steps = steps_across_a_move(["30s", "30s"]).await;
+    assert!((1..=3).contains(&steps.len()) && steps.iter().all(|&step| step < 4000), "{steps:?}");
+}
