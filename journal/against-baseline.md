@@ -292,3 +292,21 @@ Version 0.1.0, one run each. A peer ran as one process on an 8-core machine, and
 
 Scaled to Larkspur with one copy of the data, and the smallest size that each reached in any run (Mimir 3.59 bytes, Tempo 110), CPU and
 storage alone come to $6,540 a month for Mimir, Loki and Tempo (99 cores, 176 TB), and $12,180 for the Victoria servers (34 cores, 142 TB of disk).
+
+## What the fixes of 0.5.0 cost the main job
+
+`df938de` and `323d125` took turns on an idle machine of 32 cores, with `df938de`'s generator: 12 nodes, half of Larkspur with its queries, and 75 s that include the cold start. Every run passed its audit, and no query failed or was wrong.
+
+```sh
+TMPDIR=/dev/shm BENCH=OLD scripts/steady BINARY 29400 12 --scale 0.5 --duration 75s --settle 0s --steps send,audit
+```
+
+| | `df938de` | `323d125` |
+| --- | --- | --- |
+| The machine's CPU, with the generator and the store, s | 1,142, 1,101, 1,061 | 1,105, 1,054, 1,153 |
+| Acknowledgment p50, ms | 350, 350, 353 | 346, 351, 344 |
+| Acknowledgment p99, ms | 2,270, 576, 603 | 1,140, 603, 1,180 |
+| Query p99, ms | 273, 282, 263 | 265, 260, 295 |
+| Longest query, ms | 2,790, 2,810, 2,580 | 733, 695, 589 |
+
+The CPU is level within its spread. No run is inside the gate for acknowledgments. The longest query fell by about the 2.65 s of the grant wait, which is the likely cause. This load has no rules in the ruler, HA pairs or OTLP metrics, so it does not show what those now cost.
