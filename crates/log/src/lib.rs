@@ -6,7 +6,6 @@ mod end;
 mod fetch;
 mod format1;
 mod log;
-mod pace;
 mod packed;
 mod queue;
 mod recent;
@@ -21,7 +20,6 @@ pub use fetch::fetch;
 use log::Log;
 pub use log::MAX_SLOTS_IN_FLIGHT;
 use object_store::path::Path;
-use pace::Pace;
 pub use packed::{Packed, is_text};
 use parking_lot::Mutex;
 pub use queue::Landing;
@@ -88,14 +86,13 @@ impl Source {
 /// This node's logs. Only the last takes new databases.
 pub struct Wal {
     cx: Arc<Context>,
-    pub pace: Arc<Pace>,
     /// With the number of the next.
     logs: Mutex<(Vec<Arc<Log>>, u32)>,
 }
 
 impl Wal {
     pub fn new(cx: Arc<Context>) -> Self {
-        Self { pace: Arc::new(Pace::new(cx.config.log_interval)), cx, logs: Mutex::default() }
+        Self { cx, logs: Mutex::default() }
     }
 
     /// Gives a database its place. It may append once its manifest lists [`Stream::source`].
@@ -106,7 +103,8 @@ impl Wal {
             return stream;
         }
         logs.retain(|log| !log.queue.read(|queue| queue.is_finished()));
-        let (log, stream) = Log::start(self, LogId { member: self.cx.id, number: *next }, target);
+        let (log, stream) =
+            Log::start(&self.cx, LogId { member: self.cx.id, number: *next }, target);
         logs.push(log);
         *next += 1;
         stream

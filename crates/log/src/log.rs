@@ -21,7 +21,7 @@ use treering_map::{
 };
 
 use super::{
-    Landing, Landings, LogId, Pace, Record, Source, Stream, Wal,
+    Landing, Landings, LogId, Record, Source, Stream,
     queue::{FULL_SLOT_BYTES, Queue, Queued},
     slot::{Directory, Footer, INDEX_EVERY, Section},
 };
@@ -37,7 +37,6 @@ const TRIM_EVERY: Duration = Duration::from_secs(2);
 
 pub(super) struct Log {
     pub(super) cx: Arc<Context>,
-    pace: Arc<Pace>,
     pub(super) id: LogId,
     pub queue: Watched<Queue>,
 }
@@ -56,13 +55,8 @@ struct Past {
 }
 
 impl Log {
-    pub fn start(
-        Wal { cx, pace, .. }: &Wal,
-        id: LogId,
-        first: Target,
-    ) -> (Arc<Self>, (Stream, Landings)) {
-        let log =
-            Arc::new(Self { cx: cx.clone(), pace: pace.clone(), id, queue: Watched::default() });
+    pub fn start(cx: &Arc<Context>, id: LogId, first: Target) -> (Arc<Self>, (Stream, Landings)) {
+        let log = Arc::new(Self { cx: cx.clone(), id, queue: Watched::default() });
         let stream = log.queue.update(|queue| log.stream(queue, first));
         let writing = log.clone();
         cx.spawn(Lane::Ingest, async move {
@@ -95,7 +89,7 @@ impl Log {
 
     /// A store that throttles is sent fewer, larger slots. Gateways need not know.
     pub(super) fn interval(&self) -> Duration {
-        self.pace.interval(self.cx.now()) * self.cx.data.slowdown()
+        self.cx.config.log_interval * self.cx.data.slowdown()
     }
 
     /// Ticks follow the time of day, so that writers with good clocks tick together and a request

@@ -142,7 +142,7 @@ fn late_data_in_ten_epochs_of_48_ranges_takes_under_8_puts_a_second_a_writer() {
 }
 
 #[test]
-fn the_tick_shortens_while_writes_are_late_and_only_so_far_and_so_long() {
+fn late_writes_add_no_slots() {
     simulate(async {
         let cluster = Cluster::usual(5, 6).await;
         let measure = async |extra_millis| {
@@ -157,7 +157,8 @@ fn the_tick_shortens_while_writes_are_late_and_only_so_far_and_so_long() {
         };
         let (slow, usual) = (measure(80).await, measure(0).await);
         println!("slots a second and p99: {slow:.2?} with PUTs 80 ms slower, then {usual:.2?}");
-        assert!(slow.0 < 6.0 && usual.0 < 4.2 && slow.1.max(usual.1) < 490 * MILLISECOND);
+        assert!(slow.0.max(usual.0) < 3.8);
+        assert!(usual.1 < 490 * MILLISECOND && slow.1 < 570 * MILLISECOND);
     });
 }
 

@@ -194,8 +194,6 @@ impl Gateway {
         let (last, trip) = tally.last();
         let at = last_retried.unwrap_or(last);
         note_times(parts.get(at), trip.filter(|_| at == last));
-        let now = self.cx.now();
-        self.writer.shared.wal.pace.note_write(now.saturating_sub(began), now);
         refusals.unless_deferred()
     }
 

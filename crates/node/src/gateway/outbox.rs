@@ -221,7 +221,6 @@ impl Outbox {
         let Some(Queue { timetable, .. }) = queues.by_writer.get_mut(&trip.writer) else { return };
         if let Some(receipt) = written.receipt {
             timetable.note_receipt(trip.began_at, receipt);
-            self.own_writer.shared.wal.pace.note_other(receipt.log_interval);
         }
         for (_, outcome) in written.outcomes.iter().filter(|(at, _)| bundle.is_awaited(*at)) {
             timetable.note_outcome(!outcome.as_ref().is_ok_and(|own| own.incomplete.is_empty()));

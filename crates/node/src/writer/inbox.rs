@@ -129,8 +129,7 @@ impl Writer {
     }
 
     fn receipt(&self) -> Receipt {
-        let log_interval = self.shared.wal.pace.announced(self.cx.now());
-        Receipt { queued_at: self.cx.env.clock.wall(), log_interval }
+        Receipt { queued_at: self.cx.env.clock.wall(), log_interval: self.cx.config.log_interval }
     }
 
     pub async fn await_ticket(&self, ticket: u64) -> Result<Written> {
