@@ -29,6 +29,12 @@ pub trait Batch: Send + Sync + 'static {
         None
     }
 
+    /// The map's `queriers_changed` when a rule began to work these rows out. An owner refuses them
+    /// on a later one, since another node may have evaluated the rule meanwhile.
+    fn fence(&self) -> Option<u64> {
+        None
+    }
+
     /// Asks for the memory to keep so many more bytes of parts. Each part repeats what its rows
     /// share with others, so all of them can be many times the batch.
     fn hold(&self, _bytes: usize) -> Result<()> {

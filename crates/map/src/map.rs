@@ -211,6 +211,9 @@ pub struct Map {
     pub generation: u64,
     /// The last generation that changed the epochs, a lease or a setting, or made the floor jump.
     pub changed: u64,
+    /// The last generation that changed the queriers, and so may have moved groups of rules.
+    #[serde(default)]
+    pub queriers_changed: u64,
     /// Tells a writer whose reply was lost whether this version is its own.
     pub nonce: u64,
     pub secret: Secret,
@@ -275,6 +278,7 @@ impl Map {
             versions: [(version::LATEST, Timestamp::MIN)].into(),
             generation: 1,
             changed: 0,
+            queriers_changed: 0,
             nonce,
             secret: Secret(secret),
             time: Timestamp::MIN,
@@ -385,6 +389,10 @@ impl Map {
             .filter(move |&index| self.epoch_time(index).overlaps(time))
             .flat_map(|index| self.databases_of(index))
             .filter(|database| keys.overlaps(database.bounds.keys))
+    }
+
+    pub fn queriers(&self) -> impl Iterator<Item = (MemberId, &Member)> {
+        self.members.iter().filter(|own| own.1.roles.querier).map(|(&id, member)| (id, member))
     }
 
     pub fn address(&self, member: MemberId) -> Option<&str> {

@@ -148,6 +148,9 @@ pub struct PartHead {
     /// Exemplars and metadata are stored as lines, but a request of samples fails without them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_internal: bool,
+    /// See [`treering_core::Batch::fence`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fence: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -13,6 +13,8 @@ use crate::{
 };
 
 pub struct SampleBatch {
+    /// See [`Batch::fence`].
+    pub fence: Option<u64>,
     tenant: Tenant,
     hasher: Hasher,
     labels: String,
@@ -43,6 +45,7 @@ const FLOAT: u32 = u32::MAX;
 impl SampleBatch {
     pub fn new(tenant: &Tenant) -> Self {
         Self {
+            fence: None,
             tenant: tenant.clone(),
             hasher: Hasher::new(tenant.as_str()),
             labels: String::new(),
@@ -128,6 +131,10 @@ impl Batch for SampleBatch {
 
     fn signal(&self) -> Signal {
         Signal::Metrics
+    }
+
+    fn fence(&self) -> Option<u64> {
+        self.fence
     }
 
     fn places(&self) -> &[(Key, Timestamp)] {

@@ -128,6 +128,10 @@ impl Planner {
         if differs_for_readers(base, &map) {
             map.changed = map.generation;
         }
+        let queriers = |map| Map::queriers(map).map(|(id, member)| (id, member.leaving));
+        if queriers(base).ne(queriers(&map)) {
+            map.queriers_changed = map.generation;
+        }
         if !map.members.contains_key(&self.term.member) && self.roster.is_gone(self.term.member) {
             map.coordinator = None;
         }

@@ -38,7 +38,7 @@ pub(super) struct Bundle {
 impl Bundle {
     pub fn new(cx: &Context, mut parcels: Vec<Parcel>, joins: bool) -> Self {
         let flow = |Parcel { head, loose_rows, .. }: &Parcel| {
-            (head.signal, head.target, head.tenant, loose_rows.is_some())
+            (head.signal, head.target, head.tenant, head.fence, loose_rows.is_some())
         };
         parcels.sort_by_key(flow);
         let mut bundle = Self::default();
@@ -112,5 +112,14 @@ pub(super) fn head_of(
     let (length, is_compressed) = (part.bytes.len() as u64, part.is_compressed);
     let (signal, tenant, is_internal) =
         (batch.signal(), batch.tenant().seed(), batch.tenant().is_internal());
-    PartHead { target, signal, tenant, newest, length, is_compressed, is_internal }
+    PartHead {
+        target,
+        signal,
+        tenant,
+        newest,
+        length,
+        is_compressed,
+        is_internal,
+        fence: batch.fence(),
+    }
 }
