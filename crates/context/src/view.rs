@@ -1,6 +1,6 @@
 //! A node's copy of the map, how recently the bucket confirmed it, and the store's clock.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use object_store::UpdateVersion;
 use parking_lot::Mutex;
@@ -9,10 +9,10 @@ use tokio::{
     time::{Instant, sleep_until, timeout_at},
 };
 use treering_bucket::{Bucket, Object, is_same};
-use treering_core::{Error, Result, TimeRange};
+use treering_core::{DatabaseId, Error, Result, TimeRange};
 use treering_map::{
-    Map, MemberId, layout,
-    message::Hint,
+    Lease, Map, MemberId, layout,
+    message::{Hint, Target},
     timers::{FRESH_FOR, POLL_EVERY, POLL_GAP, STALL},
 };
 
@@ -28,6 +28,24 @@ pub struct Seen {
     pub unchanged_since: Duration,
     /// What the last poll found in place of a later map. Nothing is served meanwhile.
     pub damage: Option<Error>,
+    /// Standbys that are known to have taken over. Only speed rests on this.
+    promoted: Arc<BTreeSet<Target>>,
+}
+
+impl Seen {
+    /// Where a database's writes and reads should go now.
+    pub fn owner(&self, database: DatabaseId) -> Option<Lease> {
+        let holding = self.map.holding(database)?;
+        let is_promoted =
+            |own: &Lease| self.promoted.contains(&Target { database, token: own.token });
+        holding.standby().filter(is_promoted).or(holding.lease())
+    }
+
+    /// Whether a lease has ended, or its standby has taken over.
+    pub fn is_replaced(&self, Target { database, token }: Target) -> bool {
+        !self.map.grants(database, token)
+            || self.owner(database).is_some_and(|own| own.token > token)
+    }
 }
 
 pub struct View {
@@ -56,6 +74,7 @@ impl View {
             confirmed_at: sent_at,
             unchanged_since: now.saturating_sub(Duration::from_nanos(age.max(0) as u64)),
             damage: None,
+            promoted: Arc::default(),
         });
         let (store_clock, poll_wanted) = (store_clock.into(), Notify::new());
         Ok(Self { clock, seen, last_read: object.clone().into(), store_clock, poll_wanted })
@@ -67,6 +86,28 @@ impl View {
 
     pub fn map(&self) -> Arc<Map> {
         self.seen.read(|seen| seen.map.clone())
+    }
+
+    /// See [`Seen::owner`].
+    pub fn owner(&self, database: DatabaseId) -> Option<Lease> {
+        self.seen.read(|seen| seen.owner(database))
+    }
+
+    /// A paused owner never answers, so whoever waits for one also waits for this.
+    pub async fn until_replaced(&self, target: Target) {
+        self.seen.until(|seen| seen.is_replaced(target)).await;
+    }
+
+    /// Turns this node's writes and reads to standbys, ahead of the map.
+    pub fn note_promoted(&self, targets: impl IntoIterator<Item = Target>) {
+        self.seen.update(|Seen { map, promoted, .. }| {
+            let promoted = Arc::make_mut(promoted);
+            promoted.retain(|own| {
+                let owner = map.holding(own.database).and_then(|holding| holding.lease());
+                owner.is_some_and(|owner| owner.token < own.token)
+            });
+            promoted.extend(targets);
+        });
     }
 
     pub fn age(&self) -> Duration {

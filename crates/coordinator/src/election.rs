@@ -134,7 +134,6 @@ impl Coordinator {
             .map(|(&id, member)| (id, member.address.as_str()))
             .collect();
         let (began, mut roster) = (cx.now(), Roster::new(&first, cx.now()));
-        let mut has_warned_standbys = false;
         loop {
             let (round_began, request) = (cx.now(), Request::Canvass { rank });
             let ask = async |(&id, address): (&MemberId, &&str)| {
@@ -195,10 +194,6 @@ impl Coordinator {
             }
             if cause == Cause::Vacant || is_abandoned {
                 return Some((seen, roster));
-            }
-            if is_majority && !std::mem::replace(&mut has_warned_standbys, true) && rank < OUTSIDER
-            {
-                self.warn_standbys(&seen.map, &mut roster, &incumbent.into_iter().collect());
             }
             if is_majority && lost_at <= cx.now() + BALLOT_TIMEOUT + LOOK_EVERY {
                 cx.sleep_until(lost_at).await;

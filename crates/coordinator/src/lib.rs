@@ -13,7 +13,6 @@ mod janitor;
 mod knocks;
 mod listings;
 mod shunning;
-mod standbys;
 mod term;
 
 use std::{sync::Arc, time::Duration};

@@ -46,7 +46,6 @@ impl Coordinator {
         }
         tracing::info!("elected coordinator");
         cx.count(|counters| counters.elections_won += 1);
-        cx.spawn_until(&in_office, Lane::Control, self.clone().keep_warning_standbys());
         cx.spawn_until(&in_office, Lane::Control, self.clone().keep_shunning());
         cx.spawn_until(&in_office, Lane::Control, self.clone().keep_listening(lease));
         cx.spawn_until(

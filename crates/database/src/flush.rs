@@ -53,7 +53,7 @@ impl Database {
                 Ok(true) => {
                     self.state.update(|state| state.tables[index].flush_now());
                     // An owner that was paused may miss a file that its new owner has compacted.
-                    if Box::pin(self.check_granted()).await.is_ok() {
+                    if self.barrier().await.is_ok() {
                         tracing::error!(database = %self.target.database, "a file of labels is lost: run treering fsck");
                     }
                 }

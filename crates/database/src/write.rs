@@ -10,10 +10,9 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use treering_context::within;
 use treering_core::{Bounds, Changes, Error, Log, Outcome, Result, Signal, TimeRange, Timestamp};
 use treering_log::{Landing, Landings, Packed, Record};
-use treering_map::{Token, message::load_of, timers::WRITE_DEADLINE};
+use treering_map::{Token, message::load_of};
 
 use super::{Database, fill::is_sequential};
 
@@ -114,17 +113,17 @@ impl Database {
         if outcome.incomplete.is_empty() {
             self.confirmed().await?;
             if !log.has_logged.into_inner() {
-                self.check_granted().await?;
+                // A new owner may have deleted what it repeats.
+                self.barrier().await?;
             }
         }
         Ok(outcome)
     }
 
-    /// No seal stops a part that needs no slot, and a new owner may have deleted what it repeats.
-    pub(super) async fn check_granted(&self) -> Result<()> {
-        let map = within(WRITE_DEADLINE, "the map", self.cx.current_map()).await??;
-        let is_granted = map.grants(self.target.database, self.target.token);
-        is_granted.then_some(()).ok_or_else(|| self.target.moved())
+    /// Ends once a slot that is sent after this call has been stored. No later token had then served
+    /// at the time of the call, since it would first have sealed the log or waited for its release.
+    pub fn barrier(&self) -> BoxFuture<'static, Result<()>> {
+        self.stream.barrier()
     }
 
     pub(super) async fn keep_applying(self: Arc<Self>, mut landings: Landings) -> Result<()> {

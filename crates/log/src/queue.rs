@@ -153,6 +153,12 @@ impl Queue {
         self.bytes += bytes;
     }
 
+    pub fn push_barrier(&mut self, target: Target, waiter: oneshot::Sender<()>) {
+        if self.takes_records(target) {
+            self.entries.push_back((target, Entry::Repeat(waiter)));
+        }
+    }
+
     pub fn forget_records(&mut self, target: Target) {
         self.databases.entry(target).and_modify(|database| database.recent = Default::default());
     }

@@ -81,6 +81,13 @@ impl Stream {
         })
     }
 
+    /// Ends when a slot that leaves after this call has been applied. Fails after a release or a seal.
+    pub fn barrier(&self) -> BoxFuture<'static, Result<()>> {
+        let ((waiter, applied), target) = (oneshot::channel(), self.target);
+        self.log.queue.update(|queue| queue.push_barrier(target, waiter));
+        Box::pin(async move { applied.await.map_err(|_| target.moved()) })
+    }
+
     /// Repeats of the records so far are stored again.
     pub fn forget_records(&self) {
         self.log.queue.update(|queue| queue.forget_records(self.target));

@@ -133,7 +133,12 @@ impl From<Epoch> for crate::Epoch {
                 crate::Holding::Dormant(crate::Dormant { manifest_version, expires })
             }
             Holding::Vacant => crate::Holding::Vacant,
-            Holding::Owned { lease, successor } => crate::Holding::Owned { lease, successor },
+            Holding::Owned { lease, successor } => crate::Holding::Owned {
+                lease,
+                standby: successor,
+                is_moving: successor.is_some(),
+                dismissed: None,
+            },
         };
         let holdings = holdings.into_iter().map(holding).collect();
         Self { id, start, announced, firsts, holdings, woken_from }

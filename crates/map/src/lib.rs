@@ -7,6 +7,7 @@ mod encoding;
 mod format1;
 mod format2;
 pub mod heartbeat;
+mod holding;
 pub mod layout;
 mod map;
 pub mod message;
@@ -16,10 +17,8 @@ mod settings;
 pub mod timers;
 pub mod version;
 
-pub use map::{
-    Cordon, Dormant, Epoch, Holding, Lease, Map, Member, MemberId, Placement, Roles, Scaling,
-    Secret, Token,
-};
+pub use holding::{Dormant, Holding, Lease};
+pub use map::{Cordon, Epoch, Map, Member, MemberId, Placement, Roles, Scaling, Secret, Token};
 pub use report::{
     Counters, DatabaseState, DatabaseStatus, EpochStatus, MemberStatus, Status, Usage,
 };

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use treering_core::{Bounds, DatabaseId, Key, KeyRange, KeySet, TimeRange, Timestamp, nanos};
 
 use crate::{
+    Dormant, Holding, Lease,
     safeguard::{self, Safeguard},
     settings::{DEFAULT_MAX_FUTURE, DEFAULT_RANGES_PER_WRITER, DEFAULT_RETENTION},
     version,
@@ -96,48 +97,6 @@ pub enum Cordon {
     Unreachable,
     /// The object store is slow for it, or fails it, and not for others.
     Store,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lease {
-    pub member: MemberId,
-    pub token: Token,
-}
-
-/// A database that nobody owns, whose manifest lists all of its records.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Dormant {
-    /// Zero if it has never been opened, and so has no manifest.
-    pub manifest_version: u64,
-    /// The floor at which retention can drop its first file.
-    pub expires: Option<Timestamp>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Holding {
-    Dormant(Dormant),
-    /// It needs an owner, and no writer can take it.
-    Vacant,
-    /// During a planned handoff the owner serves until its `successor` asks it to stop.
-    Owned {
-        lease: Lease,
-        successor: Option<Lease>,
-    },
-}
-
-impl Holding {
-    /// The owner's lease, then its successor's.
-    pub fn leases(self) -> impl Iterator<Item = Lease> {
-        let leases = match self {
-            Self::Owned { lease, successor } => [Some(lease), successor],
-            Self::Dormant(_) | Self::Vacant => [None, None],
-        };
-        leases.into_iter().flatten()
-    }
-
-    pub fn owner(self) -> Option<MemberId> {
-        self.leases().next().map(|lease| lease.member)
-    }
 }
 
 /// A split of the key space, in force from `start` until the next epoch's start.
@@ -248,6 +207,9 @@ pub struct Map {
     pub unheard: BTreeSet<MemberId>,
     /// Oldest first, with consecutive ids. Empty only until the first coordinator has met its peers.
     pub epochs: Vec<Epoch>,
+    /// The members that follow a database only to answer reads. They have no token.
+    #[serde(default)]
+    pub replicas: BTreeMap<DatabaseId, BTreeSet<MemberId>>,
     /// Each member's last lease that has ended, oldest first, while a manifest that lacks its claim
     /// would be accepted.
     pub ended: BTreeMap<DatabaseId, Vec<Lease>>,
@@ -298,6 +260,7 @@ impl Map {
             members: BTreeMap::new(),
             unheard: BTreeSet::new(),
             epochs: Vec::new(),
+            replicas: BTreeMap::new(),
             ended: BTreeMap::new(),
         }
     }
@@ -353,7 +316,7 @@ impl Map {
         TimeRange::new(self.floor, end)
     }
 
-    fn index_of(&self, epoch: u32) -> Option<usize> {
+    pub(crate) fn index_of(&self, epoch: u32) -> Option<usize> {
         let index = epoch.checked_sub(self.epochs.first()?.id)? as usize;
         (index < self.epochs.len()).then_some(index)
     }
@@ -418,7 +381,7 @@ impl Map {
         self.least_version(id) < token.first_version()
     }
 
-    /// Whether a lease with this token stands, as the owner's or its successor's.
+    /// Whether a lease with this token stands, as the owner's or its standby's.
     pub fn grants(&self, id: DatabaseId, token: Token) -> bool {
         self.holding(id).is_some_and(|holding| holding.leases().any(|lease| lease.token == token))
     }

@@ -67,8 +67,8 @@ pub enum Request {
     Report,
     /// A whole message follows, for the member at `address`. Gives that member's reply.
     Relay { address: String },
-    /// From the coordinator: its owner is silent, and this node would be next. Gives `()`.
-    StandBy(DatabaseId),
+    /// From a standby that is taking these over: send it their writes and reads. Gives `()`.
+    Promoted(Vec<Target>),
     /// From a gateway that cannot reach the coordinator: ask it for this. Gives `()`.
     PassOn(Needs),
     /// From a node that is starting. Gives whether this node's bucket holds that probe.
@@ -221,13 +221,22 @@ pub struct LeaseReport {
     /// It would stay open even with no more writes, as for a gap.
     #[serde(default)]
     pub cannot_sleep: bool,
+    /// It will become dormant once it has no standby.
+    #[serde(default)]
+    pub is_idle: bool,
+    /// The last dismissed standby that the owner has shown never to have served.
+    #[serde(default)]
+    pub fenced: Option<Token>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Progress {
+    /// An owner or a standby that is loading the database.
     Opening,
-    /// A successor whose handoff failed, and which asks to be made the owner without one.
-    Stuck,
+    /// A standby that has loaded it, and keeps up.
+    Following,
+    /// A standby that is taking over without its owner's help.
+    Promoting,
     Serving,
     HandedOver,
     Released(Dormant),

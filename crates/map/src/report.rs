@@ -71,6 +71,8 @@ pub struct DatabaseStatus {
     pub last_key: Key,
     pub state: DatabaseState,
     pub owner: Option<String>,
+    #[serde(default)]
+    pub standby: Option<String>,
     pub token: Option<u64>,
     /// `None` if neither its owner nor its manifest could say.
     pub usage: Option<Usage>,

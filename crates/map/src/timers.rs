@@ -32,7 +32,7 @@ pub const STALL: Duration = millis(2300);
 
 pub const HEARTBEAT_EVERY: Duration = millis(250);
 pub const PING_TIMEOUT: Duration = millis(700);
-/// After this silence, the nodes that would get a member's databases start to read them.
+/// After this silence, a member is given no work.
 pub const SUSPECT_AFTER: Duration = millis(700);
 /// A member that is silent for this long loses its databases.
 pub const LEASE: Duration = millis(1600);

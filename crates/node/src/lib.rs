@@ -240,8 +240,8 @@ impl Parts {
             Request::AcceptLoss { generation, object } => {
                 reply(writer.accept_loss(generation, &object.into()).await)
             }
-            Request::StandBy(database) => {
-                writer.stand_by(database);
+            Request::Promoted(targets) => {
+                self.cx.view.note_promoted(targets);
                 reply(Ok(()))
             }
             Request::Compact(_) if self.membership.is_leaving() => reply(Ok(None::<()>)),

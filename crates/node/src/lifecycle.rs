@@ -76,7 +76,7 @@ impl Node {
         let _ = timeout(HAND_OVER_WITHIN, cx.view.until(has_handed_over)).await;
         // A successor that went away would cost the owner its lease too.
         let is_moving = |holding: Holding| {
-            holding.leases().count() > 1 && holding.leases().any(|lease| lease.member == cx.id)
+            holding.is_moving() && holding.leases().any(|lease| lease.member == cx.id)
         };
         let is_awaited =
             |map: &Map| !has_handed_over(map) && map.databases().any(|d| is_moving(d.holding));

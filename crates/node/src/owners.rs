@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::timeout;
 use treering_context::Context;
 use treering_core::{DatabaseId, Error, Result};
-use treering_map::{Holding, Lease, Map, message::Target};
+use treering_map::{Holding, Lease, Map, Token, message::Target};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LAST_PAUSE: Duration = Duration::from_millis(800);
@@ -14,7 +14,7 @@ const LAST_PAUSE: Duration = Duration::from_millis(800);
 pub(crate) struct Attempts<'a> {
     cx: &'a Context,
     database: DatabaseId,
-    failed: Option<Lease>,
+    failed: Option<Token>,
     pause: Duration,
 }
 
@@ -23,7 +23,17 @@ impl<'a> Attempts<'a> {
         Self { cx, database, failed: None, pause: FIRST_PAUSE }
     }
 
-    /// Asks the owner that `map` names, or its successor if the owner has just declined.
+    /// Takes in the outcome of a first attempt at `target` that was made without this.
+    pub fn unless_declined<T>(&mut self, target: Target, outcome: Result<T>) -> Option<Result<T>> {
+        if let Err(Error::Stale(_)) = outcome {
+            self.cx.count(|counters| counters.reroutes += 1);
+            self.failed = Some(target.token);
+            return None;
+        }
+        Some(outcome)
+    }
+
+    /// Asks the owner that `map` names, or its standby if that has taken over or the owner has just declined.
     ///
     /// Gives `None`, after a pause, if the caller should try again on the newest map.
     pub async fn ask<T, F: Future<Output = Result<T>>>(
@@ -33,22 +43,28 @@ impl<'a> Attempts<'a> {
     ) -> Result<Option<T>> {
         let (view, database) = (&self.cx.view, self.database);
         let holding = map.holding(database);
-        if let Some(Holding::Owned { lease: owner, successor }) = holding {
-            let lease = successor.filter(|_| self.failed == Some(owner)).unwrap_or(owner);
+        if let Some(Holding::Owned { lease: owner, standby, .. }) = holding {
+            let is_promoted = standby.is_some() && view.owner(database) == standby;
+            let lease = standby
+                .filter(|_| is_promoted || self.failed == Some(owner.token))
+                .unwrap_or(owner);
             let target = Target { database, token: lease.token };
             let outcome = tokio::select! {
                 biased;
                 outcome = request(lease, target) => outcome,
-                // A paused owner never answers.
-                _ = view.until(|map| !map.grants(database, lease.token)) => Err(target.moved()),
+                () = view.until_replaced(target) => Err(target.moved()),
             };
             match outcome {
                 Err(Error::Stale(cause)) => tracing::debug!(%database, %cause, "rerouting"),
+                Ok(answer) if lease != owner && !is_promoted => {
+                    view.note_promoted([target]);
+                    return Ok(Some(answer));
+                }
                 outcome => return outcome.map(Some),
             }
             self.cx.count(|counters| counters.reroutes += 1);
-            self.failed = Some(lease);
-            if successor.is_some() && lease == owner {
+            self.failed = Some(lease.token);
+            if standby.is_some() && lease == owner {
                 return Ok(None);
             }
             view.poll_soon();

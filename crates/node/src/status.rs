@@ -75,14 +75,14 @@ async fn describe(
             let manifest = manifest.await.ok().and_then(Result::ok);
             (DatabaseState::Dormant, manifest.map(|manifest| manifest.usage()))
         }
-        Holding::Owned { lease, successor } => {
+        Holding::Owned { lease, is_moving, .. } => {
             let usage = holding.leases().find_map(|lease| {
                 let target = Target { database: id, token: lease.token };
                 let databases = &reports.get(&lease.member)?.databases;
                 databases.iter().find(|(own, _)| *own == target).map(|(_, usage)| usage.clone())
             });
             let state = match usage {
-                _ if successor.is_some() => DatabaseState::HandingOver,
+                _ if is_moving => DatabaseState::HandingOver,
                 Some(_) => DatabaseState::Serving,
                 None if reports.contains_key(&lease.member) => DatabaseState::Opening,
                 None => DatabaseState::Unreachable,
@@ -96,6 +96,7 @@ async fn describe(
         last_key: bounds.keys.last,
         state,
         owner: holding.owner().and_then(|owner| map.address(owner)).map(Into::into),
+        standby: holding.standby().and_then(|own| map.address(own.member)).map(Into::into),
         token: holding.leases().next().map(|lease| lease.token.0),
         usage,
     }

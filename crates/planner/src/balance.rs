@@ -4,6 +4,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
+use treering_core::DatabaseId;
 use treering_map::{Holding, Lease, Map, MemberId, Token, message::Progress};
 
 use super::{leases::progress, roster::Roster};
@@ -18,7 +19,7 @@ const NEW_FOR: Duration = Duration::from_secs(30);
 /// An idle database weighs this share of a writer's usual load, so that light loads go by count.
 const IDLE_SHARE: u64 = 1000;
 
-/// A writer's databases, counting those that are on tstandby way to it but not those leaving it.
+/// A writer's databases, counting those that are on their way to it but not those leaving it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Share {
     weight_in_epoch: u64,
@@ -50,7 +51,7 @@ impl<'a> Balancer<'a> {
     }
 
     fn share_of(&mut self, holding: Holding) -> Option<&mut Share> {
-        self.shares.get_mut(&holding.leases().last()?.member)
+        self.shares.get_mut(&holding.next_owner()?)
     }
 
     /// Counts the shares of one epoch, and returns its ranges' weights.
@@ -80,10 +81,10 @@ impl<'a> Balancer<'a> {
         takers
     }
 
-    /// Finds an owner for each vacant database of an epoch, and a successor for each leaver's.
+    /// Finds an owner for each vacant database of an epoch, and plans a handoff of each leaver's.
     pub fn fill(&mut self, map: &mut Map, index: usize) {
         let needs_one = |holding: Holding| match holding {
-            Holding::Owned { lease, successor: None } => map.members[&lease.member].leaving,
+            Holding::Owned { lease, is_moving: false, .. } => map.members[&lease.member].leaving,
             other => other == Holding::Vacant,
         };
         let mut needy: Vec<_> = map.databases_of(index).filter(|d| needs_one(d.holding)).collect();
@@ -97,20 +98,18 @@ impl<'a> Balancer<'a> {
         let in_order = is_new.then(|| self.by_lightness());
         for database in needy {
             let range = database.id.range as usize;
-            let standby =
-                self.roster.standbys.get(&database.id).filter(|id| self.shares.contains_key(id));
+            let standby = database.holding.standby().map(|lease| lease.member);
+            let standby = standby.as_ref().filter(|id| self.shares.contains_key(id));
             let lightest = || self.shares.iter().min_by_key(|(_, share)| **share).map(|(id, _)| id);
             let neighbours = in_order
                 .as_ref()
                 .map(|takers| &takers[range * takers.len().min(weights.len()) / weights.len()]);
-            let standby = standby.filter(|_| database.holding == Holding::Vacant);
             let Some(&member) = standby.or(neighbours).or_else(lightest) else { return };
             let granted = self.grant(member, weights[range]);
-            let owner = database.holding.leases().next();
-            map.epochs[index].holdings[range] = Holding::Owned {
-                lease: owner.unwrap_or(granted),
-                successor: owner.map(|_| granted),
-            };
+            match database.holding {
+                Holding::Vacant => map.set_holding(database.id, Holding::owned(granted)),
+                _ => _ = map.hand_over(database.id, member),
+            }
         }
     }
 
@@ -119,13 +118,16 @@ impl<'a> Balancer<'a> {
     pub fn rebalance(&mut self, map: &mut Map, index: usize, is_uneven: bool) {
         let weights = self.weigh(map, index);
         let mean = weights.iter().sum::<u64>() / self.shares.len().max(1) as u64;
-        let mut movable: BTreeMap<MemberId, Vec<(usize, Lease)>> = BTreeMap::new();
+        let mut movable: BTreeMap<MemberId, Vec<(usize, DatabaseId)>> = BTreeMap::new();
         for database in map.databases_of(index) {
-            if let Holding::Owned { lease, successor: None } = database.holding
+            if let Holding::Owned { lease, is_moving: false, .. } = database.holding
                 && self.shares.contains_key(&lease.member)
                 && progress(map, self.roster, database.id, lease) == Progress::Serving
             {
-                movable.entry(lease.member).or_default().push((database.id.range as usize, lease));
+                movable
+                    .entry(lease.member)
+                    .or_default()
+                    .push((database.id.range as usize, database.id));
             }
         }
         let stays = self.shares.values().map(|share| share.steady_for.0);
@@ -143,7 +145,7 @@ impl<'a> Balancer<'a> {
             let takers = self.shares.iter().filter(|(id, share)| may_take(**id, **share));
             let Some((&taker, least)) = takers.min_by_key(|(_, share)| **share) else { return };
             let light = least.weight_in_epoch;
-            let best_of = |(giver, owned): (&MemberId, &Vec<(usize, Lease)>)| {
+            let best_of = |(giver, owned): (&MemberId, &Vec<(usize, DatabaseId)>)| {
                 let heavy = self.shares[giver].weight_in_epoch;
                 let is_worth_it = heavy > mean * 7 / 6 || light < mean * 5 / 6;
                 let margin = if light == 0 { 0 } else { mean / 10 };
@@ -157,12 +159,12 @@ impl<'a> Balancer<'a> {
             let Some((_, giver, position)) = movable.iter().filter_map(best_of).max() else {
                 return;
             };
-            let (range, lease) = movable.entry(giver).or_default().remove(position);
+            let (range, database) = movable.entry(giver).or_default().remove(position);
             let share = self.shares.entry(giver).or_default();
             share.weight_in_epoch -= weights[range];
             share.in_all -= 1;
-            let successor = Some(self.grant(taker, weights[range]));
-            map.epochs[index].holdings[range] = Holding::Owned { lease, successor };
+            self.grant(taker, weights[range]);
+            map.hand_over(database, taker);
         }
     }
 }

@@ -1,9 +1,9 @@
-//! Who owns which database: takeovers, releases, wake-ups, and the ends of planned handoffs.
+//! Who owns which database: promotions, dismissals, releases and wake-ups.
 
 use std::time::Duration;
 
 use treering_core::{DatabaseId, Timestamp, nanos};
-use treering_map::{Dormant, Holding, Lease, Map, Token, message::Progress};
+use treering_map::{Dormant, Holding, Lease, Map, Placement, Token, message::Progress};
 
 use super::{balance::Balancer, roster::Roster, wakes::Room};
 
@@ -27,10 +27,12 @@ pub(super) fn deal(
     sleepers.update(map, roster, now);
     roster.sleepers = sleepers;
     roster.sleepers.light = Room::new(map, roster).light;
+    settle_all(map, roster);
     if !is_gathered {
-        return settle_all(map, roster);
+        return;
     }
-    let mut balancer = regrant(map, roster, usual_load, now);
+    let mut balancer = Balancer::new(map, roster, usual_load, now);
+    (0..map.epochs.len()).rev().for_each(|index| balancer.fill(map, index));
     for index in 0..map.epochs.len() {
         if map.epoch_time(index).end > map.time {
             balancer.rebalance(map, index, is_uneven);
@@ -55,22 +57,29 @@ pub(super) fn renew_tokens(map: &mut Map, floor: Timestamp) {
     let older = map.epochs.iter_mut().take_while(|epoch| epoch.start < floor);
     for holding in older.flat_map(|epoch| &mut epoch.holdings) {
         if let Holding::Owned { lease, .. } = *holding {
-            *holding = Holding::Owned { lease: Lease { token, ..lease }, successor: None };
+            *holding = Holding::owned(Lease { token, ..lease });
         }
     }
 }
 
-/// Finds an owner for each database that needs one.
-pub(super) fn regrant<'a>(
-    map: &mut Map,
-    roster: &'a Roster,
-    usual_load: u64,
-    now: Duration,
-) -> Balancer<'a> {
-    settle_all(map, roster);
-    let mut balancer = Balancer::new(map, roster, usual_load, now);
-    (0..map.epochs.len()).rev().for_each(|index| balancer.fill(map, index));
-    balancer
+/// Keeps only the replicas that are members, of databases that other members hold.
+pub(super) fn prune_replicas(map: &mut Map) {
+    let mut replicas = std::mem::take(&mut map.replicas);
+    replicas.retain(|&id, members| {
+        let Some(holding @ Holding::Owned { .. }) = map.holding(id) else { return false };
+        let holds = |member| holding.leases().any(|lease| lease.member == member);
+        members.retain(|&member| map.members.contains_key(&member) && !holds(member));
+        !members.is_empty()
+    });
+    map.replicas = replicas;
+}
+
+/// Whether a database may be given a standby: its owner has opened it, and does not want to close it.
+pub fn may_follow(map: &Map, roster: &Roster, database: &Placement) -> bool {
+    database.holding.lease().is_some_and(|lease| {
+        progress(map, roster, database.id, lease) == Progress::Serving
+            && roster.report(database.id, lease).is_some_and(|report| !report.is_idle)
+    })
 }
 
 fn settle_all(map: &mut Map, roster: &Roster) {
@@ -97,9 +106,8 @@ fn settle_all(map: &mut Map, roster: &Roster) {
                 true => dormant.expires.is_some_and(|expires| expires <= expired_below),
                 false => roster.requests.wake.contains(&database.id),
             };
-            let holding = settle(map, roster, database.id, database.holding);
-            map.epochs[index].holdings[range] = holding;
-            let Holding::Dormant(dormant) = holding else { continue };
+            settle(map, roster, database);
+            let Holding::Dormant(dormant) = map.epochs[index].holdings[range] else { continue };
             let asked_since = roster.sleepers.asked_since(database.id);
             if is_live
                 || roster.requests.cut.contains(&database.id)
@@ -138,26 +146,32 @@ pub(super) fn progress(map: &Map, roster: &Roster, id: DatabaseId, lease: Lease)
     }
 }
 
-/// What a holding becomes, given what its members report.
-fn settle(map: &Map, roster: &Roster, database: DatabaseId, holding: Holding) -> Holding {
-    use Progress::{Failed, HandedOver, Opening, Released, Serving, Stuck};
-    let Holding::Owned { lease, successor } = holding else { return holding };
-    let owner = progress(map, roster, database, lease);
-    let Some(successor) = successor else {
-        return match owner {
-            Released(dormant) => Holding::Dormant(dormant),
-            Failed | HandedOver => Holding::Vacant,
-            Opening | Stuck | Serving => holding,
-        };
-    };
-    match (owner, progress(map, roster, database, successor)) {
+/// Changes a holding by what its members report.
+fn settle(map: &mut Map, roster: &Roster, Placement { id, holding, .. }: Placement) {
+    use Progress::{Failed, Following, HandedOver, Opening, Promoting, Released, Serving};
+    let Some(lease) = holding.lease() else { return };
+    let report = roster.report(id, lease);
+    let standby = holding.standby().map(|standby| progress(map, roster, id, standby));
+    match (progress(map, roster, id, lease), standby) {
+        // A dismissed standby may have served, unless the owner has shown that it did not.
+        (Released(dormant), None) if report.and_then(|own| own.fenced) == holding.dismissed() => {
+            map.set_holding(id, Holding::Dormant(dormant));
+        }
+        (Released(_) | Failed | HandedOver, None | Some(Failed)) => {
+            map.set_holding(id, Holding::Vacant);
+        }
         // The owner may have stopped for good, so even it needs a new token.
-        (Serving | HandedOver, Failed) if !map.members[&lease.member].leaving => Holding::Owned {
-            lease: Lease { token: Token(map.generation), ..lease },
-            successor: None,
-        },
-        (_, Failed) => Holding::Vacant,
-        (Opening | Serving | HandedOver, Opening) => holding,
-        _ => Holding::Owned { lease: successor, successor: None },
+        (_, Some(Failed)) if holding.is_moving() => {
+            let renewed = Holding::owned(Lease { token: Token(map.generation), ..lease });
+            let is_leaving = map.members[&lease.member].leaving;
+            map.set_holding(id, if is_leaving { Holding::Vacant } else { renewed });
+        }
+        (_, Some(Failed)) => map.dismiss(id),
+        (Opening | Following | Promoting | Serving, None | Some(Opening | Following)) => {
+            if report.is_some_and(|own| own.is_idle) && !holding.is_moving() {
+                map.dismiss(id);
+            }
+        }
+        (_, Some(_)) => _ = map.promote(id),
     }
 }

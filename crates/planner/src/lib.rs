@@ -11,12 +11,12 @@ mod loads;
 mod roster;
 mod scaling;
 mod settings;
-mod standbys;
 mod time;
 mod wakes;
 
 use std::time::Duration;
 
+pub use leases::may_follow;
 pub use roster::{Peer, Roster};
 use scaling::Scaler;
 use settings::LastChanges;
@@ -124,6 +124,7 @@ impl Planner {
             self.advance_time(&mut map, facts, delete_before);
             self.deal(&mut map, base, is_gathered, now);
         }
+        leases::prune_replicas(&mut map);
         claims::list_ended_leases(&mut map, base);
         if differs_for_readers(base, &map) {
             map.changed = map.generation;
@@ -248,5 +249,7 @@ fn differs_for_readers(old: &Map, new: &Map) -> bool {
 /// Whether more than times has changed, so that members should not wait for their next poll.
 pub fn concerns_members(old: &Map, new: &Map) -> bool {
     let offices = |map: &Map| (map.coordinator, map.deputy, map.changed);
-    offices(old) != offices(new) || (&old.members, &old.unheard) != (&new.members, &new.unheard)
+    offices(old) != offices(new)
+        || (&old.members, &old.unheard, &old.replicas)
+            != (&new.members, &new.unheard, &new.replicas)
 }

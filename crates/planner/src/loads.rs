@@ -51,8 +51,8 @@ impl Loads {
                     Measure { token, moved_at: Some(now), ..last }
                 }
                 (Some(last), _) if last.moved_at.is_some_and(|at| now < at + WARM_UP) => last,
-                // An owner that has stopped for its successor reports none.
-                (Some(last), _) if database.holding.leases().count() > 1 => last,
+                // An owner that has stopped for a handoff reports none.
+                (Some(last), _) if database.holding.is_moving() => last,
                 (_, Some(report)) => {
                     Measure { load: report.load_bytes_per_second, token, moved_at: None }
                 }

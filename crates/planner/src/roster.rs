@@ -89,10 +89,6 @@ pub struct Roster {
     pub cordons: BTreeMap<MemberId, Cordon>,
     /// Writers that cannot list, and so get no databases to open.
     pub shunned: BTreeSet<MemberId>,
-    /// The members that have been told to expect a database.
-    pub(super) standbys: BTreeMap<DatabaseId, MemberId>,
-    /// When each member was last suspected.
-    pub(super) suspected_at: BTreeMap<MemberId, Duration>,
     /// The versions that backups had reached under leases that ended unreported.
     pub found_backups: BTreeMap<DatabaseId, u64>,
     pub(super) loads: Loads,
@@ -218,14 +214,6 @@ impl Roster {
             };
             (id, since, since + timeout)
         })
-    }
-
-    /// The members that have been silent long enough for standbys to get ready.
-    pub(super) fn suspects(&self, map: &Map, now: Duration) -> BTreeSet<MemberId> {
-        let is_near = |lost_at| now + LEASE >= lost_at + SUSPECT_AFTER;
-        let silent = self.silences(map, now).filter(|&(_, _, lost_at)| is_near(lost_at));
-        let failing = self.peers.iter().filter(|(_, peer)| peer.is_failing()).map(|(&id, _)| id);
-        silent.map(|(id, ..)| id).chain(failing).collect()
     }
 
     /// How long the next write should wait for late members to be heard or lost, and whether one is

@@ -59,6 +59,8 @@ impl Bench {
             is_loading: false,
             resident_share: 0.0,
             cannot_sleep: false,
+            is_idle: false,
+            fenced: None,
         };
         let held = self.map().databases().flat_map(|database| {
             let own = database.holding.leases().filter(|lease| lease.member == from);
@@ -219,7 +221,7 @@ fn random_reports_break_no_rule_of_the_map_and_calm_gives_every_live_range_an_ow
         let map = bench.map();
         assert!(map.members.keys().eq(bench.running.keys()));
         let mut live = map.databases().filter(|own| own.bounds.time.end > map.time);
-        assert!(live.all(|own| matches!(own.holding, Holding::Owned { successor: None, .. })));
+        assert!(live.all(|own| matches!(own.holding, Holding::Owned { is_moving: false, .. })));
     }
 }
 

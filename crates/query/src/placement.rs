@@ -34,7 +34,7 @@ pub fn shares(map: &Map, scope: &Scope, failed: &[MemberId]) -> Vec<Share> {
     }
     let newest = map.epoch_at(scope.time.end.plus_nanos(-1).min(map.time)).unwrap_or(0);
     let ranges: Vec<_> = map.databases_of(newest).collect();
-    // A leaving owner keeps its shards, or their successors would fetch its files and unflushed
+    // A leaving owner keeps its shards, or their standbys would fetch its files and unflushed
     // records just when they need their links to take over.
     let owns = |id| ranges.iter().any(|range| range.holding.owner() == Some(id));
     let mut workers: Vec<_> = (map.members.iter())
@@ -89,7 +89,7 @@ fn place(
 }
 
 /// A database's owner has its unflushed records, and the files that it wrote in its cache. If it
-/// takes no queries, its successor's cache is the one worth filling. Any other database goes by rendezvous
+/// takes no queries, its standby's cache is the one worth filling. Any other database goes by rendezvous
 /// hashing, so that it meets the same cache each time.
 fn usual_worker<'a>(workers: &'a [Worker<'a>], database: &Placement) -> Option<&'a Worker<'a>> {
     workers.iter().max_by_key(|&&(address, id)| {
@@ -116,10 +116,7 @@ mod tests {
                 keys: KeyRange::new(Key(range << 60), Key(range << 60 | u64::MAX >> 4)),
                 ..Bounds::ALL
             },
-            holding: Holding::Owned {
-                lease: Lease { member: MemberId(range % 3), token: Token(1) },
-                successor: None,
-            },
+            holding: Holding::owned(Lease { member: MemberId(range % 3), token: Token(1) }),
         };
         let shards = place(keys, &Vec::from_iter((0..16).map(range)), workers, 0..dormant);
         assert_eq!(shards.iter().fold(KeySet::default(), |all, (own, _)| all.union(own)), *keys);
@@ -141,13 +138,18 @@ mod tests {
     }
 
     #[test]
-    fn the_shards_of_an_owner_that_is_no_worker_go_to_its_successor() {
+    fn the_shards_of_an_owner_that_is_no_worker_go_to_its_standby() {
         let lease = |member| Lease { member: MemberId(member), token: Token(1) };
-        for successor in 0..3 {
-            let holding = Holding::Owned { lease: lease(9), successor: Some(lease(successor)) };
+        for standby in 0..3 {
+            let holding = Holding::Owned {
+                lease: lease(9),
+                standby: Some(lease(standby)),
+                is_moving: false,
+                dismissed: None,
+            };
             let id = DatabaseId { epoch: 0, range: 0 };
             let worker = usual_worker(&WORKERS, &Placement { id, bounds: Bounds::ALL, holding });
-            assert_eq!(worker.unwrap().1, MemberId(successor));
+            assert_eq!(worker.unwrap().1, MemberId(standby));
         }
     }
 

@@ -202,7 +202,7 @@ impl Database {
         // Read after the loss was seen, so no successor can have claimed the manifest before it.
         let is_alone = matches!(
             cx.view.refreshed().await.holding(database),
-            Some(Holding::Owned { lease, successor: None }) if lease.token == self.target.token
+            Some(Holding::Owned { lease, is_moving: false, .. }) if lease.token == self.target.token
         );
         if !(is_alone && matches!(loaded, Err(Error::Corrupt(_) | Error::Stale(_)))) {
             return self.or_fail(Err(self.target.moved()));

@@ -151,14 +151,14 @@ impl Gateway {
         // Nearly every part is stored at its first attempt, and needs no future of its own.
         let (tally, mut further) = (Arc::new(Tally::new(parts.len())), FuturesUnordered::new());
         let targets = self.post(&map, batch, &parts, &tally);
-        let (mut is_counting, mut generation, mut last_retried) = (true, map.generation, None);
+        let (mut is_counting, mut standing, mut last_retried) = (true, targets.clone(), None);
         let mut late = std::pin::pin!(sleep_until(deadline));
         while is_counting || !further.is_empty() {
             tokio::select! {
                 biased;
                 unusual = tally.next_unusual(), if is_counting => match unusual {
                     Some((at, outcome)) => {
-                        let first = targets[at].map(|_| (map.clone(), outcome));
+                        let first = targets[at].map(|target| (target, outcome));
                         let delivery = self.deliver(batch, &parts[at], first, brakes_until);
                         further.push(delivery.map_ok(move |refused| (at, refused)));
                     }
@@ -170,13 +170,10 @@ impl Gateway {
                     last_retried = (!is_counting).then_some(at);
                 }
                 // A paused owner never answers.
-                newer = self.cx.view.until(move |map| map.generation > generation), if is_counting => {
-                    generation = newer.generation;
-                    for (at, target) in targets.iter().enumerate() {
-                        let lost = target.filter(|own| !newer.grants(own.database, own.token));
-                        lost.into_iter().for_each(|target| tally.settle(at, Err(target.moved()), None));
-                    }
-                }
+                (at, target) = self.cx.view.find(|seen| {
+                    let is_replaced = |own: &mut Target| seen.is_replaced(*own);
+                    standing.iter_mut().enumerate().find_map(|(at, own)| Some((at, own.take_if(is_replaced)?)))
+                }), if is_counting => tally.settle(at, Err(target.moved()), None),
                 () = &mut late => {
                     self.outbox.expect_retries();
                     let cause = match parts.iter().any(is_dormant) {
@@ -250,7 +247,7 @@ impl Gateway {
         }
     }
 
-    /// Posts each part whose database has a settled owner, and returns where each went. The
+    /// Posts each part whose database has an owner, and returns where each went. The
     /// others count as unusual at once.
     fn post(
         &self,
@@ -262,7 +259,7 @@ impl Gateway {
         let mut parcels = Vec::with_capacity(parts.len());
         let target =
             |(at, &Part { database, ref rows, newest, ref encoded, .. }): (usize, &Part)| {
-                let Some(Holding::Owned { lease, successor: None }) = map.holding(database) else {
+                let Some(lease) = self.cx.view.owner(database) else {
                     tally.settle(at, Err(Error::Stale(String::new())), None);
                     return None;
                 };
@@ -326,12 +323,12 @@ impl Gateway {
 
     /// Sends one database's rows until they are durable. Routing is final: only the owner moves.
     ///
-    /// `first` is the outcome of an attempt already made, and the map by which that was sent.
+    /// `first` is the outcome of an attempt already made, and where that went.
     async fn deliver(
         &self,
         batch: &dyn Batch,
         &Part { database, ref rows, oldest, newest, ref encoded }: &Part,
-        first: Option<(Arc<Map>, Result<Outcome>)>,
+        first: Option<(Target, Result<Outcome>)>,
         offer_until: Instant,
     ) -> Result<Refusals> {
         let (places, signal, tenant) = (batch.places(), batch.signal(), batch.tenant().seed());
@@ -340,12 +337,13 @@ impl Gateway {
             Packed::of_rows(batch.encode(rows, complete), rows.len())
         };
         let (mut rows, mut part) = (rows.clone(), encoded.clone());
-        let (mut first_map, mut first_outcome) = first.unzip();
 
         let mut attempts = Attempts::new(&self.cx, database);
+        let mut first_outcome =
+            first.and_then(|(to, outcome)| attempts.unless_declined(to, outcome));
         let (mut refusals, mut complete) = (Refusals::default(), Vec::new());
         loop {
-            let mut map = first_map.take().unwrap_or_else(|| self.cx.view.map());
+            let mut map = self.cx.view.map();
             let expires =
                 |map: &Map| oldest < map.floor && rows.iter().any(|row| time(row) < map.floor);
             if expires(&map) {

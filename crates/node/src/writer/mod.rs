@@ -3,7 +3,6 @@
 mod arrivals;
 mod inbox;
 mod requests;
-mod standby;
 mod tenure;
 
 use std::{
@@ -55,7 +54,6 @@ pub(crate) struct Writer {
     late_at: Mutex<Option<Duration>>,
     tenures: Mutex<Tenures>,
     arrivals: Arrivals,
-    standbys: standby::Standbys,
     inbox: inbox::Inbox,
 }
 
@@ -68,7 +66,6 @@ impl Writer {
             others_wait: Mutex::default(),
             late_at: Mutex::default(),
             tenures: Mutex::default(),
-            standbys: standby::Standbys::default(),
             inbox: inbox::Inbox::default(),
             cx,
         }
@@ -242,6 +239,8 @@ impl Writer {
             progress: tenure.progress(),
             load_bytes_per_second: tenure.database().map_or(0, |own| own.weighted_load()),
             backup_version: tenure.database().map_or(0, |own| own.backup_version()),
+            is_idle: tenure.is_idle(),
+            fenced: tenure.fenced(),
             is_loading: tenure.is_opening(),
             cannot_sleep: tenure.database().is_some_and(|own| own.cannot_sleep()),
             resident_share: tenure.lasting_bytes() as f32 / self.cx.config.memory_bytes as f32,

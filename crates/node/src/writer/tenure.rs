@@ -15,7 +15,7 @@ use treering_context::watched::Watched;
 use treering_core::{Error, Result};
 use treering_database::{Database, Opening, explain, rest_after_restore};
 use treering_map::{
-    Dormant, Holding, Lease,
+    Dormant, Holding, Lease, Map, Token,
     message::{Progress, Target},
 };
 
@@ -30,6 +30,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(25);
 #[derive(Clone)]
 enum Stage {
     Opening,
+    Following,
     Stuck,
     Serving(Arc<Database>),
     /// No read or write is ever taken again. Until the last is settled, progress is unchanged.
@@ -51,20 +52,31 @@ pub(super) struct Tenure {
     stage: Watched<Stage>,
     /// Records are waiting for it to open.
     is_awaited: AtomicBool,
+    is_idle: AtomicBool,
+    fenced: Watched<Option<Token>>,
     /// It holds its memory until it has closed.
     opened: OnceLock<Weak<Database>>,
 }
 
 impl Tenure {
     pub fn new(target: Target, stop: CancellationToken) -> Self {
-        let (is_awaited, opened) = Default::default();
-        Self { target, stop, stage: Watched::new(Stage::Opening), is_awaited, opened }
+        let (is_awaited, is_idle, fenced, opened) = Default::default();
+        Self {
+            target,
+            stop,
+            stage: Watched::new(Stage::Opening),
+            is_awaited,
+            is_idle,
+            fenced,
+            opened,
+        }
     }
 
     /// Waits while the database opens.
     pub async fn serving(&self) -> Result<Arc<Database>> {
         let look = |stage: &Stage| match stage {
             Stage::Opening | Stage::Stuck => None,
+            Stage::Following => Some(Err(self.target.moved())),
             Stage::Serving(database) => Some(Ok(database.clone())),
             Stage::Ended { error, .. } => Some(Err(error.clone())),
         };
@@ -91,6 +103,14 @@ impl Tenure {
         })
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.is_idle.load(Ordering::Relaxed)
+    }
+
+    pub fn fenced(&self) -> Option<Token> {
+        self.fenced.read(|token| *token)
+    }
+
     pub fn lasting_bytes(&self) -> u64 {
         self.opened.get().and_then(Weak::upgrade).map_or(0, |own| own.lasting_bytes())
     }
@@ -98,7 +118,8 @@ impl Tenure {
     pub fn progress(&self) -> Progress {
         self.stage.read(|stage| match stage {
             Stage::Opening => Progress::Opening,
-            Stage::Stuck => Progress::Stuck,
+            Stage::Following => Progress::Following,
+            Stage::Stuck => Progress::Promoting,
             Stage::Serving(_) => Progress::Serving,
             Stage::Ended { progress, .. } => *progress,
         })
@@ -110,7 +131,7 @@ impl Tenure {
             let database = match stage {
                 Stage::Ended { .. } => return None,
                 Stage::Serving(database) => Some(database.clone()),
-                Stage::Opening | Stage::Stuck => None,
+                Stage::Opening | Stage::Following | Stage::Stuck => None,
             };
             *stage = Stage::Ended { error, progress: Progress::Opening };
             database
@@ -175,6 +196,13 @@ impl Tenure {
             });
             writer.news.notify_one();
             database.0.finished().await?;
+            self.is_idle.store(true, Ordering::Relaxed);
+            let holding = |map: &Map| map.holding(self.target.database).unwrap_or(Holding::Vacant);
+            let alone = writer.cx.view.until(|map| holding(map).standby().is_none()).await;
+            if let dismissed @ Some(_) = holding(&alone).dismissed() {
+                database.0.barrier().await?;
+                self.fenced.update(|fenced| *fenced = dismissed);
+            }
             Box::pin(self.release()).await
         };
         match life.await {
@@ -196,6 +224,19 @@ impl Tenure {
 
     async fn open(&self, writer: &Writer) -> Result<Opened> {
         let (cx, target) = (&writer.cx, self.target);
+        let only_follows = |map: &Map| {
+            let holding = map.holding(target.database).filter(|holding| !holding.is_moving());
+            holding.and_then(Holding::standby).is_some_and(|own| own.token == target.token)
+        };
+        if only_follows(&cx.view.map()) {
+            self.stage.update(|stage| *stage = Stage::Following);
+            cx.view.until(|map| !only_follows(map)).await;
+            self.stage.update(|stage| {
+                if matches!(stage, Stage::Following) {
+                    *stage = Stage::Opening;
+                }
+            });
+        }
         if let Some(dormant) = rest_after_restore(cx, target).await {
             return Ok(Opened::AtRest(dormant));
         }
@@ -216,9 +257,6 @@ impl Tenure {
         let until = cx.now() + GIVE_WAY_FOR;
         while may_wait() && writer.is_taking_over() && cx.now() < until {
             tokio::time::sleep(LOOK_EVERY).await;
-        }
-        if opening.replay.is_none() {
-            opening.replay = writer.standbys.take(target.database).await;
         }
         if let Some(dormant) = opening.load_or_rest().await? {
             return Ok(Opened::AtRest(dormant));
