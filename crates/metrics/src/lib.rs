@@ -7,22 +7,12 @@
 //! bytes.
 
 mod batch;
-mod codec;
 mod compact;
 mod engine;
-mod format1;
-mod histogram;
-mod id;
-mod identity;
-mod life;
 mod part;
 mod read;
-mod recorded;
-mod replica;
 mod retire;
 mod row;
-mod samples;
-mod segment;
 mod stored;
 mod table;
 mod verify;
@@ -40,15 +30,10 @@ pub use read::{
 pub use recorded::{ENDED_NAN, MAX_REVISIONS, RECORDED_BY, Recorder, WITHDRAWN_NAN};
 pub use replica::{REPLICA_LABEL, ReplicaLabels, list_replica_labels};
 pub use table::SeriesLimit;
-
-/// The bits of the NaN that ends a series.
-pub const STALE_NAN_BITS: u64 = 0x7ff0_0000_0000_0002;
-pub const STALE_NAN: f64 = f64::from_bits(STALE_NAN_BITS);
-
-#[inline]
-pub fn is_stale(value: f64) -> bool {
-    value.to_bits() == STALE_NAN_BITS
-}
+pub use treering_segments::{STALE_NAN, STALE_NAN_BITS, is_stale};
+use treering_segments::{
+    codec, histogram, id, identity, life, recorded, replica, samples, segment,
+};
 
 /// The label by which an OTLP series and its `target_info` name their resource.
 pub const RESOURCE_ID: &str = "otel_resource_id";

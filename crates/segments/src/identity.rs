@@ -36,7 +36,7 @@ pub fn ids_of(keys: &KeySet) -> KeySet {
 /// A hash of what translation dropped from a series as it was sent. A database gives each variant of
 /// a series an id of its own, which readers join. So it can tell two senders' equal samples from a resend.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Variant(pub(crate) u32);
+pub struct Variant(pub u32);
 
 impl Variant {
     /// That of a series that was not translated.

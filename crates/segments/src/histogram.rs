@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 /// A histogram as storage sees it: every field in one list of numbers.
-pub(crate) type Flat = Arc<[f64]>;
+pub type Flat = Arc<[f64]>;
 
 /// The schema of a histogram whose bucket bounds are in `custom_values`.
 pub const CUSTOM_BUCKETS_SCHEMA: i32 = -53;
@@ -66,7 +66,7 @@ impl Histogram {
     }
 
     /// Appends the flat form: the scalars, then each list behind its length.
-    pub(crate) fn flatten(&self, out: &mut Vec<f64>) {
+    pub fn flatten(&self, out: &mut Vec<f64>) {
         let hint = f64::from(self.counter_reset_hint as u8);
         out.extend([hint, self.schema.into(), self.zero_threshold]);
         out.extend([self.zero_count, self.count, self.sum]);
@@ -80,7 +80,7 @@ impl Histogram {
         }
     }
 
-    pub(crate) fn from_flat(flat: &[f64]) -> Option<Self> {
+    pub fn from_flat(flat: &[f64]) -> Option<Self> {
         use CounterResetHint::{Gauge, NotReset, Reset, Unknown};
         let (&[hint, schema, zero_threshold, zero_count, count, sum], mut rest) =
             flat.split_first_chunk()?;

@@ -36,24 +36,24 @@ impl Id {
     }
 
     #[inline]
-    pub(crate) fn with_prefix(prefix: u64, ordinal: u32) -> Self {
+    pub fn with_prefix(prefix: u64, ordinal: u32) -> Self {
         Self { family: (prefix >> 32) as u32, group: prefix as u32, ordinal }
     }
 
     /// What its samples are stored under if they were flushed from a log that named it by its
     /// ordinal, while every file that had the rest of the id was lost.
-    pub(crate) fn orphaned(self) -> Self {
+    pub fn orphaned(self) -> Self {
         Self { ordinal: self.ordinal, ..Self::MIN }
     }
 
     /// The prefixes from this id's to that of `last`.
-    pub(crate) fn up_to(self, last: Self) -> KeyRange {
+    pub fn up_to(self, last: Self) -> KeyRange {
         KeyRange::new(Key(self.prefix()), Key(last.prefix()))
     }
 
     /// Equal for one service's series of one family.
     #[inline]
-    pub(crate) fn service(self) -> u64 {
+    pub fn service(self) -> u64 {
         self.prefix() >> (BITS[CLUSTER] + BITS[TARGET])
     }
 }

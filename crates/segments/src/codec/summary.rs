@@ -44,7 +44,7 @@ pub struct Skipped {
     pub count: u32,
     /// Their sum, and what rounding took from it.
     pub sum: [f64; 2],
-    pub(crate) fidelity: Fidelity,
+    pub fidelity: Fidelity,
 }
 
 /// Lists the positions of the samples to keep.
