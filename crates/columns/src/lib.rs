@@ -20,7 +20,7 @@ pub use compress::decode_bytes;
 pub use filter::{Filter, token_hash};
 pub use integers::decode_integers;
 pub use needle::{Needle, Verdict};
-pub use sieve::{LANES, Probe, Sieve};
+pub use sieve::{Case, LANES, Probe, Sieve, long_id_keys};
 pub use strings::{Dictionary, Strings, decode_dictionary, decode_strings};
 pub use template::FieldNames;
 pub use text::Text;

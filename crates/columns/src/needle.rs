@@ -8,6 +8,8 @@ use crate::Strings;
 
 /// More words than this add little.
 const MAX_WORDS: usize = 8;
+/// Fewer digits are in so many ids and times that it is quicker to put all rows together.
+const MIN_DIGITS: usize = 4;
 
 /// What is known of a test without reading the text. `min` is "and", and `max` is "or".
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,11 +41,11 @@ pub struct Needle {
     pub(crate) finder: Finder<'static>,
     stop: Option<u8>,
     /// The finders are in lower case, and text is put in lower case before it is searched.
-    any_case: bool,
+    pub(crate) any_case: bool,
     /// Parts that can only lie in fixed text or in a word variable.
     pub(crate) words: Vec<Finder<'static>>,
-    /// The longest part that can only lie in a word variable or a hex id.
-    pub(crate) mixed_run: Option<Finder<'static>>,
+    /// The longest part that can only lie in one variable: digits, or else part of a word or a hex id.
+    pub(crate) run: Option<Finder<'static>>,
 }
 
 impl Needle {
@@ -51,17 +53,20 @@ impl Needle {
     pub fn new(text: &[u8], stop: Option<u8>) -> Self {
         let finder = |text: &[u8]| Finder::new(text).into_owned();
         let runs = text.split(|byte| !byte.is_ascii_alphanumeric());
-        let mixed_run = runs.filter(|run| is_mixed(run)).max_by_key(|run| run.len()).map(finder);
+        let mixed = runs.filter(|run| is_mixed(&run.to_ascii_uppercase()));
+        let digits =
+            text.split(|byte| !byte.is_ascii_digit()).filter(|run| run.len() >= MIN_DIGITS);
+        let run = digits.chain(mixed).max_by_key(|run| run.len()).map(finder);
         let runs = text.chunk_by(|&a, &b| word_class(a) == word_class(b));
         let mut words: Vec<_> = runs.filter(|run| is_word(run)).collect();
         words.sort_by_key(|word| std::cmp::Reverse(word.len()));
         let words = words.into_iter().take(MAX_WORDS).map(finder).collect();
-        Self { finder: finder(text), stop, any_case: false, words, mixed_run }
+        Self { finder: finder(text), stop, any_case: false, words, run }
     }
 
     /// A needle whose ASCII letters match in either case.
     pub fn any_case(text: &[u8], stop: Option<u8>) -> Self {
-        Self { any_case: true, mixed_run: None, ..Self::new(&text.to_ascii_lowercase(), stop) }
+        Self { any_case: true, ..Self::new(&text.to_ascii_lowercase(), stop) }
     }
 
     #[inline]

@@ -7,7 +7,7 @@
 //!   bytes, the 7 with the least hash. Any 16 bytes of an id thus name one key, wherever they lie.
 //!   A blob has one for every 32 bytes, and an id too short for that enters by its start.
 //!
-//! Id keys are dealt into lanes that are stored apart, so a search reads a fraction of them.
+//! Keys are of lower case. Id keys are dealt into lanes that are stored apart, so a search reads a fraction of them.
 
 use hashbrown::HashSet;
 use treering_core::Result;
@@ -31,6 +31,11 @@ const ID_SPAN_BYTES: usize = 16;
 const BLOB_SPAN_BYTES: usize = 32;
 const MINIMIZER_BYTES: usize = 7;
 const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
+/// The only letters outside ASCII that are a case of one inside.
+const RARE_CASES: [&str; 2] = ["\u{17f}", "\u{212a}"];
+/// An id of this length, or one that follows a dash, is also keyed for an index of many blocks.
+const LONG_ID_BYTES: usize = 32;
+const LONG_MINIMIZER_BYTES: usize = 16;
 const RECENT_IDS: usize = 256;
 const GRAM_BYTES: usize = 4;
 /// The word filter is left out if it would have more keys than this, and more than one for
@@ -44,6 +49,8 @@ pub struct Sieve {
     /// An empty id lane has no keys. An empty word lane rules nothing out.
     pub lanes: [Vec<u8>; LANES],
     pub longest_id: u32,
+    /// See [`long_id_keys`].
+    pub long_ids: Vec<u32>,
 }
 
 /// Collects the keys of rows' ids.
@@ -53,12 +60,14 @@ pub(crate) struct IdKeys<'a> {
     /// Neighbouring lines share ids, which need to be keyed only once.
     recent: [&'a [u8]; RECENT_IDS],
     ranks: Vec<u64>,
+    lower: Vec<u8>,
+    long_ids: Vec<u32>,
 }
 
 impl<'a> IdKeys<'a> {
     pub fn new() -> Self {
-        let (longest, lanes, ranks) = Default::default();
-        Self { longest, lanes, recent: [&[]; RECENT_IDS], ranks }
+        let (longest, lanes, ranks, lower, long_ids) = Default::default();
+        Self { longest, lanes, recent: [&[]; RECENT_IDS], ranks, lower, long_ids }
     }
 
     #[inline]
@@ -67,20 +76,27 @@ impl<'a> IdKeys<'a> {
         classes.each_id(|place| {
             let id = &row[place.clone()];
             self.longest = self.longest.max(id.len());
-            if id.len() < ID_SPAN_BYTES || row[..place.start].ends_with(b"-") {
-                add(start_key(id));
+            let (lower, follows_dash) = (&mut self.lower, row[..place.start].ends_with(b"-"));
+            lower.clear();
+            lower.extend(id.iter().map(u8::to_ascii_lowercase));
+            if id.len() < ID_SPAN_BYTES || follows_dash {
+                let key = start_key(lower);
+                add(key);
+                self.long_ids.extend(follows_dash.then_some(shorten(key)));
             }
             let end = id.last_chunk().map_or(0, |end| u64::from_le_bytes(*end));
             let recent = &mut self.recent[(end.wrapping_mul(SPREAD) >> 56) as usize % RECENT_IDS];
             if std::mem::replace(recent, id) != id {
                 let span = if id.len() > MAX_ID_BYTES { BLOB_SPAN_BYTES } else { ID_SPAN_BYTES };
-                minimizers(id, span, &mut self.ranks).for_each(&mut add);
+                minimizers(lower, span, &mut self.ranks).for_each(&mut add);
+                self.long_ids.extend(long_minimizers(lower));
             }
         });
     }
 
     pub fn finish(self) -> Sieve {
-        let mut sieve = Sieve { longest_id: self.longest as u32, ..Sieve::default() };
+        let mut sieve =
+            Sieve { longest_id: self.longest as u32, long_ids: self.long_ids, ..Sieve::default() };
         let mut seen = HashSet::new();
         for (mut keys, lane) in self.lanes.into_iter().zip(&mut sieve.lanes) {
             seen.clear();
@@ -114,8 +130,9 @@ impl Sieve {
         let (mut distinct, mut seen_words) = (HashSet::new(), HashSet::new());
         let words =
             texts.flat_map(|text| text.split(|b| b.is_ascii() && !b.is_ascii_alphanumeric()));
-        for word in words.filter(|word| word.len() >= GRAM_BYTES && seen_words.insert(*word)) {
-            distinct.extend(grams(word));
+        let words = words.filter(|word| word.len() >= GRAM_BYTES || !word.is_ascii());
+        for word in words.filter(|word| seen_words.insert(*word)) {
+            distinct.extend(grams(word, Case::Folded));
             if distinct.len() > most {
                 return;
             }
@@ -130,6 +147,35 @@ fn lane_of(key: u64) -> usize {
 
 fn start_key(id: &[u8]) -> u64 {
     token_hash(&id[..MIN_ID_BYTES], 0)
+}
+
+fn shorten(key: u64) -> u32 {
+    (key >> 32) as u32
+}
+
+/// Keys that tell a text's trace ids and UUIDs from a hundred million others, which a sieve's cannot.
+/// A text that contains this one has all of them.
+pub fn long_id_keys(text: &[u8]) -> Vec<u32> {
+    let (mut keys, mut classes) = (IdKeys::new(), Classes::default());
+    classes.read(text);
+    keys.add(text, &classes);
+    keys.long_ids
+}
+
+/// Of every [`LONG_ID_BYTES`] of `id`, a key for the [`LONG_MINIMIZER_BYTES`] that rank least.
+#[inline]
+fn long_minimizers(id: &[u8]) -> impl Iterator<Item = u32> {
+    let rank = |part: &[u8; LONG_MINIMIZER_BYTES]| {
+        let both = u128::from_le_bytes(*part);
+        ((both as u64).wrapping_mul(SPREAD).rotate_left(32) ^ (both >> 64) as u64)
+            .wrapping_mul(SPREAD)
+    };
+    let least =
+        id.windows(LONG_ID_BYTES).filter_map(move |span| span.array_windows().map(rank).min());
+    let mut before = None;
+    least
+        .filter(move |&rank| before.replace(rank) != Some(rank))
+        .map(|rank| shorten(token_hash(&rank.to_le_bytes(), 0)))
 }
 
 /// The key of every `span` bytes of `id`, once for each stretch that shares it.
@@ -162,10 +208,32 @@ fn minimizers(id: &[u8], span: usize, ranks: &mut Vec<u64>) -> impl Iterator<Ite
 }
 
 /// The windows that lie whole in fixed text or a word variable, wherever they occur.
-fn grams(text: &[u8]) -> impl Iterator<Item = u64> {
-    let is_gram =
-        |gram: &&[u8]| is_word(gram) || is_mixed(gram) && !gram.iter().all(u8::is_ascii_hexdigit);
-    text.windows(GRAM_BYTES).filter(is_gram).map(|gram| token_hash(gram, 0))
+fn grams(text: &[u8], case: Case) -> impl Iterator<Item = u64> {
+    let grams = text.array_windows::<GRAM_BYTES>().filter(move |gram| {
+        // A capital T is the only letter that can keep a window out.
+        let gram =
+            &if case == Case::Any { gram.map(|own| own.to_ascii_uppercase()) } else { **gram };
+        is_word(gram) || is_mixed(gram) && !gram.iter().all(u8::is_ascii_hexdigit)
+    });
+    let grams = grams.map(move |gram| match case {
+        Case::Kept => token_hash(gram, 0),
+        _ => token_hash(&gram.map(|own| own.to_ascii_lowercase()), 0),
+    });
+    let rare = RARE_CASES.map(str::as_bytes).into_iter().filter(move |letter| {
+        case != Case::Kept && !text.is_ascii() && memchr::memmem::find(text, letter).is_some()
+    });
+    grams.chain(rare.map(|letter| token_hash(letter, 0)))
+}
+
+/// How a probe treats the case of ASCII letters.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Case {
+    /// It matters, and the sieve is of format 1 or 2, whose keys keep it.
+    Kept,
+    /// It matters, and the sieve's keys are of lower case.
+    Folded,
+    /// It does not matter, and the sieve's keys are of lower case.
+    Any,
 }
 
 /// What one needle asks of sieves.
@@ -185,7 +253,9 @@ enum Question<'a> {
 }
 
 impl Probe {
-    pub fn new(needle: &[u8]) -> Self {
+    pub fn new(needle: &[u8], case: Case) -> Self {
+        let (grams, lower) = (grams(needle, case).collect(), needle.to_ascii_lowercase());
+        let needle = if case == Case::Kept { needle } else { &lower };
         let (mut ids, mut classes) = (Vec::new(), Classes::default());
         classes.read(needle);
         classes.each_id(|place| ids.push((place.start, &needle[place])));
@@ -213,7 +283,7 @@ impl Probe {
             }
         }
         let longest_id = ids.first().map_or(0, |(_, id)| id.len());
-        Self { grams: grams(needle).collect(), longest_id, id_keys }
+        Self { grams, longest_id, id_keys }
     }
 
     pub fn has_id(&self) -> bool {

@@ -85,10 +85,10 @@ impl Text {
         }
     }
 
-    /// What can be said cheaply of whether each row holds the needle.
-    pub fn search(&self, needle: &Needle) -> Result<Vec<Verdict>> {
+    /// What can be said cheaply of whether each row holds the needle. `times` is what the encoder was given.
+    pub fn search(&self, needle: &Needle, times: &[i64]) -> Result<Vec<Verdict>> {
         match &self.0 {
-            Form::Templates { templates, variables } => templates.search(variables, needle),
+            Form::Templates { templates, variables } => templates.search(variables, needle, times),
             Form::Decoded(rows) => Ok(needle.search(rows)),
         }
     }

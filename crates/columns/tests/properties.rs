@@ -2,8 +2,8 @@
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use treering_columns::{
-    Effort, Encoder, Filter, LANES, Needle, Probe, Sieve, Text, Verdict, decode_integers,
-    decode_strings,
+    Case, Effort, Encoder, Filter, LANES, Needle, Probe, Sieve, Text, Verdict, decode_integers,
+    decode_strings, long_id_keys,
 };
 
 const NOW: i64 = 1_799_151_747_123_456_789;
@@ -100,7 +100,11 @@ fn encode_text(effort: Effort, rows: &[Vec<u8>]) -> (Vec<u8>, Vec<i64>, Sieve) {
 }
 
 fn admits(sieve: &Sieve, needle: &[u8]) -> bool {
-    let probe = Probe::new(needle);
+    admits_as(sieve, needle, Case::Folded)
+}
+
+fn admits_as(sieve: &Sieve, needle: &[u8], case: Case) -> bool {
+    let probe = Probe::new(needle, case);
     let wanted = probe.lanes(sieve.longest_id);
     let lanes: [&[u8]; LANES] =
         std::array::from_fn(|i| if wanted[i] { &sieve.lanes[i][..] } else { &[] });
@@ -140,8 +144,18 @@ fn any_rows_of_a_text_come_back_and_no_search_is_wrong() {
             let part = &rest[..rest.len().min(*[1, 4, 6, 12, 16, 32, 40, 70].choose(rng).unwrap())];
             assert!(admits(&sieve, part), "seed {seed}: {}", part.escape_ascii());
             let stop = (!part.contains(&0xff) && rng.random()).then_some(0xff);
+            let (lower, needle) = (part.to_ascii_lowercase(), Needle::any_case(part, stop));
+            for other in [&lower, &part.to_ascii_uppercase()] {
+                assert!(admits_as(&sieve, other, Case::Any), "seed {seed}");
+                assert!(long_id_keys(other).iter().all(|key| sieve.long_ids.contains(key)));
+            }
+            for (row, verdict) in rows.iter().zip(text.search(&needle, &times).unwrap()) {
+                let scope = row.split(|&byte| Some(byte) == stop).next().unwrap();
+                let truth = memchr::memmem::find(&scope.to_ascii_lowercase(), &lower).is_some();
+                assert_ne!(verdict, !Verdict::from(truth), "seed {seed}: {}", part.escape_ascii());
+            }
             let needle = Needle::new(part, stop);
-            for (row, verdict) in rows.iter().zip(text.search(&needle).unwrap()) {
+            for (row, verdict) in rows.iter().zip(text.search(&needle, &times).unwrap()) {
                 let scope = row.split(|&byte| Some(byte) == stop).next().unwrap();
                 let truth = memchr::memmem::find(scope, part).is_some();
                 assert_eq!(needle.is_in(row), truth);
@@ -161,6 +175,27 @@ fn a_sieve_rules_out_most_absent_ids_and_words() {
     assert!((0..2000).filter(|_| admits(&sieve, id().as_bytes())).count() < 20);
     assert!((0..2000).filter(|_| admits(&sieve, &id().as_bytes()[..16])).count() < 30);
     assert!(!admits(&sieve, b"OutOfMemory") && !admits(&sieve, b"k3x9q2z"));
+    let mut upper = || id().to_uppercase().into_bytes();
+    assert!((0..2000).filter(|_| admits_as(&sieve, &upper(), Case::Any)).count() < 20);
+    assert!(!admits_as(&sieve, b"SEGFAULT", Case::Any) && !admits(&sieve, "\u{17f}".as_bytes()));
+    assert_eq!(sieve.long_ids.len(), 4000);
+}
+
+#[test]
+fn a_number_is_found_without_putting_other_rows_together() {
+    let rows = (0..4000u64).map(|n| {
+        let at = (NOW as u64 + n * 1_000_003) / 1000;
+        format!("at={at} user={} took=0.{:06}", 5_000_000 + n * 31, n * 7).into()
+    });
+    let rows: Vec<Vec<u8>> = rows.collect();
+    let (stored, times, _) = encode_text(Effort::Tight, &rows);
+    let text = Text::open(&stored, rows.len()).unwrap();
+    for digits in [&b"5031000"[..], b"000707", &rows[77][12..19], b"9999999"] {
+        let needle = Needle::new(digits, None);
+        for (row, verdict) in rows.iter().zip(text.search(&needle, &times).unwrap()) {
+            assert_eq!(verdict != Verdict::No, needle.is_in(row), "{}", row.escape_ascii());
+        }
+    }
 }
 
 #[test]
@@ -178,7 +213,7 @@ fn independent_word_fields_cost_about_their_entropy_and_stay_searchable() {
     let text = Text::open(&stored, rows.len()).unwrap();
     assert!(text.render(&(0..8000).collect::<Vec<_>>(), &times).unwrap().iter().eq(&rows));
     let needle = Needle::new(format!("path={}", words[0]).as_bytes(), None);
-    let verdicts = text.search(&needle).unwrap();
+    let verdicts = text.search(&needle, &times).unwrap();
     assert!(rows.iter().zip(verdicts).all(|(row, own)| own != !Verdict::from(needle.is_in(row))));
 }
 
@@ -218,7 +253,8 @@ fn damaged_columns_are_refused_or_decode_without_a_panic() {
             });
             let outcomes = [
                 Text::open(&text, rows.len()).is_ok_and(|text| {
-                    text.search(&Needle::new(b"1a2", None)).is_ok()
+                    text.search(&Needle::new(b"1a2", None), &times).is_ok()
+                        & text.search(&Needle::new(b"0000", None), &times).is_ok()
                         & text.render(&all, &times).is_ok()
                 }),
                 decode_strings(&mut &strings[..], rows.len()).is_ok(),

@@ -15,7 +15,7 @@ use treering_eval::{
 };
 
 use crate::{
-    convert::{SECOND, seconds},
+    convert::seconds,
     syntax::{RangeOp, RangeQuery},
 };
 
@@ -62,10 +62,15 @@ impl Windows {
         TimeRange::inclusive(before.plus_nanos(1), Timestamp(self.grid.end()))
     }
 
-    /// Whether every window starts and ends with a whole second.
-    pub fn are_whole_seconds(self) -> bool {
+    /// Whether there is only one.
+    pub fn is_single(self) -> bool {
+        self.grid.len == 1
+    }
+
+    /// Whether every window starts and ends with a multiple of `unit_nanos`.
+    pub fn are_whole(self, unit_nanos: i64) -> bool {
         let step = if self.grid.len > 1 { self.grid.step } else { 0 };
-        [self.grid.start, step, self.width].iter().all(|nanos| nanos % SECOND == 0)
+        [self.grid.start, step, self.width].iter().all(|nanos| nanos % unit_nanos == 0)
     }
 
     /// The pane that holds `time`, or `None` between windows, and how long that remains so.

@@ -1,6 +1,6 @@
 //! A block: the entries of some streams, one run after another, in columns that are stored apart.
 
-use std::array;
+use std::{array, sync::Arc};
 
 use bytes::Bytes;
 use treering_columns::{Effort, Encoder, LANES, Strings};
@@ -15,6 +15,7 @@ use crate::{
     prefilter::escapes_in,
     rows::{Times, second_of},
     stream::Stream,
+    totals::each_cell,
 };
 
 pub(crate) const MAX_ROWS: usize = 16 << 10;
@@ -49,6 +50,7 @@ pub(crate) struct Draft {
     times: Times,
     levels: Levels,
     texts: Strings,
+    line_lengths: Vec<u32>,
     label_bytes: usize,
 }
 
@@ -66,6 +68,7 @@ impl Draft {
         let mut draft = Self { texts: Strings::with_capacity(rows, text_bytes), ..Self::default() };
         draft.times.nanos.reserve(rows);
         draft.levels.kinds.reserve(rows);
+        draft.line_lengths.reserve(rows);
         draft
     }
 
@@ -119,6 +122,7 @@ impl Draft {
             self.texts.push(entry.text);
             let length = line_of(entry.text).len();
             self.levels.push(&entry.text[length..]);
+            self.line_lengths.push(length as u32);
             line_bytes += length as u64;
         }
         if let Some(&first) = self.times.nanos.get(row) {
@@ -136,12 +140,24 @@ impl Draft {
         let mut columns: [Vec<u8>; COLUMNS] = array::from_fn(|_| Vec::new());
         encoder.integers(&self.steps(second_of), &mut columns[LEVELS]);
         self.levels.encode(&mut encoder, &mut columns[LEVELS]);
+        let (runs, mut sizes) = (self.runs.iter().map(|own| &own.1), Vec::new());
+        let length = |row: usize| self.line_lengths[row];
+        each_cell(runs, &self.times, &self.levels, length, |cell| sizes.push(cell.sum.into()));
+        encoder.integers(&sizes, &mut columns[LEVELS]);
         encoder.integers(&self.steps(|nanos| nanos), &mut columns[TIMES]);
         self.times.encode_ordinals(&mut encoder, &mut columns[TIMES]);
         let sieve = encoder.text(&self.texts, &self.times.nanos, &mut columns[TEXT]);
         columns.iter_mut().zip(sieve.lanes).for_each(|(column, lane)| *column = lane);
         let (longest_id, escapes) = (sieve.longest_id, escapes_in(self.texts.as_bytes()));
-        let entry = BlockEntry { longest_id, escapes, settled, ..BlockEntry::default() };
+        let long_ids = Some(Arc::new(sieve.long_ids));
+        let entry = BlockEntry {
+            longest_id,
+            escapes,
+            settled,
+            folds_case: true,
+            long_ids,
+            ..BlockEntry::default()
+        };
         let content = columns.map(|column| column.into_boxed_slice().into());
         Finished { entry, runs: self.runs, content }
     }
@@ -157,7 +173,11 @@ impl Draft {
     }
 
     pub fn into_page(self, compressed: bool) -> Finished<Page> {
-        let entry = BlockEntry { escapes: escapes_in(self.texts.as_bytes()), ..Default::default() };
+        let entry = BlockEntry {
+            escapes: escapes_in(self.texts.as_bytes()),
+            folds_case: true,
+            ..Default::default()
+        };
         let content = Page::new(self.times, self.levels.finish(), self.texts, compressed);
         Finished { entry, runs: self.runs, content }
     }

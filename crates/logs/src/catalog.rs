@@ -2,17 +2,17 @@
 //! range, and where a retry may have been stored twice.
 
 use futures::{StreamExt, TryStreamExt, stream};
+use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
-use treering_core::{Labels, Matcher, Result, Shard, TimeRange, budget::give_way};
+use treering_core::{Charge, Labels, Matcher, Result, Shard, TimeRange, budget::give_way};
 
 use crate::{
-    Order, Scan, Select, Unit,
+    Order, Scan, Scans, Select, Totals, Unit,
     entry::line_of,
     output::{Kept, Projection},
     piece::Piece,
     rows::Columns,
-    scan,
-    survey::Survey,
+    survey::{Found, Survey},
 };
 
 const PARALLEL_UNITS: usize = 16;
@@ -36,8 +36,18 @@ pub async fn each_stream(
 ) -> Result<()> {
     let survey =
         Survey::new(shard, Select::all(matchers.to_vec(), time), Order::OldestFirst).await?;
-    let keep = |_, streams: Vec<Labels>| streams.iter().try_for_each(&mut visit);
-    survey.visit(present_streams, keep).await.map(drop)
+    let Found { heads, charge: _charge, mut candidates } = survey.find().await?;
+    for (place, pieces) in heads {
+        let streams = present_streams(pieces, survey.time_in(place.database)).await?;
+        streams.iter().try_for_each(&mut visit)?;
+    }
+    survey.list_streams(&mut candidates, &mut visit).await?;
+    candidates.retain(|own| !own.partitions.is_empty());
+    let mut files = survey.load(candidates, present_streams);
+    while let Some(streams) = files.try_next().await? {
+        streams.iter().try_for_each(&mut visit)?;
+    }
+    Ok(())
 }
 
 async fn present_streams(pieces: Vec<Piece>, time: TimeRange) -> Result<Vec<Labels>> {
@@ -78,7 +88,31 @@ pub async fn volumes(
     time: TimeRange,
 ) -> Result<Vec<StreamVolume>> {
     let select = Select { metadata: Some(Vec::new()), ..Select::all(matchers.to_vec(), time) };
-    let Scan { streams, mut units } = scan(shard, select, Order::OldestFirst).await?;
+    let (mut volumes, mut charge) = (HashMap::<_, StreamVolume>::new(), Charge::new(&shard.query));
+    let mut add = |more: StreamVolume| {
+        if let Some(own) = volumes.get_mut(&more.labels) {
+            own.blocks += more.blocks;
+            own.entries += more.entries;
+            own.line_bytes += more.line_bytes;
+        } else if more.entries > 0 {
+            charge.add(size_of::<StreamVolume>() + more.labels.packed().len())?;
+            volumes.insert(more.labels.clone(), more);
+        }
+        Result::<_>::Ok(())
+    };
+    let take = |labels: &Labels, totals: &[Totals<'_>]| {
+        let entries = totals.iter().flat_map(|own| own.lines).sum::<i64>() as u64;
+        let line_bytes = totals.iter().flat_map(|own| own.line_bytes).sum::<i64>() as u64;
+        add(StreamVolume { labels: labels.clone(), blocks: 1, entries, line_bytes }).map(|()| true)
+    };
+    let mut scans = Scans::summing(shard, select, take).await?;
+    while let Some(scan) = scans.next(time).await? {
+        volumes_in(scan).await?.into_iter().try_for_each(&mut add)?;
+    }
+    Ok(volumes.into_values().collect())
+}
+
+async fn volumes_in(Scan { streams, mut units }: Scan) -> Result<Vec<StreamVolume>> {
     let empty =
         |labels: &Labels| StreamVolume { labels: labels.clone(), ..StreamVolume::default() };
     let mut volumes: Vec<_> = streams.iter().map(empty).collect();
@@ -103,6 +137,5 @@ pub async fn volumes(
             give_way().await;
         }
     }
-    volumes.retain(|volume| volume.entries > 0);
     Ok(volumes)
 }

@@ -9,6 +9,7 @@ use treering_core::{FileMeta, FileWriter, Files, Result, Timestamp, budget::give
 use crate::{
     block::{COLUMNS, Encoded, Finished},
     entry::Entry,
+    id_set::IdSetWriter,
     overlap::{self, Opened, StreamNumbers},
     part::Service,
     piece::Piece,
@@ -36,7 +37,7 @@ pub(crate) async fn compact(
     let files = files.passing();
     let sources = inputs.iter().map(|file| sources_of(&files, file)).collect::<Vec<_>>();
     let sources = stream::iter(sources).buffered(PARALLEL_INDEXES).try_concat().await?;
-    merge(&sources, meta, floor, out).await
+    merge(&sources, (meta, IdSetWriter::merging(&files, inputs)), floor, out).await
 }
 
 pub(crate) async fn sources_of(files: &Files, file: &FileMeta) -> Result<Vec<Arc<Source>>> {
@@ -52,7 +53,7 @@ pub(crate) fn count_repeats(repeats: u64) {
 /// It leaves out those from before `floor`.
 pub(crate) async fn merge(
     sources: &[Arc<Source>],
-    meta: FileMeta,
+    (meta, ids): (FileMeta, IdSetWriter),
     floor: Timestamp,
     out: &FileWriter,
 ) -> Result<Vec<FileMeta>> {
@@ -70,7 +71,7 @@ pub(crate) async fn merge(
         source.held().get(*block).map_or(stored, Held::memory_bytes)
     };
     let expected_bytes = pieces.iter().map(stored_bytes).sum();
-    let (mut writer, mut repeats) = (SegmentWriter::new(out, meta, expected_bytes), 0);
+    let (mut writer, mut repeats) = (SegmentWriter::new(out, meta, ids, expected_bytes), 0);
     let (mut pending, mut rest) = (Pending { floor, ..Pending::default() }, pieces.as_slice());
     while !rest.is_empty() {
         let (mut bytes, mut rows) = (0, 0);

@@ -21,6 +21,7 @@ use crate::{
     source::Source,
     summary::{Directory, Summary},
     table::LogTable,
+    totals::{Cells, decode_page_streams},
 };
 
 const TIERS: Tiers = Tiers { fan_in: 8, max_job_bytes: 4 << 30 };
@@ -101,8 +102,18 @@ impl Engine for LogEngine {
                 let cause = "it holds another number of lines than the manifest gives";
                 return Err(files.blame(file, Error::Corrupt(cause.into())));
             }
-            if let Some(extent) = Summary::of(file)?.directory {
+            let Summary { directory, rollup, .. } = Summary::of(file)?;
+            if let Some(extent) = directory {
                 files.decoded(file, extent, |stored| Directory::decode(&stored)).await?;
+            }
+            if let Some(ids) = rollup.ids {
+                ids.verify(&files, file).await?;
+            }
+            for page in rollup.totals {
+                let stored = files.blocks(file, &[page.streams, page.cells]).await?;
+                decode_page_streams(&stored[0])
+                    .and_then(|streams| Cells::decode(&stored[1], streams.len(), true))
+                    .map_err(|error| files.blame(file, error))?;
             }
         }
         Ok(list.iter().map(|file| file.records).sum())

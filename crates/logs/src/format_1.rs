@@ -30,6 +30,7 @@ pub(crate) fn summary(stored: &[u8]) -> Result<Summary> {
         partitions: vec![Partition { index, first_service, last_service }],
         index_memory_bytes: u64::from(index.length) * INDEX_EXPANSION,
         directory: None,
+        rollup: Default::default(),
     })
 }
 

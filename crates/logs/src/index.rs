@@ -5,7 +5,7 @@ use std::{
     array,
     ops::Range,
     sync::{
-        OnceLock,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
 };
@@ -72,6 +72,11 @@ pub(crate) struct BlockEntry {
     pub escapes: u128,
     /// It is large and of one service, so compaction moves it as it is.
     pub settled: bool,
+    /// Its filters' keys are of lower case.
+    pub folds_case: bool,
+    /// The keys of its long ids, until it is in a file.
+    #[serde(skip)]
+    pub long_ids: Option<Arc<Vec<u32>>>,
     pub runs: Range<usize>,
 }
 
@@ -180,17 +185,14 @@ impl Index {
         for count in [self.streams.len(), self.blocks.len(), self.runs.len()] {
             put_varint(&mut out, count as u64);
         }
-        let tenants: Vec<_> = self.streams.iter().map(|s| s.tenant.as_str().as_bytes()).collect();
-        let labels: Vec<_> = self.streams.iter().map(|s| s.labels.packed().as_bytes()).collect();
-        encoder.strings(&tenants, &mut out);
-        encoder.strings(&labels, &mut out);
+        encode_streams(&self.streams, &mut encoder, &mut out);
 
         let mut blocks = |field: &dyn Fn(&BlockEntry) -> i64| {
             encoder.integers(&self.blocks.iter().map(field).collect::<Vec<_>>(), &mut out);
         };
         blocks(&|block| block.runs.len() as i64);
         blocks(&|block| block.longest_id.into());
-        blocks(&|block| block.settled.into());
+        blocks(&|block| i64::from(block.settled) | i64::from(block.folds_case) << 1);
         blocks(&|block| block.escapes as i64);
         blocks(&|block| (block.escapes >> 64) as i64);
         for column in 0..COLUMNS {
@@ -213,11 +215,12 @@ impl Index {
 
     pub fn decode(input: &[u8]) -> Result<Self> {
         Self::decode_with(input, |input, count| {
-            let [longest_ids, settled, low, high] = columns(input, count)?;
+            let [longest_ids, flags, low, high] = columns(input, count)?;
             let block = |at: usize| BlockEntry {
                 longest_id: longest_ids[at] as u32,
                 escapes: u128::from(high[at] as u64) << 64 | u128::from(low[at] as u64),
-                settled: settled[at] != 0,
+                settled: flags[at] & 1 != 0,
+                folds_case: flags[at] & 2 != 0,
                 ..BlockEntry::default()
             };
             let mut blocks: Vec<_> = (0..count).map(block).collect();
@@ -287,7 +290,14 @@ pub(crate) fn columns<const N: usize>(input: &mut &[u8], count: usize) -> Result
     Ok(columns)
 }
 
-fn decode_streams(input: &mut &[u8], count: usize) -> Result<Vec<Stream>> {
+pub(crate) fn encode_streams(streams: &[Stream], encoder: &mut Encoder, out: &mut Vec<u8>) {
+    let tenants: Vec<_> = streams.iter().map(|s| s.tenant.as_str().as_bytes()).collect();
+    let labels: Vec<_> = streams.iter().map(|s| s.labels.packed().as_bytes()).collect();
+    encoder.strings(&tenants, out);
+    encoder.strings(&labels, out);
+}
+
+pub(crate) fn decode_streams(input: &mut &[u8], count: usize) -> Result<Vec<Stream>> {
     let text = |bytes| simdutf8::basic::from_utf8(bytes).map_err(|_| damaged("an index's streams"));
     let (names, labels) = (decode_dictionary(input, count)?, decode_strings(input, count)?);
     let tenants = names.values.iter().map(|name| text(name).map(Tenant::from_stored));

@@ -16,9 +16,14 @@ use treering_core::Result;
 use crate::entry::END;
 
 /// The names of metadata that the column holds. Part of the storage format.
-const NAMES: [&str; 2] = ["detected_level", "level"];
+pub(crate) const NAMES: [&str; 2] = ["detected_level", "level"];
 /// This many kinds are searched one by one.
 const FEW_KINDS: usize = 8;
+
+/// Whether metadata of this name is known without reading lines.
+pub fn is_level(name: &str) -> bool {
+    NAMES.contains(&name)
+}
 
 /// Which of the column's two values has this name.
 pub(crate) fn slot_of(name: &str) -> Option<usize> {

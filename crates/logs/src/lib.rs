@@ -2,7 +2,7 @@
 //!
 //! A gateway collects a request in a [`LogBatchBuilder`] and cuts it into parts. A database's
 //! table packs those into blocks in memory, and a flush merges the blocks into a file. A query
-//! calls [`scan`], which reads both alike.
+//! uses [`Scans`], which reads both alike.
 //!
 //! An entry's identity is its tenant, stream, nanosecond, line, sent metadata and ordinal. No file holds
 //! an entry twice. Between files, and between files and unflushed data, `overlap` finds repeats
@@ -22,6 +22,7 @@ mod entry;
 mod fine_clocks;
 mod format_1;
 mod head;
+mod id_set;
 mod index;
 mod levels;
 mod ordinal;
@@ -38,10 +39,13 @@ mod rows;
 mod scan;
 mod selector;
 mod source;
+mod stages;
 mod stream;
 mod summary;
+mod summing;
 mod survey;
 mod table;
+mod totals;
 mod twins;
 mod unit;
 mod writer;
@@ -50,7 +54,10 @@ pub use batch::{Identity, Line, LogBatch, LogBatchBuilder};
 pub use catalog::{StreamVolume, each_stream, volumes};
 pub use engine::LogEngine;
 pub use fine_clocks::FineClocks;
+pub use levels::is_level;
 pub use output::{Block, Run};
 pub use prefilter::Prefilter;
-pub use scan::{Order, Scan, Select, scan, selector_keys};
+pub use scan::{Order, Scan, Select, selector_keys};
+pub use stages::{Scans, scan};
+pub use totals::{MINUTE_NANOS, Totals};
 pub use unit::{Blocks, Tally, Unit};

@@ -131,6 +131,7 @@ impl Packer {
     }
 
     fn add<T>(&mut self, Finished { entry, runs, content }: Finished<T>, hold: fn(T) -> Held) {
+        self.packed.memory_bytes += entry.long_ids.as_ref().map_or(0, |own| size_of_val(&own[..]));
         self.index.push(entry, runs);
         self.held.push(hold(content));
         if self.index.is_full() {

@@ -4,7 +4,7 @@ use std::sync::{Arc, atomic::AtomicU64};
 
 use treering_core::TimeRange;
 
-use crate::{crowd::Crowd, index::RunEntry, source::Source};
+use crate::{crowd::Crowd, index::RunEntry, source::Source, summing::Summed};
 
 pub(crate) struct Piece {
     pub source: Arc<Source>,
@@ -14,6 +14,8 @@ pub(crate) struct Piece {
     pub rivals: Vec<Rival>,
     /// The crowd that has some of its runs, and its number there.
     pub crowd: Option<(Arc<Crowd>, usize)>,
+    /// What the reader has from totals, and must not be given again.
+    pub summed: Option<Arc<Summed>>,
 }
 
 #[derive(Clone, Copy)]
@@ -36,7 +38,7 @@ pub(crate) struct Rival {
 
 impl Piece {
     pub fn new(source: &Arc<Source>, block: usize, picks: Vec<Pick>) -> Self {
-        Self { source: source.clone(), block, picks, rivals: Vec::new(), crowd: None }
+        Self { source: source.clone(), block, picks, rivals: Vec::new(), crowd: None, summed: None }
     }
 
     pub fn cleared(&self) -> &AtomicU64 {
@@ -47,6 +49,27 @@ impl Piece {
     pub fn acquit(&mut self) {
         (self.rivals, self.crowd) = Default::default();
         self.picks.iter_mut().for_each(|pick| pick.contested = false);
+    }
+
+    #[inline]
+    pub fn summed_of(&self, run: &RunEntry) -> TimeRange {
+        self.summed
+            .as_ref()
+            .map_or(TimeRange::EMPTY, |own| own.of(self.source.index.stream_of(run)))
+    }
+
+    /// Whether totals stand for all of a run's entries in `time`.
+    pub fn is_summed(&self, run: &RunEntry, time: TimeRange) -> bool {
+        self.summed.is_some() && self.summed_of(run).covers(run.time().intersect(time))
+    }
+
+    pub fn drop_summed(&mut self, time: TimeRange) {
+        let (mut picks, mut rivals) =
+            (std::mem::take(&mut self.picks), std::mem::take(&mut self.rivals));
+        let is_left = |run: u32| !self.is_summed(&self.source.index.runs[run as usize], time);
+        picks.retain(|pick| is_left(pick.run));
+        rivals.retain(|rival| is_left(rival.own_run));
+        (self.picks, self.rivals) = (picks, rivals);
     }
 
     pub fn is_contested(&self) -> bool {

@@ -4,7 +4,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use treering_columns::{Needle, Probe, Verdict};
+use treering_columns::{Case, Needle, Probe, Verdict, long_id_keys};
 use treering_core::{LabelsRef, Result};
 
 use crate::{
@@ -45,8 +45,11 @@ pub(crate) struct Test {
 
 pub(crate) struct Leaf {
     needle: Needle,
-    /// Absent if case is ignored, and under a negation, where a filter's "no" rules nothing out.
-    pub probe: Option<Probe>,
+    /// For filters that keep case, and for those that fold it. Absent under a negation, where a
+    /// filter's "no" rules nothing out.
+    pub probes: [Option<Probe>; 2],
+    /// The key of a long id that the needle has.
+    pub long_id: Option<u32>,
     label: Option<(String, String)>,
     /// The characters of a [`Prefilter::EscapeOf`], as bits.
     escapes: Option<u128>,
@@ -72,7 +75,7 @@ impl Leaf {
         } else if !self.may_be_in(block) {
             return Ok(vec![Verdict::No; rows.len()]);
         }
-        let mut verdicts = rows.text()?.search(&self.needle)?;
+        let mut verdicts = rows.text()?.search(&self.needle, &rows.times.nanos)?;
         if self.escapes.is_some() {
             verdicts.iter_mut().for_each(|verdict| *verdict = Verdict::Maybe.min(*verdict));
         }
@@ -118,13 +121,21 @@ impl Node {
             Prefilter::Contains(text) => (text.clone().into_bytes(), Some(END), None),
             Prefilter::ContainsAnyCase(text) => {
                 let needle = Needle::any_case(text.as_bytes(), Some(END));
-                leaves.push(Leaf { needle, probe: None, label: None, escapes: None });
+                let probes = [None, (!negated).then(|| Probe::new(text.as_bytes(), Case::Any))];
+                let long_id = long_id_keys(text.as_bytes()).pop();
+                leaves.push(Leaf { needle, probes, long_id, label: None, escapes: None });
                 return Self::Leaf(leaves.len() - 1);
             }
             Prefilter::EscapeOf(text) => {
                 let bits = text.bytes().filter(u8::is_ascii).fold(0, |bits, code| bits | 1 << code);
                 let needle = Needle::new(ESCAPE, Some(END));
-                leaves.push(Leaf { needle, probe: None, label: None, escapes: Some(bits) });
+                leaves.push(Leaf {
+                    needle,
+                    probes: [None, None],
+                    long_id: None,
+                    label: None,
+                    escapes: Some(bits),
+                });
                 return Self::Leaf(leaves.len() - 1);
             }
             Prefilter::Label { name, value } => {
@@ -133,8 +144,16 @@ impl Node {
                 (text, None, Some((name.clone(), value.clone())))
             }
         };
-        let probe = (!negated).then(|| Probe::new(&text));
-        leaves.push(Leaf { needle: Needle::new(&text, stop), probe, label, escapes: None });
+        let probes =
+            [Case::Kept, Case::Folded].map(|case| (!negated).then(|| Probe::new(&text, case)));
+        let long_id = long_id_keys(&text).pop();
+        leaves.push(Leaf {
+            needle: Needle::new(&text, stop),
+            probes,
+            long_id,
+            label,
+            escapes: None,
+        });
         Self::Leaf(leaves.len() - 1)
     }
 
@@ -169,6 +188,19 @@ impl Test {
     pub fn rules_out_all(&self, admitted: &[bool]) -> bool {
         let may_hold = |leaf: usize| admitted[leaf] || self.leaves[leaf].label.is_some();
         self.root.verdict(&|leaf| Verdict::from(may_hold(leaf)).min(Verdict::Maybe)) == Verdict::No
+    }
+
+    /// Whether no entry passes in files with these escapes, whose texts and streams have only these ids.
+    pub fn rules_out_files(&self, escapes: u128, has_id: impl Fn(u32) -> bool) -> bool {
+        let may_hold = |leaf: &Leaf| {
+            leaf.long_id.is_none_or(&has_id) && leaf.escapes.is_none_or(|own| own & escapes != 0)
+        };
+        self.root.verdict(&|leaf| Verdict::from(may_hold(&self.leaves[leaf])).min(Verdict::Maybe))
+            == Verdict::No
+    }
+
+    pub fn tests_only_labels(&self) -> bool {
+        self.leaves.iter().all(|leaf| leaf.label.is_some())
     }
 
     pub fn for_stream(&self, labels: &LabelsRef<'_>) -> StreamTest<'_> {

@@ -1,28 +1,18 @@
-//! Plans a read: prunes runs by the index and blocks by their filters, and groups what is left.
+//! What a read wants: it prunes runs by the index, and blocks by their filters.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use treering_columns::Verdict;
 use treering_core::{
-    Charge, KeyRange, KeySet, Labels, Matcher, Query, Result, SERVICE_NAME, Shard, Tenant,
-    TimeRange, Weigh, budget::give_way,
+    Charge, KeyRange, KeySet, Labels, Matcher, Query, Result, SERVICE_NAME, Tenant, TimeRange,
+    budget::give_way,
 };
 
 use crate::{
-    Prefilter, Unit,
-    index::RunEntry,
-    overlap::{StreamNumbers, find_rivals},
-    piece::Piece,
-    prefilter::Test,
-    selector::Selector,
+    Prefilter, Unit, index::RunEntry, piece::Piece, prefilter::Test, selector::Selector,
     source::Source,
-    survey::Survey,
 };
-
-const UNIT_BLOCKS: usize = 16;
-/// A scan's indexes are shared with the cache, so only a scan that holds more is charged for them.
-const FREE_INDEX_BYTES: usize = 16 << 20;
 
 /// The keys that a stream selector can match.
 pub fn selector_keys(tenant: &Tenant, matchers: &[Matcher]) -> KeySet {
@@ -69,7 +59,7 @@ pub(crate) struct Context {
     pub query: Query,
     pub search: Arc<Search>,
     /// The indexes and unflushed entries that the scan holds.
-    _charges: Vec<Charge>,
+    pub _charges: Vec<Charge>,
 }
 
 /// A [`Select`], ready to run.
@@ -78,51 +68,6 @@ pub(crate) struct Search {
     pub order: Order,
     pub selector: Selector,
     pub test: Test,
-}
-
-pub async fn scan(shard: &Shard, select: Select, order: Order) -> Result<Scan> {
-    let (survey, query) = (Survey::new(shard, select, order).await?, &shard.query);
-    let (mut found, mut charge, mut held_bytes) = (Vec::new(), Charge::new(query), 0);
-    let keep = |place, pieces: Vec<Piece>| {
-        for own in pieces.chunk_by(Piece::shares_source) {
-            let picks = own.iter().map(|piece| size_of::<Piece>() + size_of_val(&*piece.picks));
-            held_bytes += own[0].source.index.weight_bytes() + picks.sum::<usize>();
-        }
-        found.push((place, pieces));
-        charge.raise_to(held_bytes.saturating_sub(FREE_INDEX_BYTES))
-    };
-    let unflushed = survey.visit(|pieces, _| std::future::ready(Ok(pieces)), keep).await?;
-    found.sort_by_key(|(place, _)| *place);
-
-    let (search, _charges) = (survey.search.clone(), vec![charge, unflushed]);
-    let context = Arc::new(Context { query: query.clone(), search, _charges });
-    let (mut numbers, mut units) = (StreamNumbers::default(), Vec::new());
-    for database in found.chunk_by_mut(|a, b| a.0.database == b.0.database) {
-        let time = survey.time_in(database[0].0.database);
-        let pieces = database.iter_mut().flat_map(|(_, pieces)| std::mem::take(pieces));
-        let mut pieces: Vec<_> = pieces.collect();
-        numbers.assign(&mut pieces).await;
-        find_rivals(&mut pieces, numbers.labels.len()).await;
-        while let Some(last) = pieces.last() {
-            let others = pieces.iter().rposition(|piece| !piece.shares_source(last));
-            let mut own = pieces.split_off(others.map_or(0, |other| other + 1));
-            sort_in(order, &mut own, Piece::time);
-            let mut own = own.into_iter();
-            while own.len() > 0 {
-                let some = own.by_ref().take(UNIT_BLOCKS).collect();
-                units.push(Unit::new(context.clone(), some, time));
-            }
-        }
-    }
-    sort_in(order, &mut units, Unit::time);
-    Ok(Scan { streams: numbers.labels.into(), units })
-}
-
-fn sort_in<T>(order: Order, items: &mut [T], time: impl Fn(&T) -> TimeRange) {
-    match order {
-        Order::OldestFirst => items.sort_by_cached_key(|item| time(item).start),
-        Order::NewestFirst => items.sort_by_cached_key(|item| Reverse(time(item).end)),
-    }
 }
 
 impl Search {
@@ -177,9 +122,8 @@ impl Search {
     /// Drops the runs that their block's filters rule out.
     async fn sift(&self, pieces: &mut Vec<Piece>) -> Result<()> {
         let leaves = &self.test.leaves;
-        let probes: Vec<_> = leaves.iter().map(|leaf| leaf.probe.as_ref()).collect();
         let blocks: Vec<_> = pieces.iter().map(|piece| (&*piece.source, piece.block)).collect();
-        let admitted = Source::admitted(&blocks, &probes).await?;
+        let admitted = Source::admitted(&blocks, leaves).await?;
         for (piece, mut admitted) in pieces.iter_mut().zip(admitted) {
             let index = &piece.source.index;
             for (admitted, leaf) in admitted.iter_mut().zip(leaves) {

@@ -13,6 +13,7 @@ use crate::{
     index::{Index, RunEntry},
     levels::Levels,
     page::Page,
+    prefilter::Leaf,
     rows::{Columns, LazyText, Rows, Times},
     summary::Partition,
 };
@@ -195,25 +196,25 @@ impl Source {
         Ok(stored)
     }
 
-    /// For each block, whether its filters admit each probe. The sources are as in [`Self::stored`].
-    pub async fn admitted(
-        blocks: &[(&Self, usize)],
-        probes: &[Option<&Probe>],
-    ) -> Result<Vec<Vec<bool>>> {
+    /// For each block, whether its filters admit each leaf. The sources are as in [`Self::stored`].
+    pub async fn admitted(blocks: &[(&Self, usize)], leaves: &[Leaf]) -> Result<Vec<Vec<bool>>> {
+        let probes = |source: &Self, block: usize| {
+            let folds_case = source.index.blocks[block].folds_case;
+            leaves.iter().map(move |leaf| leaf.probes[usize::from(folds_case)].as_ref())
+        };
         let wanted = blocks.iter().map(|&(source, block)| {
             let mut columns = [false; COLUMNS];
-            for probe in probes.iter().flatten() {
+            for probe in probes(source, block).flatten() {
                 let lanes = probe.lanes(source.index.blocks[block].longest_id);
                 columns.iter_mut().zip(lanes).for_each(|(all, own)| *all |= own);
             }
             (source, block, columns)
         });
         let stored = Self::stored(&wanted.collect::<Vec<_>>()).await?;
-        let seeks_id = probes.iter().flatten().any(|probe| probe.has_id());
         let mut all = Vec::with_capacity(blocks.len());
         for (&(source, block), stored) in blocks.iter().zip(&stored) {
             let filters: Option<(u32, [&[u8]; LANES])> = match source.held().get(block) {
-                Some(Held::Page(_)) if !seeks_id => None,
+                Some(Held::Page(_)) if !probes(source, block).flatten().any(Probe::has_id) => None,
                 Some(Held::Page(page)) => {
                     let sieve = page.sieve()?;
                     sieve.map(|own| (own.longest_id, own.lanes.each_ref().map(Vec::as_slice)))
@@ -223,7 +224,7 @@ impl Source {
                     Some((source.index.blocks[block].longest_id, lanes))
                 }
             };
-            let admitted = probes.iter().map(|probe| match probe.zip(filters) {
+            let admitted = probes(source, block).map(|probe| match probe.zip(filters) {
                 Some((probe, (longest_id, lanes))) => probe.admits(longest_id, lanes),
                 None => Ok(true),
             });

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use treering_columns::Filter;
 use treering_core::{Error, Extent, FileMeta, Result, Weigh, wire};
 
-use crate::{format_1, index::Index, stream::label_key};
+use crate::{format_1, id_set::IdSet, index::Index, stream::label_key, totals::TotalsPage};
 
 /// The [`FileMeta::kind`] of this layout.
 pub(crate) const KIND: u8 = 2;
@@ -22,6 +22,17 @@ pub(crate) struct Summary {
     pub index_memory_bytes: u64,
     /// Only the last file of a flush or compaction has one.
     pub directory: Option<Extent>,
+    /// Likewise. It is stored after the rest, since format 2 has none.
+    #[serde(skip)]
+    pub rollup: Rollup,
+}
+
+/// What stands for all the files of one flush or compaction.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Rollup {
+    pub files: usize,
+    pub ids: Option<IdSet>,
+    pub totals: Vec<TotalsPage>,
 }
 
 /// The index of some blocks in a row.
@@ -33,9 +44,16 @@ pub(crate) struct Partition {
 }
 
 impl Summary {
+    pub fn encode(&self) -> Bytes {
+        wire::encode(&(self, &self.rollup))
+    }
+
     pub fn of(file: &FileMeta) -> Result<Self> {
         match file.kind {
-            KIND => wire::decode(&file.summary),
+            KIND => match wire::take::<Self>(&file.summary)? {
+                (summary, []) => Ok(summary),
+                (summary, rest) => Ok(Self { rollup: wire::decode(rest)?, ..summary }),
+            },
             format_1::KIND => format_1::summary(&file.summary),
             kind => Err(Error::Newer(format!("kind {kind}"))),
         }

@@ -1,8 +1,12 @@
 //! Finds the blocks that a search may want, in a shard's unflushed lines and in its files.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{
+    StreamExt,
+    future::try_join_all,
+    stream::{self, BoxStream},
+};
 use hashbrown::HashMap;
 use treering_core::{
     Charge, Error, FileMeta, Query, Result, Shard, Signal, Snapshot, TimeRange, budget, wire,
@@ -16,6 +20,7 @@ use crate::{
     scan::{Search, selector_keys},
     source::Source,
     summary::{Directory, Partition, Summary},
+    summing::is_worth_a_summary,
 };
 
 /// How many files are planned at once. Each takes two round trips when it is cold.
@@ -25,12 +30,12 @@ const PARALLEL_INDEX_BYTES: u64 = 64 << 20;
 
 pub(crate) struct Survey {
     pub search: Arc<Search>,
-    query: Query,
-    snapshots: Vec<Snapshot>,
+    pub query: Query,
+    pub snapshots: Vec<Snapshot>,
 }
 
 /// Orders a database's files from the oldest, and then its unflushed lines.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Place {
     pub database: usize,
     sequence: u64,
@@ -38,14 +43,35 @@ pub(crate) struct Place {
 }
 
 /// A file, and those of its partitions that may have a matching stream.
-struct Candidate {
-    place: Place,
-    summary: Summary,
-    partitions: Vec<usize>,
+#[derive(Clone)]
+pub(crate) struct Candidate {
+    pub place: Place,
+    /// The times that are wanted of it.
+    pub time: TimeRange,
+    pub summary: Arc<Summary>,
+    pub partitions: Vec<usize>,
+}
+
+impl Candidate {
+    pub fn keep_partitions(&mut self, mut is_wanted: impl FnMut(RangeInclusive<u32>) -> bool) {
+        self.partitions.retain(|&at| {
+            let Partition { first_service, last_service, .. } = self.summary.partitions[at];
+            is_wanted(first_service..=last_service)
+        });
+    }
+}
+
+/// What a search may want, before any file's index is read.
+pub(crate) struct Found {
+    pub heads: Vec<(Place, Vec<Piece>)>,
+    /// For the unflushed entries that the heads' pieces hold.
+    pub charge: Charge,
+    /// By place.
+    pub candidates: Vec<Candidate>,
 }
 
 impl Survey {
-    pub async fn new(shard: &Shard, select: Select, order: Order) -> Result<Self> {
+    pub async fn new(shard: &Shard, select: Select, order: Order) -> Result<Arc<Self>> {
         let (query, time) = (shard.query.clone(), select.time);
         let shard = shard.within(&selector_keys(query.tenant(), &select.matchers));
         let mut snapshots = Vec::new();
@@ -54,65 +80,116 @@ impl Survey {
             snapshots = shard.snapshots(Signal::Logs, time, filter).await?;
         }
         let search = Arc::new(Search::new(query.tenant(), shard.keys, select, order));
-        Ok(Self { search, query, snapshots })
+        Ok(Arc::new(Self { search, query, snapshots }))
     }
 
     pub fn time_in(&self, database: usize) -> TimeRange {
         self.search.select.time.intersect(self.snapshots[database].bounds.time)
     }
 
-    /// Runs `work` on the pieces of each file and head that has any, and gives `keep` each result.
-    /// Returns the charge for the unflushed entries that the pieces hold.
-    pub async fn visit<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
-        &self,
-        work: fn(Vec<Piece>, TimeRange) -> F,
-        mut keep: impl FnMut(Place, T) -> Result<()>,
-    ) -> Result<Charge> {
-        let (mut charge, mut candidates) = (Charge::new(&self.query), Vec::new());
+    /// `None` for unflushed lines.
+    pub fn file(&self, place: Place) -> Option<&FileMeta> {
+        self.snapshots[place.database].list.get(place.position)
+    }
+
+    /// Whether two places are of one flush or compaction.
+    pub fn are_siblings(&self, a: Place, b: Place) -> bool {
+        a.database == b.database
+            && self.file(a).map(FileMeta::stem) == self.file(b).map(FileMeta::stem)
+    }
+
+    /// The last of a file's siblings, its summary, and how many of them are still listed.
+    pub fn last_sibling(&self, place: Place) -> Option<(&FileMeta, Summary, usize)> {
+        let (before, after) = self.snapshots[place.database].list.split_at(place.position);
+        let is_sibling = |file: &&FileMeta| file.stem() == after[0].stem();
+        let (later, last) = after.iter().take_while(is_sibling).enumerate().last()?;
+        let listed = before.iter().rev().take_while(is_sibling).count() + 1 + later;
+        Some((last, Summary::of(last).ok()?, listed))
+    }
+
+    pub async fn find(&self) -> Result<Found> {
+        let (mut charge, mut heads, mut candidates) = (Charge::new(&self.query), vec![], vec![]);
         for database in 0..self.snapshots.len() {
             let (pieces, time) = self.unflushed(database, &mut charge).await?;
-            if !pieces.is_empty() {
-                let place = Place { database, sequence: u64::MAX, position: usize::MAX };
-                keep(place, work(pieces, self.time_in(database)).await?)?;
-            }
+            let place = Place { database, sequence: u64::MAX, position: usize::MAX };
+            heads.extend((!pieces.is_empty()).then_some((place, pieces)));
             candidates.extend(self.candidates(database, time)?);
         }
+        candidates.sort_by_key(|own| own.place);
         if self.search.selector.seeks_labels() {
             self.consult_directories(&mut candidates).await?;
         }
+        if self.search.test.rules_out_files(0, |_| false) {
+            self.consult_id_sets(&mut candidates).await?;
+        }
         let listed: usize = self.snapshots.iter().map(|snapshot| snapshot.list.len()).sum();
-        self.query.record(|stats| {
-            stats.files_read += candidates.len() as u64;
-            stats.files_pruned += (listed - candidates.len()) as u64;
-        });
+        self.query.record(|stats| stats.files_pruned += (listed - candidates.len()) as u64);
+        Ok(Found { heads, charge, candidates })
+    }
 
+    /// Runs `work` on each candidate's pieces, a bounded way ahead of the reader, and keeps their order.
+    pub fn load<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        self: &Arc<Self>,
+        candidates: Vec<Candidate>,
+        work: fn(Vec<Piece>, TimeRange) -> F,
+    ) -> BoxStream<'static, Result<T>> {
         let largest = candidates.iter().map(|own| {
             let all = own.summary.partitions.len() as u64;
             own.summary.index_memory_bytes * own.partitions.len() as u64 / all
         });
-        let width = PARALLEL_INDEX_BYTES / largest.max().unwrap_or(0).max(1);
-        let tasks = candidates.into_iter().map(|Candidate { place, summary, partitions }| {
-            let Snapshot { files, list, .. } = &self.snapshots[place.database];
-            let (files, list, time) = (files.clone(), list.clone(), self.time_in(place.database));
-            let (search, query) = (self.search.clone(), self.query.clone());
-            let partitions: Vec<_> = partitions.iter().map(|&at| summary.partitions[at]).collect();
-            budget::spawn(async move {
-                let sources = Source::of_file(&files, &list[place.position], &partitions).await?;
-                let pieces = search.pieces_of(&sources, time).await?;
-                let blocks: usize = sources.iter().map(|source| source.index.blocks.len()).sum();
-                query.record(|stats| stats.blocks_pruned += (blocks - pieces.len()) as u64);
-                if pieces.is_empty() {
-                    return Ok(None);
-                }
-                Result::<_>::Ok(Some((place, work(pieces, time).await?)))
-            })
-        });
-        let mut results =
-            stream::iter(tasks).buffer_unordered(width.clamp(2, PARALLEL_FILES) as usize).boxed();
-        while let Some(result) = results.try_next().await? {
-            result.map_or(Ok(()), |(place, result)| keep(place, result))?;
+        let (width, survey) =
+            (PARALLEL_INDEX_BYTES / largest.max().unwrap_or(0).max(1), self.clone());
+        let tasks =
+            candidates.into_iter().map(move |Candidate { place, time, summary, partitions }| {
+                let survey = survey.clone();
+                let partitions: Vec<_> =
+                    partitions.iter().map(|&at| summary.partitions[at]).collect();
+                budget::spawn(async move {
+                    let Snapshot { files, list, .. } = &survey.snapshots[place.database];
+                    let sources =
+                        Source::of_file(files, &list[place.position], &partitions).await?;
+                    let pieces = survey.search.pieces_of(&sources, time).await?;
+                    let blocks: usize =
+                        sources.iter().map(|source| source.index.blocks.len()).sum();
+                    survey.query.record(|stats| {
+                        stats.files_read += 1;
+                        stats.blocks_pruned += (blocks - pieces.len()) as u64;
+                    });
+                    work(pieces, time).await
+                })
+            });
+        stream::iter(tasks).buffered(width.clamp(2, PARALLEL_FILES) as usize).boxed()
+    }
+
+    /// Drops the files whose set lacks a sought id. One that is lost rules nothing out.
+    async fn consult_id_sets(&self, candidates: &mut Vec<Candidate>) -> Result<()> {
+        let (test, mut checks) = (&self.search.test, Vec::new());
+        for siblings in candidates.chunk_by_mut(|a, b| self.are_siblings(a.place, b.place)) {
+            if is_worth_a_summary(siblings)
+                && let Some((file, summary, _)) = self.last_sibling(siblings[0].place)
+                && let Some(set) = summary.rollup.ids
+                && test.rules_out_files(set.escapes, |_| false)
+            {
+                let files = &self.snapshots[siblings[0].place.database].files;
+                checks.push(async move {
+                    let keys = Vec::from_iter(test.leaves.iter().filter_map(|leaf| leaf.long_id));
+                    let found =
+                        Vec::from_iter(keys.iter().map(|&key| set.contains(files, file, key)));
+                    let found = try_join_all(found).await?;
+                    let has_id = |key| keys.iter().zip(&found).any(|own| own == (&key, &true));
+                    if test.rules_out_files(set.escapes, has_id) {
+                        siblings.iter_mut().for_each(|own| own.partitions.clear());
+                    }
+                    Ok(())
+                });
+            }
         }
-        Ok(charge)
+        let checks = stream::iter(checks).buffer_unordered(PARALLEL_FILES as usize).boxed();
+        for checked in checks.collect::<Vec<_>>().await {
+            unless_lost(checked)?;
+        }
+        candidates.retain(|candidate| !candidate.partitions.is_empty());
+        Ok(())
     }
 
     /// Also returns the time that a limit leaves for the files.
@@ -153,7 +230,8 @@ impl Survey {
             let partitions: Vec<_> = (0..summary.partitions.len()).filter(is_wanted).collect();
             if !partitions.is_empty() {
                 let place = Place { database, sequence: file.sequence, position };
-                candidates.push(Candidate { place, summary, partitions });
+                let (time, summary) = (time.intersect(file.time), Arc::new(summary));
+                candidates.push(Candidate { place, time, summary, partitions });
             }
         }
         Ok(candidates)
@@ -180,10 +258,7 @@ impl Survey {
         }
         let mut loads = stream::iter(loads).buffer_unordered(PARALLEL_FILES as usize).boxed();
         while let Some((members, directory)) = loads.next().await {
-            let directory = match directory {
-                Err(Error::Corrupt(_) | Error::Stale(_)) => continue,
-                directory => directory?,
-            };
+            let Some(directory) = unless_lost(directory)? else { continue };
             for &member in members {
                 let Candidate { summary, partitions, .. } = &mut candidates[member];
                 partitions.retain(|&at| {
@@ -194,5 +269,13 @@ impl Survey {
         }
         candidates.retain(|candidate| !candidate.partitions.is_empty());
         Ok(())
+    }
+}
+
+/// `None` for a short cut that is missing or damaged, without which a read goes on.
+pub(crate) fn unless_lost<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(Error::Corrupt(_) | Error::Stale(_)) => Ok(None),
+        read => read.map(Some),
     }
 }

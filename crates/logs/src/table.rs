@@ -17,6 +17,7 @@ use crate::{
     admit::{Admitted, admit},
     compact::{count_repeats, merge},
     head::{Generation, Head},
+    id_set::IdSetWriter,
     part::Part,
     reply,
     twins::{RecentLines, find_in_files},
@@ -111,7 +112,8 @@ impl Table for LogTable {
 
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
         let sources: Vec<_> = self.pack(true).await?.sources().collect();
-        merge(&sources, FileMeta { sequence, ..FileMeta::default() }, Timestamp::MIN, out).await
+        let meta = FileMeta { sequence, ..FileMeta::default() };
+        merge(&sources, (meta, IdSetWriter::Fresh(Vec::new())), Timestamp::MIN, out).await
     }
 
     fn committed(&self, list: FileList, flushed: bool) {

@@ -74,7 +74,7 @@ impl Unit {
     /// Offers each group of entries whose totals the index knows exactly. Those that `take`
     /// accepts are left out of [`Self::read`], and a block with nothing left is never fetched.
     pub fn take_tallies(&mut self, mut take: impl FnMut(&Tally) -> bool) {
-        for Piece { source, picks, .. } in &mut self.pieces {
+        for Piece { source, picks, summed, .. } in &mut self.pieces {
             picks.retain(|pick| {
                 let run = &source.index.runs[pick.run as usize];
                 let all_pass = || {
@@ -92,7 +92,14 @@ impl Unit {
                     entries: run.count.into(),
                     line_bytes: run.line_bytes,
                 };
-                !(!pick.contested && self.time.covers(run.time()) && all_pass() && take(&tally))
+                let is_cut = summed
+                    .as_ref()
+                    .is_some_and(|own| own.of(source.index.stream_of(run)).overlaps(run.time()));
+                !(!pick.contested
+                    && !is_cut
+                    && self.time.covers(run.time())
+                    && all_pass()
+                    && take(&tally))
             });
         }
         self.pieces.retain(|piece| !piece.picks.is_empty());
@@ -257,7 +264,15 @@ impl Blocks {
         time: TimeRange,
     ) -> Candidates<'a> {
         let (mut runs, mut kept, mut doubts) = (Vec::new(), Vec::new(), Vec::new());
-        let spans = piece.picks.iter().map(|pick| (pick, rows.within(piece.run(pick), time)));
+        let spans = piece.picks.iter().flat_map(|pick| {
+            let (all, summed) =
+                (rows.within(piece.run(pick), time), piece.summed_of(piece.run(pick)));
+            let skipped = match summed.overlaps(time) {
+                true => rows.within(piece.run(pick), summed.intersect(time)),
+                false => all.end..all.end,
+            };
+            [(pick, all.start..skipped.start), (pick, skipped.end..all.end)]
+        });
         for (pick, span) in spans.filter(|(_, span)| !span.is_empty()) {
             let test =
                 test.for_stream(&piece.source.index.stream_of(piece.run(pick)).labels.iter());

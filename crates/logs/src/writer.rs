@@ -7,18 +7,19 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use treering_columns::token_hash;
+use treering_columns::{long_id_keys, token_hash};
 use treering_core::{
     FileBuilder, FileMeta, FileWriter, KeyRange, Result, TimeRange, Weigh,
     budget::{self, give_way},
-    wire,
 };
 
 use crate::{
-    block::{Draft, Encoded, Finished, Room, TEXT},
+    block::{Draft, Encoded, Finished, LEVELS, Room, TEXT},
+    id_set::IdSetWriter,
     index::IndexBuilder,
     part::Service,
-    summary::{Directory, KIND, Partition, Summary},
+    summary::{Directory, KIND, Partition, Rollup, Summary},
+    totals::TotalsWriter,
 };
 
 const LOOSE_ROWS: usize = 8192;
@@ -40,6 +41,10 @@ pub(crate) struct SegmentWriter<'a> {
     file: OpenFile,
     directory: Vec<(u64, Vec<Bytes>)>,
     written: Vec<FileMeta>,
+    ids: IdSetWriter,
+    escapes: u128,
+    /// A flush has none, since it is soon compacted.
+    totals: Option<TotalsWriter>,
 }
 
 #[derive(Default)]
@@ -62,9 +67,27 @@ impl OpenFile {
 }
 
 impl<'a> SegmentWriter<'a> {
-    pub fn new(out: &'a FileWriter, meta: FileMeta, expected_bytes: usize) -> Self {
+    pub fn new(
+        out: &'a FileWriter,
+        meta: FileMeta,
+        ids: IdSetWriter,
+        expected_bytes: usize,
+    ) -> Self {
         let (loose, encoding, file, directory, written) = Default::default();
-        Self { out, meta, expected_bytes, loose, encoding, file, directory, written }
+        let totals = (meta.level > 0).then(TotalsWriter::default);
+        Self {
+            out,
+            meta,
+            expected_bytes,
+            loose,
+            encoding,
+            file,
+            directory,
+            written,
+            ids,
+            escapes: 0,
+            totals,
+        }
     }
 
     pub async fn add_service(&mut self, service: &Service<'_>) -> Result<()> {
@@ -110,6 +133,11 @@ impl<'a> SegmentWriter<'a> {
         }
         let (Finished { mut entry, runs, content: [columns @ .., text] }, file) =
             (block, &mut self.file);
+        self.totals = self.totals.take().and_then(|own| own.with(&runs, &columns[LEVELS]));
+        self.escapes |= entry.escapes;
+        if let (Some(own), IdSetWriter::Fresh(all)) = (entry.long_ids.take(), &mut self.ids) {
+            all.extend_from_slice(&own);
+        }
         if file.columns.is_empty() {
             let bytes = self.expected_bytes.min(FILE_BYTES);
             self.expected_bytes -= bytes;
@@ -147,10 +175,23 @@ impl<'a> SegmentWriter<'a> {
             id = token_hash(&stored, id);
             partitions.push(Partition { index: bytes.push(&stored), first_service, last_service });
             filters.push(Directory::filter_of(index));
+            if let IdSetWriter::Fresh(all) = &mut self.ids {
+                let labels = index.streams.iter().flat_map(|stream| stream.labels.iter());
+                all.extend(long_id_keys(labels.flat_map(<[_; 2]>::from).join(" ").as_bytes()));
+            }
             give_way().await;
         }
         self.directory.push((id, filters));
         let directory = is_last.then(|| bytes.push(&Directory::encode(&self.directory)));
+        let mut rollup = Rollup::default();
+        if is_last {
+            let all =
+                bytes.size() + self.written.iter().map(|file| file.size as usize).sum::<usize>();
+            let ids = std::mem::replace(&mut self.ids, IdSetWriter::Unknown);
+            rollup.files = self.written.len() + 1;
+            rollup.ids = ids.write(self.escapes, all, &mut bytes).await?;
+            rollup.totals = self.totals.take().unwrap_or_default().write(all, &mut bytes).await;
+        }
         let index_memory_bytes = indexes.iter().map(|index| index.weight_bytes() as u64).sum();
         let runs = indexes.iter().flat_map(|index| &index.runs);
         let meta = FileMeta {
@@ -161,7 +202,7 @@ impl<'a> SegmentWriter<'a> {
                 .map(|index| index.derived.time)
                 .fold(TimeRange::EMPTY, TimeRange::hull),
             records: runs.map(|run| u64::from(run.count)).sum(),
-            summary: wire::encode(&Summary { id, partitions, index_memory_bytes, directory }),
+            summary: Summary { id, partitions, index_memory_bytes, directory, rollup }.encode(),
             ..self.meta.clone()
         };
         drop(indexes);

@@ -368,3 +368,24 @@ async fn expiry_rewrites_a_file_with_exactly_its_lines_from_the_floor_on() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_long_read_holds_the_indexes_of_only_a_few_files() {
+    let flush = |number: i64| {
+        let mut builder = LogBatchBuilder::new(&Tenant::default());
+        for pod in 0..2000 {
+            builder.stream(Labels::from_pairs([("pod", format!("{pod:0200}"))]).iter());
+            // Each flush repeats a line of the one before.
+            (number..number + 2)
+                .for_each(|at| builder.push(Timestamp(at), "x", LabelsRef::default()));
+        }
+        Arc::new(builder.finish())
+    };
+    let local = stored((0..60).map(flush)).await;
+    let limits = treering_core::QueryLimits { memory_bytes: 4 << 20, ..Default::default() };
+    let shard = local.shard(&Query::new(Tenant::default(), limits));
+    let sizes = volumes(&shard, &[], TimeRange::ALL).await.unwrap();
+    assert!(sizes.len() == 2000 && sizes.iter().all(|own| own.entries == 61));
+    let at_once = scan(&shard, Select::all(Vec::new(), TimeRange::ALL), Order::NewestFirst).await;
+    assert!(matches!(at_once, Err(Error::Limit(_))));
+}

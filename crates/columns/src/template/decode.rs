@@ -148,15 +148,17 @@ impl Templates {
         Some(field)
     }
 
-    /// Whether each row holds the needle. No number is decoded, and no row put together.
-    pub fn search(&self, variables: &[u8], needle: &Needle) -> Result<Vec<Verdict>> {
+    /// Whether each row holds the needle. No row is put together.
+    pub fn search(&self, variables: &[u8], needle: &Needle, times: &[i64]) -> Result<Vec<Verdict>> {
         let [words, texts] = [&self.words, &self.piece_texts].map(|own| needle.folded(&own.bytes));
         let in_words = |finder: &Finder<'_>| finder.find(&words).is_some();
-        let holders = match &needle.mixed_run {
-            Some(run) => match self.rows_holding(variables, run)? {
-                None => return Ok(vec![Verdict::No; self.rows.len()]),
-                holders => holders,
-            },
+        let holders = match &needle.run {
+            Some(run) => {
+                match self.rows_holding(variables, (run, needle.any_case), &words, times)? {
+                    None => return Ok(vec![Verdict::No; self.rows.len()]),
+                    holders => holders,
+                }
+            }
             None => None,
         };
 

@@ -145,7 +145,10 @@ impl Ids {
     }
 
     /// The rising positions of the ids that may contain a run of letters and digits.
-    pub fn containing(&mut self, run: &Finder<'_>) -> Vec<usize> {
+    pub fn containing(&mut self, run: &Finder<'_>, any_case: bool) -> Vec<usize> {
+        if any_case {
+            self.to_letters = b'a' - 10 - b'0';
+        }
         let (stride, sought) = (self.digits.next_multiple_of(2), run.needle());
         if sought.len() > self.digits || !sought.iter().all(u8::is_ascii_hexdigit) {
             return Vec::new();

@@ -6,6 +6,7 @@
 //! as a dictionary of whole rows under zstd.
 
 mod decode;
+mod digits;
 mod encode;
 mod ids;
 mod reach;

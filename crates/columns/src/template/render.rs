@@ -6,6 +6,7 @@ use treering_core::Result;
 
 use super::{
     Templates,
+    digits::Digits,
     ids::Ids,
     reach::{FieldNames, after_text, after_variable},
     variable::{Kind, MAX_CLOCK_SCALE, put_short},
@@ -97,33 +98,78 @@ impl Templates {
         Ok(Cursor { templates: self, columns, pool: Vec::new(), spans, active: Vec::new() })
     }
 
-    /// Rules out the rows in which no pooled variable contains `run`. `None` if that is all.
+    /// Rules out the rows in which no variable contains `run`. `None` if that is all. `words` are the
+    /// block's, in the case that `run` expects.
     pub(super) fn rows_holding(
         &self,
         variables: &[u8],
-        run: &Finder<'_>,
+        (run, any_case): (&Finder<'_>, bool),
+        words: &[u8],
+        times: &[i64],
     ) -> Result<Option<Vec<Verdict>>> {
-        let mut cursor = self.cursor(variables, |_| false, true)?;
-        let holders = cursor.columns.iter_mut().map(|column| match column {
-            Values::Pooled { fresh: Fresh::Ids(ids), .. } => ids.containing(run),
-            &mut Values::Pooled { fresh: Fresh::Words { first, count }, .. } => {
-                let holds = |&index: &usize| run.find(self.words.get(first + index)).is_some();
-                (0..count).filter(holds).collect()
-            }
-            _ => Vec::new(),
-        });
-        let holders: Vec<_> = holders.collect();
+        let digits = Digits::new(run);
+        let may_hold =
+            |column: usize| digits.as_ref().is_some_and(|own| own.fit(self.kinds[column]));
+        let mut cursor = self.cursor(variables, may_hold, true)?;
+        // For each column, which of its numbers or new values have it. Empty if none has.
+        let mut holders = Vec::with_capacity(cursor.columns.len());
+        for (number, column) in cursor.columns.iter_mut().enumerate() {
+            let places: Vec<_> = match (column, &digits) {
+                (Values::Pooled { fresh: Fresh::Ids(ids), .. }, _) => ids.containing(run, any_case),
+                (&mut Values::Pooled { fresh: Fresh::Words { first, count }, .. }, _) => {
+                    let word = |index| &words[self.words.span(first + index)];
+                    (0..count).filter(|&index| run.find(word(index)).is_some()).collect()
+                }
+                (Values::Numbers { kind, time_digits, numbers, .. }, Some(digits)) => {
+                    if let Some(dropped) = *time_digits {
+                        for (value, row) in numbers.iter_mut().zip(self.rows_of(number as u32)) {
+                            let time = times.get(row).copied().unwrap_or(0);
+                            *value = value.wrapping_add(kind.predict(time, dropped));
+                        }
+                    }
+                    digits.places_in(*kind, numbers)
+                }
+                _ => Vec::new(),
+            };
+            holders.push(places);
+        }
         if holders.iter().all(Vec::is_empty) {
             return Ok(None);
         }
-        let verdicts = (0..self.rows.len()).map(|row| {
-            let mut holds = false;
-            cursor.skip(row, |(column, index)| {
-                holds |= holders[column as usize].binary_search(&(index as usize)).is_ok();
-            })?;
-            Some(Verdict::from(holds))
+        let mut verdicts = vec![Verdict::No; self.rows.len()];
+        for (number, column) in cursor.columns.iter_mut().enumerate() {
+            if let Values::Numbers { .. } = column {
+                *column = Values::None;
+                let (mut rows, mut next) = (None, 0);
+                for place in std::mem::take(&mut holders[number]) {
+                    let row =
+                        rows.get_or_insert_with(|| self.rows_of(number as u32)).nth(place - next);
+                    verdicts[row.ok_or_else(|| damaged("a row's variables"))?] = Verdict::Yes;
+                    next = place + 1;
+                }
+            }
+        }
+        let is_in_pool = holders.iter().any(|own| !own.is_empty());
+        for (row, verdict) in verdicts.iter_mut().enumerate().filter(|_| is_in_pool) {
+            let visit = |(column, index): Origin| {
+                if holders[column as usize].binary_search(&(index as usize)).is_ok() {
+                    *verdict = Verdict::Yes;
+                }
+            };
+            cursor.skip(row, visit).ok_or_else(|| damaged("a row's variables"))?;
+        }
+        Ok(Some(verdicts))
+    }
+
+    /// The row of each of a column's values.
+    fn rows_of(&self, column: u32) -> impl Iterator<Item = usize> {
+        let uses = (0..self.of_rows().1).map(|template| {
+            let pieces = self.pieces_of(template).iter();
+            pieces.filter(|&&piece| self.piece_columns[piece as usize] == column).count()
         });
-        verdicts.collect::<Option<_>>().map(Some).ok_or_else(|| damaged("a row's variables"))
+        let uses: Vec<_> = uses.collect();
+        let rows = self.rows.iter().enumerate();
+        rows.flat_map(move |(row, &template)| std::iter::repeat_n(row, uses[template as usize]))
     }
 
     /// For each template, a bit for each piece whose variable matters. Past 64 pieces, all do.

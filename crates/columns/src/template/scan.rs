@@ -1,9 +1,10 @@
 //! Finds the variables in a row. Each has a digit, so fixed text is skipped without being read.
 //!
-//! Searches rely on two rules:
+//! Searches rely on three rules:
 //! 1. A run of letters is never split between fixed text and a variable.
 //! 2. A run of letters and digits in which a letter lies between two digits is all in one pooled
 //!    variable, except that a date ends before a `T`.
+//! 3. A run of digits is all in one variable.
 
 use super::variable::{Kind, MAX_CLOCK_SCALE, MAX_DIGITS, POWERS, UUID_BYTES, UUID_DASHES};
 use crate::classes::Classes;

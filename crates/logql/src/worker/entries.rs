@@ -15,7 +15,7 @@ use bumpalo::Bump;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use treering_core::{Labels, Query, Result, Shard, TimeRange, Timestamp, budget::give_way};
-use treering_logs::{Block, Order, Run, Select, Unit, scan, selector_keys};
+use treering_logs::{Block, Order, Run, Scan, Scans, Select, Unit, selector_keys};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{MAX_PARALLEL_UNITS, Source, Task, each_unit};
@@ -149,22 +149,23 @@ impl Entries {
         let prefilter = pipeline.prefilter();
         let kept = pipeline.keeps_every_line().then_some(limit);
         let select = Select { prefilter, limit: kept, ..Select::all(matchers, time) };
-        let scan = scan(shard, select, order).await?;
+        let mut scans = Scans::new(shard, select, order).await?;
         let bound = if order == Order::NewestFirst { i64::MIN } else { i64::MAX };
         let search = Arc::new(Search {
             query: shard.query.clone(),
             pipeline,
-            streams: scan.streams,
             order,
             limit,
             best: Mutex::default(),
             bound: AtomicI64::new(bound),
         });
-        let start = |mut unit: Unit| {
-            unit.narrow(search.open_time());
-            (!unit.time().is_empty()).then(|| search.clone().read(unit))
-        };
-        each_unit(scan.units, FIRST_UNITS..=MAX_PARALLEL_UNITS, start, Ok).await?;
+        while let Some(Scan { streams, units }) = scans.next(search.open_time()).await? {
+            let start = |mut unit: Unit| {
+                unit.narrow(search.open_time());
+                (!unit.time().is_empty()).then(|| search.clone().read(unit, streams.clone()))
+            };
+            each_unit(units, FIRST_UNITS..=MAX_PARALLEL_UNITS, start, Ok).await?;
+        }
         let best = std::mem::take(&mut search.best.lock().entries);
         shard.query.release(best.iter().map(|(entry, _)| entry.bytes()).sum());
         Ok(best.into_iter().map(|(entry, _)| entry).collect())
@@ -174,7 +175,6 @@ impl Entries {
 struct Search {
     query: Query,
     pipeline: Pipeline,
-    streams: Arc<[Labels]>,
     order: Order,
     limit: usize,
     best: Mutex<Best>,
@@ -199,21 +199,26 @@ impl Search {
         }
     }
 
-    async fn read(self: Arc<Self>, unit: Unit) -> Result<()> {
+    async fn read(self: Arc<Self>, unit: Unit, streams: Arc<[Labels]>) -> Result<()> {
         let mut blocks = unit.read().await?;
         let mut arena = Bump::new();
         loop {
             blocks.narrow(self.open_time());
             let Some(block) = blocks.next().transpose()? else { return Ok(()) };
             for run in block.runs() {
-                self.read_run(&block, run, &mut arena).await?;
+                self.read_run(&block, run, &streams[run.stream], &mut arena).await?;
             }
             give_way().await;
         }
     }
 
-    async fn read_run(&self, block: &Block, run: &Run, arena: &mut Bump) -> Result<()> {
-        let stored = &self.streams[run.stream];
+    async fn read_run(
+        &self,
+        block: &Block,
+        run: &Run,
+        stored: &Labels,
+        arena: &mut Bump,
+    ) -> Result<()> {
         let mut stream = Vec::new();
         for count in 1..=run.rows.len() {
             let row = match self.order {

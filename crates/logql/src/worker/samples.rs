@@ -9,12 +9,18 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bumpalo::Bump;
 use serde::{Deserialize, Serialize};
-use treering_core::{Error, Labels, LabelsRef, Query, Result, Shard, Timestamp, budget::give_way};
+use treering_core::{
+    Error, Labels, LabelsRef, Query, Result, Shard, TimeRange, Timestamp, budget::give_way,
+};
 use treering_eval::{Grid, Grouping, OverTime, distribution::Bracket};
-use treering_logs::{Block, Order, Run, Scan, Select, Tally, Unit, scan, selector_keys};
+use treering_logs::{
+    Block, MINUTE_NANOS, Order, Run, Scan, Scans, Select, Tally, Totals, Unit, is_level,
+    selector_keys,
+};
 
 use super::{MAX_PARALLEL_UNITS, Source, Task, counter::Counter, each_unit, partials::Partials};
 use crate::{
+    convert::SECOND,
     panes::{Pane, Windows},
     pipeline::{ERROR, Pipeline, Record, StreamLabels, Wanted},
     syntax::{RangeOp, RangeQuery},
@@ -66,50 +72,49 @@ impl Samples {
         let is_required = |name: &str| matchers.iter().any(|m| m.name() == name && !m.matches(""));
         let metadata = pipeline.wanted().metadata(is_required);
         let select = Select { prefilter, lines, metadata, ..Select::all(matchers, windows.time()) };
-        let Scan { streams, mut units } = scan(shard, select, Order::OldestFirst).await?;
-        let in_all = |name: &str| streams.iter().all(|labels| labels.get(name).is_some());
-        let metadata = pipeline.wanted().metadata(in_all);
-        units.iter_mut().for_each(|unit| unit.project(lines, metadata.as_deref()));
-        if let Some(names) = pipeline.fields_read().filter(|_| uses_line && measure == Measure::One)
-        {
-            units.iter_mut().for_each(|unit| unit.abridge(&names));
-        }
-
-        let (query, op, (settled, groups)) = (shard.query.clone(), range.op, Default::default());
         let by_labels = !uses_line && measure != Measure::Value;
-        if by_labels && windows.are_whole_seconds() {
-            units.iter_mut().for_each(Unit::round_times);
-        }
-        let is_quantile = matches!(op, RangeOp::Values(OverTime::Quantile(_)));
-        let [room_bytes, unit_room_bytes] =
+        let is_quantile = matches!(range.op, RangeOp::Values(OverTime::Quantile(_)));
+        let [mut room_bytes, unit_room_bytes] =
             if is_quantile { quantile_room(shard) } else { [usize::MAX; 2] };
-        let mut plan = Plan {
-            query,
-            op,
+        let plan = Arc::new(Plan {
+            query: shard.query.clone(),
+            op: range.op,
             measure,
             by_labels,
             windows,
             grouping,
             pipeline,
-            streams,
-            settled,
-            groups,
             focus,
-            room_bytes,
             unit_room_bytes,
+        });
+        let (pipeline, mut total) = (&plan.pipeline, Partials::default());
+        let cuts_no_minute = windows.is_single() || windows.are_whole(MINUTE_NANOS);
+        let mut scans = if by_labels && !pipeline.tests_line() && cuts_no_minute {
+            plan.take_totals(shard, select, &mut total).await?
+        } else {
+            Scans::new(shard, select, Order::OldestFirst).await?
         };
-        (plan.settled, plan.groups) = plan.settle().await;
-        let plan = Arc::new(plan);
-        let mut total = Partials::default();
-        let start = |unit| Some(plan.clone().read(unit));
-        let mut room_bytes = plan.room_bytes;
-        let merge = |part: Partials| {
-            total.merge(part, &shard.query)?;
-            total.fit(&mut room_bytes);
-            total.charge(&shard.query)
-        };
-        let width = if is_quantile { MAX_PARALLEL_UNITS / 4 } else { MAX_PARALLEL_UNITS };
-        each_unit(units, width..=width, start, merge).await?;
+        let fields = pipeline.fields_read().filter(|_| uses_line && measure == Measure::One);
+        while let Some(Scan { streams, mut units }) = scans.next(TimeRange::ALL).await? {
+            let in_all = |name: &str| streams.iter().all(|labels| labels.get(name).is_some());
+            let metadata = pipeline.wanted().metadata(in_all);
+            for unit in &mut units {
+                unit.project(lines, metadata.as_deref());
+                fields.iter().for_each(|names| unit.abridge(names));
+                if by_labels && windows.are_whole(SECOND) {
+                    unit.round_times();
+                }
+            }
+            let streams = Arc::new(plan.settle(streams).await);
+            let start = |unit| Some(plan.clone().read(streams.clone(), unit));
+            let merge = |part: Partials| {
+                total.merge(part, &shard.query)?;
+                total.fit(&mut room_bytes);
+                total.charge(&shard.query)
+            };
+            let width = if is_quantile { MAX_PARALLEL_UNITS / 4 } else { MAX_PARALLEL_UNITS };
+            each_unit(units, width..=width, start, merge).await?;
+        }
         total.release(&shard.query);
         Ok(total)
     }
@@ -137,8 +142,16 @@ enum Settled {
     /// Streams with the same number treat equal metadata alike.
     Open(usize),
     Dropped,
-    /// Its place in [`Plan::groups`].
+    /// Its place in [`Streams::groups`].
     Group(Range<usize>),
+}
+
+/// The streams of one stage.
+struct Streams {
+    labels: Arc<[Labels]>,
+    settled: Vec<Settled>,
+    /// The packed labels of settled groups.
+    groups: String,
 }
 
 struct Plan {
@@ -150,13 +163,8 @@ struct Plan {
     windows: Windows,
     grouping: Grouping,
     pipeline: Pipeline,
-    streams: Arc<[Labels]>,
-    settled: Vec<Settled>,
-    /// The packed labels of settled groups.
-    groups: String,
     focus: Option<BTreeMap<String, Vec<Bracket>>>,
-    /// What a shard's distributions may hold, and those of each unit that is being read.
-    room_bytes: usize,
+    /// What the distributions of each unit that is being read may hold.
     unit_room_bytes: usize,
 }
 
@@ -183,7 +191,47 @@ impl Scratch {
 }
 
 impl Plan {
-    async fn settle(&self) -> (Vec<Settled>, String) {
+    /// Adds what storage has already summed, and returns the scans of the other lines.
+    async fn take_totals(
+        &self,
+        shard: &Shard,
+        select: Select,
+        total: &mut Partials,
+    ) -> Result<Scans> {
+        let (mut counter, Scratch { mut arena, mut group, .. }) = (None, Scratch::default());
+        let take = |labels: &Labels, totals: &[Totals<'_>]| {
+            let metadata = self.pipeline.wanted().metadata(|name| labels.get(name).is_some());
+            if !metadata.is_some_and(|names| names.iter().all(|name| is_level(name))) {
+                return Ok(false);
+            }
+            let counter = counter.get_or_insert_with(|| {
+                Counter::new(&self.query, self.windows, self.windows.time())
+            });
+            let (stream, mut groups) = (Vec::from_iter(labels.iter()), Vec::new());
+            for own in totals {
+                arena.reset();
+                let mut record = Record::new(&arena, &stream, Timestamp(0), "");
+                record.add_metadata(own.metadata.clone());
+                // It is a failure only if such a line is in some window, which a scan finds out.
+                let Ok(sample) = self.sample(record, &mut group) else { return Ok(false) };
+                groups.extend(sample.map(|_| (own, counter.group(&group))));
+            }
+            for (own, group) in groups {
+                let amounts = if self.measure == Measure::One { own.lines } else { own.line_bytes };
+                counter.add_minutes(group, own.minutes, amounts);
+            }
+            if counter.is_full() {
+                counter.drain_into(total, self.op);
+                total.charge(&self.query)?;
+            }
+            counter.charge().map(|()| true)
+        };
+        let scans = Scans::summing(shard, select, take).await?;
+        counter.iter_mut().for_each(|counter| counter.drain_into(total, self.op));
+        total.charge(&self.query).map(|()| scans)
+    }
+
+    async fn settle(&self, all: Arc<[Labels]>) -> Streams {
         let (Scratch { mut arena, mut group, .. }, mut groups) =
             (Scratch::default(), String::with_capacity(1024));
         let wanted = self.pipeline.wanted();
@@ -191,7 +239,7 @@ impl Plan {
         let read = wanted.metadata(|_| false);
         let (mut stream, mut first_alike) = (Vec::new(), foldhash::HashMap::default());
         let mut settle = |number: usize| {
-            let labels = &self.streams[number];
+            let labels = &all[number];
             let Some(read) = &read else { return Settled::Open(number) };
             stream.clear();
             stream.extend(labels.iter().filter(|(name, _)| read.iter().any(|own| own == name)));
@@ -211,31 +259,32 @@ impl Plan {
                 Err(_) => Settled::Open(number),
             }
         };
-        let mut settled = Vec::with_capacity(self.streams.len());
-        for number in 0..self.streams.len() {
+        let mut settled = Vec::with_capacity(all.len());
+        for number in 0..all.len() {
             settled.push(settle(number));
             if self.pipeline.ends_turn(settled.len()) {
                 give_way().await;
             }
         }
-        (settled, groups)
+        drop((stream, first_alike));
+        Streams { labels: all, settled, groups }
     }
 
-    async fn read(self: Arc<Self>, mut unit: Unit) -> Result<Partials> {
+    async fn read(self: Arc<Self>, streams: Arc<Streams>, mut unit: Unit) -> Result<Partials> {
         // Comparing an empty string that has no buffer makes some processors stall.
         let mut scratch = Scratch { group: String::with_capacity(64), ..Scratch::default() };
         scratch.room_bytes = self.unit_room_bytes;
         let mut counter = Counter::new(&self.query, self.windows, unit.time());
-        unit.take_tallies(|tally| self.take_tally(tally, &mut counter));
+        unit.take_tallies(|tally| self.take_tally(&streams, tally, &mut counter));
         for block in unit.read().await? {
             let block = block?;
             scratch.kinds.clear();
             scratch.kinds.resize(block.kind_count(), (usize::MAX, None));
             for run in block.runs() {
                 if self.by_labels || block.is_abridged() {
-                    self.count_run(&block, run, &mut counter, &mut scratch).await?;
+                    self.count_run((&streams, &block, run), &mut counter, &mut scratch).await?;
                 } else {
-                    self.read_run(&block, run, &mut counter, &mut scratch).await?;
+                    self.read_run((&streams, &block, run), &mut counter, &mut scratch).await?;
                 }
             }
             if counter.is_full() {
@@ -249,17 +298,17 @@ impl Plan {
     }
 
     #[inline]
-    fn take_tally(&self, tally: &Tally, counter: &mut Counter) -> bool {
+    fn take_tally(&self, streams: &Streams, tally: &Tally, counter: &mut Counter) -> bool {
         let slot = counter.slot_of(tally.first, 0);
         let (pane, last) = counter.slot(slot);
-        match (&self.settled[tally.stream], pane) {
+        match (&streams.settled[tally.stream], pane) {
             (Settled::Dropped, _) => true,
             _ if tally.last > last => false,
             (_, None) => true,
             (Settled::Group(labels), Some(_)) if !self.pipeline.tests_line() => {
                 let amount =
                     if self.measure == Measure::One { tally.entries } else { tally.line_bytes };
-                let group = counter.group(&self.groups[labels.clone()]);
+                let group = counter.group(&streams.groups[labels.clone()]);
                 counter.add(group, slot, amount);
                 true
             }
@@ -270,14 +319,13 @@ impl Plan {
     /// Sums a run in which rows of one kind fare alike, so the pipeline runs once for each kind.
     async fn count_run(
         &self,
-        block: &Block,
-        run: &Run,
+        (streams, block, run): (&Streams, &Block, &Run),
         counter: &mut Counter,
         scratch: &mut Scratch,
     ) -> Result<()> {
-        let (settled, likeness) = match &self.settled[run.stream] {
+        let (settled, likeness) = match &streams.settled[run.stream] {
             Settled::Dropped => return Ok(()),
-            Settled::Group(labels) => (Some(counter.group(&self.groups[labels.clone()])), 0),
+            Settled::Group(labels) => (Some(counter.group(&streams.groups[labels.clone()])), 0),
             &Settled::Open(number) => (None, number),
         };
         let (mut stream, mut slot, mut rest) = (Vec::new(), 0, run.rows.clone());
@@ -307,7 +355,7 @@ impl Plan {
                 let kind = kinds[row] as usize;
                 if settled.is_none() && scratch.kinds[kind].0 != likeness {
                     if stream.is_empty() {
-                        stream.extend(self.streams[run.stream].iter());
+                        stream.extend(streams.labels[run.stream].iter());
                     }
                     let passes = self.sample_row((block, row), &stream, scratch)?.is_some();
                     scratch.kinds[kind] = (likeness, passes.then(|| counter.group(&scratch.group)));
@@ -329,12 +377,11 @@ impl Plan {
 
     async fn read_run(
         &self,
-        block: &Block,
-        run: &Run,
+        (streams, block, run): (&Streams, &Block, &Run),
         counter: &mut Counter,
         scratch: &mut Scratch,
     ) -> Result<()> {
-        let (stream, mut slot) = (self.streams[run.stream].iter().collect::<Vec<_>>(), 0);
+        let (stream, mut slot) = (streams.labels[run.stream].iter().collect::<Vec<_>>(), 0);
         for row in run.rows.clone() {
             let time = block.times()[row];
             slot = counter.slot_of(time, slot);

@@ -8,5 +8,6 @@ mod grafana;
 mod limits;
 mod peer;
 mod pipelines;
+mod summaries;
 mod support;
 mod tail;

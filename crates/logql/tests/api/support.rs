@@ -59,6 +59,8 @@ pub struct Store {
     pub local: Local,
     pub tenant: Tenant,
     pub limits: QueryLimits,
+    /// In place of a new one for each request.
+    pub query: Option<Query>,
 }
 
 impl Store {
@@ -67,7 +69,8 @@ impl Store {
             .await
             .unwrap()
             .with_worker(treering_logql::work);
-        let store = Self { local, tenant: Tenant::default(), limits: QueryLimits::default() };
+        let store =
+            Self { local, tenant: Tenant::default(), limits: QueryLimits::default(), query: None };
         let mut times: Vec<_> = lines.iter().map(|line| line.time).collect();
         times.sort_unstable();
         times.dedup();
@@ -111,7 +114,8 @@ impl Store {
     }
 
     pub fn router(&self) -> Router {
-        let query = Query::new(self.tenant.clone(), self.limits);
+        let query =
+            self.query.clone().unwrap_or_else(|| Query::new(self.tenant.clone(), self.limits));
         treering_logql::router(Arc::new(self.local.clone())).layer(Extension(query))
     }
 

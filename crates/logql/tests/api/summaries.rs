@@ -1,0 +1,159 @@
+//! Summaries and stages change what a query reads, and never what it answers.
+
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use serde_json::Value;
+use treering_core::{Phase, Query, Stats, Timestamp};
+
+use crate::support::{Layout, Line, SECOND, START, Store, items};
+
+const MINUTE: i64 = 60 * SECOND;
+const MINUTES: i64 = 60;
+
+fn id(number: i64) -> String {
+    let hex = format!("{:032x}", StdRng::seed_from_u64(number as u64).random::<u128>());
+    match number % 4 {
+        0 => [&hex[..8], &hex[8..12], &hex[12..16], &hex[16..20], &hex[20..]].join("-"),
+        1 => hex.to_uppercase(),
+        _ => hex,
+    }
+}
+
+fn line(rng: &mut StdRng, pods: u32, minute: i64, number: i64) -> Line {
+    let pod = rng.random_range(0..pods);
+    let team = ["", r#"team="a""#, r#"level="warn""#][pod as usize % 3];
+    let offset =
+        *[0, 1, rng.random_range(0..MINUTE), rng.random_range(0..MINUTE)].choose(rng).unwrap();
+    let metadata = ["", r#"detected_level="info""#, r#"detected_level="error" level="3" team="b""#];
+    Line::new(
+        &format!(r#"service_name="s{}" pod="p{pod}" {team}"#, pod % 7),
+        START + minute * MINUTE + offset,
+        &format!(r#"{{"msg":"done","took":{},"id":"{}"}}"#, rng.random_range(0..5000), id(number)),
+        metadata.choose(rng).unwrap(),
+    )
+}
+
+/// The same lines unflushed, and in runs of files over two epochs, with resends and late lines.
+async fn stores(rng: &mut StdRng, pods: u32, per_minute: i64, disorder: f64) -> [Store; 2] {
+    let [plain, stored] =
+        [Store::new(Layout::Head, &[]).await, Store::new(Layout::Head, &[]).await];
+    stored.local.scale(Timestamp(START + 40 * MINUTE), 3).await.unwrap();
+    let mut sent: Vec<Vec<Line>> = Vec::new();
+    for minute in 0..MINUTES {
+        let numbers = minute * per_minute..(minute + 1) * per_minute;
+        let mut requests = vec![Vec::from_iter(numbers.map(|n| line(rng, pods, minute, n)))];
+        if rng.random_bool(disorder) {
+            let earlier = rng.random_range(0..=minute);
+            requests.push(vec![line(rng, pods, earlier, -minute)]);
+            requests.extend(
+                sent.iter().rev().take(12).collect::<Vec<_>>().choose(rng).map(|own| own.to_vec()),
+            );
+        }
+        for request in requests {
+            plain.write(&request).await;
+            stored.write(&request).await;
+            sent.push(request);
+        }
+        if minute < MINUTES - 2 {
+            stored.local.flush().await.unwrap();
+            stored.local.compact(Phase::Live).await.unwrap();
+        }
+    }
+    [plain, stored]
+}
+
+async fn ask(store: &Store, path: &str, params: &[(&str, &str)]) -> (Value, Stats) {
+    let query = Query::new(store.tenant.clone(), store.limits);
+    let cold = Store { local: store.local.cold(), query: Some(query.clone()), ..store.clone() };
+    let mut reply = cold.call(path, params).await.unwrap_or_else(|failure| failure.0.into());
+    for layout in ["/data/stats", "/chunks"] {
+        reply.pointer_mut(layout).map(Value::take);
+    }
+    (reply, query.stats())
+}
+
+#[tokio::test]
+async fn random_queries_are_answered_as_they_are_from_unflushed_lines() {
+    for seed in 0..6 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (pods, per_minute) = if seed % 3 == 0 { (1500, 1200) } else { (12, 30) };
+        let [plain, mut stored] = stores(rng, pods, per_minute, 0.2).await;
+        for _ in 0..if pods > 100 { 25 } else { 200 } {
+            // The smaller limit makes a stage of each file or few.
+            stored.limits.memory_bytes =
+                *[1 << 30, if pods > 100 { 24 << 20 } else { 1 << 20 }].choose(rng).unwrap();
+            let mut pick = |options: &[&str]| options.choose(rng).unwrap().to_string();
+            let selector = pick(&[r#"{pod=~".+"}"#, r#"{service_name="s3"}"#, r#"{pod="p4"}"#]);
+            let stage = pick(&[
+                "",
+                "",
+                r#"| detected_level="error""#,
+                r#"| team!="b""#,
+                "| level > 2",
+                r#"|= "12""#,
+            ]);
+            let by =
+                pick(&["", "service_name", "detected_level, level", "team", "level_extracted"]);
+            let (function, width) =
+                (pick(&["count_over_time", "bytes_rate"]), pick(&["1m", "7m", "90s", "1h"]));
+            let metric = format!("sum by ({by}) ({function}({selector} {stage} [{width}]))");
+            let (step, sought) = (
+                pick(&["60", "300", "100"]),
+                id(rng.random_range(0..MINUTES * per_minute * 9 / 8)),
+            );
+            let filters = [
+                format!(r#"|= "{sought}""#),
+                format!(r#"|~ "(?i){}""#, sought.to_lowercase()),
+                format!(r#"| json | id="{sought}""#),
+                format!(r#"!= "{sought}""#),
+            ];
+            let search = format!(r#"{{pod=~".+"}} {}"#, filters.choose(rng).unwrap());
+            let [start, end] = [-5..30, 30..70].map(|minutes| {
+                let offset = *[0, 0, 1, 17 * SECOND].choose(rng).unwrap();
+                (START + rng.random_range(minutes) * MINUTE + offset).to_string()
+            });
+            let calls = [
+                ("query_range", &metric),
+                ("query_range", &metric),
+                ("query", &metric),
+                ("query_range", &search),
+                ("index/stats", &selector),
+                ("label/pod/values", &selector),
+            ];
+            let (path, query) = calls.choose(rng).unwrap();
+            let params = [
+                ("query", &query[..]),
+                ("start", &start),
+                ("end", &end),
+                ("time", &end),
+                ("step", &step),
+            ];
+            let (expected, found) =
+                (ask(&plain, path, &params).await.0, ask(&stored, path, &params).await.0);
+            assert!(
+                expected != 422 && expected == found,
+                "seed {seed}: {path} {params:?}\n{expected}\n{found}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn counts_and_searches_for_ids_read_no_block_of_a_compaction() {
+    let [_, stored] = stores(&mut StdRng::seed_from_u64(1), 600, 4000, 0.0).await;
+    let (start, end) = ((START + 12 * MINUTE).to_string(), (START + 14 * MINUTE).to_string());
+    let read = async |query: &str| {
+        let params = [("query", query), ("start", &start), ("end", &end), ("step", "60")];
+        let (reply, stats) = ask(&stored, "query_range", &params).await;
+        (items(&reply["data"]["result"]).len(), stats.files_read)
+    };
+    assert_eq!(read(r#"sum by (detected_level) (bytes_over_time({pod=~".+"}[1m]))"#).await, (3, 0));
+    for absent in [id(1_000_000), id(1_000_001)] {
+        for filter in [r#"|= ""#, r#"|~ "(?i)"#, r#"| json | id=""#] {
+            assert_eq!(
+                read(&format!(r#"{{pod=~".+"}} {filter}{absent}""#)).await,
+                (0, 0),
+                "{filter}"
+            );
+        }
+    }
+}

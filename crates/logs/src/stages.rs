@@ -1,0 +1,212 @@
+//! Cuts a read into stages, each of which holds the indexes of a few files, and a stage into units.
+
+use std::{cmp::Reverse, collections::VecDeque, sync::Arc};
+
+use futures::{TryStreamExt, stream::BoxStream};
+use hashbrown::HashMap;
+use treering_core::{Charge, Labels, Result, Shard, TimeRange, Weigh, budget::give_way};
+
+use crate::{
+    Order, Scan, Select, Totals, Unit,
+    overlap::{StreamNumbers, find_rivals},
+    piece::Piece,
+    scan::Context,
+    summing::Summed,
+    survey::{Candidate, Found, Place, Survey},
+};
+
+const UNIT_BLOCKS: usize = 16;
+/// A stage's indexes are shared with the cache, so only one that holds more is charged for them.
+const FREE_INDEX_BYTES: usize = 16 << 20;
+/// A stage takes no further file once its indexes have this size, or this share of the query's memory.
+const STAGE_BYTES: u64 = 32 << 20;
+const STAGES_IN_MEMORY: u64 = 32;
+
+/// Plans a whole read at once, which holds every index of its time. [`Scans`] holds a few.
+pub async fn scan(shard: &Shard, select: Select, order: Order) -> Result<Scan> {
+    Scans::new(shard, select, order).await?.plan(usize::MAX).await
+}
+
+/// A read in stages of bounded memory, whose files follow one another in the read's order. Every
+/// entry is in exactly one.
+pub struct Scans {
+    survey: Arc<Survey>,
+    /// The first stage takes its heads. Any of its candidates may hold an entry's first copy.
+    found: Found,
+    summed: HashMap<Place, Arc<Summed>>,
+    unread: VecDeque<Candidate>,
+    /// The pieces of each of `unread`.
+    loading: Option<BoxStream<'static, Result<Vec<Piece>>>>,
+}
+
+impl Scans {
+    pub async fn new(shard: &Shard, select: Select, order: Order) -> Result<Self> {
+        let survey = Survey::new(shard, select, order).await?;
+        let found = survey.find().await?;
+        let unread = found.candidates.clone().into();
+        Ok(Self { survey, found, summed: HashMap::new(), unread, loading: None })
+    }
+
+    /// Like [`Self::new`], but first offers `take` streams' lines as totals, unless the prefilter tests
+    /// their text. It must test their labels itself. The lines that it accepts are in no stage.
+    pub async fn summing(
+        shard: &Shard,
+        select: Select,
+        mut take: impl FnMut(&Labels, &[Totals<'_>]) -> Result<bool>,
+    ) -> Result<Self> {
+        let mut scans = Self::new(shard, select, Order::OldestFirst).await?;
+        if scans.survey.search.test.tests_only_labels() {
+            scans.summed = scans.survey.sum(scans.unread.make_contiguous(), &mut take).await?;
+            scans.unread.retain(|own| !own.partitions.is_empty());
+        }
+        Ok(scans)
+    }
+
+    /// The next stage, unless nothing is left that may have an entry in `time`.
+    pub async fn next(&mut self, time: TimeRange) -> Result<Option<Scan>> {
+        if self.found.heads.is_empty() && !self.unread.iter().any(|own| own.time.overlaps(time)) {
+            return Ok(None);
+        }
+        let share = self.survey.query.limits().memory_bytes / STAGES_IN_MEMORY;
+        self.plan(share.min(STAGE_BYTES) as usize).await.map(Some)
+    }
+
+    async fn plan(&mut self, most_bytes: usize) -> Result<Scan> {
+        let (survey, order) = (&self.survey, self.survey.search.order);
+        let loading = self.loading.get_or_insert_with(|| {
+            sort_in(order, self.unread.make_contiguous(), |own| own.time);
+            survey.load(self.unread.clone().into(), |pieces, _| std::future::ready(Ok(pieces)))
+        });
+        let mut stage = Stage { charge: Charge::new(&survey.query), ..Stage::default() };
+        for (place, pieces) in self.found.heads.drain(..) {
+            stage.add(place, pieces, true)?;
+        }
+        let mut read = HashMap::new();
+        while (read.is_empty() || stage.bytes < most_bytes)
+            && let Some((mut pieces, own)) = loading.try_next().await?.zip(self.unread.pop_front())
+        {
+            pieces.iter_mut().for_each(|piece| piece.summed = self.summed.get(&own.place).cloned());
+            stage.add(own.place, pieces, true)?;
+            read.insert(own.place, own.partitions);
+        }
+        let others = stage.neighbours(survey, &self.found.candidates, &read).await;
+        let places = Vec::from_iter(others.iter().map(|own| own.place));
+        let mut others = survey.load(others, |pieces, _| std::future::ready(Ok(pieces)));
+        for place in places {
+            stage.add(place, others.try_next().await?.unwrap_or_default(), false)?;
+        }
+        Ok(stage.into_scan(survey, std::mem::take(&mut self.found.charge)).await)
+    }
+}
+
+#[derive(Default)]
+struct Stage {
+    /// Each with whether it is read, or is there only for the copies that it may hold.
+    sources: Vec<(Place, Vec<Piece>, bool)>,
+    bytes: usize,
+    charge: Charge,
+}
+
+impl Stage {
+    fn add(&mut self, place: Place, pieces: Vec<Piece>, is_read: bool) -> Result<()> {
+        for own in pieces.chunk_by(Piece::shares_source) {
+            let picks = own.iter().map(|piece| size_of::<Piece>() + size_of_val(&*piece.picks));
+            self.bytes += own[0].source.index.weight_bytes() + picks.sum::<usize>();
+        }
+        self.sources.extend((!pieces.is_empty()).then_some((place, pieces, is_read)));
+        self.charge.raise_to(self.bytes.saturating_sub(FREE_INDEX_BYTES))
+    }
+
+    /// The parts of `all`, beyond those that are `read`, that may hold earlier copies of its entries.
+    async fn neighbours(
+        &self,
+        survey: &Survey,
+        all: &[Candidate],
+        read: &HashMap<Place, Vec<usize>>,
+    ) -> Vec<Candidate> {
+        let (mut neighbours, mut spans) = (Vec::new(), None);
+        for other in all.iter().filter(|own| read.get(&own.place) != Some(&own.partitions)) {
+            let later = spans.get_or_insert_with(|| self.spans(survey)).iter().filter(|own| {
+                own.0.database == other.place.database
+                    && own.0 > other.place
+                    && own.1.overlaps(other.time)
+                    && !survey.are_siblings(own.0, other.place)
+            });
+            let later = Vec::from_iter(later.flat_map(|own| &own.2));
+            if later.is_empty() {
+                continue;
+            }
+            let (mut neighbour, mut time) = (other.clone(), TimeRange::EMPTY);
+            neighbour
+                .partitions
+                .retain(|at| read.get(&other.place).is_none_or(|own| !own.contains(at)));
+            neighbour.keep_partitions(|services| {
+                let shared = later
+                    .iter()
+                    .filter(|own| services.contains(own.0) && own.1.overlaps(other.time));
+                shared.map(|own| time = time.hull(own.1.intersect(other.time))).count() > 0
+            });
+            neighbours.extend((!time.is_empty()).then_some(Candidate { time, ..neighbour }));
+            give_way().await;
+        }
+        neighbours
+    }
+
+    /// For each source, the times of the entries that are read of it: of all, and by service.
+    fn spans(&self, survey: &Survey) -> Vec<(Place, TimeRange, HashMap<u32, TimeRange>)> {
+        let each = self.sources.iter().map(|(place, pieces, _)| {
+            let (time, mut services) = (survey.time_in(place.database), HashMap::new());
+            for piece in pieces {
+                for run in piece.runs().filter(|run| !piece.is_summed(run, time)) {
+                    let service = piece.source.index.stream_of(run).id.service();
+                    let own = services.entry(service).or_insert(TimeRange::EMPTY);
+                    *own = own.hull(run.time());
+                }
+            }
+            (*place, services.values().copied().fold(TimeRange::EMPTY, TimeRange::hull), services)
+        });
+        each.collect()
+    }
+
+    async fn into_scan(mut self, survey: &Survey, unflushed: Charge) -> Scan {
+        self.sources.sort_by_key(|own| own.0);
+        let (search, order) = (survey.search.clone(), survey.search.order);
+        let (query, _charges) = (survey.query.clone(), vec![self.charge, unflushed]);
+        let context = Arc::new(Context { query, search, _charges });
+        let (mut numbers, mut units) = (StreamNumbers::default(), Vec::new());
+        for database in self.sources.chunk_by_mut(|a, b| a.0.database == b.0.database) {
+            let time = survey.time_in(database[0].0.database);
+            let (mut pieces, mut are_read) = (Vec::new(), Vec::new());
+            for (_, own, is_read) in database {
+                pieces.append(own);
+                are_read.resize(pieces.len(), *is_read);
+            }
+            numbers.assign(&mut pieces).await;
+            find_rivals(&mut pieces, numbers.labels.len()).await;
+            let mut are_read = are_read.into_iter();
+            pieces.retain_mut(|piece| {
+                piece.drop_summed(time);
+                are_read.next() == Some(true) && !piece.picks.is_empty()
+            });
+            while let Some(last) = pieces.last() {
+                let others = pieces.iter().rposition(|piece| !piece.shares_source(last));
+                let mut own = pieces.split_off(others.map_or(0, |other| other + 1));
+                sort_in(order, &mut own, Piece::time);
+                let mut own = own.into_iter();
+                while own.len() > 0 {
+                    let some = own.by_ref().take(UNIT_BLOCKS).collect();
+                    units.push(Unit::new(context.clone(), some, time));
+                }
+            }
+        }
+        sort_in(order, &mut units, Unit::time);
+        Scan { streams: numbers.labels.into(), units }
+    }
+}
+
+fn sort_in<T>(order: Order, items: &mut [T], time: impl Fn(&T) -> TimeRange) {
+    match order {
+        Order::OldestFirst => items.sort_by_cached_key(|item| time(item).start),
+        Order::NewestFirst => items.sort_by_cached_key(|item| Reverse(time(item).end)),
+    }
+}

@@ -1,0 +1,278 @@
+//! Lines and bytes by stream, level and minute, for all the files of one compaction.
+//!
+//! They are summed from the blocks that are written, each of which has its own, so they are right
+//! whatever the compaction dropped. A minute ends with its whole number, as a window of LogQL does.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use hashbrown::HashMap;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use treering_columns::{
+    Effort, Encoder, MAX_ROWS,
+    cursor::{damaged, put_varint, take_count},
+    decode_integers, decode_strings,
+};
+use treering_core::{
+    Extent, FileBuilder, Labels, LabelsRef, Result, TimeRange, Timestamp, budget::give_way,
+};
+
+use crate::{
+    index::{RunEntry, columns, decode_streams, encode_streams},
+    levels::{Levels, NAMES},
+    rows::Times,
+    stream::Stream,
+};
+
+pub const MINUTE_NANOS: i64 = 60_000_000_000;
+const PAGE_CELLS: usize = 128 << 10;
+/// A compaction holds no more cells than this. Past it, streams are so quiet that a scan is as quick.
+const MAX_CELLS: usize = 3 << 20;
+const CELLS_PER_STREAM: usize = 16;
+/// Totals are left out if they take over this share of the files, and over [`ALWAYS_BYTES`].
+const MAX_SHARE: usize = 25;
+const ALWAYS_BYTES: usize = 16 << 10;
+
+#[inline]
+pub(crate) fn minute_of(nanos: i64) -> i64 {
+    nanos.saturating_sub(1).div_euclid(MINUTE_NANOS) + 1
+}
+
+#[inline]
+pub(crate) fn end_of(minute: i64) -> Timestamp {
+    Timestamp(minute.saturating_mul(MINUTE_NANOS))
+}
+
+/// A run's rows of one minute and one kind of level.
+pub(crate) struct BlockCell {
+    run: usize,
+    minute: i64,
+    kind: usize,
+    pub sum: u32,
+}
+
+/// Sums `amount` over each cell of a block. Their order is part of the storage format.
+#[inline]
+pub(crate) fn each_cell<'a>(
+    runs: impl Iterator<Item = &'a RunEntry>,
+    times: &Times,
+    levels: &Levels,
+    amount: impl Fn(usize) -> u32,
+    mut visit: impl FnMut(BlockCell),
+) {
+    let (mut sums, mut kinds) = (vec![None; levels.values.len()], Vec::new());
+    for (run, entry) in runs.enumerate() {
+        let mut rows = entry.rows().peekable();
+        while let Some(&first) = rows.peek() {
+            let minute = minute_of(times.nanos[first]);
+            while let Some(row) = rows.next_if(|&row| times.nanos[row] <= end_of(minute).0) {
+                let kind = levels.kinds[row] as usize;
+                *sums[kind].get_or_insert_with(|| (kinds.push(kind), 0).1) += amount(row);
+            }
+            for kind in kinds.drain(..) {
+                visit(BlockCell { run, minute, kind, sum: sums[kind].take().unwrap_or(0) });
+            }
+        }
+    }
+}
+
+/// The totals of some services in a row.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct TotalsPage {
+    pub streams: Extent,
+    pub cells: Extent,
+    pub first_service: u32,
+    pub last_service: u32,
+}
+
+/// A minute, its lines and their bytes. One block's fit in 32 bits.
+type Cell = (i32, u32, u32);
+
+struct StreamCells {
+    time: TimeRange,
+    /// By the packed metadata of their level.
+    series: BTreeMap<String, Vec<Cell>>,
+}
+
+#[derive(Default)]
+pub(crate) struct TotalsWriter {
+    streams: HashMap<Stream, StreamCells>,
+    cells: usize,
+}
+
+impl TotalsWriter {
+    /// Adds a block, given its column of levels. `None` if the files can have no totals.
+    pub fn with(mut self, runs: &[(Stream, RunEntry)], mut stored: &[u8]) -> Option<Self> {
+        let entries = runs.iter().map(|own| own.1).collect_vec();
+        let times = Times::decode_rounded(&mut stored, &entries).ok()?;
+        let (levels, mut cells) =
+            (Levels::decode(&mut stored, times.nanos.len()).ok()?, Vec::new());
+        each_cell(entries.iter(), &times, &levels, |_| 1, |cell| cells.push(cell));
+        // A block of format 2 ends here.
+        let sizes = decode_integers(&mut stored, cells.len()).ok()?;
+        let mut names = vec![String::new(); levels.values.len()];
+        for (packed, values) in names.iter_mut().zip(&levels.values) {
+            for (name, value) in NAMES.iter().zip(values).filter(|own| !own.1.is_empty()) {
+                Labels::pack(packed, name, str::from_utf8(value).ok()?);
+            }
+        }
+        let mut cells = cells.into_iter().zip(sizes).collect_vec();
+        for cells in cells.chunk_by_mut(|a, b| a.0.run == b.0.run) {
+            let (stream, run) = &runs[cells[0].0.run];
+            let empty = StreamCells { time: TimeRange::EMPTY, series: BTreeMap::new() };
+            let own = self.streams.entry(stream.clone()).or_insert(empty);
+            own.time = own.time.hull(run.time());
+            cells.sort_by_key(|own| own.0.kind);
+            for cells in cells.chunk_by(|a, b| a.0.kind == b.0.kind) {
+                let series = own.series.entry(names[cells[0].0.kind].clone()).or_default();
+                series.extend(
+                    cells.iter().map(|(own, size)| (own.minute as i32, own.sum, *size as u32)),
+                );
+            }
+        }
+        self.cells += cells.len();
+        (self.cells + CELLS_PER_STREAM * self.streams.len() <= MAX_CELLS).then_some(self)
+    }
+
+    /// Appends the pages for files that have `file_bytes` so far, unless they are too large for them.
+    pub async fn write(self, file_bytes: usize, file: &mut FileBuilder) -> Vec<TotalsPage> {
+        let mut streams = self.streams.into_iter().collect_vec();
+        streams.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+        let (mut pages, mut cells, mut room) =
+            (Vec::new(), 0, ALWAYS_BYTES.max(file_bytes / MAX_SHARE));
+        let fills_page = |(_, own): &(Stream, StreamCells)| {
+            cells += CELLS_PER_STREAM + own.series.values().map(Vec::len).sum::<usize>();
+            cells >= PAGE_CELLS && std::mem::take(&mut cells) > 0
+        };
+        for streams in streams.split_inclusive_mut(fills_page) {
+            let stored = encode(streams);
+            let Some(left) = room.checked_sub(stored[0].len() + stored[1].len()) else {
+                return Vec::new();
+            };
+            room = left;
+            pages.push((stored, [0, streams.len() - 1].map(|at| streams[at].0.id.service())));
+            give_way().await;
+        }
+        // A look-up of labels reads only the streams, in one request.
+        let streams = pages.iter().map(|(stored, _)| file.push(&stored[0])).collect_vec();
+        let page =
+            |((stored, [first_service, last_service]), streams): (([Vec<u8>; 2], [u32; 2]), _)| {
+                TotalsPage { streams, cells: file.push(&stored[1]), first_service, last_service }
+            };
+        pages.into_iter().zip(streams).map(page).collect()
+    }
+}
+
+fn encode(streams: &mut [(Stream, StreamCells)]) -> [Vec<u8>; 2] {
+    let (mut encoder, [mut head, mut body]) = (Encoder::new(Effort::Tight), [vec![], vec![]]);
+    put_varint(&mut head, streams.len() as u64);
+    encode_streams(&streams.iter().map(|own| own.0.clone()).collect_vec(), &mut encoder, &mut head);
+    let times = || streams.iter().map(|own| own.1.time);
+    encoder.integers(&times().map(|own| own.start.0).collect_vec(), &mut head);
+    encoder
+        .integers(&times().map(|own| own.end.0.wrapping_sub(own.start.0)).collect_vec(), &mut head);
+
+    let [mut lengths, mut firsts, mut steps, mut lines, mut bytes] =
+        [const { Vec::<i64>::new() }; 5];
+    for cells in streams.iter_mut().flat_map(|own| own.1.series.values_mut()) {
+        cells.sort_by_key(|cell| cell.0);
+        let (start, mut minute) = (steps.len(), cells[0].0);
+        firsts.push(minute.into());
+        for cells in cells.chunk_by(|a, b| a.0 == b.0) {
+            steps.push((cells[0].0 - std::mem::replace(&mut minute, cells[0].0)).into());
+            lines.push(cells.iter().map(|cell| i64::from(cell.1)).sum());
+            bytes.push(cells.iter().map(|cell| i64::from(cell.2)).sum());
+        }
+        lengths.push((steps.len() - start) as i64);
+    }
+    let levels = streams.iter().flat_map(|own| own.1.series.keys()).map(String::as_bytes);
+    encoder.integers(&streams.iter().map(|own| own.1.series.len() as i64).collect_vec(), &mut body);
+    encoder.strings(&levels.collect_vec(), &mut body);
+    for column in [lengths, firsts, steps, lines, bytes] {
+        encoder.integers(&column, &mut body);
+    }
+    [head, body]
+}
+
+/// A page's streams, each with the times of its lines.
+pub(crate) fn decode_page_streams(mut stored: &[u8]) -> Result<Vec<(Stream, TimeRange)>> {
+    let count = take_count(&mut stored, MAX_ROWS)?;
+    let streams = decode_streams(&mut stored, count)?;
+    let [starts, lengths] = columns(&mut stored, count)?;
+    let time = |(start, length): (i64, i64)| {
+        TimeRange::new(Timestamp(start), Timestamp(start.wrapping_add(length)))
+    };
+    Ok(streams.into_iter().zip(starts.into_iter().zip(lengths).map(time)).collect())
+}
+
+/// A page's cells.
+pub(crate) struct Cells {
+    /// Where each stream's series lie, and each series' cells.
+    streams: Vec<Range<usize>>,
+    series: Vec<(String, Range<usize>)>,
+    minutes: Vec<i64>,
+    lines: Vec<i64>,
+    bytes: Vec<i64>,
+}
+
+/// One stream's lines of one level, by minute.
+pub struct Totals<'a> {
+    /// Its `detected_level` and `level`.
+    pub metadata: LabelsRef<'a>,
+    /// They rise. Minute `m` has the times up to and with `m` times [`MINUTE_NANOS`].
+    pub minutes: &'a [i64],
+    pub lines: &'a [i64],
+    /// Empty unless lines were selected.
+    pub line_bytes: &'a [i64],
+}
+
+/// Takes a column of lengths, and returns the stretches that they make and their sum.
+fn take_stretches(input: &mut &[u8], count: usize) -> Result<(Vec<Range<usize>>, usize)> {
+    let (lengths, mut end) = (decode_integers(input, count)?, 0usize);
+    let stretch = |length| std::mem::replace(&mut end, length)..end;
+    let ends = lengths.iter().scan(0usize, |end, &own| {
+        *end = end.saturating_add(own as usize);
+        Some(*end)
+    });
+    let stretches = ends.map(stretch).collect();
+    if end <= MAX_CELLS { Ok((stretches, end)) } else { Err(damaged("a page of totals")) }
+}
+
+impl Cells {
+    pub fn decode(mut stored: &[u8], streams: usize, with_bytes: bool) -> Result<Self> {
+        let input = &mut stored;
+        let (streams, series) = take_stretches(input, streams)?;
+        let levels = decode_strings(input, series)?;
+        let (stretches, cells) = take_stretches(input, series)?;
+        let firsts = decode_integers(input, series)?;
+        let [mut minutes, lines] = columns(input, cells)?;
+        let bytes = if with_bytes { decode_integers(input, cells)? } else { Vec::new() };
+        let mut series = Vec::new();
+        for ((level, cells), mut minute) in levels.iter().zip(stretches).zip(firsts) {
+            for step in &mut minutes[cells.clone()] {
+                minute = minute.wrapping_add(*step);
+                *step = minute;
+            }
+            let level = String::from_utf8(level.into()).map_err(|_| damaged("a level"))?;
+            series.push((level, cells));
+        }
+        Ok(Self { streams, series, minutes, lines, bytes })
+    }
+
+    /// The stream's totals in the minutes that `time` touches, for each level that has any.
+    pub fn of(&self, stream: usize, time: TimeRange) -> Vec<Totals<'_>> {
+        let wanted = minute_of(time.start.0)..=minute_of(time.end.plus_nanos(-1).0);
+        let each = self.series[self.streams[stream].clone()].iter().map(|(level, cells)| {
+            let all = &self.minutes[cells.clone()];
+            let own = cells.start + all.partition_point(|minute| minute < wanted.start())
+                ..cells.start + all.partition_point(|minute| minute <= wanted.end());
+            Totals {
+                metadata: LabelsRef::from_packed(level),
+                minutes: &self.minutes[own.clone()],
+                lines: &self.lines[own.clone()],
+                line_bytes: self.bytes.get(own).unwrap_or_default(),
+            }
+        });
+        each.filter(|own| !own.minutes.is_empty()).collect()
+    }
+}
