@@ -9,7 +9,7 @@ mod config;
 mod env;
 mod freshness;
 mod links;
-mod rounds;
+pub mod rounds;
 pub mod store_clock;
 pub mod view;
 pub mod watched;
@@ -151,7 +151,7 @@ impl Context {
             _ => Error::Stale(format!("cannot reach {address}: {error}")),
         };
         let call = match request {
-            Request::Write(_) | Request::Await { .. } | Request::Follow { .. } => {
+            Request::Write(_) | Request::Await { .. } | Request::HandOver(_) => {
                 transport.call_writer(address, chunks)
             }
             _ => transport.call(address, chunks),

@@ -55,6 +55,11 @@ impl Changes {
         self.visible
     }
 
+    /// Whether this has every mark of `other`, a copy of the same database's.
+    pub fn includes(&self, other: &Self) -> bool {
+        self.marked >= other.marked
+    }
+
     /// Covers the time of every record that was written after `revision`.
     pub fn since(&self, revision: Revision) -> impl Iterator<Item = TimeRange> + '_ {
         (0..self.stretches.len())

@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use tokio::sync::{Mutex, MutexGuard};
 use treering_bucket::Swap;
 use treering_core::{Result, Signal, Timestamp};
 use treering_map::{
-    layout,
+    Holding, Map, layout,
     message::Target,
     safeguard::{self, Safeguard},
+    timers::HANDOFF_STEP,
 };
 
 use super::{
@@ -20,13 +20,18 @@ use super::{
 const KEPT_DELTAS: usize = 256;
 
 impl Database {
-    async fn lock_unless_held<'a, T>(&self, lock: &'a Mutex<T>) -> MutexGuard<'a, T> {
-        loop {
-            self.state.until(|state| !state.is_held).await;
-            let guard = lock.lock().await;
-            if !self.state.read(|state| state.is_held) {
-                return guard;
-            }
+    pub(super) fn is_moving(&self, map: &Map) -> bool {
+        let holding = map.holding(self.target.database).filter(|holding| holding.is_moving());
+        holding.and_then(Holding::lease).is_some_and(|own| own.token == self.target.token)
+    }
+
+    /// A successor claims the manifest before it asks for the release, and the owner serves until then.
+    async fn wait_for_successor(&self) {
+        tokio::select! {
+            biased;
+            _ = self.cx.view.until(|map| !self.is_moving(map)) => {}
+            () = self.state.until(|state| state.is_closing) => {}
+            () = tokio::time::sleep(HANDOFF_STEP) => {}
         }
     }
 
@@ -38,7 +43,7 @@ impl Database {
         change: impl FnOnce(&mut Manifest),
         flushed: Option<Signal>,
     ) -> Result<()> {
-        let mut stored = self.lock_unless_held(&self.stored).await;
+        let mut stored = self.stored.lock().await;
         let (id, old) = (self.target.database, stored.manifest.clone());
         let mut next = Manifest::clone(&old);
         change(&mut next);
@@ -63,6 +68,7 @@ impl Database {
             match self.cx.data.swap(&path, stored.version.as_ref(), body.clone().into()).await? {
                 Swap::Done(version) => break version,
                 Swap::Lost(_) if safeguard::holds(Safeguard::ManifestToken) => {
+                    self.wait_for_successor().await;
                     return Err(superseded(self.target));
                 }
                 Swap::Lost(found) => stored.version = Some(found.version),
@@ -99,8 +105,11 @@ impl Database {
 
     /// Brings the backup up to date.
     pub(super) async fn write_backup(&self) -> Result<Arc<Manifest>> {
-        let (mut backup, manifest) = (self.lock_unless_held(&self.backup).await, self.manifest());
-        backup.write(&self.cx.data, self.target, manifest.clone()).await?;
+        let (mut backup, manifest) = (self.backup.lock().await, self.manifest());
+        if let Err(error) = backup.write(&self.cx.data, self.target, manifest.clone()).await {
+            self.wait_for_successor().await;
+            return Err(error);
+        }
         self.state.update(|state| state.backup = manifest.clone());
         Ok(manifest)
     }

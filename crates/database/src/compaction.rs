@@ -155,15 +155,14 @@ type Withheld = BTreeMap<String, (Duration, Duration)>;
 impl Database {
     pub(super) async fn keep_compacting(self: Arc<Self>, signal: Signal) -> Result<()> {
         let index = signal as usize;
-        let situation = |state: &State| {
-            (state.manifest.tables[index].version, state.tables[index].phase(), state.is_held)
-        };
+        let situation =
+            |state: &State| (state.manifest.tables[index].version, state.tables[index].phase());
         let mut running = FuturesUnordered::new();
         let (mut taken, mut withheld) = (BTreeSet::new(), Withheld::new());
         loop {
             let (planned, manifest) =
                 self.state.read(|state| (situation(state), state.manifest.clone()));
-            let ((version, phase, is_held), now) = (planned, self.cx.now());
+            let ((version, phase), now) = (planned, self.cx.now());
             let is_withheld =
                 |file: &FileMeta| withheld.get(&file.name).is_some_and(|own| now < own.0);
             let list = manifest.table(signal).files.list();
@@ -176,7 +175,7 @@ impl Database {
             });
             for job in jobs {
                 let is_free = job.inputs.iter().all(|file| !taken.contains(&file.name));
-                if is_free && !is_held && running.len() < JOBS_PER_TABLE {
+                if is_free && running.len() < JOBS_PER_TABLE {
                     taken.extend(job.inputs.iter().map(|file| file.name.clone()));
                     running.push(self.compact(signal, job));
                 }

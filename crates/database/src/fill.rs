@@ -2,14 +2,19 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio_util::sync::CancellationToken;
 use treering_context::{Context, Lane};
-use treering_core::{DatabaseId, Error, FileList, Replay, Result, Signal, Table, TimeRange};
+use treering_core::{DatabaseId, Error, Replay, Result, Signal, Table, TimeRange};
 use treering_log::{Record, Slot};
 
-use super::{manifest::Gap, repair::Closed, write::weight};
+use super::{
+    manifest::{Gap, Manifest, Position},
+    repair::Closed,
+    showing::{Entry, Reached, Showing, Shown},
+    write::weight,
+};
 
 /// Enough to keep a few cores busy.
 const SECTIONS_AHEAD: usize = 4;
@@ -17,12 +22,31 @@ const REOPEN_AFTER: Duration = Duration::from_millis(200);
 const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// What a table is given, in log order.
+#[derive(Clone)]
 pub(super) enum Feed<R = Vec<Record>> {
-    /// With their slot, unless its writer has sent them.
-    Records(Option<Arc<Slot>>, R),
+    Records(Arc<Slot>, R),
     Lost(Arc<Slot>, Error),
+    /// A later one, whose files have no more of the log.
+    Manifest(Arc<Manifest>),
+    Reached(Reached),
     /// Is told whether nothing has been lost so far.
     Ask(UnboundedSender<bool>),
+}
+
+fn position_of(slot: &Slot) -> Position {
+    Position { token: slot.owner.token, slot: slot.number }
+}
+
+impl Feed {
+    pub fn position(&self) -> Option<Position> {
+        match self {
+            Self::Lost(slot, _) if slot.cut_at.is_some() => {
+                Some(Position { slot: u64::MAX - 1, ..position_of(slot) })
+            }
+            Self::Records(slot, _) | Self::Lost(slot, _) => Some(position_of(slot)),
+            Self::Manifest(_) | Self::Reached(_) | Self::Ask(_) => None,
+        }
+    }
 }
 
 /// Each record's remaining step, its size as flushes count it, and its times.
@@ -31,8 +55,10 @@ type Steps = Vec<(Replay, u64, TimeRange)>;
 pub(super) struct Replayed {
     pub table: Arc<dyn Table>,
     pub bytes: u64,
-    pub times: Vec<TimeRange>,
+    pub times: Vec<(Position, TimeRange)>,
     pub gaps: Vec<Gap>,
+    /// The first and the last slot of `gaps`.
+    lost: Option<(Position, Position)>,
     pub loaded_at: Duration,
     pub done_at: Duration,
     /// Why its files cannot be loaded. Nothing has then been replayed.
@@ -41,18 +67,18 @@ pub(super) struct Replayed {
 
 impl Replayed {
     fn new(table: Arc<dyn Table>, now: Duration) -> Self {
-        let (bytes, times, gaps, damage) = Default::default();
-        Self { table, bytes, times, gaps, loaded_at: now, done_at: now, damage }
+        let (bytes, times, gaps, lost, damage) = Default::default();
+        Self { table, bytes, times, gaps, lost, loaded_at: now, done_at: now, damage }
     }
 
     pub fn closed(damage: Error, now: Duration) -> Self {
         Self { damage: Some(damage.clone()), ..Self::new(Arc::new(Closed(damage)), now) }
     }
 
-    fn apply(&mut self, steps: Steps) -> Result<()> {
+    fn apply(&mut self, slot: &Slot, steps: Steps) -> Result<()> {
         for (step, bytes, time) in steps {
             self.bytes += bytes;
-            self.times.push(time);
+            self.times.push((position_of(slot), time));
             step()?;
         }
         Ok(())
@@ -61,6 +87,8 @@ impl Replayed {
     /// Adds a slot to a new gap if there is a `cause` that the last does not share, and else to the last.
     fn leave_out(&mut self, slot: &Slot, signal: Signal, cause: Option<Error>) {
         let Some((time, bytes)) = slot.extent(signal) else { return };
+        let last = if slot.cut_at.is_some() { Position::END } else { position_of(slot) };
+        self.lost.get_or_insert((position_of(slot), last)).1 = last;
         let cause =
             cause.filter(|_| !self.gaps.last().is_some_and(|gap| gap.runs_into(slot, time)));
         self.gaps.extend(cause.map(|cause| Gap::new(slot, &cause)));
@@ -75,76 +103,126 @@ pub(crate) fn is_sequential(signal: Signal) -> bool {
     signal == Signal::Metrics
 }
 
-/// A read that fails is tried again by itself, so that what the others have brought is kept.
-async fn load(
-    cx: &Context,
-    id: DatabaseId,
-    signal: Signal,
-    list: FileList,
-    stuck: &CancellationToken,
-) -> Result<Arc<dyn Table>> {
-    let (files, failing) = cx.files(id).insisting();
-    let mut opening = cx.engine(signal).open(files, list);
-    loop {
-        tokio::select! {
-            biased;
-            opened = &mut opening => return opened,
-            () = failing.notified(), if !stuck.is_cancelled() => stuck.cancel(),
-            () = tokio::time::sleep(WARN_EVERY) => {
-                tracing::warn!(database = %id, "a table's files are slow to load");
-            }
-        }
-    }
+/// What it takes to open one table and fill it.
+#[derive(Clone)]
+pub(super) struct Fill {
+    pub cx: Arc<Context>,
+    pub id: DatabaseId,
+    pub signal: Signal,
+    pub manifest: Arc<Manifest>,
+    /// How many tables of this signal the replay has opened before.
+    pub opening: u64,
+    pub showing: Arc<Showing>,
+    /// Cancelled if a file stays unreadable, which is then tried on.
+    pub stuck: CancellationToken,
 }
 
-/// Cancels `stuck` if a file stays unreadable, and goes on trying.
-pub(super) async fn fill(
-    cx: Arc<Context>,
-    id: DatabaseId,
-    signal: Signal,
-    list: FileList,
-    mut feeds: UnboundedReceiver<Feed>,
-    stuck: CancellationToken,
-) -> Result<Replayed> {
-    let table = loop {
-        match load(&cx, id, signal, list.clone(), &stuck).await {
-            Err(Error::Unavailable(cause)) => {
-                tracing::warn!(database = %id, %cause, "cannot load a table's files yet");
-                tokio::time::sleep(REOPEN_AFTER).await;
-            }
-            Err(error @ (Error::Corrupt(_) | Error::Stale(_))) => {
-                return Ok(Replayed::closed(error, cx.now()));
-            }
-            opened => break opened?,
-        }
-    };
-    let mut replayed = Replayed::new(table.clone(), cx.now());
-    let prepare = |feed| {
-        let table = table.clone();
-        cx.run(Lane::Takeover, async move { Ok(prepare(&table, feed)) })
-    };
-    let is_empty = |feed: &Feed| matches!(feed, Feed::Records(_, records) if records.is_empty());
-    let feeds = stream::poll_fn(|waker| feeds.poll_recv(waker));
-    let feeds = feeds.filter(|feed| std::future::ready(!is_empty(feed)));
-    let mut feeds = feeds.map(prepare).buffered(SECTIONS_AHEAD);
-    while let Some(feed) = feeds.try_next().await? {
-        let has_stopped = is_sequential(signal) && !replayed.gaps.is_empty();
-        match feed {
-            Feed::Ask(is_whole) => _ = is_whole.send(replayed.gaps.is_empty()),
-            Feed::Lost(slot, _) | Feed::Records(Some(slot), _) if has_stopped => {
-                replayed.leave_out(&slot, signal, None);
-            }
-            Feed::Lost(slot, cause) => replayed.leave_out(&slot, signal, Some(cause)),
-            Feed::Records(slot, steps) => match (steps.and_then(|own| replayed.apply(own)), slot) {
-                (Err(cause @ Error::Corrupt(_)), Some(slot)) => {
-                    replayed.leave_out(&slot, signal, Some(cause.in_object(slot.path())));
+impl Fill {
+    /// A read that fails is tried again by itself, so that what the others have brought is kept.
+    async fn load(&self) -> Result<Arc<dyn Table>> {
+        let (files, failing) = self.cx.files(self.id).insisting();
+        let list = self.manifest.table(self.signal).files.list().clone();
+        let mut opening = self.cx.engine(self.signal).open(files, list);
+        loop {
+            tokio::select! {
+                biased;
+                opened = &mut opening => return opened,
+                () = failing.notified(), if !self.stuck.is_cancelled() => self.stuck.cancel(),
+                () = tokio::time::sleep(WARN_EVERY) => {
+                    tracing::warn!(database = %self.id, "a table's files are slow to load");
                 }
-                (outcome, _) => outcome?,
-            },
+            }
         }
-        tokio::task::yield_now().await;
     }
-    Ok(Replayed { done_at: cx.now(), ..replayed })
+
+    async fn open(&self) -> Result<Replayed> {
+        loop {
+            match self.load().await {
+                Err(Error::Unavailable(cause)) => {
+                    tracing::warn!(database = %self.id, %cause, "cannot load a table's files yet");
+                    tokio::time::sleep(REOPEN_AFTER).await;
+                }
+                Err(error @ (Error::Corrupt(_) | Error::Stale(_))) => {
+                    return Ok(Replayed::closed(error, self.cx.now()));
+                }
+                opened => return Ok(Replayed::new(opened?, self.cx.now())),
+            }
+        }
+    }
+
+    pub async fn run(mut self, mut feeds: UnboundedReceiver<Feed>) -> Result<Replayed> {
+        let (mut replayed, cx, signal) = (self.open().await?, self.cx.clone(), self.signal);
+        let table = replayed.table.clone();
+        let prepare = |feed: Feed| match feed {
+            Feed::Records(..) => {
+                let table = table.clone();
+                cx.run(Lane::Takeover, async move { Ok(prepare(&table, feed)) }).boxed()
+            }
+            _ => std::future::ready(Ok(prepare(&table, feed))).boxed(),
+        };
+        let first = match replayed.damage {
+            None => self.manifest.table(signal).replay_from,
+            Some(_) => Position::END,
+        };
+        let is_needed = |feed: &Feed| feed.position().is_none_or(|own| own >= first);
+        let feeds = stream::poll_fn(|waker| feeds.poll_recv(waker));
+        let feeds = feeds.filter(|feed| std::future::ready(is_needed(feed)));
+        let mut feeds = feeds.map(prepare).buffered(SECTIONS_AHEAD).boxed();
+        while let Some(feed) = feeds.try_next().await? {
+            let has_stopped = is_sequential(signal) && !replayed.gaps.is_empty();
+            match feed {
+                Feed::Ask(is_whole) => _ = is_whole.send(replayed.gaps.is_empty()),
+                Feed::Manifest(manifest) => self.take_manifest(&mut replayed, manifest)?,
+                Feed::Reached(reached) => self.show(&replayed, reached),
+                Feed::Lost(slot, _)
+                    if position_of(&slot) < self.manifest.table(signal).replay_from
+                        && slot.cut_at.is_none() => {}
+                Feed::Lost(slot, _) | Feed::Records(slot, _) if has_stopped => {
+                    replayed.leave_out(&slot, signal, None);
+                }
+                Feed::Lost(slot, cause) => replayed.leave_out(&slot, signal, Some(cause)),
+                Feed::Records(slot, steps) => {
+                    match steps.and_then(|own| replayed.apply(&slot, own)) {
+                        Err(cause @ Error::Corrupt(_)) => {
+                            replayed.leave_out(&slot, signal, Some(cause.in_object(slot.path())));
+                        }
+                        outcome => outcome?,
+                    }
+                    tokio::task::yield_now().await;
+                }
+            }
+        }
+        Ok(Replayed { done_at: cx.now(), ..replayed })
+    }
+
+    fn take_manifest(&mut self, replayed: &mut Replayed, manifest: Arc<Manifest>) -> Result<()> {
+        let list = manifest.table(self.signal).files.list();
+        if list != self.manifest.table(self.signal).files.list() {
+            if replayed.damage.is_some() {
+                return Err(Error::Stale("a table's files were replaced while it loaded".into()));
+            }
+            replayed.table.committed(list.clone(), false);
+        }
+        // A trimmed slot counts as lost for every signal, until the manifest shows that this one had nothing there.
+        if replayed.lost.take_if(|lost| lost.1 < manifest.table(self.signal).replay_from).is_some()
+        {
+            replayed.gaps.clear();
+        }
+        self.manifest = manifest;
+        Ok(())
+    }
+
+    fn show(&self, replayed: &Replayed, Reached { count, least_version }: Reached) {
+        if self.manifest.version < least_version {
+            return;
+        }
+        let shown = Shown { table: replayed.table.clone(), manifest: self.manifest.clone() };
+        let lost_before =
+            replayed.lost.map(|(first, _)| Position { slot: first.slot + 1, ..first });
+        let is_closed = replayed.damage.is_some();
+        let entry = Entry { shown, opening: self.opening, count, lost_before, is_closed };
+        self.showing.offer(self.signal, entry);
+    }
 }
 
 /// Does the work on a section that needs no order.
@@ -159,6 +237,8 @@ fn prepare(table: &Arc<dyn Table>, feed: Feed) -> Feed<Result<Steps>> {
             Feed::Records(slot, records.into_iter().map(step).collect())
         }
         Feed::Lost(slot, cause) => Feed::Lost(slot, cause),
+        Feed::Manifest(manifest) => Feed::Manifest(manifest),
+        Feed::Reached(reached) => Feed::Reached(reached),
         Feed::Ask(sender) => Feed::Ask(sender),
     }
 }

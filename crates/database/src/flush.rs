@@ -81,8 +81,14 @@ impl Database {
                 () = self.state.until(is_urgent) => {}
                 () = self.timed_turn(flush_at) => {}
             }
-            // A successor is replaying these records, and will flush them itself.
-            self.state.until(|state| !state.is_held).await;
+            // A successor loads the series anew after each flush, and so might never be ready.
+            if is_sequential(signal) {
+                tokio::select! {
+                    biased;
+                    _ = self.cx.view.until(|map| !self.is_moving(map)) => {}
+                    () = self.state.until(|s| s.tables[index].flush_at == Some(Duration::ZERO)) => {}
+                }
+            }
             Box::pin(self.flush_with_gaps(signal, Vec::new())).await?;
             // The flush of what was replayed is due at once, and so sets no table apart.
             due_bytes = if flush_at.is_zero() { due_bytes } else { flush_bytes };
@@ -121,10 +127,9 @@ impl Database {
         });
     }
 
-    /// Flushes all that has been applied so far, even for a successor that holds the manifest.
+    /// Flushes all that has been applied so far.
     pub(super) async fn flush_all(&self) {
         let goals = self.state.update(|state| {
-            state.is_held = false;
             state.tables.iter_mut().for_each(TableState::flush_now);
             state.tables.each_ref().map(|table| table.applied_bytes)
         });
@@ -183,7 +188,7 @@ impl Database {
     }
 
     fn freeze(&self, index: usize) -> Frozen {
-        let applied = self.applied.lock();
+        let _between_slots = self.applied.lock();
         let has_records = self.state.read(|state| state.tables[index].unflushed_bytes() > 0);
         if has_records {
             self.tables[index].freeze();
@@ -196,7 +201,8 @@ impl Database {
             let table = &mut state.tables[index];
             (table.frozen_bytes, table.flush_at) = (table.applied_bytes, None);
             state.next_sequence += 1;
-            let position = Position { token: self.target.token, slot: applied.below };
+            let position = Position { token: self.target.token, slot: state.applied_below };
+            table.frozen_at = position;
             Frozen { position, sequence: state.next_sequence - 1, has_records, caught_up }
         })
     }

@@ -2,6 +2,8 @@
 //!
 //! Durability rests on conditional writes alone. Nothing here trusts a lease or a clock.
 
+mod announce;
+mod arrivals;
 mod at_work;
 mod backups;
 pub mod bootstrap;
@@ -11,12 +13,15 @@ mod compaction;
 mod expiry;
 mod fill;
 mod flush;
+mod follower;
 mod handoff;
 pub mod manifest;
 mod memory;
 mod open;
+mod refill;
 pub mod repair;
 mod replay;
+mod showing;
 mod state;
 mod sweep;
 mod upgrade;
@@ -24,12 +29,13 @@ mod write;
 
 use std::{sync::Arc, time::Duration};
 
+pub use announce::{Announcement, Heard, Release};
 pub use backups::add_missing_backups;
 pub use bootstrap::init;
-use bytes::Bytes;
 pub use collect::{keep_collecting_logs, keep_unpinning, seal_abandoned_logs, seal_dropped_logs};
 pub use compaction::Compactor;
 pub(crate) use fill::is_sequential;
+pub use follower::Follower;
 use futures::{StreamExt, stream};
 use manifest::{Backup, Manifest, Position, Stored};
 pub use memory::Budget;
@@ -38,14 +44,14 @@ use parking_lot::Mutex;
 pub use repair::{
     FsckReport, fsck, keep_noting_leases, lacks_a_claim, rest_after_restore, restore_lost_claims,
 };
-pub use replay::Replay;
+use replay::Replay;
+pub use replay::Seal;
+pub use showing::Shown;
 use state::{State, TableState};
 use tokio_util::sync::CancellationToken;
 use treering_context::{Context, Lane, watched::Watched};
-use treering_core::{
-    Batch, Changes, Error, Query, Rate, Result, Round, Selection, Signal, Table, View,
-};
-use treering_log::{Replayers, Stream, Wal};
+use treering_core::{Batch, Changes, Error, Rate, Result, Round, Signal, Table};
+use treering_log::{Replayers, Stream, Tails, Wal};
 use treering_map::{Dormant, Usage, message::Target};
 pub use upgrade::Newcomer;
 
@@ -54,6 +60,8 @@ pub struct Shared {
     pub cx: Arc<Context>,
     pub wal: Wal,
     replayers: Replayers,
+    tails: Tails,
+    arrivals: arrivals::Arrivals,
     pub budget: Arc<Budget>,
     pub compactor: Compactor,
     /// When the next flush that only its age calls for may start.
@@ -65,6 +73,8 @@ impl Shared {
         Self {
             wal: Wal::new(cx.clone()),
             replayers: Replayers::default(),
+            tails: Tails::default(),
+            arrivals: arrivals::Arrivals::new(&cx.config),
             budget: Arc::new(Budget::new(cx.config.memory_bytes, cx.config.headroom.clone())),
             compactor: Compactor::new(cx.clone()),
             timed_flush_at: Default::default(),
@@ -84,7 +94,7 @@ pub struct Database {
     changes: [Mutex<Changes>; 3],
     stream: Stream,
     /// Held while any table applies or freezes.
-    applied: Mutex<write::Applied>,
+    applied: Mutex<announce::Applied>,
     /// Held for the whole of a commit.
     stored: tokio::sync::Mutex<Stored>,
     /// Held while it is written, and while garbage is judged by it.
@@ -108,13 +118,9 @@ impl Database {
         self.state.find(look).await
     }
 
-    /// The manifest must be read after this or [`Self::view`], so that a flush hides nothing.
-    pub async fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes> {
-        self.tables[selection.signal as usize].unflushed(selection, query).await
-    }
-
-    pub fn view(&self, signal: Signal) -> Option<View> {
-        self.tables[signal as usize].view()
+    /// A reader must take the manifest after the table's records, so that a flush hides nothing.
+    pub fn table(&self, signal: Signal) -> Arc<dyn Table> {
+        self.tables[signal as usize].clone()
     }
 
     pub fn manifest(&self) -> Arc<Manifest> {
@@ -136,6 +142,7 @@ impl Database {
 
     /// Releases its log and flushes, so that the manifest alone holds every record.
     pub async fn close(&self) -> Result<Dormant> {
+        self.state.update(|state| state.is_closing = true);
         self.drain().await;
         self.flush_all().await;
         let are_sound = self.state.read(|state| state.tables.each_ref().map(|own| !own.is_damaged));

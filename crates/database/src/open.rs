@@ -9,9 +9,8 @@ use treering_log::{Landings, Stream};
 use treering_map::{layout, message::Target, timers::POLL_GAP};
 
 use super::{
-    Database, Replay, Shared,
+    Database, Replay, Seal, Shared,
     fill::Replayed,
-    handoff::Handed,
     manifest::{Backup, Stored},
     repair::{is_damage, restore_claims_before},
     state::State,
@@ -25,22 +24,25 @@ const HURRY_FOR: Duration = Duration::from_millis(400);
 pub struct Opening {
     pub(super) shared: Arc<Shared>,
     pub(super) target: Target,
-    pub replay: Option<Replay>,
+    pub(super) replay: Option<Replay>,
     stream: Option<(Stream, Landings)>,
     pub(super) claimed: Option<Stored>,
-    /// Present if the last owner has handed over all its records. The backup is then written already.
-    pub(super) handed: Option<Handed>,
+    /// The last owner has stopped at its request, after the backup was written.
+    pub(super) is_direct: bool,
+    /// When the first claim was begun.
+    started_at: Option<Duration>,
 }
 
 impl Opening {
     pub fn new(shared: Arc<Shared>, target: Target) -> Self {
-        let (replay, stream, claimed, handed) = Default::default();
-        Self { shared, target, replay, stream, claimed, handed }
+        let (replay, stream, claimed, is_direct, started_at) = Default::default();
+        Self { shared, target, replay, stream, claimed, is_direct, started_at }
     }
 
-    /// Claims the manifest, and leaves a replay that fits it. If it `seals`, it does so meanwhile.
-    pub(super) async fn claim(&mut self, seals: bool) -> Result<&mut Replay> {
+    /// Claims the manifest, and leaves a replay that fits it. If it is to `seal`, it does so meanwhile.
+    pub(super) async fn claim(&mut self, seal: Option<Seal>) -> Result<&mut Replay> {
         let (cx, target @ Target { database, token }) = (&self.shared.cx, self.target);
+        self.started_at.get_or_insert(cx.now());
         let replay = match &mut self.replay {
             Some(replay) => replay,
             absent => absent.insert(Replay::start(&self.shared, database).await?),
@@ -49,13 +51,13 @@ impl Opening {
             let (known, least_version) =
                 (replay.stored.clone(), cx.view.map().least_version(database));
             let source = self.stream.get_or_insert_with(|| self.shared.wal.attach(target)).0.source;
-            let seal = async { if seals { replay.seal(database).await } else { Ok(()) } };
+            let seal = async { if let Some(how) = seal { replay.seal(how).await } else { Ok(()) } };
             let claim = async {
                 let known = restore_claims_before(cx, target, known).await?;
                 known.claim(&cx.data, (target, source), least_version).await
             };
             let (claimed, ()) = futures::try_join!(claim, seal)?;
-            if !replay.fits(&claimed.manifest, token) {
+            if replay.adopt(claimed.clone(), Some(token)).is_err() {
                 *replay = Replay::over(&self.shared, database, claimed.clone(), Some(token));
             }
             self.claimed = Some(claimed);
@@ -64,21 +66,20 @@ impl Opening {
     }
 
     /// Takes the database without its last owner's help.
-    pub async fn take_over(&mut self) -> Result<()> {
-        let database = self.target.database;
-        self.claim(true).await?.seal(database).await
+    pub async fn take_over(&mut self, how: Seal) -> Result<()> {
+        self.claim(Some(how)).await?.seal(how).await
     }
 
     /// Waits for the replay. The database takes writes at once, but acknowledges, shows and flushes
     /// nothing before its backup is written.
     pub async fn finish(self, stop: CancellationToken) -> Result<Arc<Database>> {
-        let Self { shared, target, handed, .. } = self;
-        let (Some(replay), Some((stream, landings)), Some(stored)) =
+        let Self { shared, target, is_direct, .. } = self;
+        let (Some(mut replay), Some((stream, landings)), Some(stored)) =
             (self.replay, self.stream, self.claimed)
         else {
             unreachable!("a takeover or a handoff comes first")
         };
-        let (cx, is_direct, started_at) = (shared.cx.clone(), handed.is_some(), replay.started_at);
+        let (cx, handed) = (shared.cx.clone(), replay.handed.take());
         let has_history = stored.manifest.logs.len() > 1;
         let mut backup =
             Backup { manifest: stored.manifest.clone(), version: stored.backup_version.clone() };
@@ -86,11 +87,12 @@ impl Opening {
         let confirm = cx.run(Lane::Ingest, {
             let (cx, manifest) = (cx.clone(), stored.manifest.clone());
             async move {
-                if !is_direct {
-                    let trace = leave_trace(&cx, target.database);
-                    let listed = check_listed(&cx, target);
-                    futures::try_join!(backup.write(&cx.data, target, manifest), trace, listed)?;
+                if is_direct {
+                    return Ok(backup);
                 }
+                let trace = leave_trace(&cx, target.database);
+                let named = check_named(&cx, target);
+                futures::try_join!(backup.write(&cx.data, target, manifest), trace, named)?;
                 Ok(backup)
             }
         });
@@ -105,11 +107,18 @@ impl Opening {
             }
             let gaps = stored.manifest.tables[index].gaps.iter().chain(&replayed.gaps);
             gaps.for_each(|gap| replayed.table.skip_ids(gap.bytes));
-            mark(&mut changes[index], target.token, std::mem::take(&mut replayed.times));
+            let mut times = std::mem::take(&mut replayed.times);
+            if let Some(handed) =
+                handed.as_ref().filter(|own| own.changes[index].includes(&changes[index]))
+            {
+                changes[index] = handed.changes[index].clone();
+                times.retain(|(position, _)| *position >= handed.position);
+            }
+            mark(&mut changes[index], target.token, times.into_iter().map(|own| own.1).collect());
             changes[index].publish();
         }
-        let phases = describe(&tables, started_at);
-        tracing::info!(database = %target.database, token = target.token.0, is_direct, %phases, "opened");
+        let phases = describe(&tables, self.started_at.unwrap_or_default());
+        tracing::info!(database = %target.database, token = target.token.0, %phases, "opened");
 
         let loads = handed.as_ref().map(|own| [own.load_bytes_per_second, own.weighted_load]);
         let [load, weighted_load] = loads.unwrap_or_default().map(|own| Rate::of(own, cx.now()));
@@ -118,7 +127,7 @@ impl Opening {
         let state = State { next_stem, ..State::new(stored.manifest.clone(), &tables, cx.now()) };
         let database = Arc::new(Database {
             tables: tables.iter().map(|replayed| replayed.table.clone()).collect(),
-            changes: handed.map_or(changes, |own| own.changes).map(Into::into),
+            changes: changes.map(Into::into),
             state: Watched::new(state),
             stored: stored.into(),
             backup: Default::default(),
@@ -149,7 +158,7 @@ impl Opening {
         for (table, entry) in database.tables.iter().zip(&database.manifest().tables) {
             entry.gaps.iter().for_each(|gap| table.note_gap(gap.time, gap.cause()));
         }
-        if has_history && !is_direct {
+        if has_history {
             database.stream.hurry(database.cx.now() + HURRY_FOR);
         }
         database.spawn(Lane::Ingest, database.clone().keep_applying(landings));
@@ -184,7 +193,7 @@ impl Database {
     }
 }
 
-/// When each table had loaded and replayed, from the start of the replay.
+/// When each table had loaded and replayed, from the start of the claim.
 fn describe(tables: &[Replayed], started_at: Duration) -> String {
     let mut text = String::new();
     for (signal, table) in Signal::ALL.map(Signal::as_str).into_iter().zip(tables) {
@@ -207,13 +216,13 @@ async fn leave_trace(cx: &Context, id: DatabaseId) -> Result<()> {
     }
 }
 
-/// Once its epoch is dropped, a database's logs are sealed. A claim that came later would escape that.
-async fn check_listed(cx: &Context, target: Target) -> Result<()> {
+/// Reads the map after the claim and after the earlier logs' ends. A standby that was dismissed by then
+/// must not serve. Nor may a claim that came after its epoch was dropped and its logs sealed.
+async fn check_named(cx: &Context, target: Target) -> Result<()> {
     loop {
         match cx.current_map().await {
-            Ok(map) => {
-                return map.database(target.database).map(drop).ok_or_else(|| target.moved());
-            }
+            Ok(map) if map.grants(target.database, target.token) => return Ok(()),
+            Ok(_) => return Err(target.moved()),
             Err(_) => tokio::time::sleep(POLL_GAP).await,
         }
     }

@@ -1,6 +1,6 @@
-//! Filling a database's tables from its files and from earlier owners' logs.
+//! Filling a database's tables from its files and from other owners' logs.
 //!
-//! Writes wait for all of this, so nothing waits for more than it must. Tables load their files
+//! Writes may wait for all of this, so nothing waits for more than it must. Tables load their files
 //! while the logs are scanned and their sections fetched, and each then replays on its own.
 
 use std::{sync::Arc, time::Duration};
@@ -10,21 +10,25 @@ use futures::{
     future::{BoxFuture, try_join_all},
     stream,
 };
+use scopeguard::guard;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio_util::sync::CancellationToken;
 use treering_context::{Context, Lane};
-use treering_core::{DatabaseId, Result, Signal};
-use treering_log::{Record, Scanner, Slot};
+use treering_core::{DatabaseId, Error, Result, Signal};
+use treering_log::{Scanner, Slot, Tail};
 use treering_map::{
     MemberId, Token,
     message::{Request, Target},
 };
 
 use super::{
-    Shared,
+    Announcement, Release, Shared,
+    announce::{Handed, Sections},
     at_work::while_at_work,
-    fill::{Feed, Replayed, fill},
-    manifest::{LogEntry, Manifest, Stored},
+    fill::{Feed, Fill, Replayed, is_sequential},
+    manifest::{LogEntry, Manifest, Position, Stored},
+    refill::{Refill, Step},
+    showing::{Reached, Showing},
 };
 
 /// A full log is over a thousand slots, and a round trip may take 200 ms.
@@ -32,109 +36,226 @@ const SLOTS_AT_ONCE: usize = 512;
 /// A tick and a PUT, with room to spare.
 const RELEASE_WITHIN: Duration = Duration::from_millis(800);
 
+/// How a takeover ends the earlier owners' logs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Seal {
+    /// The owner is taken for dead.
+    AtOnce,
+    /// A writer that is on the map is first asked, since a seal costs it all its other databases.
+    UnlessReleased,
+}
+
 enum Planned {
-    Slot(Slot),
+    /// With the tail through which it is read, if it was announced.
+    Slot(Slot, Option<Arc<Tail>>),
     /// By signal.
-    Ready([Feed; 3]),
+    Ready([Step; 3]),
+}
+
+struct Reading {
+    log: LogEntry,
+    scanner: Scanner,
+    tail: Option<Arc<Tail>>,
 }
 
 /// Tables that are loading over a manifest's files, and will replay whatever is found.
 ///
-/// Only [`Self::seal`] writes to the bucket, so this may begin before the lease does. Dropping it
-/// stops it.
-pub struct Replay {
-    cx: Arc<Context>,
-    pub(super) stored: Stored,
-    logs: Vec<(LogEntry, Scanner)>,
+/// Only [`Self::seal`] writes to the bucket, so this needs no lease. Dropping it stops it.
+pub(crate) struct Replay {
+    shared: Arc<Shared>,
+    id: DatabaseId,
+    pub stored: Stored,
+    logs: Vec<Reading>,
     planned: UnboundedSender<Planned>,
-    fetching: BoxFuture<'static, Result<()>>,
-    tables: Vec<BoxFuture<'static, Result<Replayed>>>,
+    tables: BoxFuture<'static, Result<Vec<Replayed>>>,
+    /// A table can be opened anew at this position or any later one.
+    kept_from: Position,
+    pub showing: Arc<Showing>,
+    pub handed: Option<Handed>,
     /// Cancelled once a file has stayed unreadable.
-    pub(super) stuck: CancellationToken,
-    pub(super) started_at: Duration,
+    pub stuck: CancellationToken,
 }
 
 impl Replay {
-    pub async fn start(shared: &Shared, id: DatabaseId) -> Result<Self> {
+    pub async fn start(shared: &Arc<Shared>, id: DatabaseId) -> Result<Self> {
         let cx = &shared.cx;
         let stored = Stored::load(&cx.data, id, cx.view.map().least_version(id)).await?;
         Ok(Self::over(shared, id, stored, None))
     }
 
     /// Leaves out the log of `own`.
-    pub(super) fn over(
-        shared: &Shared,
-        id: DatabaseId,
-        stored: Stored,
-        own: Option<Token>,
-    ) -> Self {
-        let cx = &shared.cx;
-        let manifest = stored.manifest.clone();
-        let (mut feeds, mut tables, stuck) = (Vec::new(), Vec::new(), CancellationToken::new());
-        for signal in Signal::ALL {
-            // Unbounded, so that the link works while a table loads. What waits here is packed,
-            // and so no larger than it will be in the table.
-            let (feed, sections) = unbounded_channel();
-            let list = manifest.table(signal).files.list().clone();
-            let filled = fill(cx.clone(), id, signal, list, sections, stuck.clone());
-            tables.push(cx.run(Lane::Takeover, filled).boxed());
-            feeds.push(feed);
-        }
-        let scanner = |&log: &LogEntry| {
-            let from = manifest.first_needed(log.token).into_iter().min().unwrap_or_default();
-            let owner = Target { database: id, token: log.token };
-            let mut scanner = Scanner::new(cx.data.clone(), log.source, owner, from);
-            scanner.replayer = log.source.log().map(|log| shared.replayers.join(log));
-            (log, scanner)
-        };
-        let logs = manifest.logs.iter().filter(|log| Some(log.token) != own).map(scanner).collect();
-
-        let ((planned, mut plan), fetcher) = (unbounded_channel(), cx.clone());
-        let fetching = cx.run(Lane::Takeover, async move {
-            let plan = stream::poll_fn(|waker| plan.poll_recv(waker));
-            let mut found =
-                plan.map(|next| fetch(&fetcher, &manifest, next)).buffered(SLOTS_AT_ONCE);
-            while let Some(sections) = found.try_next().await? {
-                // A table that has stopped gives its own error.
-                feeds.iter().zip(sections).for_each(|(feed, section)| _ = feed.send(section));
-            }
-            Ok(())
+    pub fn over(shared: &Arc<Shared>, id: DatabaseId, stored: Stored, own: Option<Token>) -> Self {
+        let (cx, manifest) = (shared.cx.clone(), stored.manifest.clone());
+        let (showing, stuck) = (Arc::new(Showing::live()), CancellationToken::new());
+        let mut refills = Signal::ALL.map(|signal| {
+            let (cx, manifest) = (cx.clone(), manifest.clone());
+            let (showing, stuck) = (showing.clone(), stuck.clone());
+            Refill::start(Fill { cx, id, signal, manifest, opening: 0, showing, stuck })
         });
-        let (fetching, started_at) = (fetching.boxed(), cx.now());
-        Self { cx: cx.clone(), stored, logs, planned, fetching, tables, stuck, started_at }
-    }
-
-    /// Whether this is also a replay of a manifest that `own` has claimed.
-    pub(super) fn fits(&self, claimed: &Manifest, own: Token) -> bool {
-        let mut tables = self.stored.manifest.tables.iter().zip(&claimed.tables);
-        let earlier = claimed.logs.iter().filter(|log| log.token != own);
-        tables.all(|(a, b)| {
-            (a.version, a.replay_from, &a.gaps) == (b.version, b.replay_from, &b.gaps)
-        }) && earlier.eq(self.logs.iter().map(|(log, _)| log))
-    }
-
-    /// Starts to replay the slots that are stored now. Any new owner would replay the same, as long as
-    /// the manifest stays as it is.
-    pub async fn read_ahead(&mut self) -> Result<()> {
-        for (_, scanner) in &mut self.logs {
-            plan(&self.planned, scanner.read_on().await?);
-            if !scanner.has_ended {
-                break;
+        let (planned, mut plan) = unbounded_channel();
+        let ends = guard(showing.clone(), |showing| showing.end());
+        let tables = shared.cx.run(Lane::Takeover, async move {
+            let (_ends, plan) = (ends, stream::poll_fn(|waker| plan.poll_recv(waker)));
+            let mut found = plan.map(|next| fetch(&cx, &manifest, next)).buffered(SLOTS_AT_ONCE);
+            while let Some(steps) = found.try_next().await? {
+                refills.iter_mut().zip(steps).for_each(|(refill, step)| refill.take(step));
             }
+            try_join_all(refills.map(Refill::finish)).await
+        });
+        let mut replay = Self {
+            shared: shared.clone(),
+            id,
+            stored,
+            logs: Vec::new(),
+            planned,
+            tables: tables.boxed(),
+            kept_from: Position::END,
+            showing,
+            handed: None,
+            stuck,
+        };
+        replay.list_logs(own);
+        replay
+    }
+
+    /// Takes the manifest's logs, and keeps its place in those that it knows.
+    fn list_logs(&mut self, own: Option<Token>) {
+        let (shared, manifest) = (&self.shared, &self.stored.manifest);
+        self.logs.retain(|known| manifest.logs.contains(&known.log));
+        let listed = manifest.logs.iter().filter(|log| Some(log.token) != own);
+        for &log in listed.skip(self.logs.len()) {
+            let from = manifest.first_needed(log.token).into_iter().min().unwrap_or_default();
+            let owner = Target { database: self.id, token: log.token };
+            let mut scanner = Scanner::new(shared.cx.data.clone(), log.source, owner, from);
+            scanner.replayer = log.source.log().map(|log| shared.replayers.join(log));
+            let tail = log.source.log().map(|log| shared.tails.of(log));
+            self.logs.push(Reading { log, scanner, tail });
         }
+    }
+
+    fn tell_tables(&self, step: Step) {
+        let _ = self.planned.send(Planned::Ready([(); 3].map(|()| step.clone())));
+    }
+
+    /// Goes on as the replay of a later manifest, which `own` may have claimed. It fails if that
+    /// takes records which it has not kept.
+    pub fn adopt(&mut self, stored: Stored, own: Option<Token>) -> Result<()> {
+        let (old, new) = (&self.stored.manifest, &stored.manifest);
+        let step = |signal: Signal| {
+            let (before, after) = (old.table(signal), new.table(signal));
+            let has_same_files =
+                before.version == after.version && before.files.list() == after.files.list();
+            // Such a table learns of a repair only by opening anew.
+            let may_be_repaired = is_sequential(signal)
+                && before.changes.last_removal() != after.changes.last_removal();
+            let is_compacted = before.replay_from == after.replay_from && !may_be_repaired;
+            if before.gaps == after.gaps && (has_same_files || is_compacted) {
+                return Some(Step::Feed(Feed::Manifest(new.clone())));
+            }
+            (after.replay_from >= self.kept_from).then(|| Step::Reopen(new.clone()))
+        };
+        let is_in_order = new.version >= old.version
+            && new.logs.iter().all(|log| old.logs.contains(log) || log.token > old.token);
+        let ([Some(metrics), Some(logs), Some(traces)], true) =
+            (Signal::ALL.map(step), is_in_order)
+        else {
+            return Err(Error::Stale("the manifest has changed under a replay".into()));
+        };
+        let _ = self.planned.send(Planned::Ready([metrics, logs, traces]));
+        self.stored = stored;
+        self.list_logs(own);
         Ok(())
     }
 
+    /// Keeps, from now on, just the records that follow a flush which the manifest does not have yet.
+    /// That manifest must be no older than the `news`.
+    pub fn keep_for_flushes(&mut self, news: &Announcement) {
+        let tables = news.frozen_at.iter().zip(&self.stored.manifest.tables);
+        let under_way = tables.filter(|(frozen, table)| **frozen > table.replay_from);
+        let first = under_way.map(|own| *own.0).fold(news.watermark.position, Position::min);
+        if self.kept_from == Position::END || first > self.kept_from {
+            self.kept_from = first;
+            self.tell_tables(Step::KeepFrom(first));
+        }
+    }
+
+    /// Lets readers see the tables, once those have all that was found so far.
+    pub fn show(&self, reached: Reached) {
+        self.tell_tables(Step::Feed(Feed::Reached(reached)));
+    }
+
+    /// Starts to replay what lies before an announcement, of which its owner has `sent` some.
+    /// Returns whether it had to list a log for that.
+    pub async fn read_announced(
+        &mut self,
+        news: &Announcement,
+        mut sent: Vec<Sections>,
+    ) -> Result<bool> {
+        let (Position { token, slot: end }, mut has_listed) = (news.watermark.position, false);
+        let is_flushed = self.stored.manifest.first_needed(token) == [u64::MAX; 3];
+        if !(self.showing.is_live()
+            && (is_flushed || self.logs.iter().any(|l| l.log.token == token)))
+        {
+            return Err(Error::Stale("a replay cannot reach its owner's position".into()));
+        }
+        self.handed = news.handed.clone().or(self.handed.take());
+        for Reading { log, scanner, tail } in &mut self.logs {
+            if scanner.has_ended || log.token > token {
+                continue;
+            }
+            if log.token < token {
+                plan(&self.planned, scanner.read_on().await?);
+                has_listed = true;
+                if !scanner.has_ended {
+                    return Err(Error::Stale("an earlier owner's log has no end".into()));
+                }
+                continue;
+            }
+            if scanner.next < news.listed_from {
+                plan(&self.planned, scanner.read_below(end).await?);
+                has_listed = true;
+                if scanner.next < news.listed_from {
+                    return Err(Error::Stale("a log lacks slots that were announced".into()));
+                }
+            }
+            let owner = Target { database: self.id, token };
+            for &number in news.slots.iter().filter(|&&number| number >= scanner.next) {
+                let slot = Slot::at(log.source, owner, number);
+                let _ = self.planned.send(match sent.iter().position(|own| own.0 == number) {
+                    None => Planned::Slot(slot, tail.clone()),
+                    Some(at) => {
+                        let (slot, records) = (Arc::new(slot), sent.swap_remove(at).1);
+                        Planned::Ready(records.map(|r| Step::Feed(Feed::Records(slot.clone(), r))))
+                    }
+                });
+            }
+            scanner.skip_to(end);
+        }
+        // Or what the listings brought would be kept for as long as the database is followed.
+        self.logs.iter().flat_map(|own| &own.scanner.replayer).for_each(|own| own.forget());
+        Ok(has_listed)
+    }
+
+    /// Returns whether every log has then ended without a listing.
+    pub async fn read_to_release(&mut self, Release { last, sections }: Release) -> Result<bool> {
+        let has_listed = self.read_announced(&last, sections).await?;
+        let token = last.watermark.position.token;
+        self.logs.iter_mut().for_each(|own| own.scanner.has_ended |= own.log.token == token);
+        Ok(!has_listed && self.logs.iter().all(|own| own.scanner.has_ended))
+    }
+
     /// Finds the end of each log, and starts to replay what is left.
-    pub(super) async fn seal(&mut self, id: DatabaseId) -> Result<()> {
-        for (log, scanner) in self.logs.iter_mut().filter(|(_, scanner)| !scanner.has_ended) {
-            // A seal would cost a live writer all its other databases.
-            let map = self.cx.view.map();
+    pub async fn seal(&mut self, how: Seal) -> Result<()> {
+        let cx = &self.shared.cx;
+        for Reading { log, scanner, .. } in &mut self.logs {
+            let map = cx.view.map();
             if let Some(writer) = log.source.log().map(|log| log.member)
                 && let Some(address) = map.address(writer)
+                && how == Seal::UnlessReleased
+                && !scanner.has_ended
             {
-                let target = Target { database: id, token: log.token };
-                ask_for_release(&self.cx, writer, address, target).await;
+                let target = Target { database: self.id, token: log.token };
+                ask_for_release(cx, writer, address, target).await;
                 plan(&self.planned, scanner.read_on().await?);
             }
             plan(&self.planned, scanner.seal().await?);
@@ -142,31 +263,16 @@ impl Replay {
         Ok(())
     }
 
-    /// The next slot of the last log, if that is `token`'s and all before it have ended.
-    pub(super) fn next_slot_of(&self, token: Token) -> Option<u64> {
-        let ((log, scanner), earlier) = self.logs.split_last()?;
-        let is_next = log.token == token && earlier.iter().all(|(_, scanner)| scanner.has_ended);
-        is_next.then_some(scanner.next)
-    }
-
-    /// Replays records that the last log's writer has sent, which reach up to `next_slot`.
-    pub(super) fn add(&mut self, records: [Vec<Record>; 3], next_slot: u64) {
-        let _ =
-            self.planned.send(Planned::Ready(records.map(|records| Feed::Records(None, records))));
-        self.logs.last_mut().into_iter().for_each(|(_, scanner)| scanner.next = next_slot);
-    }
-
     /// Waits until all that was found so far is replayed, and returns whether none was lost.
-    pub(super) async fn catch_up(&mut self) -> bool {
+    pub async fn catch_up(&mut self) -> bool {
         let (sender, mut are_whole) = unbounded_channel();
-        let _ = self.planned.send(Planned::Ready([(); 3].map(|()| Feed::Ask(sender.clone()))));
-        drop(sender);
+        self.tell_tables(Step::Feed(Feed::Ask(sender)));
         stream::poll_fn(|waker| are_whole.poll_recv(waker)).all(std::future::ready).await
     }
 
-    pub(super) async fn finish(self) -> Result<Vec<Replayed>> {
+    pub async fn finish(self) -> Result<Vec<Replayed>> {
         drop(self.planned);
-        Ok(futures::try_join!(self.fetching, try_join_all(self.tables))?.1)
+        self.tables.await
     }
 }
 
@@ -181,27 +287,30 @@ async fn ask_for_release(cx: &Context, writer: MemberId, address: &str, target: 
 }
 
 fn plan(planned: &UnboundedSender<Planned>, slots: Vec<Slot>) {
-    slots.into_iter().for_each(|slot| _ = planned.send(Planned::Slot(slot)));
+    slots.into_iter().for_each(|slot| _ = planned.send(Planned::Slot(slot, None)));
 }
 
-async fn fetch(cx: &Context, manifest: &Manifest, planned: Planned) -> Result<[Feed; 3]> {
-    let slot = match planned {
-        Planned::Slot(slot) => slot,
-        Planned::Ready(feeds) => return Ok(feeds),
+async fn fetch(cx: &Context, manifest: &Manifest, planned: Planned) -> Result<[Step; 3]> {
+    let (mut slot, tail) = match planned {
+        Planned::Slot(slot, tail) => (slot, tail),
+        Planned::Ready(steps) => return Ok(steps),
     };
+    if let Some(tail) = tail {
+        tail.load(&cx.data, &mut slot).await;
+    }
     let first_needed = manifest.first_needed(slot.owner.token);
     let found =
         treering_log::fetch(&cx.data, &slot, first_needed.map(|first| slot.reaches(first))).await?;
     let (slot, mut first_needed) = (Arc::new(slot), first_needed.into_iter());
     Ok(found.map(|records| {
         let first = first_needed.next().unwrap_or_default();
-        match records {
-            Ok(records) => Feed::Records(Some(slot.clone()), records),
+        Step::Feed(match records {
+            Ok(records) => Feed::Records(slot.clone(), records),
             Err(cause) => {
                 let mut lost = Slot::clone(&slot);
                 lost.number = lost.number.max(first);
                 Feed::Lost(lost.into(), cause)
             }
-        }
+        })
     }))
 }

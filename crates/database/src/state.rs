@@ -10,7 +10,7 @@ use treering_core::{Error, Phase, Result};
 
 use super::{
     fill::Replayed,
-    manifest::{Delta, Manifest},
+    manifest::{Delta, Manifest, Position},
 };
 
 #[derive(Default)]
@@ -22,8 +22,10 @@ pub(super) struct State {
     pub tables: [TableState; 3],
     /// No other node can answer for it, and its backup lists its log.
     pub is_confirmed: bool,
-    /// A successor is replaying the manifest, so nothing may change it or its backup.
-    pub is_held: bool,
+    /// Every record in a slot before this is applied, and no other.
+    pub applied_below: u64,
+    /// It is on its way to having no owner.
+    pub is_closing: bool,
     /// Its release is stored, and every record before it applied.
     pub is_drained: bool,
     pub is_abandoned: bool,
@@ -47,6 +49,7 @@ pub(super) struct TableState {
     pub applied_bytes: u64,
     pub frozen_bytes: u64,
     pub flushed_bytes: u64,
+    pub frozen_at: Position,
     pub last_write: Duration,
     /// It has had no write for `quiet_after`.
     pub is_quiet: bool,

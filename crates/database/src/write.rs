@@ -1,38 +1,20 @@
 //! A part's way through a database: checked by its table, logged, and then applied.
 
-use std::{
-    collections::VecDeque,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
 };
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use treering_core::{Bounds, Changes, Error, Log, Outcome, Result, Signal, TimeRange, Timestamp};
-use treering_log::{Landing, Landings, Packed, Record};
+use treering_log::{Landing, Landings, Packed};
 use treering_map::{Token, message::load_of};
 
 use super::{Database, fill::is_sequential};
 
 /// Writes are refused once a table's flushes are this many behind, which bounds a replay.
 const MAX_FLUSHES_BEHIND: f64 = 3.0;
-
-#[derive(Default)]
-pub(super) struct Applied {
-    /// Every record in a slot before this is applied, and no other.
-    pub below: u64,
-    /// Kept for a successor.
-    pub tail: Option<Tail>,
-}
-
-pub(super) struct Tail {
-    /// It has every record in a slot from this on.
-    pub from: u64,
-    /// By signal, each with its slot.
-    pub records: [VecDeque<(u64, Record)>; 3],
-}
 
 /// The log as one table sees it.
 struct Appender<'a> {
@@ -91,10 +73,11 @@ impl Database {
         leeway: f64,
     ) -> Result<Outcome> {
         let (index, now) = (signal as usize, self.cx.now());
-        let (unflushed, is_held) =
-            self.state.read(|state| (state.tables[index].unflushed_bytes(), state.is_held));
+        let unflushed = self.state.read(|state| state.tables[index].unflushed_bytes());
         let flushes_behind = unflushed as f64 / self.cx.config.flush_bytes as f64;
-        let room = if flushes_behind >= MAX_FLUSHES_BEHIND + leeway && !is_held {
+        let room = if flushes_behind >= MAX_FLUSHES_BEHIND + leeway
+            && !self.is_moving(&self.cx.view.map())
+        {
             let (signal, database) = (signal.as_str(), self.target.database);
             Err(Error::Overloaded(format!("flushes of {signal} in database {database} are behind")))
         } else {
@@ -141,22 +124,20 @@ impl Database {
     }
 
     /// Makes one slot's records visible.
-    fn apply(&self, Landing { slot, records, .. }: &Landing) -> Result<()> {
+    fn apply(&self, landing @ Landing { slot, records, .. }: &Landing) -> Result<()> {
         let mut applied = self.applied.lock();
         for (index, records) in records.iter().enumerate().filter(|(_, own)| !own.is_empty()) {
             let times = records.iter().map(|record| record.time).collect();
             mark(&mut self.changes[index].lock(), self.target.token, times);
             records.iter().try_for_each(|record| self.tables[index].apply(record.plain.clone()))?;
             self.changes[index].lock().publish();
-            if let Some(tail) = &mut applied.tail {
-                tail.records[index].extend(records.iter().map(|queued| (*slot, queued.record())));
-            }
         }
-        applied.below = slot + 1;
+        applied.note(landing);
         let now = self.cx.now();
         let weights =
             records.each_ref().map(|own| own.iter().map(|r| weight(&r.plain)).sum::<u64>());
         self.state.update(|state| {
+            state.applied_below = slot + 1;
             for (table, bytes) in state.tables.iter_mut().zip(weights).filter(|pair| pair.1 > 0) {
                 table.applied_bytes += bytes;
                 (table.last_write, table.is_quiet) = (now, false);

@@ -55,7 +55,10 @@ async fn fetch_sections(
             false => cut(spans, &download(None).await?, 0),
         });
     }
-    let whole = download(None).await?;
+    let whole = match &slot.whole {
+        Some(whole) => whole.clone(),
+        None => download(None).await?,
+    };
     let Source::Shared { log, .. } = slot.source else {
         return Ok(format1::decode(&whole)?.0.map(Ok));
     };
@@ -72,6 +75,7 @@ fn cut(spans: &[Option<Span>; 3], bytes: &Bytes, start: u64) -> [Result<Vec<Reco
         };
         let range = from.checked_sub(start).map(|from| from as usize..(end - start) as usize);
         let section = range.and_then(|range| bytes.get(range)).ok_or_else(cut_short)?;
-        Record::decode_all(&bytes.slice_ref(section))
+        // A copy, or a table that keeps one record would keep every database's share of the slot.
+        Record::decode_all(&Bytes::copy_from_slice(section))
     })
 }

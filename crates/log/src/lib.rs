@@ -13,6 +13,7 @@ mod replayers;
 mod scan;
 mod slot;
 mod stream;
+mod tails;
 
 use std::{fmt, ops::Range, sync::Arc, time::Duration};
 
@@ -28,6 +29,7 @@ pub use scan::{Scanner, Slot, close_log, is_seal, owners_in};
 use serde::{Deserialize, Serialize};
 pub use slot::Record;
 pub use stream::{Landings, Stream};
+pub use tails::{Tail, Tails};
 use treering_context::Context;
 use treering_map::{MemberId, layout, message::Target};
 

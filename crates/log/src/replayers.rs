@@ -38,6 +38,11 @@ impl Replayers {
 }
 
 impl Replayer {
+    /// Stops offering what it has read.
+    pub fn forget(&self) {
+        self.offered.lock().clear();
+    }
+
     /// With this one.
     pub(super) fn count(&self) -> u64 {
         Arc::strong_count(&self.reads) as u64

@@ -38,6 +38,8 @@ const SHARED_LOG_BYTES: u64 = 64 << 20;
 const REQUEST_BYTES: u64 = 8 << 10;
 /// A live writer may fill a slot before its seal arrives, so each round tries more, up to this.
 const MOST_SEALS: u64 = 64;
+/// A writer that has just fallen silent has seldom stored more slots than this since it was heard.
+const UNANNOUNCED_SLOTS: u64 = 2;
 
 /// A slot that has, or may have, records of the database.
 #[derive(Clone, Debug)]
@@ -124,8 +126,10 @@ pub struct Scanner {
     /// Every slot before this has been returned, or has nothing that is needed.
     pub next: u64,
     pub has_ended: bool,
-    /// Whether `next` was free when the log was last listed.
+    /// Whether `next` was free when the log was last listed, or its writer last heard.
     is_at_tail: bool,
+    /// Whether it was a listing that said so.
+    has_listed: bool,
     /// Present if the records will be fetched too.
     pub replayer: Option<Replayer>,
 }
@@ -172,7 +176,13 @@ impl Scanner {
             Source::Format1 { end } => (from, end.is_some_and(|end| from >= end)),
         };
         let folder = source.folder(owner);
-        Self { bucket, source, owner, folder, next, has_ended, is_at_tail: false, replayer: None }
+        let (is_at_tail, has_listed, replayer) = Default::default();
+        Self { bucket, source, owner, folder, next, has_ended, is_at_tail, has_listed, replayer }
+    }
+
+    /// Its writer has just said what lies before `slot`.
+    pub fn skip_to(&mut self, slot: u64) {
+        (self.next, self.is_at_tail, self.has_listed) = (self.next.max(slot), true, false);
     }
 
     /// For no database, from the first slot that may still have been on its way when `objects` were listed.
@@ -185,7 +195,8 @@ impl Scanner {
 
     /// Seals the log, unless the database's part of it has ended, and returns the rest of that part.
     pub async fn seal(&mut self) -> Result<Vec<Slot>> {
-        let (mut slots, mut seals) = (Vec::new(), 1);
+        let was_told = self.is_at_tail && !self.has_listed;
+        let (mut slots, mut seals) = (Vec::new(), if was_told { UNANNOUNCED_SLOTS + 1 } else { 1 });
         while !self.has_ended {
             if self.is_at_tail && !safeguard::holds(Safeguard::Seal) {
                 break;
@@ -204,6 +215,11 @@ impl Scanner {
 
     /// Returns the slots up to the first free one, and writes nothing.
     pub async fn read_on(&mut self) -> Result<Vec<Slot>> {
+        self.read_below(u64::MAX).await
+    }
+
+    /// The same, but none from `limit` on.
+    pub async fn read_below(&mut self, limit: u64) -> Result<Vec<Slot>> {
         if self.has_ended {
             return Ok(Vec::new());
         }
@@ -211,6 +227,7 @@ impl Scanner {
         let mut slots = Vec::new();
         self.next = self.next.max(index.needed_from);
         while !self.has_ended
+            && self.next < limit
             && (self.next < index.stored_below || index.sizes.contains_key(&self.next))
         {
             let (number, directory) = (self.next, index.directories.get(&self.next));
@@ -234,8 +251,8 @@ impl Scanner {
         if let (cut_at @ Some(_), false) = (index.cut_at, self.has_ended) {
             slots.push(Slot { cut_at, ..Slot::at(self.source, self.owner, self.next) });
         }
-        self.has_ended |= index.seals.contains(&self.next);
-        self.is_at_tail = true;
+        self.has_ended |= self.next < limit && index.seals.contains(&self.next);
+        (self.is_at_tail, self.has_listed) = (true, true);
         Ok(slots)
     }
 
@@ -287,7 +304,7 @@ impl Scanner {
             index.stored_below = index.stored_below.max(last.slot + 1);
             // A writer never trims its last slot. An earlier call has looked for it already.
             let is_cut = !is_idle
-                && !self.is_at_tail
+                && !self.has_listed
                 && index.sizes.range(last.slot..).next().is_none()
                 && (last.slot >= self.next || self.list_from(last.slot).await?.iter().all(is_seal));
             index.cut_at = is_cut.then_some(last.slot);

@@ -34,11 +34,14 @@ pub enum Request {
     Changes { target: Target, signal: Signal },
     /// Gives whether the database is open here.
     IsServing(Target),
-    /// From a successor: commit nothing more, and keep the next records for it. Gives `()`.
-    Hold { owner: Target, flushes_first: bool },
-    /// From a successor. Gives `()`, and after it the records from that slot on. If it `releases`,
-    /// they are the last, and the owner has stopped for good.
-    Follow { owner: Target, from_slot: u64, releases: bool },
+    /// A follower's long poll. What it has heard of each target follows. Gives `()`, and after it the
+    /// announcements of the databases that have come further.
+    Follow,
+    /// From a follower with reads. What it has heard follows. Gives `()`, and after it an announcement with
+    /// all that had been acknowledged or shown.
+    Position { target: Target },
+    /// From a successor. Gives `()` once the owner has stopped for good, and its `Release` after it.
+    HandOver(Target),
     /// From a new owner that would otherwise seal this node's log. Gives `()` once it need not.
     Release(Target),
     /// From a node that has seen this generation. Gives a line for each table that has lost records.

@@ -106,6 +106,10 @@ pub struct Counters {
     /// Databases given up because of a fence or a failure.
     pub databases_failed: u64,
     pub reroutes: u64,
+    /// Reads of a database that this node answered as its follower.
+    pub follower_reads: u64,
+    /// What the tables that it follows hold.
+    pub followed_bytes: u64,
     /// Parts sent again because their database lacked what they left out.
     pub incomplete_parts: u64,
     pub overload_refusals: u64,

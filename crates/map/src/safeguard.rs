@@ -15,6 +15,10 @@ pub enum Safeguard {
     Confirmation,
     /// A slot is acknowledged only when all before it are stored.
     StoredPrefix,
+    /// A follower answers a read once it has reached the position that the owner gave for that read.
+    ReachPosition,
+    /// A follower passes over trimmed slots only by taking a manifest that covers them.
+    NoSkip,
     /// Readers drop repeats. It belongs to the engines, so only the test engine asks.
     #[cfg(feature = "removable-safeguards")]
     Deduplication,

@@ -2,6 +2,7 @@
 
 mod accept_loss;
 mod commands;
+mod followers;
 mod gateway;
 mod lifecycle;
 mod membership;
@@ -124,6 +125,7 @@ impl Node {
         cx.spawn(Lane::Control, membership.keep_beating());
         cx.spawn(Lane::Control, commands::keep_warning_of_ignored_flags(cx.clone()));
         cx.spawn(Lane::Control, writer.clone().keep_following_map());
+        cx.spawn(Lane::Ingest, writer.followers.clone().keep_listening());
         cx.spawn(Lane::Flush, gateway.keep_introducing());
         cx.spawn(Lane::Flush, keep_unpinning(writer.shared.clone()));
         cx.spawn(Lane::Control, writer.keep_relieving_memory());
@@ -226,12 +228,13 @@ impl Parts {
                 let changes = writer.changes(target, signal).await;
                 reply_with_tail(changes.map(|changes| ((), wire::encode(&changes))))
             }
-            Request::Hold { owner, flushes_first } => {
-                reply(writer.hold(owner, flushes_first).await)
+            Request::Follow => reply_with_tail(writer.news_since(tail).await.map(|own| ((), own))),
+            Request::Position { target } => {
+                reply_with_tail(writer.position(target, tail).await.map(|own| ((), own)))
             }
-            Request::Follow { owner, from_slot, releases } => reply_with_tail(
-                writer.hand_over(owner, from_slot, releases).await.map(|tail| ((), tail)),
-            ),
+            Request::HandOver(owner) => {
+                reply_with_tail(writer.hand_over(owner).await.map(|own| ((), own)))
+            }
             Request::IsServing(target) => reply(Ok(writer.is_serving(target))),
             Request::Release(target) => {
                 writer.release(target).await;
@@ -291,6 +294,7 @@ impl Parts {
             wanted_writers: map.wanted_writers,
             databases_owned: databases.len() as u64,
             memory_bytes: self.writer.shared.budget.held_bytes(),
+            followed_bytes: self.writer.followers.memory_bytes(),
             unflushed_bytes: usages().map(|usage| usage.unflushed_bytes).sum(),
             compaction_backlog_bytes: usages().map(|usage| usage.compaction_backlog_bytes).sum(),
             ..totals

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
 use treering_context::Config;
 use treering_core::{Databases, KeySet, Query, Signal, TimeRange};
+use treering_map::Roles;
 
 use super::{chaos::hurried, clients::selection, simulate, toy, world::Host};
 
@@ -165,8 +166,10 @@ fn reads_do_not_wait_for_a_planned_handoff() {
         let cluster = Cluster::start(seed, 4, Config::new("")).await;
         let leaver = cluster.other_than_coordinator();
         cluster.clients.avoided.lock().insert(leaver.machine);
-        let reader =
-            cluster.world.hosts().into_iter().find(|h| h.machine != leaver.machine).unwrap();
+        // A follower's read may wait for a slot's GET, handoff or not.
+        let roles = Roles { writer: false, coordinator: false, ..Roles::ALL };
+        let reader = cluster.world.boot_with(4, Config { roles, ..Config::new("") });
+        sleep(seconds(5)).await;
         let mut longest = Duration::ZERO;
         let keep_reading = async {
             loop {

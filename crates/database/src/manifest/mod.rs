@@ -33,6 +33,9 @@ pub struct Position {
 }
 
 impl Position {
+    /// Past every log.
+    pub const END: Self = Self { token: Token(u64::MAX), slot: u64::MAX };
+
     /// Past all that `token` logs.
     pub fn after(token: Token) -> Self {
         Self { token, slot: u64::MAX }

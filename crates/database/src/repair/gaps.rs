@@ -188,7 +188,10 @@ impl Database {
     ) -> Result<()> {
         let (changes, time) = (&self.changes[signal as usize], TimeRange::new(Timestamp::MIN, end));
         // Before, for the manifest's copy, and after, since any write may publish the first.
-        changes.lock().mark(self.target.token.0, time);
+        let change = |next: &mut Manifest| {
+            changes.lock().mark(self.target.token.0, time);
+            change(next);
+        };
         self.commit(change, None).await?;
         let applied = self.applied.lock();
         let mut changes = changes.lock();

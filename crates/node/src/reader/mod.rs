@@ -1,9 +1,11 @@
 //! The querier's side of a read: a snapshot of each database, from its owner or from the bucket.
 
+mod contents;
 mod ownerless;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+pub(crate) use contents::{Contents, unflushed};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 pub(crate) use ownerless::{is_served, until_not_worth_awaiting};
 use parking_lot::Mutex;
@@ -13,7 +15,10 @@ use treering_core::{
     Bounds, Changes, DatabaseId, Error, Extent, FileList, Query, Result, Scope, Selection, Signal,
     Snapshot, Survey, TimeRange, Timestamp, wire,
 };
-use treering_database::manifest::{Delta, Manifest, Stored, TableEntry};
+use treering_database::{
+    Shown,
+    manifest::{Delta, Manifest, Stored, TableEntry},
+};
 use treering_map::{
     Holding, Lease, Map, Placement,
     message::{Listed, Request, Target},
@@ -21,11 +26,7 @@ use treering_map::{
     timers::READ_DEADLINE,
 };
 
-use crate::{
-    membership::Membership,
-    owners::Attempts,
-    writer::{Contents, Writer},
-};
+use crate::{membership::Membership, owners::Attempts, writer::Writer};
 
 const PARALLEL_DATABASES: usize = 128;
 const CUT_CHECK: Duration = Duration::from_millis(500);
@@ -207,7 +208,15 @@ impl Reader {
         if lease.member == self.cx.id {
             return self.writer.read(target, selection, query).await;
         }
-        let (id, signal, selection) = (target.database, selection.signal, selection.clone());
+        let (id, signal) = (target.database, selection.signal);
+        let read = |Shown { table, manifest }| {
+            Contents::of(&self.cx, (table, || manifest), selection, query)
+        };
+        if let Some(contents) = self.writer.followers.look((id, signal), read).await {
+            self.cx.count(|counters| counters.follower_reads += 1);
+            return contents;
+        }
+        let selection = selection.clone();
         let (known_version, known) = self.with_list(id, signal, |list| list.clone()).unzip();
         let request = Request::Read { target, selection, known_version };
         let (Listed { version, is_whole, deltas }, unflushed) =

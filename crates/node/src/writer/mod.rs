@@ -1,6 +1,6 @@
 //! The writer role: opens the databases that the map grants, and serves their writes and reads.
 
-mod arrivals;
+mod feed;
 mod inbox;
 mod requests;
 mod tenure;
@@ -11,11 +11,9 @@ use std::{
     time::Duration,
 };
 
-use arrivals::Arrivals;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
-pub(crate) use requests::Contents;
 use tenure::Tenure;
 use tokio::sync::Notify;
 use treering_context::{Context, Lane, within};
@@ -27,6 +25,8 @@ use treering_map::{
     message::{LeaseReport, PartHead, Target},
     timers::{WRITABLE_FOR, WRITE_DEADLINE},
 };
+
+use crate::followers::Followers;
 
 /// A part that waited this long for a core is refused, which brakes its flow at the gateway. With
 /// a longer queue, senders would time out and add their retries to it.
@@ -53,15 +53,16 @@ pub(crate) struct Writer {
     /// When a part last waited long for a core.
     late_at: Mutex<Option<Duration>>,
     tenures: Mutex<Tenures>,
-    arrivals: Arrivals,
+    pub followers: Arc<Followers>,
     inbox: inbox::Inbox,
 }
 
 impl Writer {
     pub fn new(cx: Arc<Context>) -> Self {
+        let shared = Arc::new(Shared::new(cx.clone()));
         Self {
-            shared: Arc::new(Shared::new(cx.clone())),
-            arrivals: Arrivals::new(&cx.config),
+            followers: Arc::new(Followers::new(shared.clone())),
+            shared,
             news: Notify::new(),
             others_wait: Mutex::default(),
             late_at: Mutex::default(),
@@ -86,6 +87,7 @@ impl Writer {
             return;
         }
         tenures.generation = map.generation;
+        self.followers.follow(map);
         let mut old = std::mem::take(&mut tenures.by_target);
         for database in map.databases() {
             for lease in database.holding.leases().filter(|lease| lease.member == self.cx.id) {

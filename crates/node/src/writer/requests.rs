@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use object_store::path::Path;
 use treering_context::{Lane, stopping};
-use treering_core::{Changes, FileList, Query, Result, Selection, Signal, View, wire};
+use treering_core::{Changes, Query, Result, Selection, Signal, wire};
 use treering_database::{Database, manifest::Delta, repair::gather_losses};
 use treering_map::{
     layout,
@@ -14,19 +14,12 @@ use treering_map::{
 };
 
 use super::Writer;
-
-/// One database's records of one signal.
-#[derive(Default)]
-pub(crate) struct Contents {
-    pub list: FileList,
-    pub unflushed: Bytes,
-    pub view: Option<View>,
-}
+use crate::reader::{Contents, unflushed};
 
 impl Writer {
     /// Runs `look` so that it sees every record that was acknowledged under this token or an earlier
     /// one. The querier has the bucket confirm that there was no later one.
-    async fn look<T, F: Future<Output = Result<T>>>(
+    pub(super) async fn look<T, F: Future<Output = Result<T>>>(
         self: &Arc<Self>,
         target: Target,
         look: impl FnOnce(Arc<Database>) -> F,
@@ -42,18 +35,6 @@ impl Writer {
         seen
     }
 
-    async fn unflushed(
-        &self,
-        database: &Arc<Database>,
-        selection: &Selection,
-        query: Query,
-    ) -> Result<Bytes> {
-        let (database, selection) = (database.clone(), selection.clone());
-        self.cx
-            .run(Lane::Queries, async move { database.unflushed(&selection, &query).await })
-            .await
-    }
-
     /// For a reader in this process.
     pub async fn read(
         self: &Arc<Self>,
@@ -62,15 +43,8 @@ impl Writer {
         query: &Query,
     ) -> Result<Contents> {
         let read = |database: Arc<Database>| async move {
-            let view = database.view(selection.signal);
-            let unflushed = match view {
-                Some(_) => Bytes::new(),
-                None => self.unflushed(&database, selection, query.clone()).await?,
-            };
-            let manifest = database.manifest();
-            let table = manifest.table(selection.signal);
-            table.check_whole(selection.time)?;
-            Ok(Contents { list: table.files.list().clone(), unflushed, view })
+            let table = database.table(selection.signal);
+            Contents::of(&self.cx, (table, || database.manifest()), selection, query).await
         };
         self.look(target, read).await
     }
@@ -84,7 +58,8 @@ impl Writer {
         query: Query,
     ) -> Result<(Listed, Bytes)> {
         let read = |database: Arc<Database>| async move {
-            let unflushed = self.unflushed(&database, &selection, query).await?;
+            let unflushed =
+                unflushed(&self.cx, database.table(selection.signal), &selection, &query).await?;
             let manifest = database.manifest();
             let table = manifest.table(selection.signal);
             table.check_whole(selection.time)?;
@@ -107,22 +82,6 @@ impl Writer {
 
     pub fn is_serving(&self, target: Target) -> bool {
         self.tenures.lock().by_target.get(&target).is_some_and(|own| own.database().is_some())
-    }
-
-    pub async fn hold(self: &Arc<Self>, target: Target, flushes_first: bool) -> Result<()> {
-        let tenure = self.tenure(target).await?;
-        let database = tenure.serving().await?;
-        let held = tenure.stop.run_until_cancelled(database.hold(flushes_first));
-        held.await.ok_or_else(|| target.moved())?
-    }
-
-    pub async fn hand_over(
-        self: &Arc<Self>,
-        target: Target,
-        from_slot: u64,
-        releases: bool,
-    ) -> Result<Bytes> {
-        self.tenure(target).await?.hand_over(from_slot, releases).await
     }
 
     /// Gives up a database that the map has taken away, so that its new owner need not seal the log.

@@ -8,15 +8,14 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
-use tokio::sync::SemaphorePermit;
 use tokio_util::sync::CancellationToken;
 use treering_context::watched::Watched;
 use treering_core::{Error, Result};
-use treering_database::{Database, Opening, explain, rest_after_restore};
+use treering_database::{Database, Opening, Release, Seal, explain, rest_after_restore};
 use treering_map::{
     Dormant, Holding, Lease, Map, Token,
     message::{Progress, Target},
+    timers::HANDOFF_STEP,
 };
 
 use super::Writer;
@@ -152,16 +151,19 @@ impl Tenure {
         self.stop.cancel();
     }
 
-    /// Sends a successor the last records. After a release, it may answer for them at once.
-    pub async fn hand_over(&self, from_slot: u64, releases: bool) -> Result<Bytes> {
+    /// Stops at the next tick, and gives a successor the last records.
+    pub async fn hand_over(&self) -> Result<Release> {
         let database = self.serving().await?;
-        let tail = self.stop.run_until_cancelled(database.tail(from_slot, releases)).await;
-        let tail = tail.ok_or_else(|| self.target.moved())??;
-        if releases {
-            self.revoke();
-            self.report(Progress::HandedOver);
-        }
-        Ok(tail)
+        database.confirmed().await?;
+        let release = tokio::select! {
+            biased;
+            release = self.stop.run_until_cancelled(database.hand_over()) => release,
+            error = database.failure() => return Err(error),
+        };
+        let release = release.ok_or_else(|| self.target.moved())?;
+        self.revoke();
+        self.report(Progress::HandedOver);
+        Ok(release)
     }
 
     /// Stops and flushes, so that the database needs no owner.
@@ -240,8 +242,8 @@ impl Tenure {
         if let Some(dormant) = rest_after_restore(cx, target).await {
             return Ok(Opened::AtRest(dormant));
         }
-        let (mut opening, mut _arrival) = (Opening::new(writer.shared.clone(), target), None);
-        let follow = self.follow_owner(writer, &mut opening, &mut _arrival);
+        let mut opening = Opening::new(writer.shared.clone(), target);
+        let follow = self.follow_owner(writer, &mut opening);
         if self.unless_made_owner(writer, follow).await.is_some() {
             let database = opening.finish(self.stop.child_token()).await?;
             cx.count(|counters| counters.handoffs += 1);
@@ -258,30 +260,30 @@ impl Tenure {
         while may_wait() && writer.is_taking_over() && cx.now() < until {
             tokio::time::sleep(LOOK_EVERY).await;
         }
+        if let Some(follower) = writer.followers.get(target.database) {
+            opening.resume(&follower).await;
+        }
         if let Some(dormant) = opening.load_or_rest().await? {
             return Ok(Opened::AtRest(dormant));
         }
-        opening.take_over().await?;
+        opening.take_over(Seal::UnlessReleased).await?;
         let database = opening.finish(self.stop.child_token()).await?;
         cx.count(|counters| counters.takeovers += 1);
         Ok(Opened::Database(database))
     }
 
-    /// Takes the database from an owner that is still serving. Its `turn` outlasts a failure.
-    async fn follow_owner<'a>(
-        &self,
-        writer: &'a Writer,
-        opening: &mut Opening,
-        turn: &mut Option<SemaphorePermit<'a>>,
-    ) -> Result<()> {
+    /// Takes the database from an owner that is still serving.
+    async fn follow_owner(&self, writer: &Writer, opening: &mut Opening) -> Result<()> {
         let (cx, database) = (&writer.cx, self.target.database);
         let map = cx.view.map();
         let lease = map.holding(database).and_then(|holding| holding.leases().next());
         let Lease { member, token } = lease.ok_or_else(|| self.target.moved())?;
         let address = map.address(member).ok_or_else(|| self.target.moved())?;
         let owner = Target { database, token };
-        *turn = writer.arrivals.take_turn(cx, address, owner).await;
-        opening.follow(address, owner).await
+        let follower = writer.followers.get(database).ok_or_else(|| self.target.moved())?;
+        follower.warm_within(HANDOFF_STEP).await?;
+        opening.resume(&follower).await;
+        opening.take_from(address, owner).await
     }
 
     /// Runs a handoff, or gives `None` once the map names this token as the owner. If the handoff

@@ -181,6 +181,7 @@ fn readings(node: &Counters) -> impl Iterator<Item = (&'static str, f64, &'stati
         ("treering_takeovers_total", node.takeovers, "Databases opened without a handoff: new, woken or from a lost owner."),
         ("treering_handoffs_total", node.handoffs, "Planned handoffs of a database."),
         ("treering_databases_failed_total", node.databases_failed, "Databases given up because of a fence or a failure."),
+        ("treering_follower_reads_total", node.follower_reads, "Reads answered as a follower."),
         ("treering_reroutes_total", node.reroutes, "Parts of writes sent again to another owner."),
         ("treering_incomplete_parts_total", node.incomplete_parts, "Parts of writes sent again with the labels that their database lacked."),
         ("treering_writer_overloads_total", node.overload_refusals, "Parts of writes turned away because this writer's memory was full."),
@@ -200,6 +201,7 @@ fn readings(node: &Counters) -> impl Iterator<Item = (&'static str, f64, &'stati
         ("treering_wanted_writers", node.wanted_writers.into(), "The writers that the whole cluster's load calls for. Every node reports it."),
         ("treering_databases_owned", node.databases_owned, "Databases that this node owns."),
         ("treering_unflushed_bytes", node.unflushed_bytes, "Bytes of log that a successor would have to replay."),
+        ("treering_followed_bytes", node.followed_bytes, "Memory of the tables that this node follows."),
         ("treering_compaction_backlog_bytes", node.compaction_backlog_bytes, "Bytes of files that wait for compaction."),
     ];
     let process = metrics_process::collector::collect();

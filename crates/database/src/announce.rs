@@ -1,0 +1,156 @@
+//! What an owner tells its followers. It keeps no list of them and never waits for one.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use treering_core::{Changes, Revision, Signal};
+use treering_log::{Landing, Record};
+
+use super::{Database, State, manifest::Position};
+
+/// A follower that is further behind finds its slots by listing the log.
+const LISTED_SLOTS: usize = 16;
+/// So many slots' records are kept for a successor: what is stored during its claim and the release.
+const KEPT_SLOTS: usize = 3;
+/// A follower is sent [`Handed`] once in so many slots, since it takes some kilobytes.
+const HANDED_EVERY: u64 = 16;
+
+/// How far an owner has come. No field ever falls under one token.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Watermark {
+    /// It shows every record before this, and no other.
+    pub(super) position: Position,
+    pub(super) manifest_version: u64,
+    pub(super) backup_version: u64,
+    /// By signal. Of all commits, only those that these count change an answer.
+    pub(super) removals: [Revision; 3],
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Announcement {
+    pub(super) watermark: Watermark,
+    /// Each slot from `listed_from` on that has records of the database.
+    pub(super) slots: Vec<u64>,
+    pub(super) listed_from: u64,
+    /// By signal, where the table was last frozen. A later freeze is not before the watermark.
+    pub(super) frozen_at: [Position; 3],
+    /// The database's size, in a follower's first announcement.
+    pub(super) bytes: u64,
+    pub(super) handed: Option<Handed>,
+}
+
+/// What the next owner cannot learn from the bucket.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Handed {
+    /// So that cached results outlive the owner. They cover every record before `position`.
+    pub changes: [Changes; 3],
+    pub position: Position,
+    /// So that the coordinator does not take a database that has just moved for an idle one.
+    pub load_bytes_per_second: u64,
+    pub weighted_load: u64,
+}
+
+/// What a follower says when it asks for the next announcement.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Heard {
+    pub(super) watermark: Watermark,
+    /// By signal, a position before which the bucket has lost a slot.
+    pub(super) lost_before: [Position; 3],
+}
+
+/// A slot's number, and its records by signal.
+pub(super) type Sections = (u64, [Vec<Record>; 3]);
+
+/// An owner's last announcement, after which its log has nothing of the database.
+#[derive(Serialize, Deserialize)]
+pub struct Release {
+    pub(super) last: Announcement,
+    /// The last slots, so that the writes that wait need not wait for a GET too.
+    pub(super) sections: Vec<Sections>,
+}
+
+/// The slots that were last applied.
+#[derive(Default)]
+pub(super) struct Applied {
+    slots: VecDeque<u64>,
+    listed_from: u64,
+    sections: VecDeque<Sections>,
+}
+
+impl Applied {
+    pub fn note(&mut self, Landing { slot, records, .. }: &Landing) {
+        if records.iter().all(Vec::is_empty) {
+            return;
+        }
+        if self.slots.len() == LISTED_SLOTS {
+            self.listed_from = self.slots.pop_front().map_or(0, |oldest| oldest + 1);
+        }
+        if self.sections.len() == KEPT_SLOTS {
+            self.sections.pop_front();
+        }
+        self.slots.push_back(*slot);
+        let records = records.each_ref().map(|all| all.iter().map(|own| own.record()).collect());
+        self.sections.push_back((*slot, records));
+    }
+}
+
+impl Database {
+    /// Waits until there is more to tell than a follower has `heard`.
+    pub async fn until_news(&self, heard: &Heard) {
+        let (token, known) = (self.target.token, heard.watermark);
+        // A lost slot costs nothing while its writer has the records, and flushes them.
+        if heard.lost_before != <[Position; 3]>::default() {
+            self.state.update(|state| {
+                let tables = state.tables.iter_mut().zip(heard.lost_before);
+                tables
+                    .filter(|(own, lost)| own.frozen_at < *lost)
+                    .for_each(|own| own.0.flush_now());
+            });
+        }
+        let is_further = |state: &State| {
+            let position = Position { token, slot: state.applied_below };
+            (position, state.manifest.version, state.backup.version)
+                > (known.position, known.manifest_version, known.backup_version)
+        };
+        self.state.until(is_further).await;
+    }
+
+    /// Only a database that is [confirmed](Self::confirmed) may give this.
+    pub fn announce(&self, heard: &Heard) -> Announcement {
+        let applied = self.applied.lock();
+        // Before the manifest's version, which then has each removal that was counted.
+        let removals = self.changes.each_ref().map(|changes| changes.lock().last_removal());
+        let (watermark, frozen_at) = self.state.read(|state| {
+            let watermark = Watermark {
+                position: Position { token: self.target.token, slot: state.applied_below },
+                manifest_version: state.manifest.version,
+                backup_version: state.backup.version,
+                removals,
+            };
+            (watermark, state.tables.each_ref().map(|table| table.frozen_at))
+        });
+        let period = |Position { token, slot }| (token, slot / HANDED_EVERY);
+        let is_due = period(watermark.position) != period(heard.watermark.position);
+        let usage = (heard.watermark == Watermark::default()).then(|| self.usage());
+        Announcement {
+            watermark,
+            slots: applied.slots.iter().copied().collect(),
+            listed_from: applied.listed_from,
+            frozen_at,
+            bytes: usage.map_or(0, |own| own.bytes.iter().sum::<u64>() + own.unflushed_bytes),
+            handed: is_due.then(|| Handed {
+                changes: Signal::ALL.map(|signal| self.changes(signal)),
+                position: watermark.position,
+                load_bytes_per_second: self.load_bytes_per_second(),
+                weighted_load: self.weighted_load(),
+            }),
+        }
+    }
+
+    /// Takes writes until the next tick, and returns once they are stored and applied.
+    pub async fn hand_over(&self) -> Release {
+        self.drain().await;
+        let last = self.announce(&Heard::default());
+        Release { last, sections: self.applied.lock().sections.iter().cloned().collect() }
+    }
+}

@@ -1,0 +1,207 @@
+//! A database on a node that does not own it: a standby, a handoff's successor, or a read replica.
+//!
+//! It is a [`Replay`] that goes on for as long as the owner announces slots. It writes nothing, and
+//! it shows no slot that the owner has not shown.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use treering_context::{Lane, watched::Watched};
+use treering_core::{DatabaseId, Error, Result, Signal};
+use treering_map::safeguard::{self, Safeguard};
+
+use super::{
+    Announcement, Heard, Replay, Shared,
+    announce::Watermark,
+    manifest::Stored,
+    showing::{Reached, Showing, Shown},
+};
+
+/// A follower is warm while it is no more announcements behind than this.
+const WARM_WITHIN: u64 = 8;
+/// A slot's GET left when the slot was first announced, and this allows for a slow one.
+const REACH_WITHIN: Duration = Duration::from_millis(400);
+const RESTART_AFTER: Duration = Duration::from_secs(1);
+
+pub struct Follower {
+    shared: Arc<Shared>,
+    id: DatabaseId,
+    /// The furthest announcement, with a count of those that were the furthest in their time.
+    latest: Watched<Option<(u64, Arc<Announcement>)>>,
+    /// That of the present replay.
+    showing: Watched<Arc<Showing>>,
+    /// Held by the task that follows.
+    replay: tokio::sync::Mutex<Option<Replay>>,
+    /// It is waiting for other databases to load first.
+    is_queued: Watched<bool>,
+    stop: CancellationToken,
+}
+
+impl Follower {
+    /// It loads nothing until it hears from an owner, and runs until [`Self::stop`].
+    pub fn start(shared: Arc<Shared>, id: DatabaseId) -> Arc<Self> {
+        let (cx, (latest, showing, replay, is_queued)) = (shared.cx.clone(), Default::default());
+        let stop = cx.stop.child_token();
+        let follower = Arc::new(Self { shared, id, latest, showing, replay, is_queued, stop });
+        cx.spawn_until(&follower.stop, Lane::Takeover, follower.clone().keep_following());
+        follower
+    }
+
+    /// From now on it answers nothing.
+    pub fn stop(&self) {
+        self.stop.cancel();
+    }
+
+    pub fn stopping(&self) -> &CancellationToken {
+        &self.stop
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.stop.is_cancelled()
+    }
+
+    pub(super) async fn take_replay(&self) -> Option<Replay> {
+        self.stop();
+        self.replay.lock().await.take()
+    }
+
+    pub fn heard(&self) -> Heard {
+        let latest = self.latest.read(|latest| latest.as_ref().map(|own| own.1.watermark));
+        Heard { watermark: latest.unwrap_or_default(), lost_before: self.showing().lost_before() }
+    }
+
+    /// Announcements may come in any order. Returns what to [reach](Self::reach) for this one.
+    pub fn hear(&self, mut news: Announcement) -> u64 {
+        self.latest.update(|latest| match latest {
+            Some((count, known)) if known.watermark >= news.watermark => *count,
+            _ => {
+                let (count, known) = latest.take().unzip();
+                news.bytes = known.as_ref().map_or(news.bytes, |known| known.bytes);
+                news.handed = news.handed.take().or_else(|| known?.handed.clone());
+                latest.insert((count.unwrap_or(0) + 1, Arc::new(news))).0
+            }
+        })
+    }
+
+    fn count(&self) -> u64 {
+        self.latest.read(|latest| latest.as_ref().map_or(0, |own| own.0))
+    }
+
+    fn showing(&self) -> Arc<Showing> {
+        self.showing.read(Arc::clone)
+    }
+
+    /// Whether its tables are loaded and near the owner's position, so that a promotion would be quick.
+    pub fn is_warm(&self) -> bool {
+        self.showing().has_reached(self.count().saturating_sub(WARM_WITHIN))
+    }
+
+    pub async fn until_warm(&self) {
+        while !self.is_warm() {
+            let showing = self.showing();
+            tokio::select! {
+                biased;
+                () = showing.until_reached(self.count().saturating_sub(WARM_WITHIN)) => {}
+                () = self.showing.until(|now| !Arc::ptr_eq(now, &showing)) => {}
+            }
+        }
+    }
+
+    /// The same, but it fails once it has waited that long, other than for its turn to load.
+    pub async fn warm_within(&self, limit: Duration) -> Result<()> {
+        let is_late = async {
+            while timeout(limit, self.is_queued.until(|is_queued| *is_queued)).await.is_ok() {
+                self.is_queued.until(|is_queued| !is_queued).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.until_warm() => Ok(()),
+            () = is_late => Err(Error::Unavailable(format!("waited {limit:?} for tables"))),
+        }
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.showing().memory_bytes()
+    }
+
+    /// Runs `look` on a table that has all that the owner had at an announcement. Gives `None` if the
+    /// reader had better ask the owner.
+    pub async fn reach<T, F: Future<Output = T>>(
+        &self,
+        (signal, count): (Signal, u64),
+        look: impl FnOnce(Shown) -> F,
+    ) -> Option<T> {
+        let count = if safeguard::holds(Safeguard::ReachPosition) { count } else { 0 };
+        let showing = self.showing();
+        let shown = self.stop.run_until_cancelled(showing.table(signal, count));
+        let seen = look(timeout(REACH_WITHIN, shown).await.ok()???).await;
+        // A promotion adds slots that no owner has announced.
+        (!self.is_stopped()).then_some(seen)
+    }
+
+    async fn keep_following(self: Arc<Self>) {
+        let mut replay = self.replay.lock().await;
+        loop {
+            let Err(error) = self.follow(&mut replay).await;
+            tracing::info!(database = %self.id, %error, "a follower starts over");
+            *replay = None;
+            sleep(RESTART_AFTER).await;
+        }
+    }
+
+    async fn after(&self, count: u64) -> (u64, Arc<Announcement>) {
+        self.latest.find(|latest| latest.clone().filter(|own| own.0 > count)).await
+    }
+
+    async fn load_manifest(&self, news: &Announcement) -> Result<Stored> {
+        let cx = &self.shared.cx;
+        let least = cx.view.map().least_version(self.id).max(news.watermark.manifest_version);
+        Stored::load(&cx.data, self.id, least).await
+    }
+
+    /// A promotion may cancel this at any point, and go on with `replay`.
+    async fn follow(&self, replay: &mut Option<Replay>) -> Result<std::convert::Infallible> {
+        let bytes = self.after(0).await.1.bytes;
+        self.is_queued.update(|is_queued| *is_queued = true);
+        let turn = self.shared.arrivals.take_turn(bytes).await;
+        self.is_queued.update(|is_queued| *is_queued = false);
+        let (mut count, mut news) = self.after(0).await;
+        let stored = self.load_manifest(&news).await?;
+        let replay = replay.insert(Replay::over(&self.shared, self.id, stored, None));
+        replay.showing.hold_while_loading(turn);
+        self.showing.update(|showing| *showing = replay.showing.clone());
+        let (mut before, mut least_version) = (news.watermark, 0);
+        replay.keep_for_flushes(&news);
+        loop {
+            let Watermark { position, manifest_version, backup_version, removals } = news.watermark;
+            let has_new_owner = position.token != before.position.token;
+            if has_new_owner {
+                replay.adopt(self.load_manifest(&news).await?, None)?;
+            }
+            // A listing passes over trimmed slots, and a seal in a deleted log looks like its end. Only a
+            // manifest that is read afterwards is sure to have what was missed.
+            let may_have_skipped = replay.read_announced(&news, Vec::new()).await?;
+            let needs_manifest = has_new_owner
+                || removals != before.removals
+                || may_have_skipped && safeguard::holds(Safeguard::NoSkip);
+            if !needs_manifest {
+                replay.show(Reached { count, least_version });
+            }
+            if needs_manifest
+                || replay.stored.manifest.version < manifest_version
+                || backup_version != before.backup_version
+            {
+                replay.adopt(self.load_manifest(&news).await?, None)?;
+                if needs_manifest {
+                    least_version = replay.stored.manifest.version;
+                }
+                replay.show(Reached { count, least_version });
+            }
+            replay.keep_for_flushes(&news);
+            before = news.watermark;
+            (count, news) = self.after(count).await;
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! One signal's tables in a replay that outlasts the owner's flushes.
+//!
+//! A follower never freezes or encodes. After each flush it opens a table over the new files, gives it
+//! the records since the freeze, and drops the old one. So at any moment it holds just what a takeover
+//! would have built, whatever the owner decided at its freeze, such as which series have ended.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use futures::{FutureExt, future::BoxFuture};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use treering_context::Lane;
+use treering_core::{Error, Result};
+
+use super::{
+    fill::{Feed, Fill, Replayed},
+    manifest::{Manifest, Position},
+    showing::Reached,
+};
+
+#[derive(Clone)]
+pub(super) enum Step {
+    Feed(Feed),
+    /// No flush that is still to come ends before this.
+    KeepFrom(Position),
+    /// The owner has flushed the table.
+    Reopen(Arc<Manifest>),
+}
+
+/// Dropping it stops the table's task.
+struct Running {
+    feed: UnboundedSender<Feed>,
+    done: BoxFuture<'static, Result<Replayed>>,
+}
+
+pub(super) struct Refill {
+    fill: Fill,
+    newest: Running,
+    /// It answers reads until the newest has caught up.
+    previous: Option<Running>,
+    keep_from: Position,
+    kept: VecDeque<Feed>,
+    reached: Option<Reached>,
+}
+
+impl Running {
+    fn start(fill: Fill) -> Self {
+        // Unbounded, so that the link works while a table loads. What waits here is packed,
+        // and so no larger than it will be in the table.
+        let ((feed, feeds), cx) = (unbounded_channel(), fill.cx.clone());
+        let done = cx.run(Lane::Takeover, async move {
+            let (showing, signal, opening) = (fill.showing.clone(), fill.signal, fill.opening);
+            tokio::select! {
+                biased;
+                () = showing.until_replaced(signal, opening) => Err(Error::Stale("it is flushed".into())),
+                outcome = fill.run(feeds) => outcome.inspect_err(|_| showing.end()),
+            }
+        });
+        Self { feed, done: done.boxed() }
+    }
+
+    /// A table that has stopped gives its own error.
+    fn give(&self, feed: Feed) {
+        let _ = self.feed.send(feed);
+    }
+}
+
+impl Refill {
+    pub fn start(fill: Fill) -> Self {
+        let (newest, (previous, kept, reached)) =
+            (Running::start(fill.clone()), Default::default());
+        Self { fill, newest, previous, keep_from: Position::END, kept, reached }
+    }
+
+    pub fn take(&mut self, step: Step) {
+        match step {
+            Step::Feed(Feed::Records(_, records)) if records.is_empty() => {}
+            Step::Feed(feed @ (Feed::Ask(_) | Feed::Manifest(_))) => self.newest.give(feed),
+            Step::Feed(feed) => {
+                if let Feed::Reached(reached) = feed {
+                    self.reached = Some(reached);
+                } else if feed.position() >= Some(self.keep_from) {
+                    self.kept.push_back(feed.clone());
+                }
+                self.previous.iter().for_each(|previous| previous.give(feed.clone()));
+                self.newest.give(feed);
+            }
+            Step::KeepFrom(position) => {
+                self.keep_from = position;
+                self.kept.retain(|feed| feed.position() >= Some(position));
+            }
+            Step::Reopen(manifest) => {
+                (self.fill.manifest, self.fill.opening) = (manifest, self.fill.opening + 1);
+                let newest = Running::start(self.fill.clone());
+                let feeds = self.kept.iter().cloned().chain(self.reached.map(Feed::Reached));
+                feeds.for_each(|feed| newest.give(feed));
+                self.previous = Some(std::mem::replace(&mut self.newest, newest));
+            }
+        }
+    }
+
+    /// Waits until the newest table has applied all that it was given.
+    pub fn finish(self) -> BoxFuture<'static, Result<Replayed>> {
+        self.newest.done
+    }
+}

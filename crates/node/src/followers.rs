@@ -1,0 +1,171 @@
+//! The databases that the map has this node follow, and its calls to their owners.
+//!
+//! One long poll to each owner brings the announcements of all its databases. A read needs a later
+//! announcement than its own arrival, so the reads that wait share one more call.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use treering_context::{Context, Lane, rounds::Rounds, watched::Watched, within};
+use treering_core::{DatabaseId, Error, Result, Signal, wire};
+use treering_database::{Announcement, Follower, Shared, Shown};
+use treering_map::{
+    Map, MemberId, Token,
+    message::{Request, Target},
+    timers::{CALL_TIMEOUT, POLL_GAP},
+};
+
+/// An owner with no news answers after this, so that a lost call is noticed.
+pub(crate) const LONG_POLL: Duration = Duration::from_secs(1);
+/// The least time between two calls for a database's position, and how long one waits for the last.
+const POSITION_GAPS: (Duration, Duration) = (Duration::ZERO, Duration::from_millis(20));
+
+struct Followed {
+    follower: Arc<Follower>,
+    /// The lease that this node had when it began to follow.
+    token: Option<Token>,
+    /// What to reach for the owner's position.
+    positions: Arc<Rounds<Result<u64>>>,
+}
+
+impl Drop for Followed {
+    fn drop(&mut self) {
+        self.follower.stop();
+    }
+}
+
+pub(crate) struct Followers {
+    shared: Arc<Shared>,
+    followed: Mutex<BTreeMap<DatabaseId, Followed>>,
+    /// Counts the followers that have been started.
+    starts: Watched<u64>,
+}
+
+impl Followers {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self { shared, followed: Mutex::default(), starts: Watched::default() }
+    }
+
+    pub fn get(&self, id: DatabaseId) -> Option<Arc<Follower>> {
+        Some(self.followed.lock().get(&id)?.follower.clone())
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        let all = Vec::from_iter(self.followed.lock().values().map(|own| own.follower.clone()));
+        all.iter().map(|follower| follower.memory_bytes()).sum()
+    }
+
+    /// Starts and stops followers. One whose node has become the owner is kept for its promotion.
+    pub fn follow(&self, map: &Map) {
+        let (own, mut followed) = (self.shared.cx.id, self.followed.lock());
+        let token_in =
+            |id| Some(map.holding(id)?.leases().find(|lease| lease.member == own)?.token);
+        let is_named = |id| map.followers(id).any(|member| member == own);
+        followed.retain(|&id, known| {
+            let (token, is_stopped) = (token_in(id), known.follower.is_stopped());
+            let is_spent = std::mem::replace(&mut known.token, token) != token && is_stopped;
+            (token.is_some() || is_named(id)) && !is_spent
+        });
+        for id in map.databases().map(|database| database.id).filter(|&id| is_named(id)) {
+            followed.entry(id).or_insert_with(|| self.start(id, token_in(id)));
+        }
+    }
+
+    fn start(&self, id: DatabaseId, token: Option<Token>) -> Followed {
+        let cx = &self.shared.cx;
+        let (follower, positions) = (Follower::start(self.shared.clone(), id), Arc::default());
+        let followed = Followed { follower: follower.clone(), token, positions };
+        let (caller, positions) = (cx.clone(), followed.positions.clone());
+        cx.spawn_until(followed.follower.stopping(), Lane::Ingest, async move {
+            positions.keep_running(POSITION_GAPS, || ask_position(&caller, id, &follower)).await;
+        });
+        self.starts.update(|starts| *starts += 1);
+        followed
+    }
+
+    /// Runs `look` on a table that has all that the owner had at this call. Gives `None` unless this node
+    /// follows the database, and keeps up.
+    pub async fn look<T, F: Future<Output = Result<T>>>(
+        &self,
+        (id, signal): (DatabaseId, Signal),
+        look: impl FnOnce(Shown) -> F,
+    ) -> Option<Result<T>> {
+        let parts = |own: &Followed| (own.follower.clone(), own.positions.clone());
+        let (follower, positions) = self.followed.lock().get(&id).map(parts)?;
+        follower.is_warm().then_some(())?;
+        let position = follower.stopping().run_until_cancelled(positions.next()).await?;
+        follower.reach((signal, position.ok()?), look).await
+    }
+
+    fn by_owner(&self) -> BTreeMap<MemberId, Vec<Target>> {
+        let mut by_owner = BTreeMap::<_, Vec<_>>::new();
+        let (cx, ids) = (&self.shared.cx, Vec::from_iter(self.followed.lock().keys().copied()));
+        for database in ids {
+            if let Some(owner) = cx.view.owner(database).filter(|owner| owner.member != cx.id) {
+                by_owner
+                    .entry(owner.member)
+                    .or_default()
+                    .push(Target { database, token: owner.token });
+            }
+        }
+        by_owner
+    }
+
+    pub async fn keep_listening(self: Arc<Self>) {
+        let view = &self.shared.cx.view;
+        loop {
+            let (starts, mut generation) = (self.starts.read(|own| *own), view.map().generation);
+            let by_owner = self.by_owner();
+            let owners_change = async {
+                while self.by_owner() == by_owner {
+                    generation = view.until(|map| map.generation != generation).await.generation;
+                }
+            };
+            let listen = by_owner.iter().map(|(&owner, targets)| self.listen(owner, targets));
+            tokio::select! {
+                biased;
+                () = self.starts.until(|own| *own != starts) => {}
+                () = owners_change => {}
+                _ = join_all(listen), if !by_owner.is_empty() => {}
+            }
+        }
+    }
+
+    async fn listen(&self, owner: MemberId, targets: &[Target]) {
+        loop {
+            if self.poll(owner, targets).await.is_none() {
+                sleep(POLL_GAP).await;
+            }
+        }
+    }
+
+    async fn poll(&self, owner: MemberId, targets: &[Target]) -> Option<()> {
+        let (cx, map) = (&self.shared.cx, self.shared.cx.view.map());
+        let heard = |&target: &Target| Some((target, self.get(target.database)?.heard()));
+        let heard = wire::encode(&Vec::from_iter(targets.iter().filter_map(heard)));
+        let call = cx.exchange::<()>(map.address(owner)?, &Request::Follow, Some(heard));
+        let ((), news) = timeout(LONG_POLL + CALL_TIMEOUT, call).await.ok()?.ok()?;
+        for (id, news) in wire::decode::<Vec<(DatabaseId, Announcement)>>(&news).ok()? {
+            self.get(id).map(|follower| follower.hear(news));
+        }
+        Some(())
+    }
+}
+
+/// The owner answers once it knows that it had not been replaced when the call came.
+async fn ask_position(cx: &Context, database: DatabaseId, follower: &Follower) -> Result<u64> {
+    let (map, ownerless) = (cx.view.map(), || Error::Stale(format!("{database} has no owner")));
+    let owner = cx.view.owner(database).ok_or_else(ownerless)?;
+    let address = map.address(owner.member).ok_or_else(ownerless)?;
+    let target = Target { database, token: owner.token };
+    let (request, heard) = (Request::Position { target }, wire::encode(&follower.heard()));
+    let call = cx.exchange::<()>(address, &request, Some(heard));
+    let ((), news) = tokio::select! {
+        biased;
+        reply = within(CALL_TIMEOUT, "an owner's position", call) => reply??,
+        () = cx.view.until_replaced(target) => return Err(target.moved()),
+    };
+    Ok(follower.hear(wire::decode(&news)?))
+}
