@@ -6,6 +6,7 @@
 
 pub mod backup;
 mod config;
+mod delays;
 mod env;
 mod freshness;
 mod links;
@@ -21,6 +22,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use delays::LastDelays;
 use freshness::Inquiries;
 use futures::FutureExt;
 pub use links::Links;
@@ -35,7 +37,7 @@ use treering_core::{DatabaseId, Engine, Error, Files, Result, Signal};
 use treering_map::{
     Counters, MemberId, Token, layout,
     message::{self, Request},
-    timers::CALL_TIMEOUT,
+    timers::{CALL_TIMEOUT, PING_TIMEOUT},
 };
 
 use crate::view::View;
@@ -56,6 +58,7 @@ pub struct Context {
     pub unreported: Mutex<BTreeMap<(DatabaseId, Token), MemberId>>,
     pub view: View,
     pub links: Links,
+    pub write_delays: LastDelays,
     pub inquiries: Inquiries,
     pub random: Mutex<StdRng>,
     pub counters: Mutex<Counters>,
@@ -171,6 +174,12 @@ impl Context {
             Ok(reply) => Ok(reply?.0),
             Err(_) => Err(Error::Stale(format!("{address} did not answer in {limit:?}"))),
         }
+    }
+
+    /// Whether a ping is answered. It goes over the network, even to this node's own address.
+    pub async fn reaches(&self, address: &str) -> bool {
+        let ping = self.env.transport.call(address, vec![message::head(&Request::Ping)]);
+        matches!(timeout(PING_TIMEOUT, ping).await, Ok(Ok(_)))
     }
 
     /// Asks once for an epoch after this one, if there is none.

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 use treering_context::view::Seen;
 use treering_map::{
-    Cordon, Lease, Map, MemberId, Token,
+    Lease, Map, MemberId, Token,
     heartbeat::Ballot,
     message::Request,
     timers::{ELECT_AFTER, FRESH_FOR, HEARTBEAT_EVERY, LEASE, MAP_WRITE_GAP, SUSPECT_AFTER},
@@ -102,16 +102,8 @@ impl Coordinator {
                 && lease.member != cx.id
                 && map.address(lease.member) == Some(&cx.config.address)
         };
-        // One that nobody can call owns nothing, and would never hear of a newcomer.
-        let is_shut_off = |lease: Lease| {
-            let cordon = map.members.get(&lease.member).and_then(|member| member.cordon);
-            cordon == Some(Cordon::Unreachable)
-                && !map.members.contains_key(&cx.id)
-                && self.membership.silence().0 >= LEASE + DROPPED_WITHIN
-        };
-        let is_vacant = map
-            .coordinator
-            .is_none_or(|own| is_predecessor(own) || is_shut_off(own) || self.is_invited(own));
+        let is_vacant =
+            map.coordinator.is_none_or(|own| is_predecessor(own) || self.is_invited(own));
         let gap = if map.members.is_empty() { Duration::ZERO } else { MAP_WRITE_GAP };
         if seen.damage.is_some() || now >= seen.confirmed_at + FRESH_FOR {
             None

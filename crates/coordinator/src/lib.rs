@@ -8,11 +8,9 @@ mod backup;
 mod claims;
 mod drops;
 mod election;
-mod health;
+mod invitations;
 mod janitor;
-mod knocks;
-mod listings;
-mod shunning;
+mod probes;
 mod term;
 
 use std::{sync::Arc, time::Duration};
@@ -23,14 +21,13 @@ use treering_context::{Context, Lane};
 use treering_core::{DatabaseId, Error, Result};
 use treering_database::manifest::Stored;
 use treering_map::{
-    Scaling, SettingsChange, check_ranges,
+    Lease, Scaling, SettingsChange, check_ranges,
     heartbeat::{Heartbeat, HeartbeatReply},
     message::ScaleRequest,
 };
 use treering_planner::{Planner, Roster};
 
-pub use health::probe_store;
-pub use listings::probe_listing;
+pub use probes::time_probe;
 
 /// The node that a coordinator runs on, as a member like any other.
 pub trait Candidate: Send + Sync {
@@ -57,13 +54,14 @@ pub struct Coordinator {
     news: Notify,
     /// Until then another candidate, which is ahead of this one in line, is at work.
     defers_until: Mutex<Duration>,
-    knocks: Mutex<knocks::Knocks>,
+    /// The term that this node has been invited to end, and until when.
+    invited: Mutex<Option<(Lease, Duration)>>,
 }
 
 impl Coordinator {
     pub fn new(cx: Arc<Context>, membership: Arc<dyn Candidate>) -> Self {
-        let (office, news, defers_until, knocks) = Default::default();
-        Self { cx, membership, office, news, defers_until, knocks }
+        let (office, news, defers_until, invited) = Default::default();
+        Self { cx, membership, office, news, defers_until, invited }
     }
 
     pub fn hear(self: &Arc<Self>, heartbeat: Heartbeat) -> Result<HeartbeatReply> {

@@ -32,7 +32,7 @@ struct Term {
 }
 
 impl Coordinator {
-    /// Writes the map until deposed or gone. Fails if this node is not fit for the office.
+    /// Writes the map until deposed, cordoned or gone.
     pub(super) async fn serve(self: &Arc<Self>, lease: Lease, base: Seen) -> Result<()> {
         let cx = &self.cx;
         // The last term may have been too short for its chores, and so may this one.
@@ -46,8 +46,7 @@ impl Coordinator {
         }
         tracing::info!("elected coordinator");
         cx.count(|counters| counters.elections_won += 1);
-        cx.spawn_until(&in_office, Lane::Control, self.clone().keep_shunning());
-        cx.spawn_until(&in_office, Lane::Control, self.clone().keep_listening(lease));
+        cx.spawn_until(&in_office, Lane::Control, self.clone().keep_checking_health());
         cx.spawn_until(
             &in_office,
             Lane::Compaction,
@@ -69,7 +68,6 @@ impl Coordinator {
             biased;
             _ = cx.view.until(|map| map.coordinator != Some(lease)) => Ok(()),
             outcome = writes => outcome,
-            unfit = self.keep_checking_health(&in_office) => Err(unfit),
         }
     }
 

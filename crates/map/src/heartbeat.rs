@@ -7,6 +7,7 @@ use treering_core::{DatabaseId, Timestamp};
 
 use crate::{
     Lease, Member, MemberId, Settings,
+    health::Delays,
     message::LeaseReport,
     timers::{HEARTBEAT_EVERY, LEASE, LONGEST_LEASE},
 };
@@ -31,14 +32,12 @@ pub struct Heartbeat {
     pub wall: Timestamp,
     /// How long ago the bucket last answered it.
     pub map_age: Duration,
-    /// How long its log's PUTs take, or have taken so far.
-    pub put_latency: Duration,
-    /// The same for its listings.
-    pub list_latency: Duration,
-    /// Its parts are waiting long for a core.
-    pub is_late: bool,
-    /// Another member has just called it, at the coordinator's asking.
-    pub is_callable: bool,
+    pub delays: Delays,
+    pub cores: f32,
+    /// The share of those that it has used in about the last second.
+    pub busy: f32,
+    /// The cores that each database's queries have lately used on this node.
+    pub query_cores: Vec<(DatabaseId, f32)>,
     /// How many nodes like it its present work calls for.
     pub demand: f32,
     pub flags: Settings,
@@ -57,8 +56,6 @@ pub struct HeartbeatReply {
     pub is_wake_overdue: bool,
     /// But not these, which are too small to be in its way.
     pub light: BTreeSet<DatabaseId>,
-    /// The coordinator can call neither it nor any go-between, and asks whether others can call it.
-    pub is_unreached: bool,
 }
 
 /// A member's answer to a candidate for coordinator.

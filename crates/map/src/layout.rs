@@ -51,8 +51,8 @@ pub fn probe(nonce: u64) -> Path {
 }
 
 /// The address of the last newcomer that a lone coordinator has not answered.
-pub fn knock() -> Path {
-    scratch().join("knock")
+pub fn newcomer() -> Path {
+    scratch().join("newcomer")
 }
 
 pub fn databases() -> Path {

@@ -6,6 +6,7 @@
 mod encoding;
 mod format1;
 mod format2;
+pub mod health;
 pub mod heartbeat;
 mod holding;
 pub mod layout;
@@ -17,8 +18,9 @@ mod settings;
 pub mod timers;
 pub mod version;
 
+pub use health::Cordon;
 pub use holding::{Dormant, Holding, Lease};
-pub use map::{Cordon, Epoch, Map, Member, MemberId, Placement, Roles, Scaling, Secret, Token};
+pub use map::{Epoch, Map, Member, MemberId, Placement, Roles, Scaling, Secret, Token};
 pub use report::{
     Counters, DatabaseState, DatabaseStatus, EpochStatus, MemberStatus, Status, Usage,
 };

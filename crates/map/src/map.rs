@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use treering_core::{Bounds, DatabaseId, Key, KeyRange, KeySet, TimeRange, Timestamp, nanos};
 
 use crate::{
-    Dormant, Holding, Lease,
+    Cordon, Dormant, Holding, Lease,
     safeguard::{self, Safeguard},
     settings::{DEFAULT_MAX_FUTURE, DEFAULT_RANGES_PER_WRITER, DEFAULT_RETENTION},
     version,
@@ -82,21 +82,11 @@ impl Roles {
 pub struct Member {
     pub address: String,
     pub roles: Roles,
-    /// It is shutting down, drained or cordoned, and should be given no new work.
+    /// It is shutting down or cordoned, and should be given no new work.
     pub leaving: bool,
     pub cordon: Option<Cordon>,
     /// The highest cluster version that it can run.
     pub version: u32,
-}
-
-/// Why a live member may own nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Cordon {
-    /// No other member can call it.
-    Unreachable,
-    /// The object store is slow for it, or fails it, and not for others.
-    Store,
 }
 
 /// A split of the key space, in force from `start` until the next epoch's start.

@@ -16,7 +16,7 @@ use treering_core::{
 
 use crate::{
     Counters, Dormant, Lease, MemberId, Scaling, Settings, SettingsChange, Token, Usage,
-    heartbeat::Heartbeat,
+    health::Probe, heartbeat::Heartbeat,
 };
 
 const VERSION: u8 = 3;
@@ -56,10 +56,8 @@ pub enum Request {
     Hint(Hint),
     /// Gives `()`.
     Ping,
-    /// From the coordinator: write and read the bucket. Gives `()` once both have worked.
-    ProbeStore,
-    /// From the coordinator: list an empty folder. Gives how long that took, or was waited for.
-    ProbeListing,
+    /// From the coordinator. Gives how long the store took.
+    Probe(Probe),
     /// Gives `()`.
     Configure(SettingsChange),
     /// Gives at most `limit` of [`Sample`].
@@ -80,25 +78,22 @@ pub enum Request {
     EndEpoch(u32),
     /// Gives whether this node is still computing the compaction with that stem.
     IsCompacting { database: DatabaseId, stem: String },
-    /// From a lone coordinator to a newcomer that has knocked, with whether its own calls to its
-    /// address get through. Gives `()`.
-    Invite { term: Lease, answers_itself: bool },
+    /// From a lone coordinator, to a newcomer that cannot call it: end this term. Gives `()`.
+    Invite(Lease),
 }
 
 impl Request {
     /// Whether it may go to a node that is not on the map, and does no harm at a stranger.
     pub fn is_for_anyone(&self) -> bool {
-        use Request::{
-            Canvass, FindProbe, Heartbeat, Hint, Invite, Ping, ProbeStore, Relay, Sample,
-        };
+        use Request::{Canvass, FindProbe, Heartbeat, Hint, Invite, Ping, Probe, Relay, Sample};
         matches!(
             self,
             Heartbeat(_)
                 | Canvass { .. }
                 | Hint(_)
-                | Invite { .. }
+                | Invite(_)
                 | Ping
-                | ProbeStore
+                | Probe(_)
                 | FindProbe(_)
                 | Sample { .. }
                 | Relay { .. }

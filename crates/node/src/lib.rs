@@ -7,6 +7,7 @@ mod gateway;
 mod lifecycle;
 mod membership;
 mod owners;
+mod pings;
 mod reader;
 mod reads;
 mod status;
@@ -27,7 +28,7 @@ use treering_bucket::{Bucket, FileStore};
 use treering_context::{
     Config, Context, Env, Lane, Links, Transport, store_clock::StoreClock, view::View, within,
 };
-use treering_coordinator::{Candidate, Coordinator};
+use treering_coordinator::{Candidate, Coordinator, time_probe};
 use treering_core::{Batch, Query, Refusals, Result, Signal, Sink, Tenant, Timestamp, wire};
 use treering_database::{
     Newcomer,
@@ -87,6 +88,7 @@ impl Node {
             counters: Mutex::default(),
             stop: CancellationToken::new(),
             loopback: OnceLock::new(),
+            write_delays: Default::default(),
             inquiries: Default::default(),
             links: Links::new(in_force, &config.address),
             config,
@@ -122,6 +124,7 @@ impl Node {
         cx.spawn(Lane::Control, cx.clone().keep_mending_links());
         cx.spawn(Lane::Control, cx.clone().keep_inquiring());
         cx.spawn(Lane::Control, keep_noting_leases(cx.clone()));
+        cx.spawn(Lane::Control, pings::keep_pinging(cx.clone(), membership.pings.clone()));
         cx.spawn(Lane::Control, membership.keep_beating());
         cx.spawn(Lane::Control, commands::keep_warning_of_ignored_flags(cx.clone()));
         cx.spawn(Lane::Control, writer.clone().keep_following_map());
@@ -131,7 +134,7 @@ impl Node {
         cx.spawn(Lane::Control, writer.keep_relieving_memory());
         if cx.config.roles.coordinator {
             cx.spawn(Lane::Control, coordinator.clone().keep_standing());
-            cx.spawn(Lane::Control, coordinator.keep_knocking());
+            cx.spawn(Lane::Control, coordinator.keep_finding_newcomers());
         }
         Ok(Self(parts))
     }
@@ -254,16 +257,16 @@ impl Parts {
             }
             Request::Heartbeat(heartbeat) => reply(self.coordinator.hear(*heartbeat)),
             Request::Canvass { rank } => reply(Ok(self.coordinator.vote(rank))),
-            Request::Invite { term, answers_itself } => {
-                reply(self.coordinator.consider_invitation(term, answers_itself).await)
+            Request::Invite(term) => {
+                self.coordinator.accept_invitation(term);
+                reply(Ok(()))
             }
             Request::Hint(hint) => {
                 self.cx.view.take_hint(self.cx.id, hint, &tail);
                 reply(Ok(()))
             }
             Request::Ping => reply(Ok(())),
-            Request::ProbeListing => reply(Ok(treering_coordinator::probe_listing(&self.cx).await)),
-            Request::ProbeStore => reply(treering_coordinator::probe_store(&self.cx).await),
+            Request::Probe(probe) => reply(Ok(time_probe(&self.cx, probe).await)),
             Request::Configure(change) => reply(self.coordinator.request_settings(change)),
             Request::Sample { limit } => reply(Ok(self.gateway.sample(limit))),
             Request::Scale(request) => reply(self.coordinator.request_scale(request)),

@@ -36,9 +36,11 @@ impl Node {
         let cordon = map.members.get(&cx.id).and_then(|member| member.cordon);
         // A short outage of the whole store must not take every node out of its load balancer.
         let is_alone = cordon.is_some() || self.0.membership.silence().0 > SUSPECT_AFTER;
+        // Of two nodes either may be at fault, and the one that can call still passes requests on.
+        let may_be_sound = map.members.len() <= 2 && self.0.membership.pings.lock().answers_itself;
         let obstacle = if self.0.membership.is_leaving() {
             "it is shutting down"
-        } else if cordon == Some(Cordon::Unreachable) {
+        } else if cordon == Some(Cordon::Unreachable) && !may_be_sound {
             "no other node can call it: check --advertise, and any firewall"
         } else if cx.view.age() > if is_alone { STORE_LEASE } else { WRITABLE_FOR } {
             "it cannot read the map from the object store"

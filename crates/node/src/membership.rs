@@ -3,29 +3,30 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use treering_context::{Context, Lane};
 use treering_coordinator::Candidate;
 use treering_core::{DatabaseId, Error, Timestamp};
 use treering_map::{
     Lease, Member,
+    health::Delays,
     heartbeat::{Heartbeat, HeartbeatReply, Lapses},
     message::{Needs, Request},
-    timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, LEASE, PING_TIMEOUT, SUSPECT_AFTER},
+    timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, LEASE, SUSPECT_AFTER},
     version,
 };
 
-use crate::writer::Writer;
+use crate::{pings::Pings, writer::Writer};
 
 /// The least time between heartbeats, however much news there is.
 const HEARTBEAT_GAP: Duration = Duration::from_millis(20);
-const ASK_FOR_CALL_EVERY: Duration = Duration::from_secs(1);
 /// A writer should usually use this share of its cores, so that it rides a tripled load until new
 /// ones have joined.
 const USUAL_CPU_SHARE: f64 = 1.0 / 3.0;
 /// And this share of the memory that its tables may have.
 const USUAL_MEMORY_SHARE: f64 = 0.7;
-const CPU_MEMORY: Duration = Duration::from_secs(10);
+/// Of the two moving averages of busy cores: for placement, and for the wanted number of writers.
+const CPU_MEMORIES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
 
 #[derive(Default)]
 struct State {
@@ -40,11 +41,8 @@ struct State {
     /// When the first heartbeat was sent that has had no reply.
     unanswered_since: Option<Duration>,
     lapses: Lapses,
-    /// When it last asked another member to call it, and when such a call last came through.
-    asked_for_call_at: Duration,
-    called_at: Option<Duration>,
-    /// When the process's CPU time was last read, that time, and a moving average of busy cores.
-    cpu: (Duration, Duration, f64),
+    /// When the process's CPU time was last read, that time, and the averages of busy cores.
+    cpu: (Duration, Duration, [f64; 2]),
 }
 
 pub(crate) struct Membership {
@@ -52,12 +50,14 @@ pub(crate) struct Membership {
     writer: Arc<Writer>,
     started_at: Duration,
     state: Mutex<State>,
+    pub pings: Arc<Mutex<Pings>>,
 }
 
 impl Membership {
     pub fn new(cx: Arc<Context>, writer: Arc<Writer>) -> Self {
-        let state = State { cpu: (cx.now(), cx.env.clock.cpu_time(), 0.0), ..State::default() };
-        Self { started_at: cx.now(), cx, writer, state: Mutex::new(state) }
+        let state =
+            State { cpu: (cx.now(), cx.env.clock.cpu_time(), [0.0; 2]), ..State::default() };
+        Self { started_at: cx.now(), cx, writer, state: Mutex::new(state), pings: Arc::default() }
     }
 
     pub fn ask_to_wake(&self, database: DatabaseId) {
@@ -111,28 +111,38 @@ impl Membership {
         self.writer.news.notify_one();
     }
 
-    /// By whichever is scarcer: cores, which count queries and compactions too, or memory.
-    fn demand(&self) -> f64 {
+    /// The share of its cores that the process has used, over each of [`CPU_MEMORIES`].
+    fn busy_shares(&self) -> [f64; 2] {
         let (cx, now) = (&self.cx, self.cx.now());
-        let held: u64 = self.writer.shared.budget.held_bytes().iter().sum();
-        let (read_at, cpu_time, busy) = &mut self.state.lock().cpu;
+        let (read_at, cpu_time, averages) = &mut self.state.lock().cpu;
         let elapsed = now.saturating_sub(std::mem::replace(read_at, now));
         let before = std::mem::replace(cpu_time, cx.env.clock.cpu_time());
-        *busy *= (-elapsed.div_duration_f64(CPU_MEMORY)).exp();
-        *busy += cpu_time.saturating_sub(before).div_duration_f64(CPU_MEMORY);
-        let by_memory = held as f64 / cx.config.memory_bytes.max(1) as f64 / USUAL_MEMORY_SHARE;
-        (*busy / cx.config.cores.max(1) as f64 / USUAL_CPU_SHARE).max(by_memory)
+        let elapsed = elapsed.max(Duration::from_micros(1));
+        let busy = cpu_time.saturating_sub(before).div_duration_f64(elapsed);
+        for (average, memory) in averages.iter_mut().zip(CPU_MEMORIES) {
+            *average = busy + (*average - busy) * (-elapsed.div_duration_f64(memory)).exp();
+        }
+        averages.map(|cores| cores / cx.config.cores.max(1) as f64)
+    }
+
+    /// By whichever is scarcer: cores, which count queries and compactions too, or memory.
+    fn demand(&self, busy_share: f64) -> f64 {
+        let held: u64 = self.writer.shared.budget.held_bytes().iter().sum();
+        let memory_share = held as f64 / self.cx.config.memory_bytes.max(1) as f64;
+        (busy_share / USUAL_CPU_SHARE).max(memory_share / USUAL_MEMORY_SHARE)
     }
 
     /// Sends each heartbeat without waiting for the last, so that one slow reply delays no other.
     pub async fn keep_beating(self: Arc<Self>) {
-        let cx = &self.cx;
+        let (cx, mut due_at) = (&self.cx, Instant::now());
         loop {
             let (started, map) = (Instant::now(), cx.view.map());
+            let stall = started - std::mem::replace(&mut due_at, started + HEARTBEAT_EVERY);
             if let Some(coordinator) = map.coordinator
                 && let Some(address) = map.address(coordinator.member)
             {
                 let mut heartbeat = Heartbeat { to: map.coordinator, ..self.describe() };
+                heartbeat.delays.stall = stall;
                 let mut state = self.state.lock();
                 if state.coordinator.replace(coordinator) != Some(coordinator) {
                     state.unanswered_since = None;
@@ -163,7 +173,7 @@ impl Membership {
 
     async fn beat(self: Arc<Self>, coordinator: Lease, address: String, heartbeat: Heartbeat) {
         let (cx, request) = (&self.cx, Request::Heartbeat(Box::new(heartbeat)));
-        let HeartbeatReply { changed, is_wake_overdue, light, is_unreached } =
+        let HeartbeatReply { changed, is_wake_overdue, light } =
             match cx.call(&address, &request, LEASE).await {
                 Ok(reply) => reply,
                 Err(Error::Unavailable(_)) => return cx.view.poll_soon(),
@@ -179,20 +189,6 @@ impl Membership {
             state.answered_by = Some(coordinator);
             let since = state.unanswered_since.take().unwrap_or(now);
             state.lapses.note(now.saturating_sub(since) + HEARTBEAT_EVERY, now);
-        }
-        if is_unreached && now >= state.asked_for_call_at + ASK_FOR_CALL_EVERY {
-            state.asked_for_call_at = now;
-            cx.spawn(Lane::Control, self.clone().ask_for_call(address));
-        }
-    }
-
-    /// Has a member other than the `coordinator` call this one.
-    async fn ask_for_call(self: Arc<Self>, coordinator: String) {
-        let (cx, map) = (&self.cx, self.cx.view.map());
-        let Some(&relay) = cx.go_betweens(&map, &coordinator).first() else { return };
-        let ping = cx.exchange_through::<()>(relay, &cx.config.address, &Request::Ping, None);
-        if let Ok(Ok(_)) = timeout(PING_TIMEOUT, ping).await {
-            self.state.lock().called_at = Some(cx.now());
         }
     }
 }
@@ -221,7 +217,8 @@ impl Candidate for Membership {
     fn describe(&self) -> Heartbeat {
         let (cx, config) = (&self.cx, &self.cx.config);
         let (leaving, address) = (self.is_leaving(), config.address.clone());
-        let called_at = self.state.lock().called_at;
+        let [busy, lately_busy] = self.busy_shares();
+        let pings = self.pings.lock().answered.clone();
         Heartbeat {
             from: cx.id,
             to: cx.view.map().coordinator,
@@ -238,11 +235,17 @@ impl Candidate for Membership {
             gone: self.is_gone(),
             wall: cx.env.clock.wall(),
             map_age: cx.view.age(),
-            put_latency: self.writer.put_latency(),
-            list_latency: cx.data.list_latency(),
-            is_late: self.writer.is_late(),
-            is_callable: called_at.is_some_and(|at| cx.now() < at + ASK_FOR_CALL_EVERY * 2),
-            demand: self.demand() as f32,
+            delays: Delays {
+                stall: Duration::ZERO,
+                put: cx.data.latency(),
+                listing: cx.data.list_latency(),
+                pings,
+                writes: cx.write_delays.report(cx.now()),
+            },
+            cores: config.cores.max(1) as f32,
+            busy: busy as f32,
+            query_cores: Vec::new(),
+            demand: self.demand(lately_busy) as f32,
             flags: config.settings(),
             leases: self.writer.lease_reports(),
             wake: Vec::new(),

@@ -37,9 +37,7 @@ pub(super) struct Balancer<'a> {
 
 impl<'a> Balancer<'a> {
     pub fn new(map: &Map, roster: &'a Roster, usual_load: u64, now: Duration) -> Self {
-        let takers = roster
-            .available(map, now)
-            .filter(|(id, member, _)| member.roles.writer && !roster.shunned.contains(id));
+        let takers = roster.available(map, now).filter(|(_, member, _)| member.roles.writer);
         let share = |steady_for| Share { steady_for: Reverse(steady_for), ..Share::default() };
         let shares = takers.map(|(id, _, steady_for)| (id, share(steady_for))).collect();
         let idle_weight = (usual_load / IDLE_SHARE).max(1);

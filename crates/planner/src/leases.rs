@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use treering_core::{DatabaseId, Timestamp, nanos};
-use treering_map::{Dormant, Holding, Lease, Map, Placement, Token, message::Progress};
+use treering_map::{Cordon, Dormant, Holding, Lease, Map, Placement, Token, message::Progress};
 
 use super::{balance::Balancer, roster::Roster, wakes::Room};
 
@@ -135,11 +135,18 @@ fn wake(map: &mut Map, index: usize, range: usize, dormant: Dormant) {
 }
 
 pub(super) fn progress(map: &Map, roster: &Roster, id: DatabaseId, lease: Lease) -> Progress {
-    if map.members.get(&lease.member).is_none_or(|member| member.cordon.is_some()) {
+    // An owner that is only slow serves on until a standby has loaded the database.
+    let is_relieved = || {
+        let standby = map.holding(id).and_then(Holding::standby);
+        let report = standby.and_then(|standby| roster.report(id, standby));
+        standby == Some(lease) || report.is_some_and(|own| own.progress != Progress::Opening)
+    };
+    let is_out = |cordon| cordon != Cordon::Slow || is_relieved();
+    if map.members.get(&lease.member).is_none_or(|member| member.cordon.is_some_and(is_out)) {
         return Progress::Failed;
     }
     match roster.report(id, lease) {
-        Some(report) if report.is_loading && roster.shunned.contains(&lease.member) => {
+        Some(report) if report.is_loading && roster.health.is_outlier(lease.member) => {
             Progress::Failed
         }
         report => report.map_or(Progress::Opening, |report| report.progress),

@@ -5,7 +5,7 @@
 
 mod balance;
 mod claims;
-mod drains;
+mod health;
 mod leases;
 mod loads;
 mod roster;
@@ -133,7 +133,7 @@ impl Planner {
         if queriers(base).ne(queriers(&map)) {
             map.queriers_changed = map.generation;
         }
-        if !map.members.contains_key(&self.term.member) && self.roster.is_gone(self.term.member) {
+        if self.roster.should_resign(&map, self.term.member, now) {
             map.coordinator = None;
         }
 

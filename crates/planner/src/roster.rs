@@ -9,13 +9,13 @@ use std::{
 
 use treering_core::{DatabaseId, Timestamp, nanos};
 use treering_map::{
-    Cordon, Lease, Map, Member, MemberId, SettingsChange, Token,
+    Lease, Map, Member, MemberId, SettingsChange, Token,
     heartbeat::{Heartbeat, HeartbeatReply, Lapses},
     message::{LeaseReport, ScaleRequest, Target},
     timers::{FRESH_FOR, HEARTBEAT_EVERY, LEASE, LONGEST_LEASE, SUSPECT_AFTER},
 };
 
-use super::{drains::Drains, loads::Loads, time::MemberTimes, wakes::Sleepers};
+use super::{health::Health, loads::Loads, time::MemberTimes, wakes::Sleepers};
 
 /// A member that nobody has told needs a poll to find a new coordinator.
 const FINDING_TIME: Duration = Duration::from_millis(1300);
@@ -46,18 +46,8 @@ pub struct Peer {
     pub lapses: Lapses,
     /// A call to it has got through.
     pub is_reachable: bool,
-    /// Since when calls to it have failed with no go-between to ask.
-    pub unreached_since: Option<Duration>,
-    /// The tests that it is failing, by [`Cordon`].
-    pub failing: [bool; 2],
-    /// Its last probe of listings failed, and its controls' did not.
-    pub cannot_list: bool,
-}
-
-impl Peer {
-    fn is_failing(&self) -> bool {
-        self.failing.contains(&true)
-    }
+    /// The longest stop of its process that it has reported since members were last compared.
+    pub(super) unjudged_stall: Duration,
 }
 
 /// What members and operators have asked for.
@@ -86,14 +76,11 @@ pub struct Roster {
     running_at: Duration,
     /// Until it is elected, if this node is a member of a cluster at work.
     pub is_failover: bool,
-    pub cordons: BTreeMap<MemberId, Cordon>,
-    /// Writers that cannot list, and so get no databases to open.
-    pub shunned: BTreeSet<MemberId>,
+    pub(super) health: Health,
     /// The versions that backups had reached under leases that ended unreported.
     pub found_backups: BTreeMap<DatabaseId, u64>,
     pub(super) loads: Loads,
     pub sleepers: Sleepers,
-    drains: Drains,
     pub requests: Requests,
     /// Epochs that start then or later are not in the backup map yet, and so get no owners.
     pub(super) unbacked_from: Option<Timestamp>,
@@ -105,8 +92,7 @@ pub struct Roster {
 
 impl Roster {
     pub fn new(map: &Map, now: Duration) -> Self {
-        let cordons = map.members.iter().filter_map(|(&id, member)| Some((id, member.cordon?)));
-        Self { cordons: cordons.collect(), running_at: now, ..Self::default() }
+        Self { health: Health::new(map, now), running_at: now, ..Self::default() }
     }
 
     /// Readies a candidate's roster for the write that would elect it.
@@ -135,12 +121,11 @@ impl Roster {
 
     /// Takes in a heartbeat, and returns its reply. `map` is the last that was stored.
     pub fn answer(&mut self, heartbeat: Heartbeat, map: &Map, now: Duration) -> HeartbeatReply {
-        let (from, is_wake_overdue) = (heartbeat.from, self.sleepers.is_overdue(now));
+        let is_wake_overdue = self.sleepers.is_overdue(now);
         let held = heartbeat.leases.iter().map(|report| report.target.database);
         let light = held.filter(|id| is_wake_overdue && self.sleepers.light.contains(id)).collect();
         self.hear(heartbeat, now);
-        let is_unreached = self.peers.get(&from).is_some_and(|own| own.unreached_since.is_some());
-        HeartbeatReply { changed: map.changed, is_wake_overdue, light, is_unreached }
+        HeartbeatReply { changed: map.changed, is_wake_overdue, light }
     }
 
     fn hear(&mut self, heartbeat: Heartbeat, now: Duration) {
@@ -178,10 +163,9 @@ impl Roster {
             steady_since: now,
             lapses: Lapses::default(),
             is_reachable: false,
-            unreached_since: None,
-            failing: [false; 2],
-            cannot_list: false,
+            unjudged_stall: Duration::ZERO,
         });
+        peer.unjudged_stall = peer.unjudged_stall.max(heartbeat.delays.stall);
         if peer.last.sent_at <= heartbeat.sent_at {
             let silence = now.saturating_sub(peer.heard_at);
             if silence >= peer.lapses.timeout(now) {
@@ -240,9 +224,13 @@ impl Roster {
         })
     }
 
-    /// Whether a member has said that it holds nothing any more.
-    pub(super) fn is_gone(&self, id: MemberId) -> bool {
-        self.peers.get(&id).is_some_and(|peer| peer.last.gone)
+    /// Whether the coordinator has left, or is cordoned and has a deputy that can follow it.
+    pub(super) fn should_resign(&self, map: &Map, own: MemberId, now: Duration) -> bool {
+        let has_deputy = map.deputy.is_some_and(|deputy| self.is_well(deputy.member, now));
+        match map.members.get(&own) {
+            Some(member) => member.cordon.is_some() && has_deputy,
+            None => self.peers.get(&own).is_some_and(|peer| peer.last.gone),
+        }
     }
 
     /// The members that may be given work, each with how long it has been steady.
@@ -252,10 +240,10 @@ impl Roster {
         now: Duration,
     ) -> impl Iterator<Item = (MemberId, &'a Member, Duration)> + 'a {
         map.members.iter().filter_map(move |(&id, member)| {
-            let peer =
-                self.peers.get(&id).filter(|peer| peer.is_reachable && !peer.is_failing())?;
+            let peer = self.peers.get(&id).filter(|peer| peer.is_reachable)?;
             let steady_for = now.saturating_sub(peer.steady_since);
-            (!member.leaving && self.is_well(id, now)).then_some((id, member, steady_for))
+            (!member.leaving && !self.health.is_outlier(id) && self.is_well(id, now))
+                .then_some((id, member, steady_for))
         })
     }
 
@@ -325,10 +313,6 @@ impl Roster {
             map.members.remove(&id);
         }
 
-        let mut drains = std::mem::take(&mut self.drains);
-        drains.update(map, self, now);
-        self.drains = drains;
-
         // Of two processes at one address, the one that was heard first has ended.
         let mut newest = BTreeMap::new();
         let is_listed = |id: MemberId| self.is_well(id, now) || map.members.contains_key(&id);
@@ -342,22 +326,15 @@ impl Roster {
             newest.get(member.address.as_str()).is_none_or(|(_, _, newest)| newest == id)
                 && self.peers.get(id).is_none_or(|peer| !peer.last.gone)
         });
-        let has_writer = newest.values().any(|(_, _, id)| {
-            let member = &self.peers[id].last.member;
-            member.roles.writer && !member.leaving && !self.cordons.contains_key(id)
-        });
-        // A slow writer is better than none.
-        self.cordons.retain(|_, cordon| has_writer || *cordon != Cordon::Store);
         for (_, _, id) in newest.into_values() {
-            let (member, cordon) = (&self.peers[&id].last.member, self.cordons.get(&id).copied());
-            let leaving = member.leaving || cordon.is_some() || self.drains.includes(id);
+            let (member, cordon) = (&self.peers[&id].last.member, self.health.cordon(id));
+            let leaving = member.leaving || cordon.is_some();
             map.members.insert(id, Member { leaving, cordon, ..member.clone() });
         }
         map.unheard =
             map.members.keys().filter(|id| !self.peers.contains_key(id)).copied().collect();
         self.peers
             .retain(|id, peer| map.members.contains_key(id) || now < peer.heard_at + LONGEST_LEASE);
-        self.cordons.retain(|id, _| map.members.contains_key(id) || self.peers.contains_key(id));
 
         let may_stand =
             |id, member: &Member| id != own && member.roles.coordinator && !member.leaving;

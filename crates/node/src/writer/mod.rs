@@ -33,8 +33,6 @@ use crate::followers::Followers;
 const MAX_QUEUE_TIME: Duration = Duration::from_millis(750);
 /// Gateways know that refusal by its text, which older writers give too.
 pub(crate) const CORES_ARE_BUSY: &str = "overloaded: a writer's cores are busy";
-/// One that waited this long has missed its tick, and held up a whole request.
-const LATE_QUEUE_TIME: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 struct Tenures {
@@ -50,8 +48,6 @@ pub(crate) struct Writer {
     pub news: Notify,
     /// Dormant databases have long waited for room, which all but these open ones are taking.
     pub others_wait: Mutex<Option<BTreeSet<DatabaseId>>>,
-    /// When a part last waited long for a core.
-    late_at: Mutex<Option<Duration>>,
     tenures: Mutex<Tenures>,
     pub followers: Arc<Followers>,
     inbox: inbox::Inbox,
@@ -65,7 +61,6 @@ impl Writer {
             shared,
             news: Notify::new(),
             others_wait: Mutex::default(),
-            late_at: Mutex::default(),
             tenures: Mutex::default(),
             inbox: inbox::Inbox::default(),
             cx,
@@ -152,9 +147,6 @@ impl Writer {
         let (writer, admitted) = (self.clone(), admitted.map(|admitted| (admitted, part)));
         async move {
             let waited = writer.cx.now().saturating_sub(arrived_at);
-            if waited >= LATE_QUEUE_TIME {
-                *writer.late_at.lock() = Some(writer.cx.now());
-            }
             let refusal = match admitted {
                 Ok((admitted, part)) if waited < MAX_QUEUE_TIME => {
                     return writer.store(head, part, admitted.leeway).await;
@@ -218,16 +210,6 @@ impl Writer {
     /// Stops and flushes what no other node took, so that the next start has little to replay.
     pub async fn close_all(&self) {
         join_all(self.all_tenures().iter().map(|tenure| tenure.release())).await;
-    }
-
-    /// The age of the oldest write of a slot or a manifest that is not yet stored.
-    pub fn put_latency(&self) -> Duration {
-        self.cx.data.latency()
-    }
-
-    /// Whether a part has been late in the last second.
-    pub fn is_late(&self) -> bool {
-        self.late_at.lock().is_some_and(|at| self.cx.now() < at + Duration::from_secs(1))
     }
 
     pub fn lease_reports(&self) -> Vec<LeaseReport> {

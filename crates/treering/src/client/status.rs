@@ -34,6 +34,7 @@ pub async fn run(Args { json, target }: Args) -> Result<()> {
     for member in &status.members {
         let cause = match member.cordon {
             Some(Cordon::Unreachable) => "no other node can call it",
+            Some(Cordon::Slow) => "it is much slower than the other nodes",
             Some(Cordon::Store) => "the object store is slow for it, or fails it",
             None => continue,
         };

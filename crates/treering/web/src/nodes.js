@@ -10,7 +10,7 @@ const REFUSALS = {
   treering_failed_writes_total: "Writes",
   treering_denied_requests_total: "Access",
 };
-const CORDONS = { unreachable: "unreachable", store: "bad link to the store" };
+const CORDONS = { unreachable: "unreachable", store: "bad link to the store", slow: "slow" };
 
 /**
  * @param {Status} status

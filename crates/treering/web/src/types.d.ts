@@ -18,7 +18,7 @@ export interface Member {
   address: string;
   roles: Record<string, boolean>;
   leaving: boolean;
-  cordon: "unreachable" | "store" | null;
+  cordon: "unreachable" | "store" | "slow" | null;
   ignored_flags: string[];
   counters: { databases_owned: number } | null;
 }

@@ -1,0 +1,194 @@
+//! Turns heartbeats and probes into readings that can be compared.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use treering_map::{
+    Map, MemberId,
+    health::Probe,
+    heartbeat::Heartbeat,
+    message::Progress,
+    timers::{FRESH_FOR, HEARTBEAT_EVERY, PING_TIMEOUT},
+};
+
+use super::{Reading, Work, median};
+use crate::Roster;
+
+/// One stop, however long, is the business of standbys and leases. A second one makes an outlier.
+const LONGEST_STALL: Duration = Duration::from_secs(1);
+/// Writes that waited for an opening or a handoff are reported for up to this long after it.
+const SETTLES_IN: Duration = Duration::from_secs(2);
+/// A member that uses this share of its cores has too much work, and is not slow.
+const SATURATED: f32 = 0.8;
+/// Databases that make a second writer late within this time would do so to any.
+const TAKEN_FOR: Duration = Duration::from_secs(300);
+/// Probes cost money, so members are probed only once a request of theirs has taken this long.
+const WORTH_A_PROBE: Duration = Duration::from_millis(600);
+/// In one round of probes.
+const MOST_SUSPECTS: usize = 8;
+const CONTROLS: usize = 3;
+
+impl Roster {
+    /// Compares the members by their last heartbeats, once in a heartbeat's time. `own` is the
+    /// coordinator. Returns whether one has been cordoned.
+    pub fn judge(&mut self, map: &Map, own: MemberId, now: Duration) -> bool {
+        if now < self.health.judged_at + HEARTBEAT_EVERY {
+            return false;
+        }
+        let excused = self.excused(map, now);
+        // What a silent member last said is stale, and its lease deals with it.
+        let heard = self.peers.values().filter(|peer| now < peer.heard_at + HEARTBEAT_EVERY * 2);
+        let heard = Vec::from_iter(heard.map(|peer| &peer.last));
+        let (writes, pings) = (writes(map, &heard, &excused), pings(map, &heard, own));
+        let stalls = Vec::from_iter(self.peers.iter_mut().map(|(&member, peer)| {
+            let delay = std::mem::take(&mut peer.unjudged_stall).min(LONGEST_STALL);
+            Reading { member, delay, span: delay.max(HEARTBEAT_EVERY), is_excused: false }
+        }));
+
+        let Self { health, peers, .. } = self;
+        health.judged_at = now;
+        health.compare(Work::Writes, &writes, now);
+        health.compare(Work::Pings, &pings, now);
+        health.compare(Work::Running, &stalls, now);
+        for (&id, peer) in peers.iter_mut() {
+            if !health.record(id, Work::Running).late_for.is_zero() || health.is_outlier(id) {
+                peer.steady_since = now;
+            }
+        }
+        let is_known = |id: &MemberId| peers.contains_key(id) || map.members.contains_key(id);
+        health.records.retain(|(id, _), _| is_known(id));
+        health.outliers.retain(|id, _| is_known(id));
+        health.sentence(map, now)
+    }
+
+    /// The members whose late writes say nothing against them. Probes still do.
+    fn excused(&mut self, map: &Map, now: Duration) -> BTreeSet<MemberId> {
+        let mut excused = BTreeSet::new();
+        self.health.taken.retain(|_, (_, at)| now < *at + TAKEN_FOR);
+        for database in map.databases() {
+            let (id, holding) = (database.id, database.holding);
+            let Some(lease) = holding.lease() else { continue };
+            let progress = |lease| self.report(id, lease).map(|report| report.progress);
+            let is_settled = progress(lease) == Some(Progress::Serving)
+                && match holding.standby().and_then(progress) {
+                    None | Some(Progress::Opening) => true,
+                    Some(Progress::Following) => !holding.is_moving(),
+                    Some(_) => false,
+                };
+            if !is_settled {
+                self.health.unsettled_at.extend(holding.leases().map(|own| (own.member, now)));
+            }
+            if self.health.taken.get(&id).is_some_and(|&(from, _)| from != lease.member) {
+                excused.insert(lease.member);
+            }
+        }
+        self.health.unsettled_at.retain(|_, at| now < *at + SETTLES_IN);
+        let saturated = self.peers.iter().filter(|(_, peer)| peer.last.busy >= SATURATED);
+        excused.extend(saturated.map(|(id, _)| id).chain(self.health.unsettled_at.keys()));
+        excused
+    }
+
+    /// The members that are due this probe, and others to compare them with.
+    pub fn due_for(&self, probe: Probe, map: &Map, now: Duration) -> Vec<(MemberId, String)> {
+        let (health, work) = (&self.health, Work::Probe(probe));
+        let is_suspect = |last: &&Heartbeat| {
+            let outlier = health.outliers.get(&last.from).map(|own| own.work);
+            let cannot_list = outlier == Some(Work::Probe(Probe::Listing));
+            !health.record(last.from, work).late_for.is_zero()
+                || match probe {
+                    Probe::Write => {
+                        last.delays.put > WORTH_A_PROBE
+                            || last.map_age > FRESH_FOR
+                            || outlier.is_some_and(|own| own == work || own == Work::Writes)
+                    }
+                    // What is open needs no listings.
+                    Probe::Listing => {
+                        cannot_list
+                            || last.delays.listing > WORTH_A_PROBE
+                                && last.leases.iter().any(|report| report.is_loading)
+                    }
+                }
+        };
+        let suspects = self.peers.values().map(|peer| &peer.last).filter(is_suspect);
+        let mut due = Vec::from_iter(suspects.map(|last| last.from));
+        if due.is_empty() {
+            return Vec::new();
+        }
+        due.sort_by_key(|&id| health.record(id, work).read_at);
+        due.truncate(MOST_SUSPECTS);
+        let others = self.available(map, now).map(|(id, ..)| id).filter(|id| !due.contains(id));
+        let mut others = Vec::from_iter(others);
+        // A control that has passed is kept, or some fresh one would always be lucky.
+        others.sort_by_key(|&id| {
+            let longest = health.record(id, work).longest.into_iter().max();
+            (longest > Some(WORTH_A_PROBE), longest == Some(Duration::ZERO))
+        });
+        due.extend(others.into_iter().take(CONTROLS));
+        let addressed = |id: &MemberId| (*id, self.peers[id].last.member.address.clone());
+        due.iter().filter(|_| due.len() > 1).map(addressed).collect()
+    }
+
+    /// Takes in one round of probes. Returns whether another should follow at once.
+    pub fn hear_probes(
+        &mut self,
+        probe: Probe,
+        delays: &[(MemberId, Duration)],
+        now: Duration,
+    ) -> bool {
+        let (health, work) = (&mut self.health, Work::Probe(probe));
+        let reading = |&(member, delay)| Reading { member, delay, span: delay, is_excused: false };
+        health.compare(work, &Vec::from_iter(delays.iter().map(reading)), now);
+        let is_undecided =
+            |id| !health.record(id, work).late_for.is_zero() && !health.is_outlier(id);
+        delays.iter().any(|&(id, _)| is_undecided(id))
+    }
+}
+
+/// Each owner's delay, as the median gateway saw it. So one bad link or gateway blames no writer.
+fn writes(map: &Map, heard: &[&Heartbeat], excused: &BTreeSet<MemberId>) -> Vec<Reading> {
+    let owners = BTreeSet::from_iter(map.databases().filter_map(|own| own.holding.owner()));
+    let reports = || heard.iter().map(|last| &last.delays.writes);
+    let mut others = Vec::from_iter(reports().filter_map(|report| report.others));
+    let usual = median(&mut others);
+    // The delays that name each writer, and how many gateways count it among their others.
+    let mut named: BTreeMap<_, (Vec<_>, usize)> = BTreeMap::new();
+    for report in reports() {
+        for &(writer, delay) in &report.slowest {
+            let (delays, unnamed) = named.entry(writer).or_insert((Vec::new(), others.len()));
+            delays.push(delay);
+            *unnamed -= usize::from(report.others.is_some());
+        }
+    }
+    let reading = |member| {
+        let delay = named.remove(&member).map_or(usual, |(mut delays, unnamed)| {
+            delays.extend(std::iter::repeat_n(usual, unnamed).flatten());
+            median(&mut delays)
+        })?;
+        let is_excused = excused.contains(&member);
+        Some(Reading { member, delay, span: HEARTBEAT_EVERY, is_excused })
+    };
+    owners.into_iter().filter_map(reading).collect()
+}
+
+/// A member passes if any other reaches it. Heartbeats show that of the coordinator, which instead
+/// fails if it reaches none of those that others do, and they could do its work.
+fn pings(map: &Map, heard: &[&Heartbeat], own: MemberId) -> Vec<Reading> {
+    let mut reached = BTreeMap::new();
+    for &(id, is_answered) in heard.iter().flat_map(|last| &last.delays.pings) {
+        *reached.entry(id).or_default() |= is_answered;
+    }
+    let is_mute = |last: &Heartbeat| {
+        let others = map.members.iter().filter(|(id, other)| **id != own && !other.leaving);
+        last.delays.pings.iter().all(|&(_, is_answered)| !is_answered)
+            && last.delays.pings.iter().any(|(id, _)| reached[id])
+            && last.member.roles.are_among(others.map(|(_, other)| other.roles))
+    };
+    let reading = |last: &&Heartbeat| {
+        let passes = if last.from == own { !is_mute(last) } else { *reached.get(&last.from)? };
+        let delay = if passes { Duration::ZERO } else { PING_TIMEOUT };
+        Some(Reading { member: last.from, delay, span: HEARTBEAT_EVERY, is_excused: false })
+    };
+    heard.iter().filter_map(reading).collect()
+}

@@ -1,0 +1,219 @@
+//! The one test that finds a member which is alive and cannot do its work.
+//!
+//! Work is *late* if it takes twice as long as its peers' has lately taken, and long enough to
+//! matter. A member whose work has been late for long enough is an *outlier*, and is given nothing.
+//! Up to a third of the members are also *cordoned*, and so lose what they hold. If all are slow,
+//! none is late, and nothing moves.
+
+mod evidence;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use treering_core::DatabaseId;
+use treering_map::{Cordon, Map, MemberId, health::Probe};
+
+/// A member's longest delay counts against its being a control for one to two of these. So the last
+/// to recover from an outage is not compared with the first.
+const MEMORY: Duration = Duration::from_secs(8);
+/// The probation of a member that was an outlier this recently doubles, up to so many times.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
+const MOST_DOUBLINGS: u32 = 4;
+/// At most one member in this many is cordoned while it can still serve. That is one zone of three.
+const CORDON_ONE_IN: usize = 3;
+
+/// A kind of work by which members are compared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Work {
+    /// Gateways' messages.
+    Writes,
+    /// Its own heartbeats, which are late if the process does not run.
+    Running,
+    Pings,
+    Probe(Probe),
+}
+
+struct Rule {
+    /// A shorter delay is never late. With a tick, 400 ms is already past the target for a write.
+    harmless: Duration,
+    /// How much late time makes an outlier.
+    tolerated: Duration,
+    /// For how long an outlier must then be on time.
+    probation: Duration,
+    /// Load can cause such delays. So the control is the median member, and lateness that comes and
+    /// goes adds up. Otherwise it is the best member, and lateness must be unbroken.
+    varies_with_load: bool,
+    cordon: Cordon,
+}
+
+impl Work {
+    fn rule(self) -> Rule {
+        let (harmless, tolerated, probation, varies_with_load, cordon) = match self {
+            Self::Writes => (400, 600, 20_000, true, Cordon::Slow),
+            Self::Running => (400, 1100, 20_000, true, Cordon::Slow),
+            Self::Pings => (400, 1900, 3000, false, Cordon::Unreachable),
+            Self::Probe(Probe::Write) => (500, 1800, 20_000, false, Cordon::Store),
+            Self::Probe(Probe::Listing) => (2400, 6000, 20_000, false, Cordon::Store),
+        };
+        let [harmless, tolerated, probation] =
+            [harmless, tolerated, probation].map(Duration::from_millis);
+        Rule { harmless, tolerated, probation, varies_with_load, cordon }
+    }
+}
+
+/// One measurement of one member.
+#[derive(Clone, Copy)]
+struct Reading {
+    member: MemberId,
+    delay: Duration,
+    /// The time that it stands for.
+    span: Duration,
+    /// The delay may be due to the member's databases, and would then move with them.
+    is_excused: bool,
+}
+
+/// One member's record at one kind of work.
+#[derive(Clone, Copy, Default)]
+struct Record {
+    /// A cumulative sum, to which late readings add and from which others take.
+    late_for: Duration,
+    /// The longest delays of this period of [`MEMORY`] and of the one before.
+    longest: [Duration; 2],
+    read_at: Duration,
+}
+
+impl Record {
+    /// Returns the longest recent delay.
+    fn note(&mut self, delay: Duration, now: Duration) -> Duration {
+        let period = |time: Duration| time.as_secs() / MEMORY.as_secs();
+        let [current, previous] = self.longest;
+        self.longest = match period(now) - period(std::mem::replace(&mut self.read_at, now)) {
+            0 => [current.max(delay), previous],
+            1 => [delay, current],
+            _ => [delay, Duration::ZERO],
+        };
+        self.longest[0].max(self.longest[1])
+    }
+}
+
+struct Outlier {
+    work: Work,
+    since: Duration,
+    late_at: Duration,
+    doublings: u32,
+    is_cordoned: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Health {
+    records: BTreeMap<(MemberId, Work), Record>,
+    outliers: BTreeMap<MemberId, Outlier>,
+    /// When each former outlier's probation ended, and how often that had doubled.
+    recovered: BTreeMap<MemberId, (Duration, u32)>,
+    /// When heartbeats were last compared.
+    judged_at: Duration,
+    /// When each member was last seen opening a database or handing one over.
+    unsettled_at: BTreeMap<MemberId, Duration>,
+    /// The databases that were taken from a member for its late writes, with that member and when.
+    taken: BTreeMap<DatabaseId, (MemberId, Duration)>,
+}
+
+impl Health {
+    /// The probation of those that an earlier coordinator cordoned starts over.
+    pub fn new(map: &Map, now: Duration) -> Self {
+        let outliers = map.members.iter().filter_map(|(&id, member)| {
+            let work = match member.cordon? {
+                Cordon::Unreachable => Work::Pings,
+                Cordon::Store => Work::Probe(Probe::Write),
+                Cordon::Slow => Work::Writes,
+            };
+            Some((id, Outlier { work, since: now, late_at: now, doublings: 0, is_cordoned: true }))
+        });
+        Self { outliers: outliers.collect(), ..Self::default() }
+    }
+
+    pub fn is_outlier(&self, id: MemberId) -> bool {
+        self.outliers.contains_key(&id)
+    }
+
+    pub fn cordon(&self, id: MemberId) -> Option<Cordon> {
+        self.outliers.get(&id).filter(|own| own.is_cordoned).map(|own| own.work.rule().cordon)
+    }
+
+    fn record(&self, id: MemberId, work: Work) -> Record {
+        self.records.get(&(id, work)).copied().unwrap_or_default()
+    }
+
+    /// Compares readings that were taken together.
+    fn compare(&mut self, work: Work, readings: &[Reading], now: Duration) {
+        let rule = work.rule();
+        let mut longest =
+            Vec::from_iter(readings.iter().map(|own| {
+                self.records.entry((own.member, work)).or_default().note(own.delay, now)
+            }));
+        let control =
+            if rule.varies_with_load { median(&mut longest) } else { longest.into_iter().min() };
+        let limit = rule.harmless.max(control.unwrap_or_default() * 2);
+        for &Reading { member, delay, span, is_excused } in readings {
+            let late_for = &mut self.records.entry((member, work)).or_default().late_for;
+            if delay <= limit || is_excused {
+                let forgiven = if rule.varies_with_load { span / 8 } else { Duration::MAX };
+                *late_for = late_for.saturating_sub(forgiven);
+                continue;
+            }
+            *late_for = rule.tolerated.min(*late_for + span);
+            if let Some(outlier) = self.outliers.get_mut(&member) {
+                outlier.late_at = now;
+            } else if *late_for == rule.tolerated {
+                let before = self.recovered.remove(&member);
+                let doublings = before.map_or(0, |(_, times)| MOST_DOUBLINGS.min(times + 1));
+                let (since, late_at, is_cordoned) = (now, now, false);
+                self.outliers
+                    .insert(member, Outlier { work, since, late_at, doublings, is_cordoned });
+            }
+        }
+    }
+
+    /// Ends probations, and cordons outliers in the order in which they were found.
+    /// Returns whether it cordoned any.
+    fn sentence(&mut self, map: &Map, now: Duration) -> bool {
+        let has_writer = map.members.iter().any(|(&id, member)| {
+            member.roles.writer && !member.leaving && !self.outliers.contains_key(&id)
+        });
+        self.recovered.retain(|_, (at, _)| now < *at + RELAPSE_WITHIN);
+        self.outliers.retain(|&id, own| {
+            let is_well = now >= own.late_at + own.work.rule().probation * (1 << own.doublings);
+            if is_well {
+                tracing::info!(address = map.address(id), "a slow member is well again");
+                self.recovered.insert(id, (now, own.doublings));
+            }
+            // A slow writer is better than none.
+            let is_writer = map.members.get(&id).is_some_and(|member| member.roles.writer);
+            !is_well && (has_writer || !is_writer || own.work == Work::Pings)
+        });
+
+        let cordoned = self.outliers.values().filter(|own| own.is_cordoned).count();
+        let mut room = (map.members.len() / CORDON_ONE_IN).max(1).saturating_sub(cordoned);
+        let mut waiting = Vec::from_iter(self.outliers.iter_mut().filter(|own| !own.1.is_cordoned));
+        waiting.sort_by_key(|(_, own)| own.since);
+        let mut has_news = false;
+        for (&id, own) in waiting {
+            // Cordoning one that cannot be called takes no capacity away.
+            if room == 0 && own.work != Work::Pings {
+                continue;
+            }
+            tracing::warn!(address = map.address(id), late = ?own.work, "cordoning a member");
+            (own.is_cordoned, has_news, room) = (true, true, room.saturating_sub(1));
+            if own.work == Work::Writes {
+                let owned = map.databases().filter(|database| database.holding.owner() == Some(id));
+                self.taken.extend(owned.map(|database| (database.id, (id, now))));
+            }
+        }
+        has_news
+    }
+}
+
+/// Of an even number, the lower one: of two members, the quicker is the control.
+fn median(delays: &mut [Duration]) -> Option<Duration> {
+    let middle = delays.len().checked_sub(1)? / 2;
+    Some(*delays.select_nth_unstable(middle).1)
+}
