@@ -10,6 +10,9 @@ pub struct Config {
     /// What other nodes give their [`crate::Transport`] to reach this one. No two share one.
     pub address: String,
     pub roles: Roles,
+    pub zone: Option<String>,
+    /// The zone whose writers should own the databases.
+    pub active_zone: Option<String>,
     /// This and the next two are the [`Settings`] with which it would found a cluster.
     pub retention: Option<Duration>,
     pub max_future: Option<Duration>,
@@ -52,6 +55,8 @@ impl Config {
         Self {
             address: address.into(),
             roles: Roles::ALL,
+            zone: None,
+            active_zone: None,
             retention: None,
             max_future: None,
             ranges_per_writer: None,

@@ -45,8 +45,11 @@ impl Coordinator {
             {
                 let (address, request) =
                     (String::from_utf8_lossy(&left.bytes), Request::Invite(term));
-                let invite = cx.exchange_directly::<()>(&address, &request, None);
-                let _ = timeout(CALL_TIMEOUT, invite).await;
+                // An invitation alone could arrive over a link that brings no replies back.
+                if cx.reaches(&address).await {
+                    let invite = cx.exchange_directly::<()>(&address, &request, None);
+                    let _ = timeout(CALL_TIMEOUT, invite).await;
+                }
                 cx.control.delete(vec![path.clone()]).await;
             }
         }

@@ -122,7 +122,12 @@ impl From<Member> for crate::Member {
     fn from(Member { address, roles, leaving, cordon }: Member) -> Self {
         let Roles([gateway, writer, querier, compactor, coordinator]) = roles;
         let roles = crate::Roles { gateway, writer, querier, compactor, coordinator };
-        Self { address, roles, leaving, cordon, version: crate::version::BEFORE_UPGRADE }
+        Self {
+            leaving,
+            cordon,
+            version: crate::version::BEFORE_UPGRADE,
+            ..Self::new(address, roles)
+        }
     }
 }
 

@@ -36,6 +36,10 @@ pub struct Heartbeat {
     pub cores: f32,
     /// The share of those that it has used in about the last second.
     pub busy: f32,
+    /// The share of its memory for tables that they hold.
+    pub memory: f32,
+    /// The databases that it has loaded as a replica.
+    pub warm_replicas: Vec<DatabaseId>,
     /// The cores that each database's queries have lately used on this node.
     pub query_cores: Vec<(DatabaseId, f32)>,
     /// How many nodes like it its present work calls for.

@@ -85,8 +85,21 @@ pub struct Member {
     /// It is shutting down or cordoned, and should be given no new work.
     pub leaving: bool,
     pub cordon: Option<Cordon>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
+    /// It is outside the active zone, and so owns databases only if too few writers are inside.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_reserve: bool,
     /// The highest cluster version that it can run.
     pub version: u32,
+}
+
+impl Member {
+    /// One of this version that is well, and in no zone.
+    pub fn new(address: String, roles: Roles) -> Self {
+        let (leaving, cordon, zone, is_reserve) = Default::default();
+        Self { address, roles, leaving, cordon, zone, is_reserve, version: version::LATEST }
+    }
 }
 
 /// A split of the key space, in force from `start` until the next epoch's start.

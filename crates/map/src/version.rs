@@ -73,7 +73,7 @@ mod tests {
     fn with_members(versions: &[u32]) -> Map {
         let member = |(id, &version)| {
             let (address, roles) = (format!("{id}"), Roles::ALL);
-            (MemberId(id), Member { address, roles, leaving: false, cordon: None, version })
+            (MemberId(id), Member { version, ..Member::new(address, roles) })
         };
         let members = (0..).zip(versions).map(member).collect();
         let mut map = Map { members, horizon: Timestamp(70), ..Map::empty(0, [0; 32]) };

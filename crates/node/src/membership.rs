@@ -13,7 +13,6 @@ use treering_map::{
     heartbeat::{Heartbeat, HeartbeatReply, Lapses},
     message::{Needs, Request},
     timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, LEASE, SUSPECT_AFTER},
-    version,
 };
 
 use crate::{pings::Pings, writer::Writer};
@@ -125,13 +124,6 @@ impl Membership {
         averages.map(|cores| cores / cx.config.cores.max(1) as f64)
     }
 
-    /// By whichever is scarcer: cores, which count queries and compactions too, or memory.
-    fn demand(&self, busy_share: f64) -> f64 {
-        let held: u64 = self.writer.shared.budget.held_bytes().iter().sum();
-        let memory_share = held as f64 / self.cx.config.memory_bytes.max(1) as f64;
-        (busy_share / USUAL_CPU_SHARE).max(memory_share / USUAL_MEMORY_SHARE)
-    }
-
     /// Sends each heartbeat without waiting for the last, so that one slow reply delays no other.
     pub async fn keep_beating(self: Arc<Self>) {
         let (cx, mut due_at) = (&self.cx, Instant::now());
@@ -218,6 +210,8 @@ impl Candidate for Membership {
         let (cx, config) = (&self.cx, &self.cx.config);
         let (leaving, address) = (self.is_leaving(), config.address.clone());
         let [busy, lately_busy] = self.busy_shares();
+        let held: u64 = self.writer.shared.budget.held_bytes().iter().sum();
+        let memory = held as f64 / config.memory_bytes.max(1) as f64;
         let pings = self.pings.lock().answered.clone();
         Heartbeat {
             from: cx.id,
@@ -226,11 +220,10 @@ impl Candidate for Membership {
             uptime: Some(cx.now().saturating_sub(self.started_at)),
             unanswered_for: self.silence().0,
             member: Member {
-                address,
-                roles: config.roles,
                 leaving,
-                cordon: None,
-                version: version::LATEST,
+                zone: config.zone.clone(),
+                is_reserve: config.active_zone.is_some() && config.active_zone != config.zone,
+                ..Member::new(address, config.roles)
             },
             gone: self.is_gone(),
             wall: cx.env.clock.wall(),
@@ -244,8 +237,10 @@ impl Candidate for Membership {
             },
             cores: config.cores.max(1) as f32,
             busy: busy as f32,
+            memory: memory as f32,
+            warm_replicas: Vec::new(),
             query_cores: Vec::new(),
-            demand: self.demand(lately_busy) as f32,
+            demand: (lately_busy / USUAL_CPU_SHARE).max(memory / USUAL_MEMORY_SHARE) as f32,
             flags: config.settings(),
             leases: self.writer.lease_reports(),
             wake: Vec::new(),

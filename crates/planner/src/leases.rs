@@ -5,39 +5,19 @@ use std::time::Duration;
 use treering_core::{DatabaseId, Timestamp, nanos};
 use treering_map::{Cordon, Dormant, Holding, Lease, Map, Placement, Token, message::Progress};
 
-use super::{balance::Balancer, roster::Roster, wakes::Room};
+use super::{roster::Roster, wakes::Room};
 
 /// A dormant database is woken for retention when this share of the retention has passed since
 /// its first file expired, so that it is not woken for every file.
 const EXPIRY_SLACK_SHARE: u32 = 30;
 
 /// Brings every holding up to date. `map` already has its new generation and members.
-pub(super) fn deal(
-    map: &mut Map,
-    roster: &mut Roster,
-    usual_load: u64,
-    is_gathered: bool,
-    now: Duration,
-) {
-    let mut loads = std::mem::take(&mut roster.loads);
-    loads.update(map, roster, now);
-    let is_uneven = loads.take_lasting_imbalance(map, roster, now);
-    roster.loads = loads;
+pub(super) fn update(map: &mut Map, roster: &mut Roster, now: Duration) {
     let mut sleepers = std::mem::take(&mut roster.sleepers);
     sleepers.update(map, roster, now);
     roster.sleepers = sleepers;
     roster.sleepers.light = Room::new(map, roster).light;
     settle_all(map, roster);
-    if !is_gathered {
-        return;
-    }
-    let mut balancer = Balancer::new(map, roster, usual_load, now);
-    (0..map.epochs.len()).rev().for_each(|index| balancer.fill(map, index));
-    for index in 0..map.epochs.len() {
-        if map.epoch_time(index).end > map.time {
-            balancer.rebalance(map, index, is_uneven);
-        }
-    }
 }
 
 /// The databases that can hold records from before `floor`. One that was never opened holds none.

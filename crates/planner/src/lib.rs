@@ -3,11 +3,10 @@
 //! This crate does no I/O, and has no clock and no randomness. The same calls always give the same
 //! maps. Reports go into the [`Roster`], and [`Planner::next`] says what to do about them.
 
-mod balance;
 mod claims;
 mod health;
 mod leases;
-mod loads;
+mod placement;
 mod roster;
 mod scaling;
 mod settings;
@@ -16,7 +15,7 @@ mod wakes;
 
 use std::time::Duration;
 
-pub use leases::may_follow;
+use placement::Placer;
 pub use roster::{Peer, Roster};
 use scaling::Scaler;
 use settings::LastChanges;
@@ -63,8 +62,7 @@ pub enum Step {
 pub struct Planner {
     pub term: Lease,
     pub roster: Roster,
-    /// The bytes a second that one writer usually takes.
-    usual_load: u64,
+    placer: Placer,
     scaler: Scaler,
     last_changes: LastChanges,
     samples: Option<Vec<Sample>>,
@@ -76,7 +74,8 @@ pub struct Planner {
 }
 
 impl Planner {
-    /// Begins the term that the first map after `base` grants.
+    /// Begins the term that the first map after `base` grants. `usual_load` is the bytes a second that
+    /// one writer usually takes.
     pub fn new(
         term: Lease,
         base: &Map,
@@ -90,7 +89,7 @@ impl Planner {
         Self {
             term,
             roster,
-            usual_load,
+            placer: Placer::new(base, usual_load, now),
             scaler,
             last_changes,
             samples,
@@ -177,7 +176,7 @@ impl Planner {
     /// Opens an epoch if one is due, or else returns the request for the keys to cut it by.
     fn scale(&mut self, map: &mut Map, base: &Map, now: Duration) -> Option<Step> {
         self.roster.requests.scale.take_if(|own| self.last_changes.have_overtaken_scale(own, base));
-        match (self.scaler.due(map, &self.roster, self.usual_load, now), self.samples.take()) {
+        match (self.scaler.due(map, &self.roster, &self.placer.loads, now), self.samples.take()) {
             (Some(ranges), None) => {
                 let gateways = map.members.values().filter(|member| member.roles.gateway);
                 let gateways = Vec::from_iter(gateways.map(|member| member.address.clone()));
@@ -187,7 +186,8 @@ impl Planner {
                     limit: limit.max(LEAST_SAMPLES_PER_GATEWAY),
                 });
             }
-            (Some(ranges), Some(samples)) => {
+            (Some(ranges), Some(mut samples)) => {
+                self.placer.loads.add_queries(map, &mut samples);
                 scaling::open_epoch(map, scaling::boundaries(samples, ranges));
             }
             (None, _) => {}
@@ -224,7 +224,11 @@ impl Planner {
         if is_cut {
             roster.requests.cut.extend(leases::straddling(map, map.floor));
         }
-        leases::deal(map, roster, self.usual_load, is_gathered, now);
+        self.placer.loads.update(map, roster, now);
+        leases::update(map, roster, now);
+        if is_gathered {
+            self.placer.place(map, roster, now);
+        }
         if is_cut || map.floor < base.floor {
             leases::renew_tokens(map, map.floor.max(base.floor));
             map.changed = map.generation;

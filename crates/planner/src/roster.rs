@@ -15,7 +15,7 @@ use treering_map::{
     timers::{FRESH_FOR, HEARTBEAT_EVERY, LEASE, LONGEST_LEASE, SUSPECT_AFTER},
 };
 
-use super::{health::Health, loads::Loads, time::MemberTimes, wakes::Sleepers};
+use super::{health::Health, time::MemberTimes, wakes::Sleepers};
 
 /// A member that nobody has told needs a poll to find a new coordinator.
 const FINDING_TIME: Duration = Duration::from_millis(1300);
@@ -79,7 +79,6 @@ pub struct Roster {
     pub(super) health: Health,
     /// The versions that backups had reached under leases that ended unreported.
     pub found_backups: BTreeMap<DatabaseId, u64>,
-    pub(super) loads: Loads,
     pub sleepers: Sleepers,
     pub requests: Requests,
     /// Epochs that start then or later are not in the backup map yet, and so get no owners.
@@ -233,6 +232,20 @@ impl Roster {
         }
     }
 
+    /// Whether a member may keep what it has been given, even if its last heartbeat is late.
+    pub(super) fn stays(&self, map: &Map, id: MemberId) -> bool {
+        map.members.get(&id).is_some_and(|member| !member.leaving) && !self.health.is_outlier(id)
+    }
+
+    /// The cores that each database's queries use, on all members together.
+    pub(super) fn query_cores(&self) -> BTreeMap<DatabaseId, f32> {
+        let mut sums = BTreeMap::new();
+        for &(id, cores) in self.peers.values().flat_map(|peer| &peer.last.query_cores) {
+            *sums.entry(id).or_default() += cores;
+        }
+        sums
+    }
+
     /// The members that may be given work, each with how long it has been steady.
     pub fn available<'a>(
         &'a self,
@@ -242,8 +255,7 @@ impl Roster {
         map.members.iter().filter_map(move |(&id, member)| {
             let peer = self.peers.get(&id).filter(|peer| peer.is_reachable)?;
             let steady_for = now.saturating_sub(peer.steady_since);
-            (!member.leaving && !self.health.is_outlier(id) && self.is_well(id, now))
-                .then_some((id, member, steady_for))
+            (self.stays(map, id) && self.is_well(id, now)).then_some((id, member, steady_for))
         })
     }
 
@@ -338,12 +350,17 @@ impl Roster {
 
         let may_stand =
             |id, member: &Member| id != own && member.roles.coordinator && !member.leaving;
-        let stays = |deputy: &Lease| {
-            map.members.get(&deputy.member).is_some_and(|member| may_stand(deputy.member, member))
-        };
+        let zone = map.members.get(&own).and_then(|member| member.zone.as_ref());
+        let is_apart = |member: &Member| member.zone.as_ref() != zone;
         // The longest steady is the least likely to leave when the cluster shrinks.
         let candidates = self.available(map, now).filter(|&(id, member, _)| may_stand(id, member));
-        let next = candidates.max_by_key(|&(_, _, steady_for)| steady_for);
+        let next = candidates.max_by_key(|&(_, member, steady_for)| (is_apart(member), steady_for));
+        let stays = |deputy: &Lease| {
+            map.members.get(&deputy.member).is_some_and(|member| {
+                may_stand(deputy.member, member)
+                    && (is_apart(member) || !next.is_some_and(|(_, next, _)| is_apart(next)))
+            })
+        };
         let next = next.map(|(member, ..)| Lease { member, token: Token(map.generation) });
         map.deputy = map.deputy.filter(stays).or(next);
     }

@@ -5,7 +5,11 @@ use std::time::Duration;
 use treering_core::{Key, Timestamp, nanos};
 use treering_map::{Epoch, Map, Scaling, message::Sample, ranges_for, timers::HORIZON_STEP};
 
-use super::{roster::Roster, time::USUAL_LEAD};
+use super::{
+    placement::{Loads, Streak, usual_owners},
+    roster::Roster,
+    time::USUAL_LEAD,
+};
 
 /// How long the number of writers must hold before an epoch follows it. Writers with no range to
 /// take are urgent. Having too few to spare is not, since a surge usually ends, and a fall is
@@ -36,9 +40,9 @@ const RENEW_AFTER: Duration = Duration::from_secs(6 * 3600);
 pub(super) struct Scaler {
     wanted: u32,
     since: Duration,
-    loaded_since: Option<Duration>,
-    uneven_since: Option<Duration>,
-    overloaded_since: Option<Duration>,
+    loaded: Streak,
+    uneven: Streak,
+    overloaded: Streak,
 }
 
 impl Scaler {
@@ -47,7 +51,7 @@ impl Scaler {
         &mut self,
         map: &mut Map,
         roster: &Roster,
-        usual_load: u64,
+        loads: &Loads,
         now: Duration,
     ) -> Option<u32> {
         let writers = map.members.values().filter(|member| member.roles.writer && !member.leaving);
@@ -77,8 +81,9 @@ impl Scaler {
         drop(reports);
         let is_damaged = has_begun && roster.requests.damaged_epoch == Some(last.id);
 
+        let owners = usual_owners(writers as usize, each) as u32;
         let (held_for, demand) = (now - self.since, roster.median_demand(map));
-        let (is_judged, is_lopsided) = self.judge(map, roster, usual_load, writers, now);
+        let (is_judged, is_lopsided) = self.judge(map, roster, loads, owners, now);
 
         // With several ranges for each writer, their number may drift by nearly a factor of two.
         let exceeds = |more: u32, fewer: u32| more * each > fewer * (2 * each - 1);
@@ -104,33 +109,30 @@ impl Scaler {
         &mut self,
         map: &Map,
         roster: &Roster,
-        usual_load: u64,
-        writers: u32,
+        loads: &Loads,
+        owners: u32,
         now: Duration,
     ) -> (bool, bool) {
         let index = map.epochs.len() - 1;
-        let (epoch, loads) = (&map.epochs[index], roster.loads.latest(map, index));
+        let (epoch, usual_load, loads) =
+            (&map.epochs[index], loads.usual, loads.latest(map, index));
         let (hottest, range) = loads.iter().copied().zip(0..).max().unwrap_or_default();
         let (total, demand) = (loads.iter().sum::<u64>(), roster.median_demand(map));
         let is_loaded = epoch.start <= map.time && total > usual_load / TELLING_SHARE;
         let is_over = |share: f64, parts: usize| {
             is_loaded && hottest as f64 * parts as f64 >= total as f64 * share
         };
-        let has_held = |since: &mut Option<Duration>, holds: bool, length: Duration| {
-            *since = since.or(Some(now)).filter(|_| holds);
-            since.is_some_and(|since| now >= since + length)
-        };
-        let is_judged = has_held(&mut self.loaded_since, is_loaded, SAMPLE_FOR);
+        let is_judged = self.loaded.has_lasted(is_loaded, SAMPLE_FOR, now);
         let is_blind = epoch.firsts == Epoch::even_firsts(loads.len() as u32);
         let matters = is_blind || hottest >= usual_load / 2 / u64::from(map.ranges_per_writer);
         let is_uneven = matters && is_over(2.0, loads.len()) && demand < CALM_DEMAND;
         let owner = epoch.holdings[range].owner().and_then(|owner| roster.peers.get(&owner));
         let is_overloaded = is_uneven
-            && is_over(1.5, writers as usize)
+            && is_over(1.5, owners as usize)
             && owner.is_some_and(|owner| owner.last.demand >= OVERLOADED_DEMAND);
         let is_cheap = is_blind && map.time < map.young_until && demand < LIGHT_DEMAND;
-        let is_lopsided = has_held(&mut self.uneven_since, is_uneven, RECUT_AFTER)
-            | has_held(&mut self.overloaded_since, is_overloaded, URGENT_RECUT_AFTER)
+        let is_lopsided = self.uneven.has_lasted(is_uneven, RECUT_AFTER, now)
+            | self.overloaded.has_lasted(is_overloaded, URGENT_RECUT_AFTER, now)
             | (is_judged && is_cheap && is_over(1.3, loads.len()));
         (is_judged, is_lopsided)
     }

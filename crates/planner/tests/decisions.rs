@@ -9,7 +9,6 @@ use treering_map::{
     heartbeat::Heartbeat,
     message::{LeaseReport, Progress, Sample, ScaleRequest, Target},
     timers::{HEARTBEAT_EVERY, LEASE, MAP_WRITE_GAP},
-    version::LATEST,
 };
 use treering_planner::{Facts, Planner, Roster, Step};
 
@@ -73,13 +72,15 @@ impl Bench {
             sent_at: self.now,
             uptime: None,
             unanswered_for: Duration::ZERO,
-            member: Member { address, roles, leaving: false, cordon: None, version: LATEST },
+            member: Member::new(address, roles),
             gone: false,
             wall: self.wall(),
             map_age: Duration::ZERO,
             delays: Default::default(),
             cores: 4.0,
             busy: 0.03,
+            memory: 0.0,
+            warm_replicas: Vec::new(),
             query_cores: Vec::new(),
             demand: 0.1,
             flags,

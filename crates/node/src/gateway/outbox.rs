@@ -184,10 +184,9 @@ impl Outbox {
         let exchanges = async {
             let (heads, sent_at) = (std::mem::take(&mut bundle.heads), self.cx.now());
             let mut written = self.write(&trip, heads, std::mem::take(&mut bundle.parts)).await?;
-            let mut is_timed = false;
             loop {
                 self.learn(&trip, &bundle, &written);
-                if !written.outcomes.is_empty() && !std::mem::replace(&mut is_timed, true) {
+                if !written.outcomes.is_empty() {
                     let (cx, planned) =
                         (&self.cx, written.times.tick.min(self.cx.config.log_interval));
                     let delay = cx.now().saturating_sub(sent_at + planned);

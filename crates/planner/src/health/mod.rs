@@ -163,6 +163,10 @@ impl Health {
             *late_for = rule.tolerated.min(*late_for + span);
             if let Some(outlier) = self.outliers.get_mut(&member) {
                 outlier.late_at = now;
+                // Late writes have many causes, and any other test tells more.
+                if outlier.work == Work::Writes && *late_for == rule.tolerated {
+                    outlier.work = work;
+                }
             } else if *late_for == rule.tolerated {
                 let before = self.recovered.remove(&member);
                 let doublings = before.map_or(0, |(_, times)| MOST_DOUBLINGS.min(times + 1));

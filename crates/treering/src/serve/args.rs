@@ -4,6 +4,7 @@ use std::{net::SocketAddr, num::NonZero, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
+use clap::builder::NonEmptyStringValueParser;
 use clap::{ArgAction, ValueEnum};
 use humantime::parse_duration;
 use treering_core::{Headroom, QueryLimits};
@@ -47,6 +48,12 @@ pub struct Args {
     /// The work that this node takes on [default: all].
     #[arg(long, env = "TREERING_ROLES", value_delimiter = ',')]
     pub roles: Vec<Role>,
+    /// This node's availability zone. Its standby is chosen from another.
+    #[arg(long, env = "TREERING_ZONE", value_parser = NonEmptyStringValueParser::new())]
+    pub zone: Option<String>,
+    /// Keep the databases' owners in this zone while it has enough writers. Give it to every node.
+    #[arg(long, env = "TREERING_ACTIVE_ZONE", requires = "zone", value_name = "ZONE")]
+    pub active_zone: Option<String>,
 
     /// A TOML file of tokens and passwords, with their tenants and rights.
     #[arg(long, env = "TREERING_CREDENTIALS", help_heading = "Access")]
@@ -243,6 +250,8 @@ impl Args {
         let affordable_compactions = (shares.total / BYTES_PER_COMPACTION).max(1) as usize;
         Ok(treering_context::Config {
             roles: self.roles(),
+            zone: self.zone.clone(),
+            active_zone: self.active_zone.clone(),
             retention: self.retention,
             max_future: self.max_future,
             ranges_per_writer: self.ranges_per_writer,

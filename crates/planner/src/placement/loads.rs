@@ -1,20 +1,22 @@
-//! The bytes a second that each range takes, as far as its owners' reports can be trusted.
+//! What each range costs, as far as the members' reports can be trusted.
+//!
+//! The unit is a byte a second of writes. Queries count as the writes that would take as much CPU.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use treering_core::DatabaseId;
-use treering_map::{Epoch, Map, Token};
+use treering_map::{Epoch, Map, Token, message::Sample};
 
-use super::roster::Roster;
+use crate::Roster;
 
 /// A measure of load is noisy for about this long after its owner changed or its load began.
 const WARM_UP: Duration = Duration::from_secs(15);
-/// A handoff costs its taker a replay, so writers that all have work trade databases only after
-/// one has had this multiple of the mean, or under half, for this long.
-const UNEVEN: f64 = 1.25;
-const UNEVEN_FOR: Duration = Duration::from_secs(90);
-/// And only while the median writer's demand is below this, with a third of its cores to spare.
-const CALM_DEMAND: f32 = 2.0;
+/// An idle database weighs this share of a writer's usual load, so that light loads go by count.
+const IDLE_SHARE: u64 = 1000;
+/// The cores that a writer's usual load takes at its owner and its standby.
+const USUAL_CORES: f32 = 0.4;
+/// Replicas meet a burst of queries, so placement goes by their average over this long.
+const QUERY_MEMORY: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy)]
 struct Measure {
@@ -34,14 +36,31 @@ struct Steady {
 }
 
 #[derive(Default)]
-pub(super) struct Loads {
+pub(crate) struct Loads {
+    /// What one writer usually takes.
+    pub usual: u64,
     by_database: BTreeMap<DatabaseId, Measure>,
     by_epoch: BTreeMap<u32, Steady>,
-    uneven_since: Option<Duration>,
+    query_cores: BTreeMap<DatabaseId, f32>,
+    updated_at: Option<Duration>,
 }
 
 impl Loads {
+    pub fn new(usual: u64) -> Self {
+        Self { usual, ..Self::default() }
+    }
+
     pub fn update(&mut self, map: &Map, roster: &Roster, now: Duration) {
+        let elapsed = self.updated_at.replace(now).map(|at| now - at);
+        let kept = elapsed.map_or(0.0, |elapsed| (-elapsed.div_duration_f32(QUERY_MEMORY)).exp());
+        self.query_cores.retain(|id, cores| {
+            *cores *= kept;
+            self.by_database.contains_key(id)
+        });
+        for (id, cores) in roster.query_cores() {
+            *self.query_cores.entry(id).or_default() += cores * (1.0 - kept);
+        }
+
         let mut known = std::mem::take(&mut self.by_database);
         for database in map.databases() {
             let Some(lease) = database.holding.leases().next() else { continue };
@@ -71,7 +90,10 @@ impl Loads {
             let loads = self.latest(map, index);
             let (sum, steady) =
                 (loads.iter().sum::<u64>(), self.by_epoch.entry(epoch.id).or_default());
-            if sum > steady.base * 2 {
+            if elapsed.is_none() {
+                // A new coordinator finds loads that have long been there.
+                (steady.base, steady.loads) = (sum, loads);
+            } else if sum > steady.base * 2 {
                 (steady.base, steady.doubled_at) = (sum, now);
             } else if now >= steady.doubled_at + WARM_UP {
                 (steady.base, steady.loads) = (steady.base.min(sum), loads);
@@ -79,31 +101,30 @@ impl Loads {
         }
     }
 
-    /// Whether the writers of the epoch in force have been uneven for long enough to be evened.
-    pub fn take_lasting_imbalance(&mut self, map: &Map, roster: &Roster, now: Duration) -> bool {
-        let epoch = map.epoch_at(map.time).map(|index| &map.epochs[index]);
-        let (Some(epoch), Some(loads)) = (epoch, epoch.and_then(|epoch| self.steady(epoch))) else {
-            return false;
-        };
-        let (mut by_owner, mut counts) = (BTreeMap::new(), BTreeMap::new());
-        for (holding, load) in epoch.holdings.iter().zip(loads) {
-            *by_owner.entry(holding.owner()).or_insert(0) += load;
-            *counts.entry(holding.owner()).or_insert(0) += 1;
+    fn of_queries(&self, id: DatabaseId) -> u64 {
+        self.query_cores
+            .get(&id)
+            .map_or(0, |cores| (cores / USUAL_CORES * self.usual as f32) as u64)
+    }
+
+    /// Adds the cost of each range's queries to the keys that were written to it.
+    pub fn add_queries(&self, map: &Map, samples: &mut [Sample]) {
+        let Some(epoch) = map.epoch_at(map.time).map(|index| &map.epochs[index]) else { return };
+        for sample in samples {
+            let id = DatabaseId { epoch: epoch.id, range: epoch.range_of(sample.key) as u32 };
+            let written = self.by_database.get(&id).map_or(0, |own| own.load) + self.idle();
+            let more = sample.weight as f64 * self.of_queries(id) as f64 / written as f64;
+            sample.weight = sample.weight.saturating_add(more as u64);
         }
-        let is_uneven = [by_owner, counts].iter().any(|shares| {
-            let mean = shares.values().sum::<u64>() as f64 / shares.len() as f64;
-            shares
-                .values()
-                .any(|&share| share as f64 > mean * UNEVEN || (share as f64) < mean / 2.0)
-        });
-        let is_due = is_uneven && roster.median_demand(map) < CALM_DEMAND;
-        self.uneven_since = self.uneven_since.or(Some(now)).filter(|_| is_due);
-        self.uneven_since.take_if(|since| now >= *since + UNEVEN_FOR).is_some()
+    }
+
+    fn idle(&self) -> u64 {
+        (self.usual / IDLE_SHARE).max(1)
     }
 
     /// For each of an epoch's ranges. One that has not been measured gets the mean.
     pub fn latest(&self, map: &Map, index: usize) -> Vec<u64> {
-        let load = |id| self.by_database.get(&id).map(|measure| measure.load);
+        let load = |id| self.by_database.get(&id).map(|own| own.load + self.of_queries(id));
         let loads: Vec<_> = map.databases_of(index).map(|database| load(database.id)).collect();
         let measured = loads.iter().flatten();
         let mean = measured.clone().sum::<u64>() / measured.count().max(1) as u64;
@@ -111,7 +132,8 @@ impl Loads {
     }
 
     /// The same from before any sudden rise, which reaches ranges at different moments.
-    pub fn steady(&self, epoch: &Epoch) -> Option<&[u64]> {
-        self.by_epoch.get(&epoch.id).map(|steady| &*steady.loads).filter(|loads| !loads.is_empty())
+    pub fn weights(&self, epoch: &Epoch) -> Vec<u64> {
+        let steady = self.by_epoch.get(&epoch.id).map_or(&[][..], |steady| &steady.loads);
+        (0..epoch.firsts.len()).map(|range| steady.get(range).unwrap_or(&0) + self.idle()).collect()
     }
 }

@@ -1,0 +1,142 @@
+//! Who should own and who should follow each database.
+//!
+//! About half of the writers own databases, and so have a log. Each log has one standby. A database
+//! with many queries also gets replicas. A planned change is made before anything is broken: the
+//! new holder first follows as a replica, so that the database always has a warm standby.
+
+mod balance;
+mod loads;
+mod moves;
+mod owners;
+mod replicas;
+mod standbys;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use balance::Balancer;
+pub(crate) use loads::Loads;
+use moves::Moves;
+use owners::Owners;
+pub(crate) use owners::usual_owners;
+use replicas::Replicas;
+use standbys::Standbys;
+use treering_core::DatabaseId;
+use treering_map::{Holding, Map, MemberId, message::Progress};
+
+use crate::Roster;
+
+// Temporary, until nodes can follow.
+const HAS_STANDBYS: bool = false;
+const HAS_REPLICAS: bool = false;
+
+/// A member takes work from others only once it has been steady for this long.
+const SETTLE_IN: Duration = Duration::from_secs(2);
+/// Owners are evened once no writer has come or gone for this long. Until then a new one takes one
+/// database, or the first to join would have to pass most of its own on again.
+const JOINING_FOR: Duration = Duration::from_secs(4);
+/// A move costs its taker a loading, so otherwise only an imbalance that lasts is evened.
+const UNEVEN_FOR: Duration = Duration::from_secs(30);
+/// And only while the median writer's demand is below this, with a third of its cores to spare.
+const CALM_DEMAND: f32 = 2.0;
+
+/// The writers that may be given work, and for how long each has been steady.
+type Writers = BTreeMap<MemberId, Duration>;
+
+/// Tells for how long a condition has held.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Streak(Option<Duration>);
+
+impl Streak {
+    pub fn has_lasted(&mut self, holds: bool, length: Duration, now: Duration) -> bool {
+        self.0 = self.0.or(Some(now)).filter(|_| holds);
+        self.0.is_some_and(|since| now >= since + length)
+    }
+
+    /// The same, after which it starts over.
+    fn take_if_lasted(&mut self, holds: bool, length: Duration, now: Duration) -> bool {
+        self.has_lasted(holds, length, now) && self.0.take().is_some()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Placer {
+    pub loads: Loads,
+    owners: Owners,
+    moves: Moves,
+    standbys: Standbys,
+    replicas: Replicas,
+    /// The writers that stay, and when they last changed, unless owners have been evened since.
+    staying: BTreeSet<MemberId>,
+    changed_at: Option<Duration>,
+    uneven: Streak,
+}
+
+impl Placer {
+    pub fn new(map: &Map, usual_load: u64, now: Duration) -> Self {
+        let (standbys, replicas) = (Standbys::on(map), Replicas::on(map, now));
+        Self { loads: Loads::new(usual_load), standbys, replicas, ..Self::default() }
+    }
+
+    /// `map` already has its new members, and the holdings that their reports call for.
+    pub fn place(&mut self, map: &mut Map, roster: &Roster, now: Duration) {
+        let writers = roster.available(map, now).filter(|(_, member, _)| member.roles.writer);
+        let writers = Writers::from_iter(writers.map(|(id, _, steady_for)| (id, steady_for)));
+        self.moves.prune(map, roster, now);
+        self.deal(map, roster, &writers, now);
+        self.moves.start(now);
+        self.standbys.pair(map, roster, &writers, &self.moves);
+        map.replicas = self.replicas.update(map, roster, now);
+        moves::carry_out(map, roster, &self.moves, &self.standbys);
+    }
+
+    /// Finds an owner for each database that needs one, and plans the moves that even the owners.
+    fn deal(&mut self, map: &mut Map, roster: &Roster, writers: &Writers, now: Duration) {
+        let staying =
+            map.members.iter().filter(|(id, own)| own.roles.writer && roster.stays(map, **id));
+        let staying = BTreeSet::from_iter(staying.map(|(&id, _)| id));
+        if staying != self.staying {
+            (self.staying, self.changed_at) = (staying, Some(now));
+        }
+        let live =
+            Vec::from_iter((0..map.epochs.len()).filter(|&at| map.epoch_time(at).end > map.time));
+        let databases = || live.iter().flat_map(|&index| map.databases_of(index));
+        let is_served = |id, lease| {
+            roster.report(id, lease).is_some_and(|own| own.progress == Progress::Serving)
+        };
+        // One that never opens must not stop the others from being evened.
+        let is_opening = databases().any(|own| {
+            own.holding.is_moving()
+                || !own.holding.lease().is_some_and(|lease| is_served(own.id, lease))
+        });
+        let wait = if is_opening || !self.moves.is_empty() { UNEVEN_FOR } else { JOINING_FOR };
+        let has_changed = self.changed_at.take_if(|at| now >= *at + wait).is_some();
+
+        let present = databases().filter_map(|database| self.moves.destination(&database));
+        let present = BTreeSet::from_iter(present.filter(|id| self.staying.contains(id)));
+        let (count, is_resized) = self.owners.count(map, roster, &present, &self.staying, now);
+        let owners =
+            owners::choose(map, writers, present, count, &self.standbys, has_changed || is_resized);
+
+        let mut balancer =
+            Balancer::new(map, roster, &self.loads, &mut self.moves, writers, &owners);
+        (0..map.epochs.len()).rev().for_each(|index| balancer.fill(map, index));
+        let is_uneven = live.first().is_some_and(|&index| balancer.is_uneven(map, index))
+            && roster.median_demand(map) < CALM_DEMAND;
+        let evens =
+            self.uneven.take_if_lasted(is_uneven, UNEVEN_FOR, now) || has_changed || is_resized;
+        live.into_iter().for_each(|index| balancer.rebalance(map, index, evens));
+    }
+}
+
+/// Whether a member could take a database over, or answer its reads, without loading it.
+fn is_warm(map: &Map, roster: &Roster, id: DatabaseId, member: MemberId) -> bool {
+    match map.holding(id).and_then(Holding::standby).filter(|lease| lease.member == member) {
+        Some(lease) => {
+            roster.report(id, lease).is_some_and(|own| own.progress == Progress::Following)
+        }
+        None => roster.peers.get(&member).is_some_and(|peer| peer.last.warm_replicas.contains(&id)),
+    }
+}

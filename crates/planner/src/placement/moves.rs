@@ -1,0 +1,101 @@
+//! Planned changes of owner and of standby, a bounded number at a time.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use treering_core::DatabaseId;
+use treering_map::{Holding, Map, MemberId, Placement};
+
+use super::{HAS_REPLICAS, is_warm, standbys::Standbys};
+use crate::{Roster, leases::may_follow};
+
+/// Moves under way in the whole cluster. Each opens connections to the store, and from every gateway.
+const MOST_MOVES: usize = 96;
+/// Databases that one member loads at once, to own them and again to stand by for them.
+const MOST_LOADING: usize = 16;
+/// A move whose taker has not loaded the database by then makes room for another.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(300);
+
+struct Move {
+    from: MemberId,
+    to: MemberId,
+    started_at: Option<Duration>,
+}
+
+#[derive(Default)]
+pub(super) struct Moves(BTreeMap<DatabaseId, Move>);
+
+impl Moves {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn plan(&mut self, id: DatabaseId, from: MemberId, to: MemberId) {
+        self.0.insert(id, Move { from, to, started_at: None });
+    }
+
+    /// A database's owner, once what is planned has been done.
+    pub fn destination(&self, database: &Placement) -> Option<MemberId> {
+        self.0.get(&database.id).map(|own| own.to).or(database.holding.next_owner())
+    }
+
+    /// Forgets the moves that have ended, or that events have overtaken.
+    pub fn prune(&mut self, map: &Map, roster: &Roster, now: Duration) {
+        self.0.retain(|&id, own| {
+            map.holding(id).and_then(Holding::owner) == Some(own.from)
+                && [own.from, own.to].iter().all(|&member| roster.stays(map, member))
+                && own.started_at.is_none_or(|at| now < at + GIVE_UP_AFTER)
+        });
+    }
+
+    /// Starts as many as there is room for.
+    pub fn start(&mut self, now: Duration) {
+        let (started, waiting): (Vec<_>, Vec<_>) =
+            self.0.values_mut().partition(|own| own.started_at.is_some());
+        let mut takers = Vec::from_iter(started.iter().map(|own| own.to));
+        for own in waiting {
+            if takers.len() < MOST_MOVES
+                && takers.iter().filter(|&&taker| taker == own.to).count() < MOST_LOADING
+            {
+                own.started_at = Some(now);
+                takers.push(own.to);
+            }
+        }
+    }
+}
+
+/// Takes each database one step towards the owner and standby that it should have.
+pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys: &Standbys) {
+    let mut loading = BTreeMap::<MemberId, usize>::new();
+    for Placement { id, holding, .. } in map.databases() {
+        let cold = holding.standby().filter(|lease| !is_warm(map, roster, id, lease.member));
+        cold.into_iter().for_each(|lease| *loading.entry(lease.member).or_default() += 1);
+    }
+    let owned = Vec::from_iter(map.databases().filter(|own| own.holding.owner().is_some()));
+    // The newest epochs take the writes, so they come first.
+    for database @ Placement { id, holding, .. } in owned.into_iter().rev() {
+        let taker = moves.0.get(&id).filter(|own| own.started_at.is_some()).map(|own| own.to);
+        let next_owner = holding.next_owner().filter(|_| holding.is_moving()).or(taker);
+        if HAS_REPLICAS && let Some(next_standby) = next_owner.and_then(|own| standbys.of(own)) {
+            map.replicas.entry(id).or_default().insert(next_standby);
+        }
+        let wanted = taker.or(holding.owner().and_then(|owner| standbys.of(owner)));
+        let is_free = !holding.is_moving() && may_follow(map, roster, &database);
+        let Some(wanted) = wanted.filter(|_| is_free) else { continue };
+        let present = holding.standby().map(|lease| lease.member);
+        let is_ready = is_warm(map, roster, id, wanted);
+        if !is_ready && taker.is_none() && present != Some(wanted) {
+            let count = loading.entry(wanted).or_default();
+            if *count >= MOST_LOADING {
+                continue;
+            }
+            *count += 1;
+        }
+        if HAS_REPLICAS && !is_ready && present.is_some_and(|own| is_warm(map, roster, id, own)) {
+            map.replicas.entry(id).or_default().insert(wanted);
+        } else if taker.is_some() {
+            map.hand_over(id, wanted);
+        } else {
+            map.appoint(id, wanted);
+        }
+    }
+}

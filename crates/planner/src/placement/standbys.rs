@@ -1,0 +1,68 @@
+//! Which writer stands by for each log.
+//!
+//! A seal stops a whole log, and a follower reads whole slots, so one member follows all of an
+//! owner's databases.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use treering_map::{Map, MemberId};
+
+use super::{HAS_STANDBYS, SETTLE_IN, Writers, moves::Moves};
+use crate::Roster;
+
+#[derive(Default)]
+pub(super) struct Standbys {
+    by_owner: BTreeMap<MemberId, MemberId>,
+}
+
+impl Standbys {
+    /// Those that an earlier coordinator chose.
+    pub fn on(map: &Map) -> Self {
+        let holdings = map.databases().map(|own| own.holding).filter(|own| !own.is_moving());
+        let pairs = holdings.filter_map(|own| Some((own.owner()?, own.standby()?.member)));
+        Self { by_owner: pairs.collect() }
+    }
+
+    pub fn of(&self, owner: MemberId) -> Option<MemberId> {
+        self.by_owner.get(&owner).copied().filter(|_| HAS_STANDBYS)
+    }
+
+    /// For how many logs a member stands by.
+    pub fn logs_of(&self, member: MemberId) -> usize {
+        self.by_owner.values().filter(|&&standby| standby == member).count()
+    }
+
+    /// Gives each owner the writer with the fewest logs, in another zone if there is one. A standby
+    /// is replaced only by a better one.
+    pub fn pair(&mut self, map: &Map, roster: &Roster, writers: &Writers, moves: &Moves) {
+        let next_owners =
+            BTreeSet::from_iter(map.databases().filter_map(|own| moves.destination(&own)));
+        let mut owners = next_owners.clone();
+        owners.extend(map.databases().filter_map(|own| own.holding.owner()));
+        self.by_owner
+            .retain(|owner, standby| owners.contains(owner) && roster.stays(map, *standby));
+        // The logs that each member will write or follow.
+        let mut logs = BTreeMap::from_iter(map.members.keys().map(|&id| (id, 0)));
+        for &member in next_owners.iter().chain(self.by_owner.values()) {
+            *logs.entry(member).or_default() += 1;
+        }
+        for owner in next_owners {
+            let zone = &map.members[&owner].zone;
+            let present = self.by_owner.get(&owner).copied();
+            present.into_iter().for_each(|id| *logs.entry(id).or_default() -= 1);
+            let rank = |id: MemberId| (zone.is_some() && map.members[&id].zone == *zone, logs[&id]);
+            let others = writers.iter().filter(|&(&id, &steady_for)| {
+                id != owner
+                    && present.is_none_or(|old| steady_for >= SETTLE_IN && rank(id) < rank(old))
+            });
+            let best = others.min_by_key(|&(&id, steady_for)| (rank(id), Reverse(steady_for)));
+            if let Some(standby) = best.map(|(&id, _)| id).or(present) {
+                self.by_owner.insert(owner, standby);
+                *logs.entry(standby).or_default() += 1;
+            }
+        }
+    }
+}
