@@ -25,7 +25,7 @@ const LATE_AFTER: Duration = Duration::from_millis(450);
 /// A little under the time between two heartbeats.
 const DEAF_AFTER: Duration = Duration::from_millis(200);
 /// Most members falling silent together may mean that this node is cut off. They get this long to
-/// elect another.
+/// elect another, unless the election that they have just lost was about that.
 const MAJORITY_GRACE: Duration = Duration::from_millis(1500);
 /// With nothing owned yet, grants wait until no writer has joined for this long.
 const GATHER_GAP: Duration = Duration::from_millis(1000);
@@ -208,7 +208,8 @@ impl Roster {
             return (Duration::ZERO, false);
         };
         // Members that fail together were last heard up to a heartbeat apart.
-        let until = if ends.len() > 1 && ends.len() * 2 >= map.members.len() {
+        let are_most = ends.len() > 1 && ends.len() * 2 >= map.members.len();
+        let until = if are_most && first > self.unasked_since + LEASE {
             first + MAJORITY_GRACE
         } else {
             last.min(first + HEARTBEAT_EVERY)

@@ -37,6 +37,7 @@ mod recovery;
 mod retention;
 mod scale;
 mod settings;
+mod slow_nodes;
 mod store;
 mod toy;
 mod turns;

@@ -127,10 +127,7 @@ fn and_gives_the_office_to_a_newcomer_if_nobody_can_call_it_still() {
     let scenario = async |seed| {
         let (cluster, survivor) = left_uncallable(seed).await;
         sleep(seconds(10 + seed)).await;
-        cluster.world.boot(1 - survivor);
-        let wait = until_it_serves(&cluster, 1 - survivor).await;
-        assert!(cluster.node(survivor).ready().is_err());
-        wait
+        until_they_serve(&cluster, survivor, &[1 - survivor]).await
     };
     assert!(worst_of("a newcomer finds a cordoned coordinator", scenario) <= seconds(20));
 }
@@ -143,7 +140,11 @@ async fn until_they_serve(cluster: &Cluster, lone: usize, newcomers: &[usize]) -
     sleep(seconds(10)).await;
     let map = world.store.map().unwrap();
     assert_eq!(map.members.len(), 1 + newcomers.len());
-    assert!(cluster.node(lone).ready().is_err_and(|own| own.to_string().contains("--advertise")));
+    // One newcomer cannot tell whose fault it is, unless the lone node cannot call itself either.
+    let is_blamed = newcomers.len() > 1 || world.firewalled.lock().contains(&lone);
+    let ready = cluster.node(lone).ready();
+    assert_eq!(ready.is_err_and(|own| own.to_string().contains("--advertise")), is_blamed);
+    assert_eq!(cluster.audit(lone).await, 10);
     sleep(seconds(60)).await;
     assert_eq!(world.store.map().unwrap().coordinator, map.coordinator, "they take turns");
     wait
@@ -193,29 +194,45 @@ fn and_one_that_can_call_itself_gives_it_to_one_of_two_newcomers() {
     assert!(worst_of("newcomers find a coordinator behind a firewall", scenario) <= seconds(40));
 }
 
-/// It looks the same as a newcomer that can call nobody but itself.
 #[test]
-#[should_panic(expected = "it never serves")]
-fn known_issue_and_to_a_single_one() {
+fn and_to_a_single_one() {
     simulate(async {
         let (cluster, survivor) = left_calling_itself(0).await;
         until_they_serve(&cluster, survivor, &[1 - survivor]).await;
     });
 }
 
+async fn all_serve(cluster: &Cluster, machines: &[usize]) {
+    let (world, clients) = (&cluster.world, &cluster.clients);
+    for &machine in machines {
+        assert_eq!(cluster.node(machine).ready(), Ok(()));
+        let records = clients.records(30, 64, world.now());
+        clients.expect(Signal::Logs, &records);
+        clients.try_send(&world.hosts()[machine], Signal::Logs, &records).await.unwrap();
+        cluster.audit(machine).await;
+    }
+}
+
+#[test]
+fn a_newcomer_that_can_call_nobody_serves_beside_a_lone_node() {
+    simulate(async {
+        let cluster = Cluster::start(0, 1, Config::new("")).await;
+        cluster.world.mute.lock().insert(1);
+        cluster.world.boot(1);
+        cluster.clients.avoided.lock().insert(1);
+        assert!(cluster.longest_wait(sleep(seconds(60))).await <= seconds(7));
+        all_serve(&cluster, &[0, 1]).await;
+    });
+}
+
 #[test]
 fn a_lone_node_keeps_the_office_from_newcomers_that_would_serve_worse() {
-    for fault in ["mute", "mute, and it behind a NAT", "split", "one link", "no writers"] {
+    for fault in ["split", "one link", "no writers"] {
         simulate(async {
             let cluster = Cluster::start(0, 1, Config::new("")).await;
             let (world, mut config, mut newcomers) = (&cluster.world, Config::new(""), 1..3);
             let before = world.store.map().unwrap().coordinator;
             match fault {
-                "mute" => world.mute.lock().extend([1, 2]),
-                "mute, and it behind a NAT" => {
-                    world.mute.lock().extend([1, 2]);
-                    world.cuts.lock().insert((0, 0));
-                }
                 "split" => world.cuts.lock().extend([(0, 1), (1, 0), (0, 2), (2, 0)]),
                 "one link" => {
                     world.cuts.lock().insert((1, 0));
@@ -251,14 +268,13 @@ fn a_coordinator_that_can_call_nobody_gives_way() {
 }
 
 #[test]
-#[should_panic(expected = "the sound node is cordoned")]
-fn known_issue_and_so_does_one_of_two_nodes() {
+fn if_it_is_one_of_two_then_both_go_on_serving() {
     simulate(async {
         let cluster = Cluster::start(0, 2, Config::new("")).await;
         let sound = cluster.other_than_coordinator().machine;
         cluster.world.mute.lock().insert(1 - sound);
-        sleep(seconds(30)).await;
-        cluster.node(sound).ready().expect("the sound node is cordoned");
+        assert!(cluster.longest_wait(sleep(seconds(30))).await <= seconds(10));
+        all_serve(&cluster, &[0, 1]).await;
     });
 }
 

@@ -43,8 +43,13 @@ impl Roster {
         let heard = Vec::from_iter(heard.map(|peer| &peer.last));
         let (writes, pings) = (writes(map, &heard, &excused), pings(map, &heard, own));
         let stalls = Vec::from_iter(self.peers.iter_mut().map(|(&member, peer)| {
-            let delay = std::mem::take(&mut peer.unjudged_stall).min(LONGEST_STALL);
-            Reading { member, delay, span: delay.max(HEARTBEAT_EVERY), is_excused: false }
+            let delay = std::mem::take(&mut peer.unjudged_stall);
+            Reading {
+                member,
+                delay,
+                span: delay.clamp(HEARTBEAT_EVERY, LONGEST_STALL),
+                is_excused: false,
+            }
         }));
 
         let Self { health, peers, .. } = self;
@@ -95,19 +100,20 @@ impl Roster {
         let (health, work) = (&self.health, Work::Probe(probe));
         let is_suspect = |last: &&Heartbeat| {
             let outlier = health.outliers.get(&last.from).map(|own| own.work);
-            let cannot_list = outlier == Some(Work::Probe(Probe::Listing));
-            !health.record(last.from, work).late_for.is_zero()
+            // The map does not tell a new coordinator which of the two it failed.
+            let has_failed_one = matches!(outlier, Some(Work::Probe(_)));
+            has_failed_one
+                || !health.record(last.from, work).late_for.is_zero()
                 || match probe {
                     Probe::Write => {
                         last.delays.put > WORTH_A_PROBE
                             || last.map_age > FRESH_FOR
-                            || outlier.is_some_and(|own| own == work || own == Work::Writes)
+                            || outlier == Some(Work::Writes)
                     }
                     // What is open needs no listings.
                     Probe::Listing => {
-                        cannot_list
-                            || last.delays.listing > WORTH_A_PROBE
-                                && last.leases.iter().any(|report| report.is_loading)
+                        last.delays.listing > WORTH_A_PROBE
+                            && last.leases.iter().any(|report| report.is_loading)
                     }
                 }
         };

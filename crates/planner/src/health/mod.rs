@@ -146,10 +146,12 @@ impl Health {
     /// Compares readings that were taken together.
     fn compare(&mut self, work: Work, readings: &[Reading], now: Duration) {
         let rule = work.rule();
-        let mut longest =
-            Vec::from_iter(readings.iter().map(|own| {
-                self.records.entry((own.member, work)).or_default().note(own.delay, now)
-            }));
+        let mut longest = Vec::from_iter(readings.iter().map(|own| {
+            // A member that has lately stopped is no control, though no work may have met that.
+            let [stall, earlier] = self.record(own.member, Work::Running).longest;
+            let stall = if work == Work::Writes { stall.max(earlier) } else { Duration::ZERO };
+            self.records.entry((own.member, work)).or_default().note(own.delay, now).max(stall)
+        }));
         let control =
             if rule.varies_with_load { median(&mut longest) } else { longest.into_iter().min() };
         let limit = rule.harmless.max(control.unwrap_or_default() * 2);

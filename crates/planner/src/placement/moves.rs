@@ -80,8 +80,14 @@ pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys:
         }
         let wanted = taker.or(holding.owner().and_then(|owner| standbys.of(owner)));
         let is_free = !holding.is_moving() && may_follow(map, roster, &database);
-        let Some(wanted) = wanted.filter(|_| is_free) else { continue };
         let present = holding.standby().map(|lease| lease.member);
+        let Some(wanted) = wanted.filter(|_| is_free) else {
+            // A member that is shutting down waits for this.
+            if !holding.is_moving() && present.is_some_and(|own| !roster.stays(map, own)) {
+                map.dismiss(id);
+            }
+            continue;
+        };
         let is_ready = is_warm(map, roster, id, wanted);
         if !is_ready && taker.is_none() && present != Some(wanted) {
             let count = loading.entry(wanted).or_default();

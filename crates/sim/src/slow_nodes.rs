@@ -1,0 +1,129 @@
+//! Writers that are alive and slow. Run with `--nocapture` for the figures.
+
+use std::{cell::Cell, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream};
+use tokio::time::{sleep, timeout};
+use treering_core::Signal;
+use treering_map::Cordon;
+
+use super::{
+    cluster::{Cluster, seconds, worst_of},
+    cpu::SAMPLES_PER_RECORD,
+    simulate,
+    world::Host,
+};
+
+const GATE: Duration = Duration::from_millis(500);
+const GAP: Duration = Duration::from_millis(47);
+
+impl Cluster {
+    pub fn cordons(&self) -> Vec<(usize, Cordon)> {
+        let map = self.world.store.map().unwrap();
+        let members = map.members.values();
+        members.filter_map(|own| Some((own.address.parse().unwrap(), own.cordon?))).collect()
+    }
+
+    pub fn owners(&self) -> Vec<Arc<Host>> {
+        let owns =
+            |host: &Arc<Host>| host.node().is_some_and(|own| own.counters().databases_owned > 0);
+        self.world.hosts().into_iter().filter(owns).collect()
+    }
+
+    /// Sends writes that touch every range for `length`. Returns when the last late one was sent.
+    async fn last_late_write(&self, length: Duration) -> Duration {
+        let (world, began, last) = (&self.world, self.world.elapsed(), Cell::new(Duration::ZERO));
+        let send = async |at: Duration| {
+            sleep(at).await;
+            self.clients.send(Signal::Metrics, self.clients.records(60, 1024, world.now())).await;
+            if world.elapsed() > began + at + GATE {
+                last.set(last.get().max(at));
+            }
+        };
+        let times = (0..).map(|count| GAP * count).take_while(|&at| at < length);
+        stream::iter(times).for_each_concurrent(None, send).await;
+        last.get()
+    }
+}
+
+/// For how long writes are late once `fault` strikes an owner, which is at times the coordinator.
+fn time_to_relief(name: &str, fault: impl AsyncFn(&Cluster, &Host)) -> Duration {
+    worst_of(name, async |seed| {
+        let cluster = Cluster::usual(seed, [2, 3, 5, 12][seed as usize % 4]).await;
+        let owners = cluster.owners();
+        let victim = &owners[seed as usize / 4 % owners.len()];
+        cluster.clients.avoided.lock().insert(victim.machine);
+        cluster.last_late_write(seconds(4) + cluster.world.millis(0..3000)).await;
+        let fault = timeout(seconds(15), fault(&cluster, victim));
+        let (late_for, _) = futures::join!(cluster.last_late_write(seconds(15)), fault);
+        victim.resume();
+        assert!(matches!(cluster.cordons()[..], [(at, _)] if at == victim.machine), "seed {seed}");
+        cluster.audit(usize::from(victim.machine == 0)).await;
+        late_for
+    })
+}
+
+#[test]
+fn a_writer_whose_store_is_600_ms_slower_is_relieved() {
+    let late_for = time_to_relief("a slower store", async |cluster, victim| {
+        cluster.world.store.faults.lock().slow.insert(victim.machine, (600..601, true));
+    });
+    assert!(late_for <= seconds(12));
+}
+
+#[test]
+fn so_is_one_that_stops_for_a_second_in_three() {
+    let late_for = time_to_relief("a stutter", async |_, victim| {
+        loop {
+            victim.pause();
+            sleep(seconds(1)).await;
+            victim.resume();
+            sleep(seconds(2)).await;
+        }
+    });
+    assert!(late_for <= seconds(12));
+}
+
+#[test]
+fn and_one_that_is_left_with_half_of_the_cpu_that_it_needs() {
+    SAMPLES_PER_RECORD.set(500);
+    let late_for = time_to_relief("half of the CPU", async |_, victim| {
+        victim.cpu.limit(1.0);
+        sleep(seconds(1)).await;
+        victim.cpu.limit(victim.cpu.used().as_secs_f64() / 2.0);
+    });
+    assert!(late_for - seconds(1) <= seconds(12));
+}
+
+#[test]
+fn nothing_moves_while_all_are_late_and_databases_that_make_anyone_late_do_not_tour() {
+    simulate(async {
+        let cluster = Cluster::usual(8, 12).await;
+        let (hosts, first) = (cluster.world.hosts(), cluster.owners());
+        let openings = || cluster.total(|counters| counters.handoffs + counters.takeovers);
+        let before = openings();
+        hosts.iter().for_each(|host| *host.write_delay.lock() = GATE);
+        cluster.last_late_write(seconds(20)).await;
+        assert_eq!((openings(), cluster.cordons()), (before, Vec::new()));
+
+        let starved = first[0].machine;
+        let others = hosts.iter().filter(|host| host.machine != starved);
+        others.for_each(|host| *host.write_delay.lock() = Duration::ZERO);
+        cluster.clients.avoided.lock().insert(starved);
+        assert!(cluster.last_late_write(seconds(60)).await < seconds(22));
+        assert_eq!((openings(), cluster.cordons().len()), (before + 8, 1), "it is still starved");
+
+        let map = cluster.world.store.map().unwrap();
+        let moved =
+            map.databases().filter_map(|own| own.holding.lease()).max_by_key(|own| own.token);
+        let taker: usize = map.address(moved.unwrap().member).unwrap().parse().unwrap();
+        *hosts[taker].write_delay.lock() = GATE;
+        cluster.last_late_write(seconds(20)).await;
+        assert_eq!(openings(), before + 8);
+
+        hosts.iter().for_each(|host| *host.write_delay.lock() = Duration::ZERO);
+        cluster.last_late_write(seconds(25)).await;
+        assert_eq!(cluster.cordons(), []);
+        cluster.audit(starved).await;
+    });
+}
