@@ -27,6 +27,8 @@ pub struct Delays {
     pub put: Duration,
     /// The same for its listings.
     pub listing: Duration,
+    /// The store is refusing its writes, so it has slowed them down.
+    pub is_throttled: bool,
     /// Whether its last ping of each of a few other members was answered.
     pub pings: Vec<(MemberId, bool)>,
     pub writes: WriteDelays,

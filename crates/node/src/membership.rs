@@ -232,6 +232,7 @@ impl Candidate for Membership {
                 stall: Duration::ZERO,
                 put: cx.data.latency(),
                 listing: cx.data.list_latency(),
+                is_throttled: cx.data.is_failing(),
                 pings,
                 writes: cx.write_delays.report(cx.now()),
             },

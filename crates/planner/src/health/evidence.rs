@@ -42,6 +42,19 @@ impl Roster {
         let heard = self.peers.values().filter(|peer| now < peer.heard_at + HEARTBEAT_EVERY * 2);
         let heard = Vec::from_iter(heard.map(|peer| &peer.last));
         let (writes, pings) = (writes(map, &heard, &excused), pings(map, &heard, own));
+        // Such trouble comes and goes by chance, so a member that has it is no control for a while.
+        let are_most_slow =
+            heard.iter().filter(|last| has_store_trouble(last)).count() * 2 > heard.len();
+        for last in heard.iter().filter(|last| are_most_slow || last.delays.is_throttled) {
+            for work in [Work::Writes, Work::Probe(Probe::Write)] {
+                self.health
+                    .records
+                    .entry((last.from, work))
+                    .or_default()
+                    .note(Probe::Write.timeout(), now);
+            }
+            self.health.unsettled_at.insert(last.from, now);
+        }
         let stalls = Vec::from_iter(self.peers.iter_mut().map(|(&member, peer)| {
             let delay = std::mem::take(&mut peer.unjudged_stall);
             Reading {
@@ -105,11 +118,7 @@ impl Roster {
             has_failed_one
                 || !health.record(last.from, work).late_for.is_zero()
                 || match probe {
-                    Probe::Write => {
-                        last.delays.put > WORTH_A_PROBE
-                            || last.map_age > FRESH_FOR
-                            || outlier == Some(Work::Writes)
-                    }
+                    Probe::Write => has_store_trouble(last) || outlier == Some(Work::Writes),
                     // What is open needs no listings.
                     Probe::Listing => {
                         last.delays.listing > WORTH_A_PROBE
@@ -150,6 +159,10 @@ impl Roster {
             |id| !health.record(id, work).late_for.is_zero() && !health.is_outlier(id);
         delays.iter().any(|&(id, _)| is_undecided(id))
     }
+}
+
+fn has_store_trouble(last: &Heartbeat) -> bool {
+    last.delays.put > WORTH_A_PROBE || last.map_age > FRESH_FOR
 }
 
 /// Each owner's delay, as the median gateway saw it. So one bad link or gateway blames no writer.

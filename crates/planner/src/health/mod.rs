@@ -111,7 +111,7 @@ pub(crate) struct Health {
     recovered: BTreeMap<MemberId, (Duration, u32)>,
     /// When heartbeats were last compared.
     judged_at: Duration,
-    /// When each member was last seen opening a database or handing one over.
+    /// When each member was last seen opening a database, handing one over, or throttled.
     unsettled_at: BTreeMap<MemberId, Duration>,
     /// The databases that were taken from a member for its late writes, with that member and when.
     taken: BTreeMap<DatabaseId, (MemberId, Duration)>,
