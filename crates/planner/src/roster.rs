@@ -135,14 +135,16 @@ impl Roster {
         }
         // A member that steadily sends heartbeats and hears no replies can serve nobody. After a
         // pause on either side they look the same, but only for a moment.
+        let is_deaf = heartbeat.unanswered_for >= DEAF_AFTER;
         if let Some(peer) = self.peers.get_mut(&from) {
             let gap = now.saturating_sub(std::mem::replace(&mut peer.arrived_at, now));
-            let is_deaf = heartbeat.unanswered_for >= DEAF_AFTER;
             let since = peer.deaf_since.filter(|_| gap < LATE_AFTER).unwrap_or(now);
             peer.deaf_since = is_deaf.then_some(since);
             if is_deaf && now >= since + DEAF_AFTER {
                 return;
             }
+        } else if is_deaf {
+            return;
         }
         self.admit(heartbeat, now);
     }

@@ -134,12 +134,10 @@ impl Roster {
         due.sort_by_key(|&id| health.record(id, work).read_at);
         due.truncate(MOST_SUSPECTS);
         let others = self.available(map, now).map(|(id, ..)| id).filter(|id| !due.contains(id));
-        let mut others = Vec::from_iter(others);
+        let longest = |id| health.record(id, work).longest(now);
+        let mut others = Vec::from_iter(others.filter(|&id| longest(id) * 2 < probe.timeout()));
         // A control that has passed is kept, or some fresh one would always be lucky.
-        others.sort_by_key(|&id| {
-            let longest = health.record(id, work).longest.into_iter().max();
-            (longest > Some(WORTH_A_PROBE), longest == Some(Duration::ZERO))
-        });
+        others.sort_by_key(|&id| longest(id).is_zero());
         due.extend(others.into_iter().take(CONTROLS));
         let addressed = |id: &MemberId| (*id, self.peers[id].last.member.address.clone());
         due.iter().filter(|_| due.len() > 1).map(addressed).collect()

@@ -82,6 +82,10 @@ struct Record {
 }
 
 impl Record {
+    fn longest(mut self, now: Duration) -> Duration {
+        self.note(Duration::ZERO, now)
+    }
+
     /// Returns the longest recent delay.
     fn note(&mut self, delay: Duration, now: Duration) -> Duration {
         let period = |time: Duration| time.as_secs() / MEMORY.as_secs();
@@ -148,8 +152,8 @@ impl Health {
         let rule = work.rule();
         let mut longest = Vec::from_iter(readings.iter().map(|own| {
             // A member that has lately stopped is no control, though no work may have met that.
-            let [stall, earlier] = self.record(own.member, Work::Running).longest;
-            let stall = if work == Work::Writes { stall.max(earlier) } else { Duration::ZERO };
+            let stall = self.record(own.member, Work::Running).longest(now);
+            let stall = if work == Work::Writes { stall } else { Duration::ZERO };
             self.records.entry((own.member, work)).or_default().note(own.delay, now).max(stall)
         }));
         let control =
