@@ -48,7 +48,7 @@ pub use query::{Charge, Query, QueryLimits, Stats};
 pub use rate::Rate;
 pub use shard::{Backend, DatabaseId, Databases, Scope, Selection, Shard, Snapshot, Worker};
 pub use table::{
-    Bounds, Engine, Job, Log, Outcome, Phase, Replay, Round, Signal, Table, View, with_flushed,
+    Bounds, Engine, Job, Log, Outcome, Phase, Replay, Seeds, Signal, Table, View, with_flushed,
 };
 pub use tenant::Tenant;
 pub use time::{TimeRange, Timestamp, nanos};

@@ -225,27 +225,14 @@ pub trait Table: Send + Sync + 'static {
     /// The memory that the table holds.
     fn memory_bytes(&self) -> usize;
 
-    /// An epoch is coming: writes should ask for introductions until this share of the table's
-    /// series, from 0 to 1, has had one (see [`Outcome::introduce`]).
-    fn pace_introductions(&self, _share: f32) {}
-
-    /// The series that the epoch after this table's `epoch` must be told of, although no write has
-    /// asked for it. The batches serve only for [`Batch::introduce`].
-    fn quiet_series(&self, _epoch: u32, _: Round) -> BoxStream<'static, Result<Box<dyn Batch>>> {
-        Box::pin(futures::stream::empty())
+    /// The active series that the table has gained since a point, which is at first 0, and the next such
+    /// point. Their parts hold no record, and are written to the next epoch's tables before it begins.
+    fn seeds(&self, since: u32) -> (Seeds, u32) {
+        (Box::pin(futures::stream::empty()), since)
     }
 }
 
-/// The turns in which an owner introduces series itself. The next epoch may have no room for later ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Round {
-    /// While writes are still paced, those that must be there before all others.
-    Seniors,
-    /// Once writes ask for all introductions, any that has had a sample.
-    Sampled,
-    /// Those that were only introduced, and may be long gone.
-    Awaited,
-}
+pub type Seeds = BoxStream<'static, Result<Box<dyn Batch>>>;
 
 /// A table's unflushed records at one moment, in a type that only its own signal knows.
 pub type View = Arc<dyn Any + Send + Sync>;
@@ -296,19 +283,14 @@ pub struct Outcome {
     /// goes on with that, so only the others are sent again.
     #[serde(skip)]
     pub rest: Option<Bytes>,
-    /// Positions, among the part's rows, of those whose series the next epoch should be told of,
-    /// so that they are not all new there at once. No record rests on it.
-    pub introduce: Vec<u32>,
 }
 
 impl Outcome {
     /// The share of one of the parts that were joined.
     #[must_use]
     pub fn within(&self, rows: std::ops::Range<u32>) -> Self {
-        let own = |all: &[u32]| {
-            all.iter().filter(|row| rows.contains(row)).map(|row| row - rows.start).collect()
-        };
-        let (incomplete, introduce) = (own(&self.incomplete), own(&self.introduce));
-        Self { refusals: self.refusals.within(rows), incomplete, rest: None, introduce }
+        let own = self.incomplete.iter().filter(|row| rows.contains(row));
+        let incomplete = own.map(|row| row - rows.start).collect();
+        Self { refusals: self.refusals.within(rows), incomplete, rest: None }
     }
 }

@@ -23,12 +23,6 @@ pub trait Batch: Send + Sync + 'static {
     /// at the rising positions in `rows` that `complete` names (see [`crate::Outcome`]).
     fn encode(&self, rows: &[u32], complete: &[u32]) -> Bytes;
 
-    /// Encodes a part that names these rows' series and holds no record, if the signal has a use
-    /// for one (see [`crate::Outcome::introduce`]).
-    fn introduce(&self, _rows: &[u32]) -> Option<Bytes> {
-        None
-    }
-
     /// The map's `queriers_changed` when a rule began to work these rows out. An owner refuses them
     /// on a later one, since another node may have evaluated the rule meanwhile.
     fn fence(&self) -> Option<u64> {

@@ -36,7 +36,6 @@ pub use collect::{keep_collecting_logs, keep_unpinning, seal_abandoned_logs, sea
 pub use compaction::Compactor;
 pub(crate) use fill::is_sequential;
 pub use follower::Follower;
-use futures::{StreamExt, stream};
 use manifest::{Backup, Manifest, Position, Stored};
 pub use memory::Budget;
 pub use open::{Opening, explain};
@@ -50,7 +49,7 @@ pub use showing::Shown;
 use state::{State, TableState};
 use tokio_util::sync::CancellationToken;
 use treering_context::{Context, Lane, watched::Watched};
-use treering_core::{Batch, Changes, Error, Rate, Result, Round, Signal, Table};
+use treering_core::{Changes, Error, Rate, Result, Seeds, Signal, Table};
 use treering_log::{Replayers, Stream, Tails, Wal};
 use treering_map::{Dormant, Usage, message::Target};
 pub use upgrade::Newcomer;
@@ -131,13 +130,9 @@ impl Database {
         self.changes[signal as usize].lock().clone()
     }
 
-    pub fn pace_introductions(&self, share: f32) {
-        self.tables.iter().for_each(|table| table.pace_introductions(share));
-    }
-
-    pub fn quiet_series(&self, round: Round) -> impl stream::Stream<Item = Result<Box<dyn Batch>>> {
-        let epoch = self.target.database.epoch;
-        stream::iter(self.tables.iter().map(move |own| own.quiet_series(epoch, round))).flatten()
+    /// See [`treering_core::Table::seeds`].
+    pub fn seeds(&self, since: u32) -> (Seeds, u32) {
+        self.tables[Signal::Metrics as usize].seeds(since)
     }
 
     /// Releases its log and flushes, so that the manifest alone holds every record.

@@ -64,10 +64,6 @@ impl Batch for Charged {
         self.batch.encode(rows, complete)
     }
 
-    fn introduce(&self, rows: &[u32]) -> Option<Bytes> {
-        self.batch.introduce(rows)
-    }
-
     fn hold(&self, bytes: usize) -> Result<()> {
         let Account { permit, spare_bytes, refusal } = &mut *self.memory.0.lock();
         if bytes > *spare_bytes {

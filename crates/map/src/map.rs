@@ -18,9 +18,6 @@ use crate::{
     version,
 };
 
-/// Introductions end this share of their time before a cutover, so that a series that is seldom
-/// scraped has one more chance, and the labels' last flush does not meet the first samples.
-const INTRODUCTIONS_LEAD: f32 = 0.2;
 /// A backup of the map allows for a horizon this far ahead, or so many times as far as its own.
 const LEAST_REACH: Duration = Duration::from_secs(3600);
 const REACH_PER_LEAD: u32 = 16;
@@ -107,7 +104,7 @@ impl Member {
 pub struct Epoch {
     pub id: u32,
     pub start: Timestamp,
-    /// From then until `start`, series are introduced to it.
+    /// From then until `start`, it is seeded with series.
     pub announced: Timestamp,
     /// The first key of each range, rising from zero.
     pub firsts: Vec<Key>,
@@ -288,18 +285,6 @@ impl Map {
     /// The id of the oldest epoch that has not been dropped.
     pub fn first_epoch(&self) -> u32 {
         self.epochs.first().map_or(0, |epoch| epoch.id)
-    }
-
-    /// How many of a database's series should by now be known to the epoch that starts at `end`.
-    pub fn share_to_introduce(&self, end: Timestamp) -> f32 {
-        let next = self.epochs.iter().rfind(|next| next.start == end && self.time < end);
-        next.map_or(0.0, |next| {
-            // An epoch may be announced before the one that it follows has any series.
-            let earlier = self.epochs.iter().map(|own| own.start).filter(|&start| start < end);
-            let from = earlier.fold(next.announced, Timestamp::max);
-            let [passed, all] = [self.time, end].map(|to| to.0.saturating_sub(from.0));
-            (passed as f32 / all.max(1) as f32 / (1.0 - INTRODUCTIONS_LEAD)).clamp(0.0, 1.0)
-        })
     }
 
     /// The times of the epoch at `index`. The newest has no end yet.

@@ -175,16 +175,4 @@ impl Batch for SampleBatch {
         }
         part.finish(&self.tenant)
     }
-
-    fn introduce(&self, rows: &[u32]) -> Option<Bytes> {
-        let labels = || rows.iter().map(|&row| self.labels_of(self.rows[row as usize].series as _));
-        let mut part = PartWriter::new(0, labels().map(|text| text.len() + 4).sum());
-        for (packed, &row) in labels().zip(rows) {
-            part.labelled_series(
-                packed,
-                self.series[self.rows[row as usize].series as usize].variant,
-            );
-        }
-        Some(part.finish(&self.tenant))
-    }
 }

@@ -14,7 +14,8 @@
 //! 8 zero bytes
 //! ```
 //!
-//! A part with no rows introduces its series.
+//! A part with no rows seeds its series. In their place it has for each a signed number: twice the
+//! tick of its newest sample, plus 1 if that was in the epoch before.
 
 use std::ops::Range;
 
@@ -25,6 +26,7 @@ use crate::{
     codec::cursor::{Cursor, PADDING, Put},
     id::group_of,
     identity::{Hasher, ShortHash, Variant, family_of},
+    life::Tick,
     row::{Code, Decoded, Sample, checked_time, put_histogram},
     samples::Millis,
 };
@@ -85,6 +87,11 @@ impl PartWriter {
         self.labels.put_varint(variant.0.into());
         self.labels.put_bytes(packed.as_bytes());
         self.series(ShortHash::default());
+    }
+
+    /// Makes the last series a seed, in a part that has no rows.
+    pub fn seed(&mut self, Seed { newest, is_expected }: Seed) {
+        self.codes.put_signed(2 * i64::from(newest.0) + i64::from(is_expected));
     }
 
     #[inline]
@@ -165,6 +172,14 @@ pub struct Labelled<'a> {
     pub packed: &'a str,
 }
 
+/// What a new epoch inherits of a series, besides its labels.
+#[derive(Clone, Copy)]
+pub struct Seed {
+    pub newest: Tick,
+    /// It had a sample in the epoch just before.
+    pub is_expected: bool,
+}
+
 pub struct ParsedPart<'a> {
     pub tenant: &'a str,
     pub series: Vec<PartSeries>,
@@ -172,6 +187,8 @@ pub struct ParsedPart<'a> {
     pub groups: Vec<(Range<usize>, u64)>,
     pub labelled: Vec<Labelled<'a>>,
     pub rows: Vec<Row>,
+    /// Each with its position in `labelled`.
+    pub seeds: Vec<(usize, Seed)>,
     pub time: Millis,
     /// The rows and bytes of each of the parts that were joined.
     pieces: Vec<(Range<u32>, &'a [u8])>,
@@ -184,8 +201,9 @@ impl<'a> ParsedPart<'a> {
         let mut cursor = Cursor(part);
         let (tenant, guess) = (cursor.text()?, (part.len() / 7).min(MAX_RESERVED_ROWS));
         let (series, rows) = (Vec::with_capacity(guess), Vec::with_capacity(guess));
-        let (groups, labelled, pieces) = Default::default();
-        let mut this = Self { tenant, series, groups, labelled, rows, time: Millis::EMPTY, pieces };
+        let (groups, labelled, seeds, pieces) = Default::default();
+        let mut this =
+            Self { tenant, series, groups, labelled, rows, seeds, time: Millis::EMPTY, pieces };
         while cursor.0 != PADDING {
             this.take_piece(&mut cursor, bounds)?;
         }
@@ -206,7 +224,15 @@ impl<'a> ParsedPart<'a> {
             let end = self.series.len().min(start + GROUP_SERIES);
             self.groups.push((start..end, u64::from_le_bytes(cursor.array()?)));
         }
+        let first_labelled = self.labelled.len();
         self.take_labels(cursor, first_series, bounds)?;
+        for at in (first_labelled..self.labelled.len()).take_while(|_| row_count == 0) {
+            let number = cursor.signed()?;
+            self.seeds.push((
+                at,
+                Seed { newest: Tick((number >> 1) as i32), is_expected: number & 1 == 1 },
+            ));
+        }
         self.take_rows(cursor, first_series, row_count)?;
         self.pieces
             .push((first_row..self.rows.len() as u32, &bytes[..bytes.len() - cursor.0.len()]));

@@ -71,7 +71,7 @@ fn settle_all(map: &mut Map, roster: &Roster) {
             time.end > map.time && roster.unbacked_from.is_none_or(|from| time.start < from);
         let epoch = &mut map.epochs[index];
         if time.start > map.time && matches!(epoch.holdings[0], Holding::Dormant(_)) {
-            // An introduction to a database that has no owner yet would be lost.
+            // A database that has no owner yet can take no seeds.
             epoch.announced = epoch.announced.max(map.time);
         }
         for range in 0..map.epochs[index].holdings.len() {

@@ -12,8 +12,8 @@ pub const TRUSTED_DRIFT: Duration = Duration::from_secs(60);
 /// How far a jump may go past the clocks of half of the members, which with the store's are most.
 const MEMBER_SKEW: Duration = Duration::from_secs(120);
 
-/// The horizon stays this far ahead, unless a sender's clock is faster: enough to introduce every
-/// series to a new epoch, and for writes to outlast a missing coordinator.
+/// The horizon stays this far ahead, unless a sender's clock is faster: enough to seed a new epoch
+/// with every series, and for writes to outlast a missing coordinator.
 pub const USUAL_LEAD: Duration = Duration::from_secs(120);
 /// Or this far, until the cluster has had a load to cut its ranges by, or for `YOUNG_FOR`.
 const YOUNG_LEAD: Duration = Duration::from_secs(30);

@@ -166,7 +166,7 @@ async fn scrape(client: &reqwest::Client, url: &str) -> reqwest::Result<Option<R
 }
 
 /// How many nodes take records in the epoch that is in force, by a Treering node's status. A node's log is no sign of
-/// that, because it also grows while the next epoch's series are introduced.
+/// that, because it also grows while the next epoch is seeded.
 pub async fn read_writing_nodes(url: &str, client: &reqwest::Client) -> Option<usize> {
     let request = client.get(format!("{url}/admin/status")).timeout(STATUS_TIMEOUT);
     let status: serde_json::Value = request.send().await.ok()?.json().await.ok()?;

@@ -15,7 +15,7 @@ use treering_core::{FileMeta, Files, KeySet, Labels, Result, budget::spawn};
 use crate::{
     codec::dictionary::Dictionary,
     id::Id,
-    identity::ShortHash,
+    identity::{ShortHash, Variant},
     life::{Marks, holds_living},
     segment::Segment,
 };
@@ -52,15 +52,11 @@ impl Living {
         })
     }
 
-    /// The stored forms of some of them.
-    pub fn stored(&self, is_wanted: impl Fn(Id) -> bool) -> Vec<String> {
-        let stored = |&(row, _): &(usize, i64)| {
-            let mut stored = String::new();
-            self.dictionary.stored(row, &mut stored);
-            self.dictionary.variant(row).mark(&mut stored);
-            stored
-        };
-        self.rows.iter().filter(|own| is_wanted(self.dictionary.ids[own.0])).map(stored).collect()
+    /// Replaces `out` with the stored form of the series at a position, and returns its variant.
+    pub fn stored(&self, position: usize, out: &mut String) -> Variant {
+        let (row, _) = self.rows[position];
+        self.dictionary.stored(row, out);
+        self.dictionary.variant(row)
     }
 }
 

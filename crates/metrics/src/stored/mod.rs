@@ -13,7 +13,7 @@ use treering_core::{
 };
 
 pub use flush::Flush;
-pub use living::living;
+pub use living::{Living, living};
 pub use newest::newest;
 pub use points::{FetchBudget, Reach, visit_points};
 

@@ -28,7 +28,7 @@ pub struct Admission {
     /// Some row was judged against a sample that may not be durable yet.
     pub met_unflushed: bool,
     /// Each series' slot, unless it was refused.
-    pub slots: Vec<Option<u32>>,
+    slots: Vec<Option<u32>>,
     claims: Claims,
     /// The new series that were refused, by their numbers in the part.
     refused: HashMap<u32, Option<Room>>,
@@ -175,8 +175,8 @@ impl State {
         for series in late.chunk_by(|a, b| a.slot == b.slot) {
             self.settle(series, (&part.rows, findings), generations, &mut out);
         }
-        if part.rows.is_empty() {
-            self.introduce(part, start_ms, &mut out);
+        if !part.seeds.is_empty() {
+            self.plant(part, start_ms, &mut out);
         }
         self.tenants.tell(part.tenant);
         out
@@ -238,11 +238,10 @@ impl State {
             let newest = self.series.life(slot).newest;
             let claim = Claim::new(Some(newest), tick);
             if is_awaited && claim.goes_on {
-                // An introduced series is not refused, but counts from its first sample.
+                // A seeded series is not refused, but counts from its first sample.
                 out.claims.note(true);
-                self.series.hot_mut(slot).set(Hot::SENIOR, true);
             } else if tick > newest {
-                out.claims.make(&mut self.tenants, tenant, Some(claim))?;
+                out.claims.make(&mut self.tenants, tenant, claim)?;
             }
             self.series.count_in(&mut self.tenants, slot, -1);
             if !claim.goes_on {
@@ -287,15 +286,16 @@ impl State {
         out.staged.push(Staged { slot, tail, time_ms, sample: sample.clone() });
     }
 
-    /// Adds the series of a part without rows, as if each had its last sample just before the
-    /// database's first time.
-    fn introduce(&mut self, part: &ParsedPart<'_>, start_ms: i64, out: &mut Admission) {
-        let before_ms = start_ms.saturating_sub(1);
-        for new in &part.labelled {
+    /// Adds a part's seeds, whatever the tenant's limit, since they are established.
+    fn plant(&mut self, part: &ParsedPart<'_>, start_ms: i64, out: &mut Admission) {
+        for &(at, seed) in part.seeds.iter().take(self.tenants.room_for_seeds()) {
+            let (new, first_ms) =
+                (&part.labelled[at], seed.newest.first_ms().min(start_ms.saturating_sub(1)));
+            let flags = Hot::AWAITED | if seed.is_expected { Hot::EXPECTED } else { 0 };
             if self.series.find(new.hash).is_none()
-                && let Ok(slot) = self.add(part, new, (before_ms, None), out)
+                && let Some(slot) = self.add(part, new, (first_ms, flags), out)
             {
-                self.series.hot_mut(slot).set_newest_ms(before_ms);
+                self.series.hot_mut(slot).set_newest_ms(first_ms);
             }
         }
     }
@@ -308,11 +308,10 @@ impl State {
         let slot = match (out.refused.get(&series), self.series.find(new.hash)) {
             (Some(&room), _) => Err(room),
             (None, Some(slot)) => Ok(slot),
-            (None, None) => {
-                let claim = Claim::new(None, Tick::of(time_ms));
-                let added = self.add(part, new, (time_ms, Some(claim)), out);
-                added.inspect(|&slot| self.series.hot_mut(slot).set(Hot::SAMPLED, true))
-            }
+            (None, None) => self
+                .claim_place(part.tenant, new, time_ms, out)
+                .map_err(Some)
+                .and_then(|()| self.add(part, new, (time_ms, Hot::SAMPLED), out).ok_or(None)),
         };
         if let Err(room) = slot {
             out.refused.insert(series, room);
@@ -322,28 +321,37 @@ impl State {
         slot.ok()
     }
 
+    fn claim_place(
+        &mut self,
+        tenant: &str,
+        new: &Labelled<'_>,
+        time_ms: i64,
+        out: &mut Admission,
+    ) -> Result<(), Room> {
+        // A series that is respelled or relabelled goes on, even at the limit.
+        if self.series.variants(new.hash).count() == 1 {
+            out.claims.note(true);
+            return Ok(());
+        }
+        out.claims.make(&mut self.tenants, tenant, Claim::new(None, Tick::of(time_ms)))
+    }
+
+    /// Fails once the database has no more ids.
     fn add(
         &mut self,
         part: &ParsedPart<'_>,
         new: &Labelled<'_>,
-        (first_ms, claim): (i64, Option<Claim>),
+        (first_ms, flags): (i64, u16),
         out: &mut Admission,
-    ) -> Result<u32, Option<Room>> {
-        let (tenant, is_awaited) = (part.tenant, claim.is_none());
-        let next = self.next_ordinal.checked_add(1).ok_or(None)?;
-        // A series that is respelled or relabelled goes on, even at the limit.
-        match self.series.variants(new.hash).count() {
-            1 => out.claims.note(true),
-            _ => out.claims.make(&mut self.tenants, tenant, claim)?,
-        }
+    ) -> Option<u32> {
+        let (tenant, next) = (part.tenant, self.next_ordinal.checked_add(1)?);
         let ordinal = std::mem::replace(&mut self.next_ordinal, next);
         let id = Id { family: new.family, group: new.group, ordinal };
         let slot = self.series.push(new.hash, id, first_ms, self.tenants.number(tenant));
         self.store_labels((id, first_ms), tenant, new, out);
-        self.series.hot_mut(slot).set(Hot::AWAITED, is_awaited);
-        self.series.hot_mut(slot).set(Hot::TOUCHED, true);
+        self.series.hot_mut(slot).set(Hot::TOUCHED | flags, true);
         self.series.count_in(&mut self.tenants, slot, 1);
-        Ok(slot)
+        Some(slot)
     }
 
     fn store_labels(

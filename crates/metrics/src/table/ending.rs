@@ -85,7 +85,7 @@ impl State {
     ) {
         let now_ms = self.ending.now_ms.max(part.time.last);
         if now_ms.saturating_sub(self.ending.swept_for_room_ms) >= SWEEP_FOR_ROOM_EVERY_MS
-            && self.tenants.room(part.tenant, false, None).left() < part.labelled.len()
+            && self.tenants.room(part.tenant, None).left() < part.labelled.len()
         {
             self.ending.swept_for_room_ms = now_ms;
             self.sweep(now_ms, if is_flushing { Hot::WAS_FROZEN } else { 0 }, staged);

@@ -33,10 +33,21 @@ pub struct SeriesLimit {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Pool {
     epoch: u32,
-    /// Introduced series have a count of their own, since one that never comes must not take the
-    /// place of one that does.
-    is_awaited: bool,
+    standing: Standing,
 }
+
+/// Seeds are counted apart until their first sample, since one that never comes must not take the place
+/// of one that does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Standing {
+    Sampled,
+    /// It had a sample in the epoch before. With these, a tenant may have twice its limit.
+    Expected,
+    /// It is probably gone, and only takes memory.
+    Silent,
+}
+
+const STANDINGS: [Standing; 3] = [Standing::Sampled, Standing::Expected, Standing::Silent];
 
 /// From the first sample of a series' latest spell to its newest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,8 +92,6 @@ pub struct Room {
     pub shared: usize,
     /// How many it has.
     pub series: usize,
-    /// More are active than its own limit, which introductions can cause.
-    pub is_exceeded: bool,
 }
 
 impl Room {
@@ -174,7 +183,7 @@ impl SeriesLimit {
     /// For each epoch and tenant, the series that are active at the tenant's newest sample there.
     pub fn counts(&self) -> Vec<(u32, Arc<str>, usize)> {
         let counts = self.counts.lock();
-        let pools = counts.iter().filter(|(pool, _)| !pool.is_awaited);
+        let pools = counts.iter().filter(|(pool, _)| pool.standing == Standing::Sampled);
         let tenants =
             pools.flat_map(|(pool, all)| all.by_tenant.iter().map(|own| (pool.epoch, own)));
         tenants.map(|(epoch, (name, census))| (epoch, name.clone(), census.present())).collect()
@@ -182,11 +191,11 @@ impl SeriesLimit {
 
     /// New series keep all tenants together under 1.5 times what is affordable, and each under twice
     /// what is left of that. So the largest are refused first, and there is always room for a small one.
-    fn room(&self, pool: Pool, tenant: &str, claim: Option<Claim>) -> Room {
+    fn room(&self, epoch: u32, tenant: &str, claim: Option<Claim>) -> Room {
         let (counts, none, no_series) = (self.counts.lock(), Counts::default(), Census::default());
-        let Counts { total, by_tenant } = counts.get(&pool).unwrap_or(&none);
-        let mut room =
-            Room { own: Room::UNBOUNDED, shared: Room::UNBOUNDED, series: 0, is_exceeded: false };
+        let pool = |standing| counts.get(&Pool { epoch, standing }).unwrap_or(&none);
+        let Counts { total, by_tenant } = pool(Standing::Sampled);
+        let mut room = Room { own: Room::UNBOUNDED, shared: Room::UNBOUNDED, series: 0 };
         let census = by_tenant.get(tenant).unwrap_or(&no_series);
         if !census.is_raised_by(claim) {
             return room;
@@ -195,11 +204,13 @@ impl SeriesLimit {
         let seed = treering_core::Tenant::from_stored(tenant).seed();
         let limit = self.overrides.of(seed).series.unwrap_or(self.per_tenant).min(self.affordable);
         room.own = limit.saturating_sub(room.series);
-        room.is_exceeded = room.series > limit && census.present() > limit;
         if claim.is_some_and(|own| own.goes_on) {
             // It is in memory already, and must not end for what another tenant began meanwhile.
             return room;
         }
+        let expected =
+            pool(Standing::Expected).by_tenant.get(tenant).map_or(0, |own| own.peak(claim));
+        room.own = room.own.saturating_sub(expected.saturating_sub(limit));
         let beside =
             |all: usize| self.affordable.saturating_sub((2 * all + room.series).div_ceil(3));
         let mut shared = beside(total.peak(claim));
@@ -233,11 +244,11 @@ impl SeriesLimit {
     }
 }
 
-/// Each pair is by whether series are awaited.
+/// Its counts are by [`Standing`].
 struct Tenant {
     name: Arc<str>,
-    told: [Census; 2],
-    untold: [Census; 2],
+    told: [Census; 3],
+    untold: [Census; 3],
     forgotten: Forgotten,
 }
 
@@ -266,9 +277,9 @@ impl Tenants {
     }
 
     /// Adds 1 or -1 for a series. The limit learns of it when it is told.
-    pub fn count(&mut self, tenant: u32, is_awaited: bool, life: Life, change: i64) {
+    pub fn count(&mut self, tenant: u32, standing: Standing, life: Life, change: i64) {
         if self.epoch.is_some() {
-            let census = &mut self.all[tenant as usize].untold[usize::from(is_awaited)];
+            let census = &mut self.all[tenant as usize].untold[standing as usize];
             census.series += change;
             adjust(&mut census.by_first, life.first, change);
             adjust(&mut census.by_newest, life.newest, change);
@@ -276,19 +287,21 @@ impl Tenants {
     }
 
     /// With no claim, idle series count too.
-    pub fn room(&mut self, tenant: &str, is_awaited: bool, claim: Option<Claim>) -> Room {
+    pub fn room(&mut self, tenant: &str, claim: Option<Claim>) -> Room {
         self.tell(tenant);
-        let pool = Pool { epoch: self.epoch.unwrap_or_default(), is_awaited };
-        let room = self.limit.room(pool, tenant, claim);
+        let room = self.limit.room(self.epoch.unwrap_or_default(), tenant, claim);
         let known = claim.zip(self.numbers.get(tenant));
         let forgotten = known
             .map_or(0, |(claim, &number)| self.all[number as usize].forgotten.room(claim.first));
         Room { shared: room.shared.max(forgotten), ..room }
     }
 
-    /// In the order of their numbers.
-    pub fn names(&self) -> Vec<Arc<str>> {
-        self.all.iter().map(|own| own.name.clone()).collect()
+    /// Seeds are bounded by memory alone: by a little more than all tenants together could have had.
+    pub fn room_for_seeds(&self) -> usize {
+        let (counts, epoch) = (self.limit.counts.lock(), self.epoch.unwrap_or_default());
+        let pools = STANDINGS.iter().filter_map(|&standing| counts.get(&Pool { epoch, standing }));
+        let held: usize = pools.map(|own| own.total.series as usize).sum();
+        self.limit.affordable.saturating_mul(2).saturating_sub(held)
     }
 
     pub fn forget(&mut self, tenant: u32, newest: Tick) {
@@ -307,11 +320,9 @@ impl Tenants {
 
     fn tell_of(&mut self, tenant: u32) {
         let Tenant { name, told, untold, .. } = &mut self.all[tenant as usize];
-        for (is_awaited, (told, untold)) in
-            [false, true].into_iter().zip(told.iter_mut().zip(untold))
-        {
+        for (standing, (told, untold)) in STANDINGS.into_iter().zip(told.iter_mut().zip(untold)) {
             if let Some(epoch) = self.epoch.filter(|_| !untold.is_empty()) {
-                self.limit.add(Pool { epoch, is_awaited }, name, untold, 1);
+                self.limit.add(Pool { epoch, standing }, name, untold, 1);
                 told.add(&std::mem::take(untold), 1);
             }
         }
@@ -326,8 +337,8 @@ impl Drop for Tenants {
     fn drop(&mut self) {
         let Some(epoch) = self.epoch else { return };
         for Tenant { name, told, .. } in &self.all {
-            for (is_awaited, told) in [false, true].into_iter().zip(told) {
-                self.limit.add(Pool { epoch, is_awaited }, name, told, -1);
+            for (standing, told) in STANDINGS.into_iter().zip(told) {
+                self.limit.add(Pool { epoch, standing }, name, told, -1);
             }
         }
     }
@@ -338,7 +349,7 @@ impl Drop for Tenants {
 #[derive(Default)]
 pub struct Claims {
     /// Each with what had been granted by then.
-    rooms: HashMap<Option<Claim>, (Room, Granted)>,
+    rooms: HashMap<Claim, (Room, Granted)>,
     granted: Granted,
 }
 
@@ -349,14 +360,8 @@ struct Granted {
 }
 
 impl Claims {
-    /// Grants a claim, which the caller must then count, or says what stands in its way. Only an
-    /// introduced series has none.
-    pub fn make(
-        &mut self,
-        tenants: &mut Tenants,
-        tenant: &str,
-        claim: Option<Claim>,
-    ) -> Result<(), Room> {
+    /// Grants a claim, which the caller must then count, or says what stands in its way.
+    pub fn make(&mut self, tenants: &mut Tenants, tenant: &str, claim: Claim) -> Result<(), Room> {
         let now = self.granted;
         let holds = |(room, then): &&(Room, Granted)| match room.left() {
             0 => true,
@@ -364,17 +369,17 @@ impl Claims {
             left => now.all - then.all < left,
         };
         let room = self.rooms.get(&claim).filter(holds).map(|own| own.0).unwrap_or_else(|| {
-            let room = tenants.room(tenant, claim.is_none(), claim);
+            let room = tenants.room(tenant, Some(claim));
             self.rooms.insert(claim, (room, now));
             room
         });
         if room.left() == 0 {
             return Err(room);
         }
-        if let Some(claim) = claim.filter(|own| !own.goes_on) {
+        if !claim.goes_on {
             tenants.recall(tenant, claim.first);
         }
-        self.note(claim.is_none_or(|own| !own.goes_on));
+        self.note(!claim.goes_on);
         Ok(())
     }
 
@@ -395,11 +400,11 @@ mod tests {
         let flood = |name: &str, epoch| {
             let mut table = Tenants::new(limit.clone());
             table.epoch = Some(epoch);
-            let (number, room) = (table.number(name), table.room(name, false, None).left());
+            let (number, room) = (table.number(name), table.room(name, None).left());
             (0..room).for_each(|_| {
-                table.count(number, false, Life { first: Tick(0), newest: Tick(0) }, 1)
+                table.count(number, Standing::Sampled, Life { first: Tick(0), newest: Tick(0) }, 1)
             });
-            let full = table.room(name, false, None);
+            let full = table.room(name, None);
             assert_eq!((full.left(), full.series), (0, room));
             (table, room)
         };

@@ -13,7 +13,6 @@ mod forgotten;
 mod gap;
 mod generation;
 mod index;
-mod introduce;
 mod limit;
 mod loss;
 mod message;
@@ -23,6 +22,7 @@ pub(crate) mod prefetch;
 mod record;
 mod record_format1;
 mod recover;
+mod seeds;
 mod series;
 mod survey;
 mod unflushed;
@@ -31,7 +31,7 @@ use std::{
     collections::VecDeque,
     sync::{
         Arc,
-        atomic::{AtomicU32, AtomicUsize, Ordering},
+        atomic::{AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -39,12 +39,12 @@ use std::{
 use arc_swap::{ArcSwap, ArcSwapOption};
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{future::BoxFuture, stream::BoxStream};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::timeout};
 use treering_core::{
-    Batch, Bounds, Error, FileList, FileMeta, FileWriter, Files, Log, Outcome, Query, Replay,
-    Result, Round, Selection, Table, TimeRange, View,
+    Bounds, Error, FileList, FileMeta, FileWriter, Files, Log, Outcome, Query, Replay, Result,
+    Seeds, Selection, Table, TimeRange, View,
 };
 
 use crate::{part::ParsedPart, row::Sample, samples::Millis, stored::FetchBudget};
@@ -92,8 +92,6 @@ struct State {
     active: GenerationWriter,
     ending: Ending,
     pasts: Pasts,
-    /// How many series gateways have been asked to introduce to the next epoch.
-    introduced: usize,
     losses: Losses,
     has_gap: bool,
     /// The times of each gap, with the error that names its lost slot.
@@ -119,8 +117,6 @@ pub struct SampleTable {
     hidden: ArcSwapOption<(i64, Error)>,
     /// What `state` holds apart from the generations.
     series_bytes: AtomicUsize,
-    /// The bits of an `f32`. Not in `state`, since the thread that sets it may not wait.
-    share_to_introduce: AtomicU32,
     lookups: Semaphore,
     fetch_budget: FetchBudget,
 }
@@ -143,7 +139,7 @@ impl SampleTable {
     ) -> Result<Self> {
         let state = recover::state(&files.passing(), &list, limit).await?;
         let generations = Generations { frozen: None, active: state.active.shared(), list };
-        let (appending, staged, hidden, series_bytes, share_to_introduce) = Default::default();
+        let (appending, staged, hidden, series_bytes) = Default::default();
         let (state, generations) = (Mutex::new(state), ArcSwap::from_pointee(generations));
         let table = Self {
             files,
@@ -154,7 +150,6 @@ impl SampleTable {
             generations,
             hidden,
             series_bytes,
-            share_to_introduce,
             lookups: Semaphore::new(LOOKUPS_AT_ONCE),
             fetch_budget,
         };
@@ -183,7 +178,7 @@ impl SampleTable {
         if state.tenants.epoch.is_none() {
             state.enter_epoch(log.epoch());
         }
-        if !part.labelled.is_empty() {
+        if part.labelled.len() > part.seeds.len() {
             state.make_room(part, generations.frozen.is_some(), &self.staged);
         }
         findings.follow(&generations.list);
@@ -207,9 +202,7 @@ impl SampleTable {
         }
         state.gaps.iter().for_each(|gap| findings.note_gap(&part.rows, gap));
         let admitted = state.admit(part, start_ms, (survey, findings), &generations);
-        let share = f32::from_bits(self.share_to_introduce.load(Ordering::Relaxed));
-        let introduce = state.choose_introductions(share, part, &admitted.slots);
-        let outcome = Outcome { refusals: admitted.refusals, introduce, ..Outcome::default() };
+        let outcome = Outcome { refusals: admitted.refusals, ..Outcome::default() };
         if !part.labelled.is_empty() {
             self.measure(&state);
         }
@@ -396,12 +389,8 @@ impl Table for SampleTable {
         self.audit_labels().await
     }
 
-    fn pace_introductions(&self, share: f32) {
-        self.share_to_introduce.store(share.to_bits(), Ordering::Relaxed);
-    }
-
-    fn quiet_series(&self, epoch: u32, round: Round) -> BoxStream<'static, Result<Box<dyn Batch>>> {
-        self.read_quiet(epoch, round)
+    fn seeds(&self, since: u32) -> (Seeds, u32) {
+        self.read_seeds(since)
     }
 
     fn memory_bytes(&self) -> usize {

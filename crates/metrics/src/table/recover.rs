@@ -125,7 +125,6 @@ async fn state_without(
         active: GenerationWriter::new(0),
         ending: Ending::new(now_ms, forgotten_ms.unwrap_or(i64::MIN)),
         pasts: Pasts::default(),
-        introduced: 0,
         losses,
         has_gap: false,
         gaps: Vec::new(),
@@ -194,13 +193,13 @@ impl State {
         Ok(names)
     }
 
-    /// Ends recovery. A series of which it met no sample may only have been introduced. The files do
+    /// Ends recovery. A series of which it met no sample may only have been seeded. The files do
     /// not say when a series was idle, so each counts from its newest sample.
     pub fn enter_epoch(&mut self, epoch: u32) {
         self.tenants.epoch = Some(epoch);
         for slot in 0..self.series.count() as u32 {
             let hot = self.series.hot_mut(slot);
-            hot.set(if hot.has(Hot::SAMPLED) { Hot::SENIOR } else { Hot::AWAITED }, true);
+            hot.set(Hot::AWAITED, !hot.has(Hot::SAMPLED));
             self.series.cold_mut(slot).since = self.series.life(slot).newest;
             self.series.count_in(&mut self.tenants, slot, 1);
         }
@@ -227,7 +226,7 @@ impl State {
                 slot
             }
         };
-        // One that was only introduced must not end before it began.
+        // One that was only seeded must not end before it began.
         let first_ms = self.series.cold(slot).first.first_ms();
         self.series.hot_mut(slot).set_newest_ms(first_ms.saturating_sub(1));
         names.insert(&mut self.series, id, slot);

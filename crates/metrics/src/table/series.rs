@@ -8,7 +8,7 @@
 
 use super::{
     chunks::Tail,
-    limit::{Life, Tenants},
+    limit::{Life, Standing, Tenants},
     prefetch::prefetch,
 };
 use crate::{id::Id, identity::ShortHash, life::Tick};
@@ -44,8 +44,6 @@ impl Hot {
     pub const CONTINUES: u16 = 1 << 1;
     /// A write has named it since the last sweep.
     pub const TOUCHED: u16 = 1 << 2;
-    /// A gateway has been asked to tell the next epoch of it.
-    pub const INTRODUCED: u16 = 1 << 3;
     /// It had samples among those that were last frozen.
     pub const WAS_FROZEN: u16 = 1 << 4;
     /// A sample of it is known, so its id is in the log or a file of samples, whatever becomes of
@@ -55,12 +53,12 @@ impl Hot {
     pub const SHARES_ORDINAL: u16 = 1 << 6;
     /// Its labels were in a file that is lost.
     pub const NEEDS_LABELS: u16 = 1 << 7;
-    /// It may only have been introduced, and is counted apart until its next sample.
+    /// It may only have been seeded, and is counted apart until its next sample.
     pub const AWAITED: u16 = 1 << 8;
-    /// It has had a sample since it was introduced, or under an earlier owner.
-    pub const SENIOR: u16 = 1 << 9;
+    /// It is awaited, and had a sample in the epoch before.
+    pub const EXPECTED: u16 = 1 << 9;
     /// The set has had another variant of it.
-    pub const HAS_VARIANTS: u16 = 1 << 10;
+    pub const HAS_VARIANTS: u16 = 1 << 3;
 
     #[inline]
     pub fn newest_ms(&self) -> i64 {
@@ -80,6 +78,15 @@ impl Hot {
     #[inline]
     pub fn set(&mut self, flags: u16, is_set: bool) {
         self.newest = self.newest & !i64::from(flags) | (i64::from(flags) * i64::from(is_set));
+    }
+
+    #[inline]
+    fn standing(&self) -> Standing {
+        match (self.has(Self::AWAITED), self.has(Self::EXPECTED)) {
+            (false, _) => Standing::Sampled,
+            (true, true) => Standing::Expected,
+            (true, false) => Standing::Silent,
+        }
     }
 
     /// Whether this is the series' newest sample again. Senders keep one request in flight for a
@@ -250,7 +257,7 @@ impl SeriesSet {
     pub fn count_in(&self, tenants: &mut Tenants, slot: u32, change: i64) {
         let tenant = self.cold(slot).tenant;
         if tenant != Cold::NO_TENANT {
-            tenants.count(tenant, self.hot(slot).has(Hot::AWAITED), self.life(slot), change);
+            tenants.count(tenant, self.hot(slot).standing(), self.life(slot), change);
         }
     }
 

@@ -6,7 +6,6 @@ mod damage;
 mod durability;
 mod gaps;
 mod hot_names;
-mod introductions;
 mod late;
 mod limits;
 mod losses;
@@ -14,6 +13,7 @@ mod model;
 mod pairs;
 mod reading;
 mod revisions;
+mod seeds;
 mod unchecked;
 mod volume;
 

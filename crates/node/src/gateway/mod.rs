@@ -4,11 +4,11 @@ mod ack_times;
 mod brakes;
 mod bundle;
 mod damage;
-mod introduce;
 mod outbox;
 mod receipts;
 mod route;
 mod sampler;
+mod seeds;
 mod tally;
 mod throttle;
 mod timetable;
@@ -404,8 +404,6 @@ impl Gateway {
                     outcome.refusals.make_final(Reason::Damaged);
                 }
                 refusals.merge_part(outcome.refusals, &rows);
-                let introduced = outcome.introduce.iter().filter_map(|&at| rows.get(at as usize));
-                self.introduce(batch, database, introduced.copied());
                 return Ok(refusals);
             }
             self.cx.count(|counters| counters.incomplete_parts += 1);

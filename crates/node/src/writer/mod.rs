@@ -93,9 +93,6 @@ impl Writer {
                     self.cx.spawn_until(&tenure.stop, Lane::Takeover, run);
                     tenure
                 });
-                if let Some(open) = tenure.database() {
-                    open.pace_introductions(map.share_to_introduce(database.bounds.time.end));
-                }
                 tenures.by_target.insert(target, tenure);
             }
         }

@@ -83,7 +83,7 @@ impl Loads {
 
         self.by_epoch.retain(|&id, _| map.epoch(id).is_some());
         for (index, epoch) in map.epochs.iter().enumerate() {
-            // Until it begins, its load is only introductions.
+            // Until it begins, its load is only seeds.
             if epoch.start > map.time {
                 break;
             }
