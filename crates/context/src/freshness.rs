@@ -19,6 +19,7 @@ const CONFIRMATION_PACE: (Duration, Duration) =
     (Duration::from_millis(2), Duration::from_millis(50));
 /// The same for probes of the store's clock, each of which is a PUT.
 const CLOCK_PROBE_PACE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(1));
+const POLICY_PACE: (Duration, Duration) = (Duration::from_millis(2), Duration::from_secs(1));
 const LEAST_FLOOR_LEAD: Duration = Duration::from_secs(3600);
 const CONFIRMATION: &str = "the object store to confirm the map";
 
@@ -30,6 +31,7 @@ const CONFIRMATION: &str = "the object store to confirm the map";
 pub struct Inquiries {
     map: Rounds<Result<()>>,
     store_time: Rounds<Result<Timestamp>>,
+    pub(crate) policy: crate::policy::Known,
 }
 
 impl Context {
@@ -92,9 +94,10 @@ impl Context {
                 Error::Unavailable(format!("cannot confirm the map: {error}"))
             })
         };
-        let Inquiries { map, store_time } = &self.inquiries;
+        let Inquiries { map, store_time, policy } = &self.inquiries;
         let probes = store_time.keep_running(CLOCK_PROBE_PACE, || self.probe_store_time());
-        join(map.keep_running(CONFIRMATION_PACE, confirm), probes).await;
+        let fetches = policy.fetches.keep_running(POLICY_PACE, || self.fetch_policy());
+        join(map.keep_running(CONFIRMATION_PACE, confirm), join(probes, fetches)).await;
     }
 
     /// The map's own timestamp will not do: its coordinator may have been paused too.

@@ -10,6 +10,7 @@ mod delays;
 mod env;
 mod freshness;
 mod links;
+pub mod policy;
 pub mod rounds;
 pub mod store_clock;
 pub mod view;

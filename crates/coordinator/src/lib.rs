@@ -109,6 +109,10 @@ impl Coordinator {
         self.with_roster(|roster, _| roster.requests.settings.push(change))
     }
 
+    pub fn request_policy(&self, request: treering_map::policy::PolicyRequest) -> Result<()> {
+        self.with_roster(|roster, _| roster.requests.policy.push(request))
+    }
+
     pub fn note_damage(&self, epoch: u32) -> Result<()> {
         self.with_roster(|roster, _| {
             roster.requests.damaged_epoch = roster.requests.damaged_epoch.max(Some(epoch));

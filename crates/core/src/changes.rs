@@ -129,6 +129,29 @@ pub struct Survey {
     /// The databases of earlier epochs have been deleted, with their [`Changes`].
     pub first_epoch: u32,
     pub databases: Vec<(DatabaseId, Changes)>,
+    pub cutoffs: Cutoffs,
+}
+
+/// Tells how a tenant's [`crate::Erased`] has changed, above its floor.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Cutoffs {
+    /// While this stays, only the ends of the erasures move.
+    pub erased_by: u64,
+    pub ends: Vec<Timestamp>,
+}
+
+impl Cutoffs {
+    /// Covers the time of every record that one of the two hides and the other does not.
+    pub fn differences(&self, other: &Self) -> Vec<TimeRange> {
+        if (self.erased_by, self.ends.len()) != (other.erased_by, other.ends.len()) {
+            return vec![TimeRange::ALL];
+        }
+        self.ends
+            .iter()
+            .zip(&other.ends)
+            .map(|(&a, &b)| TimeRange::new(a.min(b), a.max(b)))
+            .collect()
+    }
 }
 
 #[cfg(test)]

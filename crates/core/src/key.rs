@@ -121,6 +121,21 @@ impl KeySet {
     }
 
     #[must_use]
+    pub fn without(&self, other: &Self) -> Self {
+        if other.is_empty() {
+            return self.clone();
+        }
+        let (mut others, mut first) = (Vec::new(), Some(0));
+        for range in &other.0 {
+            let gap = first.zip(range.first.0.checked_sub(1));
+            others.extend(gap.map(|(first, last)| KeyRange::new(Key(first), Key(last))));
+            first = range.last.0.checked_add(1);
+        }
+        others.extend(first.map(|first| KeyRange::new(Key(first), Key(u64::MAX))));
+        self.intersect(&Self(others))
+    }
+
+    #[must_use]
     pub fn union(&self, other: &Self) -> Self {
         self.0.iter().chain(&other.0).copied().collect()
     }

@@ -6,6 +6,7 @@
 
 mod cache;
 mod changes;
+mod erasure;
 mod error;
 mod file;
 mod files;
@@ -18,6 +19,7 @@ pub mod literal;
 pub mod local;
 mod matcher;
 mod overrides;
+pub mod policy;
 pub mod proto;
 mod query;
 mod rate;
@@ -35,7 +37,8 @@ pub mod wire;
 mod write;
 
 pub use cache::{Cache, Disk, Weigh};
-pub use changes::{Changes, Revision, Survey};
+pub use changes::{Changes, Cutoffs, Revision, Survey};
+pub use erasure::{Erased, ErasedByTenant, Erasure, Holes, LINE, Subject};
 pub use error::{Error, Result};
 pub use file::{Extent, FileBuilder, FileList, FileMeta};
 pub use files::{FileWriter, Files};
@@ -48,9 +51,10 @@ pub use query::{Charge, Query, QueryLimits, Stats};
 pub use rate::Rate;
 pub use shard::{Backend, DatabaseId, Databases, Scope, Selection, Shard, Snapshot, Worker};
 pub use table::{
-    Bounds, Engine, Job, Log, Outcome, Phase, Replay, Seeds, Signal, Table, View, with_flushed,
+    Bounds, Engine, ErasedOf, Job, Log, Outcome, Phase, Replay, Seeds, Signal, Table, View,
+    with_flushed,
 };
 pub use tenant::Tenant;
 pub use time::{TimeRange, Timestamp, nanos};
 pub use treering_budget::{self as budget, Headroom};
-pub use write::{Batch, Reason, Refusal, Refusals, Sink};
+pub use write::{Batch, Fence, Reason, Refusal, Refusals, Sink};

@@ -300,6 +300,7 @@ impl Databases for Local {
                 let list = database.list.read().clone();
                 let files = self.files(database.id).for_query(query);
                 snapshots.push(Snapshot {
+                    erased: Default::default(),
                     database: database.id,
                     bounds,
                     files,
@@ -318,7 +319,12 @@ impl Databases for Local {
                 scope.keys.overlaps(bounds.keys) && scope.time.overlaps(bounds.time)
             })
             .map(|(database, _)| (database.id, database.changes.lock().clone()));
-        Ok(Some(Survey { floor: Timestamp::MIN, first_epoch: 0, databases: databases.collect() }))
+        Ok(Some(Survey {
+            floor: Timestamp::MIN,
+            first_epoch: 0,
+            cutoffs: Default::default(),
+            databases: databases.collect(),
+        }))
     }
 
     fn results(&self) -> Option<Arc<Results>> {

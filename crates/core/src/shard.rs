@@ -11,7 +11,8 @@ use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Bounds, FileList, Files, KeySet, Query, Result, Signal, Survey, Tenant, TimeRange, View,
+    Bounds, Erased, FileList, Files, KeySet, Query, Result, Signal, Survey, Tenant, TimeRange,
+    View,
     results::{Helpers, Results},
     wire,
 };
@@ -86,6 +87,8 @@ pub struct Snapshot {
     pub database: DatabaseId,
     /// Its time starts no earlier than the retention floor. Readers hide what lies before it.
     pub bounds: Bounds,
+    /// What they must hide besides. It is nearly always empty.
+    pub erased: Erased,
     pub files: Files,
     pub list: FileList,
     /// From [`crate::Table::unflushed`], asked only for times from the floor on, so that expired

@@ -11,8 +11,8 @@ use futures::{future::BoxFuture, stream::BoxStream};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, Error, FileList, FileMeta, FileWriter, Files, Key, KeyRange, Query, Refusals, Result,
-    Selection, TimeRange, Timestamp,
+    Batch, Erased, Error, FileList, FileMeta, FileWriter, Files, Key, KeyRange, Query, Refusals,
+    Result, Selection, Tenant, TimeRange, Timestamp,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -59,6 +59,9 @@ impl Bounds {
     }
 }
 
+/// Gives what a tenant has lost of one signal.
+pub type ErasedOf<'a> = dyn Fn(&Tenant) -> Erased + Send + Sync + 'a;
+
 /// One signal's storage format: opens tables, and compacts and checks files.
 #[async_trait]
 pub trait Engine: Send + Sync + 'static {
@@ -88,6 +91,16 @@ pub trait Engine: Send + Sync + 'static {
     fn plan_expiry(&self, _list: &[FileMeta], _floor: Timestamp) -> Vec<Job> {
         Vec::new()
     }
+
+    /// The jobs that rewrite those `unchecked` files of `list` which have erased records. Running
+    /// them and asking again, of their outputs, must end in none.
+    async fn plan_erasure(
+        &self,
+        files: &Files,
+        list: &[FileMeta],
+        unchecked: &[FileMeta],
+        erased: &ErasedOf<'_>,
+    ) -> Result<Vec<Job>>;
 
     /// What is left of `list` at `floor`. Nothing in it may end at or below that.
     fn expire(&self, list: &[FileMeta], floor: Timestamp) -> Vec<FileMeta> {

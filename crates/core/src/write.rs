@@ -23,9 +23,17 @@ pub trait Batch: Send + Sync + 'static {
     /// at the rising positions in `rows` that `complete` names (see [`crate::Outcome`]).
     fn encode(&self, rows: &[u32], complete: &[u32]) -> Bytes;
 
-    /// The map's `queriers_changed` when a rule began to work these rows out. An owner refuses them
-    /// on a later one, since another node may have evaluated the rule meanwhile.
-    fn fence(&self) -> Option<u64> {
+    fn fence(&self) -> Option<Fence> {
+        None
+    }
+
+    /// The packed labels of a row's series or stream.
+    fn labels(&self, _row: u32) -> &str {
+        ""
+    }
+
+    /// A row's [`crate::LINE`], or one of its metadata.
+    fn field(&self, _row: u32, _name: &str) -> Option<&str> {
         None
     }
 
@@ -34,6 +42,16 @@ pub trait Batch: Send + Sync + 'static {
     fn hold(&self, _bytes: usize) -> Result<()> {
         Ok(())
     }
+}
+
+/// What a batch rests on. An owner refuses it once that has changed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fence {
+    /// The map's `queriers_changed` when a rule began to work the rows out. After a later one,
+    /// another node may have evaluated the rule.
+    pub queriers: Option<u64>,
+    /// The version of the policy that let the rows pass.
+    pub policy: u64,
 }
 
 /// Where decoded requests go.
@@ -73,6 +91,7 @@ pub enum Reason {
     NoSender,
     /// A line that is stored already, and may be a twin of that one.
     Repeat,
+    Deleted,
 }
 
 impl Reason {
@@ -90,6 +109,7 @@ impl Reason {
             Self::StreamLimit => "stream_limit",
             Self::NoSender => "no_sender",
             Self::Repeat => "repeat",
+            Self::Deleted => "deleted",
         }
     }
 }

@@ -10,6 +10,7 @@ pub mod bootstrap;
 mod collect;
 mod commit;
 mod compaction;
+mod erasure;
 mod expiry;
 mod fill;
 mod flush;
@@ -83,6 +84,7 @@ impl Shared {
 }
 
 pub struct Database {
+    passes: erasure::Passes,
     cx: Arc<Context>,
     shared: Arc<Shared>,
     target: Target,

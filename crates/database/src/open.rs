@@ -126,6 +126,7 @@ impl Opening {
         let next_stem = cx.view.map().time.millis().unsigned_abs();
         let state = State { next_stem, ..State::new(stored.manifest.clone(), &tables, cx.now()) };
         let database = Arc::new(Database {
+            passes: Default::default(),
             tables: tables.iter().map(|replayed| replayed.table.clone()).collect(),
             changes: changes.map(Into::into),
             state: Watched::new(state),
@@ -178,6 +179,7 @@ impl Database {
         self.state.update(|state| (state.is_confirmed, state.backup) = (true, backed_up));
         self.spawn(Lane::Flush, self.clone().keep_freeing_slots());
         self.spawn(Lane::Flush, self.clone().keep_sweeping());
+        self.spawn(Lane::Flush, self.clone().keep_erasing());
         for signal in Signal::ALL {
             if self.state.read(|state| state.tables[signal as usize].is_damaged) {
                 self.spawn(Lane::Flush, self.clone().await_repair(signal));

@@ -55,7 +55,7 @@ impl Database {
                 continue;
             }
             Box::pin(self.expire()).await?;
-            let may_end = self.go_on_purging(&purge) && may_end;
+            let may_end = self.go_on_purging(&purge) && may_end && !self.must_purge(&map);
             let version = self.manifest().version;
             if may_end
                 || now >= listed_at + LIST_EVERY
@@ -101,7 +101,7 @@ impl Database {
     }
 
     /// Notes the files that nothing lists, and deletes the logs of format 1 once they are flushed.
-    async fn find_litter(&self) -> Result<()> {
+    pub(super) async fn find_litter(&self) -> Result<()> {
         self.state.update(|state| state.is_littered = false);
         let id = self.target.database;
         let objects = self.cx.data.list(&layout::database(id)).await?;

@@ -64,6 +64,14 @@ impl Batch for Charged {
         self.batch.encode(rows, complete)
     }
 
+    fn labels(&self, row: u32) -> &str {
+        self.batch.labels(row)
+    }
+
+    fn field(&self, row: u32, name: &str) -> Option<&str> {
+        self.batch.field(row, name)
+    }
+
     fn hold(&self, bytes: usize) -> Result<()> {
         let Account { permit, spare_bytes, refusal } = &mut *self.memory.0.lock();
         if bytes > *spare_bytes {

@@ -5,6 +5,7 @@
 //! lines or partial aggregates (`panes`). `evaluate` finishes metric queries, and `api` replies.
 
 mod api;
+mod deletion;
 mod evaluate;
 mod panes;
 mod pipeline;
@@ -22,6 +23,8 @@ use treering_template::convert;
 
 pub use self::{
     api::{Permission, Tails, router},
+    deletion::subject,
+    syntax::parse_matchers,
     worker::work,
 };
 use self::{

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     FineClocks,
-    entry::{identity_of, put_derived_text, put_text},
+    entry::{field_of, identity_of, put_derived_text, put_text},
     ordinal::{self, COUNT_BITS},
     origin,
     part::{EntryWriter, PartWriter},
@@ -199,6 +199,14 @@ impl Batch for LogBatch {
 
     fn places(&self) -> &[(Key, Timestamp)] {
         &self.places
+    }
+
+    fn labels(&self, row: u32) -> &str {
+        &self.labels[self.streams[self.rows[row as usize].stream as usize].1.clone()]
+    }
+
+    fn field(&self, row: u32, name: &str) -> Option<&str> {
+        field_of(&self.texts[self.rows[row as usize].text.clone()], name)
     }
 
     fn encode(&self, rows: &[u32], _complete: &[u32]) -> Bytes {

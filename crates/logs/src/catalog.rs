@@ -10,6 +10,7 @@ use crate::{
     Order, Scan, Scans, Select, Totals, Unit,
     entry::line_of,
     output::{Kept, Projection},
+    overlap::{self, Opened},
     piece::Piece,
     rows::Columns,
     survey::{Found, Survey},
@@ -50,8 +51,14 @@ pub async fn each_stream(
     Ok(())
 }
 
-async fn present_streams(pieces: Vec<Piece>, time: TimeRange) -> Result<Vec<Labels>> {
+async fn present_streams(mut pieces: Vec<Piece>, time: TimeRange) -> Result<Vec<Labels>> {
     let mut found = Vec::new();
+    for piece in Vec::from_iter(pieces.extract_if(.., |own| !own.holes.is_empty())) {
+        let Opened { rows, repeats } = overlap::open(&[&piece], Columns::TIMES).await?.remove(0);
+        let is_kept = |row: usize| repeats.binary_search(&(row as u32)).is_err();
+        let present = piece.runs().filter(|run| rows.within(run, time).any(is_kept));
+        found.extend(present.map(|run| piece.source.index.stream_of(run).labels.clone()));
+    }
     for pieces in pieces.chunk_by(Piece::shares_source) {
         let source = &pieces[0].source;
         let mut present = vec![false; source.index.streams.len()];

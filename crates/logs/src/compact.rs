@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use treering_columns::Strings;
-use treering_core::{FileMeta, FileWriter, Files, Result, Timestamp, budget::give_way};
+use treering_core::{
+    ErasedByTenant, FileMeta, FileWriter, Files, Result, Timestamp, budget::give_way,
+};
 
 use crate::{
     block::{COLUMNS, Encoded, Finished},
@@ -31,13 +33,14 @@ const MAX_PENDING_BYTES: usize = 48 << 20;
 pub(crate) async fn compact(
     inputs: &[FileMeta],
     (meta, floor): (FileMeta, Timestamp),
+    erased: &ErasedByTenant,
     files: &Files,
     out: &FileWriter,
 ) -> Result<Vec<FileMeta>> {
     let files = files.passing();
     let sources = inputs.iter().map(|file| sources_of(&files, file)).collect::<Vec<_>>();
     let sources = stream::iter(sources).buffered(PARALLEL_INDEXES).try_concat().await?;
-    merge(&sources, (meta, IdSetWriter::merging(&files, inputs)), floor, out).await
+    merge(&sources, (meta, IdSetWriter::merging(&files, inputs)), (floor, erased), out).await
 }
 
 pub(crate) async fn sources_of(files: &Files, file: &FileMeta) -> Result<Vec<Arc<Source>>> {
@@ -50,15 +53,19 @@ pub(crate) fn count_repeats(repeats: u64) {
 }
 
 /// Writes the entries of sources, given oldest first, as files with the level and sequence of `meta`.
-/// It leaves out those from before `floor`.
+/// It leaves out those from before `floor`, and those that are erased.
 pub(crate) async fn merge(
     sources: &[Arc<Source>],
     (meta, ids): (FileMeta, IdSetWriter),
-    floor: Timestamp,
+    (floor, erased): (Timestamp, &ErasedByTenant),
     out: &FileWriter,
 ) -> Result<Vec<FileMeta>> {
     let mut pieces: Vec<_> =
         sources.iter().flat_map(|source| Piece::select(source, |_| true)).collect();
+    if !erased.is_empty() {
+        pieces.iter_mut().for_each(|piece| piece.erase(|tenant| erased.get(tenant)));
+        pieces.retain(|piece| !piece.picks.is_empty());
+    }
     let mut numbers = StreamNumbers::default();
     numbers.assign(&mut pieces).await;
     overlap::find_rivals(&mut pieces, numbers.labels.len()).await;
@@ -131,8 +138,9 @@ async fn fetch_from_one_source<'a>(
     floor: Timestamp,
 ) -> Result<Vec<(usize, Fetched)>> {
     let source = &pieces[0].1.source;
-    let is_settled =
-        |piece: &Piece| source.index.blocks[piece.block].settled && piece.time().start >= floor;
+    let is_settled = |piece: &Piece| {
+        source.index.blocks[piece.block].settled && piece.time().start >= floor && piece.is_whole()
+    };
     let (mut moving, opening): (Vec<_>, Vec<_>) =
         pieces.iter().copied().partition(|(_, piece)| is_settled(piece) && !piece.is_contested());
     let (settled, loose): (Vec<_>, Vec<_>) = opening.into_iter().partition(|own| is_settled(own.1));

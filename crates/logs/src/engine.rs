@@ -7,8 +7,8 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use treering_columns::LANES;
 use treering_core::{
-    Bounds, Engine, Error, FileList, FileMeta, FileWriter, Files, Job, Phase, Result, Signal,
-    Table, Timestamp, budget::give_way, tiers, tiers::Tiers, wire,
+    Bounds, Engine, ErasedByTenant, ErasedOf, Error, FileList, FileMeta, FileWriter, Files, Job,
+    Phase, Result, Signal, Table, Timestamp, budget::give_way, tiers, tiers::Tiers, wire,
 };
 
 use crate::{
@@ -16,6 +16,7 @@ use crate::{
     block::COLUMNS,
     compact::{compact, sources_of},
     entry::line_of,
+    erasure,
     levels::Levels,
     rows::Columns,
     source::Source,
@@ -77,19 +78,40 @@ impl Engine for LogEngine {
     }
 
     fn plan_expiry(&self, list: &[FileMeta], floor: Timestamp) -> Vec<Job> {
-        let job =
-            |file: &FileMeta| Job { inputs: vec![file.clone()], detail: wire::encode(&floor) };
+        let job = |file: &FileMeta| Job {
+            inputs: vec![file.clone()],
+            detail: wire::encode(&(floor, ErasedByTenant::new())),
+        };
         list.iter().filter(|file| file.time.start < floor).map(job).collect()
+    }
+
+    async fn plan_erasure(
+        &self,
+        files: &Files,
+        _: &[FileMeta],
+        unchecked: &[FileMeta],
+        erased: &ErasedOf<'_>,
+    ) -> Result<Vec<Job>> {
+        let mut jobs = Vec::new();
+        for file in unchecked {
+            if let Some(erased) = erasure::found_in(files, file, erased).await? {
+                jobs.push(Job {
+                    inputs: vec![file.clone()],
+                    detail: wire::encode(&(Timestamp::MIN, erased)),
+                });
+            }
+        }
+        Ok(jobs)
     }
 
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
         let mut next = tiers::successor(&job.inputs);
-        let mut floor = Timestamp::MIN;
+        let (mut floor, mut erased) = (Timestamp::MIN, ErasedByTenant::new());
         if !job.detail.is_empty() {
             // The rest of its run stays at its level.
-            (next.level, floor) = (job.inputs[0].level, wire::decode(&job.detail)?);
+            (next.level, (floor, erased)) = (job.inputs[0].level, wire::decode(&job.detail)?);
         }
-        compact(&job.inputs, (next, floor), files, out).await
+        compact(&job.inputs, (next, floor), &erased, files, out).await
     }
 
     async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {

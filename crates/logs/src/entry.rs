@@ -4,7 +4,7 @@
 //! Neither byte occurs in UTF-8. Labels that are no part of the entry's identity, such as a detected
 //! level, come last and in the same form, after one more `FF`.
 
-use treering_core::LabelsRef;
+use treering_core::{LINE, LabelsRef};
 
 use crate::{
     batch::Line,
@@ -89,6 +89,13 @@ pub(crate) fn label_opening(name: &str) -> Vec<u8> {
 #[inline]
 pub(crate) fn line_of(text: &[u8]) -> &[u8] {
     &text[..memchr::memchr(END, text).unwrap_or(text.len())]
+}
+
+/// A text's [`LINE`], or one of its metadata.
+pub(crate) fn field_of<'a>(text: &'a [u8], name: &str) -> Option<&'a str> {
+    let line = line_of(text);
+    let metadata = || labels_of(&text[line.len()..]).find(|own| own.0 == name.as_bytes());
+    str::from_utf8(if name == LINE { line } else { metadata()?.1 }).ok()
 }
 
 /// The names and values in what follows a text's line.

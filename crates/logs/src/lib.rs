@@ -19,6 +19,7 @@ mod compact;
 mod crowd;
 mod engine;
 mod entry;
+mod erasure;
 mod fine_clocks;
 mod format_1;
 mod head;

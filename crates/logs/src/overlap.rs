@@ -156,7 +156,7 @@ async fn suspects(pieces: &[Piece], stream_count: usize) -> Vec<Suspect> {
     suspects
 }
 
-/// An open block, and those of its rows that an earlier source has, rising.
+/// An open block, and those of its rows that an earlier source has or that are erased, rising.
 pub(crate) struct Opened {
     pub rows: Rows,
     pub repeats: Vec<u32>,
@@ -223,6 +223,12 @@ pub(crate) async fn open(pieces: &[&Piece], columns: Columns) -> Result<Vec<Open
     for (piece, opened) in pieces.iter().zip(&opened) {
         if opened.repeats.is_empty() && !piece.rivals.is_empty() {
             piece.cleared().store(fingerprint(&piece.rivals), Ordering::Relaxed);
+        }
+    }
+    for (piece, Opened { repeats, .. }) in pieces.iter().zip(&mut opened) {
+        if !piece.holes.is_empty() {
+            *repeats =
+                piece.erased_rows().await?.into_iter().merge(repeats.drain(..)).dedup().collect();
         }
     }
     Ok(opened)

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, atomic::AtomicU64};
 
-use treering_core::TimeRange;
+use treering_core::{Holes, TimeRange};
 
 use crate::{crowd::Crowd, index::RunEntry, source::Source, summing::Summed};
 
@@ -16,6 +16,8 @@ pub(crate) struct Piece {
     pub crowd: Option<(Arc<Crowd>, usize)>,
     /// What the reader has from totals, and must not be given again.
     pub summed: Option<Arc<Summed>>,
+    /// The runs that may have erased lines, among others.
+    pub holes: Vec<(u32, Holes)>,
 }
 
 #[derive(Clone, Copy)]
@@ -24,7 +26,7 @@ pub(crate) struct Pick {
     pub run: u32,
     /// The same for one stream in every source.
     pub stream: u32,
-    /// Whether it has a rival or is in a crowd.
+    /// Whether it has a rival or holes, or is in a crowd.
     pub contested: bool,
 }
 
@@ -38,7 +40,15 @@ pub(crate) struct Rival {
 
 impl Piece {
     pub fn new(source: &Arc<Source>, block: usize, picks: Vec<Pick>) -> Self {
-        Self { source: source.clone(), block, picks, rivals: Vec::new(), crowd: None, summed: None }
+        Self {
+            source: source.clone(),
+            block,
+            picks,
+            rivals: Vec::new(),
+            crowd: None,
+            summed: None,
+            holes: Vec::new(),
+        }
     }
 
     pub fn cleared(&self) -> &AtomicU64 {
@@ -48,7 +58,9 @@ impl Piece {
     /// It is known to hold no repeat.
     pub fn acquit(&mut self) {
         (self.rivals, self.crowd) = Default::default();
-        self.picks.iter_mut().for_each(|pick| pick.contested = false);
+        self.picks
+            .iter_mut()
+            .for_each(|pick| pick.contested = self.holes.iter().any(|own| own.0 == pick.run));
     }
 
     #[inline]

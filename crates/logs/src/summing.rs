@@ -54,7 +54,11 @@ impl Survey {
         with_cells: bool,
     ) -> Result<Option<(&FileMeta, Vec<Bytes>)>> {
         let Some((file, summary, listed)) = self.last_sibling(place) else { return Ok(None) };
-        if summary.rollup.files != listed || summary.rollup.totals.is_empty() {
+        let snapshot = &self.snapshots[place.database];
+        let has_erased =
+            |own: &FileMeta| own.sequence == file.sequence && snapshot.erased.reaches(own.time);
+        let has_erased = !snapshot.erased.is_empty() && snapshot.list.iter().any(has_erased);
+        if has_erased || summary.rollup.files != listed || summary.rollup.totals.is_empty() {
             return Ok(None);
         }
         let pages = summary.rollup.totals.iter().filter(|page| {

@@ -9,7 +9,8 @@ use futures::{
 };
 use hashbrown::HashMap;
 use treering_core::{
-    Charge, Error, FileMeta, Query, Result, Shard, Signal, Snapshot, TimeRange, budget, wire,
+    Charge, Erased, Error, FileMeta, Query, Result, Shard, Signal, Snapshot, TimeRange, budget,
+    wire,
 };
 
 use crate::{
@@ -71,13 +72,18 @@ pub(crate) struct Found {
 }
 
 impl Survey {
-    pub async fn new(shard: &Shard, select: Select, order: Order) -> Result<Arc<Self>> {
+    pub async fn new(shard: &Shard, mut select: Select, order: Order) -> Result<Arc<Self>> {
         let (query, time) = (shard.query.clone(), select.time);
         let shard = shard.within(&selector_keys(query.tenant(), &select.matchers));
         let mut snapshots = Vec::new();
         if !shard.keys.is_empty() && !time.is_empty() {
             let filter = wire::encode(&(&select, order));
             snapshots = shard.snapshots(Signal::Logs, time, filter).await?;
+            // Owners and indexes would count erased lines towards a limit.
+            if snapshots.iter().any(|own| !own.erased.is_empty()) && select.limit.take().is_some() {
+                snapshots =
+                    shard.snapshots(Signal::Logs, time, wire::encode(&(&select, order))).await?;
+            }
         }
         let search = Arc::new(Search::new(query.tenant(), shard.keys, select, order));
         Ok(Arc::new(Self { search, query, snapshots }))
@@ -145,10 +151,10 @@ impl Survey {
                 let partitions: Vec<_> =
                     partitions.iter().map(|&at| summary.partitions[at]).collect();
                 budget::spawn(async move {
-                    let Snapshot { files, list, .. } = &survey.snapshots[place.database];
+                    let Snapshot { files, list, erased, .. } = &survey.snapshots[place.database];
                     let sources =
                         Source::of_file(files, &list[place.position], &partitions).await?;
-                    let pieces = survey.search.pieces_of(&sources, time).await?;
+                    let pieces = without(erased, survey.search.pieces_of(&sources, time).await?);
                     let blocks: usize =
                         sources.iter().map(|source| source.index.blocks.len()).sum();
                     survey.query.record(|stats| {
@@ -207,7 +213,8 @@ impl Survey {
             }
             None => charge.add(2 * unflushed.len()).and_then(|()| reply::decode(unflushed))?,
         };
-        let mut pieces = search.pieces_of(&sources, time).await?;
+        let mut pieces =
+            without(&self.snapshots[database].erased, search.pieces_of(&sources, time).await?);
         let runs = pieces.iter().flat_map(Piece::runs).map(|run| run.time());
         let time = search.within_limit(time, runs);
         pieces.retain(|piece| piece.time().overlaps(time));
@@ -278,4 +285,12 @@ pub(crate) fn unless_lost<T>(read: Result<T>) -> Result<Option<T>> {
         Err(Error::Corrupt(_) | Error::Stale(_)) => Ok(None),
         read => read.map(Some),
     }
+}
+
+fn without(erased: &Erased, mut pieces: Vec<Piece>) -> Vec<Piece> {
+    if !erased.is_empty() {
+        pieces.iter_mut().for_each(|piece| piece.erase(|_| Some(erased)));
+        pieces.retain(|piece| !piece.picks.is_empty());
+    }
+    pieces
 }

@@ -113,7 +113,13 @@ impl Table for LogTable {
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
         let sources: Vec<_> = self.pack(true).await?.sources().collect();
         let meta = FileMeta { sequence, ..FileMeta::default() };
-        merge(&sources, (meta, IdSetWriter::Fresh(Vec::new())), Timestamp::MIN, out).await
+        merge(
+            &sources,
+            (meta, IdSetWriter::Fresh(Vec::new())),
+            (Timestamp::MIN, &Default::default()),
+            out,
+        )
+        .await
     }
 
     fn committed(&self, list: FileList, flushed: bool) {

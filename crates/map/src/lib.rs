@@ -12,6 +12,7 @@ mod holding;
 pub mod layout;
 mod map;
 pub mod message;
+pub mod policy;
 mod report;
 pub mod safeguard;
 mod settings;

@@ -193,6 +193,8 @@ pub struct Map {
     pub retention: Duration,
     /// A command has set the retention, so flags no longer lengthen it.
     pub is_retention_commanded: bool,
+    #[serde(default)]
+    pub policy: crate::policy::PolicyState,
     pub max_future: Duration,
     pub ranges_per_writer: u32,
     pub scaling: Scaling,
@@ -251,6 +253,7 @@ impl Map {
             young_until: Timestamp::MIN,
             retention: DEFAULT_RETENTION,
             is_retention_commanded: false,
+            policy: Default::default(),
             max_future: DEFAULT_MAX_FUTURE,
             ranges_per_writer: DEFAULT_RANGES_PER_WRITER,
             scaling: Scaling::Automatic,

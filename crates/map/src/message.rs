@@ -60,6 +60,8 @@ pub enum Request {
     Probe(Probe),
     /// Gives `()`.
     Configure(SettingsChange),
+    /// Gives `()`.
+    Policy(crate::policy::PolicyRequest),
     /// Gives at most `limit` of [`Sample`].
     Sample { limit: u32 },
     /// Gives `()`.
@@ -146,9 +148,8 @@ pub struct PartHead {
     /// Exemplars and metadata are stored as lines, but a request of samples fails without them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_internal: bool,
-    /// See [`treering_core::Batch::fence`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub fence: Option<u64>,
+    pub fence: Option<treering_core::Fence>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use treering_core::{Batch, Key, LabelsRef, Signal, Tenant, Timestamp};
+use treering_core::{Batch, Fence, Key, LabelsRef, Signal, Tenant, Timestamp};
 
 use crate::{
     Histogram,
@@ -13,8 +13,7 @@ use crate::{
 };
 
 pub struct SampleBatch {
-    /// See [`Batch::fence`].
-    pub fence: Option<u64>,
+    pub fence: Option<Fence>,
     tenant: Tenant,
     hasher: Hasher,
     labels: String,
@@ -144,8 +143,12 @@ impl Batch for SampleBatch {
         Signal::Metrics
     }
 
-    fn fence(&self) -> Option<u64> {
+    fn fence(&self) -> Option<Fence> {
         self.fence
+    }
+
+    fn labels(&self, row: u32) -> &str {
+        self.labels_of(self.rows[row as usize].series as usize)
     }
 
     fn places(&self) -> &[(Key, Timestamp)] {

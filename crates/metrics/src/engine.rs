@@ -6,13 +6,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    Bounds, Engine, FileList, FileMeta, FileWriter, Files, Job, Labels, Phase, Result, Signal,
-    Table, Timestamp, tiers::Tiers, wire,
+    Bounds, Engine, ErasedOf, FileList, FileMeta, FileWriter, Files, Job, Labels, Phase, Result,
+    Signal, Table, TimeRange, Timestamp, tiers::Tiers, wire,
 };
 
 use crate::{
     codec::Value,
     compact::{expire, merge},
+    erasure::ErasedSeries,
     histogram::Flat,
     life::{Mark, holds_ended, holds_living},
     retire,
@@ -46,6 +47,7 @@ enum Purpose {
     Closed,
     /// Rewrites one file of samples without those before this time.
     Expire(Timestamp),
+    Erase(ErasedSeries),
 }
 
 #[derive(Clone, Debug)]
@@ -122,12 +124,41 @@ impl Engine for MetricsEngine {
         self.is_dictionary(lost).then(|| FileMeta { size: 0, ..lost.clone() })
     }
 
+    async fn plan_erasure(
+        &self,
+        files: &Files,
+        list: &[FileMeta],
+        unchecked: &[FileMeta],
+        erased: &ErasedOf<'_>,
+    ) -> Result<Vec<Job>> {
+        let unchecked = Vec::from_iter(unchecked.iter().filter(|file| holds_samples(file)));
+        let Some(time) = unchecked.iter().map(|file| file.time).reduce(TimeRange::hull) else {
+            return Ok(Vec::new());
+        };
+        let series = ErasedSeries::find(files, list, time, erased).await?;
+        let (detail, mut jobs) = (wire::encode(&Purpose::Erase(series.clone())), Vec::new());
+        for file in unchecked {
+            let has_erased = match f64::holds(file) {
+                true => series.have_samples_in::<f64>(files, file).await?,
+                false => series.have_samples_in::<Flat>(files, file).await?,
+            };
+            jobs.extend(
+                has_erased.then(|| Job { inputs: vec![file.clone()], detail: detail.clone() }),
+            );
+        }
+        Ok(jobs)
+    }
+
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
         files.check_kinds(&job.inputs, KINDS)?;
         let inputs = &job.inputs[..];
         let inline_bytes = match wire::decode(&job.detail)? {
             Purpose::Live => LIVE_INLINE_INDEX_BYTES,
             Purpose::Closed => CLOSED_INLINE_INDEX_BYTES,
+            Purpose::Erase(series) if inputs.iter().all(f64::holds) => {
+                return series.rewrite::<f64>(inputs, files, out).await;
+            }
+            Purpose::Erase(series) => return series.rewrite::<Flat>(inputs, files, out).await,
             Purpose::Expire(floor) if inputs.iter().all(f64::holds) => {
                 return expire::<f64>(inputs, files, out, floor).await;
             }

@@ -9,6 +9,7 @@
 mod batch;
 mod compact;
 mod engine;
+mod erasure;
 mod part;
 mod read;
 mod retire;

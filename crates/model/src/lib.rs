@@ -7,6 +7,7 @@
 #![cfg(test)]
 
 mod backup_map;
+mod erasure;
 mod files;
 mod followers;
 mod fresh_reads;

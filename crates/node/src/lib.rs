@@ -8,6 +8,7 @@ mod lifecycle;
 mod membership;
 mod owners;
 mod pings;
+mod policy;
 mod reader;
 mod reads;
 mod status;
@@ -44,6 +45,7 @@ use treering_map::{
 use crate::{gateway::Gateway, membership::Membership, reader::Reader, writer::Writer};
 
 pub use gateway::{AckTimes, Awaited};
+pub use policy::Draft;
 pub use reads::{Basis, Reading};
 
 /// A handle on a running node. Its tasks end when the last handle is dropped.
@@ -268,6 +270,7 @@ impl Parts {
             Request::Ping => reply(Ok(())),
             Request::Probe(probe) => reply(Ok(time_probe(&self.cx, probe).await)),
             Request::Configure(change) => reply(self.coordinator.request_settings(change)),
+            Request::Policy(request) => reply(self.coordinator.request_policy(request)),
             Request::Sample { limit } => reply(Ok(self.gateway.sample(limit))),
             Request::Scale(request) => reply(self.coordinator.request_scale(request)),
             Request::EndEpoch(epoch) => reply(self.coordinator.note_damage(epoch)),
@@ -327,7 +330,7 @@ impl Transport for Parts {
 #[async_trait]
 impl Sink for Node {
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
-        self.0.gateway.write(&*batch).await
+        self.write_unerased(&batch).await
     }
 
     fn check_room(&self, tenant: &Tenant, signal: Signal) -> Result<()> {

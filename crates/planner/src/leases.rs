@@ -81,9 +81,12 @@ fn settle_all(map: &mut Map, roster: &Roster) {
             let reached = &mut map.epochs[index].woken_from[range];
             let found = roster.found_backups.get(&database.id).copied();
             *reached = reports.map(|own| own.backup_version).chain(found).fold(*reached, u64::max);
+            let has_erased = map.policy.is_due(&database);
             // Records go first, since retention can wait.
             let is_wanted = |dormant: Dormant| match roster.requests.wake.is_empty() {
-                true => dormant.expires.is_some_and(|expires| expires <= expired_below),
+                true => {
+                    has_erased || dormant.expires.is_some_and(|expires| expires <= expired_below)
+                }
                 false => roster.requests.wake.contains(&database.id),
             };
             settle(map, roster, database);

@@ -121,6 +121,7 @@ impl Planner {
             let delete_before;
             (is_commanded, delete_before) = self.obey_commands(&mut map, base);
             self.advance_time(&mut map, facts, delete_before);
+            map.advance_policy(std::mem::take(&mut self.roster.requests.policy));
             self.deal(&mut map, base, is_gathered, now);
         }
         leases::prune_replicas(&mut map);
@@ -248,6 +249,7 @@ fn differs_for_readers(old: &Map, new: &Map) -> bool {
     old.epochs.len() != new.epochs.len()
         || !old.epochs.iter().zip(&new.epochs).all(|(old, new)| new.is_held_like(old))
         || (old.settings(), old.scaling) != (new.settings(), new.scaling)
+        || old.policy.id != new.policy.id
 }
 
 /// Whether more than times has changed, so that members should not wait for their next poll.

@@ -61,6 +61,7 @@ pub struct Requests {
     waiting_record: Option<Timestamp>,
     pub scale: Option<ScaleRequest>,
     pub settings: Vec<SettingsChange>,
+    pub policy: Vec<treering_map::policy::PolicyRequest>,
     /// The newest in which a member has met a damaged database.
     pub damaged_epoch: Option<u32>,
 }

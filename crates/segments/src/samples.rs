@@ -124,6 +124,14 @@ impl<V> Default for Pieces<V> {
 }
 
 impl<V> Pieces<V> {
+    #[cold]
+    pub fn remove(&mut self, hole: Millis) {
+        self.sort();
+        let gone = hole.among(&self.times);
+        self.times.drain(gone.clone());
+        self.values.drain(gone);
+    }
+
     #[inline]
     pub fn clear(&mut self) {
         self.times.clear();

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use tokio::{sync::oneshot, time::sleep};
-use treering_core::{DatabaseId, Error, Signal, Sink};
+use treering_core::{DatabaseId, Error, Fence, Signal, Sink};
 use treering_map::{
     layout,
     safeguard::{REMOVED, Safeguard},
@@ -81,7 +81,8 @@ fn a_rules_samples_from_before_a_pause_are_refused_even_after_their_node_has_rej
                 clients.expect(Signal::Metrics, &records);
             }
             let mut batch = ToyBatch::new(Signal::Metrics, records);
-            Arc::get_mut(&mut batch).unwrap().fence = Some(fence);
+            Arc::get_mut(&mut batch).unwrap().fence =
+                Some(Fence { queriers: Some(fence), policy: 0 });
             sleeper.run(async move { node.write(batch).await }).await.unwrap()
         };
         let before = fence();

@@ -18,6 +18,7 @@ mod copies;
 mod cpu;
 mod damage;
 mod drops;
+mod erasure;
 mod failover;
 mod fencing;
 mod freshness;

@@ -13,8 +13,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use treering_context::Engines;
 use treering_core::{
-    Batch, Bounds, Engine, FileBuilder, FileList, FileMeta, FileWriter, Files, Job, Key, Log,
-    Outcome, Phase, Result, Selection, Signal, Snapshot, Table, Tenant, TimeRange, Timestamp, wire,
+    Batch, Bounds, Engine, Erased, ErasedOf, Fence, FileBuilder, FileList, FileMeta, FileWriter,
+    Files, Job, Key, Log, Outcome, Phase, Result, Selection, Signal, Snapshot, Table, Tenant,
+    TimeRange, Timestamp, wire,
 };
 use treering_map::safeguard::{self, Safeguard};
 
@@ -53,6 +54,11 @@ pub struct Record {
 }
 
 impl Record {
+    /// Its key stands for a trace.
+    pub fn is_erased(&self, erased: &Erased) -> bool {
+        self.time < erased.floor || erased.traces().contains(self.key)
+    }
+
     pub fn is_in(&self, selection: &Selection) -> bool {
         selection.keys.contains(self.key) && selection.time.contains(self.time)
     }
@@ -70,7 +76,7 @@ pub fn engines_where_opening_reads(reader: Option<Signal>) -> Engines {
 }
 
 pub struct ToyBatch {
-    pub fence: Option<u64>,
+    pub fence: Option<Fence>,
     tenant: Tenant,
     signal: Signal,
     records: Vec<Record>,
@@ -97,7 +103,7 @@ impl Batch for ToyBatch {
         self.signal
     }
 
-    fn fence(&self) -> Option<u64> {
+    fn fence(&self) -> Option<Fence> {
         self.fence
     }
 
@@ -203,9 +209,27 @@ impl Engine for ToyEngine {
     }
 
     fn plan_expiry(&self, list: &[FileMeta], floor: Timestamp) -> Vec<Job> {
-        let job =
-            |file: &FileMeta| Job { inputs: vec![file.clone()], detail: wire::encode(&floor) };
+        let job = |file: &FileMeta| Job {
+            inputs: vec![file.clone()],
+            detail: wire::encode(&Erased { floor, ..Erased::default() }),
+        };
         list.iter().filter(|file| file.time.start < floor).map(job).collect()
+    }
+
+    async fn plan_erasure(
+        &self,
+        files: &Files,
+        _: &[FileMeta],
+        unchecked: &[FileMeta],
+        erased: &ErasedOf<'_>,
+    ) -> Result<Vec<Job>> {
+        let (erased, mut jobs) = (erased(&Tenant::default()), Vec::new());
+        for inputs in unchecked.chunks(1) {
+            if read_files(files, inputs).await?.iter().any(|own| own.is_erased(&erased)) {
+                jobs.push(Job { inputs: inputs.to_vec(), detail: wire::encode(&erased) });
+            }
+        }
+        Ok(jobs)
     }
 
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
@@ -214,8 +238,8 @@ impl Engine for ToyEngine {
         }
         let meta = FileMeta { level: job.inputs[0].level + 1, ..job.inputs[0].clone() };
         let mut records = read_files(files, &job.inputs).await?;
-        let floor = wire::decode(&job.detail).unwrap_or(Timestamp::MIN);
-        records.retain(|record| record.time >= floor);
+        let erased = wire::decode(&job.detail).unwrap_or_default();
+        records.retain(|record| !record.is_erased(&erased));
         if records.is_empty() {
             return Ok(Vec::new());
         }

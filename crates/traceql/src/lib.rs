@@ -10,6 +10,6 @@ pub mod syntax;
 mod task;
 mod value;
 
-pub use api::router;
+pub use api::{named_traces, router};
 pub use task::work;
 pub use value::Literal;

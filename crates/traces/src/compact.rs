@@ -10,7 +10,8 @@ use futures::future::{OptionFuture, try_join_all};
 use itertools::Itertools;
 use treering_columns::{Effort, Encoder, cursor::damaged};
 use treering_core::{
-    FileBuilder, FileMeta, FileWriter, Files, KeyRange, Result, TimeRange, Timestamp,
+    ErasedByTenant, FileBuilder, FileMeta, FileWriter, Files, KeyRange, KeySet, Result, Tenant,
+    TimeRange, Timestamp,
 };
 
 use crate::{
@@ -44,14 +45,15 @@ const MAX_CATALOG_BYTES: usize = 24 << 20;
 const PREFETCHED_PIECES: usize = 32;
 const ROUNDS_PER_YIELD: usize = 16;
 
-/// Writes one segment with the spans of `inputs` from `floor` on. `next` gives its level and sequence.
+/// Writes one segment with the spans of `inputs` from `floor` on, unless all are erased.
+/// `next` gives its level and sequence.
 pub(crate) async fn merge_files(
     files: &Files,
     inputs: &[FileMeta],
-    floor: Timestamp,
+    (floor, erased): (Timestamp, &ErasedByTenant),
     next: FileMeta,
     out: &FileWriter,
-) -> Result<(FileMeta, Names)> {
+) -> Result<Option<(FileMeta, Names)>> {
     let (mut main_start, mut last_sequence) = (Timestamp::MAX, 0);
     for file in inputs {
         let summary = Summary::of(files, file)?;
@@ -60,8 +62,11 @@ pub(crate) async fn merge_files(
     }
     let mut tenants = BTreeMap::<_, Vec<_>>::new();
     let opened = try_join_all(inputs.iter().map(|file| Stored::open(files, file))).await?;
-    let has_spans =
-        |stored: &Stored| stored.section().blocks.iter().any(|own| own.time.end > floor);
+    let floor_of = |tenant: &Tenant| erased.get(tenant).map_or(floor, |own| own.floor.max(floor));
+    let has_spans = |stored: &Stored| {
+        let floor = floor_of(&stored.section().tenant);
+        stored.section().blocks.iter().any(|own| own.time.end > floor)
+    };
     for stored in opened.into_iter().flatten().filter(has_spans) {
         tenants.entry(stored.section().tenant.clone()).or_default().push(stored);
     }
@@ -69,16 +74,23 @@ pub(crate) async fn merge_files(
     let (file, encoder) = (FileBuilder::default(), Encoder::new(Effort::Tight));
     let mut segment = SegmentWriter { file, encoder, names: Names::default(), dictionary_bytes: 0 };
     let mut directory = Directory::default();
-    for sections in tenants.into_values() {
+    for (tenant, sections) in tenants {
         let late_before = main_start.plus_nanos(-LATE_NANOS);
-        directory.sections.push(merge_sections(&sections, floor, late_before, &mut segment).await?);
+        let traces = erased.get(&tenant).map(|own| own.traces()).unwrap_or_default();
+        directory.sections.extend(
+            merge_sections(&sections, (floor_of(&tenant), &traces), late_before, &mut segment)
+                .await?,
+        );
+    }
+    if directory.sections.is_empty() {
+        return Ok(None);
     }
     let SegmentWriter { mut file, names, dictionary_bytes, .. } = segment;
     let (meta, summary) = directory.write(&names, Effort::Tight, &mut file);
     let keys = inputs.iter().map(|file| file.keys).reduce(key_hull).unwrap_or(KeyRange::ALL);
     let meta = FileMeta { kind: SEGMENT, keys, level: next.level, sequence: next.sequence, ..meta };
     let summary = Summary { last_sequence, dictionary_bytes, ..summary };
-    Ok((out.put(file, summary.attach_to(meta)).await?, names))
+    Ok(Some((out.put(file, summary.attach_to(meta)).await?, names)))
 }
 
 /// An input's block, and whether its spans stay late.
@@ -91,10 +103,10 @@ struct Step {
 
 async fn merge_sections(
     inputs: &[Stored],
-    floor: Timestamp,
+    (floor, erased): (Timestamp, &KeySet),
     late_before: Timestamp,
     segment: &mut SegmentWriter,
-) -> Result<Section> {
+) -> Result<Option<Section>> {
     let steps = inputs.iter().enumerate().flat_map(|(input, stored)| {
         (0..).zip(&stored.section().blocks).map(move |(block, entry)| Step {
             input,
@@ -115,20 +127,26 @@ async fn merge_sections(
             .transpose()
     });
     let trace_ids = try_join_all(each).await?;
-    let mut census = Census::default();
+    let (mut census, mut has_spans) = (Census::default(), false);
     let mut own: Vec<_> =
         inputs.iter().map(|stored| stored.traces().map(|_| Census::default())).collect();
     let mut blocks = Blocks::new(inputs, &trace_ids, &steps, false);
     while let Some((step, decoded, named)) = blocks.next().await? {
         let frame = named.as_ref().unwrap_or(decoded.frame());
-        if frame.time.start >= floor {
+        if frame.time.start >= floor && erased.is_empty() {
+            has_spans = true;
             census.add(frame);
         } else {
-            let mut rows = (0..frame.len() as u32).collect();
+            let kept = frame.traces.iter().filter(|trace| !erased.contains(trace.key));
+            let mut rows = kept.flat_map(|trace| trace.rows.clone()).collect();
             frame.narrow_to(TimeRange::new(floor, Timestamp::MAX), &mut rows);
+            has_spans |= !rows.is_empty();
             census.add(&frame.select(&rows));
         }
         own[step.input].iter_mut().for_each(|own| own.add(frame));
+    }
+    if !has_spans {
+        return Ok(None);
     }
     let (ids, mut own_ids) = (census.finish().await, Vec::new());
     for own in own {
@@ -153,7 +171,7 @@ async fn merge_sections(
                 frame.find_parents(&own_ids[step.input])?;
                 pool.all.set_headers(&frame);
             }
-            pool.take_new_rows(floor)
+            pool.take_new_rows(floor, erased)
         });
         added.map_err(|error| inputs[step.input].blame(error))?;
         (ahead, fresh) = (&ahead[1..], fresh + rows.len());
@@ -172,7 +190,7 @@ async fn merge_sections(
             (fresh, held_bytes) = (0, pool.memory_bytes());
         }
     }
-    Ok(pool.out.finish().await)
+    Ok(Some(pool.out.finish().await))
 }
 
 /// Decodes blocks in a given order, and fetches them ahead.
@@ -259,12 +277,12 @@ impl Pool<'_> {
         (self.all, self.services) = Default::default();
     }
 
-    fn take_new_rows(&mut self, floor: Timestamp) -> Result<()> {
+    fn take_new_rows(&mut self, floor: Timestamp, erased: &KeySet) -> Result<()> {
         self.services.catch_up(&self.all.catalog);
         let mut last = None;
         for row in &self.all.rows {
             let Header { trace_id: id, start, .. } = Header::read(self.all.bytes(row));
-            if start < floor {
+            if start < floor || erased.contains(row.key) {
                 continue;
             }
             let trace = match last {

@@ -6,15 +6,15 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use itertools::Itertools;
 use treering_core::{
-    Bounds, Engine, FileList, FileMeta, FileWriter, Files, Job, Phase, Result, Signal, Table,
-    TimeRange, Timestamp,
+    Bounds, Engine, ErasedByTenant, ErasedOf, FileList, FileMeta, FileWriter, Files, Job, Phase,
+    Result, Signal, Table, TimeRange, Timestamp,
     tiers::{Tiers, successor},
     wire,
 };
 
 use crate::{
     compact::merge_files,
-    expiry,
+    erasure, expiry,
     head::Head,
     index::{self, is_spare, with_spares},
     names::Names,
@@ -97,26 +97,48 @@ impl Engine for SpanEngine {
         expiry::expire(list, floor)
     }
 
+    async fn plan_erasure(
+        &self,
+        files: &Files,
+        list: &[FileMeta],
+        unchecked: &[FileMeta],
+        erased: &ErasedOf<'_>,
+    ) -> Result<Vec<Job>> {
+        erasure::plan(files, list, unchecked, erased).await
+    }
+
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
         let mut time = job.inputs.iter().fold(TimeRange::EMPTY, |hull, file| hull.hull(file.time));
         let (mut next, entries) = (successor(&job.inputs), self.index_file_entries);
         let is_expiry = !job.detail.is_empty();
+        let (mut floor, mut erased) = (Timestamp::MIN, ErasedByTenant::new());
         if is_expiry {
-            time.start = time.start.max(wire::decode(&job.detail)?);
+            (floor, erased) = wire::decode(&job.detail)?;
+            time.start = time.start.max(floor);
             next.level = job.inputs[0].level.max(1);
         }
-        if job.inputs.iter().all(|file| file.kind == INDEX) {
+        if time.is_empty() {
+            return Ok(Vec::new());
+        } else if job.inputs.iter().all(|file| file.kind == INDEX) {
             let inputs: Vec<_> = job.inputs.iter().collect();
             // Only the segments can tell which names are left.
             let names = match is_expiry {
-                true => Some(Names::union(files, &inputs).await?.unlisted()),
+                true => Some(
+                    Names::union(files, &inputs)
+                        .await?
+                        .unlisting(|own| floor > Timestamp::MIN || erased.contains_key(own)),
+                ),
                 false => None,
             };
             let meta = FileMeta { time, ..next };
             return index::merge(files, &inputs, None, names.as_ref(), entries, meta, out).await;
         }
         let inputs = Vec::from_iter(job.inputs.iter().filter(|file| file.kind != INDEX).cloned());
-        let (segment, names) = merge_files(files, &inputs, time.start, next, out).await?;
+        let Some((segment, names)) =
+            merge_files(files, &inputs, (time.start, &erased), next, out).await?
+        else {
+            return Ok(Vec::new());
+        };
         // The other inputs' keys went into index files when they were first compacted.
         let flushed: Vec<_> = inputs.iter().filter(|file| file.level == 0).collect();
         let sequence = flushed.iter().map(|file| file.sequence).min().unwrap_or_default();

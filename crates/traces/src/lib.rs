@@ -8,6 +8,7 @@ mod batch;
 mod column;
 mod compact;
 mod engine;
+mod erasure;
 mod expiry;
 mod field;
 mod filter;

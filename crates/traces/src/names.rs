@@ -61,10 +61,14 @@ impl Names {
         Ok(all)
     }
 
-    /// Says of the same tenants that their names are not listed here.
-    pub fn unlisted(self) -> Self {
-        let tenants = self.tenants.into_keys().map(|tenant| (tenant, None));
-        Self { tenants: tenants.collect(), text_bytes: 0 }
+    /// Says of some tenants that their names are not listed here.
+    pub fn unlisting(mut self, is_meant: impl Fn(&Tenant) -> bool) -> Self {
+        self.tenants.iter_mut().filter(|own| is_meant(own.0)).for_each(|own| *own.1 = None);
+        self
+    }
+
+    pub fn listed_tenants(&self) -> Vec<Tenant> {
+        self.tenants.iter().filter(|own| own.1.is_some()).map(|own| own.0.clone()).collect()
     }
 
     pub fn write(&self, effort: Effort, file: &mut FileBuilder) -> Extent {

@@ -14,7 +14,7 @@ mod unit;
 use bytes::Bytes;
 pub(crate) use count::count_distinct;
 pub(crate) use extract::{Detail, Extract, Wish, extract_as, name_traces};
-pub(crate) use gather::{locate_blocks, locate_files};
+pub(crate) use gather::{locate_blocks, locate_files, stored_spans};
 pub(crate) use hits::{Hits, Newest};
 use prost::encoding::message;
 pub use search::Search;
@@ -147,6 +147,10 @@ async fn snapshots(
     let mut all = Vec::new();
     for mut snapshot in shard.databases.snapshots(&shard.query, selection.clone()).await? {
         snapshot.files.check_kinds(&snapshot.list, &KINDS)?;
+        let selection = Selection {
+            keys: selection.keys.without(&snapshot.erased.traces()),
+            ..selection.clone()
+        };
         let answer = ask(&mut snapshot, &selection, wanted, &shard.query).await?;
         all.push((snapshot, answer));
     }

@@ -54,6 +54,8 @@ enum Command {
     Scale(client::scale::Args),
     /// Show what each tenant sends, and which senders are refused and why.
     Tenants(client::tenants::Args),
+    /// Show or replace tenants' limits and retention.
+    Limits(client::limits::Args),
     /// Load, list or delete alerting and recording rules.
     Rules(client::rules::Args),
     /// Copy the history of a Prometheus, or of Mimir.
@@ -83,6 +85,7 @@ fn main() -> ExitCode {
         Command::Status(args) => block_on(client::status::run(args)),
         Command::Scale(args) => block_on(client::scale::run(args)),
         Command::Tenants(args) => block_on(client::tenants::run(args)),
+        Command::Limits(args) => block_on(client::limits::run(args)),
         Command::Rules(args) => block_on(client::rules::run(args)),
         Command::Import(args) => block_on(client::import::run(args)),
         Command::Settings(args) => block_on(client::settings::run(args)),

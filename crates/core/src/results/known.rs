@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{DatabaseId, Revision, Stats, Survey, TimeRange, Timestamp};
+use crate::{Cutoffs, DatabaseId, Revision, Stats, Survey, TimeRange, Timestamp};
 
 /// Each gap that is computed apart pays for finding its series again.
 const MAX_GAPS: usize = 3;
@@ -15,6 +15,7 @@ pub(super) struct Known {
     revisions: Vec<(DatabaseId, Revision)>,
     /// They have no record from before this starts, and every one from its end on.
     floors: TimeRange,
+    cutoffs: Cutoffs,
     /// How far outside its own time a write can change a step.
     pub margin_nanos: i64,
 }
@@ -23,7 +24,14 @@ impl Known {
     pub fn none(steps: Range<i64>) -> Self {
         let (is_true, revisions) = (vec![false; (steps.end - steps.start) as usize], Vec::new());
         let floors = TimeRange::new(Timestamp::MIN, Timestamp::MIN);
-        Self { first_step: steps.start, is_true, revisions, floors, margin_nanos: 0 }
+        Self {
+            first_step: steps.start,
+            is_true,
+            revisions,
+            floors,
+            cutoffs: Cutoffs::default(),
+            margin_nanos: 0,
+        }
     }
 
     pub fn steps(&self) -> Range<i64> {
@@ -31,7 +39,7 @@ impl Known {
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.is_true.len() + size_of_val(&*self.revisions)
+        self.is_true.len() + size_of_val(&*self.revisions) + size_of_val(&*self.cutoffs.ends)
     }
 
     pub fn has(&self, steps: &Range<i64>) -> bool {
@@ -55,7 +63,13 @@ impl Known {
         let length = (self.is_true.len() as i64).max(wanted.end - wanted.start);
         let first_step = self.first_step.clamp(wanted.end - length, wanted.start);
         let is_true = (first_step..first_step + length).map(|step| self.get(step)).collect();
-        Self { first_step, is_true, revisions: self.revisions.clone(), ..*self }
+        Self {
+            first_step,
+            is_true,
+            revisions: self.revisions.clone(),
+            cutoffs: self.cutoffs.clone(),
+            ..*self
+        }
     }
 
     /// Forgets every other step, and all that is known of these.
@@ -65,7 +79,7 @@ impl Known {
 
     /// Forgets the steps that have changed. The first one reads `first_time`.
     pub fn update(&mut self, survey: Option<&Survey>, first_time: TimeRange, step_nanos: i64) {
-        let Some(Survey { floor, first_epoch, databases }) = survey else {
+        let Some(Survey { floor, first_epoch, databases, cutoffs }) = survey else {
             return self.is_true.fill(false);
         };
         let then = std::mem::take(&mut self.revisions);
@@ -78,12 +92,14 @@ impl Known {
             changes.since(seen.unwrap_or_default())
         });
         let expired = self.floors_with(*floor, *floor);
+        let erased = std::mem::replace(&mut self.cutoffs, cutoffs.clone()).differences(cutoffs);
         let (read, step_nanos) = (first_time.widened(self.margin_nanos), step_nanos.max(1));
         let steps_between = |from: Timestamp, to: Timestamp| {
             let steps = (i128::from(to.0) - i128::from(from.0)).div_euclid(step_nanos.into());
             steps.clamp(-1, 1 << 32) as i64
         };
-        for changed in written.chain([expired]).filter(|changed| !changed.is_empty()) {
+        for changed in written.chain([expired]).chain(erased).filter(|changed| !changed.is_empty())
+        {
             let first = steps_between(read.end, changed.start) + 1;
             let last = steps_between(read.start, changed.end.plus_nanos(-1));
             self.set(self.first_step + first..self.first_step + last + 1, false);

@@ -79,6 +79,7 @@ impl Databases for Node {
             (world.changes.iter().filter(|(epoch, _)| epochs.contains(&i64::from(**epoch))))
                 .map(|(&epoch, changes)| (DatabaseId { epoch, range: 0 }, changes.clone()));
         Ok(Some(Survey {
+            cutoffs: Default::default(),
             floor: Timestamp(world.floor),
             first_epoch: world.first_epoch,
             databases: databases.collect(),

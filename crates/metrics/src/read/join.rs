@@ -16,6 +16,7 @@ use crate::{
     id::Id,
     identity::{series_hash, unpack_stored},
     recorded::Recorder,
+    samples::Millis,
 };
 
 /// The hit, its series' hash, and their places in the tables that join and sort them.
@@ -85,6 +86,8 @@ pub struct Joined {
     pub recorders: Vec<Recorder>,
     /// Whether some series has several replicas.
     pub has_pairs: bool,
+    /// The erased times of some hits, by source and id.
+    pub holes: HashMap<(u32, Id), Vec<Millis>>,
     charge: Charge,
 }
 
@@ -173,6 +176,12 @@ impl Joined {
         )
     }
 
+    #[inline]
+    pub fn holes_of(&self, hits: &[Hit]) -> impl Iterator<Item = &Millis> {
+        let hits = if self.holes.is_empty() { &[] } else { hits };
+        hits.iter().filter_map(|hit| self.holes.get(&(hit.source, hit.id))).flatten()
+    }
+
     /// Ends a text that was appended to `labels`, and returns its number.
     #[inline]
     fn close_text(&mut self) -> u32 {
@@ -202,6 +211,7 @@ impl<'a> Joiner<'a> {
             next_pass: None,
             recorders: Vec::new(),
             has_pairs: false,
+            holes: HashMap::default(),
             charge,
         };
         let (hashes, texts, numbers, replicas, replica_bytes, scratch, orphaned) =
@@ -223,13 +233,14 @@ impl<'a> Joiner<'a> {
     }
 
     fn held_bytes(&self) -> usize {
-        (self.joined.hits.len() + self.orphaned.len()) * BYTES_PER_HIT
+        (self.joined.hits.len() + self.orphaned.len() + self.joined.holes.len()) * BYTES_PER_HIT
             + self.joined.labels.len()
             + self.replica_bytes
     }
 
     fn add_block(&mut self, source: u32, block: &Dictionary, rows: Vec<u32>) {
-        if rows.is_empty() || !takes_hashes(block, rows.len()) {
+        let has_erased = !self.plan.sources[source as usize].erased.is_empty();
+        if rows.is_empty() || has_erased || !takes_hashes(block, rows.len()) {
             let mut stored = mem::take(&mut self.scratch[0]);
             for row in rows {
                 block.stored(row as usize, &mut stored);
@@ -290,6 +301,10 @@ impl<'a> Joiner<'a> {
             });
         }
         self.recorded = buffer;
+        let holes = self.plan.sources[source as usize].holes(stored);
+        if !holes.is_empty() && self.joined.hits.len() > known {
+            self.joined.holes.insert((source, id), holes);
+        }
     }
 
     fn add_labelled(&mut self, source: u32, id: Id, tenant: &str, packed: &str) {

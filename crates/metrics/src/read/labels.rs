@@ -66,7 +66,7 @@ impl Hit {
 }
 
 /// Removes the hits that a round finds present. Returns those that a query would show, which a
-/// rule's series is not if all its values have been withdrawn.
+/// series is not if all its values have been withdrawn or erased.
 async fn take_shown(
     plan: &Plan,
     blocks: &[Arc<Dictionary>],
@@ -84,7 +84,15 @@ async fn take_shown(
     let (mut doubted, mut charge) = (HashMap::default(), Charge::new(&plan.query));
     let (mut buffers, mut hasher) =
         (<[String; 4]>::default(), Hasher::new(plan.query.tenant().as_str()));
-    for hit in shown.extract_if(.., is_recorded) {
+    let mut stored = String::new();
+    let mut has_holes = |hit: &Hit| {
+        let source = &plan.sources[hit.source as usize];
+        !source.erased.is_empty() && {
+            blocks[hit.block as usize].stored(hit.row as usize, &mut stored);
+            !source.holes(&stored).is_empty()
+        }
+    };
+    for hit in shown.extract_if(.., |hit| is_recorded(hit) || has_holes(hit)) {
         let packed = hit.shown(plan, blocks, &mut buffers).to_owned();
         charge.add(packed.len() + ENTRY_BYTES + BYTES_PER_HIT)?;
         let key = hasher.identify(unpack_stored(&buffers[0]).1).key;

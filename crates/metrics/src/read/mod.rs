@@ -28,6 +28,7 @@ pub use labels::{label_names, label_values, series};
 use load::Load;
 pub use part::{Part, Replica, Series, SeriesReader};
 use plan::Plan;
+pub(crate) use presence::stored as find_stored;
 pub use windows::Windows;
 
 use crate::table::Detail;

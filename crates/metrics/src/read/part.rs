@@ -281,7 +281,8 @@ impl<'a> SeriesReader<'a> {
             // A sample from elsewhere may lie among those that a summary skips.
             let needed = plan.needs.windows.and_then(|windows| windows.fidelity);
             let falls_short = floats.skipped.iter().any(|own| Some(own.fidelity) < needed);
-            if falls_short || floats.overlap || !histograms.times.is_empty() {
+            let has_holes = self.selected.joined.holes_of(hits).next().is_some();
+            if falls_short || has_holes || floats.overlap || !histograms.times.is_empty() {
                 self.deferred.push(hits);
                 return Ok(false);
             }
@@ -362,6 +363,12 @@ impl<'a> SeriesReader<'a> {
                         unflushed.histograms(hit.id, source.window, (times, out), grew)
                     })?;
                 }
+            }
+        }
+        if self.series.floats.skipped.is_empty() {
+            for &hole in self.selected.joined.holes_of(hits) {
+                self.series.floats.remove(hole);
+                self.series.histograms.remove(hole);
             }
         }
         let samples = self.series.floats.times.len() + self.series.histograms.times.len();

@@ -79,7 +79,7 @@ async fn unflushed(Source { unflushed, window, .. }: &Source, ids: &[Id]) -> Vec
     present
 }
 
-async fn stored<V: Value>(
+pub async fn stored<V: Value>(
     segments: &[Segment],
     ids: &[Id],
     window: Millis,

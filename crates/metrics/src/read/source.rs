@@ -4,15 +4,16 @@ use std::ops::RangeBounds;
 
 use futures::future::try_join_all;
 use treering_core::{
-    Charge, FileList, FileMeta, Files, Key, KeyRange, KeySet, Labels, Matcher, Result, Shard,
-    Signal, Snapshot, TimeRange,
+    Charge, Erased, FileList, FileMeta, Files, Key, KeyRange, KeySet, Labels, LabelsRef, Matcher,
+    Result, Shard, Signal, Snapshot, TimeRange,
 };
 
+use super::selector_keys;
 use crate::{
     codec::Value,
     engine::KINDS,
     histogram::Flat,
-    identity::{ids_of, whole_families},
+    identity::{ids_of, unpack_stored, whole_families},
     life::{Mark, holds_ended, lives_for},
     samples::Millis,
     segment::{self, Segment, index::Block, terms},
@@ -22,6 +23,7 @@ use crate::{
 
 pub struct Source {
     pub window: Millis,
+    pub erased: Erased,
     /// A series that lived at no such time has no sample in the window.
     pub lives: Millis,
     /// Oldest first, each with the blocks that may hold the selector's series.
@@ -68,6 +70,15 @@ impl Source {
         Ok(try_join_all(opens.collect::<Vec<_>>()).await?.into_iter().flatten().collect())
     }
 
+    /// The times of the window that a series has lost to erasures.
+    pub fn holes(&self, stored: &str) -> Vec<Millis> {
+        if self.erased.is_empty() {
+            return Vec::new();
+        }
+        let holes = self.erased.holes(&LabelsRef::from_packed(unpack_stored(stored).1)).whole;
+        holes.into_iter().map(Millis::within).filter(|own| own.overlaps(self.window)).collect()
+    }
+
     /// About the last time in the window of which its files have a sample.
     pub fn newest_stored_ms(&self) -> Option<i64> {
         let ends = self.sample_files.iter().map(|&position| self.list[position].time.end.millis());
@@ -84,7 +95,10 @@ impl Source {
         let shared_families = shared_families(keys, snapshot.bounds.keys);
         let keys = keys.clip(snapshot.bounds.keys);
         let mut unflushed = Unflushed::open(&snapshot, query.tenant(), matchers, &keys)?;
-        let Snapshot { bounds, files, list, .. } = snapshot;
+        let Snapshot { bounds, files, list, mut erased, .. } = snapshot;
+        erased.erasures.retain(|own| {
+            !selector_keys(query.tenant(), &own.subject.matchers).intersect(&keys).is_empty()
+        });
         files.check_kinds(&list, KINDS)?;
         let (time, prefixes) = (time.intersect(bounds.time), ids_of(&keys));
         let window = Millis::within(time);
@@ -119,6 +133,7 @@ impl Source {
         Ok(Some(Self {
             shared_families,
             window,
+            erased,
             lives,
             labels,
             unflushed,

@@ -41,6 +41,7 @@ impl Databases for Stepped {
     async fn snapshots(&self, _: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
         let unflushed = self.table.unflushed(&selection, &Default::default()).await?;
         Ok(vec![Snapshot {
+            erased: Default::default(),
             database: DatabaseId { epoch: 0, range: 0 },
             bounds: *self.bounds.lock(),
             files: self.files.clone(),

@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use treering_context::{Context, Lane};
 use treering_core::{
-    Bounds, Changes, DatabaseId, Error, Extent, FileList, Query, Result, Scope, Selection, Signal,
-    Snapshot, Survey, TimeRange, Timestamp, wire,
+    Bounds, Changes, Cutoffs, DatabaseId, Erased, Error, Extent, FileList, Query, Result, Scope,
+    Selection, Signal, Snapshot, Survey, TimeRange, Timestamp, wire,
 };
 use treering_database::{
     Shown,
@@ -54,7 +54,9 @@ impl Reader {
         mut selection: Selection,
     ) -> Result<Vec<Snapshot>> {
         let map = self.cx.fresh_map().await?;
-        let retained = TimeRange::new(self.cx.retained_from(&map), Timestamp::MAX);
+        let (policy, state) = (self.cx.policy(&map).await?, &map.policy);
+        let floor = policy.erased(&selection.tenant, selection.signal, state.aged).floor;
+        let retained = TimeRange::new(self.cx.retained_from(&map).max(floor), Timestamp::MAX);
         query.record(|stats| stats.note_floor(retained.start));
         // An owner may send only some of the records that match, and none of those may be expired.
         selection.time = selection.time.intersect(retained);
@@ -62,7 +64,12 @@ impl Reader {
         let databases: Vec<_> = map.overlapping(&selection.keys, selection.time).collect();
         query.record(|stats| stats.databases.extend(databases.iter().map(|found| found.id)));
         let snapshots: Vec<Snapshot> = stream::iter(databases)
-            .map(|database| self.snapshot(query, &selection, database, retained))
+            .map(|database| {
+                let are_gone = |version| state.is_done_in(database.id, version);
+                let erased =
+                    policy.erased_unless(&selection.tenant, selection.signal, state.aged, are_gone);
+                self.snapshot(query, &selection, database, retained, erased.within(selection.time))
+            })
             .buffered(PARALLEL_DATABASES)
             .try_collect()
             .await?;
@@ -77,7 +84,12 @@ impl Reader {
         selection: &Selection,
         database: Placement,
         retained: TimeRange,
+        erased: Erased,
     ) -> Result<Snapshot> {
+        let traces = erased.traces();
+        let narrowed = (!traces.is_empty())
+            .then(|| Selection { keys: selection.keys.without(&traces), ..selection.clone() });
+        let selection = narrowed.as_ref().unwrap_or(selection);
         let id = database.id;
         let stored = |table: &TableEntry| {
             table.check_whole(selection.time)?;
@@ -91,7 +103,15 @@ impl Reader {
         // Readers of files never see the selection, and learn of the floor from this alone.
         let time = database.bounds.time.intersect(retained);
         let (bounds, files) = (Bounds { time, ..database.bounds }, self.cx.files(id));
-        Ok(Snapshot { database: id, bounds, files: files.for_query(query), list, unflushed, view })
+        Ok(Snapshot {
+            database: id,
+            bounds,
+            erased,
+            files: files.for_query(query),
+            list,
+            unflushed,
+            view,
+        })
     }
 
     pub async fn changes(&self, query: &Query, scope: &Scope) -> Result<Survey> {
@@ -106,7 +126,17 @@ impl Reader {
         let databases =
             stream::iter(ids).map(of).buffered(PARALLEL_DATABASES).try_collect().await?;
         let first_epoch = map.epochs.first().map_or(0, |epoch| epoch.id);
-        Ok(Survey { floor: self.cx.retained_from(&map), first_epoch, databases })
+        let policy = self.cx.policy(&map).await?;
+        let Erased { floor, erasures } =
+            policy.erased(query.tenant(), scope.signal, map.policy.aged);
+        let ends = erasures.iter().map(|own| own.time.end).collect();
+        let cutoffs = Cutoffs { erased_by: policy.terms(query.tenant()).erased_by, ends };
+        Ok(Survey {
+            floor: self.cx.retained_from(&map).max(floor),
+            first_epoch,
+            databases,
+            cutoffs,
+        })
     }
 
     /// As of this node's map or a later one. It wakes no database that is rightly dormant.

@@ -162,9 +162,6 @@ impl Writer {
             let database = tenure.serving_records(head.newest > Timestamp::MIN).await?;
             self.cx.view.younger_than(WRITABLE_FOR).await;
             let map = self.cx.view.poll_until(|seen| head.newest < seen.map.writable().end).await;
-            if head.fence.is_some_and(|fence| fence < map.queriers_changed) {
-                return Err(Error::Invalid("the rule may have moved to another node".into()));
-            }
             // A floor that has fallen comes with a new token, and is not for this one's tables.
             let Target { database: id, token } = head.target;
             let placement = map.database(id).filter(|_| map.grants(id, token));
@@ -181,6 +178,7 @@ impl Writer {
             Result::<_>::Ok((database, Bounds { time, ..placement.bounds }))
         };
         let (database, bounds) = within(WRITE_DEADLINE, "a database to open", ready).await??;
+        let _pass = database.pass(&head).await?;
         database.write(head.signal, part, bounds, leeway).await
     }
 

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use foldhash::HashSet;
 use metrics::counter;
-use treering_core::{Labels, Reason, Sink, Tenant};
+use treering_core::{Fence, Labels, Reason, Sink, Tenant};
 use treering_eval::Grid;
 use treering_metrics::{ENDED_NAN, RECORDED_BY, SampleBatch, WITHDRAWN_NAN};
 use treering_promql::Value;
@@ -37,7 +37,7 @@ impl Writes {
     /// The `fence` must be from before any of its rules was evaluated.
     pub fn new(tenant: &Tenant, fence: u64) -> Self {
         let ((shares, metrics), mut batch) = (Default::default(), SampleBatch::new(tenant));
-        batch.fence = Some(fence);
+        batch.fence = Some(Fence { queriers: Some(fence), ..Fence::default() });
         Self { tenant: tenant.clone(), fence, batch, shares, metrics }
     }
 

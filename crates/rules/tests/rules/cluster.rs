@@ -164,7 +164,11 @@ impl Sink for World {
                 let (metrics, fence) = (self.metrics.clone(), self.fence.clone());
                 return tokio::spawn(async move {
                     tokio::time::sleep(Duration::from_secs(secs as u64)).await;
-                    if batch.fence().is_some_and(|own| own < fence.load(Relaxed)) {
+                    if batch
+                        .fence()
+                        .and_then(|own| own.queriers)
+                        .is_some_and(|own| own < fence.load(Relaxed))
+                    {
                         return Err(Error::Invalid("fenced".into()));
                     }
                     metrics.write(batch).await

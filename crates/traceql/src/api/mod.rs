@@ -48,6 +48,26 @@ pub fn router(backend: Arc<dyn Backend>) -> Router {
         .with_state(backend)
 }
 
+/// The traces that a request names by `id`, or else up to `limit` that its `q`, `start` and `end` find.
+pub async fn named_traces(
+    backend: Shared,
+    query: Query,
+    params: &Params,
+    limit: usize,
+) -> Result<Vec<TraceId>> {
+    match (params.get("id"), params.get("q")) {
+        (Some(_), None) => params.all("id").map(trace_id).collect(),
+        (None, Some(_)) => {
+            let pipeline = search::pipeline(params, query.limits())?;
+            if pipeline == crate::syntax::parse("{}", query.limits())?.pipeline {
+                return Err(Error::Invalid("the query needs a condition".into()));
+            }
+            Querier { backend, query }.find(&pipeline, search_time_range(params)?, limit).await
+        }
+        _ => Err(Error::Invalid("give either one or more of id, or a TraceQL query as q".into())),
+    }
+}
+
 /// Grafana turns features on by version, so this names the Tempo whose API is served.
 async fn build_info() -> Json<JsonValue> {
     let revision = concat!("treering-", env!("CARGO_PKG_VERSION"));

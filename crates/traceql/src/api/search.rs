@@ -29,7 +29,7 @@ pub async fn search(querier: Querier, params: Params) -> Reply {
     Ok(json_reply(reply.finish(usage(&querier))))
 }
 
-fn pipeline(params: &Params, limits: &QueryLimits) -> Result<Vec<Stage>> {
+pub(super) fn pipeline(params: &Params, limits: &QueryLimits) -> Result<Vec<Stage>> {
     let mut pipeline = match (params.get("q"), params.get("tags")) {
         (Some(_), Some(_)) => {
             let cause = "invalid request: can't specify tags and q in the same query";

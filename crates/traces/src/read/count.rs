@@ -26,6 +26,7 @@ pub(crate) async fn count_distinct(
     tenants: BTreeSet<Tenant>,
 ) -> Result<u64> {
     let databases = Arc::new(Stored(Snapshot {
+        erased: Default::default(),
         database: DatabaseId { epoch: 0, range: 0 },
         bounds: Bounds::ALL,
         files: files.clone(),

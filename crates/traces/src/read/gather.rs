@@ -3,7 +3,7 @@
 use foldhash::HashSet;
 use futures::future::try_join_all;
 use treering_core::{
-    Charge, FileMeta, Files, Key, KeyRange, KeySet, Query, Result, Shard, Snapshot, TimeRange,
+    Charge, FileMeta, Files, Key, KeyRange, KeySet, Query, Result, Shard, TimeRange,
 };
 
 use super::{
@@ -63,7 +63,12 @@ impl Reader {
                 );
                 async move {
                     let wish = Wish { time, ..wish.clone() };
-                    let mut all = stored_spans(self.query(), &snapshot, keys, &wish).await?;
+                    let erased = snapshot.erased.traces();
+                    let keys =
+                        Vec::from_iter(keys.iter().copied().filter(|&key| !erased.contains(key)));
+                    let mut all =
+                        stored_spans(self.query(), (&snapshot.files, &snapshot.list), &keys, &wish)
+                            .await?;
                     if let Some(mut hits) = unflushed_spans(self.query(), head)? {
                         hits.narrow(wish.filter)?;
                         all.push(hits);
@@ -187,23 +192,23 @@ pub(crate) async fn locate_blocks(
     Ok((keys, blocks))
 }
 
-async fn stored_spans(
+pub(crate) async fn stored_spans(
     query: &Query,
-    snapshot: &Snapshot,
+    (files, list): (&Files, &[FileMeta]),
     keys: &[Key],
     wish: &Wish<'_>,
 ) -> Result<Vec<Hits>> {
     let time = wish.time;
     let pruner = &(*wish.filter != Filter::All).then(|| Pruner::new(wish.filter));
-    let list = Vec::from_iter(snapshot.list.iter());
-    let located = locate_files(&snapshot.files, &list, keys, time).await?;
+    let list = Vec::from_iter(list);
+    let located = locate_files(files, &list, keys, time).await?;
     let count = list.iter().filter(|file| file.kind != INDEX && file.time.overlaps(time)).count();
     query.record(|stats| {
         stats.files_pruned += (count - located.len()) as u64;
         stats.files_read += located.len() as u64;
     });
     let each = located.iter().map(|(file, located)| async move {
-        let sections = Stored::open(&snapshot.files, file).await?;
+        let sections = Stored::open(files, file).await?;
         let own = sections.iter().filter(|stored| stored.section().tenant == *query.tenant());
         try_join_all(own.map(|stored| section_spans(query, stored, located, wish, pruner.as_ref())))
             .await

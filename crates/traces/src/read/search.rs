@@ -144,7 +144,7 @@ pub(super) fn units(
     for (snapshot, head) in databases {
         let (time, keys) = (
             time.intersect(snapshot.bounds.time),
-            plan.reader.shard.keys.clip(snapshot.bounds.keys),
+            plan.reader.shard.keys.clip(snapshot.bounds.keys).without(&snapshot.erased.traces()),
         );
         let (head, mut inputs, mut pruned) =
             (Arc::new(Extract::of_spans(query, head, fields)?), Vec::new(), 0);

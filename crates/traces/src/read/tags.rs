@@ -198,13 +198,15 @@ impl Listing<'_> {
 
     async fn ask_lists(&self, snapshot: &Snapshot) -> Result<Listed> {
         let (visible, mut listed) = (self.time.intersect(snapshot.bounds.time), Listed::default());
+        // A list may have names that only an erased trace has.
+        let is_inside = |file: &FileMeta| visible.covers(file.time) && snapshot.erased.is_empty();
         let of_kind = |is_index| {
             let all = snapshot.list.iter().filter(move |file| (file.kind == INDEX) == is_index);
             all.filter(|file| file.time.overlaps(visible) && !is_spare(file))
         };
         // Between them, the index files list the names of every compacted segment.
         let (inside, mut unlisted): (Vec<_>, Vec<_>) =
-            of_kind(true).partition(|file| visible.covers(file.time));
+            of_kind(true).partition(|file| is_inside(file));
         for (answer, file) in self.ask_files(snapshot, &inside).await?.into_iter().zip(inside) {
             match answer {
                 Some(answer) => listed.sure.push(answer),
@@ -225,7 +227,7 @@ impl Listing<'_> {
         };
         for (answer, file) in answers.into_iter().zip(segments) {
             match answer {
-                Some(answer) if visible.covers(file.time) => listed.sure.push(answer),
+                Some(answer) if is_inside(file) => listed.sure.push(answer),
                 bound => listed.open.push((file.clone(), bound)),
             }
         }

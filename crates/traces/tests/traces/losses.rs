@@ -32,6 +32,7 @@ struct Database {
 impl Databases for Database {
     async fn snapshots(&self, _: &Query, _: Selection) -> Result<Vec<Snapshot>> {
         Ok(vec![Snapshot {
+            erased: Default::default(),
             database: DatabaseId { epoch: 0, range: 0 },
             bounds: Bounds::ALL,
             files: self.files(),

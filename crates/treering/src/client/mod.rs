@@ -5,6 +5,7 @@ mod answer;
 pub mod explain;
 pub mod fsck;
 pub mod import;
+pub mod limits;
 pub mod query;
 mod question;
 pub mod rules;

@@ -31,6 +31,7 @@ const ANY_TENANT: &str = "*";
 pub enum Right {
     Read,
     Write,
+    Delete,
     /// Status, scaling and checks, which concern the whole cluster.
     Admin,
 }
@@ -94,7 +95,7 @@ impl Access {
             let line = text[..error.span().map_or(0, |span| span.start)].matches('\n').count() + 1;
             anyhow!(
                 "line {line} is wrong: each [[credential]] has a quoted token (or user and \
-                 password), a list of tenants, and a list of rights from read, write and admin"
+                 password), a list of tenants, and a list of rights from read, write, delete and admin"
             )
         })?;
         let mut grants = HashMap::<_, Vec<_>>::new();

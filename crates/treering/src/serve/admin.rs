@@ -120,8 +120,16 @@ async fn fsck(State(admin): Shared) -> Response {
 }
 
 fn reply(result: Result<impl Serialize>) -> Response {
-    match result {
-        Ok(value) => Json(value).into_response(),
-        Err(error) => (treering_eval::http::status(&error), format!("{error}\n")).into_response(),
+    result.map(Json).map_err(Failure).into_response()
+}
+
+/// An error as a status and plain text.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub struct Failure(#[from] pub Error);
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        (treering_eval::http::status(&self.0), format!("{self}\n")).into_response()
     }
 }

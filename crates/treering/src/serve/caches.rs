@@ -1,6 +1,6 @@
 //! A node's caches as users meet them: their flags, and the endpoint that empties them.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Result;
 use axum::{Router, extract::Query, http::StatusCode, routing::post};
@@ -11,6 +11,8 @@ use treering_core::{Cache, results::Results};
 use treering_node::Node;
 
 use super::{args::Shares, disk_cache::DiskCache};
+
+const SCRUB_CHECK_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct DiskArgs {
@@ -54,7 +56,9 @@ impl Caches {
 
     pub fn attach_disk(&self, disk: Option<DiskCache>, node: &Node) {
         if let Some(disk) = disk {
-            self.files.attach(Arc::new(disk.of_cluster(&node.secret())));
+            let disk = Arc::new(disk.of_cluster(&node.secret()));
+            self.files.attach(disk.clone());
+            tokio::spawn(keep_scrubbing(disk, node.clone()));
         }
     }
 
@@ -70,5 +74,24 @@ impl Caches {
             StatusCode::NO_CONTENT
         };
         Router::new().route("/admin/empty-caches", post(empty))
+    }
+}
+
+/// Empties the disk once a deletion's records have left the bucket, since it cannot tell which blocks had them.
+async fn keep_scrubbing(disk: Arc<DiskCache>, node: Node) {
+    loop {
+        let scrub = async {
+            let (policy, map) = (node.policy_after(0).await?, node.map());
+            let deletions = policy.all_terms().flat_map(|terms| &terms.deletions);
+            let done = deletions.map(|own| own.version).filter(|&own| map.policy.is_done(own));
+            match done.fold((0, 0), |(count, last), own| (count + 1, own.max(last))) {
+                (0, _) => Ok(()),
+                (count, last) => disk.scrub_after(&format!("{count} up to version {last}")).await,
+            }
+        };
+        if let Err(error) = scrub.await {
+            tracing::warn!("cannot rid --cache-dir of deleted records: {error:#}");
+        }
+        tokio::time::sleep(SCRUB_CHECK_EVERY).await;
     }
 }

@@ -3,7 +3,11 @@
 //!
 //! An entry is used only if its checksum and its whole key match, and the key names the cluster.
 
-use std::{fs, path::Path, time::Duration};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
@@ -33,6 +37,7 @@ pub struct DiskCache {
     blocks: HybridCache<Vec<u8>, Bytes>,
     cluster: [u8; 16],
     passed_over_until: Mutex<Instant>,
+    dir: PathBuf,
     _lock: fs::File,
 }
 
@@ -68,6 +73,7 @@ impl DiskCache {
             blocks,
             passed_over_until: Mutex::new(Instant::now()),
             cluster: [0; 16],
+            dir: dir.into(),
             _lock: lock,
         })
     }
@@ -76,6 +82,25 @@ impl DiskCache {
     pub fn of_cluster(self, secret: &[u8; 32]) -> Self {
         let digest = Sha256::new().chain_update("disk cache").chain_update(secret).finalize();
         Self { cluster: *digest.first_chunk().expect("a digest has 32 bytes"), ..self }
+    }
+
+    /// Empties the files themselves, unless that was last done for these very `deletions`.
+    pub async fn scrub_after(&self, deletions: &str) -> Result<()> {
+        let mark = self.dir.join("scrubbed");
+        if tokio::fs::read_to_string(&mark).await.is_ok_and(|last| last == deletions) {
+            return Ok(());
+        }
+        self.blocks.clear().await?;
+        let mut entries = tokio::fs::read_dir(&self.dir).await?;
+        while let Some(entry) = entries.next_entry().await? {
+            if entry.file_name().to_string_lossy().starts_with("foyer-") {
+                let file = tokio::fs::OpenOptions::new().write(true).open(entry.path()).await?;
+                let length = file.metadata().await?.len();
+                file.set_len(0).await?;
+                file.set_len(length).await?;
+            }
+        }
+        Ok(tokio::fs::write(mark, deletions).await?)
     }
 
     async fn read(&self, key: u128) -> (&'static str, Option<Bytes>) {

@@ -5,7 +5,9 @@ mod admin;
 mod args;
 mod caches;
 mod connections;
+mod deletions;
 mod disk_cache;
+mod limits;
 mod link;
 mod listener;
 mod memory;
@@ -128,6 +130,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     let usage = page::usage(node.clone(), args.tls_ca.as_deref())?;
     routes = routes.merge(access.require(&[Right::Admin], admin.routes().merge(usage)));
     routes = routes.merge(access.require(&[Right::Admin], caches.routes()));
+    routes = routes.merge(access.require(&[Right::Admin], limits::routes(node.clone())));
     let tenants = tenants::routes(node.clone(), ledger.clone(), samples, args.tls_ca.as_deref())?;
     routes = routes.merge(access.require(&[Right::Admin], tenants)).merge(page::files());
     if args.roles().gateway {
@@ -149,6 +152,8 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         let prometheus = treering_promql::router(scatter.clone())
             .layer(Extension(ReplicaNames::new(&args.replica_labels)));
         let govern = |routes| queries.clone().govern(reusing_results(routes));
+        let deletions = govern(deletions::routes(node.clone(), scatter.clone()));
+        routes = routes.merge(access.require(&[Right::Delete], deletions));
         let root = read_routes(scatter).layer(Extension(tails.clone())).merge(prometheus.clone());
         // Mimir's prefix, under which Loki lists its rules.
         let reads = govern(root.merge(ruler.status_routes(false)))

@@ -9,6 +9,7 @@ mod coordination;
 mod copies;
 mod damage;
 mod deploy;
+mod erasure;
 mod fixture;
 mod harness;
 mod lifecycle;

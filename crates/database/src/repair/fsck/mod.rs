@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use treering_bucket::{Bucket, FileStore};
 use treering_context::Engines;
-use treering_core::{Cache, DatabaseId, Error, Files, Result, Signal};
-use treering_map::{Holding, Map, Placement, layout};
+use treering_core::{Cache, DatabaseId, Error, Files, Result, Signal, Tenant, policy::Policy};
+use treering_map::{Holding, Map, Placement, layout, policy};
 
 use self::files::Passed;
 use crate::{
@@ -117,9 +117,22 @@ pub async fn fsck(
         report.check_each(&bucket, &folder.into(), check).await?;
     }
 
+    let id = map.policy.id;
+    report
+        .check_each(&bucket, &policy::FOLDER.into(), |bytes| policy::decode(bytes).map(drop))
+        .await?;
+    for path in id.paths() {
+        if id.version > 0 && bucket.get(&path).await?.is_none() {
+            report.problems.push(format!("object {path} is missing: copy its twin there"));
+        }
+    }
+    let policy =
+        report.note(treering_context::policy::fetch(&bucket, id).await)?.unwrap_or_default();
+
     let at_once = (memory_bytes / DATABASE_BYTES).clamp(1, PARALLEL_DATABASES);
     let cache = Cache::new(at_once * DATABASE_BYTES / 2);
-    let checker = Checker { map: map.clone(), bucket, engines, cache, replaying: Mutex::default() };
+    let checker =
+        Checker { map: map.clone(), policy, bucket, engines, cache, replaying: Mutex::default() };
     let mut checks = stream::iter(map.databases().collect::<Vec<_>>())
         .map(|database| checker.check(database, map.least_version(database.id)))
         .buffered(at_once as usize);
@@ -142,6 +155,7 @@ struct Checker<'a> {
     engines: &'a Engines,
     cache: Cache,
     map: Map,
+    policy: Policy,
     /// One database at a time, since its tables take as much memory as its owner's.
     replaying: Mutex<()>,
 }
@@ -209,6 +223,21 @@ impl Checker<'_> {
                     report,
                 )
                 .await?;
+            let list = table.files.list();
+            if self.policy.all_terms().any(|terms| !terms.deletions.is_empty()) {
+                let gone = |tenant: &Tenant| {
+                    self.policy.deleted(tenant, signal, |own| self.map.policy.is_done_in(id, own))
+                };
+                let jobs = report.note(engine.plan_erasure(&files, list, list, &gone).await)?;
+                let paths = jobs
+                    .iter()
+                    .flatten()
+                    .filter(|job| job.inputs[0].records > 0)
+                    .map(|job| files.path(&job.inputs[0]));
+                report
+                    .problems
+                    .extend(paths.map(|path| format!("object {path} still has deleted records")));
+            }
         }
         Ok(())
     }

@@ -1,0 +1,96 @@
+//! This node's copy of the tenants' policy, which it fetches when its map names a later one.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use parking_lot::Mutex;
+use treering_bucket::Bucket;
+use treering_core::{Error, Result, internal, policy::Policy};
+use treering_map::{
+    Map,
+    message::Request,
+    policy::{PolicyId, PolicyRequest, decode},
+    timers::{CALL_TIMEOUT, WRITE_DEADLINE},
+};
+
+use crate::{Context, within};
+
+#[derive(Default)]
+pub(crate) struct Known {
+    /// With the `erased_by` of each tenant that it names, by seed.
+    newest: Mutex<(Arc<Policy>, BTreeMap<u64, u64>)>,
+    pub(crate) fetches: crate::rounds::Rounds<Result<()>>,
+}
+
+/// Reads either copy. Deleted records would show without it, so its absence is an error.
+pub async fn fetch(bucket: &Bucket, id: PolicyId) -> Result<Policy> {
+    if id.version == 0 {
+        return Ok(Policy::default());
+    }
+    let read = async |path| match bucket.get(&path).await? {
+        Some(object) => decode(&object.bytes).map_err(|error| error.in_object(path)),
+        None => Err(Error::Corrupt(format!("object {path} is missing: restore it"))),
+    };
+    let [first, second] = id.paths();
+    match read(first).await {
+        Err(Error::Corrupt(_)) => read(second).await,
+        found => found,
+    }
+}
+
+impl Context {
+    /// The policy that `map` names, or a later one.
+    pub async fn policy(&self, map: &Map) -> Result<Arc<Policy>> {
+        let known = &self.inquiries.policy;
+        let policy = known.newest.lock().0.clone();
+        if policy.version >= map.policy.id.version {
+            return Ok(policy);
+        }
+        within(WRITE_DEADLINE, "the tenants' policy", known.fetches.next()).await??;
+        Ok(known.newest.lock().0.clone())
+    }
+
+    pub(crate) async fn fetch_policy(&self) -> Result<()> {
+        let (newest, id) = (&self.inquiries.policy.newest, self.view.map().policy.id);
+        if newest.lock().0.version < id.version {
+            // A sender must keep its records until the object is back.
+            let policy = fetch(&self.control, id)
+                .await
+                .map_err(|error| Error::Unavailable(error.to_string()))?;
+            let seeds = policy.tenants.iter().flat_map(|(tenant, terms)| {
+                let others = internal::PURPOSES.map(|own| tenant.internal(own).seed());
+                others.into_iter().chain([tenant.seed()]).map(|seed| (seed, terms.erased_by))
+            });
+            let (seeds, mut newest) = (seeds.collect(), newest.lock());
+            if newest.0.version < policy.version {
+                *newest = (Arc::new(policy), seeds);
+            }
+        }
+        Ok(())
+    }
+
+    /// The version that last erased records of the tenant with this seed, as of `map` or later.
+    pub async fn erased_by(&self, map: &Map, tenant_seed: u64) -> Result<u64> {
+        self.policy(map).await?;
+        let (policy, seeds) = &*self.inquiries.policy.newest.lock();
+        Ok(seeds.get(&tenant_seed).copied().unwrap_or(policy.defaults.erased_by))
+    }
+
+    /// Sends a request to whichever node coordinates, until the map shows that it `is_over`.
+    pub async fn request_policy(
+        &self,
+        request: PolicyRequest,
+        is_over: impl Fn(&Map) -> bool,
+    ) -> Arc<Map> {
+        let request = Request::Policy(request);
+        loop {
+            let map = self.view.map();
+            if let Some(address) = map.coordinator.and_then(|lease| map.address(lease.member)) {
+                _ = self.call::<()>(address, &request, CALL_TIMEOUT).await;
+            }
+            if let Ok(map) = tokio::time::timeout(2 * CALL_TIMEOUT, self.view.until(&is_over)).await
+            {
+                return map;
+            }
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! What holds for each tenant across the cluster: its retention and its deletions.
+//!
+//! What one policy has erased, every later one erases too. So a node may use any that is as new as
+//! its map's, and no record comes back in part.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Erased, Erasure, Signal, Subject, Tenant, TimeRange, Timestamp,
+    internal::{self, Exemplar},
+    nanos,
+};
+
+/// Rules find their state after a stop even if their tenant keeps lines only briefly.
+const RULE_STATE_GRACE: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Policy {
+    pub version: u64,
+    /// The file of limits, as it was given.
+    pub text: String,
+    /// For the tenants that are not named.
+    pub defaults: Terms,
+    pub tenants: BTreeMap<Tenant, Terms>,
+}
+
+/// All that holds for one tenant.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Terms {
+    /// The version that last changed `expiries` or added to `deletions`.
+    pub erased_by: u64,
+    pub expiries: Vec<Expiry>,
+    pub deletions: Vec<Deletion>,
+}
+
+/// Some records are kept for so long.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Expiry {
+    pub signal: Signal,
+    pub subject: Arc<Subject>,
+    pub period: Duration,
+    /// When it ceased to hold. What had expired by then stays so.
+    pub until: Timestamp,
+}
+
+impl Expiry {
+    pub fn is_current(&self) -> bool {
+        self.until == Timestamp::MAX
+    }
+
+    pub fn cutoff(&self, now: Timestamp) -> Timestamp {
+        now.min(self.until).plus_nanos(-nanos(self.period))
+    }
+
+    /// Whether it is sure to take all that `other` would.
+    fn covers(&self, other: &Self) -> bool {
+        let (own, theirs) = (&self.subject, &other.subject);
+        (self.is_current() && self.signal == other.signal && self.period <= other.period)
+            && own.matchers.iter().all(|matcher| theirs.matchers.contains(matcher))
+            && own.unless.iter().all(|selector| theirs.unless.contains(selector))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Deletion {
+    pub id: String,
+    /// The first version that had it.
+    pub version: u64,
+    pub requested: Timestamp,
+    /// `None` for the whole tenant.
+    pub signal: Option<Signal>,
+    /// As it was asked for.
+    pub query: String,
+    pub subjects: Vec<Arc<Subject>>,
+    pub time: TimeRange,
+}
+
+impl Terms {
+    /// Those of `next` that may take records which are kept now.
+    pub fn shortened_by<'a>(&self, next: &'a [Expiry]) -> impl Iterator<Item = &'a Expiry> {
+        next.iter().filter(|new| !self.expiries.iter().any(|old| old.covers(new)))
+    }
+
+    /// Replaces the current expiries, which hold no longer than `until`.
+    pub fn set_expiries(&mut self, next: &[Expiry], until: Timestamp, version: u64) {
+        let before = self.expiries.clone();
+        let (mut ended, former): (Vec<_>, Vec<_>) =
+            self.expiries.drain(..).partition(Expiry::is_current);
+        ended.retain(|old| !next.iter().any(|new| new.covers(old)));
+        ended.iter_mut().for_each(|old| old.until = until);
+        self.expiries = [&former[..], &ended, next].concat();
+        if self.expiries != before {
+            self.erased_by = version;
+        }
+    }
+}
+
+impl Policy {
+    /// An internal tenant has those of its owner.
+    pub fn terms(&self, tenant: &Tenant) -> &Terms {
+        match tenant.as_str().split_once('/') {
+            None => self.tenants.get(tenant),
+            Some((owner, _)) => self.tenants.get(&Tenant::from_stored(owner)),
+        }
+        .unwrap_or(&self.defaults)
+    }
+
+    pub fn terms_mut(&mut self, tenant: &Tenant) -> &mut Terms {
+        self.tenants.entry(tenant.clone()).or_insert_with(|| self.defaults.clone())
+    }
+
+    pub fn all_terms(&self) -> impl Iterator<Item = &Terms> {
+        self.tenants.values().chain([&self.defaults])
+    }
+
+    /// What a tenant has lost of a signal when the map has `aged` so far.
+    pub fn erased(&self, tenant: &Tenant, signal: Signal, aged: Timestamp) -> Erased {
+        self.erased_unless(tenant, signal, aged, |_| false)
+    }
+
+    /// The same, but for the deletions of the versions whose records are `gone`.
+    pub fn erased_unless(
+        &self,
+        tenant: &Tenant,
+        signal: Signal,
+        aged: Timestamp,
+        are_gone: impl Fn(u64) -> bool,
+    ) -> Erased {
+        self.erased_by(tenant, signal, aged, |own| own.signal.is_none() || !are_gone(own.version))
+    }
+
+    /// What the deletions of some versions have taken.
+    pub fn deleted(
+        &self,
+        tenant: &Tenant,
+        signal: Signal,
+        is_meant: impl Fn(u64) -> bool,
+    ) -> Erased {
+        self.erased_by(tenant, signal, Timestamp::MIN, |own| is_meant(own.version))
+    }
+
+    fn erased_by(
+        &self,
+        tenant: &Tenant,
+        signal: Signal,
+        aged: Timestamp,
+        counts: impl Fn(&Deletion) -> bool,
+    ) -> Erased {
+        let purpose = tenant.as_str().split_once('/').map(|own| own.1);
+        let (signal, aged) = match purpose {
+            Some(internal::EXEMPLARS | internal::METADATA | internal::DELTAS) => {
+                (Signal::Metrics, aged)
+            }
+            Some(_) => (signal, aged.plus_nanos(-nanos(RULE_STATE_GRACE))),
+            None => (signal, aged),
+        };
+        let (terms, mut erased) = (self.terms(tenant), Erased::default());
+        for expiry in terms.expiries.iter().filter(|own| own.signal == signal) {
+            erased.add(&expiry.subject, TimeRange::new(Timestamp::MIN, expiry.cutoff(aged)));
+        }
+        for deletion in
+            terms.deletions.iter().filter(|own| own.signal.is_none_or(|own| own == signal))
+        {
+            let subjects = deletion.subjects.iter().filter(|_| counts(deletion));
+            subjects.for_each(|subject| erased.add(subject, deletion.time));
+        }
+        match purpose {
+            None | Some(internal::DELTAS) => {}
+            Some(internal::EXEMPLARS) => erased.erasures.iter_mut().for_each(for_exemplars),
+            Some(_) => erased.erasures.clear(),
+        }
+        erased
+    }
+}
+
+fn for_exemplars(Erasure { subject, .. }: &mut Erasure) {
+    let Subject { matchers, unless, .. } = Arc::make_mut(subject);
+    for selector in unless.iter_mut().chain([matchers]) {
+        *selector = Exemplar::matchers(selector).expect("they have been compiled before");
+    }
+}

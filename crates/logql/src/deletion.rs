@@ -1,0 +1,82 @@
+//! The lines that a query names for deletion.
+
+use itertools::Itertools;
+use treering_core::{Error, LINE, MatchOp, Matcher, QueryLimits, Result, Subject};
+
+use crate::syntax::{LabelFilter, LineFilter, LineOp, LogQuery, Operand, Stage, parse_selector};
+
+/// Storage applies a deletion by itself, and so takes only what needs no parser.
+pub fn subject(text: &str, limits: &QueryLimits) -> Result<Subject> {
+    let LogQuery { matchers, stages } = parse_selector(text, limits)?;
+    let mut fields = Vec::new();
+    for stage in stages {
+        match stage {
+            Stage::Line(filter) => fields.push(of_line(&filter)?),
+            Stage::Filter(filter) => add_conjuncts(filter, &mut fields)?,
+            _ => return Err(unsupported()),
+        }
+    }
+    Ok(Subject { matchers, fields, ..Subject::default() })
+}
+
+fn of_line(LineFilter { op, negated, operands }: &LineFilter) -> Result<Matcher> {
+    let pattern = |operand: &Operand| match (op, operand) {
+        (LineOp::Contains, Operand::Text(text)) => Ok(format!("(?:{})", quoted(text))),
+        (LineOp::Regex, Operand::Text(text)) => {
+            Matcher::new(LINE, MatchOp::Regex, text).map(|_| format!("(?-s:{text})"))
+        }
+        _ => Err(unsupported()),
+    };
+    let patterns: Vec<_> = operands.iter().map(pattern).try_collect()?;
+    let op = if *negated { MatchOp::NotRegex } else { MatchOp::Regex };
+    Matcher::new(LINE, op, format!(".*(?:{}).*", patterns.join("|")))
+}
+
+fn quoted(text: &str) -> String {
+    text.chars()
+        .flat_map(|own| own.is_ascii_punctuation().then_some('\\').into_iter().chain([own]))
+        .collect()
+}
+
+fn add_conjuncts(filter: LabelFilter, fields: &mut Vec<Matcher>) -> Result<()> {
+    match filter {
+        LabelFilter::Text(matcher) => fields.push(matcher),
+        LabelFilter::And(all) => all.into_iter().try_for_each(|own| add_conjuncts(own, fields))?,
+        _ => return Err(unsupported()),
+    }
+    Ok(())
+}
+
+fn unsupported() -> Error {
+    let cause = "a deletion takes a selector, the line filters |=, !=, |~ and !~ with texts, and \
+                 matchers of metadata such as | user=\"a\", but no other stage";
+    Error::Invalid(cause.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_line_filter_matches_what_it_does_in_a_query() {
+        for (filters, line, is_deleted) in [
+            ("|= `a.<b>_`", "x\na.<b>_\ny", true),
+            ("|= `a.<b>_`", "ax<b>_", false),
+            ("|= `a` or `b` != `c`", "b", true),
+            ("|= `a` or `b` != `c`", "bc", false),
+            ("!= `a` or `b`", "b", false),
+            ("|~ `^a.b$`", "a\nb", false),
+            ("|~ `^a.b$`", "xa-b", false),
+            ("|~ `(?i)^a.b$` or `c`", "A-b", true),
+            ("|~ `(?i)^a.b$` or `c`", "C", false),
+        ] {
+            let fields =
+                subject(&format!("{{a=`b`}} {filters}"), &Default::default()).unwrap().fields;
+            assert_eq!(
+                fields.iter().all(|own| own.matches(line)),
+                is_deleted,
+                "{filters} {line:?}"
+            );
+        }
+    }
+}

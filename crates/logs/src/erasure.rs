@@ -1,0 +1,89 @@
+//! Leaves erased lines out of reads and rewrites. A run that is erased whole is never opened, and
+//! the erased lines of others count as repeats.
+
+use itertools::Itertools;
+use treering_core::{
+    Erased, ErasedByTenant, ErasedOf, FileMeta, Files, Result, Tenant, Timestamp, budget::give_way,
+};
+
+use crate::{compact::sources_of, entry::field_of, piece::Piece, rows::Columns};
+
+impl Piece {
+    pub fn erase<'a>(&mut self, erased: impl Fn(&Tenant) -> Option<&'a Erased>) {
+        let index = &self.source.index;
+        self.picks.retain_mut(|pick| {
+            let run = &index.runs[pick.run as usize];
+            let (stream, time) = (index.stream_of(run), run.time());
+            let Some(erased) = erased(&stream.tenant).filter(|own| own.reaches(time)) else {
+                return true;
+            };
+            let holes = erased.holes(&stream.labels.iter());
+            let is_kept = !holes.cover(time);
+            if is_kept && holes.reach(time) {
+                pick.contested = true;
+                self.holes.push((pick.run, holes));
+            }
+            is_kept
+        });
+    }
+
+    /// Whether it is all of its block.
+    pub fn is_whole(&self) -> bool {
+        self.holes.is_empty() && self.picks.len() == self.source.index.blocks[self.block].runs.len()
+    }
+
+    /// Rising.
+    pub async fn erased_rows(&self) -> Result<Vec<u32>> {
+        let (source, mut erased) = (&self.source, Vec::new());
+        let runs =
+            || self.holes.iter().map(|(run, holes)| (&source.index.runs[*run as usize], holes));
+        let needs_text = runs().any(|(run, holes)| holes.need_text(run.time()));
+        let columns = if needs_text { Columns::TEXT } else { Columns::TIMES };
+        let rows = source.open(&[self.block], columns).await?.remove(0);
+        for (run, holes) in runs() {
+            let (own, labels) = (
+                run.rows().map(|row| row as u32).collect_vec(),
+                &source.index.stream_of(run).labels,
+            );
+            let texts = needs_text
+                .then(|| rows.texts(&own))
+                .transpose()
+                .map_err(|error| source.blame(error))?;
+            let is_erased = |&(at, row): &(usize, u32)| {
+                let field = |name: &str| {
+                    labels.get(name).or_else(|| field_of(texts.as_ref()?.get(at), name))
+                };
+                holes.have(Timestamp(rows.times.nanos[row as usize]), field)
+            };
+            erased.extend(own.into_iter().enumerate().filter(is_erased).map(|own| own.1));
+        }
+        give_way().await;
+        Ok(erased)
+    }
+}
+
+/// What to leave out of a file, if it has any erased line.
+pub(crate) async fn found_in(
+    files: &Files,
+    file: &FileMeta,
+    erased: &ErasedOf<'_>,
+) -> Result<Option<ErasedByTenant>> {
+    let sources = sources_of(files, file).await?;
+    let tenants = sources.iter().flat_map(|own| &own.index.streams).map(|own| &own.tenant);
+    let mut all =
+        ErasedByTenant::from_iter(tenants.dedup().unique().map(|own| (own.clone(), erased(own))));
+    all.retain(|_, own| own.reaches(file.time));
+    for source in sources.iter().filter(|_| !all.is_empty()).collect_vec() {
+        for mut piece in Piece::select(source, |_| true) {
+            let runs = piece.picks.len();
+            piece.erase(|tenant| all.get(tenant));
+            if piece.picks.len() < runs
+                || !piece.is_whole() && !piece.erased_rows().await?.is_empty()
+            {
+                return Ok(Some(all));
+            }
+        }
+        give_way().await;
+    }
+    Ok(None)
+}

@@ -1,0 +1,177 @@
+//! What the map says of the tenants' policy: which one holds, and how far files are rid of what it erases.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+use treering_core::{DatabaseId, Error, Result, TimeRange, Timestamp, nanos, policy::Policy, wire};
+
+use crate::{Dormant, Holding, Map, Placement, layout, message::Target};
+
+pub const FOLDER: &str = "policy";
+const MAGIC: &layout::Magic = b"TRPOLI\x03\x00";
+/// Expired records leave the bucket each time that this share of their retention has passed.
+const PURGES_PER_PERIOD: u32 = 30;
+const LEAST_PURGE_GAP: Duration = Duration::from_secs(300);
+/// A gateway with an old map may let in records that have been expired for this long.
+const LATE_NANOS: i64 = 300_000_000_000;
+
+/// Names one immutable policy. Version 0 is the empty one, which is not stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyId {
+    pub version: u64,
+    pub nonce: u64,
+}
+
+impl PolicyId {
+    /// It is stored twice, since nothing can be read or written without it.
+    pub fn paths(self) -> [Path; 2] {
+        ["a", "b"]
+            .map(|copy| Path::from(format!("{FOLDER}/{}-{:016x}-{copy}", self.version, self.nonce)))
+    }
+}
+
+pub fn encode(policy: &Policy) -> Bytes {
+    let body = zstd::bulk::compress(&wire::encode_tagged(policy), 1);
+    layout::frame(MAGIC, &body.expect("compressing in memory cannot fail"))
+}
+
+pub fn decode(bytes: &[u8]) -> Result<Policy> {
+    let body = zstd::decode_all(layout::unframe(MAGIC, bytes)?);
+    wire::decode_tagged(&body.map_err(|error| Error::Corrupt(error.to_string()))?)
+}
+
+/// No object of a database has a record that this version erased when the map had `aged` so far.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Purged {
+    pub version: u64,
+    pub aged: Timestamp,
+}
+
+impl Default for Purged {
+    fn default() -> Self {
+        Self { version: 0, aged: Timestamp::MIN }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PolicyState {
+    pub id: PolicyId,
+    /// The time from which tenants' retentions count back. Like the floor it never jumps, and it never falls.
+    pub aged: Timestamp,
+    /// Those of all retentions that the policy has.
+    pub periods: BTreeSet<Duration>,
+    /// By version, the times of the erased records that some database may still have.
+    pub unpurged: BTreeMap<u64, TimeRange>,
+    pub purged: BTreeMap<DatabaseId, Purged>,
+}
+
+impl Default for PolicyState {
+    fn default() -> Self {
+        let (id, periods, unpurged, purged) = Default::default();
+        Self { id, aged: Timestamp::MIN, periods, unpurged, purged }
+    }
+}
+
+/// For the coordinator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PolicyRequest {
+    /// A compare-and-swap, which lapses at `until`. The new policy `erases` records of these times at once.
+    Replace {
+        from: PolicyId,
+        to: PolicyId,
+        until: Timestamp,
+        periods: BTreeSet<Duration>,
+        erases: TimeRange,
+    },
+    Purged(Target, Purged),
+}
+
+impl PolicyState {
+    pub fn now(&self) -> Purged {
+        Purged { version: self.id.version, aged: self.aged }
+    }
+
+    pub fn purged(&self, database: DatabaseId) -> Purged {
+        self.purged.get(&database).copied().unwrap_or_default()
+    }
+
+    /// Whether the bucket is rid of what a version erased at once.
+    pub fn is_done(&self, version: u64) -> bool {
+        version <= self.id.version && !self.unpurged.contains_key(&version)
+    }
+
+    pub fn is_done_in(&self, database: DatabaseId, version: u64) -> bool {
+        self.is_done(version) || version <= self.purged(database).version
+    }
+
+    /// The times in which a database may have erased records.
+    pub fn pending(&self, database: DatabaseId) -> impl Iterator<Item = TimeRange> {
+        let purged = self.purged(database);
+        let expired = self.periods.iter().map(move |&period| {
+            let time = self.expired_since(purged, period);
+            TimeRange::new(time.start.plus_nanos(-LATE_NANOS), time.end)
+        });
+        self.unpurged.range(purged.version + 1..).map(|own| *own.1).chain(expired)
+    }
+
+    fn expired_since(&self, purged: Purged, period: Duration) -> TimeRange {
+        TimeRange::new(purged.aged.plus_nanos(-nanos(period)), self.aged.plus_nanos(-nanos(period)))
+    }
+
+    /// Whether a database needs an owner, to rewrite its files.
+    pub fn is_due(&self, database: &Placement) -> bool {
+        if self.id.version == 0 {
+            return false;
+        }
+        let purged = self.purged(database.id);
+        let has_expired = |&period: &Duration| {
+            let (time, own) = (self.expired_since(purged, period), database.bounds.time);
+            let slack = nanos(LEAST_PURGE_GAP.max(period / PURGES_PER_PERIOD));
+            may_have(database, time) && time.start.max(own.start).plus_nanos(slack) <= time.end
+        };
+        self.unpurged.range(purged.version + 1..).any(|own| may_have(database, *own.1))
+            || self.periods.iter().any(has_expired)
+    }
+}
+
+fn may_have(database: &Placement, time: TimeRange) -> bool {
+    database.bounds.time.overlaps(time) && database.holding != Holding::Dormant(Dormant::default())
+}
+
+impl Map {
+    /// Carries out requests, moves `aged` on, and notes which erasures are complete.
+    pub fn advance_policy(&mut self, requests: Vec<PolicyRequest>) {
+        let mut state = std::mem::take(&mut self.policy);
+        for request in requests {
+            match request {
+                PolicyRequest::Replace { from, to, until, periods, erases } => {
+                    if from == state.id && self.time <= until {
+                        (state.id, state.periods) = (to, periods);
+                        state.unpurged.extend((!erases.is_empty()).then_some((to.version, erases)));
+                    }
+                }
+                PolicyRequest::Purged(Target { database, token }, purged) => {
+                    if self.grants(database, token) && purged.version <= state.id.version {
+                        state.purged.insert(database, purged.max(state.purged(database)));
+                    }
+                }
+            }
+        }
+        if self.is_founded() {
+            state.aged =
+                state.aged.max(self.time.min(self.floor.plus_nanos(nanos(self.retention))));
+        }
+        state.purged.retain(|id, _| id.epoch >= self.first_epoch());
+        let mut unpurged = std::mem::take(&mut state.unpurged);
+        unpurged.retain(|&version, time| {
+            self.databases()
+                .any(|own| may_have(&own, *time) && state.purged(own.id).version < version)
+        });
+        self.policy = PolicyState { unpurged, ..state };
+    }
+}

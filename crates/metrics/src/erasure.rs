@@ -1,0 +1,105 @@
+//! Rewrites files of samples without the erased ones. Labels stay until they expire, since a table
+//! and its followers store a series' labels only once.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use treering_core::{
+    ErasedOf, FileMeta, FileWriter, Files, KeySet, Labels, LabelsRef, Result, Tenant, TimeRange,
+    Timestamp, tiers,
+};
+
+use crate::{
+    codec::{Effort, Value},
+    engine::LIVE_INLINE_INDEX_BYTES,
+    id::Id,
+    identity::unpack_stored,
+    read::find_stored,
+    samples::{Millis, Run},
+    segment::{Merge, Segment, write::SegmentWriter},
+};
+
+/// Erased times, each with the prefixes and ordinals of the series that have lost them, rising.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ErasedSeries(Vec<(TimeRange, Vec<(u64, u32)>)>);
+
+impl ErasedSeries {
+    /// Those of a database's series that have lost any of `time`.
+    pub async fn find(
+        files: &Files,
+        list: &[FileMeta],
+        time: TimeRange,
+        erased: &ErasedOf<'_>,
+    ) -> Result<Self> {
+        let (mut by_tenant, mut found) = (HashMap::default(), BTreeMap::<_, Vec<_>>::new());
+        let sound =
+            Vec::from_iter(list.iter().filter(|own| Labels::holds(own) && own.size > 0).cloned());
+        let mut merge = Merge::<Labels>::open(files, &sound).await?;
+        while let Some(Run { id, values, .. }) = merge.next().await? {
+            let (tenant, labels) = unpack_stored(values[0].packed());
+            if !by_tenant.contains_key(tenant) {
+                by_tenant.insert(tenant.to_owned(), erased(&Tenant::from_stored(tenant)));
+            }
+            let holes = by_tenant[tenant].holes(&LabelsRef::from_packed(labels)).whole;
+            for hole in holes.into_iter().filter(|own| own.overlaps(time)) {
+                found.entry((hole.start, hole.end)).or_default().push((id.prefix(), id.ordinal));
+            }
+        }
+        found.values_mut().for_each(Vec::dedup);
+        Ok(Self(
+            found
+                .into_iter()
+                .map(|((start, end), ids)| (TimeRange::new(start, end), ids))
+                .collect(),
+        ))
+    }
+
+    fn within(&self, time: TimeRange) -> Vec<(TimeRange, Vec<Id>)> {
+        let id = |&(prefix, ordinal): &(u64, u32)| Id::with_prefix(prefix, ordinal);
+        let own = self.0.iter().filter(|own| own.0.overlaps(time));
+        own.map(|(time, ids)| (*time, ids.iter().map(id).collect())).collect()
+    }
+
+    pub async fn have_samples_in<V: Value>(&self, files: &Files, file: &FileMeta) -> Result<bool> {
+        for (time, ids) in self.within(file.time) {
+            let segments = Segment::open_all::<V>(files, [file], &KeySet::all()).await?;
+            let mut present = vec![false; ids.len()];
+            find_stored::<V>(&segments, &ids, Millis::within(time), &mut present).await?;
+            if present.contains(&true) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The file stays a part of its run.
+    pub async fn rewrite<V: Value>(
+        &self,
+        inputs: &[FileMeta],
+        files: &Files,
+        out: &FileWriter,
+    ) -> Result<Vec<FileMeta>> {
+        let template = FileMeta { level: inputs[0].level, ..tiers::successor(inputs) };
+        let mut writer =
+            SegmentWriter::new(out, &template, Effort::Packed, LIVE_INLINE_INDEX_BYTES);
+        let (mut merge, erased) =
+            (Merge::<V>::open(files, inputs).await?, self.within(inputs[0].time));
+        while let Some((Run { id, times, values }, is_piece)) = merge.next_piece().await? {
+            let holes =
+                Vec::from_iter(erased.iter().filter(|own| own.1.binary_search(&id).is_ok()));
+            let is_kept = |&(ms, _): &(i64, V)| {
+                !holes.iter().any(|own| own.0.contains(Timestamp::from_millis(ms)))
+            };
+            let (times, values): (Vec<_>, Vec<_>) =
+                times.iter().copied().zip(values.iter().cloned()).filter(is_kept).unzip();
+            match is_piece {
+                _ if times.is_empty() => {}
+                true => writer.push_piece(id, &times, &values),
+                false => writer.push(id, &times, &values),
+            }
+            writer.pause().await?;
+        }
+        writer.finish().await
+    }
+}

@@ -1,0 +1,179 @@
+//! Deletions and tenants' retention, in live and dormant databases, under random faults.
+
+use std::sync::Arc;
+
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use treering_core::{
+    Databases, Key, KeyRange, KeySet, Query, Reason, Result, Signal, Sink, Subject, Tenant,
+    TimeRange, Timestamp,
+    policy::{Deletion, Expiry},
+};
+use treering_database::fsck;
+use treering_map::{Holding, Scaling};
+use treering_node::{Draft, Node};
+
+use super::{
+    chaos::{hurried, strike},
+    clients::selection,
+    cluster::{Cluster, DAY, seconds},
+    simulate,
+    store::Client,
+    toy::{self, Record, ToyBatch},
+};
+
+const DELETED: KeyRange = KeyRange { first: Key(0), last: Key(u64::MAX / 2) };
+
+/// What a query shows, or else all that is stored.
+async fn spans(node: Node, hides: bool) -> Result<Vec<Record>> {
+    let (mut all, mut found) =
+        (selection(Signal::Traces, KeySet::all(), TimeRange::ALL), Vec::new());
+    if !hides {
+        // The toy has the same records for every tenant.
+        all.tenant = Tenant::from_stored("other");
+    }
+    for snapshot in node.snapshots(&Query::default(), all.clone()).await? {
+        found.extend(
+            toy::read(&snapshot, &all)
+                .await?
+                .into_iter()
+                .filter(|own| !own.is_erased(&snapshot.erased)),
+        );
+    }
+    Ok(found)
+}
+
+fn delete(Draft { policy, erases, .. }: Draft<'_>) {
+    let (version, terms) = (policy.version, policy.terms_mut(&Tenant::default()));
+    if terms.deletions.is_empty() {
+        let subjects =
+            vec![Arc::new(Subject { traces: KeySet::from_iter([DELETED]), ..Subject::default() })];
+        let ((id, query), signal) = (Default::default(), Some(Signal::Traces));
+        (*erases, terms.erased_by) = (TimeRange::ALL, version);
+        terms.deletions.push(Deletion {
+            id,
+            version,
+            requested: Timestamp::MIN,
+            signal,
+            query,
+            subjects,
+            time: *erases,
+        });
+    }
+}
+
+async fn delete_under_faults(seed: u64) {
+    let cluster = Cluster::start(seed, 3, hurried(DAY)).await;
+    let (world, clients) = (&cluster.world, &cluster.clients);
+    let (mut faults, mut writes, mut reads, mut command) =
+        (JoinSet::new(), JoinSet::new(), JoinSet::new(), JoinSet::new());
+    let (deleted_at, mut is_deleted) = (world.pick(10..60), false);
+    for second in 0.. {
+        is_deleted |= command.try_join_next().is_some_and(|own| matches!(own, Ok(Some(Ok(())))));
+        if second >= 100 && is_deleted {
+            break;
+        } else if second < 80 && world.chance(0.15) {
+            faults.spawn(strike(world.clone()));
+        }
+        sleep(seconds(1)).await;
+        let host = world.any_host();
+        let Some(node) = host.node() else { continue };
+        let (records, writer) = (clients.records(8, 64, world.now()), node.clone());
+        let write = async move {
+            (writer.write(ToyBatch::new(Signal::Traces, records.clone())).await, records)
+        };
+        let on = host.clone();
+        writes.spawn(async move { on.run(write).await });
+        if is_deleted {
+            reads.spawn(async move { timeout(seconds(60), host.run(spans(node, true))).await });
+        } else if second >= deleted_at && command.is_empty() {
+            let change = async move {
+                node.change_policy(|draft| {
+                    delete(draft);
+                    Ok(())
+                })
+                .await
+            };
+            command.spawn(async move { host.run(change).await });
+        }
+    }
+    faults.join_all().await;
+    let shown =
+        Vec::from_iter(reads.join_all().await.into_iter().flatten().flatten().flatten().flatten());
+    assert!(
+        shown.iter().all(|own| !DELETED.contains(own.key)),
+        "seed {seed}: a deleted span shows"
+    );
+    let written = writes.join_all().await;
+    // A compaction whose reply is lost is given up after 330 s.
+    let deadline = world.elapsed() + seconds(400);
+    sleep(seconds(30)).await;
+    while !world.store.map().unwrap().policy.is_done(1) {
+        assert!(world.elapsed() < deadline, "seed {seed}: it is never done");
+        sleep(seconds(5)).await;
+    }
+    let stored = spans(cluster.node(0), false).await.unwrap();
+    assert!(
+        stored.iter().all(|own| !DELETED.contains(own.key)),
+        "seed {seed}: a deleted span is stored"
+    );
+    let acknowledged =
+        written.into_iter().flatten().filter(|own| own.0.is_ok()).flat_map(|own| own.1);
+    let owed = Vec::from_iter(acknowledged.filter(|own| !DELETED.contains(own.key)));
+    assert!(
+        owed.len() > 20 && owed.iter().all(|own| stored.contains(own)),
+        "seed {seed}: a span is lost"
+    );
+    world.hosts().iter().for_each(|host| host.kill());
+    let report =
+        fsck(Client::new(world, None, false), &toy::engines(), &[], u64::MAX).await.unwrap();
+    assert_eq!([report.problems, world.violations()].concat(), [""; 0], "seed {seed}");
+}
+
+#[test]
+fn a_deletion_holds_from_its_reply_and_is_completed_through_random_faults() {
+    (0..60).for_each(|seed| simulate(delete_under_faults(seed)));
+}
+
+#[test]
+fn a_signals_retention_empties_dormant_databases_which_then_sleep_for_good() {
+    simulate(async {
+        let cluster = Cluster::start(1, 2, hurried(DAY)).await;
+        let (world, node) = (&cluster.world, cluster.node(0));
+        let keep_for = async |period| {
+            let expiry = [Expiry {
+                signal: Signal::Traces,
+                subject: Arc::default(),
+                period,
+                until: Timestamp::MAX,
+            }];
+            let edit = |Draft { policy, until, .. }: Draft<'_>| {
+                let version = policy.version;
+                policy.terms_mut(&Tenant::default()).set_expiries(&expiry, until, version);
+                Ok(())
+            };
+            node.change_policy(edit).await.unwrap();
+        };
+        keep_for(seconds(300)).await;
+        let records = cluster.clients.records(50, 64, world.now());
+        let write =
+            async || node.write(ToyBatch::new(Signal::Traces, records.clone())).await.unwrap();
+        assert!(write().await.is_empty());
+        cluster.clients.send(Signal::Logs, records.clone()).await;
+        node.scale(Scaling::Fixed(3)).await.unwrap();
+        sleep(seconds(200)).await;
+        assert_eq!(spans(node.clone(), true).await.unwrap().len(), 50);
+        sleep(seconds(460)).await;
+        assert_eq!(spans(node.clone(), false).await.unwrap(), []);
+        let holdings = || world.store.map().unwrap().epochs[0].holdings.clone();
+        let asleep = holdings();
+        assert!(asleep.iter().all(|own| matches!(own, Holding::Dormant(_))));
+        sleep(seconds(300)).await;
+        assert_eq!(holdings(), asleep);
+        keep_for(seconds(3000)).await;
+        assert_eq!(write().await.by_row().filter(|own| own.1 == Reason::TooOld).count(), 50);
+        assert_eq!(cluster.audit(0).await, 50);
+    });
+}

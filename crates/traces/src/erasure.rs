@@ -1,0 +1,91 @@
+//! Finds the files that have erased spans, or that list their names.
+
+use itertools::Itertools;
+use treering_core::{
+    Erased, ErasedByTenant, ErasedOf, FileMeta, Files, Job, Key, Query, QueryLimits, Result,
+    Tenant, TimeRange, Timestamp, wire,
+};
+
+use crate::{
+    index::{is_spare, look_up, with_spares},
+    names::Names,
+    read::{Detail, Wish, stored_spans},
+    segment::directory::Directory,
+    summary::INDEX,
+};
+
+pub(crate) async fn plan(
+    files: &Files,
+    list: &[FileMeta],
+    unchecked: &[FileMeta],
+    erased: &ErasedOf<'_>,
+) -> Result<Vec<Job>> {
+    let job = |inputs, erased: ErasedByTenant| Job {
+        inputs,
+        detail: wire::encode(&(Timestamp::MIN, erased)),
+    };
+    let is_index = |file: &&FileMeta| file.kind == INDEX && file.size > 0 && !is_spare(file);
+    let run_of = |index: &FileMeta| {
+        list.iter()
+            .filter(is_index)
+            .filter(|own| own.sequence == index.sequence)
+            .cloned()
+            .collect_vec()
+    };
+    let mut jobs = Vec::new();
+    for file in unchecked {
+        let mut found = ErasedByTenant::new();
+        if file.kind != INDEX {
+            for section in &Directory::read(files, file).await?.sections {
+                let own = erased(&section.tenant);
+                if section.blocks.iter().any(|block| block.time.start < own.floor)
+                    || has_traces(files, file, &section.tenant, &own).await?
+                {
+                    found.insert(section.tenant.clone(), own);
+                }
+            }
+            jobs.extend((!found.is_empty()).then(|| job(with_spares(&[file], list), found)));
+        } else if is_index(&file) {
+            for tenant in Names::read(files, file).await?.listed_tenants() {
+                let own = erased(&tenant);
+                let (keys, mut is_touched) = (keys_of(&own), file.time.start < own.floor);
+                for part in run_of(file) {
+                    is_touched = is_touched || !look_up(files, &part, &keys).await?.is_empty();
+                }
+                found.extend(is_touched.then_some((tenant, own)));
+            }
+            jobs.extend((!found.is_empty()).then(|| job(run_of(file), found)));
+        }
+    }
+    let has_spans =
+        |time: TimeRange| list.iter().any(|own| own.kind != INDEX && own.time.overlaps(time));
+    let unused =
+        list.iter().filter(is_index).filter(|own| !has_spans(own.time)).cloned().collect_vec();
+    if jobs.is_empty() && !unused.is_empty() {
+        jobs.push(Job {
+            inputs: unused,
+            detail: wire::encode(&(Timestamp::MAX, ErasedByTenant::new())),
+        });
+    }
+    Ok(jobs)
+}
+
+fn keys_of(erased: &Erased) -> Vec<Key> {
+    erased.traces().ranges().iter().flat_map(|own| own.first.0..=own.last.0).map(Key).collect()
+}
+
+async fn has_traces(
+    files: &Files,
+    file: &FileMeta,
+    tenant: &Tenant,
+    erased: &Erased,
+) -> Result<bool> {
+    let limits = QueryLimits { memory_bytes: u64::MAX, ..QueryLimits::default() };
+    let (query, keys) = (Query::new(tenant.clone(), limits), keys_of(erased));
+    let (list, wish) = (std::slice::from_ref(file), Wish::every_span(Detail::Fields(&[])));
+    Ok(!keys.is_empty()
+        && stored_spans(&query, (files, list), &keys, &wish)
+            .await?
+            .iter()
+            .any(|own| !own.rows.is_empty()))
+}

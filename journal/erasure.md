@@ -1,0 +1,37 @@
+# One policy for retention and deletion
+
+**Problem.** There was one retention, so 13 months of metrics meant 13 months of logs: $18,300 a month in storage against $1,393, by the manual's figures. And nothing could be deleted, since files mix tenants.
+
+Both are a set of records (tenant, signal, selector, filter, times) that must be refused, hidden and in the end removed. A retention is such a set whose end moves.
+
+## Where it is kept
+
+| Option | Verdict |
+| --- | --- |
+| In the map | No new object. But the map is written every 3 s and read by every node, and one deletion may name 10,000 traces. Not built. |
+| A chain of objects, each put if absent | No coordinator needed. But a command that failed would take effect with the next, days later. Not built. |
+| **An immutable object, which the map names by compare-and-swap** | Chosen. A fresh read already confirms the map, so "from the reply on" costs no request. An empty policy costs nothing. |
+
+## It only grows
+
+The cluster's floor can fall, which takes new tokens for all databases, since tables remember deleted records as repeats. For tenants that would be a takeover of everything at each edit.
+So a retention that ends is frozen at its last cutoff. Any node may then use any policy that is new enough, and caches need only compare two lists of cutoffs. The price: a longer retention admits no older history.
+
+## Who knows that files are clean
+
+The plan was a field in the manifest. But the coordinator must know whom to wake, and readers when to stop filtering, so the map needs it anyway. It is now only there. A new owner starts over, and
+finds nothing to rewrite in the files that are done. That needs an exact test of whether a file has an erased record, which `fsck` then uses too.
+
+The model (`crates/model/src/erasure.rs`) fails without each of seven rules. One is easy to miss: a compaction that a rewrite has made void still uploads the deleted records, so a purge must wait for it before it lists the litter.
+
+## In each signal
+
+| Signal | Hidden | Rewritten |
+| --- | --- | --- |
+| All | A tenant's retention, or its deletion, is its floor. Readers already obey that | |
+| Lines | Erased rows join a block's repeats, which readers and compactions both skip. A run that is erased whole is never fetched | Untouched blocks move as they are |
+| Samples | A series with holes is read without summaries, and look-ups read it as they do a recorded one | By ids, found in the files of labels |
+| Spans | A trace's key is taken out of the shard | An index that listed the tenant's names lists none, so that look-ups ask the segments |
+
+**Labels of series stay.** A table and its followers write a series' labels once. Removing them from a file would orphan the series' next samples, unless every copy of the table forgot it at the same point in the log.
+That wants a log record that ends a series, and then a rewrite of the ended series that have no samples.
