@@ -8,9 +8,17 @@ use treering_core::Error;
 /// How S3 and GCS, and Azure, say that a bucket has no such object.
 const NO_SUCH_OBJECT: [&str; 2] = ["NoSuchKey", "BlobNotFound"];
 const RANGE_NOT_SATISFIABLE: u16 = 416;
+/// GCS and R2 throttle with the first, and S3 and Azure with the second.
+const THROTTLING: [u16; 2] = [429, 503];
 
+/// An error that another attempt may cure: [`Error::Overloaded`] if the store asks for fewer requests.
 pub(super) fn unavailable(error: StoreError) -> Error {
-    Error::Unavailable(format!("object store: {error}"))
+    let (status, cause) =
+        (reply(&error).and_then(RetryError::status), format!("object store: {error}"));
+    if status.is_some_and(|own| THROTTLING.contains(&own.as_u16())) || cause.contains("SlowDown") {
+        return Error::Overloaded(cause);
+    }
+    Error::Unavailable(cause)
 }
 
 /// The HTTP reply behind an error.

@@ -10,7 +10,7 @@ use object_store::{
     PutResult, Result, path::Path,
 };
 
-use super::{Bucket, Transfer, is_absent, unavailable};
+use super::{Bucket, DATA_READS, DATA_WRITES, Transfer, is_absent, unavailable};
 
 /// A query should fail, and say why, before its own deadline.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -22,11 +22,12 @@ const MAX_RETRY_COST: Duration = Duration::from_secs(20);
 pub struct FileStore(Bucket);
 
 impl FileStore {
-    /// It shares `data`'s client and counters, but no hedges or retries that a log may need.
+    /// It shares `data`'s client and counters, but no connections, hedges or retries that a log may need.
     pub fn new(data: &Bucket) -> Arc<Self> {
-        let bucket =
-            Bucket::new(data.store.clone(), data.attempt_timeout.as_secs(), MAX_RETRY_COST);
-        Arc::new(Self(Bucket { effort: data.effort.clone(), ..bucket }))
+        let (most, seconds) = ((DATA_READS, DATA_WRITES), data.attempt_timeout.as_secs());
+        let bucket = Bucket::new(data.store.clone(), most, seconds, MAX_RETRY_COST);
+        let (effort, writes) = (data.effort.clone(), data.effort.uploads.clone());
+        Arc::new(Self(Bucket { effort, writes, ..bucket }))
     }
 
     async fn persist<T, F>(&self, transfer: Transfer, attempt: impl Fn() -> F) -> Result<T>

@@ -1,23 +1,28 @@
-//! When a request counts as slow, and so is sent again beside itself.
+//! When a request counts as slow, and so is sent again beside itself. `journal/store-tail.md` has
+//! the measurements.
 
-use std::{
-    sync::atomic::{AtomicU64, Ordering},
-    time::Duration,
-};
+use std::{collections::VecDeque, time::Duration};
 
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-/// The slowest transfer that is not taken for a delay.
-const BYTES_PER_MS: u64 = 30_000;
-/// Where the estimate of the store's 95th percentile starts, and how far it may rise.
-const FIRST_SLOW_MICROS: u64 = 200_000;
-const MAX_SLOW_MICROS: u64 = 1_500_000;
+/// What one connection to S3 carries. A slower one shows as latency, and is learned as that.
+const BYTES_PER_MICROSECOND: u64 = 90;
+const REMEMBERED: usize = 128;
+/// Until this many requests have been timed, the store is taken to be as slow as is promised.
+const LEAST_TIMED: usize = 16;
+const FIRST_DELAY: Duration = Duration::from_millis(260);
+const LONGEST_DELAY: Duration = Duration::from_millis(2250);
+/// On the 90th percentile, this gives about S3's 96th. A store with no tail has answered every
+/// request by then, and gets no copy.
+const MARGIN: f32 = 1.15;
 
-/// For one kind of request.
+/// For one class of request. A tenth of them at most are copied, since the delay follows their times.
 #[derive(Debug)]
 pub(super) struct Hedger {
-    slow_micros: AtomicU64,
-    least_slow_micros: u64,
+    /// The delay, and the last requests' times without their bytes'.
+    learned: Mutex<(Duration, VecDeque<Duration>)>,
+    least_delay: Duration,
     /// More slow requests than this mean a slow store, which hedges would only make slower.
     pub turns: Semaphore,
 }
@@ -25,35 +30,33 @@ pub(super) struct Hedger {
 impl Hedger {
     pub fn of_reads() -> Self {
         Self {
-            slow_micros: FIRST_SLOW_MICROS.into(),
-            least_slow_micros: 30_000,
+            learned: Mutex::new((FIRST_DELAY, VecDeque::new())),
+            least_delay: Duration::from_millis(45),
             turns: Semaphore::new(24),
         }
     }
 
     /// A write costs a dozen reads, and only one that is late for its acknowledgment matters.
     pub fn of_writes() -> Self {
-        Self { least_slow_micros: 100_000, turns: Semaphore::new(8), ..Self::of_reads() }
+        let least_delay = Duration::from_millis(120);
+        Self { least_delay, turns: Semaphore::new(8), ..Self::of_reads() }
     }
 
     pub fn hedge_after(&self, bytes: u64) -> Duration {
-        Duration::from_micros(self.slow_micros.load(Ordering::Relaxed)) * 3 / 2
-            + transfer_time(bytes)
+        self.learned.lock().0 + transfer_time(bytes)
     }
 
-    /// Steps up are 19 times the steps down, so the estimate rests where one request in 20 is
-    /// slower. It rises quickly, so that a struggling store is not sent everything twice.
     pub fn observe(&self, bytes: u64, took: Duration) {
-        let latency = took.saturating_sub(transfer_time(bytes));
-        self.slow_micros.update(Ordering::Relaxed, Ordering::Relaxed, |slow| {
-            let step = slow / 200;
-            let next =
-                if latency > Duration::from_micros(slow) { slow + 19 * step } else { slow - step };
-            next.clamp(self.least_slow_micros, MAX_SLOW_MICROS)
-        });
+        let (delay, times) = &mut *self.learned.lock();
+        times.truncate(REMEMBERED - 1);
+        times.push_front(took.saturating_sub(transfer_time(bytes)));
+        if times.len() >= LEAST_TIMED {
+            let p90 = *Vec::from(times.clone()).select_nth_unstable(times.len() * 9 / 10).1;
+            *delay = p90.mul_f32(MARGIN).clamp(self.least_delay, LONGEST_DELAY);
+        }
     }
 }
 
 fn transfer_time(bytes: u64) -> Duration {
-    Duration::from_millis(bytes / BYTES_PER_MS)
+    Duration::from_micros(bytes / BYTES_PER_MICROSECOND)
 }

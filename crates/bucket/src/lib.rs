@@ -1,18 +1,18 @@
 //! The store's client: the one layer that retries and hedges requests, until their outcome is known.
 
-mod congestion;
 mod errors;
 mod files;
 mod hedge;
 mod progress;
 mod retry;
+mod retry_budget;
 #[cfg(test)]
 mod slow_link;
+mod window;
 
 use std::{collections::BTreeSet, iter::once, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use congestion::RetryBudget;
 use errors::{is_absent, is_past_end, unavailable};
 pub use files::FileStore;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -23,11 +23,19 @@ use object_store::{
 };
 pub use progress::{Direction, Progress};
 use retry::{Effort, Transfer};
+use retry_budget::RetryBudget;
 use tokio::time::timeout;
 use treering_core::{Error, Result, Timestamp};
+use window::Window;
 
 /// As do servers that compare a quoted ETag with a bare one.
 pub const REFUSES_OWN_TAG: &str = "refuses If-Match although the ETag is the object's own";
+
+/// How many requests of each class a node has at the store, besides a few hedges.
+const CONTROL_REQUESTS: u16 = 32;
+const SLOT_WRITES: u16 = 8;
+const DATA_WRITES: u16 = 128;
+const DATA_READS: u16 = 512;
 
 #[derive(Clone)]
 pub struct Object {
@@ -43,13 +51,30 @@ pub enum Swap {
     Lost(Object),
 }
 
-/// Each kind of traffic has its own, so that none waits for another's hedges or retries.
+/// Requests that wait for no others' connections or hedges.
+#[derive(Debug)]
+struct Class {
+    window: Window,
+    hedger: Hedger,
+}
+
+impl Class {
+    fn of_reads(most: u16) -> Arc<Self> {
+        Arc::new(Self { window: Window::new(most), hedger: Hedger::of_reads() })
+    }
+
+    fn of_writes(most: u16) -> Arc<Self> {
+        Arc::new(Self { window: Window::new(most), hedger: Hedger::of_writes() })
+    }
+}
+
+/// Each kind of traffic has its own.
 #[derive(Clone, Debug)]
 pub struct Bucket {
     store: Arc<dyn ObjectStore>,
     pub effort: Arc<Effort>,
-    reads: Arc<Hedger>,
-    writes: Arc<Hedger>,
+    reads: Arc<Class>,
+    writes: Arc<Class>,
     retries: Arc<RetryBudget>,
     /// How long an attempt may be silent.
     attempt_timeout: Duration,
@@ -58,12 +83,17 @@ pub struct Bucket {
 }
 
 impl Bucket {
-    fn new(store: Arc<dyn ObjectStore>, attempt_seconds: u64, max_retry_cost: Duration) -> Self {
+    fn new(
+        store: Arc<dyn ObjectStore>,
+        (reads, writes): (u16, u16),
+        attempt_seconds: u64,
+        max_retry_cost: Duration,
+    ) -> Self {
         Self {
             store,
-            effort: Arc::default(),
-            reads: Arc::new(Hedger::of_reads()),
-            writes: Arc::new(Hedger::of_writes()),
+            effort: Arc::new(Effort::new()),
+            reads: Class::of_reads(reads),
+            writes: Class::of_writes(writes),
             retries: Arc::new(RetryBudget::new(max_retry_cost)),
             attempt_timeout: Duration::from_secs(attempt_seconds),
             timeout: Duration::MAX,
@@ -72,12 +102,17 @@ impl Bucket {
 
     /// For the map and other small objects. It never gives up.
     pub fn control(store: Arc<dyn ObjectStore>) -> Self {
-        Self::new(store, 3, Duration::ZERO)
+        Self::new(store, (CONTROL_REQUESTS, CONTROL_REQUESTS), 3, Duration::ZERO)
     }
 
     /// For logs and manifests. It never gives up.
     pub fn data(store: Arc<dyn ObjectStore>) -> Self {
-        Self::new(store, 10, Duration::from_millis(1500))
+        Self::new(store, (DATA_READS, DATA_WRITES), 10, Duration::from_millis(1500))
+    }
+
+    /// A handle for a writer's own slots, which every acknowledgment waits for.
+    pub fn for_slots(&self) -> Self {
+        Self { writes: self.effort.slots.clone(), ..self.clone() }
     }
 
     /// A handle that returns the last error once `timeout` has passed.
@@ -137,7 +172,6 @@ impl Bucket {
         expected: Option<&UpdateVersion>,
         body: PutPayload,
     ) -> Result<Swap> {
-        let _began = self.effort.conditional_writes.begin();
         let attempt = || async {
             let mode = expected.cloned().map_or(PutMode::Create, PutMode::Update);
             let refusal = match self.store.put_opts(path, body.clone(), mode.into()).await {

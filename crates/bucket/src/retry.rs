@@ -16,8 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use treering_core::{Error, Result};
 
 use super::{
-    Bucket,
-    congestion::Congestion,
+    Bucket, Class, DATA_WRITES, SLOT_WRITES,
     progress::{Cut, Direction, Link, Race},
 };
 
@@ -30,6 +29,8 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// Of an upload whose progress a proxy hides, with the attempts that are lost on finding that out.
 const SLOWEST_BYTES_PER_SECOND: u64 = 50_000;
+/// The longest tick then leaves room for one retry within a write's deadline.
+const MAX_SLOWDOWN: u32 = 7;
 const WARN_AFTER_FAILURES: u32 = 8;
 
 #[derive(Clone, Copy)]
@@ -44,16 +45,25 @@ pub(super) enum Transfer {
 }
 
 /// What a node's requests have in common.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct Effort {
     pub hedges: AtomicU64,
     pub retries: AtomicU64,
-    congestion: Congestion,
+    pub(super) slots: Arc<Class>,
+    pub(super) uploads: Arc<Class>,
     link: Arc<Link>,
     pub(super) conditional_writes: UnderWay,
     pub(super) listings: UnderWay,
     /// The state of a generator for jitter, which a simulation must be able to replay.
     jitter: AtomicU64,
+}
+
+impl Effort {
+    pub(super) fn new() -> Self {
+        let (slots, uploads) = (Class::of_writes(SLOT_WRITES), Class::of_writes(DATA_WRITES));
+        let (hedges, retries, link, conditional_writes, listings, jitter) = Default::default();
+        Self { hedges, retries, slots, uploads, link, conditional_writes, listings, jitter }
+    }
 }
 
 /// When each request of one kind began.
@@ -81,13 +91,19 @@ impl Bucket {
         self
     }
 
-    /// How many times longer a log's tick should be, because writes are being refused.
+    /// How many times longer a log's tick should be, because slots are being refused.
     pub fn slowdown(&self) -> u32 {
-        self.effort.congestion.slowdown() as u32
+        self.effort.slots.window.slowdown().min(MAX_SLOWDOWN)
     }
 
     pub fn is_failing(&self) -> bool {
-        self.slowdown() > 1
+        let others = [&self.writes, &self.effort.uploads];
+        self.slowdown() > 1 || others.iter().any(|class| class.window.is_refusing())
+    }
+
+    /// The time within which nearly all small reads are answered.
+    pub fn usual_read_time(&self) -> Duration {
+        self.reads.hedger.hedge_after(0)
     }
 
     /// Whether the link to the store would need over `time` for an upload of so many bytes.
@@ -108,10 +124,10 @@ impl Bucket {
         self.effort.listings.oldest().unwrap_or_default()
     }
 
-    fn backoff(&self, failures: u32, is_write: bool) -> Duration {
+    fn backoff(&self, failures: u32, is_throttled: bool) -> Duration {
         let doubled = |times: u32| FIRST_BACKOFF * (1 << times.min(8));
         let usual = match failures.checked_sub(IMMEDIATE_RETRIES + 1) {
-            _ if is_write && self.is_failing() => doubled(failures) * self.slowdown(),
+            _ if is_throttled => doubled(failures + IMMEDIATE_RETRIES),
             Some(doublings) => doubled(doublings),
             None => return Duration::ZERO,
         };
@@ -121,7 +137,8 @@ impl Bucket {
     }
 
     /// Makes attempts, several at once if they are silent, until one gives anything but
-    /// [`Error::Unavailable`]. One that moves is neither copied nor cut off, however slow it is.
+    /// [`Error::Unavailable`] or [`Error::Overloaded`]. One that moves is neither copied nor cut
+    /// off, however slow it is. The wait for a connection is not silence.
     ///
     /// One attempt at a time may be silent for twice as long as the last such, so that it gets to
     /// finish behind a proxy that hides its progress, while the others keep probing for a recovery.
@@ -133,15 +150,20 @@ impl Bucket {
     where
         F: Future<Output = Result<T>>,
     {
-        let (hedger, hedge_after, upload) = match transfer {
-            Transfer::Read(bytes) => (&self.reads, self.reads.hedge_after(bytes), None),
-            Transfer::Long => (&self.reads, HEDGE_LONG_AFTER, None),
-            Transfer::Write(bytes) => (&self.writes, self.writes.hedge_after(bytes), Some(bytes)),
-            Transfer::Upload(bytes) => {
-                (&self.writes, self.writes.hedge_after(bytes) * 6, Some(bytes))
-            }
+        let (class, upload) = match transfer {
+            Transfer::Read(_) | Transfer::Long => (&*self.reads, None),
+            Transfer::Write(bytes) | Transfer::Upload(bytes) => (&*self.writes, Some(bytes)),
         };
-        let (started, congestion) = (Instant::now(), &self.effort.congestion);
+        let Class { window, hedger } = class;
+        let (asked_at, mut place) = (Instant::now(), Some(window.enter().await));
+        let hedge_after = match transfer {
+            Transfer::Read(bytes) | Transfer::Write(bytes) => hedger.hedge_after(bytes),
+            Transfer::Long => HEDGE_LONG_AFTER,
+            Transfer::Upload(bytes) => hedger.hedge_after(bytes * 3) * 7,
+        };
+        let is_awaited_write = matches!(transfer, Transfer::Write(_));
+        let _under_way = is_awaited_write.then(|| self.effort.conditional_writes.begin());
+        let started = Instant::now();
         let race = Race::new(self.effort.link.clone());
         let mut running = FuturesUnordered::new();
         let (mut failures, mut turn_to_hedge, mut troubled_since) = (0, None, started);
@@ -151,7 +173,11 @@ impl Bucket {
             number += 1;
             let long_limit = idle_long_limit.take();
             let limited = race.run(number, long_limit.unwrap_or(usual_limit), attempt());
-            running.push(limited.map(move |finished| (finished, long_limit)));
+            let held = place.take();
+            running.push(limited.map(move |finished| {
+                drop(held);
+                (finished, long_limit)
+            }));
             let mut next_at = Instant::now() + hedge_after * running.len() as u32;
             loop {
                 let has_room = running.len() < MAX_ATTEMPTS_IN_FLIGHT;
@@ -168,34 +194,47 @@ impl Bucket {
                             turn_to_hedge = hedger.turns.acquire().await.ok();
                         }
                         if let Some(bytes) = upload {
-                            self.retries.spend(bytes, congestion).await;
+                            self.retries.spend(bytes, window).await;
                         }
                         if race.is_well_until(hedge_after).is_none() {
                             break;
                         }
                     }
+                    if is_copy { None } else { Some(window.enter().await) }
                 };
                 let ((finished, moved_at), long_limit) = tokio::select! {
                     biased;
                     Some(finished) = running.next() => finished,
-                    () = due, if has_room => break,
+                    entered = due, if has_room => break place = entered,
                 };
                 let is_silent = matches!(finished, Err(Cut::Silent));
                 let growth = if is_silent { 2 } else { 1 };
                 idle_long_limit = idle_long_limit.or(long_limit.map(|limit| limit * growth));
+                // One unreadable object must not slow the reads of all others.
+                let is_refusal =
+                    upload.is_some() || matches!(finished, Ok(Err(Error::Overloaded(_))));
                 let cause = match finished {
-                    Ok(Err(Error::Unavailable(cause))) => cause,
+                    Ok(Err(Error::Unavailable(cause) | Error::Overloaded(cause))) => cause,
                     Ok(outcome) => {
-                        self.note_outcome(transfer, (failures == 0).then(|| started.elapsed()));
+                        window.note_success();
+                        upload.inspect(|&bytes| self.retries.note_success(bytes));
+                        if let (Transfer::Read(bytes) | Transfer::Write(bytes), 0) =
+                            (transfer, failures)
+                        {
+                            hedger.observe(bytes, started.elapsed());
+                        }
                         return outcome;
                     }
                     Err(Cut::Outrun) => continue,
                     Err(Cut::Silent) => "the object store did not answer".into(),
                 };
-                upload.inspect(|_| congestion.note_failure());
+                if is_refusal {
+                    window.note_refusal();
+                }
                 failures += 1;
                 if failures == 1 {
-                    troubled_since = moved_at.unwrap_or(started);
+                    troubled_since =
+                        moved_at.unwrap_or(if window.is_throttled() { asked_at } else { started });
                 }
                 if failures == WARN_AFTER_FAILURES {
                     tracing::warn!(%cause, "a store request keeps failing");
@@ -211,23 +250,11 @@ impl Bucket {
                 {
                     return Err(Error::Unavailable(cause));
                 }
-                next_at = Instant::now() + self.backoff(failures, upload.is_some());
+                let is_throttled = window.is_throttled() || upload.is_some() && self.is_failing();
+                next_at = Instant::now() + self.backoff(failures, is_throttled);
             }
             let counter = if failures == 0 { &self.effort.hedges } else { &self.effort.retries };
             counter.fetch_add(1, Ordering::Relaxed);
-        }
-    }
-
-    /// With how long it `took`, if no attempt failed.
-    fn note_outcome(&self, transfer: Transfer, took: Option<Duration>) {
-        if let Transfer::Write(bytes) | Transfer::Upload(bytes) = transfer {
-            self.effort.congestion.note_success();
-            self.retries.note_success(bytes);
-        }
-        match (transfer, took) {
-            (Transfer::Read(bytes), Some(took)) => self.reads.observe(bytes, took),
-            (Transfer::Write(bytes), Some(took)) => self.writes.observe(bytes, took),
-            _ => {}
         }
     }
 }
@@ -271,6 +298,40 @@ mod tests {
     async fn a_store_that_is_slow_for_all_is_not_sent_everything_twice() {
         assert!(read(|draw| 20 + draw % 180).await.1 < 1010);
         assert!(read(|draw| 400 + draw % 400).await.1 < 1010);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_throttles_reads_is_sent_fewer_than_were_wanted() {
+        const WANTED: u64 = 3000;
+        let (bucket, sent) = (Bucket::data(Arc::new(InMemory::new())), AtomicU64::new(0));
+        let (began, taken) = (Instant::now(), AtomicU64::new(0));
+        // It takes 100 a second, of 300.
+        let attempt = || async {
+            sent.fetch_add(1, Ordering::Relaxed);
+            sleep(Duration::from_millis(100)).await;
+            if taken.load(Ordering::Relaxed) >= began.elapsed().as_millis() as u64 / 10 {
+                return Err(Error::Overloaded("SlowDown".into()));
+            }
+            Ok(taken.fetch_add(1, Ordering::Relaxed))
+        };
+        let read = async |number| {
+            sleep(Duration::from_secs(10) * number as u32 / WANTED as u32).await;
+            bucket.persist(Transfer::Read(0), attempt).await
+        };
+        _ = tokio::time::timeout(Duration::from_secs(10), join_all((0..WANTED).map(read))).await;
+        let [sent, taken] = [sent, taken].map(AtomicU64::into_inner);
+        assert!(sent < WANTED && taken > 950, "{sent} were sent, and {taken} taken");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slot_waits_for_no_other_request() {
+        let bucket = Bucket::data(Arc::new(InMemory::new()));
+        let hang = |transfer| bucket.persist(transfer, std::future::pending::<Result<()>>);
+        let others = (0..1000).flat_map(|_| [Transfer::Read(0), Transfer::Write(0)]).map(hang);
+        let mut others = std::pin::pin!(join_all(others));
+        _ = tokio::time::timeout(Duration::from_secs(1), &mut others).await;
+        let write = |to: Bucket| to.persist(Transfer::Write(0), || async { Ok(()) }).now_or_never();
+        assert_eq!([write(bucket.clone()), write(bucket.for_slots())], [None, Some(Ok(()))]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -8,7 +8,6 @@
 
 mod account;
 mod cores;
-mod crowd;
 mod headroom;
 mod link;
 mod memory;

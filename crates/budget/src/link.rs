@@ -2,8 +2,8 @@
 //! heartbeats, which need no permit, do not queue behind them.
 //!
 //! A node is not told its link's speed. As in LEDBAT, the bound is a window that grows until round
-//! trips to other nodes show a standing queue, and is then cut. The store's own link bounds the
-//! number of requests: see [`Crowd`].
+//! trips to other nodes show a standing queue, and is then cut. Busy cores delay round trips too,
+//! so the window is never less than the link is seen to carry.
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -16,18 +16,20 @@ use std::{
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::{
-    Account, Budget, Class, Shared, Task, WriteThreads,
-    account::Place,
-    crowd::{Crowd, MOST_REQUESTS},
-};
+use crate::{Account, Budget, Class, Shared, Task, WriteThreads, account::Place};
 
 const FIRST_WINDOW_BYTES: u64 = 32 << 20;
+/// The window's floor, unless the link is seen to be too slow for that.
 const LEAST_WINDOW_BYTES: u64 = 4 << 20;
-/// Every write waits for a takeover, so its window is never less than fills a gigabit link.
+/// About what the store takes to answer. A window of less than the link carries in it wastes the link.
+const REPLY_SECONDS: f64 = 0.1;
+/// If no body arrives faster than this, the link is full wherever its queue is, as when all nodes
+/// share a narrow one to the store.
+const TRICKLE_BYTES_PER_SECOND: f64 = 250_000.0;
+/// Every write waits for a takeover, so it has this many windows, up to what fills a gigabit link.
+const TAKEOVER_WINDOWS: u64 = 8;
 const TAKEOVER_WINDOW_BYTES: u64 = 14 << 20;
-/// And at a crowded store it may have this many times the requests of other work.
-const TAKEOVER_REQUESTS: u64 = 8;
+const MOST_REQUESTS: u64 = 256;
 /// A longer queue on the link cuts the window.
 const TARGET_DELAY: Duration = Duration::from_millis(25);
 /// What was in flight at a cut takes about this long to arrive, and is no reason for another.
@@ -41,9 +43,9 @@ pub(crate) struct Link(Arc<Mutex<State>>);
 
 struct State {
     window_bytes: u64,
+    least_bytes: u64,
     most_bytes: u64,
     cut_at: Option<Instant>,
-    crowd: Crowd,
     /// By class.
     flying_bytes: [u64; 5],
     flying_requests: [u64; 5],
@@ -130,12 +132,13 @@ impl Budget {
         [&self.0.downloads, &self.0.uploads].iter().for_each(|link| link.0.lock().adapt(delay));
     }
 
-    /// Takes the least time that the store has `taken` to begin a reply, some four times a second.
-    pub fn observe_store(&self, taken: Duration) {
-        for link in [&self.0.downloads, &self.0.uploads] {
-            let state = &mut *link.0.lock();
-            state.crowd.observe(taken, state.flying_requests.iter().sum(), Instant::now());
-            state.admit();
+    /// Takes the speed of the fastest large body that came from the store in the last second.
+    pub fn observe_store(&self, bytes_per_second: f64) {
+        let state = &mut *self.0.downloads.0.lock();
+        let carried = bytes_per_second.max(TRICKLE_BYTES_PER_SECOND) * REPLY_SECONDS;
+        state.least_bytes = LEAST_WINDOW_BYTES.min(carried as u64);
+        if bytes_per_second < TRICKLE_BYTES_PER_SECOND {
+            state.adapt(Duration::MAX);
         }
     }
 
@@ -147,12 +150,11 @@ impl Budget {
 impl Link {
     pub fn new(most_bytes: u64) -> Self {
         let (cut_at, flying_bytes, flying_requests, waiting, last_number) = Default::default();
-        let (window_bytes, crowd) = (FIRST_WINDOW_BYTES.min(most_bytes), Crowd::new());
         let state = State {
-            window_bytes,
+            window_bytes: FIRST_WINDOW_BYTES.min(most_bytes),
+            least_bytes: LEAST_WINDOW_BYTES,
             most_bytes,
             cut_at,
-            crowd,
             flying_bytes,
             flying_requests,
             waiting,
@@ -188,11 +190,11 @@ impl State {
                 let parts = GROWTH_PARTS[usize::from(was_cut_within(CAUTIOUS_FOR))];
                 self.window_bytes += self.window_bytes / parts;
             }
-        } else if flying > LEAST_WINDOW_BYTES && !was_cut_within(CUT_TAKES) {
-            self.window_bytes = (self.window_bytes / 2).min(flying).max(LEAST_WINDOW_BYTES);
+        } else if flying > self.least_bytes && !was_cut_within(CUT_TAKES) {
+            self.window_bytes = (self.window_bytes / 2).min(flying);
             self.cut_at = Some(Instant::now());
         }
-        self.window_bytes = self.window_bytes.min(self.most_bytes);
+        self.window_bytes = self.window_bytes.max(self.least_bytes).min(self.most_bytes);
         self.admit();
     }
 
@@ -203,16 +205,14 @@ impl State {
 
     /// A class may start a request if it has none, or if it and those above it leave room.
     fn admit(&mut self) {
-        let mut limits = [(self.window_bytes, self.crowd.requests); 5];
-        limits[Class::Takeover as usize] = (
-            self.window_bytes.max(TAKEOVER_WINDOW_BYTES.min(self.most_bytes)),
-            MOST_REQUESTS.min(self.crowd.requests * TAKEOVER_REQUESTS),
-        );
-        for (class, (most_bytes, most_requests)) in limits.into_iter().enumerate() {
+        let mut limits = [self.window_bytes; 5];
+        let of_takeovers = TAKEOVER_WINDOW_BYTES.min(self.window_bytes * TAKEOVER_WINDOWS);
+        limits[Class::Takeover as usize] = self.window_bytes.max(of_takeovers.min(self.most_bytes));
+        for (class, most_bytes) in limits.into_iter().enumerate() {
             while let Some(next) = self.waiting[class].first_entry() {
                 let sum = |flying: &[u64; 5]| flying[..=class].iter().sum::<u64>();
                 let fits = sum(&self.flying_bytes) + next.get().bytes <= most_bytes
-                    && sum(&self.flying_requests) < most_requests;
+                    && sum(&self.flying_requests) < MOST_REQUESTS;
                 if !fits && self.flying_requests[class] > 0 {
                     break;
                 }

@@ -232,8 +232,7 @@ async fn the_window_grows_on_a_clear_link_and_is_cut_when_a_queue_stands() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "writes queue behind")]
-async fn known_issue_cold_queries_leave_no_queue_on_a_slow_link() {
+async fn cold_queries_leave_no_queue_on_a_slow_link() {
     // What a link of 22 MB/s carries while the store takes its 110 ms to answer.
     let (budget, link_bytes) = (budget(Config::default()), 22_000 * 110);
     let started = Arc::new(AtomicUsize::new(0));
@@ -243,6 +242,7 @@ async fn known_issue_cold_queries_leave_no_queue_on_a_slow_link() {
     });
     let _task = query(&budget, 1000).spawn(join_all(gets));
     eventually(|| started.load(SeqCst) as u64 * MIB / 4 == budget.download_window_bytes()).await;
+    budget.observe_store(22e6);
     for _ in 0..6 {
         budget.observe_link(Duration::from_millis(80));
         sleep(Duration::from_millis(260)).await;
@@ -252,7 +252,7 @@ async fn known_issue_cold_queries_leave_no_queue_on_a_slow_link() {
 }
 
 #[tokio::test]
-async fn the_reads_of_writes_are_bounded_too_and_fewer_while_the_store_is_crowded() {
+async fn the_reads_of_writes_are_bounded_too_and_fewer_while_bodies_trickle() {
     let (write_threads, mut writes) = (WriteThreads::default(), Builder::new_multi_thread());
     write_threads.watch(&mut writes, 1);
     let (budget, writes) = (budget(Config { write_threads, ..Config::default() }), writes.build());
@@ -260,7 +260,7 @@ async fn the_reads_of_writes_are_bounded_too_and_fewer_while_the_store_is_crowde
     let answers = Arc::new(Semaphore::new(0));
     for _ in 0..1000 {
         let (started, answers) = (started.clone(), answers.clone());
-        writes.spawn(download(100, async move {
+        writes.spawn(download(12_500, async move {
             started.fetch_add(1, SeqCst);
             answers.acquire().await.unwrap().forget();
         }));
@@ -271,8 +271,10 @@ async fn the_reads_of_writes_are_bounded_too_and_fewer_while_the_store_is_crowde
         assert_eq!(started.load(SeqCst), count);
     };
     settles_at(256).await;
-    budget.observe_store(Duration::from_millis(50));
-    (0..10).for_each(|_| budget.observe_store(Duration::from_secs(2)));
+    for _ in 0..8 {
+        budget.observe_store(1000.0);
+        sleep(Duration::from_millis(260)).await;
+    }
     answers.add_permits(256);
     settles_at(256 + 16).await;
     writes.shutdown_background();

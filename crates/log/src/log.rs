@@ -112,7 +112,7 @@ impl Log {
     fn has_room(&self, queue: &Queue) -> bool {
         let (bytes, data) = (queue.in_flight.iter().map(|slot| slot.1).sum(), &self.cx.data);
         let is_full = bytes >= FULL_SLOT_BYTES && data.upload_outlasts(bytes, LONGEST_QUEUE);
-        queue.in_flight.is_empty() || !(is_full || data.is_failing())
+        queue.in_flight.is_empty() || !(is_full || data.slowdown() > 1)
     }
 
     async fn send_slots(&self, flights: mpsc::Sender<Flight>) {
@@ -214,7 +214,7 @@ async fn store(cx: Arc<Context>, log: LogId, slot: u64, body: PutPayload) -> Res
         counters.log_slots += 1;
         counters.log_bytes += body.content_length() as u64;
     });
-    match cx.data.swap(&path, None, body).await? {
+    match cx.data.for_slots().swap(&path, None, body).await? {
         Swap::Done(_) => Ok(()),
         Swap::Lost(_) => Err(Error::Stale(format!("a new owner has sealed {path}"))),
     }

@@ -40,6 +40,7 @@ mod scale;
 mod settings;
 mod slow_nodes;
 mod store;
+mod tail;
 mod toy;
 mod turns;
 mod upgrade;

@@ -172,8 +172,7 @@ fn the_wait_for_an_opening_is_not_taken_for_a_want_of_cores() {
 
 /// Each takes a connection, and so memory that nothing counts.
 #[test]
-#[should_panic(expected = "requests at once")]
-fn known_issue_a_takeover_of_many_databases_makes_few_requests_together() {
+fn a_takeover_of_many_databases_makes_few_requests_together() {
     simulate(async {
         let cluster = Cluster::start(0, 1, Config::new("")).await;
         cluster.node(0).scale(Scaling::Fixed(1024)).await.unwrap();

@@ -24,6 +24,7 @@ use treering_map::{Map, layout};
 
 use super::{
     cpu::Work,
+    tail::LikeS3,
     world::{Host, World},
 };
 
@@ -32,6 +33,7 @@ pub struct Faults {
     /// The chance that a request is refused, loses its reply, lands late or is never answered.
     pub error_rate: f64,
     pub is_down: bool,
+    pub like_s3: Option<LikeS3>,
     /// Machines, with whether it is their control client, whose requests vanish.
     pub cut_off: BTreeSet<(usize, bool)>,
     /// Machines whose writes, and perhaps reads too, take so many milliseconds longer.
@@ -81,6 +83,7 @@ impl Faults {
 pub struct Traffic {
     pub gets: u64,
     pub puts: u64,
+    pub slot_puts: u64,
     pub lists: u64,
     pub uploaded_bytes: u64,
     /// Until when the writes that were let through have used up `puts_per_second`.
@@ -294,7 +297,12 @@ impl Client {
             )
         };
         let failure = || Error::Generic { store: "simulated", source: "503 SlowDown".into() };
-        let latency = world.millis(world.store.latency_millis.clone());
+        let like_s3 = world.store.faults.lock().like_s3;
+        let latency = match like_s3 {
+            Some(store) => store.latency(&world, changes.is_some()),
+            None => world.millis(world.store.latency_millis.clone()),
+        };
+        let is_down = is_down || like_s3.is_some_and(|store| world.chance(store.throttled));
         let outward = latency * world.pick(0..100) as u32 / 100;
         let fault = world.chance(error_rate).then(|| world.pick(0..8));
         if is_cut_off || fault == Some(0) {
@@ -327,6 +335,7 @@ impl ObjectStore for Client {
     ) -> Result<PutResult> {
         Work::Upload(body.content_length()).charge();
         let store = &self.world.store;
+        store.traffic.lock().slot_puts += u64::from(layout::parse_slot(path).is_some());
         let hangs = |host: &Arc<Host>| store.faults.lock().hung_logs.contains(&host.machine);
         if self.host.as_ref().is_some_and(hangs) && layout::parse_slot(path).is_some() {
             pending().await

@@ -25,19 +25,23 @@ use tokio::{
 /// a write that waits for two of them gets a 503.
 const REPLY_TIME: Duration = Duration::from_secs(2);
 const UPLOAD_BYTES_PER_MS: u64 = 1000;
+/// A smaller body comes in a few packets, and says little of the link.
+const LEAST_TIMED_BYTES: usize = 64 << 10;
 
-/// With the least time that the reply to a read has taken to begin, since that was last taken out.
+/// With the speed of the fastest body, since that was last taken out.
 #[derive(Clone, Debug, Default)]
-pub struct MeteredConnector(Arc<Mutex<Option<Duration>>>);
+pub struct MeteredConnector(Arc<Mutex<Option<f64>>>);
 
 impl MeteredConnector {
-    pub fn take_quickest_reply(&self) -> Option<Duration> {
+    pub fn take_best_speed(&self) -> Option<f64> {
         self.0.lock().take()
     }
 
-    fn note_reply(&self, taken: Duration) {
-        let mut quickest = self.0.lock();
-        *quickest = Some(quickest.map_or(taken, |other| other.min(taken)));
+    fn note_body(&self, bytes: usize, taken: Duration) {
+        if bytes >= LEAST_TIMED_BYTES {
+            let mut best = self.0.lock();
+            *best = Some(best.unwrap_or_default().max(bytes as f64 / taken.as_secs_f64()));
+        }
     }
 }
 
@@ -86,14 +90,12 @@ impl HttpService for Metered {
             self.client().map_err(|error| HttpError::new(HttpErrorKind::Connect, error))?;
         let upload_millis = request.body().content_length() as u64 / UPLOAD_BYTES_PER_MS;
         let due = REPLY_TIME + Duration::from_millis(upload_millis);
-        let (mut meter, began) = (Meter { operation, has_failed: false }, Instant::now());
+        let mut meter = Meter { operation, has_failed: false };
         let response = meter.expect_within(due, client.execute(request)).await;
         if !response.as_ref().is_ok_and(|response| is_answer(operation, response)) {
             meter.fail();
-        } else if operation == "get" {
-            self.connector.note_reply(began.elapsed());
         }
-        Ok(response?.map(|body| meter.watch(body)))
+        Ok(response?.map(|body| meter.watch(body, self.connector.clone())))
     }
 }
 
@@ -124,14 +126,20 @@ impl Meter {
     }
 
     /// A body may stall or break too.
-    fn watch(self, body: HttpResponseBody) -> HttpResponseBody {
-        let frames = stream::unfold((self, body), |(mut meter, mut body)| async move {
-            let frame = meter.expect_within(REPLY_TIME, body.frame()).await?;
-            if frame.is_err() {
-                meter.fail();
-            }
-            Some((frame, (meter, body)))
-        });
+    fn watch(self, body: HttpResponseBody, connector: MeteredConnector) -> HttpResponseBody {
+        let (began, first) = (Instant::now(), (self, body, connector, 0));
+        let frames =
+            stream::unfold(first, move |(mut meter, mut body, connector, mut bytes)| async move {
+                let Some(frame) = meter.expect_within(REPLY_TIME, body.frame()).await else {
+                    connector.note_body(bytes, began.elapsed());
+                    return None;
+                };
+                match &frame {
+                    Ok(frame) => bytes += frame.data_ref().map_or(0, bytes::Bytes::len),
+                    Err(_) => meter.fail(),
+                }
+                Some((frame, (meter, body, connector, bytes)))
+            });
         HttpResponseBody::new(StreamBody::new(frames.fuse()))
     }
 }

@@ -78,9 +78,9 @@ impl Bucket {
         Self { settings: Some(builder.into()), ..self }
     }
 
-    /// Of all its clients' reads since the last call, the least time that a reply took to begin.
-    pub fn take_quickest_reply(&self) -> Option<Duration> {
-        self.connector.take_quickest_reply()
+    /// The bytes a second of the fastest large body that any of its clients got since the last call.
+    pub fn take_best_speed(&self) -> Option<f64> {
+        self.connector.take_best_speed()
     }
 
     /// A client with connections of its own.

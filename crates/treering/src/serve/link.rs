@@ -1,5 +1,5 @@
-//! Tells the budget how long the queues are: on this node's link, from round trips to two other
-//! nodes, and on the store's, from its replies.
+//! Tells the budget about this node's link: its queue, from round trips to two other nodes, and
+//! its speed, from the store's replies.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -19,12 +19,12 @@ const PING_TIMEOUT: Duration = Duration::from_secs(1);
 const PINGS: usize = 4;
 /// The quicker answer counts, so that one peer's trouble is not taken for this node's.
 const PEERS: usize = 2;
-const LOOK_AT_STORE_EVERY: Duration = Duration::from_millis(250);
+const LOOK_AT_STORE_EVERY: Duration = Duration::from_secs(1);
 
 pub async fn keep_timing_store(store: Bucket, budget: Budget) {
     loop {
         sleep(LOOK_AT_STORE_EVERY).await;
-        store.take_quickest_reply().inspect(|&taken| budget.observe_store(taken));
+        store.take_best_speed().inspect(|&speed| budget.observe_store(speed));
     }
 }
 
