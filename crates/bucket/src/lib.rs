@@ -130,6 +130,16 @@ impl Bucket {
         self.persist(Transfer::Read(0), || self.get_once(path, None, Some(known))).await
     }
 
+    /// Like [`Self::get_again`], but of another version it reads only the first `bytes`.
+    pub async fn peek_again(
+        &self,
+        path: &Path,
+        known: &Object,
+        bytes: u64,
+    ) -> Result<Option<Object>> {
+        self.persist(Transfer::Read(0), || self.get_once(path, Some(0..bytes), Some(known))).await
+    }
+
     /// Reads all or part of an object that must exist, and may be large.
     pub async fn download(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes> {
         let transfer =

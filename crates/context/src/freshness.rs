@@ -1,24 +1,45 @@
 //! When a node may answer from its map.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
-use futures::future::{join, try_join};
+use futures::{
+    FutureExt,
+    future::{join4, try_join},
+};
+use tokio::time::timeout;
 use treering_core::{Error, Result, Timestamp, nanos};
 use treering_map::{
-    Map, layout,
+    Map, MemberId, layout,
+    message::Request,
     safeguard::{self, Safeguard},
     timers::READ_DEADLINE,
 };
 
-use super::{Context, rounds::Rounds, within};
+use super::{
+    Context,
+    rounds::{Rounds, Spacing},
+    within,
+};
 use crate::{Lane, store_clock::PRECISION_NANOS};
 
-/// The least time between two reads of the map, and how much longer one waits for the last.
-const CONFIRMATION_PACE: (Duration, Duration) =
-    (Duration::from_millis(2), Duration::from_millis(50));
-/// The same for probes of the store's clock, each of which is a PUT.
-const CLOCK_PROBE_PACE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(1));
+const fn spacing(least_millis: u64, usual_millis: u64, at_once: usize) -> Spacing {
+    let (least, usual) = (Duration::from_millis(least_millis), Duration::from_millis(usual_millis));
+    Spacing { least, usual, at_once }
+}
+
+const MAP_READS: Spacing = spacing(2, 40, 6);
+const SHARER_CALLS: Spacing = spacing(1, 8, 64);
+/// Each is a PUT.
+const CLOCK_PROBES: Spacing = spacing(500, 500, 4);
+/// So many members share one's reads of the map, which bounds the calls that it gets.
+const MEMBERS_PER_SHARER: usize = 64;
 const POLICY_PACE: (Duration, Duration) = (Duration::from_millis(2), Duration::from_secs(1));
 const LEAST_FLOOR_LEAD: Duration = Duration::from_secs(3600);
 const CONFIRMATION: &str = "the object store to confirm the map";
@@ -27,9 +48,14 @@ const CONFIRMATION: &str = "the object store to confirm the map";
 ///
 /// A hypervisor can pause machines together with their clocks, after which an old map looks fresh.
 /// Any node, even a new one, may have taken over meanwhile, so no member can vouch for a map.
+/// One can only read it for others, after they have asked.
 #[derive(Default)]
 pub struct Inquiries {
     map: Rounds<Result<()>>,
+    /// Each gives the [`Map::changed`] of a current map.
+    shared: Rounds<Result<u64>>,
+    /// This node's own read came before its sharer's last answer.
+    is_sharer_late: AtomicBool,
     store_time: Rounds<Result<Timestamp>>,
     pub(crate) policy: crate::policy::Known,
 }
@@ -53,6 +79,56 @@ impl Context {
         Ok(self.view.map())
     }
 
+    /// A map with every epoch, lease and setting that was committed before this call. Its times may be older.
+    pub async fn confirmed_map(&self) -> Result<Arc<Map>> {
+        let confirm = async {
+            let changed = self.inquiries.shared.next().await?;
+            Ok(self.view.poll_until(|seen| seen.map.generation >= changed).await)
+        };
+        within(READ_DEADLINE, CONFIRMATION, confirm).await?
+    }
+
+    /// Reads the map for a `member` that has seen `generation`, and returns its [`Map::changed`].
+    pub async fn confirm_for(&self, member: MemberId, generation: u64) -> Result<u64> {
+        let map = self.current_map().await?;
+        // A stranger may use another copy of the bucket.
+        if map.members.contains_key(&member) && map.generation >= generation {
+            return Ok(map.changed);
+        }
+        Err(Error::Stale("the two nodes may not read the same map".into()))
+    }
+
+    /// The address of the member that reads the map for this one, unless this one does.
+    pub fn sharer<'a>(&self, map: &'a Map) -> Option<&'a str> {
+        let position = map.members.keys().position(|&id| id == self.id)?;
+        let mut group = map.members.iter().skip(position - position % MEMBERS_PER_SHARER);
+        let (&id, first) = group.find(|(_, member)| !member.leaving)?;
+        (id != self.id && self.links.is_direct(&first.address)).then_some(&first.address)
+    }
+
+    /// A sharer that is late is hedged by this node's own read. From then on both are asked at once,
+    /// until the sharer is first again.
+    async fn ask_sharer(&self) -> Result<u64> {
+        let (map, is_late) = (self.view.map(), &self.inquiries.is_sharer_late);
+        let own = async { Ok(self.current_map().await?.changed) };
+        let Some(address) = self.sharer(&map) else { return own.await };
+        let request = Request::ConfirmMap { member: self.id, generation: map.generation };
+        let mut shared = std::pin::pin!(self.call(address, &request, READ_DEADLINE).fuse());
+        let due = self.control.usual_read_time() + MAP_READS.usual;
+        if !is_late.load(Relaxed)
+            && let Ok(Ok(changed)) = timeout(due, &mut shared).await
+        {
+            return Ok(changed);
+        }
+        let (outcome, was_late) = tokio::select! {
+            biased;
+            Ok(changed) = shared => (Ok(changed), false),
+            outcome = own => (outcome, true),
+        };
+        is_late.store(was_late, Relaxed);
+        outcome
+    }
+
     /// A time that the store's clock had not passed at this call, whatever this node's clock says.
     pub async fn latest_store_time(&self) -> Result<Timestamp> {
         self.inquiries.store_time.next().await
@@ -70,7 +146,7 @@ impl Context {
         }
         let generation = map.generation;
         let confirmed = async {
-            match within(READ_DEADLINE, CONFIRMATION, self.current_map()).await.flatten() {
+            match self.confirmed_map().await {
                 Ok(current) if current.changed <= generation => Ok(()),
                 other => Err(other),
             }
@@ -89,15 +165,16 @@ impl Context {
     pub async fn keep_inquiring(self: Arc<Self>) {
         let confirm = || async {
             self.count(|counters| counters.map_polls += 1);
-            self.view.poll(&self.control).await.map_err(|error| {
+            self.view.poll(&self.control, false).await.map_err(|error| {
                 self.view.poll_soon();
                 Error::Unavailable(format!("cannot confirm the map: {error}"))
             })
         };
-        let Inquiries { map, store_time, policy } = &self.inquiries;
-        let probes = store_time.keep_running(CLOCK_PROBE_PACE, || self.probe_store_time());
+        let Inquiries { map, shared, store_time, policy, .. } = &self.inquiries;
+        let probes = store_time.keep_running(CLOCK_PROBES, || self.probe_store_time());
+        let calls = shared.keep_running(SHARER_CALLS, || self.ask_sharer());
         let fetches = policy.fetches.keep_running(POLICY_PACE, || self.fetch_policy());
-        join(map.keep_running(CONFIRMATION_PACE, confirm), join(probes, fetches)).await;
+        join4(map.keep_running(MAP_READS, confirm), calls, probes, fetches).await;
     }
 
     /// The map's own timestamp will not do: its coordinator may have been paused too.

@@ -7,12 +7,19 @@ use tokio::time::{sleep, timeout};
 
 use crate::watched::Watched;
 
-/// So many rounds overlap at most, so that a slow store is not asked more and more.
-const ROUNDS_AT_ONCE: usize = 4;
+#[derive(Clone, Copy)]
+pub struct Spacing {
+    /// The least time between two rounds. A lone caller's next begins as soon as its last has ended.
+    pub least: Duration,
+    /// The time between rounds while callers share them.
+    pub usual: Duration,
+    /// So many overlap at most, so that a slow store is not asked more and more.
+    pub at_once: usize,
+}
 
 /// Rounds are numbered from one, and ordered by those numbers alone, since a clock may stand still.
 pub struct Rounds<T> {
-    /// The last that has begun, and the last that a caller waits for.
+    /// The last that has begun, and how many callers wait for the next.
     numbers: Watched<(u64, u64)>,
     /// The latest to begin of those that have ended, and its answer.
     last: Watched<Option<(u64, T)>>,
@@ -27,29 +34,30 @@ impl<T> Default for Rounds<T> {
 impl<T: Clone> Rounds<T> {
     /// The answer of a round that begins after this call.
     pub fn next(&self) -> impl Future<Output = T> {
-        let wanted = self.numbers.update(|(begun, wanted)| {
-            *wanted = *begun + 1;
-            *wanted
+        let wanted = self.numbers.update(|(begun, callers)| {
+            *callers += 1;
+            *begun + 1
         });
         self.last.find(move |last| Some(last.as_ref().filter(|own| own.0 >= wanted)?.1.clone()))
     }
 
-    /// Rounds begin at least `gap` apart, and each waits up to `longest_wait` more for the one before.
     pub async fn keep_running<F: Future<Output = T>>(
         &self,
-        (gap, longest_wait): (Duration, Duration),
+        Spacing { least, usual, at_once }: Spacing,
         ask: impl Fn() -> F,
     ) {
         let has_ended =
             |round| move |last: &Option<(u64, T)>| last.as_ref().is_some_and(|own| own.0 >= round);
-        let due = stream::unfold(0, |before| async move {
-            if before > 0 {
-                sleep(gap).await;
-                let _ = timeout(longest_wait, self.last.until(has_ended(before))).await;
+        let due = stream::unfold((0, 0), |(before, callers)| async move {
+            if callers > 1 {
+                sleep(usual).await;
+            } else if callers == 1 {
+                sleep(least).await;
+                let _ = timeout(usual - least, self.last.until(has_ended(before))).await;
             }
-            self.numbers.until(|(begun, wanted)| wanted > begun).await;
-            self.numbers.update(|(begun, _)| *begun += 1);
-            Some((before + 1, before + 1))
+            self.numbers.until(|&(_, callers)| callers > 0).await;
+            let (_, callers) = self.numbers.update(|own| std::mem::replace(own, (before + 1, 0)));
+            Some((before + 1, (before + 1, callers)))
         });
         let ask = &ask;
         let run = |round| async move {
@@ -60,6 +68,6 @@ impl<T: Clone> Rounds<T> {
                 }
             });
         };
-        due.for_each_concurrent(ROUNDS_AT_ONCE, run).await;
+        due.for_each_concurrent(at_once, run).await;
     }
 }

@@ -18,6 +18,9 @@ use treering_map::{
 
 use crate::{Clock, backup, store_clock::StoreClock, watched::Watched};
 
+/// An idle poll reads the head of a larger map first, and the rest only if that has changed.
+const SMALL_MAP_BYTES: usize = 2 << 10;
+
 #[derive(Clone)]
 pub struct Seen {
     pub map: Arc<Map>,
@@ -233,9 +236,10 @@ impl View {
 
     /// Returns only if the bucket has come to hold another cluster.
     pub async fn keep_polling(&self, bucket: &Bucket, polled: impl Fn()) {
+        let mut is_idle = false;
         loop {
             let started = Instant::now();
-            let damage = self.poll(bucket).await.err();
+            let damage = self.poll(bucket, is_idle).await.err();
             if damage != self.damage() {
                 damage.iter().for_each(|error| tracing::error!(%error, "cannot use the map"));
                 self.seen.update(|seen| seen.damage.clone_from(&damage));
@@ -245,15 +249,16 @@ impl View {
             }
             polled();
             sleep_until(started + POLL_GAP).await;
-            let _ = timeout_at(started + POLL_EVERY, self.poll_wanted.notified()).await;
+            is_idle = timeout_at(started + POLL_EVERY, self.poll_wanted.notified()).await.is_err();
         }
     }
 
-    pub async fn poll(&self, bucket: &Bucket) -> Result<()> {
+    /// A poll `is_idle` if nobody waits for it.
+    pub async fn poll(&self, bucket: &Bucket, is_idle: bool) -> Result<()> {
         let (sent_at, known) = (self.clock.monotonic(), self.map().generation);
         let missing = || layout::damaged_map("it has been deleted");
         let last_read = self.last_read.lock().clone();
-        let object = bucket.get_again(&layout::map(), &last_read).await?.ok_or_else(missing)?;
+        let object = read_again(bucket, &last_read, is_idle).await?.ok_or_else(missing)?;
         *self.last_read.lock() = object.clone();
         let map = self.decode(&object, known)?;
         if backup::is_leap(known, map.generation) {
@@ -262,4 +267,20 @@ impl View {
         self.install_decoded(map, object, sent_at);
         Ok(())
     }
+}
+
+async fn read_again(bucket: &Bucket, known: &Object, is_idle: bool) -> Result<Option<Object>> {
+    if is_idle
+        && known.bytes.len() > SMALL_MAP_BYTES
+        && let Ok(Some(head)) =
+            bucket.peek_again(&layout::map(), known, Map::HEAD_BYTES as u64).await
+    {
+        if is_same(&head.version, &known.version) {
+            return Ok(Some(known.clone()));
+        }
+        if let Some(bytes) = Map::complete(&head.bytes, &known.bytes) {
+            return Ok(Some(Object { bytes, ..head }));
+        }
+    }
+    bucket.get_again(&layout::map(), known).await
 }

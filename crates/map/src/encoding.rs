@@ -1,20 +1,60 @@
 //! The map's bytes: MessagePack with named fields, compressed, in a frame.
 //!
+//! What changes in every generation lies in a head of fixed size, with a digest of the rest. So a node
+//! that has the rest reads only the head.
+//!
 //! A reader skips fields that it does not know, so a new one needs only `#[serde(default)]`. An older
 //! coordinator would drop it, so it is set only under a cluster version that has it.
 
-use bytes::Bytes;
-use treering_core::{Error, Key, Result, wire};
+use bytes::{Buf, BufMut, Bytes};
+use treering_core::{Error, Key, Result, Timestamp, wire};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Epoch, Map, format1, format2, layout, version};
 
 const MAGIC: &layout::Magic = b"TRMAP\0\x03\x00";
 const ZSTD_LEVEL: i32 = 1;
+const CHECKSUM_BYTES: usize = 4;
+
+fn join(head: &[u8], rest: &[u8]) -> Bytes {
+    layout::frame(MAGIC, &[&head[MAGIC.len()..], rest].concat())
+}
 
 impl Map {
+    /// The magic, six numbers, the digest of the rest, and a checksum of all these.
+    pub const HEAD_BYTES: usize = MAGIC.len() + 6 * 8 + 16 + CHECKSUM_BYTES;
+
     pub fn encode(&self) -> Bytes {
-        let body = zstd::bulk::compress(&wire::encode_tagged(self), ZSTD_LEVEL);
-        layout::frame(MAGIC, &body.expect("compressing in memory cannot fail"))
+        let Self { generation, nonce, wanted_writers, time, horizon, floor, .. } = *self;
+        let rest = wire::encode_tagged(&self.clone().with_head(&[0; Self::HEAD_BYTES]));
+        let rest =
+            zstd::bulk::compress(&rest, ZSTD_LEVEL).expect("compressing in memory cannot fail");
+        let mut head = Vec::new();
+        [generation, nonce, wanted_writers.into()].iter().for_each(|&own| head.put_u64_le(own));
+        [time, horizon, floor].iter().for_each(|own| head.put_i64_le(own.0));
+        head.put_u128_le(xxh3_128(&rest));
+        join(&layout::frame(MAGIC, &head), &rest)
+    }
+
+    fn with_head(self, mut head: &[u8]) -> Self {
+        let [generation, nonce, wanted_writers] = [(); 3].map(|()| head.get_u64_le());
+        let [time, horizon, floor] = [(); 3].map(|()| Timestamp(head.get_i64_le()));
+        Self {
+            generation,
+            nonce,
+            wanted_writers: wanted_writers as u32,
+            time,
+            horizon,
+            floor,
+            ..self
+        }
+    }
+
+    /// The bytes of the map that begins with `head`, if it differs from the `known` in that alone.
+    pub fn complete(head: &[u8], known: &[u8]) -> Option<Bytes> {
+        let rest = layout::unframe(MAGIC, known).ok()?.get(Self::HEAD_BYTES - MAGIC.len()..)?;
+        let fits = layout::unframe(MAGIC, head).ok()?.ends_with(&xxh3_128(rest).to_le_bytes());
+        (fits && !known.starts_with(head)).then(|| join(head, rest))
     }
 
     /// Whether a node of 0.4.0 or earlier may be using these bytes.
@@ -30,9 +70,10 @@ impl Map {
         if bytes.starts_with(format2::MAGIC) {
             return layout::unframe(format2::MAGIC, bytes).and_then(format2::decode);
         }
-        let body = zstd::decode_all(layout::unframe(MAGIC, bytes)?);
-        let body = body.map_err(|error| Error::Corrupt(error.to_string()))?;
-        match wire::decode_tagged::<Self>(&body) {
+        let parts = layout::unframe(MAGIC, bytes)?.split_at_checked(Self::HEAD_BYTES - MAGIC.len());
+        let (head, rest) = parts.ok_or_else(|| Error::Corrupt("it is too short".into()))?;
+        let rest = zstd::decode_all(rest).map_err(|error| Error::Corrupt(error.to_string()))?;
+        match wire::decode_tagged::<Self>(&rest).map(|map| map.with_head(head)) {
             Ok(map) if map.version() <= version::LATEST => Ok(map),
             Ok(map) => Err(Error::Newer(format!("cluster version {}", map.version()))),
             // The checksum holds, so these bytes were meant.
@@ -68,6 +109,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_head_completes_a_map_only_if_nothing_else_has_changed() {
+        let old = Map::empty(7, [9; 32]);
+        let complete = |new: &Map| Map::complete(&new.encode()[..Map::HEAD_BYTES], &old.encode());
+        let later = Map { generation: 8, nonce: 1, horizon: Timestamp(5), ..old.clone() };
+        assert_eq!(complete(&later), Some(later.encode()));
+        assert_eq!(complete(&Map { changed: 8, ..later }), None);
+        // An object with a new tag and the old head has been damaged further on.
+        assert_eq!(complete(&old), None);
+    }
+
+    #[test]
     fn a_field_that_a_later_version_has_added_is_skipped() {
         #[derive(Serialize)]
         struct Later {
@@ -77,7 +129,10 @@ mod tests {
         }
         let map = Map::empty(7, [9; 32]);
         let body = wire::encode_tagged(&Later { standbys: vec![1, 2], map: map.clone() });
-        let bytes = layout::frame(MAGIC, &zstd::bulk::compress(&body, ZSTD_LEVEL).unwrap());
+        let bytes = join(
+            &map.encode()[..Map::HEAD_BYTES],
+            &zstd::bulk::compress(&body, ZSTD_LEVEL).unwrap(),
+        );
         assert_eq!(Map::decode(&bytes), Ok(map));
     }
 }

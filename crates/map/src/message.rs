@@ -54,6 +54,8 @@ pub enum Request {
     Canvass { rank: u32 },
     /// The map has changed in a way that matters. It follows, if it is small. Gives `()`.
     Hint(Hint),
+    /// Read the map now, for a member that has seen this generation. Gives the `changed` of that map.
+    ConfirmMap { member: MemberId, generation: u64 },
     /// Gives `()`.
     Ping,
     /// From the coordinator. Gives how long the store took.

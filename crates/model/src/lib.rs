@@ -16,6 +16,7 @@ mod lost_claims;
 mod repeats;
 mod retention;
 mod revisions;
+mod shared_confirmation;
 mod shared_log;
 mod upgrade;
 

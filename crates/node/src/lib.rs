@@ -267,6 +267,9 @@ impl Parts {
                 self.cx.view.take_hint(self.cx.id, hint, &tail);
                 reply(Ok(()))
             }
+            Request::ConfirmMap { member, generation } => {
+                reply(self.cx.confirm_for(member, generation).await)
+            }
             Request::Ping => reply(Ok(())),
             Request::Probe(probe) => reply(Ok(time_probe(&self.cx, probe).await)),
             Request::Configure(change) => reply(self.coordinator.request_settings(change)),

@@ -14,6 +14,7 @@ mod changes;
 mod chaos;
 mod clients;
 mod cluster;
+mod confirmations;
 mod copies;
 mod cpu;
 mod damage;

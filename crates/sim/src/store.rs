@@ -86,6 +86,7 @@ pub struct Traffic {
     pub slot_puts: u64,
     pub lists: u64,
     pub uploaded_bytes: u64,
+    pub downloaded_bytes: u64,
     /// Until when the writes that were let through have used up `puts_per_second`.
     throttled_until: Duration,
     /// Writes of the map that came less than a second after the last.
@@ -378,6 +379,7 @@ impl ObjectStore for Client {
                 range.map_err(|e| Error::Generic { store: "simulated", source: e.into() })?;
             let mut body = bytes.slice(range.start as usize..range.end as usize);
             body.truncate(if options.head { 0 } else { usize::MAX });
+            world.store.traffic.lock().downloaded_bytes += body.len() as u64;
             let payload = GetResultPayload::Stream(stream::iter([Ok(body)]).boxed());
             let (attributes, extensions) = Default::default();
             Ok(GetResult { payload, meta, range, attributes, extensions })
