@@ -33,7 +33,8 @@ pub const REFUSES_OWN_TAG: &str = "refuses If-Match although the ETag is the obj
 
 /// How many requests of each class a node has at the store, besides a few hedges.
 const CONTROL_REQUESTS: u16 = 32;
-const SLOT_WRITES: u16 = 8;
+/// With all but one lost, a log's tick is six times as long, which leaves a write time for a retry.
+const SLOT_WRITES: u16 = 10;
 const DATA_WRITES: u16 = 128;
 const DATA_READS: u16 = 512;
 

@@ -29,8 +29,6 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// Of an upload whose progress a proxy hides, with the attempts that are lost on finding that out.
 const SLOWEST_BYTES_PER_SECOND: u64 = 50_000;
-/// The longest tick then leaves room for one retry within a write's deadline.
-const MAX_SLOWDOWN: u32 = 7;
 const WARN_AFTER_FAILURES: u32 = 8;
 
 #[derive(Clone, Copy)]
@@ -93,7 +91,7 @@ impl Bucket {
 
     /// How many times longer a log's tick should be, because slots are being refused.
     pub fn slowdown(&self) -> u32 {
-        self.effort.slots.window.slowdown().min(MAX_SLOWDOWN)
+        self.effort.slots.window.slowdown()
     }
 
     pub fn is_failing(&self) -> bool {
@@ -124,14 +122,16 @@ impl Bucket {
         self.effort.listings.oldest().unwrap_or_default()
     }
 
-    fn backoff(&self, failures: u32, is_throttled: bool) -> Duration {
-        let doubled = |times: u32| FIRST_BACKOFF * (1 << times.min(8));
+    fn backoff(&self, failures: u32, class: &Class, is_write: bool) -> Duration {
+        let doubled = |times: u32| (FIRST_BACKOFF * (1 << times.min(8))).min(MAX_BACKOFF);
+        // What a store that throttles does take is for the slots.
+        let yields = is_write && !std::ptr::eq(class, &*self.effort.slots) && self.slowdown() > 1;
         let usual = match failures.checked_sub(IMMEDIATE_RETRIES + 1) {
-            _ if is_throttled => doubled(failures + IMMEDIATE_RETRIES),
+            _ if yields => MAX_BACKOFF * self.slowdown(),
+            _ if class.window.is_throttled() => doubled(failures + IMMEDIATE_RETRIES),
             Some(doublings) => doubled(doublings),
             None => return Duration::ZERO,
         };
-        let usual = usual.min(MAX_BACKOFF);
         let seed = self.effort.jitter.fetch_add(1, Ordering::Relaxed);
         usual.mul_f64(StdRng::seed_from_u64(seed).random_range(0.5..1.5))
     }
@@ -178,7 +178,7 @@ impl Bucket {
                 drop(held);
                 (finished, long_limit)
             }));
-            let mut next_at = Instant::now() + hedge_after * running.len() as u32;
+            let mut next_at = Instant::now() + hedge_after;
             loop {
                 let has_room = running.len() < MAX_ATTEMPTS_IN_FLIGHT;
                 let is_copy = !running.is_empty();
@@ -250,8 +250,7 @@ impl Bucket {
                 {
                     return Err(Error::Unavailable(cause));
                 }
-                let is_throttled = window.is_throttled() || upload.is_some() && self.is_failing();
-                next_at = Instant::now() + self.backoff(failures, is_throttled);
+                next_at = Instant::now() + self.backoff(failures, class, upload.is_some());
             }
             let counter = if failures == 0 { &self.effort.hedges } else { &self.effort.retries };
             counter.fetch_add(1, Ordering::Relaxed);

@@ -1,14 +1,15 @@
 //! How many requests of one class a node has at the store, and so how many connections.
 //!
-//! The bound is fixed while the store answers. Each refusal takes a place away, and three successes
-//! give one back, so a store that throttles is sent about a third more than it takes.
+//! The bound is fixed while the store answers. Each refusal takes a place away, and seven successes
+//! give one back, so a store that throttles is sent about a seventh more than it takes.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
-const SUCCESSES_PER_PLACE: u32 = 3;
+const SUCCESSES_PER_PLACE: f32 = 7.0;
+const RECOVERED_AFTER_SUCCESSES: u32 = 3;
 /// A store that fails one request in a hundred at random hardly ever takes so many places.
 const THROTTLED_PLACES: f32 = 4.0;
 /// The bound falls to this many places, or to one part in this many if that is fewer.
@@ -64,13 +65,14 @@ impl Window {
         Place(self)
     }
 
-    /// How many times fewer places it has than usual.
+    /// One while it is not throttled, and one more for each further place that it has lost.
     pub fn slowdown(&self) -> u32 {
-        (self.most / self.places(&self.state.lock())) as u32
+        let lost = self.most - self.places(&self.state.lock());
+        ((lost + 2.0 - THROTTLED_PLACES) as u32).max(1)
     }
 
     pub fn is_throttled(&self) -> bool {
-        self.places(&self.state.lock()) <= self.most - THROTTLED_PLACES
+        self.slowdown() > 1
     }
 
     /// Whether it is throttled, and nothing shows that to be over.
@@ -82,7 +84,7 @@ impl Window {
     /// Whether so many have succeeded since the last refusal that a retry is likely to.
     pub fn has_recovered(&self) -> bool {
         let state = self.state.lock();
-        state.refused_at.is_some() && state.successes_since >= SUCCESSES_PER_PLACE
+        state.refused_at.is_some() && state.successes_since >= RECOVERED_AFTER_SUCCESSES
     }
 
     pub fn note_refusal(&self) {
@@ -94,7 +96,7 @@ impl Window {
 
     pub fn note_success(&self) {
         let mut state = self.state.lock();
-        state.places = (state.places + 1.0 / SUCCESSES_PER_PLACE as f32).min(self.most);
+        state.places = (state.places + 1.0 / SUCCESSES_PER_PLACE).min(self.most);
         state.successes_since = state.successes_since.saturating_add(1);
     }
 }
