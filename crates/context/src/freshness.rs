@@ -29,9 +29,9 @@ use super::{
 };
 use crate::{Lane, store_clock::PRECISION_NANOS};
 
-const fn spacing(least_millis: u64, usual_millis: u64, at_once: usize) -> Spacing {
-    let (least, usual) = (Duration::from_millis(least_millis), Duration::from_millis(usual_millis));
-    Spacing { least, usual, at_once }
+const fn spacing(least_millis: u64, most_millis: u64, at_once: usize) -> Spacing {
+    let (least, most) = (Duration::from_millis(least_millis), Duration::from_millis(most_millis));
+    Spacing { least, shared: most, most, at_once }
 }
 
 const MAP_READS: Spacing = spacing(2, 40, 6);
@@ -114,7 +114,7 @@ impl Context {
         let Some(address) = self.sharer(&map) else { return own.await };
         let request = Request::ConfirmMap { member: self.id, generation: map.generation };
         let mut shared = std::pin::pin!(self.call(address, &request, READ_DEADLINE).fuse());
-        let due = self.control.usual_read_time() + MAP_READS.usual;
+        let due = self.control.usual_read_time() + MAP_READS.most;
         if !is_late.load(Relaxed)
             && let Ok(Ok(changed)) = timeout(due, &mut shared).await
         {

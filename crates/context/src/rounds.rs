@@ -9,12 +9,21 @@ use crate::watched::Watched;
 
 #[derive(Clone, Copy)]
 pub struct Spacing {
-    /// The least time between two rounds. A lone caller's next begins as soon as its last has ended.
+    /// The least time between two rounds.
     pub least: Duration,
-    /// The time between rounds while callers share them.
-    pub usual: Duration,
+    /// The same, after a round that several callers shared.
+    pub shared: Duration,
+    /// A round waits until the last has ended, or is this old.
+    pub most: Duration,
     /// So many overlap at most, so that a slow store is not asked more and more.
     pub at_once: usize,
+}
+
+impl From<(Duration, Duration)> for Spacing {
+    /// From the least time between rounds, and how much longer one waits for the last.
+    fn from((least, wait): (Duration, Duration)) -> Self {
+        Self { least, shared: least, most: least + wait, at_once: 4 }
+    }
 }
 
 /// Rounds are numbered from one, and ordered by those numbers alone, since a clock may stand still.
@@ -43,17 +52,17 @@ impl<T: Clone> Rounds<T> {
 
     pub async fn keep_running<F: Future<Output = T>>(
         &self,
-        Spacing { least, usual, at_once }: Spacing,
+        spacing: impl Into<Spacing>,
         ask: impl Fn() -> F,
     ) {
+        let Spacing { least, shared, most, at_once } = spacing.into();
         let has_ended =
             |round| move |last: &Option<(u64, T)>| last.as_ref().is_some_and(|own| own.0 >= round);
         let due = stream::unfold((0, 0), |(before, callers)| async move {
-            if callers > 1 {
-                sleep(usual).await;
-            } else if callers == 1 {
-                sleep(least).await;
-                let _ = timeout(usual - least, self.last.until(has_ended(before))).await;
+            if before > 0 {
+                let gap = if callers > 1 { shared } else { least };
+                sleep(gap).await;
+                let _ = timeout(most - gap, self.last.until(has_ended(before))).await;
             }
             self.numbers.until(|&(_, callers)| callers > 0).await;
             let (_, callers) = self.numbers.update(|own| std::mem::replace(own, (before + 1, 0)));
