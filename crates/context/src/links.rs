@@ -259,12 +259,17 @@ impl Context {
 
     /// A few members, drawn at random, that might pass something on to `address`.
     pub fn go_betweens<'a>(&self, map: &'a Map, address: &str) -> Vec<&'a String> {
+        self.some_members(map, address, RELAYS_TRIED)
+    }
+
+    /// Up to `count` members other than this one and that at `address`, drawn at random.
+    pub fn some_members<'a>(&self, map: &'a Map, address: &str, count: usize) -> Vec<&'a String> {
         let members = map.members.values().filter(|member| !member.leaving);
         let mut others: Vec<_> = members.map(|member| &member.address).collect();
         others.retain(|&other| ![address, &self.config.address].contains(&other.as_str()));
         others.retain(|other| self.links.is_direct(other));
         others.sort_by_cached_key(|_| self.random());
-        others.truncate(RELAYS_TRIED);
+        others.truncate(count);
         others
     }
 

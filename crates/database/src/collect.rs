@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::{ObjectMeta, path::Path};
 use tokio::time::{sleep, timeout};
 use treering_context::Context;
@@ -97,8 +97,9 @@ async fn seal_logs(
     ended.extend(ends.iter().filter_map(|end| LogId::parse(&end.location)));
     let logs = &stored | &ended;
     let map = cx.view.refreshed().await;
-    let leases = map.databases().flat_map(|database| database.holding.leases());
-    let owners: BTreeSet<_> = leases.map(|lease| lease.member).collect();
+    let holdings = || map.databases().map(|database| database.holding);
+    let owners = BTreeSet::from_iter(holdings().filter_map(Holding::owner));
+    let standbys = BTreeSet::from_iter(holdings().filter_map(|own| Some(own.standby()?.member)));
     let is_last =
         |log: &LogId| logs.range(log..).nth(1).is_none_or(|next| next.member != log.member);
     emptied.retain(|log, seals_expire| {
@@ -107,7 +108,15 @@ async fn seal_logs(
 
     let abandoned = logs.iter().filter(|log| !(owners.contains(&log.member) && is_last(log)));
     let due = Vec::from_iter(abandoned.filter(|log| !emptied.contains_key(log)).copied());
-    let seal = async |log| (log, seal_log(cx, &map, log, ended.contains(&log)).await);
+    let remains = async |log: LogId| {
+        let objects = cx.data.list(&log.folder()).await?;
+        // A standby may have promoted itself, or may have left a log from its time as an owner.
+        if standbys.contains(&log.member) && is_last(&log) && !objects.iter().any(is_seal) {
+            return Ok(Remains::Nothing);
+        }
+        seal_log(cx, &map, (log, objects), ended.contains(&log)).await
+    };
+    let seal = |log| remains(log).map(move |remains| (log, remains));
     let mut seals = stream::iter(due).map(seal).buffer_unordered(LOGS_AT_ONCE);
     let mut sealed = Vec::new();
     while let Some((log, remains)) = seals.next().await {
@@ -129,8 +138,12 @@ enum Remains {
 }
 
 /// One that `may_be_open` is sealed even if it has no slots.
-async fn seal_log(cx: &Context, map: &Map, log: LogId, may_be_open: bool) -> Result<Remains> {
-    let objects = cx.data.list(&log.folder()).await?;
+async fn seal_log(
+    cx: &Context,
+    map: &Map,
+    (log, objects): (LogId, Vec<ObjectMeta>),
+    may_be_open: bool,
+) -> Result<Remains> {
     let seals_expire = seals_expire(map, &objects);
     if may_be_open || !objects.iter().all(is_seal) {
         Scanner::near_end(cx.data.clone(), log, &objects).seal().await?;

@@ -6,7 +6,12 @@ use tokio_util::sync::CancellationToken;
 use treering_context::{Context, Lane, watched::Watched};
 use treering_core::{DatabaseId, Error, Rate, Result, Signal};
 use treering_log::{Landings, Stream};
-use treering_map::{layout, message::Target, timers::POLL_GAP};
+use treering_map::{
+    layout,
+    message::Target,
+    safeguard::{self, Safeguard},
+    timers::POLL_GAP,
+};
 
 use super::{
     Database, Replay, Seal, Shared,
@@ -221,6 +226,9 @@ async fn leave_trace(cx: &Context, id: DatabaseId) -> Result<()> {
 /// Reads the map after the claim and after the earlier logs' ends. A standby that was dismissed by then
 /// must not serve. Nor may a claim that came after its epoch was dropped and its logs sealed.
 async fn check_named(cx: &Context, target: Target) -> Result<()> {
+    if !safeguard::holds(Safeguard::StillNamed) {
+        return Ok(());
+    }
     loop {
         match cx.current_map().await {
             Ok(map) if map.grants(target.database, target.token) => return Ok(()),

@@ -85,7 +85,7 @@ impl Lapses {
         }
     }
 
-    fn worst(&self, now: Duration) -> Duration {
+    pub fn worst(&self, now: Duration) -> Duration {
         if now < self.at + LAPSE_MEMORY { self.worst } else { Duration::ZERO }
     }
 

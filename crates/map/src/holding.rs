@@ -128,6 +128,13 @@ impl Map {
         standby.inspect(|&standby| self.set_holding(id, Holding::owned(standby))).is_some()
     }
 
+    /// Whether this was a standby that its owner has shown never to have served.
+    pub fn is_fenced(&self, id: DatabaseId, token: Token) -> bool {
+        let is_listed = self.ended.get(&id).into_iter().flatten().any(|own| own.token >= token);
+        let Some(Holding::Owned { lease, dismissed, .. }) = self.holding(id) else { return false };
+        lease.token < token && Some(token) <= dismissed && !is_listed
+    }
+
     pub fn set_holding(&mut self, id: DatabaseId, holding: Holding) {
         self.holding_mut(id).into_iter().for_each(|own| *own = holding);
     }

@@ -28,10 +28,11 @@ pub enum Request {
     Write(Vec<PartHead>),
     /// Asks for more of a write's outcomes. Gives [`Written`].
     Await { ticket: u64 },
-    /// Gives [`Listed`], and the unflushed records after it.
-    Read { target: Target, selection: Selection, known_version: Option<u64> },
+    /// Gives [`Listed`], and the unflushed records after it. The owner first reaches the reader's
+    /// `generation` of the map, which may name a standby that it has not heard of.
+    Read { target: Target, generation: u64, selection: Selection, known_version: Option<u64> },
     /// Gives `()`, and the signal's `Changes` after it.
-    Changes { target: Target, signal: Signal },
+    Changes { target: Target, generation: u64, signal: Signal },
     /// Gives whether the database is open here.
     IsServing(Target),
     /// A follower's long poll. What it has heard of each target follows. Gives `()`, and after it the
@@ -39,7 +40,7 @@ pub enum Request {
     Follow,
     /// From a follower with reads. What it has heard follows. Gives `()`, and after it an announcement with
     /// all that had been acknowledged or shown.
-    Position { target: Target },
+    Position { target: Target, generation: u64 },
     /// From a successor. Gives `()` once the owner has stopped for good, and its `Release` after it.
     HandOver(Target),
     /// From a new owner that would otherwise seal this node's log. Gives `()` once it need not.
@@ -74,6 +75,14 @@ pub enum Request {
     Relay { address: String },
     /// From a standby that is taking these over: send it their writes and reads. Gives `()`.
     Promoted(Vec<Target>),
+    /// From a standby to its owner, with its own leases. Gives a [`Standing`] for each, after a while.
+    Watch(Vec<Target>),
+    /// From a standby whose owner's sign of life is so late. Gives a [`Testimony`].
+    Witness { owner: MemberId, late_by: Duration },
+    /// From an owner, with its standby's leases. Gives those under which that is still only following.
+    Vouch(Vec<Target>),
+    /// From the coordinator to a standby: take this member's databases now. Gives `()`.
+    Promote { owner: MemberId },
     /// From a gateway that cannot reach the coordinator: ask it for this. Gives `()`.
     PassOn(Needs),
     /// From a node that is starting. Gives whether this node's bucket holds that probe.
@@ -111,6 +120,24 @@ pub struct Hint {
     /// The store's names for that version.
     pub e_tag: Option<String>,
     pub version: Option<String>,
+}
+
+/// What an owner tells a standby of one of its leases.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Standing {
+    Waiting,
+    /// The owner has lost the database, as when another's standby has sealed its log.
+    Needed,
+    Dismissed,
+}
+
+/// What a member finds when it calls an owner that a standby misses.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Testimony {
+    Alive,
+    /// It has no answer, but has lately seen delays that would explain that.
+    Unsure,
+    Lost,
 }
 
 /// What a waiting record needs from the coordinator.

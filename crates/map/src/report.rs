@@ -103,6 +103,8 @@ pub struct Counters {
     /// Databases opened without a direct handoff: new, woken or taken from a lost owner.
     pub takeovers: u64,
     pub handoffs: u64,
+    /// Takeovers that this node began as a standby, before the map made it the owner.
+    pub promotions: u64,
     /// Databases given up because of a fence or a failure.
     pub databases_failed: u64,
     pub reroutes: u64,

@@ -15,6 +15,16 @@ pub enum Safeguard {
     Confirmation,
     /// A slot is acknowledged only when all before it are stored.
     StoredPrefix,
+    /// After a read has arrived, its owner has its standby's word or stores a slot.
+    Proof,
+    /// An owner answers on a map that is no older than the querier's.
+    Generation,
+    /// Only a node that still follows under that token gives the word.
+    OnlyFollowerVouches,
+    /// An owner that learns of a dismissed standby answers no read until it has stored a slot.
+    Fence,
+    /// A promoted standby serves only if the map still names it after its seal.
+    StillNamed,
     /// A follower answers a read once it has reached the position that the owner gave for that read.
     ReachPosition,
     /// A follower passes over trimmed slots only by taking a manifest that covers them.

@@ -30,6 +30,13 @@ pub const ELECT_AFTER: Duration = millis(5500);
 /// A longer gap in a loop that runs each second means a pause or an outage: its timers restart.
 pub const STALL: Duration = millis(2300);
 
+/// An owner holds each of its standby's calls for this long.
+pub const SIGN_OF_LIFE_EVERY: Duration = millis(100);
+/// A standby promotes itself when a reply is this late, so 200 to 300 ms after its owner stopped.
+pub const SILENCE: Duration = millis(200);
+/// For this last part of that time, other members call the owner too.
+pub const WITNESS_WAIT: Duration = millis(150);
+
 pub const HEARTBEAT_EVERY: Duration = millis(250);
 pub const PING_TIMEOUT: Duration = millis(700);
 /// After this silence, a member is given no work.
@@ -47,6 +54,6 @@ pub const WRITE_DEADLINE: Duration = millis(4500);
 pub const READ_DEADLINE: Duration = millis(12_000);
 /// For requests between nodes that only look something up.
 pub const CALL_TIMEOUT: Duration = millis(2000);
-/// A successor takes over by force if the owner's flush, or its own loading, takes longer than
-/// this. The owner serves through both, so waiting is cheap.
+/// A standby that is being handed a database takes it by force if it needs longer than this to catch
+/// up. The owner serves meanwhile, so waiting is cheap.
 pub const HANDOFF_STEP: Duration = millis(45_000);

@@ -39,6 +39,7 @@ use treering_database::{
 use treering_map::{
     Counters, Map, MemberId, Status,
     message::{self, NodeReport, Request},
+    safeguard::{self, Safeguard},
     timers::READ_DEADLINE,
 };
 
@@ -221,20 +222,27 @@ impl Parts {
             Err(error) => return reply::<()>(Err(error)),
         };
         let writer = &self.writer;
+        if let Request::Read { generation, .. }
+        | Request::Changes { generation, .. }
+        | Request::Position { generation, .. } = request
+            && safeguard::holds(Safeguard::Generation)
+        {
+            self.cx.view.poll_until(|seen| seen.map.generation >= generation).await;
+        }
         match request {
             Request::Write(heads) => reply(writer.write_all(heads, tail).await),
             Request::Await { ticket } => reply(writer.await_ticket(ticket).await),
-            Request::Read { target, selection, known_version } => {
+            Request::Read { target, selection, known_version, .. } => {
                 let read =
                     writer.read_for_other(target, selection, known_version, Query::guest()).await;
                 reply_with_tail(read)
             }
-            Request::Changes { target, signal } => {
+            Request::Changes { target, signal, .. } => {
                 let changes = writer.changes(target, signal).await;
                 reply_with_tail(changes.map(|changes| ((), wire::encode(&changes))))
             }
             Request::Follow => reply_with_tail(writer.news_since(tail).await.map(|own| ((), own))),
-            Request::Position { target } => {
+            Request::Position { target, .. } => {
                 reply_with_tail(writer.position(target, tail).await.map(|own| ((), own)))
             }
             Request::HandOver(owner) => {
@@ -247,6 +255,13 @@ impl Parts {
             }
             Request::AcceptLoss { generation, object } => {
                 reply(writer.accept_loss(generation, &object.into()).await)
+            }
+            Request::Watch(standbys) => reply(Ok(writer.give_sign_of_life(&standbys).await)),
+            Request::Witness { owner, late_by } => reply(Ok(writer.witness(owner, late_by).await)),
+            Request::Vouch(standbys) => reply(Ok(writer.vouch(standbys).await)),
+            Request::Promote { owner } => {
+                writer.promote_over(owner);
+                reply(Ok(()))
             }
             Request::Promoted(targets) => {
                 self.cx.view.note_promoted(targets);

@@ -56,10 +56,6 @@ impl<'a> Attempts<'a> {
             };
             match outcome {
                 Err(Error::Stale(cause)) => tracing::debug!(%database, %cause, "rerouting"),
-                Ok(answer) if lease != owner && !is_promoted => {
-                    view.note_promoted([target]);
-                    return Ok(Some(answer));
-                }
                 outcome => return outcome.map(Some),
             }
             self.cx.count(|counters| counters.reroutes += 1);

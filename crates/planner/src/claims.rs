@@ -2,13 +2,15 @@
 //!
 //! The map accepts a manifest from before their claims, so it lists them for the next owners.
 
-use treering_map::Map;
+use treering_map::{Holding, Lease, Map};
+
+use super::Roster;
 
 /// For each database. Holders that keep dying before they report must not bloat the map.
 const MOST_ENDED: usize = 16;
 
 /// Adds the unreported leases that `map` ends, and drops those that a later report has overtaken.
-pub(super) fn list_ended_leases(map: &mut Map, base: &Map) {
+pub(super) fn list_ended_leases(map: &mut Map, base: &Map, roster: &Roster) {
     let mut ended = std::mem::take(&mut map.ended);
     for database in base.databases() {
         for lease in database.holding.leases().filter(|own| !map.grants(database.id, own.token)) {
@@ -19,6 +21,11 @@ pub(super) fn list_ended_leases(map: &mut Map, base: &Map) {
     }
     ended.retain(|&id, leases| {
         leases.retain(|lease| map.holding(id).is_some() && map.is_unreported(id, lease.token));
+        // A standby that its owner has fenced out never served, so no promotion need look for its log.
+        if let Some(owner) = map.holding(id).and_then(Holding::lease) {
+            let fenced = roster.report(id, owner).and_then(|report| report.fenced);
+            leases.retain(|&Lease { token, .. }| token < owner.token || Some(token) > fenced);
+        }
         // The first may be what keeps the others from opening it, and the last may have done so.
         while leases.len() > MOST_ENDED {
             leases.remove(MOST_ENDED / 2);

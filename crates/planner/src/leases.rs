@@ -150,12 +150,6 @@ fn settle(map: &mut Map, roster: &Roster, Placement { id, holding, .. }: Placeme
         (Released(_) | Failed | HandedOver, None | Some(Failed)) => {
             map.set_holding(id, Holding::Vacant);
         }
-        // The owner may have stopped for good, so even it needs a new token.
-        (_, Some(Failed)) if holding.is_moving() => {
-            let renewed = Holding::owned(Lease { token: Token(map.generation), ..lease });
-            let is_leaving = map.members[&lease.member].leaving;
-            map.set_holding(id, if is_leaving { Holding::Vacant } else { renewed });
-        }
         (_, Some(Failed)) => map.dismiss(id),
         (Opening | Following | Promoting | Serving, None | Some(Opening | Following)) => {
             if report.is_some_and(|own| own.is_idle) && !holding.is_moving() {

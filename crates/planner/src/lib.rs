@@ -125,7 +125,7 @@ impl Planner {
             self.deal(&mut map, base, is_gathered, now);
         }
         leases::prune_replicas(&mut map);
-        claims::list_ended_leases(&mut map, base);
+        claims::list_ended_leases(&mut map, base, &self.roster);
         if differs_for_readers(base, &map) {
             map.changed = map.generation;
         }

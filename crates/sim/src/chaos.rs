@@ -150,6 +150,11 @@ pub async fn strike(world: Arc<World>) {
     let length = world.millis(if world.chance(0.2) { 20_000..45_000 } else { 500..10_000 });
     let (kind, faults) = (world.pick(0..14), &world.store.faults);
     tracing::info!(kind, machine, ?length, "fault");
+    // A standby may promote itself at any moment, such as just before the fault strikes it.
+    if world.chance(0.25) {
+        host.raise_false_alarm().await;
+        sleep(world.millis(0..1000)).await;
+    }
     match kind {
         0 | 1 => {
             host.kill();

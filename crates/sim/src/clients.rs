@@ -39,6 +39,7 @@ pub struct History {
     pub failed_writes: u64,
     pub failed_reads: u64,
     pub checked_reads: u64,
+    pub longest_read: Duration,
     /// How long each request took to be acknowledged, with its retries.
     pub waits: Vec<Duration>,
 }
@@ -182,8 +183,9 @@ impl Clients {
     /// The first two promises: an answer holds each acknowledged record once, and nothing made up.
     pub async fn query(&self, host: &Arc<Host>, selection: Selection) -> Result<usize> {
         let (world, began) = (&self.world, self.history.lock().events);
-        let answer = self.ask(host, selection.clone()).await;
+        let (asked_at, answer) = (world.elapsed(), self.ask(host, selection.clone()).await);
         let mut history = self.history.lock();
+        history.longest_read = history.longest_read.max(world.elapsed() - asked_at);
         let mut found = answer.inspect_err(|error| {
             history.failed_reads += 1;
             if !error.is_transient() {

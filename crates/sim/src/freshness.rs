@@ -20,7 +20,7 @@ use super::{
 };
 
 /// The scenario gives no wrong answer in any seed, and one in some seed without the safeguard.
-fn needs(safeguard: Safeguard, scenario: impl AsyncFn(u64) -> Cluster) {
+pub fn needs(safeguard: Safeguard, scenario: impl AsyncFn(u64) -> Cluster) {
     let violations = |seed| simulate(async { scenario(seed).await.world.violations() });
     for seed in 0..SEEDS {
         assert_eq!(violations(seed), Vec::<String>::new(), "seed {seed}");
@@ -32,7 +32,7 @@ fn needs(safeguard: Safeguard, scenario: impl AsyncFn(u64) -> Cluster) {
 
 impl Cluster {
     /// Starts a read through each host every 20 ms, for 4 s.
-    async fn keep_reading(&self, hosts: &[Arc<Host>], keys: KeySet, time: TimeRange) {
+    pub async fn keep_reading(&self, hosts: &[Arc<Host>], keys: KeySet, time: TimeRange) {
         let until = self.world.elapsed() + seconds(4);
         while self.world.elapsed() < until {
             for host in hosts {

@@ -35,6 +35,7 @@ mod memory;
 mod mistakes;
 mod openings;
 mod overload;
+mod promotion;
 mod recovery;
 mod retention;
 mod scale;

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use object_store::path::Path;
 use treering_core::{DatabaseId, Error, FileMeta, Result, Signal, TimeRange, Timestamp};
-use treering_map::{Holding, layout};
+use treering_map::layout;
 
 use crate::{
     Database,
@@ -199,11 +199,9 @@ impl Database {
         let mut stored = self.stored.lock().await;
         let found = cx.data.get(&layout::manifest(database)).await?.map(|found| found.version);
         let loaded = Stored::load(&cx.data, database, cx.view.map().least_version(database)).await;
-        // Read after the loss was seen, so no successor can have claimed the manifest before it.
-        let is_alone = matches!(
-            cx.view.refreshed().await.holding(database),
-            Some(Holding::Owned { lease, is_moving: false, .. }) if lease.token == self.target.token
-        );
+        // After the loss was seen, so no later owner can have served on the manifest that is lost.
+        let is_alone = cx.view.refreshed().await.grants(database, self.target.token)
+            && self.barrier().await.is_ok();
         if !(is_alone && matches!(loaded, Err(Error::Corrupt(_) | Error::Stale(_)))) {
             return self.or_fail(Err(self.target.moved()));
         }

@@ -44,7 +44,11 @@ pub async fn keep_noting_leases(cx: Arc<Context>) {
                 let leases = leases.filter(|lease| map.is_unreported(database.id, lease.token));
                 all.extend(leases.map(|lease| ((database.id, lease.token), lease.member)));
             }
-            all.retain(|&(id, token), _| map.holding(id).is_some() && map.is_unreported(id, token));
+            all.retain(|&(id, token), _| {
+                map.holding(id).is_some()
+                    && map.is_unreported(id, token)
+                    && !map.is_fenced(id, token)
+            });
         }
         map = cx.view.until(|newer| newer.generation != map.generation).await;
     }

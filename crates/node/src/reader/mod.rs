@@ -150,7 +150,8 @@ impl Reader {
             if lease.member == self.cx.id {
                 return self.writer.changes(target, signal).await;
             }
-            let request = Request::Changes { target, signal };
+            let request =
+                Request::Changes { target, generation: self.cx.view.map().changed, signal };
             let ((), changes) =
                 self.cx.exchange(&self.address(lease, target)?, &request, None).await?;
             wire::decode::<Changes>(&changes)
@@ -248,7 +249,8 @@ impl Reader {
         }
         let selection = selection.clone();
         let (known_version, known) = self.with_list(id, signal, |list| list.clone()).unzip();
-        let request = Request::Read { target, selection, known_version };
+        let generation = self.cx.view.map().changed;
+        let request = Request::Read { target, generation, selection, known_version };
         let (Listed { version, is_whole, deltas }, unflushed) =
             self.cx.exchange(&self.address(lease, target)?, &request, None).await?;
         // Another query may have brought it up to date meanwhile.

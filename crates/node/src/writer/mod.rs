@@ -2,8 +2,12 @@
 
 mod feed;
 mod inbox;
+mod peers;
+mod proof;
 mod requests;
+mod takeover;
 mod tenure;
+mod watch;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,6 +18,7 @@ use std::{
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use peers::PeerTasks;
 use tenure::Tenure;
 use tokio::sync::Notify;
 use treering_context::{Context, Lane, within};
@@ -22,6 +27,7 @@ use treering_database::{Database, Shared};
 use treering_log::Packed;
 use treering_map::{
     Map, Usage,
+    heartbeat::Lapses,
     message::{LeaseReport, PartHead, Target},
     timers::{WRITABLE_FOR, WRITE_DEADLINE},
 };
@@ -39,6 +45,9 @@ struct Tenures {
     /// Of the newest map that has been acted on.
     generation: u64,
     by_target: BTreeMap<Target, Arc<Tenure>>,
+    /// The members that stand by for this node, and those for which it stands by.
+    standbys: PeerTasks<proof::Words>,
+    owners: PeerTasks<()>,
 }
 
 pub(crate) struct Writer {
@@ -49,6 +58,10 @@ pub(crate) struct Writer {
     /// Dormant databases have long waited for room, which all but these open ones are taking.
     pub others_wait: Mutex<Option<BTreeSet<DatabaseId>>>,
     tenures: Mutex<Tenures>,
+    /// Notified when this node has given up a database.
+    failures: Notify,
+    /// How late signs of life, and this node's own timers, have been.
+    delays: Mutex<Lapses>,
     pub followers: Arc<Followers>,
     inbox: inbox::Inbox,
 }
@@ -62,6 +75,8 @@ impl Writer {
             news: Notify::new(),
             others_wait: Mutex::default(),
             tenures: Mutex::default(),
+            failures: Notify::new(),
+            delays: Mutex::default(),
             inbox: inbox::Inbox::default(),
             cx,
         }
@@ -84,11 +99,18 @@ impl Writer {
         tenures.generation = map.generation;
         self.followers.follow(map);
         let mut old = std::mem::take(&mut tenures.by_target);
+        let (mut standbys, mut owners) = (BTreeSet::new(), BTreeSet::new());
         for database in map.databases() {
             for lease in database.holding.leases().filter(|lease| lease.member == self.cx.id) {
                 let target = Target { database: database.id, token: lease.token };
+                let is_standby = database.holding.standby() == Some(lease);
+                let others = database.holding.leases().filter(|&own| own != lease);
+                let peers = if is_standby { &mut owners } else { &mut standbys };
+                peers.extend(others.map(|own| own.member));
                 let tenure = old.remove(&target).unwrap_or_else(|| {
-                    let tenure = Arc::new(Tenure::new(target, self.cx.stop.child_token()));
+                    let follower = self.followers.get(database.id).filter(|_| is_standby);
+                    let tenure =
+                        Arc::new(Tenure::new(target, follower, self.cx.stop.child_token()));
                     let run = tenure.clone().run(self.clone());
                     self.cx.spawn_until(&tenure.stop, Lane::Takeover, run);
                     tenure
@@ -97,6 +119,8 @@ impl Writer {
             }
         }
         old.values().for_each(|tenure| tenure.revoke());
+        tenures.standbys.keep(&self.cx, &standbys, |id, words| self.clone().keep_asking(id, words));
+        tenures.owners.keep(&self.cx, &owners, |id, _| self.clone().keep_watching(id));
     }
 
     /// The tenure that a sender means, who may have seen its grant before this node did.
@@ -111,8 +135,7 @@ impl Writer {
         let map = self.cx.view.map();
         self.all_tenures().iter().any(|tenure| {
             let Some(database) = map.database(tenure.target.database) else { return false };
-            let is_owner = database.holding.owner() == Some(self.cx.id);
-            is_owner && database.is_current(&map) && tenure.is_opening()
+            database.is_current(&map) && tenure.is_opening()
         })
     }
 

@@ -18,7 +18,7 @@ use crate::reader::{Contents, unflushed};
 
 impl Writer {
     /// Runs `look` so that it sees every record that was acknowledged under this token or an earlier
-    /// one. The querier has the bucket confirm that there was no later one.
+    /// one. The querier has the bucket confirm that no later one had served, but for the standbys.
     pub(super) async fn look<T, F: Future<Output = Result<T>>>(
         self: &Arc<Self>,
         target: Target,
@@ -27,6 +27,7 @@ impl Writer {
         let tenure = self.tenure(target).await?;
         let database = tenure.serving().await?;
         database.confirmed().await?;
+        self.prove(&self.cx.view.map(), &tenure, &database).await?;
         let seen = look(database).await;
         if !self.cx.view.map().grants(target.database, target.token) {
             return Err(target.moved());
@@ -100,7 +101,7 @@ impl Writer {
         self.follow(&map);
         let (tenures, only) = (self.all_tenures(), layout::parse_database(object));
         let tenures = tenures.iter().filter(|own| only.is_none_or(|id| id == own.target.database));
-        let losses = tenures.map(|tenure| {
+        let losses = tenures.filter(|own| !own.is_following()).map(|tenure| {
             let (tenure, object) = (tenure.clone(), object.clone());
             // To its end even if the caller leaves, since a commit must not be cut short.
             let (sender, outcome) = tokio::sync::oneshot::channel();

@@ -11,26 +11,25 @@ use std::{
 use tokio_util::sync::CancellationToken;
 use treering_context::watched::Watched;
 use treering_core::{Error, Result};
-use treering_database::{Database, Opening, Release, Seal, explain, rest_after_restore};
+use treering_database::{Database, Follower, Release, Seal, explain};
 use treering_map::{
-    Dormant, Holding, Lease, Map, Token,
+    Dormant, Holding, Map, Token,
     message::{Progress, Target},
-    timers::HANDOFF_STEP,
 };
 
-use super::Writer;
+use super::{Writer, takeover::Opened};
 
 /// A damaged database is not tried again at once, and meanwhile its error can be read.
 const KEEP_DAMAGED_FOR: Duration = Duration::from_secs(10);
-/// Queries may be waiting for a database that no write needs.
-const GIVE_WAY_FOR: Duration = Duration::from_secs(4);
-const LOOK_EVERY: Duration = Duration::from_millis(25);
 
 #[derive(Clone)]
 enum Stage {
-    Opening,
-    Following,
-    Stuck,
+    /// A standby, which turns writes and reads away.
+    Following(Arc<Follower>),
+    /// A standby that has asked its owner to stop. Writes and reads wait for it.
+    Receiving,
+    /// An owner, or a standby that has begun to promote itself and so knows how it will end the log.
+    Opening(Option<Seal>),
     Serving(Arc<Database>),
     /// No read or write is ever taken again. Until the last is settled, progress is unchanged.
     Ended {
@@ -39,18 +38,12 @@ enum Stage {
     },
 }
 
-enum Opened {
-    Database(Arc<Database>),
-    /// It has been put back to sleep instead.
-    AtRest(Dormant),
-}
-
 pub(super) struct Tenure {
     pub target: Target,
     pub stop: CancellationToken,
     stage: Watched<Stage>,
     /// Records are waiting for it to open.
-    is_awaited: AtomicBool,
+    pub is_awaited: AtomicBool,
     is_idle: AtomicBool,
     fenced: Watched<Option<Token>>,
     /// It holds its memory until it has closed.
@@ -58,12 +51,13 @@ pub(super) struct Tenure {
 }
 
 impl Tenure {
-    pub fn new(target: Target, stop: CancellationToken) -> Self {
+    /// A standby has a `follower`.
+    pub fn new(target: Target, follower: Option<Arc<Follower>>, stop: CancellationToken) -> Self {
         let (is_awaited, is_idle, fenced, opened) = Default::default();
         Self {
             target,
             stop,
-            stage: Watched::new(Stage::Opening),
+            stage: Watched::new(follower.map_or(Stage::Opening(None), Stage::Following)),
             is_awaited,
             is_idle,
             fenced,
@@ -74,8 +68,8 @@ impl Tenure {
     /// Waits while the database opens.
     pub async fn serving(&self) -> Result<Arc<Database>> {
         let look = |stage: &Stage| match stage {
-            Stage::Opening | Stage::Stuck => None,
-            Stage::Following => Some(Err(self.target.moved())),
+            Stage::Opening(_) | Stage::Receiving => None,
+            Stage::Following(_) => Some(Err(self.target.moved())),
             Stage::Serving(database) => Some(Ok(database.clone())),
             Stage::Ended { error, .. } => Some(Err(error.clone())),
         };
@@ -92,7 +86,36 @@ impl Tenure {
     }
 
     pub fn is_opening(&self) -> bool {
-        self.stage.read(|stage| matches!(stage, Stage::Opening | Stage::Stuck))
+        self.stage.read(|stage| matches!(stage, Stage::Opening(_)))
+    }
+
+    /// Whether it is a standby that has shown and acknowledged nothing of its own.
+    pub fn is_following(&self) -> bool {
+        self.stage.read(|stage| matches!(stage, Stage::Following(_) | Stage::Receiving))
+    }
+
+    /// Whether it is a standby that could take over with no load or long replay.
+    pub fn is_warm(&self) -> bool {
+        self.progress() == Progress::Following
+    }
+
+    /// Returns whether it was a standby that had not yet begun.
+    pub fn begin_promotion(&self, how: Seal) -> bool {
+        self.leave_following(Stage::Opening(Some(how)))
+    }
+
+    pub fn begin_receiving(&self) {
+        self.leave_following(Stage::Receiving);
+    }
+
+    fn leave_following(&self, next: Stage) -> bool {
+        self.stage.update(|stage| {
+            matches!(stage, Stage::Following(_) | Stage::Receiving).then(|| *stage = next).is_some()
+        })
+    }
+
+    pub async fn until_promoting(&self) -> Seal {
+        self.stage.find(|stage| if let Stage::Opening(how) = stage { *how } else { None }).await
     }
 
     pub fn database(&self) -> Option<Arc<Database>> {
@@ -110,15 +133,20 @@ impl Tenure {
         self.fenced.read(|token| *token)
     }
 
+    pub fn note_fenced(&self, dismissed: Token) {
+        self.fenced.update(|fenced| *fenced = Some(dismissed).max(*fenced));
+    }
+
     pub fn lasting_bytes(&self) -> u64 {
         self.opened.get().and_then(Weak::upgrade).map_or(0, |own| own.lasting_bytes())
     }
 
     pub fn progress(&self) -> Progress {
         self.stage.read(|stage| match stage {
-            Stage::Opening => Progress::Opening,
-            Stage::Following => Progress::Following,
-            Stage::Stuck => Progress::Promoting,
+            Stage::Following(follower) if !follower.is_warm() => Progress::Opening,
+            Stage::Following(_) | Stage::Receiving => Progress::Following,
+            Stage::Opening(None) => Progress::Opening,
+            Stage::Opening(Some(_)) => Progress::Promoting,
             Stage::Serving(_) => Progress::Serving,
             Stage::Ended { progress, .. } => *progress,
         })
@@ -130,7 +158,7 @@ impl Tenure {
             let database = match stage {
                 Stage::Ended { .. } => return None,
                 Stage::Serving(database) => Some(database.clone()),
-                Stage::Opening | Stage::Following | Stage::Stuck => None,
+                Stage::Following(_) | Stage::Receiving | Stage::Opening(_) => None,
             };
             *stage = Stage::Ended { error, progress: Progress::Opening };
             database
@@ -151,7 +179,7 @@ impl Tenure {
         self.stop.cancel();
     }
 
-    /// Stops at the next tick, and gives a successor the last records.
+    /// Stops at the next tick, and gives the standby the last records.
     pub async fn hand_over(&self) -> Result<Release> {
         let database = self.serving().await?;
         database.confirmed().await?;
@@ -197,13 +225,10 @@ impl Tenure {
                 }
             });
             writer.news.notify_one();
-            database.0.finished().await?;
-            self.is_idle.store(true, Ordering::Relaxed);
-            let holding = |map: &Map| map.holding(self.target.database).unwrap_or(Holding::Vacant);
-            let alone = writer.cx.view.until(|map| holding(map).standby().is_none()).await;
-            if let dismissed @ Some(_) = holding(&alone).dismissed() {
-                database.0.barrier().await?;
-                self.fenced.update(|fenced| *fenced = dismissed);
+            tokio::select! {
+                biased;
+                idle = self.until_idle_and_alone(&writer, &database.0) => idle?,
+                never = self.keep_fencing(&writer.cx, &database.0) => never,
             }
             Box::pin(self.release()).await
         };
@@ -219,98 +244,22 @@ impl Tenure {
                     tokio::time::sleep(KEEP_DAMAGED_FOR).await;
                 }
                 self.report(Progress::Failed);
+                writer.failures.notify_waiters();
             }
         }
         writer.news.notify_one();
     }
 
-    async fn open(&self, writer: &Writer) -> Result<Opened> {
-        let (cx, target) = (&writer.cx, self.target);
-        let only_follows = |map: &Map| {
-            let holding = map.holding(target.database).filter(|holding| !holding.is_moving());
-            holding.and_then(Holding::standby).is_some_and(|own| own.token == target.token)
-        };
-        if only_follows(&cx.view.map()) {
-            self.stage.update(|stage| *stage = Stage::Following);
-            cx.view.until(|map| !only_follows(map)).await;
-            self.stage.update(|stage| {
-                if matches!(stage, Stage::Following) {
-                    *stage = Stage::Opening;
-                }
-            });
-        }
-        if let Some(dormant) = rest_after_restore(cx, target).await {
-            return Ok(Opened::AtRest(dormant));
-        }
-        let mut opening = Opening::new(writer.shared.clone(), target);
-        let follow = self.follow_owner(writer, &mut opening);
-        if self.unless_made_owner(writer, follow).await.is_some() {
-            let database = opening.finish(self.stop.child_token()).await?;
-            cx.count(|counters| counters.handoffs += 1);
-            return Ok(Opened::Database(database));
-        }
-        // Those that take the present's records need the cores first.
-        let may_wait = || {
-            let map = cx.view.map();
-            let is_current = map.database(target.database).is_none_or(|own| own.is_current(&map));
-            !is_current && !self.is_awaited.load(Ordering::Relaxed)
-        };
-        // One whose time has come meanwhile must not wait for itself.
-        let until = cx.now() + GIVE_WAY_FOR;
-        while may_wait() && writer.is_taking_over() && cx.now() < until {
-            tokio::time::sleep(LOOK_EVERY).await;
-        }
-        if let Some(follower) = writer.followers.get(target.database) {
-            opening.resume(&follower).await;
-        }
-        if let Some(dormant) = opening.load_or_rest().await? {
-            return Ok(Opened::AtRest(dormant));
-        }
-        opening.take_over(Seal::UnlessReleased).await?;
-        let database = opening.finish(self.stop.child_token()).await?;
-        cx.count(|counters| counters.takeovers += 1);
-        Ok(Opened::Database(database))
-    }
-
-    /// Takes the database from an owner that is still serving.
-    async fn follow_owner(&self, writer: &Writer, opening: &mut Opening) -> Result<()> {
-        let (cx, database) = (&writer.cx, self.target.database);
-        let map = cx.view.map();
-        let lease = map.holding(database).and_then(|holding| holding.leases().next());
-        let Lease { member, token } = lease.ok_or_else(|| self.target.moved())?;
-        let address = map.address(member).ok_or_else(|| self.target.moved())?;
-        let owner = Target { database, token };
-        let follower = writer.followers.get(database).ok_or_else(|| self.target.moved())?;
-        follower.warm_within(HANDOFF_STEP).await?;
-        opening.resume(&follower).await;
-        opening.take_from(address, owner).await
-    }
-
-    /// Runs a handoff, or gives `None` once the map names this token as the owner. If the handoff
-    /// fails, asks for that.
-    async fn unless_made_owner(
-        &self,
-        writer: &Writer,
-        step: impl Future<Output = Result<()>>,
-    ) -> Option<()> {
-        let Target { database, token } = self.target;
-        let is_owner =
-            |holding| matches!(holding, Some(Holding::Owned { lease, .. }) if lease.token == token);
-        let step = async {
-            let Err(error) = step.await else { return };
-            tracing::warn!(%database, %error, "a handoff failed, so the database is taken by force");
-            self.stage.update(|stage| {
-                if matches!(stage, Stage::Opening) {
-                    *stage = Stage::Stuck;
-                }
-            });
-            writer.news.notify_one();
-            std::future::pending().await
-        };
+    /// A dormant database has no owner left to prove anything, so no standby may be able to serve.
+    async fn until_idle_and_alone(&self, writer: &Writer, database: &Database) -> Result<()> {
+        database.finished().await?;
+        self.is_idle.store(true, Ordering::Relaxed);
+        let is_alone =
+            |map: &Map| map.holding(self.target.database).and_then(Holding::standby).is_none();
         tokio::select! {
             biased;
-            _ = writer.cx.view.until(|map| is_owner(map.holding(database))) => None,
-            () = step => Some(()),
+            error = database.failure() => Err(error),
+            map = writer.cx.view.until(is_alone) => self.fence(&map, database).await,
         }
     }
 }

@@ -1,0 +1,103 @@
+//! How a lease comes to serve: by a planned handoff, a standby's promotion, or an opening from the bucket.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use treering_core::Result;
+use treering_database::{Database, Opening, Seal, rest_after_restore};
+use treering_map::{Dormant, Holding, Lease, Map, message::Target, timers::HANDOFF_STEP};
+
+use super::{Writer, tenure::Tenure};
+
+/// Queries may be waiting for a database that no write needs.
+const GIVE_WAY_FOR: Duration = Duration::from_secs(4);
+const LOOK_EVERY: Duration = Duration::from_millis(25);
+
+pub(super) enum Opened {
+    Database(Arc<Database>),
+    /// It has been put back to sleep instead.
+    AtRest(Dormant),
+}
+
+impl Tenure {
+    pub async fn open(&self, writer: &Writer) -> Result<Opened> {
+        let (cx, target) = (&writer.cx, self.target);
+        let mut opening = Opening::new(writer.shared.clone(), target);
+        let Some(how) = self.stand_by(writer, &mut opening).await else {
+            writer.announce(vec![target]);
+            let database = opening.finish(self.stop.child_token()).await?;
+            cx.count(|counters| counters.handoffs += 1);
+            return Ok(Opened::Database(database));
+        };
+        if let Some(dormant) = rest_after_restore(cx, target).await {
+            return Ok(Opened::AtRest(dormant));
+        }
+        self.give_way(writer).await;
+        if let Some(follower) = writer.followers.get(target.database) {
+            opening.resume(&follower).await;
+        }
+        if let Some(dormant) = opening.load_or_rest().await? {
+            return Ok(Opened::AtRest(dormant));
+        }
+        opening.take_over(how).await?;
+        let database = opening.finish(self.stop.child_token()).await?;
+        cx.count(|counters| counters.takeovers += 1);
+        Ok(Opened::Database(database))
+    }
+
+    /// Waits for as long as another lease owns the database. Gives how to end that one's log, or `None`
+    /// if it has handed the database over.
+    async fn stand_by(&self, writer: &Writer, opening: &mut Opening) -> Option<Seal> {
+        let (view, Target { database, token }) = (&writer.cx.view, self.target);
+        let owner_on = |map: &Map| map.holding(database).and_then(Holding::lease);
+        let Some(owner) = owner_on(&view.map()).filter(|owner| owner.token != token) else {
+            self.begin_promotion(Seal::UnlessReleased);
+            return Some(Seal::UnlessReleased);
+        };
+        let how = tokio::select! {
+            biased;
+            how = self.until_promoting() => how,
+            map = view.until(|map| owner_on(map).is_some_and(|own| own.token == token)) => {
+                let owns_more = map.databases().any(|own| own.holding.owner() == Some(owner.member));
+                if owns_more { Seal::UnlessReleased } else { Seal::AtOnce }
+            }
+            received = self.receive(writer, owner, opening) => {
+                let error = received.err()?;
+                tracing::warn!(%database, %error, "a handoff failed, so the database is taken by force");
+                Seal::UnlessReleased
+            }
+        };
+        self.begin_promotion(how);
+        writer.news.notify_one();
+        Some(how)
+    }
+
+    /// Takes the database from an owner that is still serving, once the map says so.
+    async fn receive(&self, writer: &Writer, owner: Lease, opening: &mut Opening) -> Result<()> {
+        let (view, database) = (&writer.cx.view, self.target.database);
+        let map = view.until(|map| map.holding(database).is_some_and(Holding::is_moving)).await;
+        let address = map.address(owner.member).ok_or_else(|| self.target.moved())?;
+        let follower = writer.followers.get(database).ok_or_else(|| self.target.moved())?;
+        follower.warm_within(HANDOFF_STEP).await?;
+        self.begin_receiving();
+        opening.resume(&follower).await;
+        opening.take_from(address, Target { database, token: owner.token }).await
+    }
+
+    /// Databases that take the present's records need the cores first.
+    async fn give_way(&self, writer: &Writer) {
+        let (cx, until) = (&writer.cx, writer.cx.now() + GIVE_WAY_FOR);
+        let may_wait = || {
+            let map = cx.view.map();
+            let database = map.database(self.target.database);
+            database.is_some_and(|own| !own.is_current(&map))
+                && !self.is_awaited.load(Ordering::Relaxed)
+        };
+        // One whose time has come meanwhile must not wait for itself.
+        while may_wait() && writer.is_taking_over() && cx.now() < until {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! When a standby promotes itself: its owner's signs of life stop, and other members miss it too.
+//!
+//! Only speed rests on this. A standby may take over at any moment, and a false alarm costs one
+//! failover. Signs of life never wait for the store, so a slow store promotes nobody.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{sleep, timeout};
+use treering_context::Lane;
+use treering_database::Seal;
+use treering_map::{
+    Holding, MemberId,
+    message::{Progress, Request, Standing, Target, Testimony},
+    timers::{CALL_TIMEOUT, FRESH_FOR, LONGEST_LEASE, SIGN_OF_LIFE_EVERY, SILENCE, WITNESS_WAIT},
+};
+
+use super::{Writer, tenure::Tenure};
+
+/// With a third of the members lost, more than half of six are among them once in ten draws.
+const WITNESSES: usize = 6;
+/// A timer that fires later than this shows that its own process was not running.
+const OWN_STALL: Duration = Duration::from_millis(50);
+/// A silence must last this many times the longest delay that this node has lately seen.
+const SILENCE_PER_DELAY: u32 = 3;
+
+impl Writer {
+    /// An owner's reply to a standby's call. It is held, so that the standby always has a call open,
+    /// and learns at once of a seal or of a process that has ended.
+    pub async fn give_sign_of_life(&self, standbys: &[Target]) -> Vec<Standing> {
+        let _ = timeout(SIGN_OF_LIFE_EVERY, self.failures.notified()).await;
+        let (map, tenures) = (self.cx.view.map(), self.tenures.lock());
+        let standing = |&Target { database, token }: &Target| {
+            let lease = map.holding(database).and_then(Holding::lease);
+            let own =
+                lease.and_then(|own| tenures.by_target.get(&Target { database, token: own.token }));
+            if map.generation >= token.0 && !map.grants(database, token) {
+                Standing::Dismissed
+            } else if own.is_some_and(|own| own.progress() == Progress::Failed) {
+                Standing::Needed
+            } else {
+                Standing::Waiting
+            }
+        };
+        standbys.iter().map(standing).collect()
+    }
+
+    pub async fn witness(&self, owner: MemberId, late_by: Duration) -> Testimony {
+        let (cx, map, began) = (&self.cx, self.cx.view.map(), self.cx.now());
+        let Some(address) = map.address(owner) else { return Testimony::Unsure };
+        if cx.call::<()>(address, &Request::Ping, WITNESS_WAIT).await.is_ok() {
+            Testimony::Alive
+        } else if cx.now() > began + WITNESS_WAIT + OWN_STALL || self.is_usual(late_by) {
+            Testimony::Unsure
+        } else {
+            Testimony::Lost
+        }
+    }
+
+    /// Where most members see such delays, as in a cluster that is short of cores, a promotion would
+    /// only add work.
+    fn is_usual(&self, delay: Duration) -> bool {
+        delay < self.delays.lock().worst(self.cx.now()) * SILENCE_PER_DELAY
+    }
+
+    /// The databases of `owner` for which this node stands by.
+    fn followed(&self, owner: MemberId) -> Vec<Arc<Tenure>> {
+        let (map, mut tenures) = (self.cx.view.map(), self.all_tenures());
+        let owner_of = |tenure: &Tenure| map.holding(tenure.target.database)?.owner();
+        tenures.retain(|tenure| tenure.is_following() && owner_of(tenure) == Some(owner));
+        tenures
+    }
+
+    pub(super) async fn keep_watching(self: Arc<Self>, owner: MemberId) {
+        // The first call may wait for a connection, or for the owner to see the map.
+        self.hear_from(owner).await;
+        loop {
+            let (began, mut heard) = (self.cx.now(), pin!(self.hear_from(owner)));
+            tokio::select! {
+                biased;
+                () = &mut heard => {}
+                () = self.until_silent(owner, began + SIGN_OF_LIFE_EVERY) => {
+                    self.promote(&self.followed(owner), Seal::AtOnce, "its owner is silent");
+                    heard.await;
+                }
+            }
+            let now = self.cx.now();
+            self.delays.lock().note(now.saturating_sub(began + SIGN_OF_LIFE_EVERY), now);
+        }
+    }
+
+    /// Calls the owner until it answers, and does what it says.
+    async fn hear_from(&self, owner: MemberId) {
+        loop {
+            let (map, tenures) = (self.cx.view.map(), self.followed(owner));
+            let request = Request::Watch(tenures.iter().map(|tenure| tenure.target).collect());
+            let address = map.address(owner).unwrap_or_default();
+            let Ok(standings) =
+                self.cx.call::<Vec<Standing>>(address, &request, LONGEST_LEASE).await
+            else {
+                if self.is_lost(owner, Duration::MAX).await {
+                    self.promote(&self.followed(owner), Seal::AtOnce, "its owner takes no calls");
+                }
+                sleep(SIGN_OF_LIFE_EVERY).await;
+                continue;
+            };
+            let mut needed = Vec::new();
+            for (tenure, standing) in tenures.into_iter().zip(standings) {
+                match standing {
+                    Standing::Waiting => {}
+                    Standing::Needed => needed.push(tenure),
+                    Standing::Dismissed => tenure.revoke(),
+                }
+            }
+            return self.promote(&needed, Seal::UnlessReleased, "its owner has given it up");
+        }
+    }
+
+    /// Ends once a sign of life that was `due` is too late.
+    async fn until_silent(&self, owner: MemberId, due: Duration) {
+        let cx = &self.cx;
+        loop {
+            let ask_at = due.max(cx.now()) + SILENCE - WITNESS_WAIT;
+            cx.sleep_until(ask_at).await;
+            let late_by = ask_at + WITNESS_WAIT - due;
+            if cx.now() <= ask_at + OWN_STALL && self.is_lost(owner, late_by).await {
+                return cx.sleep_until(due + late_by).await;
+            }
+        }
+    }
+
+    /// Whether this node could take the owner's place, and no witness reaches the owner. Half of all
+    /// who are concerned must say so, or else it may be this node that is cut off.
+    async fn is_lost(&self, owner: MemberId, late_by: Duration) -> bool {
+        let (cx, map, tenures) = (&self.cx, self.cx.view.map(), self.followed(owner));
+        let is_fit = cx.view.age() < FRESH_FOR
+            && map.members.get(&cx.id).is_some_and(|own| !own.leaving)
+            && tenures.iter().all(|tenure| tenure.is_warm());
+        let Some(address) = map.address(owner).filter(|_| is_fit && !tenures.is_empty()) else {
+            return false;
+        };
+        let request = Request::Witness { owner, late_by };
+        let witnesses = cx.some_members(&map, address, WITNESSES).into_iter();
+        let mut replies = FuturesUnordered::from_iter(
+            witnesses
+                .map(|witness| cx.call::<Testimony>(witness, &request, WITNESS_WAIT + OWN_STALL)),
+        );
+        let mut lacking = replies.len().div_ceil(2) + usize::from(self.is_usual(late_by));
+        while lacking > 0 {
+            match replies.next().await {
+                Some(Ok(Testimony::Lost)) => lacking -= 1,
+                Some(Ok(Testimony::Unsure) | Err(_)) => {}
+                Some(Ok(Testimony::Alive)) | None => return false,
+            }
+        }
+        true
+    }
+
+    /// For the coordinator, which has found the owner slow, and need not wait for its next map.
+    pub fn promote_over(&self, owner: MemberId) {
+        self.promote(&self.followed(owner), Seal::AtOnce, "its owner is slow");
+    }
+
+    /// Starts to take the databases over, and turns every member to this node meanwhile.
+    fn promote(&self, tenures: &[Arc<Tenure>], how: Seal, cause: &str) {
+        let begun = tenures.iter().filter(|tenure| tenure.begin_promotion(how));
+        let targets = Vec::from_iter(begun.map(|tenure| tenure.target));
+        if targets.is_empty() {
+            return;
+        }
+        for Target { database, .. } in &targets {
+            tracing::warn!(%database, cause, "a standby is taking over");
+        }
+        self.cx.count(|counters| counters.promotions += targets.len() as u64);
+        self.announce(targets);
+    }
+
+    /// Has every member send these databases' writes and reads here, also those that are under way.
+    pub(super) fn announce(&self, targets: Vec<Target>) {
+        let request = Arc::new(Request::Promoted(targets));
+        for member in self.cx.view.map().members.values() {
+            let (cx, address, request) = (self.cx.clone(), member.address.clone(), request.clone());
+            self.cx.spawn(Lane::Control, async move {
+                let _ = cx.call::<()>(&address, &request, CALL_TIMEOUT).await;
+            });
+        }
+        self.news.notify_one();
+    }
+}

@@ -1,0 +1,272 @@
+//! Standbys that promote themselves: how soon, when they must not, and the rules that keep reads
+//! exact meanwhile. Run with `--nocapture` for the figures.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::time::sleep;
+use treering_context::Config;
+use treering_core::{KeySet, Signal, TimeRange};
+use treering_map::{
+    Map, MemberId, Roles,
+    message::{self, Request},
+    safeguard::Safeguard,
+};
+
+use super::{
+    clients::Clients,
+    cluster::{Cluster, SEEDS, seconds, worst_of},
+    freshness::needs,
+    simulate,
+    world::{Host, World},
+};
+
+const LONGEST_WRITE: Duration = Duration::from_millis(1500);
+
+impl World {
+    fn machine_of(&self, member: MemberId) -> usize {
+        self.store.map().unwrap().address(member).unwrap().parse().unwrap()
+    }
+
+    /// The machines of an owner and of its standby. In every other seed the owner coordinates, if one does.
+    fn pair(&self, seed: u64) -> (usize, usize) {
+        let map = self.store.map().unwrap();
+        let pairs = map.databases().map(|own| (own.holding.owner(), own.holding.standby()));
+        let pairs =
+            Vec::from_iter(pairs.map(|(owner, standby)| (owner.unwrap(), standby.unwrap().member)));
+        let coordinator = map.coordinator.filter(|_| seed.is_multiple_of(2)).map(|own| own.member);
+        let chosen = pairs.iter().find(|pair| Some(pair.0) == coordinator);
+        let (owner, standby) = *chosen.unwrap_or(&pairs[self.pick(0..pairs.len() as u64) as usize]);
+        (self.machine_of(owner), self.machine_of(standby))
+    }
+
+    fn isolate(&self, machine: usize) {
+        let others = (0..self.hosts().len()).filter(|&other| other != machine);
+        self.cuts.lock().extend(others.flat_map(|other| [(machine, other), (other, machine)]));
+    }
+
+    async fn until_map(&self, holds: impl Fn(&Map) -> bool) {
+        let deadline = self.elapsed() + seconds(60);
+        while !self.store.map().is_some_and(|map| holds(&map)) {
+            assert!(self.elapsed() < deadline, "{:?}", self.store.map());
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+}
+
+impl Host {
+    /// Has it take over all that it stands by for, as after a false alarm.
+    pub async fn raise_false_alarm(self: &Arc<Self>) {
+        let Some(node) = self.node() else { return };
+        let promote = async move {
+            for &owner in node.map().members.keys() {
+                node.handle(message::head(&Request::Promote { owner })).await;
+            }
+        };
+        self.run(promote).await;
+    }
+}
+
+fn has_standbys(map: &Map) -> bool {
+    !map.epochs.is_empty()
+        && map.databases().all(|own| own.holding.standby().is_some() && !own.holding.is_moving())
+}
+
+impl Cluster {
+    async fn with_standbys(seed: u64, machines: usize) -> Self {
+        let cluster = Self::usual(seed, machines).await;
+        cluster.world.until_map(has_standbys).await;
+        cluster
+    }
+
+    /// The longest write of clients that avoid `machines`. No write or query may fail, and no query
+    /// may take half a second longer than `limit`.
+    async fn ride(&self, machines: &[usize], limit: Duration, fault: impl FnOnce()) -> Duration {
+        self.clients.avoided.lock().extend(machines);
+        let action = async {
+            sleep(seconds(3) + self.world.millis(0..3000)).await;
+            fault();
+            sleep(seconds(7)).await;
+        };
+        let wait = self.longest_wait(action).await;
+        let read = self.clients.history.lock().longest_read;
+        assert!(read <= limit + Duration::from_millis(500), "a query took {read:?}");
+        assert_eq!(self.client_errors(), 0);
+        self.audit((0..).find(|machine| !machines.contains(machine)).unwrap()).await;
+        wait
+    }
+}
+
+fn longest_write_when_an_owner(name: &str, fault: impl Fn(&World, usize)) -> Duration {
+    worst_of(name, async |seed| {
+        let cluster = Cluster::with_standbys(seed, [3, 5, 12][seed as usize % 3]).await;
+        let (owner, _) = cluster.world.pair(seed);
+        cluster.ride(&[owner], LONGEST_WRITE, || fault(&cluster.world, owner)).await
+    })
+}
+
+#[test]
+fn no_write_waits_over_1_5_s_when_an_owner_is_killed() {
+    assert!(
+        longest_write_when_an_owner("killed", |world, at| world.hosts()[at].kill())
+            <= LONGEST_WRITE
+    );
+}
+
+#[test]
+fn nor_when_it_is_paused() {
+    assert!(
+        longest_write_when_an_owner("paused", |world, at| world.hosts()[at].pause())
+            <= LONGEST_WRITE
+    );
+}
+
+#[test]
+fn nor_when_it_is_cut_off_from_all_but_the_bucket() {
+    assert!(longest_write_when_an_owner("cut off", World::isolate) <= LONGEST_WRITE);
+}
+
+#[test]
+fn nor_after_a_false_alarm() {
+    let scenario = async |seed| {
+        let cluster = Cluster::with_standbys(seed, 4).await;
+        let standby = cluster.world.hosts()[cluster.world.pair(seed).1].clone();
+        let alarm = || drop(tokio::spawn(async move { standby.raise_false_alarm().await }));
+        let wait = cluster.ride(&[], LONGEST_WRITE, alarm).await;
+        assert!(cluster.total(|counters| counters.promotions) > 0);
+        wait
+    };
+    assert!(worst_of("a false alarm", scenario) <= LONGEST_WRITE);
+}
+
+#[test]
+fn a_standby_that_is_lost_or_cannot_reach_its_owner_delays_no_write() {
+    let scenario = async |seed| {
+        let cluster = Cluster::with_standbys(seed, 12).await;
+        let (world, (owner, standby)) = (&cluster.world, cluster.world.pair(seed));
+        let fault = || match seed / 2 % 4 {
+            0 => world.hosts()[standby].kill(),
+            1 => world.hosts()[standby].pause(),
+            2 => world.isolate(standby),
+            _ => world.cuts.lock().extend([(owner, standby), (standby, owner)]),
+        };
+        let wait = cluster.ride(&[standby], seconds(1), fault).await;
+        assert_eq!(cluster.total(|counters| counters.promotions), 0, "seed {seed}");
+        wait
+    };
+    assert!(worst_of("a standby is lost", scenario) <= Duration::from_millis(500));
+}
+
+#[test]
+fn a_store_that_is_slow_for_all_promotes_nobody() {
+    for seed in 0..SEEDS / 4 {
+        simulate(async {
+            let cluster = Cluster::with_standbys(seed, 4).await;
+            cluster.world.store.faults.lock().slow.extend((0..4).map(|at| (at, (600..700, true))));
+            cluster.longest_wait(sleep(seconds(15))).await;
+            assert_eq!(cluster.total(|counters| counters.promotions), 0, "seed {seed}");
+        });
+    }
+}
+
+const OWNER: usize = 0;
+const COORDINATOR: usize = 1;
+const STANDBY: usize = 2;
+
+/// One database, at the moment when the map that appoints its standby is stored.
+async fn trio(seed: u64) -> Cluster {
+    let world = World::new(seed, Config::new(""), 20..200);
+    let with = |writer| Config {
+        roles: Roles { writer, coordinator: !writer, ..Roles::ALL },
+        ..Config::new("")
+    };
+    world.boot_with(OWNER, with(true));
+    world.boot_with(COORDINATOR, with(false));
+    sleep(seconds(12)).await;
+    world.boot_with(STANDBY, with(true));
+    world.until_map(has_standbys).await;
+    Cluster { clients: Clients::new(&world), world }
+}
+
+impl Cluster {
+    /// No other node hears of it, and the owner, which is idle, meets no seal.
+    async fn promote_unnoticed(&self) {
+        let (clients, standby) = (&self.clients, &self.world.hosts()[STANDBY]);
+        self.world.isolate(STANDBY);
+        standby.raise_false_alarm().await;
+        let records = clients.records(3, 64, self.world.now());
+        clients.expect(Signal::Logs, &records);
+        let _ = clients.try_send(standby, Signal::Logs, &records).await;
+    }
+
+    async fn read_through_coordinator(self) -> Self {
+        let coordinator = self.world.hosts()[COORDINATOR].clone();
+        self.keep_reading(&[coordinator], KeySet::all(), TimeRange::ALL).await;
+        self
+    }
+}
+
+#[test]
+fn an_owner_whose_standby_serves_ahead_of_the_map_answers_nothing_stale() {
+    needs(Safeguard::Proof, async |seed| {
+        let cluster = trio(seed).await;
+        cluster.world.store.faults.lock().unwritable = Some("map");
+        sleep(seconds(2)).await;
+        cluster.promote_unnoticed().await;
+        cluster.read_through_coordinator().await
+    });
+}
+
+#[test]
+fn nor_if_it_has_never_heard_of_that_standby() {
+    needs(Safeguard::Generation, async |seed| {
+        let cluster = trio(seed).await;
+        let world = &cluster.world;
+        world.store.faults.lock().unwritable = Some("map");
+        world.store.faults.lock().cut_off.insert((OWNER, true));
+        world.firewalled.lock().insert(OWNER);
+        sleep(Duration::from_millis(300)).await;
+        world.firewalled.lock().clear();
+        cluster.promote_unnoticed().await;
+        cluster.read_through_coordinator().await
+    });
+}
+
+#[test]
+fn nor_if_that_standby_has_since_closed_the_database() {
+    needs(Safeguard::OnlyFollowerVouches, async |seed| {
+        let cluster = trio(seed).await;
+        let (world, standby) = (&cluster.world, cluster.node(STANDBY));
+        world.store.faults.lock().unwritable = Some("map");
+        sleep(seconds(2)).await;
+        cluster.promote_unnoticed().await;
+        world.hosts()[STANDBY].run(async move { standby.shutdown().await }).await;
+        world.cuts.lock().clear();
+        cluster.read_through_coordinator().await
+    });
+}
+
+#[test]
+fn nor_if_that_standby_has_since_been_dismissed() {
+    needs(Safeguard::Fence, async |seed| {
+        let cluster = trio(seed).await;
+        sleep(seconds(2)).await;
+        cluster.promote_unnoticed().await;
+        cluster.world.until_map(|map| !has_standbys(map)).await;
+        cluster.read_through_coordinator().await
+    });
+}
+
+#[test]
+fn a_standby_that_promotes_itself_after_its_dismissal_acknowledges_nothing() {
+    needs(Safeguard::StillNamed, async |seed| {
+        let cluster = trio(seed).await;
+        let world = &cluster.world;
+        sleep(seconds(2)).await;
+        world.isolate(STANDBY);
+        world.store.faults.lock().cut_off.insert((STANDBY, true));
+        world.until_map(|map| map.epochs[0].holdings[0].dismissed().is_some()).await;
+        sleep(seconds(1)).await;
+        cluster.promote_unnoticed().await;
+        cluster.read_through_coordinator().await
+    });
+}
