@@ -212,6 +212,8 @@ pub enum Trial {
     CoordinatorCrash,
     WriterPause,
     CoordinatorPause,
+    /// From the other nodes, and not from the store.
+    WriterCutOff,
     RollingRestart,
     /// The first node of a newer version starts, and takes over from all the old ones.
     Upgrade,

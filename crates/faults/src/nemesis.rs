@@ -64,10 +64,12 @@ pub enum Moment {
     Flush,
     WakeUp,
     Deletion,
-    /// A node has been killed, and another is sealing or replaying its logs.
+    /// A node has been killed, and its standby is sealing its log.
     Takeover,
-    /// A node has just woken from a pause of about its lease, in which others began to read its databases.
+    /// A node has just woken from a pause of about its lease.
     FalseAlarm,
+    /// An owner wakes from a pause just as its standby seals its log, so both are at work.
+    Promotion,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -144,16 +146,20 @@ impl Nemesis {
                 Some(if self.random.random() { leaver } else { successor })
             }
             Moment::Takeover => {
-                let owner = self
-                    .sighting(|_, line| line.starts_with("PUT ") && line.contains("/log/"))
-                    .await?;
+                let (owner, log) = self.any_log(None).await?;
                 cluster.kill(owner);
                 cluster.client.history.note(Some(owner), Event::Fault("SIGKILL".into()));
-                let successor = self
-                    .sighting(|_, line| line.starts_with("GET ") && line.contains("/log/"))
-                    .await?;
+                let standby = self.sealer(owner, &log).await?;
                 self.wait_ms(0..1500).await;
-                Some(successor)
+                Some(standby)
+            }
+            Moment::Promotion => {
+                let (owner, log) = self.any_log(only).await?;
+                cluster.signal(owner, Signal::STOP)?;
+                cluster.client.history.note(Some(owner), Event::Fault("SIGSTOP".into()));
+                let standby = self.sealer(owner, &log).await;
+                cluster.signal(owner, Signal::CONT);
+                standby.map(|standby| if self.random.random_ratio(1, 3) { owner } else { standby })
             }
             Moment::FalseAlarm => {
                 let node = only.unwrap_or_else(|| self.any_node());
@@ -206,6 +212,22 @@ impl Nemesis {
             }
         }
         Some(self.any_node())
+    }
+
+    /// The next node to store a slot, and how each PUT into its log begins.
+    async fn any_log(&self, only: Option<usize>) -> Option<(usize, String)> {
+        let is_slot = |node, line: &str| {
+            only.is_none_or(|only| only == node)
+                && line.starts_with("PUT ")
+                && line.contains("/log/")
+        };
+        let (owner, line) = self.request(is_slot).await?;
+        Some((owner, line.split_once("/log/")?.0.to_owned() + "/log/"))
+    }
+
+    /// The next node to write into another's log.
+    async fn sealer(&self, owner: usize, log: &str) -> Option<usize> {
+        self.sighting(|node, line| node != owner && line.starts_with(log)).await
     }
 
     /// The next node to send the store such a request.

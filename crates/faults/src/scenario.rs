@@ -7,6 +7,7 @@ use anyhow::Result;
 use clap::ValueEnum;
 use futures::future::join_all;
 use rand::prelude::*;
+use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use crate::history::{Event, Trial};
@@ -40,6 +41,8 @@ pub enum Scenario {
     Elastic,
     /// One node, or all but one, are paused together with their clocks, and wake with requests in hand. It needs a C compiler, on x86-64
     Frozen,
+    /// Faults strike standbys and their owners in mid-promotion. Half of the time the map cannot be written either
+    Promotions,
     /// One node has a short retention and a long max-future, and all the others are paused, killed or cut off
     Minority,
     /// As mixed, while an operator shortens the retention three times, which deletes whole epochs and parts of others
@@ -107,6 +110,7 @@ async fn faults(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
         Scenario::Damage | Scenario::Loss => damage::play(run, nemesis, end).await,
         Scenario::Elastic => elastic(run, nemesis, end).await,
         Scenario::Frozen => frozen(nemesis, end).await,
+        Scenario::Promotions => promotions(run, nemesis, end).await,
         Scenario::Minority => minority(nemesis, end).await,
         Scenario::Recovery => {
             let restarts = run.restarts.map(|count| vec![Trial::RollingRestart; count]);
@@ -288,6 +292,26 @@ async fn frozen(mut nemesis: Nemesis, end: Instant) -> Result<()> {
             duration: seconds(nemesis.random.random_range(4..12)),
         };
         nemesis.strike(strike).await?;
+    }
+    Ok(())
+}
+
+/// While the map stands still, only the owners' proofs keep reads exact.
+async fn promotions(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
+    let (cluster, mut faults) = (nemesis.cluster.clone(), Vec::new());
+    let map_is_stuck =
+        json!({"fault": "internal_error", "operations": ["put"], "key_contains": "/map"});
+    while Instant::now() < end {
+        sleep(seconds(nemesis.random.random_range(3..9))).await;
+        let strike = Strike {
+            fault: deal(&mut faults, &run.faults, &mut nemesis.random),
+            moment: Moment::Promotion,
+            at_coordinator: nemesis.random.random_ratio(1, 4),
+            duration: Duration::from_millis(nemesis.random.random_range(300..4000)),
+        };
+        let rules = Vec::from_iter(nemesis.random.random::<bool>().then(|| map_is_stuck.clone()));
+        let trouble = cluster.trouble_store(&rules, seconds(4), nemesis.random.random());
+        tokio::try_join!(trouble, nemesis.strike(strike))?;
     }
     Ok(())
 }

@@ -23,7 +23,8 @@ pub const RECOVERY: &[Trial] = &[
     RollingRestart,
     Outage,
 ];
-pub const LEASES: &[Trial] = &[WriterPause, CoordinatorPause, Leave, CannotPut, CannotPut];
+pub const LEASES: &[Trial] =
+    &[WriterPause, CoordinatorPause, WriterCutOff, Leave, CannotPut, CannotPut];
 
 const WATCH: Duration = Duration::from_secs(15);
 const MINUTE: Duration = Duration::from_secs(60);
@@ -38,7 +39,8 @@ pub async fn play(mut nemesis: Nemesis, trials: &[Trial]) -> Result<()> {
         let start_us = history.now_us();
         let mut victim = None;
         match trial {
-            WriterCrash | CoordinatorCrash | WriterPause | CoordinatorPause | CannotPut => {
+            WriterCrash | CoordinatorCrash | WriterPause | CoordinatorPause | WriterCutOff
+            | CannotPut => {
                 let (status, coordinator) = (client.status(), cluster.coordinator());
                 let is_aimed = matches!(trial, CoordinatorCrash | CoordinatorPause);
                 let owners = status.owners_at(start_us).filter_map(|owner| cluster.node_at(owner));
@@ -51,6 +53,7 @@ pub async fn play(mut nemesis: Nemesis, trials: &[Trial]) -> Result<()> {
                 victim = Some(node);
                 match trial {
                     CannotPut => nemesis.apply(Fault::CannotPut, node, REST).await?,
+                    WriterCutOff => nemesis.apply(Fault::CutFromNodes, node, WATCH).await?,
                     WriterPause | CoordinatorPause => {
                         nemesis.apply(Fault::Pause, node, WATCH).await?
                     }

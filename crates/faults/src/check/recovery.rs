@@ -7,7 +7,8 @@ use super::service::outcome;
 use super::{Report, Violation};
 use crate::history::{Entry, Event, Failure, Signal, Trial};
 
-const FAILOVER_SECONDS: f64 = 3.5;
+const FAILOVER_SECONDS: f64 = 1.5;
+const FAILOVER_READ_SECONDS: f64 = 2.0;
 const CUT_SECONDS: f64 = 7.0;
 const CORDON_SECONDS: f64 = 15.0;
 const UPGRADE_SECONDS: f64 = 15.0;
@@ -85,11 +86,14 @@ pub fn check(history: &[Entry], report: &mut Report) {
             Trial::WriterCrash
             | Trial::CoordinatorCrash
             | Trial::WriterPause
+            | Trial::WriterCutOff
             | Trial::CoordinatorPause => {
                 // The margin keeps out a batch that the victim took in the instant before it died.
                 let seconds = seconds_to_resume(history, entry.start_us + 100_000) + 0.1;
                 (
-                    errors.is_empty() && seconds.max(write_wait) <= FAILOVER_SECONDS,
+                    errors.is_empty()
+                        && seconds.max(write_wait) <= FAILOVER_SECONDS
+                        && read_wait <= FAILOVER_READ_SECONDS,
                     format!(
                         "writes resumed after {seconds:.2} s, of {FAILOVER_SECONDS} s allowed; {waits}"
                     ),

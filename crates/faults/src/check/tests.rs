@@ -527,8 +527,8 @@ fn a_slow_recovery_is_caught() {
         story
     };
     for trial in [Trial::WriterCrash, Trial::CoordinatorCrash, Trial::WriterPause] {
-        resumes_after(trial, 3400).breaks(&[]);
-        resumes_after(trial, 3600).breaks(&[SlowRecovery]);
+        resumes_after(trial, 1400).breaks(&[]);
+        resumes_after(trial, 1600).breaks(&[SlowRecovery]);
     }
     Story::new(Signal::Logs).then(Event::Trial(Trial::Join)).breaks(&[SlowRecovery]);
     let restarting = Story::new(Signal::Logs).then(Event::Trial(Trial::RollingRestart));
