@@ -136,11 +136,14 @@ impl Roster {
         let others = self.available(map, now).map(|(id, ..)| id).filter(|id| !due.contains(id));
         let longest = |id| health.record(id, work).longest(now);
         let mut others = Vec::from_iter(others.filter(|&id| longest(id) * 2 < probe.timeout()));
+        if others.is_empty() {
+            return Vec::new();
+        }
         // A control that has passed is kept, or some fresh one would always be lucky.
         others.sort_by_key(|&id| longest(id).is_zero());
         due.extend(others.into_iter().take(CONTROLS));
         let addressed = |id: &MemberId| (*id, self.peers[id].last.member.address.clone());
-        due.iter().filter(|_| due.len() > 1).map(addressed).collect()
+        due.iter().map(addressed).collect()
     }
 
     /// Takes in one round of probes. Returns whether another should follow at once.
