@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 use parking_lot::Mutex;
 use treering_map::{MemberId, health::WriteDelays};
 
-/// A busy writer replies at least this often. An older delay says nothing about the present.
+/// An older delay says nothing about the present.
 const KEEP_FOR: Duration = Duration::from_millis(500);
 /// So that a heartbeat does not grow with the cluster.
 const MOST_LISTED: usize = 16;
@@ -20,11 +20,11 @@ impl LastDelays {
         self.0.lock().insert(writer, (delay, now));
     }
 
-    pub fn report(&self, now: Duration) -> WriteDelays {
-        let mut all = self.0.lock();
+    /// Each delay is reported once, so that one late slot does not pass for several.
+    pub fn take(&self, now: Duration) -> WriteDelays {
+        let mut all = std::mem::take(&mut *self.0.lock());
         all.retain(|_, (_, at)| now < *at + KEEP_FOR);
         let mut slowest = Vec::from_iter(all.iter().map(|(&writer, &(delay, _))| (writer, delay)));
-        drop(all);
         slowest.sort_by_key(|&(_, delay)| Reverse(delay));
         let others = (slowest.len() > MOST_LISTED).then(|| slowest[slowest.len() / 2].1);
         slowest.truncate(MOST_LISTED);

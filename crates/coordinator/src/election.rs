@@ -22,6 +22,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Each place in line starts this much later, up to `LAST_PLACE`.
 const STAGGER: Duration = Duration::from_millis(100);
 const LAST_PLACE: u32 = 10;
+/// Beyond that, twice as many places may start each time that this passes with no candidate at work.
+/// A canvass calls every member, so hundreds at once would be a storm of connections.
+const WAVE: Duration = Duration::from_secs(1);
 /// The rank of nodes that are not on the map starts here.
 const OUTSIDER: u32 = 1 << 31;
 const BALLOT_TIMEOUT: Duration = Duration::from_millis(250);
@@ -44,18 +47,21 @@ enum Cause {
 
 impl Coordinator {
     pub async fn keep_standing(self: Arc<Self>) {
-        // The last map that listed this node, whose members it may find beside it after a split.
-        let mut home = None;
+        let mut needless_at = self.cx.now();
         while !self.membership.is_gone() {
             let seen = self.cx.view.seen();
             if seen.map.members.contains_key(&self.cx.id) {
-                home = Some(seen.map.clone());
+                *self.home.lock() = Some(seen.map.clone());
             }
+            let home = self.home.lock().clone();
             let (rank, is_my_turn) =
                 (self.rank(&seen.map), self.cx.now() >= *self.defers_until.lock());
             let delay = STAGGER * (rank % OUTSIDER).min(LAST_PLACE);
             let cause = self.cause(&seen, delay).filter(|_| is_my_turn);
-            if cause == Some(Cause::Vacant) || cause.is_some() && home.is_some() {
+            let waves = (rank % OUTSIDER * 2 / LAST_PLACE).max(1).ilog2();
+            if cause.is_none_or(|cause| cause == Cause::Silent && home.is_none()) {
+                needless_at = self.cx.now();
+            } else if self.cx.now() >= needless_at + WAVE * waves {
                 let pause = match self.campaign(home.as_deref(), rank).await {
                     Some((base, roster)) => self.take_office(base, roster).await,
                     None if rank >= OUTSIDER => OUTSIDER_PAUSE,
@@ -82,7 +88,12 @@ impl Coordinator {
     fn rank(&self, map: &Map) -> u32 {
         let own = self.cx.id;
         let Some(member) = map.members.get(&own) else {
-            return OUTSIDER + (own.0 % u64::from(LAST_PLACE / 3)) as u32;
+            let home = self.home.lock().clone();
+            let before = home.iter().flat_map(|home| home.members.range(..own));
+            let ahead = before
+                .filter(|(id, other)| other.roles.coordinator && !map.members.contains_key(id));
+            let drawn = (own.0 % u64::from(LAST_PLACE / 3)) as u32;
+            return OUTSIDER + if home.is_some() { ahead.count() as u32 } else { drawn };
         };
         if map.deputy.is_some_and(|deputy| deputy.member == own) {
             return 0;

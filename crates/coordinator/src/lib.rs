@@ -21,7 +21,7 @@ use treering_context::{Context, Lane};
 use treering_core::{DatabaseId, Error, Result};
 use treering_database::manifest::Stored;
 use treering_map::{
-    Lease, Scaling, SettingsChange, check_ranges,
+    Lease, Map, Scaling, SettingsChange, check_ranges,
     heartbeat::{Heartbeat, HeartbeatReply},
     message::ScaleRequest,
 };
@@ -54,14 +54,16 @@ pub struct Coordinator {
     news: Notify,
     /// Until then another candidate, which is ahead of this one in line, is at work.
     defers_until: Mutex<Duration>,
+    /// The last map that listed this node, whose members it may find beside it after a split.
+    home: Mutex<Option<Arc<Map>>>,
     /// The term that this node has been invited to end, and until when.
     invited: Mutex<Option<(Lease, Duration)>>,
 }
 
 impl Coordinator {
     pub fn new(cx: Arc<Context>, membership: Arc<dyn Candidate>) -> Self {
-        let (office, news, defers_until, invited) = Default::default();
-        Self { cx, membership, office, news, defers_until, invited }
+        let (office, news, defers_until, home, invited) = Default::default();
+        Self { cx, membership, office, news, defers_until, home, invited }
     }
 
     pub fn hear(self: &Arc<Self>, heartbeat: Heartbeat) -> Result<HeartbeatReply> {

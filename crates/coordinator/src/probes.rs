@@ -1,6 +1,6 @@
 //! Gathers the evidence for the planner's test of slow members that heartbeats do not bring.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join, try_join4};
@@ -8,11 +8,11 @@ use tokio::time::{sleep, timeout};
 use treering_context::{Context, Lane};
 use treering_core::Result;
 use treering_map::{
-    MemberId,
+    Map, MemberId,
     health::Probe,
     layout,
     message::Request,
-    timers::{HEARTBEAT_EVERY, PING_TIMEOUT},
+    timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, PING_TIMEOUT},
 };
 
 use super::Coordinator;
@@ -54,10 +54,24 @@ impl Coordinator {
     async fn keep_judging(&self) -> Result<()> {
         let cx = &self.cx;
         loop {
-            if self.with_roster(|roster, now| roster.judge(&cx.view.map(), cx.id, now))? {
+            let map = cx.view.map();
+            for owner in self.with_roster(|roster, now| roster.judge(&map, cx.id, now))? {
                 self.news.notify_one();
+                self.tell_standbys(&map, owner);
             }
             cx.sleep_until(cx.now() + HEARTBEAT_EVERY).await;
+        }
+    }
+
+    /// Has them take over from a cordoned owner at once, since the next map may be a second away.
+    fn tell_standbys(&self, map: &Map, owner: MemberId) {
+        let owned = map.databases().filter(|database| database.holding.owner() == Some(owner));
+        let standbys = owned.filter_map(|database| map.address(database.holding.standby()?.member));
+        for address in BTreeSet::from_iter(standbys.map(String::from)) {
+            let cx = self.cx.clone();
+            self.cx.spawn(Lane::Control, async move {
+                let _ = cx.call::<()>(&address, &Request::Promote { owner }, CALL_TIMEOUT).await;
+            });
         }
     }
 

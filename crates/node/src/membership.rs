@@ -135,6 +135,7 @@ impl Membership {
             {
                 let mut heartbeat = Heartbeat { to: map.coordinator, ..self.describe() };
                 heartbeat.delays.stall = stall;
+                heartbeat.delays.writes = cx.write_delays.take(cx.now());
                 let mut state = self.state.lock();
                 if state.coordinator.replace(coordinator) != Some(coordinator) {
                     state.unanswered_since = None;
@@ -229,12 +230,11 @@ impl Candidate for Membership {
             wall: cx.env.clock.wall(),
             map_age: cx.view.age(),
             delays: Delays {
-                stall: Duration::ZERO,
                 put: cx.data.latency(),
                 listing: cx.data.list_latency(),
                 is_throttled: cx.data.is_failing(),
                 pings,
-                writes: cx.write_delays.report(cx.now()),
+                ..Delays::default()
             },
             cores: config.cores.max(1) as f32,
             busy: busy as f32,

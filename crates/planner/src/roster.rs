@@ -27,6 +27,10 @@ const DEAF_AFTER: Duration = Duration::from_millis(200);
 /// Most members falling silent together may mean that this node is cut off. They get this long to
 /// elect another, unless the election that they have just lost was about that.
 const MAJORITY_GRACE: Duration = Duration::from_millis(1500);
+/// One write drops at most this many members, or one in this many. A mass silence is more often a
+/// stall than a loss, and the rest could not open all of those databases at once anyway.
+const MOST_DROPPED: usize = 16;
+const DROP_ONE_IN: usize = 8;
 /// With nothing owned yet, grants wait until no writer has joined for this long.
 const GATHER_GAP: Duration = Duration::from_millis(1000);
 const GATHER_AT_MOST: Duration = Duration::from_secs(5);
@@ -155,7 +159,7 @@ impl Roster {
         self.admit(heartbeat, now).is_reachable = true;
     }
 
-    fn admit(&mut self, heartbeat: Heartbeat, now: Duration) -> &mut Peer {
+    fn admit(&mut self, mut heartbeat: Heartbeat, now: Duration) -> &mut Peer {
         self.absent_since.remove(&heartbeat.from);
         let peer = self.peers.entry(heartbeat.from).or_insert_with(|| Peer {
             last: heartbeat.clone(),
@@ -174,6 +178,9 @@ impl Roster {
                 peer.steady_since = now;
             }
             peer.lapses.note(silence, now);
+            if heartbeat.delays.writes.slowest.is_empty() {
+                heartbeat.delays.writes = std::mem::take(&mut peer.last.delays.writes);
+            }
             (peer.last, peer.heard_at) = (heartbeat, now);
         }
         peer
@@ -324,7 +331,10 @@ impl Roster {
     /// Takes the lost off the map, puts the newly heard on it, and sees that there is a deputy.
     pub(super) fn update_members(&mut self, map: &mut Map, own: MemberId, now: Duration) {
         let lost = self.silences(map, now).filter(|&(_, _, lost_at)| now >= lost_at);
-        for id in lost.map(|(id, ..)| id).collect::<Vec<_>>() {
+        let mut lost = Vec::from_iter(lost.map(|(id, ..)| id));
+        lost.sort_by_cached_key(|&id| map.databases().all(|own| own.holding.owner() != Some(id)));
+        lost.truncate(MOST_DROPPED.max(map.members.len() / DROP_ONE_IN));
+        for id in lost {
             tracing::warn!(address = map.address(id), "a member has lost its leases");
             map.members.remove(&id);
         }

@@ -32,10 +32,10 @@ const CONTROLS: usize = 3;
 
 impl Roster {
     /// Compares the members by their last heartbeats, once in a heartbeat's time. `own` is the
-    /// coordinator. Returns whether one has been cordoned.
-    pub fn judge(&mut self, map: &Map, own: MemberId, now: Duration) -> bool {
+    /// coordinator. Returns those that it has just cordoned.
+    pub fn judge(&mut self, map: &Map, own: MemberId, now: Duration) -> Vec<MemberId> {
         if now < self.health.judged_at + HEARTBEAT_EVERY {
-            return false;
+            return Vec::new();
         }
         let excused = self.excused(map, now);
         // What a silent member last said is stale, and its lease deals with it.
@@ -56,6 +56,7 @@ impl Roster {
             self.health.unsettled_at.insert(last.from, now);
         }
         let stalls = Vec::from_iter(self.peers.iter_mut().map(|(&member, peer)| {
+            peer.last.delays.writes = Default::default();
             let delay = std::mem::take(&mut peer.unjudged_stall);
             Reading {
                 member,

@@ -184,8 +184,8 @@ impl Health {
     }
 
     /// Ends probations, and cordons outliers in the order in which they were found.
-    /// Returns whether it cordoned any.
-    fn sentence(&mut self, map: &Map, now: Duration) -> bool {
+    /// Returns those that it cordoned.
+    fn sentence(&mut self, map: &Map, now: Duration) -> Vec<MemberId> {
         let has_writer = map.members.iter().any(|(&id, member)| {
             member.roles.writer && !member.leaving && !self.outliers.contains_key(&id)
         });
@@ -205,20 +205,21 @@ impl Health {
         let mut room = (map.members.len() / CORDON_ONE_IN).max(1).saturating_sub(cordoned);
         let mut waiting = Vec::from_iter(self.outliers.iter_mut().filter(|own| !own.1.is_cordoned));
         waiting.sort_by_key(|(_, own)| own.since);
-        let mut has_news = false;
+        let mut newly = Vec::new();
         for (&id, own) in waiting {
             // Cordoning one that cannot be called takes no capacity away.
             if room == 0 && own.work != Work::Pings {
                 continue;
             }
             tracing::warn!(address = map.address(id), late = ?own.work, "cordoning a member");
-            (own.is_cordoned, has_news, room) = (true, true, room.saturating_sub(1));
+            (own.is_cordoned, room) = (true, room.saturating_sub(1));
+            newly.push(id);
             if own.work == Work::Writes {
                 let owned = map.databases().filter(|database| database.holding.owner() == Some(id));
                 self.taken.extend(owned.map(|database| (database.id, (id, now))));
             }
         }
-        has_news
+        newly
     }
 }
 
