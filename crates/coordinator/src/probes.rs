@@ -21,10 +21,18 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// After a round that leaves no member's case open.
 const PROBE_EVERY: Duration = Duration::from_secs(2);
 /// More than one packet, and too little for a busy link to matter.
-const PROBE_BYTES: usize = 16 << 10;
+const PROBE_BYTES: usize = 8 << 10;
+/// A probe of writes is the quickest of so many, so that chance errors single nobody out.
+const TRIES: usize = 2;
 
 /// How long the store takes over a probe from this node.
 pub async fn time_probe(cx: &Arc<Context>, probe: Probe) -> Duration {
+    let tries = if probe == Probe::Write { TRIES } else { 1 };
+    let times = join_all(Vec::from_iter((0..tries).map(|_| time_once(cx, probe)))).await;
+    times.into_iter().min().unwrap_or_default()
+}
+
+async fn time_once(cx: &Arc<Context>, probe: Probe) -> Duration {
     let (own, path, began) = (cx.clone(), layout::probe(cx.random()), cx.now());
     // A cordoned node has no load to blame, so it must also show that its writes get a core.
     let is_cordoned = cx.view.map().members.get(&cx.id).is_some_and(|own| own.cordon.is_some());

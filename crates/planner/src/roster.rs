@@ -174,7 +174,7 @@ impl Roster {
         peer.unjudged_stall = peer.unjudged_stall.max(heartbeat.delays.stall);
         if peer.last.sent_at <= heartbeat.sent_at {
             let silence = now.saturating_sub(peer.heard_at);
-            if silence >= peer.lapses.timeout(now) {
+            if silence >= peer.lapses.timeout(now) || heartbeat.delays.stall > OWN_STALL {
                 peer.steady_since = now;
             }
             peer.lapses.note(silence, now);
@@ -265,7 +265,8 @@ impl Roster {
     ) -> impl Iterator<Item = (MemberId, &'a Member, Duration)> + 'a {
         map.members.iter().filter_map(move |(&id, member)| {
             let peer = self.peers.get(&id).filter(|peer| peer.is_reachable)?;
-            let steady_for = now.saturating_sub(peer.steady_since);
+            let is_punctual = now <= peer.heard_at + HEARTBEAT_EVERY * 3 / 2;
+            let steady_for = now.saturating_sub(if is_punctual { peer.steady_since } else { now });
             (self.stays(map, id) && self.is_well(id, now)).then_some((id, member, steady_for))
         })
     }

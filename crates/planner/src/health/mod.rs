@@ -79,6 +79,8 @@ struct Record {
     /// The longest delays of this period of [`MEMORY`] and of the one before.
     longest: [Duration; 2],
     read_at: Duration,
+    /// When the last reading was taken, if it was late.
+    late_at: Option<Duration>,
 }
 
 impl Record {
@@ -156,17 +158,24 @@ impl Health {
             let stall = if work == Work::Writes { stall } else { Duration::ZERO };
             self.records.entry((own.member, work)).or_default().note(own.delay, now).max(stall)
         }));
+        if readings.len() < 2 {
+            return;
+        }
         let control =
             if rule.varies_with_load { median(&mut longest) } else { longest.into_iter().min() };
         let limit = rule.harmless.max(control.unwrap_or_default() * 2);
         for &Reading { member, delay, span, is_excused } in readings {
-            let late_for = &mut self.records.entry((member, work)).or_default().late_for;
+            let Record { late_for, late_at, .. } = self.records.entry((member, work)).or_default();
+            // A writer that is far behind replies seldom, and has been late in between too.
+            let between =
+                late_at.take().map_or(Duration::ZERO, |at| (now - at).min(rule.tolerated));
             if delay <= limit || is_excused {
                 let forgiven = if rule.varies_with_load { span / 8 } else { Duration::MAX };
                 *late_for = late_for.saturating_sub(forgiven);
                 continue;
             }
-            *late_for = rule.tolerated.min(*late_for + span);
+            let span = if work == Work::Writes { span.max(between) } else { span };
+            (*late_for, *late_at) = (rule.tolerated.min(*late_for + span), Some(now));
             if let Some(outlier) = self.outliers.get_mut(&member) {
                 outlier.late_at = now;
                 // Late writes have many causes, and any other test tells more.
