@@ -31,6 +31,8 @@ const BUSY_TICK: Duration = Duration::from_millis(10);
 const WIDEN_AFTER: Duration = Duration::from_millis(2);
 /// A cheap query's poll that takes longer has failed to yield, and counts as a heavy one's.
 const LONG_POLL: Duration = Duration::from_millis(20);
+/// Queries that have waited for cores without a break for less than this are a burst, and no backlog.
+const BACKLOG_AFTER: Duration = Duration::from_millis(30);
 /// How often queues and memory are looked at for queries to refuse.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 
@@ -51,6 +53,10 @@ struct State {
     floors: [u32; 5],
     /// Since when cheap queries have had a thread without a break.
     cheap_since: Option<Instant>,
+    /// Since when some query has been waiting for one.
+    queued_since: Option<Instant>,
+    /// What writes leave, as of the last tick.
+    cores_left: f64,
     /// By class.
     running: [usize; 5],
     floor_due: [Instant; 5],
@@ -92,6 +98,8 @@ impl Cores {
             carried: 0.0,
             floors: FLOORS,
             cheap_since: None,
+            queued_since: None,
+            cores_left: count as f64,
             idle: Vec::new(),
         };
         Self { count, write_threads, has_waiting: false.into(), state: state.into() }
@@ -102,6 +110,16 @@ impl Budget {
     /// The CPU time that each class has used, in the order of [`Class::ALL`].
     pub fn cpu_time(&self) -> [CpuTime; 5] {
         self.0.cores.state.lock().used
+    }
+
+    /// How many queries wait for each core that writes leave. It is zero if one more would soon get a core.
+    pub fn backlog(&self) -> f32 {
+        let state = self.0.cores.state.lock();
+        if state.queued_since.is_none_or(|since| since.elapsed() < BACKLOG_AFTER) {
+            return 0.0;
+        }
+        let floor = 1.0 / f64::from(LEAST_FLOORS[Class::Cheap as usize]);
+        (state.queue.waiting_queries() as f64 / state.cores_left.max(floor)) as f32
     }
 
     /// Has the threads that are idle now do a chore of their own, such as freeing their pages.
@@ -164,6 +182,8 @@ impl Budget {
             *worker.next.lock() = Some(next);
             worker.thread.unpark();
         }
+        let has_queue = state.queue.has_waiting_query();
+        state.queued_since = has_queue.then(|| state.queued_since.unwrap_or_else(Instant::now));
         self.0.cores.has_waiting.store(!state.queue.is_empty(), SeqCst);
     }
 
@@ -215,6 +235,7 @@ impl Budget {
             let state = &mut *self.0.cores.state.lock();
             let Cores { count, write_threads, .. } = &self.0.cores;
             let left = *count as f64 - write_threads.cores_needed();
+            state.cores_left = left;
             let free = left.max(0.0) + state.carried;
             state.floors = if left > 0.0 { FLOORS } else { LEAST_FLOORS };
             (state.free_cores, state.carried) = (free as usize, free.fract());

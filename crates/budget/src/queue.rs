@@ -99,6 +99,14 @@ impl Queue {
         self.ready.is_empty() && self.background.iter().all(VecDeque::is_empty)
     }
 
+    pub fn has_waiting_query(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    pub fn waiting_queries(&self) -> usize {
+        self.ready.values().map(|ready| ready.by_age.len()).sum()
+    }
+
     pub fn push(&mut self, runnable: Runnable) {
         match runnable.metadata().owner() {
             &Owner::Background(class) => self.background[class as usize].push_back(runnable),

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use treering_context::{Lane, watched::Watched};
-use treering_core::{DatabaseId, Error, Result, Signal};
+use treering_core::{DatabaseId, Error, Result, Signal, Table};
 use treering_map::safeguard::{self, Safeguard};
 
 use super::{
@@ -22,6 +22,7 @@ use super::{
 const WARM_WITHIN: u64 = 8;
 /// A slot's GET left when the slot was first announced, and this allows for a slow one.
 const REACH_WITHIN: Duration = Duration::from_millis(400);
+const TIDY_EVERY: Duration = Duration::from_millis(250);
 const RESTART_AFTER: Duration = Duration::from_secs(1);
 
 pub struct Follower {
@@ -35,15 +36,19 @@ pub struct Follower {
     replay: tokio::sync::Mutex<Option<Replay>>,
     /// It is waiting for other databases to load first.
     is_queued: Watched<bool>,
+    /// By signal, held by the task that tidies its table.
+    tidying: [Arc<tokio::sync::Mutex<()>>; 3],
     stop: CancellationToken,
 }
 
 impl Follower {
     /// It loads nothing until it hears from an owner, and runs until [`Self::stop`].
     pub fn start(shared: Arc<Shared>, id: DatabaseId) -> Arc<Self> {
-        let (cx, (latest, showing, replay, is_queued)) = (shared.cx.clone(), Default::default());
+        let (cx, (latest, showing, replay, is_queued, tidying)) =
+            (shared.cx.clone(), Default::default());
         let stop = cx.stop.child_token();
-        let follower = Arc::new(Self { shared, id, latest, showing, replay, is_queued, stop });
+        let follower =
+            Arc::new(Self { shared, id, latest, showing, replay, is_queued, tidying, stop });
         cx.spawn_until(&follower.stop, Lane::Takeover, follower.clone().keep_following());
         follower
     }
@@ -63,6 +68,10 @@ impl Follower {
 
     pub(super) async fn take_replay(&self) -> Option<Replay> {
         self.stop();
+        // A table takes one such call at a time, and its owner makes them from now on.
+        for tidying in &self.tidying {
+            drop(tidying.lock().await);
+        }
         self.replay.lock().await.take()
     }
 
@@ -136,9 +145,22 @@ impl Follower {
         let count = if safeguard::holds(Safeguard::ReachPosition) { count } else { 0 };
         let showing = self.showing();
         let shown = self.stop.run_until_cancelled(showing.table(signal, count));
-        let seen = look(timeout(REACH_WITHIN, shown).await.ok()???).await;
+        let shown = timeout(REACH_WITHIN, shown).await.ok()???;
+        self.tidy(signal, shown.table.clone());
+        let seen = look(shown).await;
         // A promotion adds slots that no owner has announced.
         (!self.is_stopped()).then_some(seen)
+    }
+
+    /// Packing is much of a flush's work, and pays only in a table that is read.
+    fn tidy(&self, signal: Signal, table: Arc<dyn Table>) {
+        let Ok(turn) = self.tidying[signal as usize].clone().try_lock_owned() else { return };
+        self.shared.cx.spawn_until(&self.stop, Lane::Flush, async move {
+            let _ = table.tidy().await;
+            drop(table);
+            sleep(TIDY_EVERY).await;
+            drop(turn);
+        });
     }
 
     async fn keep_following(self: Arc<Self>) {

@@ -31,6 +31,13 @@ pub enum Request {
     /// Gives [`Listed`], and the unflushed records after it. The owner first reaches the reader's
     /// `generation` of the map, which may name a standby that it has not heard of.
     Read { target: Target, generation: u64, selection: Selection, known_version: Option<u64> },
+    /// The same from a follower, once it has seen this generation.
+    ReadFollower {
+        database: DatabaseId,
+        generation: u64,
+        selection: Selection,
+        known_version: Option<u64>,
+    },
     /// Gives `()`, and the signal's `Changes` after it.
     Changes { target: Target, generation: u64, signal: Signal },
     /// Gives whether the database is open here.

@@ -52,6 +52,17 @@ impl Followers {
         Some(self.followed.lock().get(&id)?.follower.clone())
     }
 
+    /// Those that are loading their tables, or have fallen behind.
+    pub fn catching_up(&self) -> Vec<DatabaseId> {
+        let is_cold = |own: &Followed| !own.follower.is_stopped() && !own.follower.is_warm();
+        self.followed.lock().iter().filter(|own| is_cold(own.1)).map(|own| *own.0).collect()
+    }
+
+    pub fn warm_replicas(&self) -> Vec<DatabaseId> {
+        let is_warm = |own: &Followed| own.token.is_none() && own.follower.is_warm();
+        self.followed.lock().iter().filter(|own| is_warm(own.1)).map(|own| *own.0).collect()
+    }
+
     pub fn memory_bytes(&self) -> u64 {
         let all = Vec::from_iter(self.followed.lock().values().map(|own| own.follower.clone()));
         all.iter().map(|follower| follower.memory_bytes()).sum()
@@ -96,7 +107,9 @@ impl Followers {
         let (follower, positions) = self.followed.lock().get(&id).map(parts)?;
         follower.is_warm().then_some(())?;
         let position = follower.stopping().run_until_cancelled(positions.next()).await?;
-        follower.reach((signal, position.ok()?), look).await
+        let seen = follower.reach((signal, position.ok()?), look).await?;
+        self.shared.cx.count(|counters| counters.follower_reads += 1);
+        Some(seen)
     }
 
     fn by_owner(&self) -> BTreeMap<MemberId, Vec<Target>> {

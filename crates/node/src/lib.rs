@@ -2,6 +2,7 @@
 
 mod accept_loss;
 mod commands;
+mod demand;
 mod followers;
 mod gateway;
 mod lifecycle;
@@ -240,6 +241,12 @@ impl Parts {
             Request::Changes { target, signal, .. } => {
                 let changes = writer.changes(target, signal).await;
                 reply_with_tail(changes.map(|changes| ((), wire::encode(&changes))))
+            }
+            Request::ReadFollower { database, generation, selection, known_version } => {
+                self.cx.view.poll_until(|seen| seen.map.generation >= generation).await;
+                reply_with_tail(
+                    self.reader.follow_for_other(database, &selection, known_version).await,
+                )
             }
             Request::Follow => reply_with_tail(writer.news_since(tail).await.map(|own| ((), own))),
             Request::Position { target, .. } => {

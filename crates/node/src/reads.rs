@@ -1,16 +1,17 @@
 //! A query's way to the databases. Its querier has the bucket confirm a map, and its workers, on
 //! any nodes, read on that or a later one.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use treering_context::within;
-use treering_core::{Databases, Query, Result, Scope, Selection, Snapshot, Survey, TimeRange};
+use treering_core::{
+    DatabaseId, Databases, KeySet, Query, Result, Scope, Selection, Snapshot, Survey,
+};
 use treering_map::{Map, MemberId, timers::READ_DEADLINE};
 
 use super::Node;
-use crate::reader;
 
 /// The generation from which maps have all that a query must see.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -38,9 +39,25 @@ impl Node {
         Ok(outcome)
     }
 
-    /// Ends if `worker` falls silent, and a task about `time` need not wait for its databases' new owners.
-    pub async fn until_not_worth_awaiting(&self, worker: MemberId, time: TimeRange) {
-        reader::until_not_worth_awaiting(&self.0.cx, worker, time).await;
+    /// Ends once `member` fails to answer a ping.
+    pub async fn until_silent(&self, member: MemberId) {
+        self.0.reader.probes.until_silent(&self.0.cx, member).await;
+    }
+
+    /// Whether this node follows a current database with some of these keys, and cannot answer for it yet.
+    pub fn is_catching_up(&self, keys: &KeySet) -> bool {
+        let (cold, map) = (self.0.writer.followers.catching_up(), self.map());
+        let mut cold = cold.into_iter().filter_map(|id| map.database(id));
+        cold.any(|own| own.is_current(&map) && keys.overlaps(own.bounds.keys))
+    }
+
+    /// Counts what a task has used against the current databases with its keys, of those that it has `read`.
+    pub fn note_query_cost(&self, read: &BTreeSet<DatabaseId>, keys: &KeySet, used: Duration) {
+        let map = self.map();
+        let read = read.iter().filter_map(|&id| map.database(id));
+        let read = read.filter(|own| own.is_current(&map) && keys.overlaps(own.bounds.keys));
+        let ids = Vec::from_iter(read.map(|own| own.id));
+        self.0.writer.demand.add(&ids, used, self.0.cx.now());
     }
 
     pub async fn reading(&self, Basis(generation): Basis) -> Result<Reading> {

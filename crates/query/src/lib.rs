@@ -2,6 +2,7 @@
 //! Its language hands tasks to [`Scatter`], which sends them where `placement` says, and a
 //! [`Worker`] runs each beside the data.
 
+mod choice;
 mod frontend;
 mod placement;
 mod reuse;

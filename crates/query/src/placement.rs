@@ -1,10 +1,12 @@
 //! Cuts a query's keys into shards, and picks for each the worker that most likely has its data.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use treering_core::{KeyRange, KeySet, Scope};
 use treering_map::{Map, MemberId, Placement};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::choice::{Choice, Tried};
 
 /// A query is about history when it meets this many dormant databases for each of its shards.
 const HISTORY_DATABASES_PER_SHARD: usize = 2;
@@ -14,21 +16,21 @@ const RECENT_NANOS: i64 = 20 * 60 * 1_000_000_000;
 /// A querier's address, which outlasts its restarts, and its id.
 type Worker<'a> = (&'a str, MemberId);
 
-/// One worker's part in a query. Without a worker, it is the querier's.
+/// One worker's part in a query.
 pub struct Share {
     pub keys: KeySet,
-    pub worker: Option<MemberId>,
+    pub choice: Choice,
     pub helpers: Vec<MemberId>,
 }
 
 impl Share {
-    pub fn new(keys: KeySet, worker: Option<MemberId>) -> Self {
-        Self { keys, worker, helpers: Vec::new() }
+    pub fn new(keys: KeySet, choice: Choice) -> Self {
+        Self { keys, choice, helpers: Vec::new() }
     }
 }
 
-/// One for each worker, other than the `failed` ones. They follow the scope's newest epoch.
-pub fn shares(map: &Map, scope: &Scope, failed: &[MemberId]) -> Vec<Share> {
+/// One for each worker that should be tried next. They follow the scope's newest epoch.
+pub fn shares(map: &Map, scope: &Scope, tried: &Tried) -> Vec<Share> {
     if map.epochs.is_empty() {
         return Vec::new();
     }
@@ -39,14 +41,24 @@ pub fn shares(map: &Map, scope: &Scope, failed: &[MemberId]) -> Vec<Share> {
     let owns = |id| ranges.iter().any(|range| range.holding.owner() == Some(id));
     let mut workers: Vec<_> = (map.members.iter())
         .filter(|&(&id, member)| member.roles.querier && (!member.leaving || owns(id)))
-        .filter(|(id, _)| !failed.contains(id))
+        .filter(|(id, _)| !tried.failed.contains(id))
         .map(|(&id, member)| (member.address.as_str(), id))
         .collect();
     workers.sort_unstable();
     let dormant = map.overlapping(&scope.keys, scope.time).filter(|d| d.holding.owner().is_none());
     let mut by_worker = BTreeMap::<_, Vec<KeyRange>>::new();
-    for (keys, worker) in place(&scope.keys, &ranges, &workers, dormant) {
-        by_worker.entry(worker).or_default().extend(keys.ranges());
+    for (range, usual) in place(&scope.keys, &ranges, &workers, dormant) {
+        let is_worker = |id: &MemberId| workers.iter().any(|worker| worker.1 == *id);
+        let followers = map.followers(range.id).filter(is_worker).collect();
+        let is_hot = map.replicas.get(&range.id).is_some_and(|replicas| !replicas.is_empty());
+        let ranked = || {
+            let mut ranked = workers.clone();
+            ranked.sort_by_cached_key(|(address, _)| Reverse(score(address, range)));
+            ranked.into_iter().map(|(_, id)| id).collect()
+        };
+        let choice = usual.map(|usual| tried.choose(usual, (followers, is_hot), ranked));
+        let keys = scope.keys.clip(range.bounds.keys);
+        by_worker.entry(choice.unwrap_or(Choice::QUERIER)).or_default().extend(keys.ranges());
     }
     let share = |(worker, keys)| Share::new(KeySet::from_iter(keys), worker);
     let mut shares: Vec<_> = by_worker.into_iter().map(share).collect();
@@ -58,19 +70,20 @@ pub fn shares(map: &Map, scope: &Scope, failed: &[MemberId]) -> Vec<Share> {
 
 /// Deals out the workers that have no share, the same way each time, so that their caches serve again.
 fn deal_helpers(shares: &mut [Share], workers: &[Worker<'_>]) {
-    let is_idle = |&id: &MemberId| shares.iter().all(|share| share.worker != Some(id));
+    let is_idle = |&id: &MemberId| shares.iter().all(|share| share.choice.worker != Some(id));
     let idle: Vec<_> = workers.iter().map(|&(_, id)| id).filter(is_idle).collect();
     for (helper, at) in idle.into_iter().zip((0..shares.len()).cycle()) {
         shares[at].helpers.push(helper);
     }
 }
 
-fn place(
+/// Each range that has some of the keys, with the worker that most likely has its data.
+fn place<'a>(
     keys: &KeySet,
-    ranges: &[Placement],
+    ranges: &'a [Placement],
     workers: &[Worker<'_>],
     mut dormant: impl Iterator,
-) -> Vec<(KeySet, Option<MemberId>)> {
+) -> Vec<(&'a Placement, Option<MemberId>)> {
     let is_wide_history = (1..ranges.len()).contains(&workers.len())
         && ranges.iter().all(|range| keys.overlaps(range.bounds.keys))
         && dormant.nth(HISTORY_DATABASES_PER_SHARD * ranges.len() - 1).is_some();
@@ -83,7 +96,7 @@ fn place(
         } else {
             usual_worker(workers, range)
         };
-        (keys.clip(range.bounds.keys), worker.map(|&(_, id)| id))
+        (range, worker.map(|&(_, id)| id))
     });
     placed.collect()
 }
@@ -93,10 +106,13 @@ fn place(
 /// hashing, so that it meets the same cache each time.
 fn usual_worker<'a>(workers: &'a [Worker<'a>], database: &Placement) -> Option<&'a Worker<'a>> {
     workers.iter().max_by_key(|&&(address, id)| {
-        let score = xxh3_64_with_seed(address.as_bytes(), database.bounds.keys.first.0);
         let holds = database.holding.leases().any(|lease| lease.member == id);
-        (database.holding.owner() == Some(id), holds, score)
+        (database.holding.owner() == Some(id), holds, score(address, database))
     })
+}
+
+fn score(address: &str, database: &Placement) -> u64 {
+    xxh3_64_with_seed(address.as_bytes(), database.bounds.keys.first.0)
 }
 
 #[cfg(test)]
@@ -118,7 +134,9 @@ mod tests {
             },
             holding: Holding::owned(Lease { member: MemberId(range % 3), token: Token(1) }),
         };
-        let shards = place(keys, &Vec::from_iter((0..16).map(range)), workers, 0..dormant);
+        let ranges = Vec::from_iter((0..16).map(range));
+        let placed = place(keys, &ranges, workers, 0..dormant).into_iter();
+        let shards = Vec::from_iter(placed.map(|(own, id)| (keys.clip(own.bounds.keys), id)));
         assert_eq!(shards.iter().fold(KeySet::default(), |all, (own, _)| all.union(own)), *keys);
         assert!(shards.is_sorted_by(|a, b| a.0.ranges()[0].last < b.0.ranges()[0].first));
         shards.iter().map(|(_, worker)| worker.unwrap().0).collect()

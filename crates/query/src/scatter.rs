@@ -3,6 +3,8 @@
 //! The map here only chooses boundaries and workers. Each worker takes its snapshots on a map of
 //! its own, no older than the query's basis, so a stale choice costs time and never an answer.
 
+use std::pin::pin;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future, future::BoxFuture};
@@ -11,9 +13,10 @@ use treering_map::MemberId;
 use treering_node::Basis;
 
 use super::{
+    choice::{Choice, Tried},
     placement::{self, Share},
     reuse::may_reuse_results,
-    task::Assignment,
+    task::{Answer, Assignment},
     worker::Worker,
 };
 
@@ -36,69 +39,82 @@ struct Job<'a> {
 }
 
 impl Job<'_> {
-    /// Runs the task for all of `scope`, on workers other than those that have `failed` it.
-    fn spread(&self, scope: Scope, failed: Vec<MemberId>) -> BoxFuture<'_, Result<Replies>> {
-        let shares = match failed.len() {
-            MAX_WORKERS_TRIED => vec![Share::new(scope.keys.clone(), None)],
-            _ => placement::shares(&self.here.node.map(), &scope, &failed),
+    /// Runs the task for all of `scope`, given what became of it at the workers that were `tried`.
+    fn spread(&self, scope: Scope, tried: Tried) -> BoxFuture<'_, Result<Replies>> {
+        let shares = match tried.failed.len() {
+            MAX_WORKERS_TRIED => vec![Share::new(scope.keys.clone(), Choice::QUERIER)],
+            _ => placement::shares(&self.here.node.map(), &scope, &tried),
         };
         async move {
             if shares.is_empty() && !scope.keys.is_empty() {
                 return Err(Error::Unavailable("the cluster has no epoch yet".into()));
             }
-            let runs = shares.into_iter().map(|share| self.run(share, &scope, &failed));
+            let runs = shares.into_iter().map(|share| self.run(share, &scope, &tried));
             Ok(future::try_join_all(runs).await?.into_iter().flatten().collect())
         }
         .boxed()
     }
 
-    async fn run(&self, share: Share, scope: &Scope, failed: &[MemberId]) -> Result<Replies> {
-        let (node, query) = (&self.here.node, self.query);
+    async fn run(&self, share: Share, scope: &Scope, tried: &Tried) -> Result<Replies> {
+        let (Worker { node, peers, .. }, query) = (self.here, self.query);
+        let Choice { worker, is_offer } = share.choice;
+        // Only an idle core may take a task that was shed, or overload would feed itself.
+        if let Some(refusal) = tried.refusal.as_ref().filter(|_| !is_offer) {
+            return Err(refusal.clone());
+        }
+        let (scope, mut tried) = (Scope { keys: share.keys, ..scope.clone() }, tried.clone());
         let assignment = Assignment {
             tenant: query.tenant().clone(),
             limits: *query.limits(),
             signal: scope.signal,
-            keys: share.keys,
+            keys: scope.keys.clone(),
             task: self.task.clone(),
             may_reuse_results: self.may_reuse_results,
             helpers: share.helpers,
             basis: self.basis,
+            is_offer,
             addressee: None,
         };
-        let is_remote = |&id: &MemberId| id != node.id() && node.direct_address(id).is_some();
-        let reply = match share.worker.filter(is_remote) {
+        let worker = worker.unwrap_or(node.id());
+        let is_remote = worker != node.id() && node.direct_address(worker).is_some();
+        let answer = if is_remote {
+            let mut sent = pin!(assignment.send(node, peers, worker, query));
+            tokio::select! {
+                biased;
+                answer = &mut sent => answer,
+                // The silent worker keeps its task, since it may yet be the first to answer.
+                () = node.until_silent(worker) => tokio::select! {
+                    biased;
+                    answer @ Ok(Answer::Done(_)) = sent => answer,
+                    hedge = self.retry(scope.clone(), tried.clone(), worker) => return hedge,
+                },
+            }
+        } else {
             // In a task of its own, so that the calls to other workers leave first.
-            None => query.spawn(self.here.clone().run(query.clone(), assignment)).await?,
-            Some(worker) => match self.send(&assignment, worker, scope).await {
-                // Not if the worker is merely busy: it has the data, which any other would have to
-                // fetch. Every querier picks the same stand-in, so that only one does.
-                Err(Error::Unavailable(_) | Error::Stale(_)) => {
-                    metrics::counter!("treering_query_task_retries_total").increment(1);
-                    let scope = Scope { keys: assignment.keys, ..scope.clone() };
-                    return self.spread(scope, [failed, &[worker]].concat()).await;
-                }
-                reply => reply?,
-            },
+            query.spawn(self.here.clone().run(query.clone(), assignment)).await
         };
-        let mut charge = Charge::new(query);
-        charge.add(reply.len())?;
-        Ok(vec![(reply, charge)])
+        match answer {
+            Ok(Answer::Done(reply)) => {
+                let mut charge = Charge::new(query);
+                charge.add(reply.len())?;
+                return Ok(vec![(reply, charge)]);
+            }
+            Ok(Answer::Declined(backlog)) => tried.busy.push((worker, backlog)),
+            Err(refusal @ Error::Overloaded(_)) if is_remote && tried.refusal.is_none() => {
+                (tried.busy, tried.refusal) = (vec![(worker, f32::MAX)], Some(refusal));
+            }
+            Err(Error::Unavailable(_) | Error::Stale(_)) if is_remote => {
+                return self.retry(scope, tried, worker).await;
+            }
+            Err(error) => return Err(error),
+        }
+        self.spread(scope, tried).await
     }
 
-    async fn send(
-        &self,
-        assignment: &Assignment,
-        worker: MemberId,
-        scope: &Scope,
-    ) -> Result<Bytes> {
-        let Worker { node, peers, .. } = self.here;
-        tokio::select! {
-            biased;
-            reply = assignment.send(node, peers, worker, self.query) => reply,
-            () = node.until_not_worth_awaiting(worker, scope.time) => {
-                Err(Error::Unavailable("a query's worker is silent".into()))
-            }
-        }
+    async fn retry(&self, scope: Scope, mut tried: Tried, failed: MemberId) -> Result<Replies> {
+        metrics::counter!("treering_query_task_retries_total").increment(1);
+        tried.failed.push(failed);
+        self.spread(scope, tried).await
     }
 }
 
@@ -109,7 +125,7 @@ impl Backend for Scatter {
         let spread = |basis| {
             let (job, scope) =
                 (Job { here, query, basis, task: task.clone(), may_reuse_results }, scope.clone());
-            async move { job.spread(scope, Vec::new()).await }
+            async move { job.spread(scope, Tried::by(&job.task)).await }
         };
         let replies = here.node.read(query, spread).await?;
         Ok(replies.into_iter().map(|(reply, _)| reply).collect())

@@ -23,14 +23,24 @@ pub struct Assignment {
     /// Nodes with which the worker may share the task, if it proves heavy.
     pub helpers: Vec<MemberId>,
     pub basis: Basis,
+    /// Other nodes could run it, so a worker with no idle core should decline.
+    #[serde(default)]
+    pub is_offer: bool,
     /// The node at its address may by now be another, even one on a copy of the bucket.
     #[serde(default)]
     pub addressee: Option<MemberId>,
 }
 
 #[derive(Serialize, Deserialize)]
+pub enum Answer {
+    Done(Bytes),
+    /// With the queries that wait for each of the worker's cores.
+    Declined(f32),
+}
+
+#[derive(Serialize, Deserialize)]
 pub struct Reply {
-    pub result: Result<Bytes>,
+    pub result: Result<Answer>,
     pub stats: Stats,
 }
 
@@ -48,7 +58,7 @@ impl Assignment {
         peers: &Arc<Client>,
         worker: MemberId,
         query: &Query,
-    ) -> Result<Bytes> {
+    ) -> Result<Answer> {
         let lost = || Error::Unavailable("a query's worker is out of reach".into());
         let address = node.direct_address(worker).ok_or_else(lost)?;
         let is_lost = async {

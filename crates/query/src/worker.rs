@@ -4,16 +4,17 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use scopeguard::defer;
 use treering_core::{
     Databases, Error, Query, Result, Scope, Selection, Shard, Signal, Snapshot, Stats, Survey,
-    budget::Account,
+    budget::{Account, Budget},
     results::{Helpers, Results},
     wire,
 };
 use treering_node::{Node, Reading};
 use treering_rpc::Client;
 
-use super::task::{Assignment, Reply};
+use super::task::{Answer, Assignment, Reply};
 
 /// How often a task starts over after meeting a deleted file or an outdated map.
 const MAX_RESTARTS: usize = 3;
@@ -26,6 +27,7 @@ const USE_CHECK: Duration = Duration::from_millis(50);
 pub struct Worker {
     pub node: Node,
     pub peers: Arc<Client>,
+    pub budget: Budget,
     pub results: Arc<Results>,
     /// Gives the code that runs a signal's tasks.
     pub language: fn(Signal) -> treering_core::Worker,
@@ -56,7 +58,23 @@ impl Worker {
         wire::encode_tagged(&reply)
     }
 
-    pub(super) async fn run(self, query: Query, assignment: Assignment) -> Result<Bytes> {
+    pub(super) async fn run(self, query: Query, assignment: Assignment) -> Result<Answer> {
+        let backlog = match assignment.is_offer {
+            true if self.node.is_catching_up(&assignment.keys) => f32::MAX,
+            true => self.budget.backlog(),
+            false => 0.0,
+        };
+        if backlog > 0.0 {
+            metrics::counter!("treering_query_tasks_declined_total").increment(1);
+            return Ok(Answer::Declined(backlog));
+        }
+        let (node, keys, before) = (self.node.clone(), assignment.keys.clone(), query.rank().used);
+        // A task that is shed or cancelled was demand too.
+        defer!(node.note_query_cost(&query.stats().databases, &keys, query.rank().used - before));
+        self.compute(&query, assignment).await.map(Answer::Done)
+    }
+
+    async fn compute(self, query: &Query, assignment: Assignment) -> Result<Bytes> {
         // Before the task can join another's run, which then has that map too.
         let reading = self.node.reading(assignment.basis).await?;
         let surroundings = Arc::new(Surroundings { worker: self, reading, assignment });
@@ -115,8 +133,18 @@ impl Helpers for Surroundings {
             may_reuse_results: false,
             helpers: Vec::new(),
             basis: reading.basis(),
+            is_offer: true,
             ..assignment.clone()
         };
-        piece.send(node, peers, assignment.helpers[helper], query).await
+        let helper = assignment.helpers[helper];
+        let answer = tokio::select! {
+            biased;
+            answer = piece.send(node, peers, helper, query) => answer?,
+            () = node.until_silent(helper) => Answer::Declined(f32::MAX),
+        };
+        match answer {
+            Answer::Done(reply) => Ok(reply),
+            Answer::Declined(_) => Err(Error::Unavailable("a helper is busy or silent".into())),
+        }
     }
 }

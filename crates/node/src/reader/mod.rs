@@ -2,12 +2,14 @@
 
 mod contents;
 mod ownerless;
+mod probes;
+mod replicas;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub(crate) use contents::{Contents, unflushed};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-pub(crate) use ownerless::{is_served, until_not_worth_awaiting};
+pub(crate) use ownerless::is_served;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use treering_context::{Context, Lane};
@@ -15,10 +17,7 @@ use treering_core::{
     Bounds, Changes, Cutoffs, DatabaseId, Erased, Error, Extent, FileList, Query, Result, Scope,
     Selection, Signal, Snapshot, Survey, TimeRange, Timestamp, wire,
 };
-use treering_database::{
-    Shown,
-    manifest::{Delta, Manifest, Stored, TableEntry},
-};
+use treering_database::manifest::{Delta, Manifest, Stored, TableEntry};
 use treering_map::{
     Holding, Lease, Map, Placement,
     message::{Listed, Request, Target},
@@ -41,11 +40,13 @@ pub(crate) struct Reader {
     /// With the generation of the map by which it was last pruned.
     known: Mutex<(u64, BTreeMap<DatabaseId, Lists>)>,
     ownerless: ownerless::Looks,
+    pub probes: probes::Probes,
 }
 
 impl Reader {
     pub fn new(cx: Arc<Context>, writer: Arc<Writer>, membership: Arc<Membership>) -> Self {
-        Self { cx, writer, membership, known: Mutex::default(), ownerless: Default::default() }
+        let (known, ownerless, probes) = Default::default();
+        Self { cx, writer, membership, known, ownerless, probes }
     }
 
     pub async fn snapshots(
@@ -240,19 +241,18 @@ impl Reader {
             return self.writer.read(target, selection, query).await;
         }
         let (id, signal) = (target.database, selection.signal);
-        let read = |Shown { table, manifest }| {
-            Contents::of(&self.cx, (table, || manifest), selection, query)
-        };
-        if let Some(contents) = self.writer.followers.look((id, signal), read).await {
-            self.cx.count(|counters| counters.follower_reads += 1);
+        if let Some(contents) = self.read_as_follower(id, selection, query).await {
             return contents;
         }
-        let selection = selection.clone();
         let (known_version, known) = self.with_list(id, signal, |list| list.clone()).unzip();
+        let (replicated, selection) =
+            (self.ask_replica(id, selection, known_version).await, selection.clone());
         let generation = self.cx.view.map().changed;
         let request = Request::Read { target, generation, selection, known_version };
-        let (Listed { version, is_whole, deltas }, unflushed) =
-            self.cx.exchange(&self.address(lease, target)?, &request, None).await?;
+        let (Listed { version, is_whole, deltas }, unflushed) = match replicated {
+            Some(reply) => reply,
+            None => self.cx.exchange(&self.address(lease, target)?, &request, None).await?,
+        };
         // Another query may have brought it up to date meanwhile.
         let latest = self.with_list(id, signal, |list| list.clone().filter(|own| own.0 == version));
         let list = match latest {

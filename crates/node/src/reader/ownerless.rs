@@ -19,14 +19,14 @@ use treering_database::{
 };
 use treering_log::Scanner;
 use treering_map::{
-    Holding, Map, MemberId,
+    Holding, Map,
     message::{Request, Target},
 };
 
 /// After this a query wonders whether the owner is there.
-const SILENCE: Duration = Duration::from_millis(150);
+pub(super) const SILENCE: Duration = Duration::from_millis(150);
 /// An owner that serves says so within this, however long its queries are waiting.
-const PROBE_WITHIN: Duration = Duration::from_millis(250);
+pub(super) const PROBE_WITHIN: Duration = Duration::from_millis(250);
 /// The least time between two looks at one database, each of which may take dozens of requests.
 const LOOK_GAP: Duration = Duration::from_secs(1);
 /// Records this recent are nearly sure to be unflushed, so looking would only cost requests.
@@ -106,19 +106,6 @@ impl Looks {
 
 fn is_recent(time: TimeRange, map: &Map) -> bool {
     time.end.plus_nanos(nanos(RECENT)) > map.time
-}
-
-/// Ends if `member` falls silent while another node could read `time` without it.
-pub(crate) async fn until_not_worth_awaiting(cx: &Context, member: MemberId, time: TimeRange) {
-    if is_recent(time, &cx.view.map()) {
-        return std::future::pending().await;
-    }
-    sleep(SILENCE).await;
-    while let Some(address) = cx.view.map().address(member)
-        && cx.call::<()>(address, &Request::Ping, PROBE_WITHIN).await.is_ok()
-    {
-        sleep(PROBE_WITHIN).await;
-    }
 }
 
 /// Whether the owner or its successor answers, and has the database open.

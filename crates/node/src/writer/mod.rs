@@ -32,7 +32,7 @@ use treering_map::{
     timers::{WRITABLE_FOR, WRITE_DEADLINE},
 };
 
-use crate::followers::Followers;
+use crate::{demand::Demand, followers::Followers};
 
 /// A part that waited this long for a core is refused, which brakes its flow at the gateway. With
 /// a longer queue, senders would time out and add their retries to it.
@@ -62,6 +62,7 @@ pub(crate) struct Writer {
     failures: Notify,
     /// How late signs of life, and this node's own timers, have been.
     delays: Mutex<Lapses>,
+    pub demand: Demand,
     pub followers: Arc<Followers>,
     inbox: inbox::Inbox,
 }
@@ -70,6 +71,7 @@ impl Writer {
     pub fn new(cx: Arc<Context>) -> Self {
         let shared = Arc::new(Shared::new(cx.clone()));
         Self {
+            demand: Demand::default(),
             followers: Arc::new(Followers::new(shared.clone())),
             shared,
             news: Notify::new(),

@@ -30,7 +30,7 @@ use crate::Roster;
 
 // Temporary, until nodes can follow.
 const HAS_STANDBYS: bool = false;
-const HAS_REPLICAS: bool = false;
+const HAS_REPLICAS: bool = true;
 
 /// A member takes work from others only once it has been steady for this long.
 const SETTLE_IN: Duration = Duration::from_secs(2);

@@ -119,6 +119,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     let worker = Worker {
         node: node.clone(),
         peers: peers.clone(),
+        budget: threads.budget.clone(),
         results: caches.results.clone(),
         language: signals::worker,
     };

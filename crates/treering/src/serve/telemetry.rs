@@ -45,7 +45,8 @@ const RECORDED_ELSEWHERE: &[(&str, &str)] = &[
     ("treering_store_requests_total", "Requests to the object store, retries included."),
     ("treering_store_failures_total", "Requests to the object store that failed, were throttled or denied, or became overdue."),
     ("treering_store_overdue_requests", "Requests to the object store that still have no reply after 2 s, and 1 s for each MB sent, or whose reply has stalled for 2 s."),
-    ("treering_query_task_retries_total", "Query tasks sent elsewhere because their worker failed."),
+    ("treering_query_task_retries_total", "Query tasks sent elsewhere because their worker failed or fell silent."),
+    ("treering_query_tasks_declined_total", "Query tasks that this node left to others, for want of an idle core."),
     ("treering_query_tasks_shared_total", "Pieces of heavy tasks that this node gave to others."),
     ("treering_result_cache_hits_total", "Query tasks answered, at least in part, from the result cache or a shared run."),
     ("treering_disk_cache_reads_total", "Blocks looked for in --cache-dir, by outcome."),
@@ -163,6 +164,7 @@ fn start_at_zero() {
         }
     }
     _ = counter!("treering_query_task_retries_total");
+    _ = counter!("treering_query_tasks_declined_total");
     _ = counter!("treering_query_tasks_shared_total");
     _ = counter!("treering_rule_failures_total");
     _ = counter!("treering_rule_group_times_missed_total");

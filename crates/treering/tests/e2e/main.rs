@@ -27,6 +27,7 @@ mod reads;
 mod recording;
 mod remote_write;
 mod repeats;
+mod replicas;
 mod rules;
 mod senders;
 mod sick_node;

@@ -1,0 +1,56 @@
+//! A query-only node that joins a busy one becomes its replica, and answers exactly.
+
+use std::{
+    process::Command,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    thread,
+};
+
+use crate::{
+    harness::{
+        Cluster, HTTP, Running, TREERING, await_ready, counter, eventually, free_ports, now_millis,
+    },
+    senders::{count_all_signals, deliver, remote_write, series, write_all_signals},
+};
+
+const FOLLOWER_READS: &str = "treering_follower_reads_total";
+
+#[test]
+fn a_hot_range_gets_a_replica_that_has_each_acknowledged_record_through_flushes() {
+    let variables = [
+        ("TREERING_CORES", "1"),
+        ("TREERING_RANGES_PER_WRITER", "1"),
+        ("TREERING_FLUSH_INTERVAL", "2s"),
+    ];
+    let cluster = Cluster::start(1, &variables);
+    let (owner, address) = (cluster.url(0), format!("127.0.0.1:{}", free_ports(1)));
+    let mut serve = Command::new(TREERING);
+    serve.args(["serve", "--store=s3://treering/dev", "--roles=querier", "--listen", &address]);
+    let _node = Running::start(serve.envs(&cluster.nodes[0].env).envs(variables));
+    let (replica, start) = (format!("http://{address}"), now_millis());
+    await_ready(&format!("{replica}/ready"));
+
+    let samples = Vec::from_iter((-600..0).map(|at| (start + at * 100, at as f64)));
+    let one = |id: u64| series(&[("__name__", "hot"), ("id", &id.to_string())], &samples);
+    assert_eq!(deliver(remote_write(owner, (0..1000).map(one).collect())).0, 204);
+    let is_done = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let _ends_the_load = scopeguard::guard((), |()| is_done.store(true, Relaxed));
+        for _ in 0..8 {
+            scope.spawn(|| {
+                let url =
+                    format!("{owner}/api/v1/query?query=sum(quantile_over_time(0.5,hot[10m]))");
+                while !is_done.load(Relaxed) {
+                    let _ = HTTP.get(&url).header("Cache-Control", "no-store").send();
+                }
+            });
+        }
+        eventually("a replica", || (counter(&replica, FOLLOWER_READS) > 0).then_some(()));
+        for round in 1..=12 {
+            let now = now_millis();
+            write_all_signals(owner, (round - 1) * 20..round * 20, now - 1000);
+            assert_eq!(count_all_signals(&replica, now), [round * 20; 3]);
+        }
+    });
+    assert!(counter(owner, "treering_flushes_total") >= 6);
+}
