@@ -18,6 +18,16 @@ impl Timestamp {
         Self(millis.saturating_mul(1_000_000))
     }
 
+    pub const fn from_minutes(minutes: i64) -> Self {
+        Self(minutes.saturating_mul(60_000_000_000))
+    }
+
+    /// The whole minute at or after it. A minute thus ends with its number, as a query's step does.
+    #[inline]
+    pub const fn minute(self) -> i64 {
+        self.0.saturating_sub(1).div_euclid(Self::from_minutes(1).0) + 1
+    }
+
     pub const fn from_secs(secs: i64) -> Self {
         Self(secs.saturating_mul(1_000_000_000))
     }

@@ -16,7 +16,7 @@ use crate::{
     Totals,
     stream::Stream,
     survey::{Candidate, Place, Survey, unless_lost},
-    totals::{Cells, decode_page_streams, end_of, minute_of},
+    totals::{Cells, decode_page_streams},
 };
 
 /// Each compaction's totals take up to some megabytes.
@@ -37,10 +37,10 @@ impl Summed {
 fn whole_minutes(lines: TimeRange, wanted: TimeRange) -> TimeRange {
     let mut time = lines;
     if wanted.start > lines.start {
-        time.start = end_of(minute_of(wanted.start.0 - 1)).plus_nanos(1);
+        time.start = Timestamp::from_minutes(wanted.start.plus_nanos(-1).minute()).plus_nanos(1);
     }
     if wanted.end < lines.end {
-        time.end = end_of(minute_of(wanted.end.0) - 1).plus_nanos(1);
+        time.end = Timestamp::from_minutes(wanted.end.minute() - 1).plus_nanos(1);
     }
     time
 }

@@ -24,7 +24,7 @@ use crate::{
     stream::Stream,
 };
 
-pub const MINUTE_NANOS: i64 = 60_000_000_000;
+pub const MINUTE_NANOS: i64 = Timestamp::from_minutes(1).0;
 const PAGE_CELLS: usize = 128 << 10;
 /// A compaction holds no more cells than this. Past it, streams are so quiet that a scan is as quick.
 const MAX_CELLS: usize = 3 << 20;
@@ -32,16 +32,6 @@ const CELLS_PER_STREAM: usize = 16;
 /// Totals are left out if they take over this share of the files, and over [`ALWAYS_BYTES`].
 const MAX_SHARE: usize = 25;
 const ALWAYS_BYTES: usize = 16 << 10;
-
-#[inline]
-pub(crate) fn minute_of(nanos: i64) -> i64 {
-    nanos.saturating_sub(1).div_euclid(MINUTE_NANOS) + 1
-}
-
-#[inline]
-pub(crate) fn end_of(minute: i64) -> Timestamp {
-    Timestamp(minute.saturating_mul(MINUTE_NANOS))
-}
 
 /// A run's rows of one minute and one kind of level.
 pub(crate) struct BlockCell {
@@ -64,8 +54,10 @@ pub(crate) fn each_cell<'a>(
     for (run, entry) in runs.enumerate() {
         let mut rows = entry.rows().peekable();
         while let Some(&first) = rows.peek() {
-            let minute = minute_of(times.nanos[first]);
-            while let Some(row) = rows.next_if(|&row| times.nanos[row] <= end_of(minute).0) {
+            let minute = Timestamp(times.nanos[first]).minute();
+            while let Some(row) =
+                rows.next_if(|&row| times.nanos[row] <= Timestamp::from_minutes(minute).0)
+            {
                 let kind = levels.kinds[row] as usize;
                 *sums[kind].get_or_insert_with(|| (kinds.push(kind), 0).1) += amount(row);
             }
@@ -261,7 +253,7 @@ impl Cells {
 
     /// The stream's totals in the minutes that `time` touches, for each level that has any.
     pub fn of(&self, stream: usize, time: TimeRange) -> Vec<Totals<'_>> {
-        let wanted = minute_of(time.start.0)..=minute_of(time.end.plus_nanos(-1).0);
+        let wanted = time.start.minute()..=time.end.plus_nanos(-1).minute();
         let each = self.series[self.streams[stream].clone()].iter().map(|(level, cells)| {
             let all = &self.minutes[cells.clone()];
             let own = cells.start + all.partition_point(|minute| minute < wanted.start())

@@ -3,6 +3,8 @@
 //!
 //! A first pass reads only ids, to number the traces and rank their spans. The second writes.
 
+mod copies;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -13,7 +15,9 @@ use treering_core::{
     ErasedByTenant, FileBuilder, FileMeta, FileWriter, Files, KeyRange, KeySet, Result, Tenant,
     TimeRange, Timestamp,
 };
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::copies::Copies;
 use crate::{
     Filter,
     flush::LATE_NANOS,
@@ -21,6 +25,7 @@ use crate::{
     names::Names,
     rows::{Header, Row, Rows},
     segment::{
+        counts::CountsWriter,
         directory::{Directory, Section},
         stored::{Decoded, Fetched, LastDictionary, Stored},
         trace_table::{Census, SpanIds, TraceIds},
@@ -28,7 +33,7 @@ use crate::{
     },
     service::Services,
     source::Frame,
-    summary::{SEGMENT, Summary, key_hull},
+    summary::{Counts, SEGMENT, Summary, key_hull},
 };
 
 /// What is fetched at a time, from all inputs.
@@ -44,12 +49,17 @@ const MAX_CATALOG_BYTES: usize = 24 << 20;
 /// A piece is one trace's spans of one service.
 const PREFETCHED_PIECES: usize = 32;
 const ROUNDS_PER_YIELD: usize = 16;
+/// A tenant's spans are counted if it has this share of a segment. Others' are quickly read.
+const COUNTED_TENANTS: u64 = 16;
+/// Counts are left out if they take over this share of their section, and over this many bytes.
+const MAX_COUNTS_SHARE: usize = 16;
+const FREE_COUNTS_BYTES: usize = 16 << 10;
 
 /// Writes one segment with the spans of `inputs` from `floor` on, unless all are erased.
 /// `next` gives its level and sequence.
 pub(crate) async fn merge_files(
     files: &Files,
-    inputs: &[FileMeta],
+    [inputs, neighbours]: [&[FileMeta]; 2],
     (floor, erased): (Timestamp, &ErasedByTenant),
     next: FileMeta,
     out: &FileWriter,
@@ -74,22 +84,48 @@ pub(crate) async fn merge_files(
     let (file, encoder) = (FileBuilder::default(), Encoder::new(Effort::Tight));
     let mut segment = SegmentWriter { file, encoder, names: Names::default(), dictionary_bytes: 0 };
     let mut directory = Directory::default();
+    let (mut copies, mut counted) = (Copies::new(neighbours), Vec::new());
     for (tenant, sections) in tenants {
+        let blocks = sections.iter().flat_map(|stored| &stored.section().blocks);
+        let is_large = COUNTED_TENANTS * blocks.map(|block| u64::from(block.spans)).sum::<u64>()
+            >= inputs.iter().map(|file| file.records).sum();
+        let (mut counts, start) = (is_large.then(CountsWriter::default), segment.file.size());
         let late_before = main_start.plus_nanos(-LATE_NANOS);
         let traces = erased.get(&tenant).map(|own| own.traces()).unwrap_or_default();
         directory.sections.extend(
-            merge_sections(&sections, (floor_of(&tenant), &traces), late_before, &mut segment)
-                .await?,
+            merge_sections(
+                &sections,
+                (floor_of(&tenant), &traces),
+                late_before,
+                &mut segment,
+                (&mut copies, &mut counts),
+            )
+            .await?,
         );
+        let room = FREE_COUNTS_BYTES.max((segment.file.size() - start) / MAX_COUNTS_SHARE);
+        if let Some(pages) = counts.and_then(|own| own.encode(&mut segment.encoder))
+            && pages.iter().map(Vec::len).sum::<usize>() <= room
+        {
+            counted.push((tenant.seed(), pages.map(|page| segment.file.push(&page))));
+        }
     }
     if directory.sections.is_empty() {
         return Ok(None);
+    }
+    let (minutes, shared, checked) = copies.check(files, neighbours, segment.file.size()).await?;
+    let tag = inputs.iter().fold(0, |tag, file| xxh3_64_with_seed(file.name.as_bytes(), tag));
+    let mut counts = Counts { minutes: Some(minutes), tenants: counted, tag, checked, shared };
+    if let [only] = inputs
+        && let before = Summary::of(files, only)?.counts
+        && before.tag != 0
+    {
+        counts = Counts { minutes: counts.minutes, tenants: counts.tenants, ..before };
     }
     let SegmentWriter { mut file, names, dictionary_bytes, .. } = segment;
     let (meta, summary) = directory.write(&names, Effort::Tight, &mut file);
     let keys = inputs.iter().map(|file| file.keys).reduce(key_hull).unwrap_or(KeyRange::ALL);
     let meta = FileMeta { kind: SEGMENT, keys, level: next.level, sequence: next.sequence, ..meta };
-    let summary = Summary { last_sequence, dictionary_bytes, ..summary };
+    let summary = Summary { last_sequence, dictionary_bytes, counts, ..summary };
     Ok(Some((out.put(file, summary.attach_to(meta)).await?, names)))
 }
 
@@ -106,6 +142,7 @@ async fn merge_sections(
     (floor, erased): (Timestamp, &KeySet),
     late_before: Timestamp,
     segment: &mut SegmentWriter,
+    (copies, counts): (&mut Copies, &mut Option<CountsWriter>),
 ) -> Result<Option<Section>> {
     let steps = inputs.iter().enumerate().flat_map(|(input, stored)| {
         (0..).zip(&stored.section().blocks).map(move |(block, entry)| Step {
@@ -161,6 +198,8 @@ async fn merge_sections(
         all: Rows::default(),
         services: Services::default(),
         waiting: Vec::new(),
+        copies,
+        counts,
     };
     let (mut blocks, mut ahead) = (Blocks::new(inputs, &trace_ids, &steps, true), &steps[..]);
     let (mut fresh, mut held_bytes) = (0, 0);
@@ -263,6 +302,8 @@ struct Pool<'a> {
     services: Services,
     /// Each after its service and its trace's number.
     waiting: Vec<(u64, Row)>,
+    copies: &'a mut Copies,
+    counts: &'a mut Option<CountsWriter>,
 }
 
 impl Pool<'_> {
@@ -273,7 +314,7 @@ impl Pool<'_> {
 
     async fn empty(&mut self, late: bool) {
         self.write(late, None).await;
-        self.out.end_dictionary();
+        self.out.end_catalog();
         (self.all, self.services) = Default::default();
     }
 
@@ -311,6 +352,7 @@ impl Pool<'_> {
         ready.sort_unstable_by_key(|&(order, _)| order);
         let (mut spans, mut rows, pieces) =
             (Vec::new(), Vec::new(), ready.chunk_by(|a, b| a.0 == b.0).collect_vec());
+        let mut last_name = None;
         for (round, pieces) in pieces.chunks(PREFETCHED_PIECES).enumerate() {
             self.ids.prefetch(pieces.iter().map(|piece| piece[0].0 as u32));
             rows.clear();
@@ -325,6 +367,16 @@ impl Pool<'_> {
                 spans.clear();
                 spans.extend(piece.iter().map(|(_, row)| self.all.span(row)));
                 sort_and_drop_repeats(&self.all.catalog, &mut spans, |span| *span);
+                for span in &spans {
+                    let has_twin = self.ids.twins.contains(&span.header.span_id);
+                    self.copies.add(service(piece[0].0), &span.header, has_twin);
+                    let Some(counts) = self.counts else { continue };
+                    let name = self.services.name_of(span.shared.resource);
+                    if last_name.replace(name) != Some(name) {
+                        counts.service(self.services.names.values.bytes(name));
+                    }
+                    counts.add(*span);
+                }
                 self.out.write(
                     &self.all.catalog,
                     (late, service(piece[0].0)),

@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 use treering_core::{
     Bounds, Engine, ErasedByTenant, ErasedOf, FileList, FileMeta, FileWriter, Files, Job, Phase,
     Result, Signal, Table, TimeRange, Timestamp,
@@ -17,6 +18,7 @@ use crate::{
     erasure, expiry,
     head::Head,
     index::{self, is_spare, with_spares},
+    minutes::Minutes,
     names::Names,
     read::count_distinct,
     segment::directory::Directory,
@@ -31,6 +33,25 @@ const SEGMENT_TIERS: Tiers = Tiers { fan_in: 16, max_job_bytes: 384 << 20 };
 
 /// Each run of indexes costs every look-up a request, and merging them is cheap.
 const INDEX_TIERS: Tiers = Tiers { fan_in: 4, max_job_bytes: 8 << 30 };
+
+const MAX_NEIGHBOURS: usize = 16;
+
+/// What a job needs beside its inputs.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct JobDetail {
+    deletes: Option<(Timestamp, ErasedByTenant)>,
+    neighbours: Vec<FileMeta>,
+}
+
+impl JobDetail {
+    pub fn deleting(floor: Timestamp, erased: ErasedByTenant) -> Self {
+        Self { deletes: Some((floor, erased)), neighbours: Vec::new() }
+    }
+
+    pub fn of(&self, inputs: Vec<FileMeta>) -> Job {
+        Job { inputs, detail: wire::encode(self) }
+    }
+}
 
 /// Tests lower the sizes, to meet with little data what happens with much.
 #[derive(Clone, Copy, Debug)]
@@ -83,10 +104,35 @@ impl Engine for SpanEngine {
                 groups.push(with_spares(&chosen.copied().collect_vec(), list));
             }
         }
+        // A job can be checked only against finished segments, so of two in a row the older goes first.
+        let time = |group: &[FileMeta]| {
+            let main = |file: &FileMeta| {
+                Some(TimeRange::new(Summary::decode(file).ok()?.main_start, file.time.end))
+            };
+            group
+                .iter()
+                .filter(|file| file.kind != INDEX)
+                .filter_map(main)
+                .fold(TimeRange::EMPTY, TimeRange::hull)
+        };
+        let mut jobs = Vec::new();
+        for inputs in &groups {
+            let waits = |other: &Vec<FileMeta>| {
+                other[0].sequence < inputs[0].sequence && time(other).overlaps(time(inputs))
+            };
+            if !groups.iter().any(waits) {
+                jobs.push(
+                    JobDetail { neighbours: neighbours(inputs, list), ..JobDetail::default() }
+                        .of(inputs.clone()),
+                );
+            }
+        }
         let indexes =
             list.iter().filter(|file| file.kind == INDEX && file.size > 0 && !is_spare(file));
-        groups.extend(INDEX_TIERS.plan(indexes, phase));
-        groups.into_iter().map(|inputs| Job { inputs, detail: Bytes::new() }).collect()
+        jobs.extend(
+            INDEX_TIERS.plan(indexes, phase).into_iter().map(|own| JobDetail::default().of(own)),
+        );
+        jobs
     }
 
     fn plan_expiry(&self, list: &[FileMeta], floor: Timestamp) -> Vec<Job> {
@@ -110,10 +156,11 @@ impl Engine for SpanEngine {
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
         let mut time = job.inputs.iter().fold(TimeRange::EMPTY, |hull, file| hull.hull(file.time));
         let (mut next, entries) = (successor(&job.inputs), self.index_file_entries);
-        let is_expiry = !job.detail.is_empty();
-        let (mut floor, mut erased) = (Timestamp::MIN, ErasedByTenant::new());
+        let JobDetail { deletes, neighbours } =
+            if job.detail.is_empty() { JobDetail::default() } else { wire::decode(&job.detail)? };
+        let is_expiry = deletes.is_some();
+        let (floor, erased) = deletes.unwrap_or((Timestamp::MIN, ErasedByTenant::new()));
         if is_expiry {
-            (floor, erased) = wire::decode(&job.detail)?;
             time.start = time.start.max(floor);
             next.level = job.inputs[0].level.max(1);
         }
@@ -135,7 +182,7 @@ impl Engine for SpanEngine {
         }
         let inputs = Vec::from_iter(job.inputs.iter().filter(|file| file.kind != INDEX).cloned());
         let Some((segment, names)) =
-            merge_files(files, &inputs, (time.start, &erased), next, out).await?
+            merge_files(files, [&inputs, &neighbours], (time.start, &erased), next, out).await?
         else {
             return Ok(Vec::new());
         };
@@ -167,6 +214,9 @@ impl Engine for SpanEngine {
                 pages.read(files, file, 0..pages.count()).await?;
             }
             Names::read(files, file).await?;
+            for (_, extents) in &summary.counts.tenants {
+                files.blocks(file, extents).await?;
+            }
             if is_spare(file) {
                 Directory::read(files, file).await?;
             }
@@ -197,6 +247,21 @@ impl Engine for SpanEngine {
     ) -> Result<Option<FileMeta>> {
         Ok(is_unindexed(files, list, file).await?.then(|| index::tombstone_of_all(list, file)))
     }
+}
+
+/// The segments that may share a span with some inputs, nearest first.
+fn neighbours(inputs: &[FileMeta], list: &[FileMeta]) -> Vec<FileMeta> {
+    let minutes = |file: &FileMeta| Summary::decode(file).ok()?.counts.minutes;
+    let own = Minutes::from_iter(inputs.iter().filter_map(minutes));
+    let others = list.iter().filter(|file| {
+        (file.kind == SEGMENT
+            && own.times().any(|own| own.overlaps(file.time))
+            && !inputs.contains(file))
+            && minutes(file).is_some_and(|theirs| !theirs.intersect(&own).is_empty())
+    });
+    let nearest =
+        others.k_smallest_by_key(MAX_NEIGHBOURS, |file| file.sequence.abs_diff(inputs[0].sequence));
+    nearest.cloned().collect()
 }
 
 /// A segment's entry with the size that it takes to merge.

@@ -3,10 +3,11 @@
 use itertools::Itertools;
 use treering_core::{
     Erased, ErasedByTenant, ErasedOf, FileMeta, Files, Job, Key, Query, QueryLimits, Result,
-    Tenant, TimeRange, Timestamp, wire,
+    Tenant, TimeRange, Timestamp,
 };
 
 use crate::{
+    engine::JobDetail,
     index::{is_spare, look_up, with_spares},
     names::Names,
     read::{Detail, Wish, stored_spans},
@@ -20,10 +21,8 @@ pub(crate) async fn plan(
     unchecked: &[FileMeta],
     erased: &ErasedOf<'_>,
 ) -> Result<Vec<Job>> {
-    let job = |inputs, erased: ErasedByTenant| Job {
-        inputs,
-        detail: wire::encode(&(Timestamp::MIN, erased)),
-    };
+    let job =
+        |inputs, erased: ErasedByTenant| JobDetail::deleting(Timestamp::MIN, erased).of(inputs);
     let is_index = |file: &&FileMeta| file.kind == INDEX && file.size > 0 && !is_spare(file);
     let run_of = |index: &FileMeta| {
         list.iter()
@@ -62,10 +61,7 @@ pub(crate) async fn plan(
     let unused =
         list.iter().filter(is_index).filter(|own| !has_spans(own.time)).cloned().collect_vec();
     if jobs.is_empty() && !unused.is_empty() {
-        jobs.push(Job {
-            inputs: unused,
-            detail: wire::encode(&(Timestamp::MAX, ErasedByTenant::new())),
-        });
+        jobs.push(JobDetail::deleting(Timestamp::MAX, ErasedByTenant::new()).of(unused));
     }
     Ok(jobs)
 }

@@ -1,9 +1,10 @@
 //! What retention does to a list of files whose segments and indexes are merged independently.
 
 use itertools::Itertools;
-use treering_core::{ErasedByTenant, FileMeta, Job, TimeRange, Timestamp, wire};
+use treering_core::{FileMeta, Job, TimeRange, Timestamp};
 
 use crate::{
+    engine::JobDetail,
     index::{is_spare, last_sequence, tombstone, with_spares},
     summary::{INDEX, Summary},
 };
@@ -12,7 +13,7 @@ use crate::{
 pub(crate) fn plan(list: &[FileMeta], floor: Timestamp) -> Vec<Job> {
     let mixed = list.iter().filter(|file| file.time.start < floor && floor < file.time.end);
     let (indexes, of_spans): (Vec<_>, Vec<_>) = mixed.partition(|file| file.kind == INDEX);
-    let job = |inputs| Job { inputs, detail: wire::encode(&(floor, ErasedByTenant::new())) };
+    let job = |inputs| JobDetail::deleting(floor, Default::default()).of(inputs);
     if !of_spans.is_empty() {
         return of_spans.into_iter().map(|file| job(with_spares(&[file], list))).collect();
     }

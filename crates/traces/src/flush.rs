@@ -13,6 +13,7 @@ use treering_core::{
 use crate::{
     Field,
     index::{self, Entry, Pages},
+    minutes::SeenMinutes,
     names::{Names, TenantNames},
     record::slots,
     rows::{Catalog, Row, Rows, Shared},
@@ -22,7 +23,7 @@ use crate::{
         value_index::ValueIndexWriter,
     },
     service::Services,
-    summary::{FLUSHED, Summary},
+    summary::{Counts, FLUSHED, Summary},
     value::{Type, take_sized},
 };
 
@@ -87,6 +88,7 @@ async fn encode(
         entries: Vec::new(),
         block_count: 0,
         merge_bytes: 0,
+        minutes: SeenMinutes::default(),
     };
     writer.file.reserve(spans * USUAL_SPAN_BYTES);
     let (mut directory, mut names) = (Directory::default(), Names::default());
@@ -95,12 +97,13 @@ async fn encode(
         names.add(&section.tenant, Some(&own));
         directory.sections.push(section);
     }
-    let FlushWriter { mut file, mut entries, merge_bytes: dictionary_bytes, .. } = writer;
+    let FlushWriter { mut file, mut entries, merge_bytes: dictionary_bytes, minutes, .. } = writer;
     entries.sort_unstable();
     entries.dedup();
     let pages = Some(Pages::write(&entries, Effort::Fast, &mut file));
     let (meta, summary) = directory.write(&names, Effort::Fast, &mut file);
-    let summary = Summary { last_sequence: sequence, dictionary_bytes, pages, ..summary };
+    let counts = Counts { minutes: Some(minutes.finish().coarsened()), ..Counts::default() };
+    let summary = Summary { last_sequence: sequence, dictionary_bytes, pages, counts, ..summary };
     let meta = FileMeta { kind: FLUSHED, sequence, keys: KeyRange::new(first, last), ..meta };
     Some((file, summary.attach_to(meta), entries))
 }
@@ -112,6 +115,7 @@ struct FlushWriter {
     entries: Vec<Entry>,
     block_count: u64,
     merge_bytes: u64,
+    minutes: SeenMinutes,
 }
 
 /// What a block takes before it is compressed.
@@ -181,6 +185,7 @@ impl FlushWriter {
             for row in &rows {
                 let (span, resource) = (all.span(row), row.shared.resource);
                 outline.add(services.of(resource), &span.header, span.is_error());
+                self.minutes.add(span.header.start.minute());
                 indexer.add(row, span.values);
                 if last_key.replace(row.key) != Some(row.key) {
                     self.entries.push(Entry::new(row.key, self.block_count));
@@ -201,6 +206,7 @@ impl FlushWriter {
             budget::give_way().await;
         }
         self.merge_bytes += (all.catalog.memory_bytes() + indexer.index.memory_bytes()) as u64;
+        let values = indexer.index.take_lists(all.rows.len());
         section.values = indexer.index.finish(SPARSITY, &mut self.file).await;
 
         let layouts = (0..all.catalog.layouts.values.len() as u32).map(|id| all.catalog.layout(id));
@@ -215,7 +221,7 @@ impl FlushWriter {
         let services =
             named.into_iter().map(|name| (services.names.values.bytes(name).into(), None));
         let fields = section.fields.iter().cloned().collect();
-        (section, TenantNames { fields, services: services.collect() })
+        (section, TenantNames { fields, services: services.collect(), values })
     }
 }
 
@@ -242,6 +248,7 @@ impl<'a> Indexer<'a> {
     fn new(all: &'a Rows) -> Self {
         let (mut index, catalog) = (ValueIndexWriter::default(), &all.catalog);
         let layouts = (0..catalog.layouts.values.len() as u32).map(|id| {
+            index.note_layout(catalog.layout(id));
             slots(catalog.layout(id))
                 .map(|slot| (index.field(slot.place, slot.key), slot.kind))
                 .collect()

@@ -1,4 +1,4 @@
-//! Each tenant's attribute names, services and operations, kept in every file and rolled up with
+//! Each tenant's attribute names, services, operations and short lists of values, kept in every file and rolled up with
 //! the trace index. Jaeger and Grafana ask for them with no time range.
 
 use std::{
@@ -15,6 +15,7 @@ use crate::{
     Field, Filter, Place, Value, Values,
     summary::Summary,
     value::{Type, put_number_bytes, raw_elements},
+    values::Interner,
 };
 
 /// Past these, names probably contain ids. They are then not listed, and readers scan instead.
@@ -23,6 +24,9 @@ const MAX_ENTRIES_PER_TENANT: usize = 1 << 20;
 /// The same for the text of a service's operations, and of all that a file lists.
 const MAX_SERVICE_BYTES: usize = 1 << 20;
 const MAX_TEXT_BYTES: usize = 32 << 20;
+/// The same for one field's values, and for those of all of a tenant's fields.
+pub(crate) const MAX_LIST_BYTES: usize = 256 << 10;
+pub(crate) const MAX_LISTS_BYTES: usize = 2 << 20;
 const ENTRY_BYTES: usize = 96;
 const PARALLEL_READS: usize = 4;
 
@@ -34,6 +38,9 @@ pub(crate) struct TenantNames {
     pub fields: BTreeSet<Field>,
     /// By a resource's values for `service.name`, in the form of an array's elements.
     pub services: BTreeMap<Vec<u8>, Operations>,
+    /// All the values of some fields. They are stored after the rest, since format 2 has none.
+    #[serde(skip)]
+    pub values: BTreeMap<Field, Values>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -48,7 +55,21 @@ pub(crate) struct Names {
 impl Names {
     pub async fn read(files: &Files, file: &FileMeta) -> Result<Arc<Self>> {
         let Some(extent) = Summary::of(files, file)?.names else { return Ok(Arc::default()) };
-        files.decoded(file, extent, |bytes| wire::decode(&decode_bytes(&mut &bytes[..])?)).await
+        files.decoded(file, extent, |bytes| Self::decode(&decode_bytes(&mut &bytes[..])?)).await
+    }
+
+    fn decode(stored: &[u8]) -> Result<Self> {
+        let (mut all, rest) = wire::take::<Self>(stored)?;
+        let lists: Vec<_> = if rest.is_empty() { Vec::new() } else { wire::decode(rest)? };
+        all.tenants.values_mut().flatten().zip(lists).for_each(|(own, lists)| own.values = lists);
+        Ok(all)
+    }
+
+    /// Gives a tenant, whose other names have all been added, its lists of values.
+    pub fn set_values(&mut self, tenant: &Tenant, values: BTreeMap<Field, Values>) {
+        if let Some(Some(own)) = self.tenants.get_mut(tenant) {
+            own.values = values;
+        }
     }
 
     pub async fn union(files: &Files, inputs: &[&FileMeta]) -> Result<Self> {
@@ -73,14 +94,18 @@ impl Names {
 
     pub fn write(&self, effort: Effort, file: &mut FileBuilder) -> Extent {
         let mut block = Vec::new();
-        Encoder::new(effort).bytes(&wire::encode(self), &mut block);
+        let lists = Vec::from_iter(self.tenants.values().flatten().map(|own| &own.values));
+        Encoder::new(effort).bytes(&wire::encode(&(self, lists)), &mut block);
         file.push(&block)
     }
 
     /// `None` if the tenant's names are not listed.
     pub fn of(&self, tenant: &Tenant) -> Option<&TenantNames> {
-        static NO_SPANS: TenantNames =
-            TenantNames { fields: BTreeSet::new(), services: BTreeMap::new() };
+        static NO_SPANS: TenantNames = TenantNames {
+            fields: BTreeSet::new(),
+            services: BTreeMap::new(),
+            values: BTreeMap::new(),
+        };
         self.tenants.get(tenant).map_or(Some(&NO_SPANS), Option::as_ref)
     }
 
@@ -89,6 +114,7 @@ impl Names {
             self.tenants.entry(tenant.clone()).or_insert_with(|| Some(TenantNames::default()));
         self.text_bytes -= listed.as_ref().map_or(0, TenantNames::text_bytes);
         *listed = listed.take().zip(more).and_then(|(mut names, more)| {
+            names.add_values(more);
             extend(&mut names.fields, &more.fields);
             for (service, more) in &more.services {
                 let own = names.services.entry(service.clone()).or_insert(Some(BTreeSet::new()));
@@ -118,7 +144,12 @@ fn extend<T: Clone + Ord>(set: &mut BTreeSet<T>, more: &BTreeSet<T>) {
 impl Weigh for Names {
     fn weight_bytes(&self) -> usize {
         let each = self.tenants.values().flatten();
-        each.map(|names| ENTRY_BYTES * (1 + names.entry_count()) + names.text_bytes()).sum()
+        each.map(|names| {
+            ENTRY_BYTES * (1 + names.entry_count())
+                + names.text_bytes()
+                + names.values.values().map(Values::memory_bytes).sum::<usize>()
+        })
+        .sum()
     }
 }
 
@@ -175,6 +206,27 @@ impl Outline<'_> {
 }
 
 impl TenantNames {
+    /// A field stays listed if each side lists it or lacks it, and there is room.
+    fn add_values(&mut self, more: &Self) {
+        let is_known =
+            |field: &Field| more.values.contains_key(field) || !more.fields.contains(field);
+        let new = more.values.keys().filter(|field| !self.fields.contains(field));
+        self.values.extend(new.map(|field| (field.clone(), Values::default())));
+        let mut lists = Vec::new();
+        for (field, own) in self.values.iter().filter(|own| is_known(own.0)) {
+            let mut all = Interner::default();
+            [own].into_iter().chain(more.values.get(field)).for_each(|own| all.extend(own));
+            lists.push((field.clone(), all.values));
+        }
+        lists.sort_by_key(|own| own.1.memory_bytes());
+        let mut bytes = 0;
+        let fits = |(_, own): &(Field, Values)| {
+            bytes += own.memory_bytes();
+            own.memory_bytes() <= MAX_LIST_BYTES && bytes <= MAX_LISTS_BYTES
+        };
+        self.values = lists.into_iter().take_while(fits).collect();
+    }
+
     fn text_bytes(&self) -> usize {
         let services =
             self.services.iter().map(|(name, own)| name.len() + own.as_ref().map_or(0, text_bytes));
@@ -191,6 +243,8 @@ impl TenantNames {
         let mut values = Values::default();
         if !self.fields.contains(field) {
             return Some(values);
+        } else if let (Some(listed), Filter::All) = (self.values.get(field), filter) {
+            return Some(listed.clone());
         }
         let mut collect = |outline: Outline| match outline.passes(filter)? {
             true => outline.visit(field, |kind, bytes| _ = values.push(kind, bytes)),

@@ -1,6 +1,7 @@
 //! The read side: look-ups by id, searches, and tag listings over one shard.
 
 mod count;
+mod counted;
 mod extract;
 mod gather;
 mod hits;
@@ -13,6 +14,7 @@ mod unit;
 
 use bytes::Bytes;
 pub(crate) use count::count_distinct;
+pub use counted::Steps;
 pub(crate) use extract::{Detail, Extract, Wish, extract_as, name_traces};
 pub(crate) use gather::{locate_blocks, locate_files, stored_spans};
 pub(crate) use hits::{Hits, Newest};

@@ -17,7 +17,7 @@ use crate::{
 /// Trace id, span id, parent id, start and end.
 pub(crate) const HEADER_BYTES: usize = 48;
 pub(crate) const PREFETCH_ROWS: usize = 64;
-const STATUS_ERROR: i64 = 2;
+pub(crate) const STATUS_ERROR: i64 = 2;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// What spans share, each stored once, so that equal ids mean equal content.

@@ -6,6 +6,7 @@
 
 mod block;
 mod contexts;
+pub(crate) mod counts;
 mod dictionary;
 pub(crate) mod directory;
 mod format1;

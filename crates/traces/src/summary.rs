@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use treering_core::{Error, Extent, FileMeta, Files, KeyRange, Result, Timestamp, wire};
 
-use crate::index::Pages;
+use crate::{index::Pages, minutes::Minutes};
 
 /// The values of [`FileMeta::kind`].
 pub(crate) const FORMAT_1_SEGMENT: u8 = 1;
@@ -25,6 +25,23 @@ pub(crate) struct Summary {
     pub pages: Option<Pages>,
     /// In each segment, and in the last file of each run of indexes.
     pub names: Option<Extent>,
+    /// It is stored after the rest, since format 2 has none.
+    #[serde(skip)]
+    pub counts: Counts,
+}
+
+/// Where a segment's counts are, and when they may be added to others.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Counts {
+    /// They cover its spans, and those of a flush.
+    pub minutes: Option<Minutes>,
+    /// By the seed of each tenant that has counts.
+    pub tenants: Vec<(u64, [Extent; 3])>,
+    /// Names the segment, and any that is made of it by deleting spans.
+    pub tag: u64,
+    /// Outside the `shared` minutes, it has no span twice, and none that these segments have.
+    pub checked: Vec<u64>,
+    pub shared: Minutes,
 }
 
 impl Summary {
@@ -34,13 +51,20 @@ impl Summary {
 
     pub fn decode(file: &FileMeta) -> Result<Self> {
         match file.kind {
-            kind if KINDS.contains(&kind) => wire::decode(&file.summary),
+            kind if KINDS.contains(&kind) => match wire::take::<Self>(&file.summary)? {
+                (summary, []) => Ok(summary),
+                (summary, rest) => Ok(Self { counts: wire::decode(rest)?, ..summary }),
+            },
             kind => Err(Error::Newer(format!("kind {kind}"))),
         }
     }
 
     pub fn attach_to(&self, meta: FileMeta) -> FileMeta {
-        FileMeta { summary: wire::encode(self), ..meta }
+        let summary = match self.counts.minutes {
+            Some(_) => wire::encode(&(self, &self.counts)),
+            None => wire::encode(self),
+        };
+        FileMeta { summary, ..meta }
     }
 }
 

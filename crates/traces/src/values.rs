@@ -197,6 +197,10 @@ impl Interner {
         }
     }
 
+    pub fn contains_all(&self, values: &Values) -> bool {
+        (0..values.len() as u32).all(|code| self.contains(values.kind(code), values.bytes(code)))
+    }
+
     pub fn contains(&self, kind: Type, bytes: &[u8]) -> bool {
         let hash = widen(self.hasher.hash_one(bytes) as u32);
         self.codes.find(hash, |&(code, _)| self.values.holds(code, kind, bytes)).is_some()

@@ -44,10 +44,16 @@ fn default_step_nanos(range_nanos: i64) -> i64 {
     (exact / unit).max(1) * unit
 }
 
-async fn measure(querier: &Querier, params: &Params, steps: Steps) -> Result<Vec<Series>> {
+async fn measure(
+    querier: &Querier,
+    params: &Params,
+    steps: Steps,
+    shows_exemplars: bool,
+) -> Result<Vec<Series>> {
     let text = params.get("q").or(params.get("query")).unwrap_or_default();
     let root = syntax::parse(text, querier.query.limits())?;
     let exemplars = match root.hint("exemplars") {
+        _ if !shows_exemplars => 0,
         Some(Literal::Bool(false)) => 0,
         Some(&Literal::Int(count)) => count.try_into().unwrap_or(0),
         _ => params.number("exemplars")?.filter(|&count| count > 0).unwrap_or(DEFAULT_EXEMPLARS),
@@ -64,31 +70,36 @@ pub async fn range(querier: Querier, params: Params) -> Reply {
     let step = step.unwrap_or_else(|| default_step_nanos(end.0.saturating_sub(start.0)));
     let steps = Steps::aligned(start, end, step)?;
     let mut body = String::from("{\"series\":");
-    push_list(&mut body, ["[", "]"], measure(&querier, &params, steps).await?, |out, series| {
-        _ = write!(out, "{{\"labels\":{},\"samples\":", labels(&series.labels));
-        let points = steps.grid.times().zip(series.values).filter(|point| !is_absent(point.1));
-        push_list(out, ["[", "]"], points, |out, (time, value)| {
-            let (millis, value) = (Timestamp(time).millis(), float(value));
-            _ = write!(out, "{{\"timestampMs\":\"{millis}\",\"value\":{value}}}");
-        });
-        out.push_str(",\"exemplars\":");
-        let exemplars = series.exemplars.iter().map(|exemplar| {
-            let id = Datum::from(Value::TraceId(exemplar.trace_id));
-            json!({
-                "labels": labels(&[("trace:id", id)]),
-                "value": float(exemplar.value),
-                "timestampMs": exemplar.time.millis().to_string(),
-            })
-        });
-        push_array(out, exemplars);
-        out.push('}');
-    });
+    push_list(
+        &mut body,
+        ["[", "]"],
+        measure(&querier, &params, steps, true).await?,
+        |out, series| {
+            _ = write!(out, "{{\"labels\":{},\"samples\":", labels(&series.labels));
+            let points = steps.grid.times().zip(series.values).filter(|point| !is_absent(point.1));
+            push_list(out, ["[", "]"], points, |out, (time, value)| {
+                let (millis, value) = (Timestamp(time).millis(), float(value));
+                _ = write!(out, "{{\"timestampMs\":\"{millis}\",\"value\":{value}}}");
+            });
+            out.push_str(",\"exemplars\":");
+            let exemplars = series.exemplars.iter().map(|exemplar| {
+                let id = Datum::from(Value::TraceId(exemplar.trace_id));
+                json!({
+                    "labels": labels(&[("trace:id", id)]),
+                    "value": float(exemplar.value),
+                    "timestampMs": exemplar.time.millis().to_string(),
+                })
+            });
+            push_array(out, exemplars);
+            out.push('}');
+        },
+    );
     Ok(json_reply(format!("{body},\"metrics\":{}}}", usage(&querier))))
 }
 
 pub async fn instant(querier: Querier, params: Params) -> Reply {
     let (start, end) = bounds(&params)?;
-    let series = measure(&querier, &params, Steps::instant(start, end)).await?;
+    let series = measure(&querier, &params, Steps::instant(start, end), false).await?;
     let mut body = String::from("{\"series\":");
     let one = |s: &Series| json!({ "labels": labels(&s.labels), "value": float(s.values[0]) });
     push_array(&mut body, series.iter().map(one));

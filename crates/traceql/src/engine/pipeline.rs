@@ -6,7 +6,7 @@ use std::{cell::RefCell, sync::Arc};
 use foldhash::HashMap;
 use itertools::Itertools;
 use treering_core::{Charge, Result, TimeRange};
-use treering_traces::{Filter, Search};
+use treering_traces::{Filter, Search, Steps};
 
 use super::{Condition, Frame, Projection, Row, condition::Node, notes::Notes, pushdown};
 use crate::{
@@ -44,6 +44,8 @@ enum Step {
 
 pub struct Program {
     pub projection: Projection,
+    /// See [`Search::counts`].
+    pub counts: Option<Steps>,
     prefilter: Filter,
     required: Vec<Filter>,
     /// Passes each span that reaches the first stage to look at several together.
@@ -79,6 +81,7 @@ impl Program {
         let leading = pipeline.iter().take_while(|stage| judges_spans_alone(stage)).count();
         Self {
             projection: Projection::default(),
+            counts: None,
             prefilter,
             required: pushdown::required(pipeline),
             needed: pushdown::prefilter(&pipeline[..leading]),
@@ -138,6 +141,7 @@ impl Program {
             required,
             needed: if reads_all { Filter::All } else { self.needed.clone() },
             parent_ids: self.projection.parent_ids,
+            counts: self.counts,
         }
     }
 

@@ -223,3 +223,22 @@ pub fn trace_keys(tenant: &Tenant, pipeline: &[Stage]) -> KeySet {
         _ => kept,
     })
 }
+
+pub fn is_counted_field(field: &Field) -> bool {
+    matches!(&stored_fields(field)[..], [only] if only.is_counted())
+}
+
+/// Whether a stage judges each span alone, and only by what storage counts spans by.
+pub fn is_counted(stage: &Stage) -> bool {
+    fn of_expr(expr: &Expr) -> bool {
+        match expr {
+            Expr::Field(field) => is_counted_field(field),
+            _ => is_root_test(expr) || expr.operands().all(of_expr),
+        }
+    }
+    match stage {
+        Stage::Filter(expr) => of_expr(expr),
+        Stage::Join(SetOp::Or, stages) | Stage::Pipeline(stages) => stages.iter().all(is_counted),
+        _ => false,
+    }
+}

@@ -121,6 +121,7 @@ impl Grouper {
                 cell.exemplar =
                     std::cmp::min_by_key(cell.exemplar, exemplar(index), Exemplar::rank);
             }
+            cell.count += spans.weights.get(row as usize).map_or(0, |weight| weight - 1);
         }
         let entry = |(first, cell): (usize, Cell)| {
             let mut key = Vec::with_capacity(self.by.len() + usize::from(self.buckets));

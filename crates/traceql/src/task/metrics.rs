@@ -7,6 +7,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use treering_core::{Charge, Labels, METRIC_NAME, Result, Shard, TimeRange, Timestamp};
 use treering_eval::{ABSENT, Grid, Grouping, Order, is_absent, top_k};
+use treering_traces::TraceId;
 
 use super::{
     Querier, Task, compare,
@@ -14,10 +15,13 @@ use super::{
     tally::{Cells, Entry, Exemplar, Listed, Tally},
 };
 use crate::{
-    engine::{Fold, Frame, Program, Row, scan, trace_keys},
-    syntax::{Function, Metrics, Reducer, SeriesStage, Stage},
+    engine::{Fold, Frame, Program, Row, is_counted, is_counted_field, scan, trace_keys},
+    syntax::{Function, Intrinsic, Metrics, Reducer, SeriesStage, Stage},
     value::{Datum, NANOS_PER_SECOND},
 };
+
+/// A shorter range lies mostly in flushes, and in segments that its ends cut through.
+const LEAST_COUNTED_MINUTES: i64 = 30;
 
 /// The points of a query. Each counts the spans that start after the one before, up to itself.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -84,6 +88,8 @@ pub struct Measure {
     pub pipeline: Vec<Stage>,
     pub metrics: Metrics,
     pub steps: Steps,
+    /// Set if storage's counts may stand for spans.
+    pub counts: Option<treering_traces::Steps>,
 }
 
 /// A running merge of tallies.
@@ -100,9 +106,31 @@ impl Fold<Vec<Entry>> for Total {
 }
 
 impl Measure {
+    fn new(pipeline: Vec<Stage>, metrics: Metrics, steps: Steps) -> Self {
+        let (Grid { start, step, len }, minute) = (steps.grid, Timestamp::from_minutes(1).0);
+        let by_duration = match &metrics.function {
+            Function::Quantiles(..) | Function::Histogram(_) => {
+                (metrics.function.operand() == Some(&Intrinsic::Duration.into())).then_some(true)
+            }
+            Function::OverTime(..) | Function::Compare { .. } => None,
+            _ => Some(false),
+        };
+        let fits = (len == 1 || start % minute == 0 && step % minute == 0)
+            && steps.time.end.minute() - steps.time.start.minute() >= LEAST_COUNTED_MINUTES
+            && pipeline.iter().all(is_counted)
+            && metrics.by.iter().all(is_counted_field);
+        let counts = by_duration.filter(|_| fits).map(|by_duration| treering_traces::Steps {
+            end_minute: Timestamp(start).minute(),
+            minutes: step / minute,
+            by_duration,
+        });
+        Self { pipeline, metrics, steps, counts }
+    }
+
     pub async fn run(self, shard: &Shard) -> Result<Tally> {
-        let Self { pipeline, metrics, steps } = self;
+        let Self { pipeline, metrics, steps, counts } = self;
         let mut program = Program::matching(&pipeline)?;
+        program.counts = counts;
         let mut total = Total { tally: Tally::default(), held: Charge::new(&shard.query) };
         if let Function::Compare { selection, window, .. } = &metrics.function {
             let counter = compare::Counter::new(shard, &mut program, selection, *window, steps);
@@ -155,15 +183,30 @@ impl Querier {
         steps: Steps,
         exemplars: usize,
     ) -> Result<Vec<Series>> {
-        let keys = trace_keys(self.query.tenant(), &pipeline);
-        let task = Task::Measure(Measure { pipeline, metrics: metrics.clone(), steps });
-        let parts: Vec<Listed> = self.scatter(keys, steps.time, task).await?;
+        let task = Measure::new(pipeline, metrics, steps);
+        let (series, held) = self.series_of(task.clone(), exemplars).await?;
+        // Counts list the spans with the least ids, which are too few only if few spans match.
+        let mut shown = series.iter().flat_map(|own| &own.exemplars);
+        if task.counts.is_none() || shown.all(|own| own.trace_id != TraceId::default()) {
+            return Ok(series);
+        }
+        drop(series);
+        self.query.release(held);
+        Ok(self.series_of(Measure { counts: None, ..task }, exemplars).await?.0)
+    }
+
+    /// Also returns how many bytes they count for in the query's memory.
+    async fn series_of(&self, task: Measure, exemplars: usize) -> Result<(Vec<Series>, usize)> {
+        let keys = trace_keys(self.query.tenant(), &task.pipeline);
+        let (metrics, steps) = (task.metrics.clone(), task.steps);
+        let parts: Vec<Listed> = self.scatter(keys, steps.time, Task::Measure(task)).await?;
         let mut total = Total { tally: Tally::default(), held: Charge::new(&self.query) };
         for (groups, crowded) in parts {
             total.tally.crowded.extend(crowded);
             total.tally.merge(groups, &mut total.held)?;
         }
-        let mut writer = SeriesWriter { grid: steps.grid, series: Vec::new(), querier: self };
+        let mut writer =
+            SeriesWriter { grid: steps.grid, series: Vec::new(), querier: self, charged_bytes: 0 };
         match &metrics.function {
             Function::Compare { top, .. } => compare::write(&mut writer, total.tally, *top)?,
             _ => writer.write(&metrics, total.tally)?,
@@ -175,7 +218,7 @@ impl Querier {
             series.retain(|series| series.values.iter().any(|&value| !is_absent(value)));
         }
         keep_exemplars(&mut series, steps, exemplars);
-        Ok(series)
+        Ok((series, writer.charged_bytes))
     }
 }
 
@@ -183,6 +226,7 @@ pub struct SeriesWriter<'a> {
     grid: Grid,
     series: Vec<Series>,
     querier: &'a Querier,
+    charged_bytes: usize,
 }
 
 impl SeriesWriter<'_> {
@@ -192,7 +236,9 @@ impl SeriesWriter<'_> {
     fn push(&mut self, labels: Vec<(String, Datum)>, gap: f64) -> Result<&mut Series> {
         let label_bytes: usize =
             labels.iter().map(|(name, value)| name.len() + value.held_bytes()).sum();
-        self.querier.query.charge(self.grid.len * Self::POINT_BYTES + 2 * label_bytes)?;
+        let bytes = self.grid.len * Self::POINT_BYTES + 2 * label_bytes;
+        self.querier.query.charge(bytes)?;
+        self.charged_bytes += bytes;
         let values = vec![gap; self.grid.len];
         Ok(self.series.push_mut(Series { labels, values, exemplars: Vec::new() }))
     }

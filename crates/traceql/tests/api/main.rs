@@ -10,4 +10,5 @@ mod large;
 mod peer;
 mod server;
 mod shortcuts;
+mod summaries;
 mod times;

@@ -5,12 +5,15 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use treering_core::{Charge, Key, KeySet, Result, Snapshot, TimeRange, Timestamp};
+use treering_core::{
+    Bounds, Charge, Key, KeyRange, KeySet, Result, Shard, Snapshot, TimeRange, Timestamp,
+};
 
 use super::{
-    Reader, Unit,
+    Reader, Steps, Unit, counted,
     extract::Extract,
     hits::Keys,
     prune::Pruner,
@@ -48,6 +51,11 @@ pub struct Search {
     /// Without this or `whole_traces`, a parent's id may be any number but 0. Finding the right
     /// one can take reading the whole trace.
     pub parent_ids: bool,
+    /// Says that the reader only counts, by [counted fields](Field::is_counted) and whether a span has a
+    /// parent, and tests the filter itself. A row may then stand for many spans. Units must be split
+    /// before they are read. All shards must ask alike, since each database is then read whole, by the
+    /// shard that has its first key.
+    pub counts: Option<Steps>,
 }
 
 impl Default for Search {
@@ -62,6 +70,7 @@ impl Default for Search {
             required,
             needed,
             parent_ids: false,
+            counts: None,
         }
     }
 }
@@ -116,8 +125,8 @@ impl Reader {
     }
 
     async fn plan(&self, search: Search, newest: Option<usize>) -> Result<(Timestamp, Vec<Unit>)> {
-        let (mut time, plan) = (search.time, self.new_plan(search, newest.is_some()));
-        if let Some(keys) = few_keys(&self.shard.keys) {
+        let (mut time, mut plan) = (search.time, self.new_plan(search, newest.is_some()));
+        if let Some(keys) = few_keys(&self.shard.keys).filter(|_| plan.search.counts.is_none()) {
             return Ok((time.start, vec![Unit { plan, time, share: Share::Keys(keys) }]));
         }
         let mut fields = plan.scanned_fields().to_vec();
@@ -125,7 +134,21 @@ impl Reader {
             .extend((newest.is_none() && !fields.contains(&Field::service())).then(Field::service));
         let wanted =
             Wanted::Matches { filter: plan.search.filter.clone(), fields: fields.clone(), newest };
-        let databases = snapshots(&self.shard, time, &wanted).await?;
+        let mut databases = snapshots(&self.shard, time, &wanted).await?;
+        if plan.search.counts.is_some() {
+            let keys = &self.shard.keys;
+            databases.retain(|own| keys.contains(own.0.bounds.keys.first));
+            let is_cut = |bounds: KeyRange| keys.clip(bounds).ranges() != [bounds];
+            let cut = databases.extract_if(.., |own| is_cut(own.0.bounds.keys)).map(|own| {
+                let (Bounds { keys, time: own }, wanted) = (own.0.bounds, &wanted);
+                let shard = Shard { keys: KeySet::from_iter([keys]), ..self.shard.clone() };
+                async move { snapshots(&shard, time.intersect(own), wanted).await }
+            });
+            let whole = try_join_all(Vec::from_iter(cut)).await?;
+            databases.extend(whole.into_iter().flatten());
+            let reader = Self::new(Shard { keys: KeySet::all(), ..self.shard.clone() });
+            plan = reader.new_plan(plan.search.clone(), false);
+        }
         time.start =
             databases.iter().filter_map(|(_, head)| head.complete_from).fold(time.start, Ord::max);
         let databases = databases.into_iter().map(|(snapshot, head)| (snapshot, head.matches));
@@ -179,6 +202,17 @@ pub(super) fn units(
         }));
 
         let snapshot = Arc::new(snapshot);
+        let mut open = vec![time];
+        if let Some(steps) = plan.search.counts {
+            let counted;
+            let files = inputs.iter().filter_map(|input| input.file);
+            (counted, open) = counted::split(plan, &snapshot, files, &head.frame.starts, time)?;
+            units.extend(counted.into_iter().map(|own| Unit {
+                plan: plan.clone(),
+                time: snapshot.list[own.file].time.intersect(time),
+                share: Share::Counts(own, steps, Vec::new()),
+            }));
+        }
         let mut add = |time: TimeRange, inputs: Vec<&Input>| {
             let head = inputs.iter().any(|input| input.file.is_none()).then(|| head.clone());
             let files = inputs.iter().filter_map(|input| input.file).collect();
@@ -192,7 +226,7 @@ pub(super) fn units(
         if plan.allows_repeats {
             inputs.iter().for_each(|input| add(input.time.intersect(time), vec![input]));
         } else {
-            for slice in slices(&mut inputs, time) {
+            for slice in Vec::from_iter(open.into_iter().flat_map(|own| slices(&inputs, own))) {
                 add(slice, inputs.iter().filter(|input| input.time.overlaps(slice)).collect());
             }
         }
@@ -208,7 +242,8 @@ fn few_keys(keys: &KeySet) -> Option<Vec<Key>> {
 }
 
 /// Cuts the part of `time` that has any input into slices, newest first.
-fn slices(inputs: &mut [Input], time: TimeRange) -> Vec<TimeRange> {
+fn slices(inputs: &[Input], time: TimeRange) -> Vec<TimeRange> {
+    let mut inputs = Vec::from_iter(inputs.iter().filter(|input| input.time.overlaps(time)));
     inputs.sort_by_key(|input| Reverse(input.time.end));
     let time =
         time.intersect(inputs.iter().fold(TimeRange::EMPTY, |all, input| all.hull(input.time)));

@@ -29,6 +29,9 @@ pub struct Spans {
     pub durations_nanos: Vec<u64>,
     /// One for each field that was asked for. Each value stands once in it.
     pub columns: Vec<Column>,
+    /// How many spans each row stands for. Empty if that is one for all.
+    #[serde(skip)]
+    pub weights: Vec<u64>,
     #[serde(skip)]
     charge: Charge,
 }
@@ -50,6 +53,11 @@ impl Pick {
 type Traces = Vec<(TraceId, Range<usize>)>;
 
 impl Spans {
+    pub(crate) fn charged(mut self, query: &Query) -> Result<Self> {
+        self.charge = Charge::new(query);
+        self.charge.add(ROW_BYTES * self.starts.len()).map(|()| self)
+    }
+
     /// The spans of sources that are whole.
     pub(crate) async fn collect(query: &Query, all: &[Hits], fields: &[Field]) -> Result<Self> {
         Self::arrange(query, all, Order::of(query, all, Grouping::Loose)?, fields).await
@@ -76,6 +84,7 @@ impl Spans {
                 .map(|(f, row)| duration_nanos(f.starts[row], f.ends[row]))
                 .collect(),
             columns: Vec::new(),
+            weights: Vec::new(),
             charge,
         };
         if fields.is_empty() {

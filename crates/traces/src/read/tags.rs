@@ -4,7 +4,7 @@
 //! For one that lies partly within, the lists say what a scan could still find, which is usually
 //! nothing. They cover all of a database's keys.
 
-use std::collections::BTreeSet;
+use std::{cmp::Reverse, collections::BTreeSet};
 
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
@@ -56,7 +56,7 @@ impl Reader {
 
     /// Up to `limit` distinct values of a field, among the spans that pass `filter`, perhaps with
     /// those of other shards. Services (`Field::service()`), names and kinds, filtered by any of
-    /// the three, take no scan.
+    /// the three, take no scan. Nor does any field with few values, if there is no filter.
     pub async fn tag_values(
         &self,
         time: TimeRange,
@@ -205,32 +205,52 @@ impl Listing<'_> {
             all.filter(|file| file.time.overlaps(visible) && !is_spare(file))
         };
         // Between them, the index files list the names of every compacted segment.
-        let (inside, mut unlisted): (Vec<_>, Vec<_>) =
-            of_kind(true).partition(|file| is_inside(file));
-        for (answer, file) in self.ask_files(snapshot, &inside).await?.into_iter().zip(inside) {
+        let (indexes, mut unlisted) = (Vec::from_iter(of_kind(true)), Vec::new());
+        // All that the segments of the other indexes can add, if that is known.
+        let mut possible = Some(Interner::default());
+        for (answer, file) in self.ask_files(snapshot, &indexes).await?.into_iter().zip(indexes) {
             match answer {
-                Some(answer) => listed.sure.push(answer),
-                None => unlisted.push(file),
+                Some(answer) if is_inside(file) => listed.sure.push(answer),
+                answer => {
+                    possible = possible.zip(answer).map(|(mut all, own)| (all.extend(&own), all).1);
+                    unlisted.push(file);
+                }
             }
         }
         let first_indexed = first_indexed(snapshot.list.iter());
+        let is_indexed = |file: &FileMeta| file.level > 0 && file.sequence >= first_indexed;
         let segments = of_kind(false).filter(|file| {
-            let is_open = file.level == 0
-                || file.sequence < first_indexed
-                || unlisted.iter().any(|index| index.time.overlaps(file.time));
-            is_open && self.reader.shard.keys.overlaps(file.keys)
+            (!is_indexed(file) || unlisted.iter().any(|index| index.time.overlaps(file.time)))
+                && self.reader.shard.keys.overlaps(file.keys)
         });
-        let segments: Vec<_> = segments.collect();
-        let answers = match &self.subject {
-            Subject::Values(field) if !field.is_listed() => vec![None; segments.len()],
-            _ => self.ask_files(snapshot, &segments).await?,
-        };
-        for (answer, file) in answers.into_iter().zip(segments) {
-            match answer {
-                Some(answer) if is_inside(file) => listed.sure.push(answer),
-                bound => listed.open.push((file.clone(), bound)),
+        let mut segments: Vec<_> = segments.collect();
+        segments.sort_by_key(|file| {
+            (is_indexed(file), !visible.covers(file.time), Reverse(file.time.end))
+        });
+        let is_always_listed = !matches!(&self.subject, Subject::Values(own) if !own.is_listed());
+        let (mut sure, mut may_be_listed) =
+            (Interner::default(), is_always_listed || self.filter == Filter::All);
+        for wave in segments.chunks(PARALLEL_READS) {
+            listed.sure.drain(..).for_each(|own| sure.extend(&own));
+            if is_indexed(wave[0])
+                && possible.as_ref().is_some_and(|all| sure.contains_all(&all.values))
+            {
+                break;
+            }
+            let answers = match may_be_listed {
+                true => self.ask_files(snapshot, wave).await?,
+                false => vec![None; wave.len()],
+            };
+            // A field with many values soon reaches the limit of a scan.
+            may_be_listed = is_always_listed || answers.iter().any(Option::is_some);
+            for (answer, &file) in answers.into_iter().zip(wave) {
+                match answer {
+                    Some(answer) if is_inside(file) => listed.sure.push(answer),
+                    bound => listed.open.push((file.clone(), bound)),
+                }
             }
         }
+        listed.sure.push(sure.values);
         Ok(listed)
     }
 

@@ -2,6 +2,7 @@
 
 use std::{cmp::Reverse, ops::RangeInclusive, sync::Arc};
 
+use bytes::Bytes;
 use futures::{
     FutureExt,
     future::{join_all, try_join_all},
@@ -11,6 +12,7 @@ use treering_core::{Key, KeySet, Result, Snapshot, TimeRange, Timestamp};
 
 use super::{
     Hits, Newest, Spans,
+    counted::{Counted, Steps},
     extract::{Detail, Extract, Wish, extract, name_traces},
     hits::{Keys, keep_traces},
     search::Plan,
@@ -21,7 +23,7 @@ use crate::{
     Field,
     segment::stored::Stored,
     service::{ALL_SERVICES, narrow_to_services},
-    source::Source,
+    source::{Source, not_asked_for},
 };
 
 const CLAIM_BYTES: usize = 16;
@@ -45,6 +47,8 @@ pub(super) enum Share {
         piece: Piece,
     },
     Blocks(Piece),
+    /// With its stored counts, once they are fetched.
+    Counts(Counted, Steps, Vec<Bytes>),
 }
 
 /// The spans of some keys and services, in one database's blocks and among its unflushed matches.
@@ -84,7 +88,7 @@ impl Unit {
     /// Asks the files' indexes what may match, and cuts that into units of a bounded size, in
     /// falling order of their ends. A unit that came from here is returned as it is.
     pub async fn split(mut self) -> Result<Vec<Self>> {
-        let Share::Files { .. } = self.share else { return Ok(vec![self]) };
+        let Share::Files { .. } = self.share else { return self.fetch_counts().await };
         self.find_blocks().await?;
         Ok(self.cut())
     }
@@ -92,7 +96,7 @@ impl Unit {
     /// Like [`Self::split`], and brings what may match into the cache if that is little. Many units
     /// can do this at once, where reading them might take any memory.
     pub async fn split_and_fetch(mut self) -> Result<Vec<Self>> {
-        let Share::Files { .. } = self.share else { return Ok(vec![self]) };
+        let Share::Files { .. } = self.share else { return self.fetch_counts().await };
         self.find_blocks().await?;
         if let Share::Blocks(Piece { blocks, .. }) = &self.share {
             let entries = blocks.iter().map(|one| one.stored.entry(one.block));
@@ -108,6 +112,24 @@ impl Unit {
             }
         }
         Ok(self.cut())
+    }
+
+    /// Gives a unit of counts its own, or else the units of the spans that they stand for.
+    async fn fetch_counts(mut self) -> Result<Vec<Self>> {
+        let Share::Counts(counted, steps, stored) = &mut self.share else { return Ok(vec![self]) };
+        if let Some(fetched) = counted.fetch(*steps).await? {
+            *stored = fetched;
+            return Ok(vec![self]);
+        }
+        let (snapshot, files, mut units) =
+            (counted.snapshot.clone(), vec![counted.file], Vec::new());
+        let share = Share::Files { snapshot, files, piece: Piece::new(KeySet::all(), None) };
+        for time in counted.times(self.time).collect_vec() {
+            let mut unit = Self { plan: self.plan.clone(), time, share: share.clone() };
+            unit.find_blocks().await?;
+            units.extend(unit.cut());
+        }
+        Ok(units)
     }
 
     fn cut(self) -> Vec<Self> {
@@ -160,6 +182,9 @@ impl Unit {
 
     /// Reads about the newest `count` matching spans, and returns the rest of the unit.
     pub async fn read_newest(mut self, count: usize) -> Result<(Spans, Option<Self>)> {
+        if let Share::Counts(counted, steps, stored) = &self.share {
+            return Ok((counted.decode(&self.plan, stored, *steps)?, None));
+        }
         let (plan, mut newest) = (self.plan.clone(), Newest::new(count, self.time.start));
         let matches = self.matches(Detail::Fields(plan.scanned_fields()), &mut newest).await?;
         let rest = self.clone().within(TimeRange::new(Timestamp::MIN, newest.cut));
@@ -183,6 +208,7 @@ impl Unit {
                 return self.gather_matches(keys.clone(), detail).await;
             }
             Share::Files { piece, .. } | Share::Blocks(piece) => piece,
+            Share::Counts(..) => return Err(not_asked_for()),
         };
         let (query, services) = (reader.query(), piece.services.clone());
         let wish = &Wish { filter: &search.filter, time, services, traces: None, detail };

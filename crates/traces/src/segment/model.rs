@@ -300,7 +300,11 @@ impl Model {
         let services = (0..).zip(services).map(|(service, operations)| {
             (self.services.values.bytes(service).into(), operations.map(FromIterator::from_iter))
         });
-        TenantNames { fields: self.fields.iter().cloned().collect(), services: services.collect() }
+        TenantNames {
+            fields: self.fields.iter().cloned().collect(),
+            services: services.collect(),
+            values: Default::default(),
+        }
     }
 
     /// The size of a span's layout and origins, as far as the dictionary lacks them.

@@ -205,10 +205,12 @@ impl Census {
             tokio::task::yield_now().await;
         }
         drop((unsorted, runs));
+        let mut twins = HashSet::default();
         for traces in traces.chunks_mut(TRACES_PER_YIELD) {
             for Known { spans, .. } in traces {
                 let own = &mut ids[spans.start as usize..spans.end as usize];
                 own.sort_unstable();
+                twins.extend(own.array_windows().filter(|[a, b]| a == b).map(|pair| pair[0]));
                 let mut kept = 0;
                 for at in 0..own.len() {
                     own[kept] = own[at];
@@ -220,7 +222,7 @@ impl Census {
         }
         traces.sort_unstable_by_key(|trace| (trace.start, trace.id));
         numbers.extend(traces.iter().map(|trace| trace.id).zip(0..));
-        SpanIds { numbers, traces, ids }
+        SpanIds { numbers, traces, ids, twins }
     }
 }
 
@@ -229,6 +231,8 @@ pub(crate) struct SpanIds {
     numbers: HashMap<TraceId, u32>,
     traces: Vec<Known>,
     ids: Vec<u64>,
+    /// The ids that some trace has more than once.
+    pub twins: HashSet<u64>,
 }
 
 impl SpanIds {

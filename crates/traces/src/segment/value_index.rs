@@ -3,14 +3,22 @@
 //! A field with many values has postings of its own, so that searches for one of its values after
 //! another share the few pages that they read. Postings name *zones*, which are runs of blocks.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use foldhash::HashMap;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use treering_core::{Extent, FileBuilder, FileMeta, Files, Result};
 
 use super::postings::{Postings, entry};
-use crate::{Field, Place, Test, Value, token::Tokens, value::Type};
+use crate::{
+    Field, Place, Test, Value, Values,
+    names::{MAX_LIST_BYTES, MAX_LISTS_BYTES},
+    record::{Items, slots},
+    token::Tokens,
+    value::Type,
+    values::Interner,
+};
 
 /// A field with fewer entries shares its postings.
 const OWN_ENTRIES: usize = 1024;
@@ -23,6 +31,9 @@ const FIELD_BYTES: usize = 2 << 10;
 /// An empty entry for this hash, which is no field's, says that an index has the tokens of
 /// [stand-ins](crate::Value::stand_in). Those of format 2 lack them.
 const HAS_STAND_INS: u64 = 0;
+/// A field's values are listed if they are this few, or one for so many spans.
+const FEW_VALUES: usize = 16;
+const SPANS_PER_VALUE: usize = 64;
 
 fn is_indexed(place: Place) -> bool {
     use Place::*;
@@ -105,6 +116,10 @@ struct FieldEntries {
     zone: u32,
     measurements: u32,
     entries: Vec<u64>,
+    /// Its distinct values, until they are too many.
+    listed: Option<Box<(Field, Interner)>>,
+    /// Whether a new value may have no new token.
+    has_shared_tokens: bool,
 }
 
 #[derive(Default)]
@@ -113,6 +128,7 @@ pub(crate) struct ValueIndexWriter {
     fields: Vec<FieldEntries>,
     numbers: HashMap<Tokens, u32>,
     recent: Vec<u64>,
+    listed_bytes: usize,
 }
 
 impl ValueIndexWriter {
@@ -123,7 +139,16 @@ impl ValueIndexWriter {
         is_indexed(place).then(|| {
             *self.numbers.entry(tokens).or_insert_with(|| {
                 let entries = Vec::new();
-                self.fields.push(FieldEntries { tokens, zone: u32::MAX, measurements: 0, entries });
+                let field = Field::new(place, String::from_utf8_lossy(key));
+                let listed = Some(Box::new((field, Interner::default())));
+                self.fields.push(FieldEntries {
+                    tokens,
+                    zone: u32::MAX,
+                    measurements: 0,
+                    entries,
+                    listed,
+                    has_shared_tokens: false,
+                });
                 self.fields.len() as u32 - 1
             })
         })
@@ -141,6 +166,7 @@ impl ValueIndexWriter {
             (field.zone, field.measurements) = (zone, 0);
             field.entries.push(entry(field.tokens.present(), zone));
         }
+        let known = field.entries.len();
         field.tokens.of_value(kind, bytes, |token| {
             let mut new = entry(token.hash, zone);
             if token.is_measurement && field.measurements > MAX_MEASUREMENTS
@@ -155,6 +181,37 @@ impl ValueIndexWriter {
             }
             field.entries.push(new);
         });
+        let Some((_, listed)) = field.listed.as_deref_mut() else { return };
+        field.has_shared_tokens |= field.measurements > MAX_MEASUREMENTS
+            || !matches!((kind, bytes.len()), (Type::Str | Type::Bool, _) | (Type::Int, ..7));
+        if field.has_shared_tokens || field.entries.len() > known {
+            let before = listed.values.memory_bytes();
+            listed.intern(kind, bytes);
+            let after = listed.values.memory_bytes();
+            self.listed_bytes += after - before;
+            if after > MAX_LIST_BYTES || self.listed_bytes > 2 * MAX_LISTS_BYTES {
+                self.listed_bytes = self.listed_bytes.saturating_sub(after);
+                field.listed = None;
+            }
+        }
+    }
+
+    /// Of a key that stands twice in a span, an event or a link, only the first value counts, so
+    /// such a field is not listed.
+    pub fn note_layout(&mut self, layout: &[u8]) {
+        let mut items = Items::default();
+        let keys = slots(layout).map(|slot| (slot.place, slot.key, items.ordinal_of(slot.place)));
+        for (place, key, _) in keys.duplicates() {
+            self.field(place, key).inspect(|&field| self.fields[field as usize].listed = None);
+        }
+    }
+
+    /// The values of the fields that have few, for a section of so many spans.
+    pub fn take_lists(&mut self, spans: usize) -> BTreeMap<Field, Values> {
+        let lists = self.fields.iter_mut().filter_map(|field| field.listed.take());
+        let lists =
+            lists.filter(|own| own.1.values.len() <= FEW_VALUES.max(spans / SPANS_PER_VALUE));
+        lists.map(|own| (own.0, own.1.values)).collect()
     }
 
     /// Says which blocks have the values that were added since the last call.

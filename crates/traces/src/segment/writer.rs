@@ -58,6 +58,8 @@ pub(crate) struct SectionWriter<'a> {
     block_spans: usize,
     /// Whether the last spans were late, and their service.
     last: (bool, u32),
+    /// How many of the catalog's layouts the index has been shown.
+    noted_layouts: u32,
 
     model: Model,
     /// The first block of the open dictionary, and the spans of its blocks that have ended.
@@ -82,6 +84,7 @@ impl<'a> SectionWriter<'a> {
             block_spans: (ids.span_count() / BLOCKS_PER_SECTION)
                 .clamp(LEAST_BLOCK_SPANS, USUAL_BLOCK_SPANS),
             last: (false, 0),
+            noted_layouts: 0,
             model: Model::default(),
             first_block: 0,
             first_span: 0,
@@ -106,6 +109,10 @@ impl<'a> SectionWriter<'a> {
             self.end_dictionary();
         }
         self.last = (late, service);
+        let layouts = catalog.layouts.values.len() as u32;
+        for id in std::mem::replace(&mut self.noted_layouts, layouts)..layouts {
+            self.index.note_layout(catalog.layout(id));
+        }
         while !spans.is_empty() {
             if self.outline.spans >= self.block_spans * 5 / 4 || self.open_bytes >= BLOCK_ROW_BYTES
             {
@@ -169,7 +176,13 @@ impl<'a> SectionWriter<'a> {
         self.open_bytes = 0;
     }
 
-    pub fn end_dictionary(&mut self) {
+    /// Says that the next spans are of another catalog.
+    pub fn end_catalog(&mut self) {
+        self.end_dictionary();
+        self.noted_layouts = 0;
+    }
+
+    fn end_dictionary(&mut self) {
         self.end_block();
         let (model, end) = (std::mem::take(&mut self.model), self.section.blocks.len());
         let first = std::mem::replace(&mut self.first_block, end);
@@ -194,6 +207,8 @@ impl<'a> SectionWriter<'a> {
     pub async fn finish(mut self) -> Section {
         self.end_dictionary();
         self.segment.dictionary_bytes += self.index.memory_bytes() as u64;
+        let lists = self.index.take_lists(self.ids.span_count());
+        self.segment.names.set_values(&self.section.tenant, lists);
         let (SegmentWriter { file, encoder, .. }, seed) =
             (self.segment, self.section.tenant.seed());
         let traces = self.ids.write(self.places, seed, encoder, file).await;

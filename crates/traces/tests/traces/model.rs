@@ -298,6 +298,7 @@ async fn check(local: &Local, tenant: &Tenant, model: &Model, random: &mut Rando
             &reader,
             &spans,
             Search {
+                counts: None,
                 time,
                 filter,
                 fields,

@@ -1,0 +1,114 @@
+//! Finds the minutes in which a new segment may share a span with another, or hold one twice.
+//!
+//! Neighbours always overlap in time, since a span is sent when it ends. Without this proof their
+//! counts could never be added. Only span ids are compared, and no tree is decoded.
+
+use std::collections::hash_map::Entry;
+
+use foldhash::HashMap;
+use itertools::Itertools;
+use treering_columns::{cursor::take_bytes, decode_bytes};
+use treering_core::{Extent, FileMeta, Files, Result, TimeRange};
+
+use crate::{
+    minutes::{Minutes, SeenMinutes},
+    rows::Header,
+    segment::directory::Directory,
+    summary::{Summary, is_loss},
+    values::take_integers,
+};
+
+const MAX_SUSPECTS: usize = 1 << 20;
+/// Of neighbours, a compaction fetches this much and twice its own size.
+const FREE_BYTES: usize = 128 << 20;
+const FETCH_BYTES: usize = 16 << 20;
+
+#[derive(Default)]
+pub(crate) struct Copies {
+    /// The minutes in which a neighbour has spans.
+    theirs: Minutes,
+    /// The ids of the new spans of those minutes, each with its minute, and their times by service.
+    suspects: HashMap<u64, i32>,
+    times: HashMap<u32, TimeRange>,
+    own: SeenMinutes,
+    shared: SeenMinutes,
+}
+
+impl Copies {
+    pub fn new(neighbours: &[FileMeta]) -> Self {
+        let each = neighbours.iter().filter_map(|file| Summary::decode(file).ok()?.counts.minutes);
+        Self { theirs: each.collect(), ..Self::default() }
+    }
+
+    /// Notes a span that is written. `has_twin` says that the inputs have its id more than once.
+    #[inline]
+    pub fn add(&mut self, service: u32, header: &Header, has_twin: bool) {
+        let minute = header.start.minute();
+        self.own.add(minute);
+        if !has_twin && !self.theirs.contains(minute) {
+            return;
+        }
+        let is_full = self.suspects.len() >= MAX_SUSPECTS;
+        match self.suspects.entry(header.span_id) {
+            Entry::Vacant(new) if !is_full => _ = new.insert(minute as i32),
+            _ => return self.shared.add(minute),
+        }
+        let time = self.times.entry(service).or_insert(TimeRange::EMPTY);
+        *time = time.hull(TimeRange::inclusive(header.start, header.start));
+    }
+
+    /// Returns the segment's minutes, those that may have copies, and the tags of the neighbours that were checked.
+    pub async fn check(
+        mut self,
+        files: &Files,
+        neighbours: &[FileMeta],
+        own_bytes: usize,
+    ) -> Result<(Minutes, Minutes, Vec<u64>)> {
+        let own = std::mem::take(&mut self.own).finish().coarsened();
+        let (mut room, mut checked) = (FREE_BYTES + 2 * own_bytes, Vec::new());
+        for file in neighbours {
+            let counts = Summary::of(files, file)?.counts;
+            if counts.minutes.is_some_and(|theirs| !theirs.intersect(&own).is_empty()) {
+                match self.compare(files, file, &mut room).await {
+                    // It has just been compacted, or is for a query to fail on.
+                    Err(error) if is_loss(&error) => {}
+                    is_compared => checked.extend(is_compared?.then_some(counts.tag)),
+                }
+            }
+        }
+        Ok((own, self.shared.finish().coarsened(), checked))
+    }
+
+    async fn compare(&mut self, files: &Files, file: &FileMeta, room: &mut usize) -> Result<bool> {
+        let mut fronts = Vec::new();
+        for section in &Directory::read(files, file).await?.sections {
+            let wanted = section.services.iter().filter(|entry| {
+                let theirs = section.blocks[entry.block as usize].time_until(entry.last);
+                self.times.get(&entry.service).is_some_and(|own| own.overlaps(theirs))
+            });
+            let blocks = wanted.map(|entry| entry.block as usize).sorted_unstable().dedup();
+            fronts.extend(blocks.map(|at| (section.blocks[at].front, section.blocks[at].spans)));
+        }
+        let size = |front: &(Extent, u32)| front.0.length as usize;
+        let Some(left) = room.checked_sub(fronts.iter().map(size).sum()) else { return Ok(false) };
+        let mut bytes = 0;
+        *room = left;
+        let fills = |front: &(Extent, u32)| {
+            bytes += size(front);
+            bytes >= FETCH_BYTES && std::mem::take(&mut bytes) > 0
+        };
+        for fronts in fronts.split_inclusive(fills) {
+            let stored = files.blocks(file, &fronts.iter().map(|own| own.0).collect_vec()).await?;
+            for (front, &(_, spans)) in stored.iter().zip(fronts) {
+                let trees = &mut take_bytes(&mut &front[..])?;
+                let ids = take_integers(trees).and_then(|_traces| decode_bytes(trees))?;
+                let ids = ids.as_chunks().0.iter().take(spans as usize);
+                for &minute in ids.filter_map(|&id| self.suspects.get(&u64::from_be_bytes(id))) {
+                    self.shared.add(minute.into());
+                }
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(true)
+    }
+}

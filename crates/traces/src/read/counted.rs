@@ -1,0 +1,127 @@
+//! Answers a search for counts from the segments' own, in the minutes where that cannot change it.
+//!
+//! A minute is *open*, and its spans are read, if the search's time cuts through it, if it has spans
+//! that are not counted, or if two of its segments are not known to share none.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use treering_core::{Extent, Result, Snapshot, TimeRange, Timestamp};
+
+use super::{Spans, search::Plan};
+use crate::{
+    minutes::Minutes,
+    segment::counts,
+    summary::{Counts, Summary, is_loss},
+};
+
+/// What a search for counts tells apart.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Steps {
+    /// A step ends at this minute, and so does one every so many before and after it.
+    pub end_minute: i64,
+    pub minutes: i64,
+    /// Whether it tells durations apart by the power of two at or above them.
+    pub by_duration: bool,
+}
+
+impl Steps {
+    pub(crate) fn last_minute(self, minute: i64) -> i64 {
+        minute + (self.end_minute - minute).rem_euclid(self.minutes.max(1))
+    }
+}
+
+/// One segment's counts, outside the open minutes.
+#[derive(Clone)]
+pub(super) struct Counted {
+    pub snapshot: Arc<Snapshot>,
+    pub file: usize,
+    extents: [Extent; 3],
+    open: Arc<Minutes>,
+}
+
+/// Splits some files' spans in `time` into counts, and the times that are left to be read.
+pub(super) fn split(
+    plan: &Plan,
+    snapshot: &Arc<Snapshot>,
+    files: impl Iterator<Item = usize>,
+    unflushed: &[i64],
+    time: TimeRange,
+) -> Result<(Vec<Counted>, Vec<TimeRange>)> {
+    let (seed, mut counted) = (plan.reader.query().tenant().seed(), Vec::new());
+    let mut open = vec![Minutes::from_iter(unflushed.iter().map(|&own| Timestamp(own).minute()))];
+    for edge in [time.start, time.end] {
+        let minute = edge.minute();
+        open.extend((edge.plus_nanos(-1).minute() == minute).then(|| Minutes::from_iter([minute])));
+    }
+    for position in files {
+        let file = &snapshot.list[position];
+        let Summary { counts, main_start, .. } = Summary::of(&snapshot.files, file)?;
+        let minutes = counts.minutes.clone().unwrap_or_else(|| Minutes::of(file.time));
+        match counts.tenants.iter().find(|own| own.0 == seed && !snapshot.erased.reaches(file.time))
+        {
+            None => open.push(minutes),
+            Some(&(_, extents)) => {
+                open.push(counts.shared.clone());
+                counted.push((position, extents, minutes, counts, main_start));
+            }
+        }
+    }
+    let stretches = counted.iter().flat_map(|own| own.2.times().map(move |time| (time, &own.3)));
+    let stretches: Vec<(_, &Counts)> = stretches.sorted_by_key(|own| own.0.start).collect();
+    for (at, (time, own)) in stretches.iter().enumerate() {
+        for (later, other) in stretches[at + 1..].iter().take_while(|own| own.0.start < time.end) {
+            if !own.checked.contains(&other.tag) && !other.checked.contains(&own.tag) {
+                open.push(Minutes::of(time.intersect(*later)));
+            }
+        }
+    }
+    // Any stretch of a segment takes reading most of its blocks, so it has one at most.
+    let scattered = Minutes::from_iter(open);
+    let hulls = counted.iter().map(|&(position, .., main_start)| {
+        let main = Minutes::of(TimeRange::new(main_start, snapshot.list[position].time.end));
+        Minutes::of(scattered.intersect(&main).times().fold(TimeRange::EMPTY, TimeRange::hull))
+    });
+    let open = Arc::new(Minutes::from_iter(hulls.chain([scattered.clone()])));
+    let counted = counted.into_iter().map(|(file, extents, ..)| Counted {
+        snapshot: snapshot.clone(),
+        file,
+        extents,
+        open: open.clone(),
+    });
+    Ok((counted.collect(), open.times().map(|own| own.intersect(time)).collect()))
+}
+
+impl Counted {
+    /// `None` if the counts are lost, and the spans must be read in [`Self::times`].
+    pub async fn fetch(&self, steps: Steps) -> Result<Option<Vec<bytes::Bytes>>> {
+        let Snapshot { files, list, .. } = &*self.snapshot;
+        let extents = [self.extents[0], self.extents[1 + usize::from(steps.by_duration)]];
+        match files.blocks(&list[self.file], &extents).await {
+            Err(error) if is_loss(&error) => Ok(None),
+            stored => stored.map(Some),
+        }
+    }
+
+    /// The parts of `time` that are not open.
+    pub fn times(&self, time: TimeRange) -> impl Iterator<Item = TimeRange> {
+        let edges = self.open.times().flat_map(|own| [own.start, own.end]);
+        let gaps = [Timestamp::MIN].into_iter().chain(edges).chain([Timestamp::MAX]).tuples();
+        gaps.map(move |(start, end)| time.intersect(TimeRange::new(start, end)))
+            .filter(|own| !own.is_empty())
+    }
+
+    pub fn decode(&self, plan: &Plan, stored: &[bytes::Bytes], steps: Steps) -> Result<Spans> {
+        let time = plan.search.time.intersect(self.snapshot.bounds.time);
+        let is_wanted =
+            |minute| time.contains(Timestamp::from_minutes(minute)) && !self.open.contains(minute);
+        counts::decode(
+            plan.reader.query(),
+            [&stored[0], &stored[1]],
+            (&plan.search.fields, steps),
+            is_wanted,
+        )
+        .map_err(|error| self.snapshot.files.blame(&self.snapshot.list[self.file], error))
+    }
+}
