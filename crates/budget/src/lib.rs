@@ -1,8 +1,8 @@
 //! A node's budget: the one order in which its work gets cores, memory and the link.
 //! `docs/overload.md` states the rule.
 //!
-//! The map, heartbeats, writes and logs come first, and run on tokio. All other work belongs to an
-//! [`Account`] of some [`Class`], and gets what they leave. A task finds its account in a
+//! The map, heartbeats, writes and logs come first, and run on tokio, where writes take [`Turns`].
+//! All other work belongs to an [`Account`] of some [`Class`], and gets what they leave. A task finds its account in a
 //! thread-local, so code that reads or writes files calls only [`spawn`], [`download`] and
 //! [`upload`]. Outside a node these are plain tokio.
 
@@ -15,6 +15,7 @@ mod queue;
 mod task;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod writes;
 
 use std::{io, sync::Arc};
@@ -27,6 +28,7 @@ pub use self::{
     headroom::Headroom,
     link::{download, upload},
     task::{Task, give_way, spawn},
+    turns::{Turn, Turns, Work},
     writes::WriteThreads,
 };
 use self::{cores::Cores, link::Link, memory::Memory};

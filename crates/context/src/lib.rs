@@ -155,7 +155,7 @@ impl Context {
             _ => Error::Stale(format!("cannot reach {address}: {error}")),
         };
         let call = match request {
-            Request::Write(_) | Request::Await { .. } | Request::HandOver(_) => {
+            Request::Write(..) | Request::Await { .. } | Request::HandOver(_) => {
                 transport.call_writer(address, chunks)
             }
             _ => transport.call(address, chunks),

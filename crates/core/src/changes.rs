@@ -19,6 +19,12 @@ pub struct Revision {
     writes: u64,
 }
 
+impl From<Revision> for u128 {
+    fn from(Revision { token, writes }: Revision) -> Self {
+        Self::from(token) << 64 | Self::from(writes)
+    }
+}
+
 /// For each record time, a revision no earlier than the last that wrote there.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Changes {

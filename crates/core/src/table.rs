@@ -82,6 +82,11 @@ pub trait Engine: Send + Sync + 'static {
         None
     }
 
+    /// A joined part without those that have any of these rising rows, if it can be taken apart.
+    fn without(&self, _joined: &Bytes, _rows: &[u32]) -> Option<Bytes> {
+        None
+    }
+
     /// The compactions that are due, most urgent first, with no input in two of them. Running
     /// them and asking again must end in none. Damaged files are left out of `list`.
     fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job>;

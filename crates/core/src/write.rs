@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Key, Result, Signal, Tenant, Timestamp};
+use crate::{Error, Key, Result, Signal, Tenant, Timestamp, budget::Turns};
 
 /// One tenant's records of one signal, as numbered rows that a gateway can split by database.
 pub trait Batch: Send + Sync + 'static {
@@ -60,9 +60,14 @@ pub trait Sink: Send + Sync + 'static {
     /// Returns once every row is durable or refused for good. After an error, any may be stored.
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals>;
 
-    /// Fails while such records are being turned away, so that a request need not be decoded.
+    /// Fails while the writers have given no credit for more such records, so that they wait undecoded.
     fn check_room(&self, _tenant: &Tenant, _signal: Signal) -> Result<()> {
         Ok(())
+    }
+
+    /// The turns on the cores that its own work takes, if decoding should share them.
+    fn turns(&self) -> Option<Turns> {
+        None
     }
 
     /// The time from which records take the identity of format 3. A record dated before it keeps

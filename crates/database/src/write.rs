@@ -9,7 +9,10 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use treering_core::{Bounds, Changes, Error, Log, Outcome, Result, Signal, TimeRange, Timestamp};
 use treering_log::{Landing, Landings, Packed};
-use treering_map::{Token, message::load_of};
+use treering_map::{
+    Token,
+    message::{Piece, load_of},
+};
 
 use super::{Database, fill::is_sequential};
 
@@ -23,18 +26,26 @@ struct Appender<'a> {
     /// The part being written, which most tables log as it is, and the form in which it came.
     part: Bytes,
     packed: Packed,
+    pieces: &'a [Piece],
     has_logged: AtomicBool,
 }
 
 impl Log for Appender<'_> {
     fn append(&self, record: Bytes, time: TimeRange) -> BoxFuture<'static, Result<()>> {
+        let is_as_it_came = std::ptr::eq(&*record, &*self.part);
         let packed = match self.packed.is_compressed {
-            true => std::ptr::eq(&*record, &*self.part).then(|| self.packed.clone()),
+            true => is_as_it_came.then(|| self.packed.clone()),
             false => Some(Packed::plain(record.clone())),
         };
         self.has_logged.store(true, Ordering::Relaxed);
-        let is_idempotent = !is_sequential(self.signal);
-        self.database.stream.append(self.signal, (record, packed), time, is_idempotent)
+        let digests = || self.pieces.iter().map(|piece| piece.digest).collect();
+        let digests = (is_as_it_came && !is_sequential(self.signal)).then(digests).flatten();
+        self.database.stream.append(
+            self.signal,
+            (record, packed),
+            time,
+            digests.unwrap_or_default(),
+        )
     }
 
     fn epoch(&self) -> u32 {
@@ -65,39 +76,59 @@ pub(super) fn mark(changes: &mut Changes, token: Token, mut times: Vec<TimeRange
 
 impl Database {
     /// A tenant may go up to one flush further behind, by its `leeway` from 0 to 1.
-    pub async fn write(
-        &self,
-        signal: Signal,
-        packed: Packed,
-        bounds: Bounds,
-        leeway: f64,
-    ) -> Result<Outcome> {
+    pub fn check_room(&self, signal: Signal, leeway: f64) -> Result<()> {
         let (index, now) = (signal as usize, self.cx.now());
         let unflushed = self.state.read(|state| state.tables[index].unflushed_bytes());
         let flushes_behind = unflushed as f64 / self.cx.config.flush_bytes as f64;
-        let room = if flushes_behind >= MAX_FLUSHES_BEHIND + leeway
-            && !self.is_moving(&self.cx.view.map())
-        {
+        if flushes_behind >= MAX_FLUSHES_BEHIND + leeway && !self.is_moving(&self.cx.view.map()) {
             let (signal, database) = (signal.as_str(), self.target.database);
             Err(Error::Overloaded(format!("flushes of {signal} in database {database} are behind")))
         } else {
             self.stream.check_room(now)
-        };
-        if room.as_ref().is_err_and(|error| matches!(error, Error::Overloaded(_))) {
-            self.cx.count(|counters| counters.overload_refusals += 1);
         }
-        room?;
+    }
+
+    /// The positions of the pieces that were lately stored whole, and need only a [`Self::barrier`].
+    /// A table of samples would have to read its files to tell. For the others a repeat costs no more.
+    pub fn repeats_among(&self, signal: Signal, pieces: &[Piece]) -> Vec<usize> {
+        self.names_of(signal, pieces).map(|own| self.stream.recall(signal, own)).unwrap_or_default()
+    }
+
+    /// Digests that change whenever records are taken away.
+    fn names_of(&self, signal: Signal, pieces: &[Piece]) -> Option<impl Iterator<Item = u128>> {
+        if !is_sequential(signal) || pieces.iter().any(|piece| piece.digest.is_none()) {
+            return None;
+        }
+        let salt = u128::from(self.changes[signal as usize].lock().last_removal());
+        Some(pieces.iter().filter_map(move |piece| Some(piece.digest? ^ salt)))
+    }
+
+    pub async fn write(
+        &self,
+        signal: Signal,
+        (packed, pieces): (Packed, &[Piece]),
+        bounds: Bounds,
+    ) -> Result<Outcome> {
+        let (index, now) = (signal as usize, self.cx.now());
+        if let Err(moved @ Error::Stale(_)) = self.stream.check_room(now) {
+            return Err(moved);
+        }
         let part = packed.open()?;
         self.load.lock().add(part.len() as u64, now);
         self.weighted_load.lock().add(load_of(signal, part.len()), now);
         let has_logged = AtomicBool::new(false);
-        let log = Appender { database: self, signal, part: part.clone(), packed, has_logged };
+        let log =
+            Appender { database: self, signal, part: part.clone(), packed, pieces, has_logged };
+        let names = self.names_of(signal, pieces);
         let outcome = self.tables[index].write(part, bounds, &log).await?;
         if outcome.incomplete.is_empty() {
             self.confirmed().await?;
             if !log.has_logged.into_inner() {
                 // A new owner may have deleted what it repeats.
                 self.barrier().await?;
+            }
+            if let Some(names) = names.filter(|_| outcome.refusals.is_empty()) {
+                self.stream.remember(signal, names);
             }
         }
         Ok(outcome)

@@ -41,10 +41,6 @@ impl PartsMemory {
     pub fn refusal(&self) -> Option<Error> {
         self.0.lock().refusal.clone()
     }
-
-    pub fn stored(&self) {
-        self.0.lock().permit.stored();
-    }
 }
 
 impl Batch for Charged {

@@ -15,6 +15,7 @@ use tokio::{
 };
 use treering_core::{
     Batch, Error, Headroom, Overrides, Reason, Refusals, Result, Signal, Sink, Tenant, Timestamp,
+    budget::Turns,
 };
 use treering_logs::FineClocks;
 
@@ -61,7 +62,7 @@ pub struct Config {
     pub otlp_promoted: Vec<String>,
     /// The labels that tell the members of an HA pair apart.
     pub replica_labels: Vec<String>,
-    /// How many requests are decoded at once. The runtime needs a thread more, for sockets and logs.
+    /// How many requests are decoded at once. The runtime needs two threads more, for parts and for sockets.
     pub cores: usize,
     /// The bucket, for the spellings that format 2 stored.
     pub store: Arc<dyn ObjectStore>,
@@ -127,7 +128,7 @@ impl Ingest {
         let admission = Admission::new(
             config.memory_bytes,
             config.headroom.clone(),
-            config.cores,
+            (sink.turns().unwrap_or_else(|| Turns::new(config.cores)), config.cores),
             config.tenant_records_per_sec,
             config.overrides.clone(),
         );
@@ -164,7 +165,7 @@ impl Ingest {
     ) -> Result<Stored> {
         let writers = |permit: &Permit| self.sink.check_room(permit.tenant(), permit.signal());
         let turn = Mutex::new(Some(permit.take_turn(writers).await?));
-        // What has been admitted, here or by other gateways, goes before a new request.
+        // This thread may be the one that watches the sockets, and has tasks in line behind this one.
         tokio::task::yield_now().await;
         let mut is_large = body.len() > LARGE_BODY_BYTES;
         let mut store = pin!(self.store((format, request_key), &encodings, body, permit, &turn));
@@ -204,7 +205,6 @@ impl Ingest {
         let (of_records, of_exemplars, of_metadata) =
             tokio::try_join!(write(Some(records)), write(exemplars), write(metadata))
                 .map_err(|error| parts.refusal().unwrap_or(error))?;
-        parts.stored();
         if of_metadata.is_empty() {
             described.into_iter().flatten().for_each(|hash| self.seen_metadata.insert(hash, ()));
         }

@@ -48,8 +48,8 @@ pub struct Landing {
 }
 
 enum Entry {
-    /// With about what it will take in its slot, and its hash if repeats are left out.
-    Record(Signal, Queued, usize, Option<u128>),
+    /// With about what it will take in its slot, and its digests if repeats are left out.
+    Record(Signal, Queued, usize, Vec<u128>),
     /// It takes no bytes. It still needs a slot, which only a writer that is not sealed out can store.
     Repeat(oneshot::Sender<()>),
     Release,
@@ -135,21 +135,23 @@ impl Queue {
     }
 
     /// Drops the record, which fails its waiter, if the database has been closed.
-    /// One with the `hash` of a recent one is not stored again.
+    /// One whose `digests` are all recent is not stored again.
     pub fn push(
         &mut self,
         (target, signal): (Target, Signal),
         record: Queued,
         bytes: usize,
-        hash: Option<u128>,
+        digests: Vec<u128>,
         now: Duration,
     ) {
         let open = self.databases.get_mut(&target).filter(|own| own.stage < Stage::Closed);
         let Some(database) = open else { return };
-        if hash.is_some_and(|hash| database.recent[signal as usize].note(hash, now)) {
+        let recent = &mut database.recent[signal as usize];
+        let repeats = digests.iter().filter(|&&digest| recent.note(digest, now)).count();
+        if repeats == digests.len().max(1) {
             return self.entries.push_back((target, Entry::Repeat(record.waiter)));
         }
-        self.entries.push_back((target, Entry::Record(signal, record, bytes, hash)));
+        self.entries.push_back((target, Entry::Record(signal, record, bytes, digests)));
         self.bytes += bytes;
     }
 
@@ -157,6 +159,10 @@ impl Queue {
         if self.takes_records(target) {
             self.entries.push_back((target, Entry::Repeat(waiter)));
         }
+    }
+
+    pub fn recent(&mut self, (target, signal): (Target, Signal)) -> Option<&mut Recent> {
+        Some(&mut self.databases.get_mut(&target)?.recent[signal as usize])
     }
 
     pub fn forget_records(&mut self, target: Target) {
@@ -205,9 +211,9 @@ impl Queue {
             let landing = landings.entry(target).or_insert(Landing { slot, ..Landing::default() });
             let database = self.databases.get_mut(&target).expect("it is kept until its release");
             match entry {
-                Entry::Record(signal, record, bytes, hash) => {
-                    if let Some(hash) = hash {
-                        database.recent[signal as usize].place(hash, slot);
+                Entry::Record(signal, record, bytes, digests) => {
+                    for digest in digests {
+                        database.recent[signal as usize].place(digest, slot);
                     }
                     landing.records[signal as usize].push(record);
                     database.unflushed[signal as usize].end = slot + 1;

@@ -1,43 +1,51 @@
-//! The records that a database has lately given its log, so that a retry does not cross the link again.
+//! The digests of what a database has lately been sent, so that a retry is not checked or logged again.
 //!
 //! A request that times out has usually been logged. If its retries were too, they would keep a full
 //! link full.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
+
+use foldhash::HashMap;
 
 /// Longer than senders back off at first.
 const KEEP_FOR: Duration = Duration::from_secs(30);
+/// A generation ends early at this size, which just fits a table of 0.8 MB.
+const MAX_DIGESTS: usize = 28_000;
 
-/// By the hashes of their bytes.
 #[derive(Default)]
 pub(super) struct Recent {
-    records: BTreeMap<u128, Seen>,
-    pruned_at: Duration,
-}
-
-struct Seen {
-    last_at: Duration,
-    /// `u64::MAX` while it waits for one.
-    slot: u64,
+    /// Each digest's slot, or `u64::MAX` if it has none. The newer generation is first.
+    generations: [HashMap<[u8; 16], u64>; 2],
+    renewed_at: Duration,
 }
 
 impl Recent {
-    /// Notes a record, and returns whether it is a repeat.
-    pub fn note(&mut self, hash: u128, now: Duration) -> bool {
-        if now >= self.pruned_at + KEEP_FOR {
-            self.records.retain(|_, seen| now < seen.last_at + KEEP_FOR);
-            self.pruned_at = now;
-        }
-        let is_repeat = self.records.contains_key(&hash);
-        self.records.entry(hash).or_insert(Seen { last_at: now, slot: u64::MAX }).last_at = now;
-        is_repeat
+    pub fn has(&self, digest: u128, now: Duration) -> bool {
+        let has = |generation: &HashMap<_, _>| generation.contains_key(&digest.to_le_bytes());
+        now < self.renewed_at + 2 * KEEP_FOR && self.generations.iter().any(has)
     }
 
-    pub fn place(&mut self, hash: u128, slot: u64) {
-        self.records.entry(hash).and_modify(|seen| seen.slot = slot);
+    /// Returns whether it is a repeat.
+    pub fn note(&mut self, digest: u128, now: Duration) -> bool {
+        let ([newer, older], key) = (&mut self.generations, digest.to_le_bytes());
+        if now >= self.renewed_at + 2 * KEEP_FOR {
+            *newer = HashMap::default();
+        }
+        if now >= self.renewed_at + KEEP_FOR || newer.len() >= MAX_DIGESTS {
+            (*older, self.renewed_at) = (std::mem::take(newer), now);
+        }
+        let (earlier, count) = (older.get(&key).copied(), newer.len());
+        newer.entry(key).or_insert(earlier.unwrap_or(u64::MAX));
+        earlier.is_some() || newer.len() == count
+    }
+
+    pub fn place(&mut self, digest: u128, slot: u64) {
+        for generation in &mut self.generations {
+            generation.get_mut(&digest.to_le_bytes()).into_iter().for_each(|own| *own = slot);
+        }
     }
 
     pub fn forget_below(&mut self, slot: u64) {
-        self.records.retain(|_, seen| seen.slot >= slot);
+        self.generations.iter_mut().for_each(|all| all.retain(|_, own| *own >= slot));
     }
 }

@@ -10,11 +10,11 @@ use futures::future::BoxFuture;
 use tokio::sync::{mpsc::UnboundedReceiver, oneshot};
 use treering_core::{Error, Result, Signal, TimeRange};
 use treering_map::message::Target;
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
     Landing, Log, Packed, Source,
     queue::{FULL_SLOT_BYTES, Queued},
+    recent::Recent,
 };
 
 /// A record that is yet to be compressed counts as this many times smaller.
@@ -56,22 +56,21 @@ impl Stream {
     }
 
     /// Gives a record its place. It is compressed unless it is given `packed`. The future ends when
-    /// the record's [`Landing`] has been applied. If it `is_idempotent`, a repeat may be left out.
+    /// the record's [`Landing`] has been applied. It is left out if it has `digests`, and all are recent.
     pub fn append(
         &self,
         signal: Signal,
         (plain, packed): (Bytes, Option<Packed>),
         time: TimeRange,
-        is_idempotent: bool,
+        digests: Vec<u128>,
     ) -> BoxFuture<'static, Result<()>> {
-        let hash = is_idempotent.then(|| xxh3_128(&plain));
         let bytes = packed.as_ref().map_or(plain.len() / USUAL_SHRINKAGE, |own| own.bytes.len());
         let packed = Arc::new(packed.map_or_else(OnceLock::new, OnceLock::from));
         let ((waiter, applied), target) = (oneshot::channel(), self.target);
         let queued = Queued { plain: plain.clone(), packed: packed.clone(), time, waiter };
         self.log.queue.update_quietly_unless(|queue| {
             let was_idle = !queue.has_work();
-            queue.push((target, signal), queued, bytes, hash, self.log.cx.now());
+            queue.push((target, signal), queued, bytes, digests, self.log.cx.now());
             was_idle || queue.bytes >= FULL_SLOT_BYTES
         });
         Box::pin(async move {
@@ -86,6 +85,29 @@ impl Stream {
         let ((waiter, applied), target) = (oneshot::channel(), self.target);
         self.log.queue.update(|queue| queue.push_barrier(target, waiter));
         Box::pin(async move { applied.await.map_err(|_| target.moved()) })
+    }
+
+    /// Notes parts whose records have all been applied, in whatever form they were logged.
+    pub fn remember(&self, signal: Signal, digests: impl Iterator<Item = u128>) {
+        self.with_recent(signal, |recent, now| digests.for_each(|own| _ = recent.note(own, now)));
+    }
+
+    /// The positions of those that are remembered.
+    pub fn recall(&self, signal: Signal, digests: impl Iterator<Item = u128>) -> Vec<usize> {
+        let mut found = Vec::new();
+        self.with_recent(signal, |recent, now| {
+            found.extend(digests.enumerate().filter(|own| recent.has(own.1, now)).map(|own| own.0));
+        });
+        found
+    }
+
+    fn with_recent(&self, signal: Signal, action: impl FnOnce(&mut Recent, Duration)) {
+        self.log.queue.update_quietly_unless(|queue| {
+            if let Some(recent) = queue.recent((self.target, signal)) {
+                action(recent, self.log.cx.now());
+            }
+            false
+        });
     }
 
     /// Repeats of the records so far are stored again.

@@ -24,8 +24,8 @@ const PREFIX_BYTES: usize = 5;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// The parts' bytes follow, in order. Gives [`Written`].
-    Write(Vec<PartHead>),
+    /// Parts, and the pieces of each in turn. The parts' bytes follow, in order. Gives [`Written`].
+    Write(Vec<PartHead>, Vec<Piece>),
     /// Asks for more of a write's outcomes. Gives [`Written`].
     Await { ticket: u64 },
     /// Gives [`Listed`], and the unflushed records after it. The owner first reaches the reader's
@@ -179,6 +179,9 @@ pub struct PartHead {
     pub tenant: u64,
     /// The newest record's time. A writer whose horizon is not past it reads the map again.
     pub newest: Timestamp,
+    /// For how much longer its request waits for it.
+    pub millis_left: u32,
+    pub pieces: u32,
     pub length: u64,
     pub is_compressed: bool,
     /// Exemplars and metadata are stored as lines, but a request of samples fails without them.
@@ -188,10 +191,18 @@ pub struct PartHead {
     pub fence: Option<treering_core::Fence>,
 }
 
+/// One request's rows, in a part that may be joined from several.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Piece {
+    pub rows: u32,
+    /// Of its records, whatever company and labels they come with. None if a repeat is news.
+    pub digest: Option<u128>,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Written {
-    /// By position in the request.
-    pub outcomes: Vec<(u32, Result<Outcome>)>,
+    /// By piece. The usual outcome, of one that is simply stored, is left out.
+    pub outcomes: Vec<(u32, Option<Box<Result<Outcome>>>)>,
     /// Present while some parts are still under way.
     pub ticket: Option<u64>,
     /// In a message's first reply.

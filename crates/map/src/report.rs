@@ -115,6 +115,7 @@ pub struct Counters {
     /// Parts sent again because their database lacked what they left out.
     pub incomplete_parts: u64,
     pub overload_refusals: u64,
+    pub repeated_parts: u64,
     pub log_slots: u64,
     pub log_bytes: u64,
     pub hedges: u64,

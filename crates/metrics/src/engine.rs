@@ -97,6 +97,10 @@ impl Engine for MetricsEngine {
         crate::part::join(parts)
     }
 
+    fn without(&self, joined: &Bytes, rows: &[u32]) -> Option<Bytes> {
+        crate::part::ParsedPart::parse(joined, Bounds::ALL).ok()?.without(rows)
+    }
+
     fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {
         let tier = |tiers: Tiers, member: fn(&FileMeta) -> bool| {
             tiers.plan(list.iter().filter(|file| member(file) && file.size > 0), phase)

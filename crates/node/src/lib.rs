@@ -231,7 +231,7 @@ impl Parts {
             self.cx.view.poll_until(|seen| seen.map.generation >= generation).await;
         }
         match request {
-            Request::Write(heads) => reply(writer.write_all(heads, tail).await),
+            Request::Write(heads, pieces) => reply(writer.write_all(heads, &pieces, tail).await),
             Request::Await { ticket } => reply(writer.await_ticket(ticket).await),
             Request::Read { target, selection, known_version, .. } => {
                 let read =
@@ -360,6 +360,10 @@ impl Sink for Node {
 
     fn check_room(&self, tenant: &Tenant, signal: Signal) -> Result<()> {
         self.0.gateway.check_room(tenant, signal)
+    }
+
+    fn turns(&self) -> Option<treering_core::budget::Turns> {
+        Some(self.0.writer.intake.turns.clone())
     }
 
     fn identity_switch(&self) -> Timestamp {

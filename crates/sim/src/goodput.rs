@@ -4,10 +4,10 @@ use std::{cell::Cell, ops::Range, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use tokio::{
-    sync::oneshot,
+    sync::Mutex,
     time::{sleep, timeout},
 };
-use treering_context::{Config, Lane};
+use treering_context::Config;
 use treering_core::Signal;
 
 use super::{
@@ -27,36 +27,33 @@ const CAPACITY_PER_SECOND: f64 = 44.0;
 const MOST_IN_FLIGHT: usize = 2000;
 const MEASURED: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(60);
 
-/// Stands in for the gateway's admission, after which a request waits for a core in `lane` to be decoded.
-async fn decode(host: &Arc<Host>, lane: Lane) -> bool {
-    let decode = async || {
-        let (sender, decoded) = oneshot::channel();
-        drop(host.run_in(lane, async move {
-            if !sender.is_closed() {
-                Work::Decode(RECORDS_PER_REQUEST as usize).charge();
-                let _ = sender.send(());
-            }
-        }));
-        timeout(seconds(4), decoded).await.is_ok()
+/// Stands in for the gateway's admission: a flow's requests wait in a `line`, for credit and then for a
+/// core, where decoding competes with the writers' work.
+async fn decode(host: &Arc<Host>, line: &Mutex<()>) -> bool {
+    let wait = async {
+        let front = line.lock().await;
+        is_admitted(host, Signal::Metrics).await.then_some(front)
     };
-    is_admitted(host, Signal::Metrics).await && decode().await
+    let Ok(Some(_front)) = timeout(seconds(4), wait).await else { return false };
+    host.run(async { Work::Decode(RECORDS_PER_REQUEST as usize).charge() }).await.is_some()
 }
 
 /// Offers so many times the capacity, and returns the share of the capacity that is acknowledged.
-fn goodput(offered: f64, decoding: Lane) -> f64 {
+fn goodput(offered: f64) -> f64 {
     SAMPLES_PER_RECORD.set(200);
     simulate(async {
         let cluster = Cluster::start(0, NODES, Config::new("")).await;
         let (Cluster { world, clients }, acknowledged) = (&cluster, Cell::new(0));
         world.hosts().iter().for_each(|host| host.cpu.limit(CORES_PER_NODE));
         let (began, gap) = (world.elapsed(), seconds(1).div_f64(offered * CAPACITY_PER_SECOND));
+        let lines = [(); NODES].map(Mutex::new);
         let send = async |number: u32| {
             sleep((began + gap * number).saturating_sub(world.elapsed())).await;
             let records = clients.records(RECORDS_PER_REQUEST, 1024, world.now());
             clients.expect(Signal::Metrics, &records);
             loop {
                 let host = world.any_host();
-                if decode(&host, decoding).await
+                if decode(&host, &lines[host.machine]).await
                     && clients.try_send(&host, Signal::Metrics, &records).await.is_ok()
                 {
                     break;
@@ -83,11 +80,7 @@ fn goodput(offered: f64, decoding: Lane) -> f64 {
 
 #[test]
 fn excess_load_that_waits_undecoded_costs_no_goodput() {
-    assert!(goodput(5.0, Lane::Takeover) > 0.9);
-}
-
-#[test]
-fn an_overload_feeds_itself_if_decoding_competes_with_the_writers() {
-    assert!(goodput(0.5, Lane::Ingest) > 0.45);
-    assert!(goodput(1.25, Lane::Ingest) < 0.5);
+    for offered in [1.25, 5.0] {
+        assert!(goodput(offered) > 0.9);
+    }
 }

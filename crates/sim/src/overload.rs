@@ -82,8 +82,7 @@ fn a_backlog_that_is_too_much_for_the_writers_cores_is_worked_off() {
 }
 
 #[test]
-#[should_panic(expected = "the overload feeds itself")]
-fn known_issue_so_is_one_that_delays_the_writers_refusals_past_the_deadline() {
+fn so_is_one_that_delays_the_writers_refusals_past_the_deadline() {
     work_off_backlog(0, 1000, seconds(300));
 }
 

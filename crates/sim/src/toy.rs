@@ -274,7 +274,7 @@ struct ToyTable(Mutex<Head>, bool, Files);
 struct Head {
     list: FileList,
     known: BTreeSet<Key>,
-    applied: BTreeSet<Bytes>,
+    applied: BTreeSet<(Record, bool)>,
     open: Vec<Record>,
     frozen: Vec<Record>,
 }
@@ -291,11 +291,12 @@ impl Table for ToyTable {
                 incomplete.push(at);
             }
         }
-        let is_repeat = SKIPS_REPEATS.get() && self.0.lock().applied.contains(&part);
+        let is_applied = || rows.iter().all(|row| self.0.lock().applied.contains(row));
+        let is_repeat = SKIPS_REPEATS.get() && is_applied();
         if incomplete.is_empty() && !is_repeat {
             log.append(part.clone(), TimeRange::around(rows.iter().map(|(record, _)| record.time)))
                 .await?;
-            assert!(self.0.lock().applied.contains(&part), "a write waits for its own apply");
+            assert!(is_applied(), "a write waits for its own apply");
         }
         let rest = rows.iter().zip(0..).filter(|(_, at)| !incomplete.contains(at));
         let rest = Vec::from_iter(rest.map(|(row, _)| row));
@@ -305,12 +306,12 @@ impl Table for ToyTable {
 
     fn apply(&self, record: Bytes) -> Result<()> {
         let mut head = self.0.lock();
-        for (record, _) in wire::decode::<Vec<(Record, bool)>>(&record)? {
+        for row @ (record, _) in wire::decode::<Vec<(Record, bool)>>(&record)? {
+            head.applied.insert(row);
             Work::Apply(1).charge();
             head.known.insert(record.key);
             head.open.push(record);
         }
-        head.applied.insert(record);
         Ok(())
     }
 

@@ -4,8 +4,6 @@
 //! A request that cannot be taken at once waits behind its flow, still compressed. Refusing it would
 //! bring its body over the link again, and a cluster that has fallen behind has no link to spare.
 
-mod window;
-
 use std::{sync::Arc, time::Duration};
 
 use foldhash::HashMap;
@@ -14,9 +12,10 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, oneshot},
     time::{Instant, sleep, timeout, timeout_at},
 };
-use treering_core::{Error, Headroom, Overrides, Result, Signal, Tenant};
-
-use self::window::Window;
+use treering_core::{
+    Error, Headroom, Overrides, Result, Signal, Tenant,
+    budget::{self, Turns, Work},
+};
 
 /// A flow starts on more requests while those in progress hold this many times what is still free.
 /// Those that wait may hold as much as is free. So however many storms there are, a quiet flow
@@ -34,6 +33,9 @@ const LARGEST_REQUEST_BUDGETS: usize = 3;
 const MAX_WAIT: Duration = Duration::from_secs(4);
 /// But one whose body was slow to arrive may still wait this long.
 const LEAST_WAIT: Duration = Duration::from_secs(1);
+/// One that has waited this long lets newer ones pass. Otherwise, in a queue that stands, each would
+/// start just before its sender leaves.
+const STALE_AFTER: Duration = Duration::from_millis(1500);
 /// No decoding keeps other flows from its core for longer, since they may wait only [`MAX_WAIT`].
 const LONGEST_TURN: Duration = Duration::from_millis(500);
 /// How often the requests at the front of a flow look for room.
@@ -50,9 +52,8 @@ type Flow = (Tenant, Signal);
 pub(crate) struct Admission {
     budget_bytes: usize,
     headroom: Headroom,
-    /// One for each request that is being decoded.
-    cores: Arc<Semaphore>,
-    /// How many requests of one flow may have a core or be in line for one, so that flows take turns.
+    cores: Turns,
+    /// How many requests of one flow may have a core or be in line for one.
     flow_turns: usize,
     held: Mutex<Held>,
     records_per_sec: u64,
@@ -74,8 +75,9 @@ struct Share {
     waiting_bytes: usize,
     /// Of requests that have had their turn.
     working_bytes: usize,
-    window: Window,
-    turns: Arc<Semaphore>,
+    places: Arc<Semaphore>,
+    /// Held by the one stale request that is in line for a place.
+    stale: Arc<Semaphore>,
     /// What has kept its requests waiting, other than cores, and when it last did.
     obstacle: Option<(Error, Instant)>,
     /// The most that its last few requests held.
@@ -94,10 +96,8 @@ pub(crate) struct Permit {
     bytes: usize,
     is_large: bool,
     arrived_at: Instant,
-    /// When it got its turn.
-    started_at: Option<Instant>,
+    has_started: bool,
     is_decoding: bool,
-    is_stored: bool,
     /// Set if its flow is past its rate, which no wait would cure.
     over_rate: Option<Error>,
 }
@@ -105,7 +105,7 @@ pub(crate) struct Permit {
 /// A request's time on a core.
 pub(crate) struct Turn {
     _in_flow: Option<OwnedSemaphorePermit>,
-    core: Option<OwnedSemaphorePermit>,
+    core: Option<budget::Turn>,
     /// Ends the task that has `core`.
     _end: Option<oneshot::Sender<()>>,
 }
@@ -128,14 +128,14 @@ impl Admission {
     pub fn new(
         budget_bytes: usize,
         headroom: Headroom,
-        cores: usize,
+        (turns, cores): (Turns, usize),
         records_per_sec: u64,
         overrides: Overrides,
     ) -> Arc<Self> {
         Arc::new(Self {
             budget_bytes,
             headroom,
-            cores: Arc::new(Semaphore::new(cores)),
+            cores: turns,
             flow_turns: cores * 2,
             held: Mutex::default(),
             records_per_sec,
@@ -151,8 +151,8 @@ impl Admission {
             requests: 0,
             waiting_bytes: 0,
             working_bytes: 0,
-            window: Window::new(self.budget_bytes),
-            turns: Arc::new(Semaphore::new(self.flow_turns)),
+            stale: Arc::new(Semaphore::new(1)),
+            places: Arc::new(Semaphore::new(self.flow_turns)),
             usual_bytes: 0,
             obstacle: None,
         });
@@ -163,9 +163,8 @@ impl Admission {
             bytes: 0,
             is_large: false,
             arrived_at: now,
-            started_at: None,
+            has_started: false,
             is_decoding: false,
-            is_stored: false,
             over_rate,
         }
     }
@@ -201,10 +200,7 @@ impl Held {
     /// The count of its flow's bytes to which a permit's belong.
     fn account(&mut self, permit: &Permit) -> &mut usize {
         let share = self.share(&permit.flow);
-        match permit.started_at {
-            Some(_) => &mut share.working_bytes,
-            None => &mut share.waiting_bytes,
-        }
+        if permit.has_started { &mut share.working_bytes } else { &mut share.waiting_bytes }
     }
 
     fn replace(&mut self, permit: &Permit, old_bytes: usize, new_bytes: usize) {
@@ -294,18 +290,24 @@ impl Permit {
     }
 
     /// Waits behind the flow's other requests, so that other flows never wait behind them all.
-    /// `writers` tells whether they can take the flow's records now.
+    /// `writers` tells whether the flow has credit.
     pub async fn take_turn(&mut self, writers: impl Fn(&Self) -> Result<()>) -> Result<Turn> {
         let (held, queued_at) = (&self.admission.held, Instant::now());
-        let turns = held.lock().share(&self.flow).turns.clone();
+        let (tenant, kind) = (self.tenant().seed(), self.signal() as usize);
+        let look = || writers(self).and_then(|()| self.check_room());
         let wait = async {
-            let place = turns.acquire_owned().await.ok();
-            while let Err(cause) = writers(self).and_then(|()| self.check_room()) {
-                held.lock().share(&self.flow).obstacle = Some((cause, Instant::now()));
-                sleep(LOOK_EVERY).await;
+            let place = self.take_place().await;
+            loop {
+                while let Err(cause) = look() {
+                    held.lock().share(&self.flow).obstacle = Some((cause, Instant::now()));
+                    sleep(LOOK_EVERY).await;
+                }
+                let core = self.admission.cores.take(Work { tenant, kind, has_begun: false }).await;
+                // The requests before it may have used up the credit meanwhile.
+                if look().is_ok() {
+                    return Turn { _in_flow: place, core: Some(core), _end: None };
+                }
             }
-            let core = self.admission.cores.clone().acquire_owned().await.ok();
-            Turn { _in_flow: place, core, _end: None }
         };
         let deadline = (self.arrived_at + MAX_WAIT).max(queued_at + LEAST_WAIT);
         let turn = timeout_at(deadline, wait).await;
@@ -315,9 +317,20 @@ impl Permit {
             return Err(held.share(&self.flow).obstacle_since(queued_at).unwrap_or_else(busy));
         };
         held.replace(self, self.bytes, 0);
-        (self.is_decoding, self.started_at) = (true, Some(Instant::now()));
+        (self.is_decoding, self.has_started) = (true, true);
         held.replace(self, 0, self.bytes);
         Ok(turn)
+    }
+
+    async fn take_place(&self) -> Option<OwnedSemaphorePermit> {
+        let held = &self.admission.held;
+        let places = held.lock().share(&self.flow).places.clone();
+        if let Ok(place) = timeout(STALE_AFTER, places.clone().acquire_owned()).await {
+            return place.ok();
+        }
+        let stale = held.lock().share(&self.flow).stale.clone();
+        let _first = stale.acquire().await;
+        places.acquire_owned().await.ok()
     }
 
     fn check_room(&self) -> Result<()> {
@@ -328,7 +341,7 @@ impl Permit {
         if !fits && share.working_bytes > 0 {
             return Err(memory_in_use(self.signal()));
         }
-        share.window.check(share.working_bytes)
+        Ok(())
     }
 
     /// Delays the refusal of a request that found no room to wait, while others do wait. It holds
@@ -349,10 +362,6 @@ impl Permit {
         if self.over_rate.is_none() {
             let _ = timeout_at(self.arrived_at + MAX_WAIT, queue_ends).await;
         }
-    }
-
-    pub fn stored(&mut self) {
-        self.is_stored = true;
     }
 
     /// Ends the decoding of a request that now holds `bytes`.
@@ -385,10 +394,6 @@ impl Drop for Permit {
         held.has_large &= !self.is_large;
         held.replace(self, self.bytes, 0);
         let share = held.share(&self.flow);
-        if let Some(started_at) = self.started_at.filter(|_| !self.is_decoding) {
-            let stored_bytes = if self.is_stored { self.bytes } else { 0 };
-            share.window.note(started_at..Instant::now(), stored_bytes, share.working_bytes);
-        }
         share.requests -= 1;
         if share.requests == 0 {
             held.by_flow.remove(&self.flow);

@@ -8,7 +8,7 @@ use futures::{
 use super::*;
 
 fn admission() -> Arc<Admission> {
-    Admission::new(10_000, Headroom::default(), 1, 100, Overrides::default())
+    Admission::new(10_000, Headroom::default(), (Turns::new(1), 1), 100, Overrides::default())
 }
 
 fn permit(admission: &Arc<Admission>, tenant: &str, signal: Signal) -> Permit {
@@ -78,7 +78,7 @@ async fn flows_take_turns_at_the_cores_and_a_request_that_gets_none_is_refused()
         Result::<_>::Ok(())
     };
     let outcomes = join_all(["a", "a", "a", "a", "a", "b"].map(decode)).await;
-    assert_eq!(*served.lock(), ["a", "a", "b", "a", "a"]);
+    assert_eq!(*served.lock(), ["a", "b", "a", "a", "a"]);
     let refusal = outcomes[4].clone().unwrap_err();
     assert!(refusal.to_string().contains("cores are busy") && began.elapsed() >= MAX_WAIT);
 }
@@ -91,7 +91,6 @@ async fn write(admission: &Arc<Admission>, bytes: usize, time: Duration) -> Resu
     permit.grow(bytes)?;
     permit.decoded(bytes);
     sleep(time).await;
-    permit.stored();
     Ok(())
 }
 
@@ -128,32 +127,19 @@ async fn a_request_with_no_room_to_wait_is_refused_late_while_the_queue_stands()
 }
 
 #[tokio::test(start_paused = true)]
-async fn writes_that_all_time_out_are_bounded_until_they_are_quick_again() {
-    const MIB: usize = 1 << 20;
-    let admission = Admission::new(1 << 30, Headroom::default(), 1, 100, Overrides::default());
-    let _keeps_the_flow_listed = permit(&admission, "a", Signal::Logs);
-    let round = async |millis| {
-        let writes = (0..600).map(|_| write(&admission, MIB, Duration::from_millis(millis)));
-        join_all(writes).await.iter().filter(|outcome| outcome.is_ok()).count()
-    };
-    let cut = async || [round(4500).await, round(4500).await, round(4500).await, round(4500).await];
-    assert_eq!(cut().await, [600, 300, 150, 128]);
-    // A slow store is no queue, and its writes succeed.
-    let taken = [round(2500).await, round(2500).await, round(2500).await];
-    assert!(taken[0] < 400 && taken[2] == 600, "{taken:?}");
-    assert_eq!(cut().await[3], 128);
-    let healed_at = Instant::now();
-    assert_eq!(round(300).await, 600);
-    assert!(healed_at.elapsed() < Duration::from_secs(2));
-
-    // One database that is stuck does not bound the requests that do not touch it.
-    let others = async {
-        for _ in 0..20 {
-            write(&admission, MIB, Duration::from_millis(300)).await.unwrap();
+async fn in_a_queue_that_stands_most_requests_start_while_their_senders_still_wait() {
+    let (admission, waits) = (admission(), Mutex::new(Vec::new()));
+    let send = async |number| {
+        sleep(Duration::from_millis(2) * number).await;
+        let mut permit = permit(&admission, "a", Signal::Logs);
+        if let Ok(_turn) = permit.take_turn(|_| Ok(())).await {
+            waits.lock().push(permit.arrived_at.elapsed());
+            sleep(Duration::from_millis(10)).await;
         }
     };
-    futures::join!(round(4500), others);
-    assert_eq!(round(4500).await, 600);
+    let _ = timeout(Duration::from_secs(10), join_all((0..5000).map(send))).await;
+    let fresh = waits.lock().iter().filter(|&&wait| wait < Duration::from_secs(2)).count();
+    assert!(fresh > 950, "{fresh} of 1000");
 }
 
 #[test]

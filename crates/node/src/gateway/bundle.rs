@@ -3,25 +3,59 @@
 //! A small part compresses slowly and badly, and repeats its neighbours' labels and layouts. So
 //! the small parts of one flow are joined first, where their signal can do that.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
+use tokio::time::Instant;
 use treering_context::Context;
-use treering_core::{Batch, Outcome, Result, Timestamp};
+use treering_core::{Batch, Error, Outcome, Result, Timestamp};
 use treering_log::Packed;
-use treering_map::message::{PartHead, Target};
+use treering_map::message::{PartHead, Piece, Target};
 
-use super::{ack_times::RoundTrip, tally::Tally};
+use super::{Part, ack_times::RoundTrip, tally::Tally};
 
 /// A larger part gains little from company.
-pub(super) const LOOSE_BYTES: usize = 16 << 10;
+const LOOSE_BYTES: usize = 16 << 10;
 
 pub(super) struct Parcel {
     pub head: PartHead,
     pub part: Bytes,
-    /// Its number of rows, if it is not yet packed and may be joined with others.
-    pub loose_rows: Option<usize>,
+    pub piece: Piece,
+    /// It is not yet packed, and may be joined with others.
+    pub is_loose: bool,
+    pub deadline: Instant,
     pub waiter: Option<Waiter>,
+}
+
+impl Parcel {
+    pub fn new(
+        target: Target,
+        batch: &dyn Batch,
+        Part { rows, newest, encoded, digest, .. }: &Part,
+        deadline: Instant,
+        waiter: Option<Waiter>,
+    ) -> Self {
+        let head = PartHead {
+            target,
+            signal: batch.signal(),
+            tenant: batch.tenant().seed(),
+            newest: *newest,
+            millis_left: 0,
+            pieces: 1,
+            length: encoded.bytes.len() as u64,
+            is_compressed: encoded.is_compressed,
+            is_internal: batch.tenant().is_internal(),
+            fence: batch.fence(),
+        };
+        let piece = Piece { rows: rows.len() as u32, digest: *digest };
+        let is_loose = !encoded.is_compressed && *newest > Timestamp::MIN;
+        Self { head, part: encoded.bytes.clone(), piece, is_loose, deadline, waiter }
+    }
+}
+
+/// Leaves a small part plain, to be joined with others.
+pub(super) fn pack(plain: Bytes, rows: usize) -> Packed {
+    if plain.len() < LOOSE_BYTES { Packed::plain(plain) } else { Packed::of_rows(plain, rows) }
 }
 
 /// A tally, and a part's number in it.
@@ -31,19 +65,20 @@ pub(super) type Waiter = (Arc<Tally>, usize);
 pub(super) struct Bundle {
     pub heads: Vec<PartHead>,
     pub parts: Vec<Bytes>,
-    /// By part, each with its rows if the part was joined.
-    waiters: Vec<Vec<(Waiter, Option<Range<u32>>)>>,
+    pub pieces: Vec<Piece>,
+    /// By piece.
+    waiters: Vec<Option<Waiter>>,
 }
 
 impl Bundle {
-    pub fn new(cx: &Context, mut parcels: Vec<Parcel>, joins: bool) -> Self {
-        let flow = |Parcel { head, loose_rows, .. }: &Parcel| {
-            (head.signal, head.target, head.tenant, head.fence, loose_rows.is_some())
+    pub fn new(cx: &Context, mut parcels: Vec<Parcel>) -> Self {
+        let flow = |Parcel { head, is_loose, .. }: &Parcel| {
+            (head.signal, head.target, head.tenant, head.fence, *is_loose)
         };
         parcels.sort_by_key(flow);
         let mut bundle = Self::default();
         for alike in parcels.chunk_by_mut(|a, b| flow(a) == flow(b)) {
-            let may_join = joins && alike.len() > 1 && alike[0].loose_rows.is_some();
+            let may_join = alike.len() > 1 && alike[0].is_loose;
             let mut parts = alike.iter().map(|parcel| &parcel.part);
             match may_join.then(|| cx.engine(alike[0].head.signal).join(&mut parts)).flatten() {
                 Some(joined) => bundle.push(joined, alike),
@@ -58,68 +93,28 @@ impl Bundle {
     fn push(&mut self, part: Bytes, sources: &mut [Parcel]) {
         let head @ PartHead { newest, is_compressed, .. } = sources[0].head;
         let newest = sources.iter().fold(newest, |newest, parcel| newest.max(parcel.head.newest));
-        let packed = match sources.iter().map(|parcel| parcel.loose_rows).sum() {
-            Some(rows) => Packed::of_rows(part, rows),
-            None => Packed { bytes: part, is_compressed },
+        let packed = match sources[0].is_loose {
+            true => Packed::of_rows(part, sources.iter().map(|own| own.piece.rows as usize).sum()),
+            false => Packed { bytes: part, is_compressed },
         };
         let (length, is_compressed) = (packed.bytes.len() as u64, packed.is_compressed);
-        self.heads.push(PartHead { newest, length, is_compressed, ..head });
+        let deadline = sources.iter().fold(sources[0].deadline, |last, own| last.max(own.deadline));
+        let millis_left = (deadline - Instant::now()).as_millis() as u32;
+        let pieces = sources.len() as u32;
+        self.heads.push(PartHead { newest, pieces, millis_left, length, is_compressed, ..head });
         self.parts.push(packed.bytes);
-        let (is_joined, mut end) = (sources.len() > 1, 0);
-        let waiters = sources.iter_mut().filter_map(|parcel| {
-            let start = end;
-            end += parcel.loose_rows.unwrap_or(0) as u32;
-            Some((parcel.waiter.take()?, is_joined.then_some(start..end)))
-        });
-        self.waiters.push(waiters.collect());
+        self.pieces.extend(sources.iter().map(|parcel| parcel.piece));
+        self.waiters.extend(sources.iter_mut().map(|parcel| parcel.waiter.take()));
     }
 
-    pub fn is_awaited(&self, position: u32) -> bool {
-        self.waiters.get(position as usize).is_some_and(|waiters| !waiters.is_empty())
-    }
-
-    /// Only a sender's first outcome counts. Where some senders of a joined part must send more,
-    /// the others wait for the outcome of their rows alone: see [`Outcome::rest`].
-    pub fn settle(&mut self, position: u32, outcome: &Result<Outcome>, trip: Option<RoundTrip>) {
-        let Some(waiting) = self.waiters.get_mut(position as usize) else { return };
-        let mut gone_rows = 0;
-        for ((tally, part), rows) in std::mem::take(waiting) {
-            let (Ok(all), Some(rows)) = (outcome, rows) else {
-                tally.settle(part, outcome.clone(), trip);
-                continue;
-            };
-            let own = all.within(rows.clone());
-            if own.incomplete.is_empty() && !all.incomplete.is_empty() {
-                waiting.push(((tally, part), Some(rows.start - gone_rows..rows.end - gone_rows)));
-            } else {
-                gone_rows += rows.end - rows.start;
-                tally.settle(part, Ok(own), trip);
-            }
+    pub fn settle(&mut self, piece: u32, outcome: Result<Outcome>, trip: RoundTrip) {
+        if let Some((tally, part)) = self.waiters.get_mut(piece as usize).and_then(Option::take) {
+            tally.settle(part, outcome, Some(trip));
         }
     }
 
-    pub fn settle_rest(&mut self, outcome: &Result<Outcome>) {
-        (0..self.waiters.len() as u32).for_each(|position| self.settle(position, outcome, None));
-    }
-}
-
-pub(super) fn head_of(
-    target: Target,
-    batch: &dyn Batch,
-    newest: Timestamp,
-    part: &Packed,
-) -> PartHead {
-    let (length, is_compressed) = (part.bytes.len() as u64, part.is_compressed);
-    let (signal, tenant, is_internal) =
-        (batch.signal(), batch.tenant().seed(), batch.tenant().is_internal());
-    PartHead {
-        target,
-        signal,
-        tenant,
-        newest,
-        length,
-        is_compressed,
-        is_internal,
-        fence: batch.fence(),
+    pub fn fail_rest(self, error: impl Fn() -> Error) {
+        let waiters = self.waiters.into_iter().flatten();
+        waiters.for_each(|(tally, part)| tally.settle(part, Err(error()), None));
     }
 }

@@ -1,8 +1,8 @@
 //! The gateway role: splits a batch by database, and sees each part through to its owner.
 
 mod ack_times;
-mod brakes;
 mod bundle;
+mod credit;
 mod damage;
 mod outbox;
 mod receipts;
@@ -10,15 +10,14 @@ mod route;
 mod sampler;
 mod seeds;
 mod tally;
-mod throttle;
 mod timetable;
 
 use std::{sync::Arc, time::Duration};
 
-use ack_times::Timeline;
 pub use ack_times::{AckTimes, Awaited};
-use brakes::{Brakes, OFFER_AGAIN_AFTER};
-use bundle::{LOOSE_BYTES, Parcel, head_of};
+use ack_times::{RoundTrip, Timeline};
+use bundle::{Parcel, pack};
+use credit::{Credits, PART_COST};
 use damage::Sightings;
 use futures::{StreamExt, TryFutureExt, stream::FuturesUnordered};
 use outbox::Outbox;
@@ -26,7 +25,6 @@ use parking_lot::Mutex;
 use receipts::{Receipt, Receipts};
 use sampler::Sampler;
 use tally::Tally;
-use throttle::Throttle;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use treering_context::{Context, within};
 use treering_core::{
@@ -40,16 +38,16 @@ use treering_map::{
     message::{Sample, Target, load_of},
     timers::{MAP_WRITE_GAP, WRITE_DEADLINE},
 };
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{membership::Membership, owners::Attempts, reader::Reader, writer::Writer};
 
-/// A part that is still refused this close to its deadline fails with the writer's own reason.
-const BRAKE_MARGIN: Duration = Duration::from_millis(500);
 const WAKING: &str = "dormant ones wake in turn, as the writers' memory allows";
 /// After this a part is sent with no receipt, since this node may have lost the bucket.
 const RECEIPT_WITHIN: Duration = Duration::from_millis(1500);
 
 /// One database's rows of a batch.
+#[derive(Clone)]
 struct Part {
     database: DatabaseId,
     rows: Vec<u32>,
@@ -57,6 +55,7 @@ struct Part {
     newest: Timestamp,
     /// Left plain if it is small, for the outbox to join with others.
     encoded: Packed,
+    digest: Option<u128>,
 }
 
 impl Part {
@@ -65,12 +64,17 @@ impl Part {
         let times = rows.iter().map(|&row| places[row as usize].1);
         let (oldest, newest) =
             times.fold((Timestamp::MAX, Timestamp::MIN), |a, t| (a.0.min(t), a.1.max(t)));
-        let encoded = match batch.encode(&rows, &[]) {
-            plain if plain.len() < LOOSE_BYTES => Packed::plain(plain),
-            plain => Packed::of_rows(plain, rows.len()),
-        };
+        let plain = batch.encode(&rows, &[]);
+        // A rule that gives an earlier result again may be revising a later one.
+        let is_of_rule = batch.fence().is_some_and(|fence| fence.queriers.is_some());
+        let digest = (!is_of_rule).then(|| xxh3_128(&plain) ^ u128::from(batch.tenant().seed()));
+        let encoded = pack(plain, rows.len());
         batch.hold(encoded.bytes.len())?;
-        Ok(Self { database, rows, oldest, newest, encoded })
+        Ok(Self { database, rows, oldest, newest, encoded, digest })
+    }
+
+    fn is_dormant(&self, map: &Map) -> bool {
+        matches!(map.holding(self.database), Some(Holding::Dormant(_)))
     }
 }
 
@@ -80,8 +84,7 @@ pub(crate) struct Gateway {
     writer: Arc<Writer>,
     outbox: Arc<Outbox>,
     sampler: Mutex<Sampler>,
-    brakes: Brakes,
-    throttle: Throttle,
+    credits: Credits,
     damaged: Sightings,
     reader: Arc<Reader>,
     receipts: Receipts,
@@ -106,23 +109,16 @@ impl Gateway {
             cx,
             membership,
             sampler,
-            brakes: Brakes::default(),
-            throttle: Throttle::default(),
+            credits: Credits::default(),
             damaged: Sightings::default(),
         }
     }
 
     pub fn check_room(&self, tenant: &Tenant, signal: Signal) -> Result<()> {
-        let flow = (tenant.seed(), signal);
-        self.brakes.check(flow, self.cx.now()).and_then(|()| self.throttle.pass(flow))
+        self.credits.check((tenant.seed(), signal))
     }
 
     pub async fn write(&self, batch: &dyn Batch) -> Result<Refusals> {
-        let mut attempt = self.throttle.begin((batch.tenant().seed(), batch.signal()));
-        self.write_parts(batch).await.inspect(|_| attempt.is_stored = true)
-    }
-
-    async fn write_parts(&self, batch: &dyn Batch) -> Result<Refusals> {
         let (deadline, began) = (Instant::now() + WRITE_DEADLINE, self.cx.now());
         let awaited = "a map that can route these timestamps: is a coordinator running?";
         let (map, writable) = within(WRITE_DEADLINE, awaited, self.deciding_map(batch)).await??;
@@ -130,8 +126,6 @@ impl Gateway {
         let routed = route::route(&map, writable, batch.places(), &mut refusals).into_iter();
         let parts = routed.map(|(id, rows)| Part::new(batch, id, rows));
         let parts = parts.collect::<Result<Vec<_>>>()?;
-        // A lone part's refusal wastes nothing that another writer has stored.
-        let brakes_until = if parts.len() > 1 { deadline - BRAKE_MARGIN } else { Instant::now() };
         self.note_load(batch, &parts);
         let posted_at = self.cx.now();
         let note_times = |last: Option<&Part>, trip| {
@@ -140,17 +134,41 @@ impl Gateway {
             let timeline = Timeline { began_at: began, posted_at, trip, ended_at: self.cx.now() };
             self.ack_times.lock().add(&timeline, owner.unwrap_or("none"));
         };
-        let is_dormant =
-            |part: &Part| matches!(map.holding(part.database), Some(Holding::Dormant(_)));
+        let is_dormant = |part: &Part| part.is_dormant(&map);
         if parts.len() > 1 && parts.iter().any(is_dormant) {
             refusals.merge(self.write_waking(batch, &parts, deadline).await?);
             note_times(parts.iter().find(|part| is_dormant(part)), None);
             return refusals.unless_deferred();
         }
 
+        let (flow, ended) = ((batch.tenant().seed(), batch.signal()), |part: &Part| {
+            map.database(part.database).is_none_or(|database| !database.is_current(&map))
+        });
+        let cost =
+            parts.iter().map(|part| load_of(flow.1, part.encoded.plain_length()) + PART_COST);
+        // Parts are in the order of their epochs.
+        let claim = parts.first().map(|first| self.credits.claim(flow, cost.sum(), ended(first)));
+        let tally = Arc::new(Tally::new(parts.len(), claim));
+        let written = self.write_parts(&map, batch, &parts, &tally, deadline).await;
+        tally.end(written.as_ref().err());
+        let (refused, last, trip) = written?;
+        note_times(parts.get(last), trip);
+        refusals.merge(refused);
+        refusals.unless_deferred()
+    }
+
+    /// Gives what was refused, and the part that ended last, with its trip if it made only one.
+    async fn write_parts(
+        &self,
+        map: &Arc<Map>,
+        batch: &dyn Batch,
+        parts: &[Part],
+        tally: &Arc<Tally>,
+        deadline: Instant,
+    ) -> Result<(Refusals, usize, Option<RoundTrip>)> {
         // Nearly every part is stored at its first attempt, and needs no future of its own.
-        let (tally, mut further) = (Arc::new(Tally::new(parts.len())), FuturesUnordered::new());
-        let targets = self.post(&map, batch, &parts, &tally);
+        let (mut refusals, mut further) = (Refusals::default(), FuturesUnordered::new());
+        let targets = self.post(map, batch, parts, tally, deadline);
         let (mut is_counting, mut standing, mut last_retried) = (true, targets.clone(), None);
         let mut late = std::pin::pin!(sleep_until(deadline));
         while is_counting || !further.is_empty() {
@@ -159,7 +177,7 @@ impl Gateway {
                 unusual = tally.next_unusual(), if is_counting => match unusual {
                     Some((at, outcome)) => {
                         let first = targets[at].map(|target| (target, outcome));
-                        let delivery = self.deliver(batch, &parts[at], first, brakes_until);
+                        let delivery = self.deliver(batch, &parts[at], first, deadline);
                         further.push(delivery.map_ok(move |refused| (at, refused)));
                     }
                     None => is_counting = false,
@@ -175,8 +193,7 @@ impl Gateway {
                     standing.iter_mut().enumerate().find_map(|(at, own)| Some((at, own.take_if(is_replaced)?)))
                 }), if is_counting => tally.settle(at, Err(target.moved()), None),
                 () = &mut late => {
-                    self.outbox.expect_retries();
-                    let cause = match parts.iter().any(is_dormant) {
+                    let cause = match parts.iter().any(|part| part.is_dormant(map)) {
                         true => WAKING,
                         false => "an owner is changing, or the object store is slow",
                     };
@@ -190,8 +207,7 @@ impl Gateway {
         }
         let (last, trip) = tally.last();
         let at = last_retried.unwrap_or(last);
-        note_times(parts.get(at), trip.filter(|_| at == last));
-        refusals.unless_deferred()
+        Ok((refusals, at, trip.filter(|_| at == last)))
     }
 
     /// Delivers the parts that no earlier attempt at the request has stored.
@@ -216,7 +232,7 @@ impl Gateway {
             if is_retained && removal.is_some() && removal <= stored_after {
                 return Ok(Refusals::default());
             }
-            let refusals = self.deliver(batch, part, None, deadline - BRAKE_MARGIN).await?;
+            let refusals = self.deliver(batch, part, None, deadline).await?;
             if let Some(removal) = removal.filter(|_| refusals.is_empty()) {
                 self.receipts.keep(receipt.clone(), removal, self.cx.now());
             }
@@ -255,24 +271,19 @@ impl Gateway {
         batch: &dyn Batch,
         parts: &[Part],
         tally: &Arc<Tally>,
+        deadline: Instant,
     ) -> Vec<Option<Target>> {
         let mut parcels = Vec::with_capacity(parts.len());
-        let target =
-            |(at, &Part { database, ref rows, newest, ref encoded, .. }): (usize, &Part)| {
-                let Some(lease) = self.cx.view.owner(database) else {
-                    tally.settle(at, Err(Error::Stale(String::new())), None);
-                    return None;
-                };
-                let target = Target { database, token: lease.token };
-                let parcel = Parcel {
-                    head: head_of(target, batch, newest, encoded),
-                    part: encoded.bytes.clone(),
-                    loose_rows: (!encoded.is_compressed).then_some(rows.len()),
-                    waiter: Some((tally.clone(), at)),
-                };
-                parcels.push((lease.member, parcel));
-                Some(target)
+        let target = |(at, part @ &Part { database, .. }): (usize, &Part)| {
+            let Some(lease) = self.cx.view.owner(database) else {
+                tally.settle(at, Err(Error::Stale(String::new())), None);
+                return None;
             };
+            let target = Target { database, token: lease.token };
+            let parcel = Parcel::new(target, batch, part, deadline, Some((tally.clone(), at)));
+            parcels.push((lease.member, parcel));
+            Some(target)
+        };
         let targets = parts.iter().enumerate().map(target).collect();
         self.outbox.post(map, parcels);
         targets
@@ -327,16 +338,12 @@ impl Gateway {
     async fn deliver(
         &self,
         batch: &dyn Batch,
-        &Part { database, ref rows, oldest, newest, ref encoded }: &Part,
+        part @ &Part { database, oldest, .. }: &Part,
         first: Option<(Target, Result<Outcome>)>,
-        offer_until: Instant,
+        deadline: Instant,
     ) -> Result<Refusals> {
-        let (places, signal, tenant) = (batch.places(), batch.signal(), batch.tenant().seed());
+        let (places, signal, mut part) = (batch.places(), batch.signal(), part.clone());
         let time = |row: &u32| places[*row as usize].1;
-        let encode = |rows: &[u32], complete: &[u32]| {
-            Packed::of_rows(batch.encode(rows, complete), rows.len())
-        };
-        let (mut rows, mut part) = (rows.clone(), encoded.clone());
 
         let mut attempts = Attempts::new(&self.cx, database);
         let mut first_outcome =
@@ -345,54 +352,41 @@ impl Gateway {
         loop {
             let mut map = self.cx.view.map();
             let expires =
-                |map: &Map| oldest < map.floor && rows.iter().any(|row| time(row) < map.floor);
+                |map: &Map| oldest < map.floor && part.rows.iter().any(|row| time(row) < map.floor);
             if expires(&map) {
                 map = self.cx.current_map().await?;
             }
             if expires(&map) {
-                let expired = rows.extract_if(.., |row| time(row) < map.floor);
+                let expired = part.rows.extract_if(.., |row| time(row) < map.floor);
                 expired.for_each(|row| route::refuse(&map, row, time(&row), &mut refusals));
-                if rows.is_empty() {
+                if part.rows.is_empty() {
                     return Ok(refusals);
                 }
                 complete.clear();
-                part = encode(&rows, &complete);
+                part = Part::new(batch, database, part.rows)?;
             }
             if let Some(Holding::Dormant(_)) = map.holding(database) {
                 self.membership.ask_to_wake(database);
             }
             let known = first_outcome.take();
-            if known.is_none() && !part.is_compressed {
-                part = Packed::of_rows(part.bytes, rows.len());
-            }
             let send = async |lease: Lease, target| {
-                let head = head_of(target, batch, newest, &part);
-                match known {
-                    Some(outcome) => outcome,
-                    None => {
-                        self.outbox.send_soon(&map, lease.member, head, part.bytes.clone()).await
-                    }
+                if let Some(outcome) = known {
+                    return outcome;
                 }
+                let tally = Arc::new(Tally::new(1, None));
+                let parcel = Parcel::new(target, batch, &part, deadline, Some((tally.clone(), 0)));
+                self.outbox.post_again(&map, lease.member, parcel);
+                tally.next_unusual().await.map_or(Ok(Outcome::default()), |(_, outcome)| outcome)
             };
             let mut outcome = match attempts.ask(&map, send).await {
                 Ok(Some(outcome)) => outcome,
                 Ok(None) => continue,
-                Err(cause) if cause.is_transient() => {
-                    self.throttle.note_refusal(&cause);
-                    self.brakes.apply((tenant, signal), cause.clone(), self.cx.now());
-                    if Instant::now() >= offer_until {
-                        self.outbox.expect_retries();
-                        return Err(cause);
-                    }
-                    tokio::time::sleep(OFFER_AGAIN_AFTER).await;
-                    continue;
-                }
                 Err(error)
                     if is_damage(&error) && self.damaged.note(&self.cx, database, signal) =>
                 {
                     let refuse =
                         |&row| refusals.add_row(Reason::Damaged, row, || error.to_string());
-                    rows.iter().for_each(refuse);
+                    part.rows.iter().for_each(refuse);
                     return Ok(refusals);
                 }
                 Err(error) => return Err(error),
@@ -403,21 +397,22 @@ impl Gateway {
                 {
                     outcome.refusals.make_final(Reason::Damaged);
                 }
-                refusals.merge_part(outcome.refusals, &rows);
+                refusals.merge_part(outcome.refusals, &part.rows);
                 return Ok(refusals);
             }
             self.cx.count(|counters| counters.incomplete_parts += 1);
             let before = complete.len();
-            complete.extend(outcome.incomplete.iter().filter(|&&at| (at as usize) < rows.len()));
+            complete
+                .extend(outcome.incomplete.iter().filter(|&&at| (at as usize) < part.rows.len()));
             complete.sort_unstable();
             complete.dedup();
             if complete.len() == before {
                 let cause = format!("database {database} asked again for what it was just sent");
                 return Err(Error::Unavailable(cause));
             }
-            let held = part.bytes.len();
-            part = encode(&rows, &complete);
-            batch.hold(part.bytes.len().saturating_sub(held))?;
+            let held = part.encoded.bytes.len();
+            part.encoded = pack(batch.encode(&part.rows, &complete), part.rows.len());
+            batch.hold(part.encoded.bytes.len().saturating_sub(held))?;
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Gathers the parts bound for each writer into few messages, since every request has a part for
 //! nearly every writer.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -10,14 +10,13 @@ use treering_context::{Context, Lane, within};
 use treering_core::{Error, Outcome, Result, Timestamp};
 use treering_map::{
     Map, MemberId,
-    message::{PartHead, Request, Written},
+    message::{Request, Written},
     timers::WRITE_DEADLINE,
 };
 
 use super::{
     ack_times::RoundTrip,
     bundle::{Bundle, Parcel},
-    tally::Tally,
     timetable::{Moment, Timetable},
 };
 use crate::writer::Writer;
@@ -28,8 +27,6 @@ const FULL_MESSAGE_BYTES: usize = 128 << 10;
 const HELD_BYTES: usize = 2 << 20;
 /// A part that is not yet packed counts as this many times smaller, if it is text.
 const TEXT_SHRINKAGE: usize = 3;
-/// Longer than senders back off.
-const APART_FOR: Duration = Duration::from_secs(30);
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 
 pub(super) struct Outbox {
@@ -38,8 +35,6 @@ pub(super) struct Outbox {
     queues: Mutex<Queues>,
     /// Notified when a message is due before `Queues::next_look`.
     sooner: Notify,
-    /// Until then no parts are joined.
-    apart_until: Mutex<Duration>,
 }
 
 #[derive(Default)]
@@ -69,40 +64,21 @@ impl Queue {
         (self.bytes, self.due_at) = (0, None);
         self.timetable.note_sent(now.monotonic);
         let trip = Trip { writer, address: self.address.clone(), began_at: now.wall };
-        (trip, std::mem::take(&mut self.parcels))
+        (trip, take(&mut self.parcels))
     }
 }
 
 impl Outbox {
     pub fn start(cx: Arc<Context>, own_writer: Arc<Writer>) -> Arc<Self> {
-        let (queues, sooner, apart_until) = Default::default();
-        let outbox = Arc::new(Self { cx, own_writer, queues, sooner, apart_until });
+        let (queues, sooner) = Default::default();
+        let outbox = Arc::new(Self { cx, own_writer, queues, sooner });
         outbox.cx.spawn(Lane::Ingest, outbox.clone().keep_sending());
         outbox
     }
 
-    /// A log leaves out a part that it already has, which it cannot tell if that comes in other company.
-    pub fn expect_retries(&self) {
-        *self.apart_until.lock() = self.cx.now() + APART_FOR;
-    }
-
-    fn bundle(&self, parcels: Vec<Parcel>) -> Bundle {
-        let joins = self.cx.now() >= *self.apart_until.lock();
-        Bundle::new(&self.cx, parcels, joins)
-    }
-
-    /// Sends a packed part that is on its second trip, or whose owner is changing.
-    pub async fn send_soon(
-        self: &Arc<Self>,
-        map: &Map,
-        writer: MemberId,
-        head: PartHead,
-        part: Bytes,
-    ) -> Result<Outcome> {
-        let tally = Arc::new(Tally::new(1));
-        let parcel = Parcel { head, part, loose_rows: None, waiter: Some((tally.clone(), 0)) };
+    /// Sends a parcel that has come back, without holding it again.
+    pub fn post_again(self: &Arc<Self>, map: &Map, writer: MemberId, parcel: Parcel) {
         self.queue(map, [(writer, parcel)], true);
-        tally.next_unusual().await.map_or(Ok(Outcome::default()), |(_, outcome)| outcome)
     }
 
     /// Sends each parcel in time for its writer's next tick.
@@ -118,7 +94,7 @@ impl Outbox {
         self: &Arc<Self>,
         map: &Map,
         parcels: impl IntoIterator<Item = (MemberId, Parcel)>,
-        is_urgent: bool,
+        has_waited: bool,
     ) {
         let (members, mut ready) = (map.members.len(), Vec::new());
         let full_bytes = FULL_MESSAGE_BYTES.min(HELD_BYTES / members.max(1));
@@ -137,18 +113,24 @@ impl Outbox {
             let queue = by_writer.entry(writer).or_insert_with(new);
             queue.bytes += weight(&parcel);
             queue.parcels.push(parcel);
-            let departure = queue.timetable.departure(now, members, is_urgent);
+            let departure = queue.timetable.departure(now, members, has_waited);
             let due_at = *queue.due_at.insert(departure.min(queue.due_at.unwrap_or(departure)));
             if due_at <= now.monotonic || queue.bytes >= full_bytes {
-                ready.push(queue.take(writer, now));
+                ready.push(writer);
             } else if next_look.is_none_or(|next_look| due_at < next_look) {
                 *next_look = Some(due_at);
                 self.sooner.notify_one();
             }
         }
+        // Only now, so that all of a request's parts for one writer share a message.
+        let take = |writer| {
+            let queue = by_writer.get_mut(&writer).filter(|queue| queue.due_at.is_some())?;
+            Some(queue.take(writer, now))
+        };
+        let ready = Vec::from_iter(ready.into_iter().filter_map(take));
         drop(guard);
         // Under heavy load most messages leave from here, which keeps packing off the sockets' lane.
-        let bundle = |(trip, parcels)| (trip, self.bundle(parcels));
+        let bundle = |(trip, parcels)| (trip, Bundle::new(&self.cx, parcels));
         for (trip, bundle) in Vec::from_iter(ready.into_iter().map(bundle)) {
             self.cx.spawn(Lane::Ingest, self.clone().deliver(trip, bundle));
         }
@@ -170,7 +152,7 @@ impl Outbox {
             if queue.due_at.is_some_and(|due_at| due_at <= now.monotonic) {
                 let (outbox, (trip, parcels)) = (self.clone(), queue.take(writer, now));
                 self.cx.spawn(Lane::Ingest, async move {
-                    let bundle = outbox.bundle(parcels);
+                    let bundle = Bundle::new(&outbox.cx, parcels);
                     outbox.deliver(trip, bundle).await;
                 });
             }
@@ -182,39 +164,40 @@ impl Outbox {
 
     async fn deliver(self: Arc<Self>, trip: Trip, mut bundle: Bundle) {
         let exchanges = async {
-            let (heads, sent_at) = (std::mem::take(&mut bundle.heads), self.cx.now());
-            let mut written = self.write(&trip, heads, std::mem::take(&mut bundle.parts)).await?;
+            let sent_at = self.cx.now();
+            let mut written = self.write(&trip, &mut bundle).await?;
             loop {
-                self.learn(&trip, &bundle, &written);
+                self.learn(&trip, &written);
                 if !written.outcomes.is_empty() {
                     let (cx, planned) =
                         (&self.cx, written.times.tick.min(self.cx.config.log_interval));
                     let delay = cx.now().saturating_sub(sent_at + planned);
                     cx.write_delays.note(trip.writer, delay, cx.now());
                 }
-                let times = Some(RoundTrip {
-                    sent_at,
-                    answered_at: self.cx.now(),
-                    at_writer: written.times,
-                });
-                written
-                    .outcomes
-                    .iter()
-                    .for_each(|(at, outcome)| bundle.settle(*at, outcome, times));
+                let times =
+                    RoundTrip { sent_at, answered_at: self.cx.now(), at_writer: written.times };
+                for (piece, outcome) in written.outcomes {
+                    bundle.settle(piece, outcome.map_or(Ok(Outcome::default()), |own| *own), times);
+                }
                 let Some(ticket) = written.ticket else { return Result::<()>::Ok(()) };
                 written = self.exchange(&trip, Request::Await { ticket }, Vec::new()).await?;
             }
         };
         let ended = within(WRITE_DEADLINE, "a writer", exchanges).await.flatten();
-        let error = ended.err().unwrap_or_else(|| Error::Stale("a writer skipped a part".into()));
-        bundle.settle_rest(&Err(error));
+        let skipped = || Error::Stale("a writer skipped a part".into());
+        bundle.fail_rest(|| ended.clone().err().unwrap_or_else(skipped));
     }
 
-    async fn write(&self, trip: &Trip, heads: Vec<PartHead>, parts: Vec<Bytes>) -> Result<Written> {
+    async fn write(&self, trip: &Trip, bundle: &mut Bundle) -> Result<Written> {
+        let (heads, parts, pieces) =
+            (take(&mut bundle.heads), take(&mut bundle.parts), take(&mut bundle.pieces));
         if trip.writer == self.cx.id {
-            return self.own_writer.write_parts(heads.into_iter().zip(parts).collect()).await;
+            return self
+                .own_writer
+                .write_parts(heads.into_iter().zip(parts).collect(), &pieces)
+                .await;
         }
-        self.exchange(trip, Request::Write(heads), parts).await
+        self.exchange(trip, Request::Write(heads, pieces), parts).await
     }
 
     async fn exchange(&self, trip: &Trip, request: Request, parts: Vec<Bytes>) -> Result<Written> {
@@ -222,14 +205,11 @@ impl Outbox {
         Ok(written)
     }
 
-    fn learn(&self, trip: &Trip, bundle: &Bundle, written: &Written) {
+    fn learn(&self, trip: &Trip, written: &Written) {
         let mut queues = self.queues.lock();
         let Some(Queue { timetable, .. }) = queues.by_writer.get_mut(&trip.writer) else { return };
         if let Some(receipt) = written.receipt {
             timetable.note_receipt(trip.began_at, receipt);
-        }
-        for (_, outcome) in written.outcomes.iter().filter(|(at, _)| bundle.is_awaited(*at)) {
-            timetable.note_outcome(!outcome.as_ref().is_ok_and(|own| own.incomplete.is_empty()));
         }
     }
 
@@ -239,9 +219,7 @@ impl Outbox {
 }
 
 /// About what a parcel adds to its message.
-fn weight(Parcel { part, loose_rows, .. }: &Parcel) -> usize {
-    match loose_rows {
-        Some(rows) if treering_log::is_text(part, *rows) => part.len() / TEXT_SHRINKAGE,
-        _ => part.len(),
-    }
+fn weight(Parcel { part, piece, is_loose, .. }: &Parcel) -> usize {
+    let will_shrink = *is_loose && treering_log::is_text(part, piece.rows as usize);
+    part.len() / if will_shrink { TEXT_SHRINKAGE } else { 1 }
 }

@@ -26,7 +26,7 @@ fn parts(next: &Epoch, batch: &dyn Batch) -> Vec<Part> {
     let part = |(database, rows): (DatabaseId, Vec<u32>)| {
         let encoded = Packed::of_rows(batch.encode(&rows, &[]), rows.len());
         let (oldest, newest) = (Timestamp::MAX, Timestamp::MIN);
-        Part { database, rows, oldest, newest, encoded }
+        Part { database, rows, oldest, newest, encoded, digest: None }
     };
     split.finish().map(part).collect()
 }

@@ -4,9 +4,9 @@
 //! by one that asks something of it.
 
 use treering_context::watched::Watched;
-use treering_core::{Outcome, Result};
+use treering_core::{Error, Outcome, Result};
 
-use super::ack_times::RoundTrip;
+use super::{ack_times::RoundTrip, credit::Claim};
 
 pub(super) struct Tally(Watched<State>);
 
@@ -16,16 +16,36 @@ struct State {
     /// The part that was settled last, with its trip if a writer answered it.
     last: (usize, Option<RoundTrip>),
     unusual: Vec<(usize, Result<Outcome>)>,
+    /// Kept here, since the writers go on with a request whose sender has left.
+    claim: Option<Claim>,
+}
+
+impl State {
+    fn end(&mut self, failure: Option<Error>) {
+        let times = self.last.1.map(|trip| trip.at_writer).unwrap_or_default();
+        if let Some(claim) = self.claim.take() {
+            claim.end(failure.map_or(Ok(times.tick + times.store), Err));
+        }
+    }
+}
+
+impl Drop for State {
+    fn drop(&mut self) {
+        if self.awaited == 0 {
+            self.end(self.unusual.iter().find_map(|(_, outcome)| outcome.clone().err()));
+        }
+    }
 }
 
 impl Tally {
-    pub fn new(parts: usize) -> Self {
+    pub fn new(parts: usize, claim: Option<Claim>) -> Self {
         let is_awaited = vec![true; parts];
         Self(Watched::new(State {
             is_awaited,
             awaited: parts,
             last: (0, None),
             unusual: Vec::new(),
+            claim,
         }))
     }
 
@@ -41,6 +61,10 @@ impl Tally {
             }
             state.awaited == 0 || !state.unusual.is_empty()
         });
+    }
+
+    pub fn end(&self, failure: Option<&Error>) {
+        self.0.update(|state| state.end(failure.cloned()));
     }
 
     pub fn awaited(&self) -> usize {

@@ -16,11 +16,10 @@ const LEADS: [Duration; 3] =
 /// acknowledgments.
 const GAP_PER_MEMBER: Duration = Duration::from_micros(500);
 const MAX_GAP: Duration = Duration::from_millis(20);
+/// The parts that one reply sends back leave again together.
+const GATHER_FOR: Duration = Duration::from_millis(1);
 const GRAINS_PER_GAP: u32 = 4;
 const REMEMBERED_LAGS: usize = 7;
-/// While more than this share of the last parts came back for a second trip, none is held.
-const USUAL_RETURNS: f32 = 0.1;
-const REMEMBERED_PARTS: f32 = 16.0;
 
 /// One moment on a gateway's two clocks.
 #[derive(Clone, Copy)]
@@ -37,20 +36,22 @@ pub(super) struct Timetable {
     /// writer's. That covers the network, the writer's backlog, and the clocks' difference.
     lags_nanos: VecDeque<i64>,
     median_lag_nanos: i64,
-    returned_share: f32,
     last_sent: Option<Duration>,
 }
 
 impl Timetable {
-    /// When a part that is ready now should leave, on the monotonic clock.
-    pub fn departure(&self, now: Moment, members: usize, is_urgent: bool) -> Duration {
+    /// When a part that is ready now should leave, on the monotonic clock. One that `has_waited`
+    /// for a departure before is not held for another.
+    pub fn departure(&self, now: Moment, members: usize, has_waited: bool) -> Duration {
+        if has_waited {
+            return now.monotonic + GATHER_FOR;
+        }
         let Some(last_sent) = self.last_sent else { return now.monotonic };
         let gap = (GAP_PER_MEMBER * members as u32).min(MAX_GAP);
         let soonest = (last_sent + gap).max(now.monotonic);
         // After a whole tick without a message, company is unlikely.
         let interval = self.interval.filter(|&interval| now.monotonic < last_sent + interval);
-        let may_hold = !is_urgent && self.returned_share <= USUAL_RETURNS;
-        let Some(interval) = interval.filter(|_| may_hold) else { return soonest };
+        let Some(interval) = interval else { return soonest };
         // Writers that are about as far share a departure, and so one wake-up of this node.
         let grain = nanos(gap / GRAINS_PER_GAP).max(1);
         let lag =
@@ -77,10 +78,6 @@ impl Timetable {
         sorted.sort_unstable();
         self.median_lag_nanos = sorted[sorted.len() / 2];
     }
-
-    pub fn note_outcome(&mut self, has_returned: bool) {
-        self.returned_share += (f32::from(has_returned) - self.returned_share) / REMEMBERED_PARTS;
-    }
 }
 
 #[cfg(test)]
@@ -105,8 +102,8 @@ mod tests {
         timetable
     }
 
-    fn departure(timetable: &Timetable, ready_millis: u64, is_urgent: bool) -> u128 {
-        timetable.departure(at(ready_millis), 48, is_urgent).as_millis()
+    fn departure(timetable: &Timetable, ready_millis: u64, has_waited: bool) -> u128 {
+        timetable.departure(at(ready_millis), 48, has_waited).as_millis()
     }
 
     #[test]
@@ -127,20 +124,9 @@ mod tests {
     }
 
     #[test]
-    fn nothing_is_held_that_is_urgent_or_alone_or_for_a_writer_whose_ticks_are_unknown() {
-        assert_eq!(departure(&after_lags(&[5]), 1001, true), 1020);
+    fn nothing_is_held_that_has_waited_or_is_alone_or_for_a_writer_whose_ticks_are_unknown() {
+        assert_eq!(departure(&after_lags(&[5]), 1001, true), 1002);
         assert_eq!(departure(&after_lags(&[5]), 1201, false), 1201);
         assert_eq!(departure(&after_lags(&[]), 1050, false), 1050);
-    }
-
-    #[test]
-    fn parts_are_not_held_while_many_need_a_second_trip() {
-        let mut timetable = after_lags(&[5]);
-        timetable.note_outcome(true);
-        assert_eq!(departure(&timetable, 1050, false), 1155);
-        timetable.note_outcome(true);
-        assert_eq!(departure(&timetable, 1050, false), 1050);
-        (0..4).for_each(|_| timetable.note_outcome(false));
-        assert_eq!(departure(&timetable, 1050, false), 1155);
     }
 }

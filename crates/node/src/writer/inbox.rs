@@ -3,29 +3,30 @@
 //! A part that must be sent again is known at once, and one for a database that is opening may
 //! take seconds. So a reply holds the outcomes that are ready, and a ticket for the rest.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, task::Poll, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use treering_context::{Lane, watched::Watched, within};
 use treering_core::{Error, Outcome, Result, Signal};
+use treering_log::Packed;
 use treering_map::{
-    message::{PartHead, Receipt, WriterTimes, Written},
+    message::{PartHead, Piece, Receipt, WriterTimes, Written},
     timers::WRITE_DEADLINE,
 };
 
-use super::Writer;
+use super::{Writer, intake::Incoming};
 
 /// Parts in one slot finish together, give or take the scheduler.
 const GATHER_FOR: Duration = Duration::from_millis(3);
 
 /// What has become of one message, and is not yet in a reply.
 #[derive(Default)]
-struct Progress {
+pub(super) struct Progress {
     receipt: Option<Receipt>,
-    outcomes: Vec<(u32, Result<Outcome>)>,
+    outcomes: Vec<(u32, Option<Box<Result<Outcome>>>)>,
     unfinished: usize,
     arrived_at: Duration,
     queued_at: Duration,
@@ -50,7 +51,7 @@ impl Progress {
     }
 }
 
-type Pending = Arc<Watched<Progress>>;
+pub(super) type Pending = Arc<Watched<Progress>>;
 
 /// The messages still under way, by ticket, with when each ticket was issued.
 #[derive(Default)]
@@ -60,6 +61,7 @@ impl Writer {
     pub async fn write_all(
         self: &Arc<Self>,
         heads: Vec<PartHead>,
+        pieces: &[Piece],
         mut tail: Bytes,
     ) -> Result<Written> {
         let mut parts = Vec::with_capacity(heads.len());
@@ -75,57 +77,74 @@ impl Writer {
             }
             parts.push((head, part));
         }
-        self.write_parts(parts).await
+        self.write_parts(parts, pieces).await
     }
 
     /// Writes the parts in one task, which runs to its end even if this future is dropped.
-    pub async fn write_parts(self: &Arc<Self>, parts: Vec<(PartHead, Bytes)>) -> Result<Written> {
-        let (unfinished, now) = (parts.len(), self.cx.now());
+    pub async fn write_parts(
+        self: &Arc<Self>,
+        parts: Vec<(PartHead, Bytes)>,
+        pieces: &[Piece],
+    ) -> Result<Written> {
+        let (unfinished, arrived_at) = (pieces.len(), self.cx.now());
         let outcomes = Vec::with_capacity(unfinished);
         let pending = Arc::new(Watched::new(Progress {
             outcomes,
             unfinished,
-            arrived_at: now,
+            arrived_at,
             ..Progress::default()
         }));
-        let write = |((head, part), position)| {
-            let (first, writer, progress) =
-                (self.write(head, part, now), self.clone(), pending.clone());
-            async move {
-                let mut outcome = first.await;
-                while let Some(rest) = outcome.as_mut().ok().and_then(|own| own.rest.take()) {
-                    progress.update(|progress| progress.outcomes.push((position, outcome)));
-                    let head = PartHead { length: rest.len() as u64, is_compressed: false, ..head };
-                    // It may have waited for its database, which is no wait for a core.
-                    outcome = writer.write(head, rest, writer.cx.now()).await;
-                }
-                (position, outcome)
-            }
+        let (mut pieces, now) = ((0..).zip(pieces.iter().copied()), Instant::now());
+        let write = |(head, bytes): (PartHead, Bytes)| {
+            let (numbers, pieces) = pieces.by_ref().take(head.pieces as usize).unzip();
+            let deadline = now + Duration::from_millis(head.millis_left.into());
+            let packed = Packed { bytes, is_compressed: head.is_compressed };
+            let (pending, taken_at) = (pending.clone(), arrived_at);
+            self.clone().write(Incoming {
+                head,
+                packed,
+                numbers,
+                pieces,
+                deadline,
+                pending,
+                taken_at,
+            })
         };
-        let writes: FuturesUnordered<_> = parts.into_iter().zip(0..).map(write).collect();
+        let writes: FuturesUnordered<_> = parts.into_iter().map(write).collect();
         let (writer, progress) = (self.clone(), pending.clone());
         self.cx.spawn(Lane::Ingest, async move {
-            let mut batches = writes.ready_chunks(unfinished.max(1));
+            let mut all = writes.count();
             // One poll takes each part as far as the log's queue, unless it has to wait.
-            let first = futures::poll!(batches.next());
+            let first = futures::poll!(&mut all);
             let receipt = writer.receipt();
             progress.update_quietly_unless(|progress| {
-                (progress.receipt, progress.queued_at) = (Some(receipt), writer.cx.now());
+                progress.receipt = Some(receipt);
                 false
             });
-            let mut batch =
-                if let Poll::Ready(batch) = first { batch } else { batches.next().await };
-            while let Some(finished) = batch {
-                let flight = writer.shared.wal.last_flight();
-                progress.update(|progress| {
-                    progress.flight = flight;
-                    progress.unfinished -= finished.len();
-                    progress.outcomes.extend(finished);
-                });
-                batch = batches.next().await;
+            if first.is_pending() {
+                all.await;
             }
         });
         self.gather(pending).await
+    }
+
+    /// Gives some of a part's pieces their outcomes, by their numbers in the message.
+    pub(super) fn answer(
+        &self,
+        part: &Incoming,
+        outcomes: impl Iterator<Item = (u32, Result<Outcome>)>,
+    ) {
+        let flight = self.shared.wal.last_flight();
+        part.pending.update_quietly_unless(|progress| {
+            let had_none = progress.outcomes.is_empty();
+            for (number, outcome) in outcomes {
+                let is_usual = outcome == Ok(Outcome::default());
+                progress.outcomes.push((number, (!is_usual).then(|| Box::new(outcome))));
+                progress.unfinished -= 1;
+            }
+            (progress.flight, progress.queued_at) = (flight, progress.queued_at.max(part.taken_at));
+            had_none || progress.unfinished == 0
+        });
     }
 
     fn receipt(&self) -> Receipt {

@@ -2,6 +2,7 @@
 
 mod feed;
 mod inbox;
+mod intake;
 mod peers;
 mod proof;
 mod requests;
@@ -12,33 +13,24 @@ mod watch;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
-use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use peers::PeerTasks;
 use tenure::Tenure;
 use tokio::sync::Notify;
-use treering_context::{Context, Lane, within};
-use treering_core::{Bounds, DatabaseId, Error, Outcome, Result, Timestamp, nanos};
+use treering_context::{Context, Lane};
+use treering_core::{Bounds, DatabaseId, Result, Timestamp, nanos};
 use treering_database::{Database, Shared};
-use treering_log::Packed;
 use treering_map::{
     Map, Usage,
     heartbeat::Lapses,
     message::{LeaseReport, PartHead, Target},
-    timers::{WRITABLE_FOR, WRITE_DEADLINE},
+    timers::WRITABLE_FOR,
 };
 
 use crate::{demand::Demand, followers::Followers};
-
-/// A part that waited this long for a core is refused, which brakes its flow at the gateway. With
-/// a longer queue, senders would time out and add their retries to it.
-const MAX_QUEUE_TIME: Duration = Duration::from_millis(750);
-/// Gateways know that refusal by its text, which older writers give too.
-pub(crate) const CORES_ARE_BUSY: &str = "overloaded: a writer's cores are busy";
 
 #[derive(Default)]
 struct Tenures {
@@ -65,6 +57,7 @@ pub(crate) struct Writer {
     pub demand: Demand,
     pub followers: Arc<Followers>,
     inbox: inbox::Inbox,
+    pub intake: intake::Intake,
 }
 
 impl Writer {
@@ -80,6 +73,7 @@ impl Writer {
             failures: Notify::new(),
             delays: Mutex::default(),
             inbox: inbox::Inbox::default(),
+            intake: intake::Intake::new(&cx.config),
             cx,
         }
     }
@@ -150,61 +144,26 @@ impl Writer {
         self.all_tenures().iter().filter_map(open).collect()
     }
 
-    /// Takes a part's share of the budget at once, and writes it when polled.
-    fn write(
-        self: &Arc<Self>,
-        head: PartHead,
-        part: Bytes,
-        arrived_at: Duration,
-    ) -> impl Future<Output = Result<Outcome>> + use<> {
-        let part = Packed { bytes: part, is_compressed: head.is_compressed };
-        let admitted = self.shared.budget.admit(
-            head.signal,
-            head.is_internal,
-            head.tenant,
-            part.plain_length(),
-            arrived_at,
-        );
-        // A refused part's bytes are freed now, since no budget covers them.
-        let (writer, admitted) = (self.clone(), admitted.map(|admitted| (admitted, part)));
-        async move {
-            let waited = writer.cx.now().saturating_sub(arrived_at);
-            let refusal = match admitted {
-                Ok((admitted, part)) if waited < MAX_QUEUE_TIME => {
-                    return writer.store(head, part, admitted.leeway).await;
-                }
-                Ok(_) => Error::Overloaded(CORES_ARE_BUSY.into()),
-                Err(error) => error,
-            };
-            writer.cx.count(|counters| counters.overload_refusals += 1);
-            Err(refusal)
+    /// Waits until a part's database takes it, and gives the bounds that its records must be in.
+    async fn ready(self: &Arc<Self>, head: PartHead) -> Result<(Arc<Database>, Bounds)> {
+        let tenure = self.tenure(head.target).await?;
+        let database = tenure.serving_records(head.newest > Timestamp::MIN).await?;
+        self.cx.view.younger_than(WRITABLE_FOR).await;
+        let map = self.cx.view.poll_until(|seen| head.newest < seen.map.writable().end).await;
+        // A floor that has fallen comes with a new token, and is not for this one's tables.
+        let Target { database: id, token } = head.target;
+        let placement = map.database(id).filter(|_| map.grants(id, token));
+        let placement = placement.ok_or_else(|| head.target.moved())?;
+        let ended_for = map.time.0.saturating_sub(placement.bounds.time.end.0);
+        // Without writes it goes dormant, and its senders then wait their turn too.
+        if self.others_wait.lock().as_ref().is_some_and(|light| !light.contains(&id))
+            && ended_for >= nanos(self.cx.config.turn())
+            && database.has_had_its_turn()
+        {
+            return Err(head.target.moved());
         }
-    }
-
-    async fn store(self: &Arc<Self>, head: PartHead, part: Packed, leeway: f64) -> Result<Outcome> {
-        let ready = async {
-            let tenure = self.tenure(head.target).await?;
-            let database = tenure.serving_records(head.newest > Timestamp::MIN).await?;
-            self.cx.view.younger_than(WRITABLE_FOR).await;
-            let map = self.cx.view.poll_until(|seen| head.newest < seen.map.writable().end).await;
-            // A floor that has fallen comes with a new token, and is not for this one's tables.
-            let Target { database: id, token } = head.target;
-            let placement = map.database(id).filter(|_| map.grants(id, token));
-            let placement = placement.ok_or_else(|| head.target.moved())?;
-            let ended_for = map.time.0.saturating_sub(placement.bounds.time.end.0);
-            // Without writes it goes dormant, and its senders then wait their turn too.
-            if self.others_wait.lock().as_ref().is_some_and(|light| !light.contains(&id))
-                && ended_for >= nanos(self.cx.config.turn())
-                && database.has_had_its_turn()
-            {
-                return Err(head.target.moved());
-            }
-            let time = placement.bounds.time.intersect(map.writable());
-            Result::<_>::Ok((database, Bounds { time, ..placement.bounds }))
-        };
-        let (database, bounds) = within(WRITE_DEADLINE, "a database to open", ready).await??;
-        let _pass = database.pass(&head).await?;
-        database.write(head.signal, part, bounds, leeway).await
+        let time = placement.bounds.time.intersect(map.writable());
+        Ok((database, Bounds { time, ..placement.bounds }))
     }
 
     /// Flushes the larger tables early while memory is tight.

@@ -30,8 +30,8 @@ pub struct Threads {
 impl Threads {
     pub fn start(cores: usize, shares: &Shares) -> io::Result<Self> {
         let (write_threads, mut writes) = (WriteThreads::default(), builder("writes"));
-        // Decoding takes at most one for each core, so logs and sockets always find one.
-        write_threads.watch(&mut writes, cores + 1);
+        // Turns take one for each core and at times one more, so logs and sockets always find one.
+        write_threads.watch(&mut writes, cores + 2);
         let transfers = builder("transfers")
             .worker_threads(cores.div_ceil(CORES_PER_TRANSFER_THREAD))
             .build()?;

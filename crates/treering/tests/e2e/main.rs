@@ -28,6 +28,7 @@ mod recording;
 mod remote_write;
 mod repeats;
 mod replicas;
+mod resends;
 mod rules;
 mod senders;
 mod sick_node;
