@@ -1,4 +1,6 @@
-# After a cutover, a runaway took the places of established series (fixed within the limit)
+# After a cutover, a runaway took the places of established series (fixed)
+
+**Fixed by** [seeds](seeds.md), which replace all that follows.
 
 **Found by** the outside test of limits. 0.3.0 has it too.
 

@@ -1,5 +1,7 @@
 # Introductions: a cutover with no new series
 
+[Seeds](seeds.md) have replaced them.
+
 **Problem.** A new epoch's databases are empty, so every active series is new within one scrape interval. At the incident's peak
 that is 54M series in 6 s. Each needs a second trip for its labels, a registration, room in the log and fresh memory. On separate
 machines it put senders 45 s behind ([run 5](incident-on-separate-machines.md)). The map announces the epoch two minutes ahead,
