@@ -2,7 +2,8 @@
 //!
 //! Series that were scraped together share one column of times. Values become integers by a
 //! decimal scale, as they were in the text that the scraper parsed. Where that is not exact (a
-//! stale marker, a sum that gathered rounding errors) a correction to the bits makes it so.
+//! stale marker, a sum that gathered rounding errors) a correction to the bits makes it so. Values
+//! that are no decimals go to the block's [`pool`].
 
 use std::ops::Range;
 
@@ -14,9 +15,11 @@ use super::{
     Format, Opened,
     cursor::Cursor,
     damaged,
-    decimal::{append_floats, correction, to_integers},
+    decimal::{BITS, append_floats, correction, to_integers},
+    fraction::bits_of,
     ids,
-    sequence::{SequenceReader, SequenceWriter},
+    pool::{self, Pool, STREAMS},
+    sequence::{SequenceReader, SequenceWriter, common_unit},
     streams::{StreamReader, StreamWriter},
 };
 use crate::{
@@ -32,11 +35,14 @@ const COLUMN: usize = 1;
 /// Four times the number of decimal digits, plus the flags below.
 const SCALE: usize = 2;
 const CORRECTION: usize = 3;
-const STREAMS: usize = 4;
 
 const CORRECTED: i64 = 1;
 /// The integers are differences from those of the series before, which has the same times.
 const RELATIVE: i64 = 2;
+/// The scale of a series whose values are in the pool.
+const POOLED: i64 = 4 * (BITS as i64 + 1);
+/// The pool is not tried for a series whose changes take fewer bits as decimals.
+const CHEAP_CHANGE_BITS: usize = 20;
 /// Whether to be relative is judged on this many samples.
 const TRIAL_SAMPLES: usize = 48;
 
@@ -51,13 +57,34 @@ fn follows(integers: &[i64], before: &[i64]) -> bool {
     relative < alone
 }
 
+/// Whether a series would take fewer bits in the pool than as these integers.
+fn suits_pool(values: &[f64], integers: &[i64], (digits, exact): (usize, bool)) -> bool {
+    // A counter never returns to a value.
+    if exact && digits == 0 || values.is_sorted() {
+        return false;
+    }
+    let steps = integers.windows(2).map(|pair| pair[1].wrapping_sub(pair[0]));
+    let steps = Vec::from_iter(steps.filter(|&step| step != 0));
+    let mut bits = steps.iter().map(|&step| bits_of(step) as usize + 3).sum::<usize>();
+    if !exact {
+        let of_correction =
+            |(&value, &integer)| bits_of(correction(value, integer, digits)) as usize;
+        bits += values.iter().zip(integers).map(of_correction).sum::<usize>();
+    }
+    let is_dear = |bits| bits > CHEAP_CHANGE_BITS * steps.len() + u64::BITS as usize;
+    is_dear(bits) && {
+        bits -= bits_of(common_unit(&steps)) as usize * steps.len();
+        is_dear(bits) && pool::estimate_bits(values) < bits - bits / 16
+    }
+}
+
 pub fn encode(runs: &[Run<'_, f64>], out: &mut Vec<u8>) {
     let mut streams = StreamWriter::new(STREAMS);
     let (mut times, mut values) = (SequenceWriter::new(true), SequenceWriter::new(false));
     let mut columns = HashMap::<&[i64], usize>::with_capacity(runs.len());
     let mut last_column = None;
     ids::put_all(out, runs.iter().map(|run| run.id));
-    let (mut integers, mut before) = (Vec::new(), Vec::new());
+    let (mut integers, mut before, mut pooled) = (Vec::new(), Vec::new(), Vec::new());
     for run in runs {
         let known = columns.len();
         let column = *columns.entry(run.times).or_insert(known);
@@ -66,6 +93,13 @@ pub fn encode(runs: &[Run<'_, f64>], out: &mut Vec<u8>) {
             times.push(run.times);
         }
         let (digits, exact) = to_integers(run.values, &mut integers);
+        if suits_pool(run.values, &integers, (digits, exact)) {
+            streams.push(SCALE, POOLED);
+            values.push(&[0]);
+            pooled.push(run.values);
+            last_column = None;
+            continue;
+        }
         let mut flags = if exact { 0 } else { CORRECTED };
         if last_column.replace(column) == Some(column) && follows(&integers, &before) {
             flags |= RELATIVE;
@@ -81,6 +115,7 @@ pub fn encode(runs: &[Run<'_, f64>], out: &mut Vec<u8>) {
         }
         std::mem::swap(&mut integers, &mut before);
     }
+    pool::encode(&pooled, &mut streams);
     streams.finish(out);
     times.finish(out);
     values.finish(out);
@@ -89,8 +124,8 @@ pub fn encode(runs: &[Run<'_, f64>], out: &mut Vec<u8>) {
 struct Member {
     column: u32,
     scale: u32,
-    /// Where its corrections begin, if it has any.
-    corrections: u32,
+    /// Where its corrections begin, if it has any, or its number in the pool.
+    place: u32,
 }
 
 /// A block with its headers decoded. Each stream of errors is decoded when it is first needed.
@@ -100,6 +135,7 @@ pub struct Packed {
     streams: StreamReader,
     times: SequenceReader,
     values: SequenceReader,
+    pool: Pool,
     window: Millis,
     last: Last,
 }
@@ -133,7 +169,7 @@ impl Packed {
         let heads = streams.exactly(SCALE, count)?.into_iter().zip(streams.exactly(COLUMN, count)?);
 
         let (mut members, mut counts) = (Vec::with_capacity(count), Vec::with_capacity(count));
-        let (mut known, mut corrections) = (0usize, 0u32);
+        let (mut known, mut corrections, mut pooled) = (0usize, 0u32, Vec::new());
         for (scale, back) in heads {
             let column = known.wrapping_sub(back as usize);
             known += usize::from(back == 0);
@@ -143,11 +179,15 @@ impl Packed {
                 return Err(damaged("a series relative to one with other times"));
             }
             counts.push(count as i64);
-            members.push(Member { column: column as u32, scale: scale as u32, corrections });
+            let scale = i64::from(scale as u32);
+            let place = if scale == POOLED { pooled.len() as u32 } else { corrections };
+            pooled.extend((scale == POOLED).then_some(count));
+            members.push(Member { column: column as u32, scale: scale as u32, place });
             corrections = corrections.wrapping_add(count as u32 * (scale & CORRECTED) as u32);
         }
         let values = SequenceReader::new(block, &mut cursor, Some(counts))?;
-        Ok(Self { ids, members, streams, times, values, window, last: Last::default() })
+        let pool = Pool::open(&streams, &pooled)?;
+        Ok(Self { ids, members, streams, times, values, pool, window, last: Last::default() })
     }
 }
 
@@ -171,6 +211,15 @@ impl Opened<f64> for Packed {
         if Range::is_empty(kept) {
             return Ok(());
         }
+        if i64::from(member.scale) == POOLED {
+            out.times.extend_from_slice(&times[kept.clone()]);
+            return self.pool.append(
+                &self.streams,
+                member.place as usize,
+                kept.clone(),
+                &mut out.values,
+            );
+        }
         // Resume after the last series, or at the start of this one's chain.
         let is_start = |&row: &usize| i64::from(self.members[row].scale) & RELATIVE == 0;
         let earliest = if *next <= row { *next } else { 0 };
@@ -189,7 +238,7 @@ impl Opened<f64> for Packed {
         append_floats(integers[kept.clone()].iter().copied(), digits, &mut out.values);
         if i64::from(member.scale) & CORRECTED != 0 {
             scratch.clear();
-            let first = member.corrections as usize + kept.start;
+            let first = member.place as usize + kept.start;
             self.streams.append(CORRECTION, first, kept.len(), scratch)?;
             for (value, &steps) in out.values[start..].iter_mut().zip(&*scratch) {
                 *value = f64::from_bits(value.to_bits().wrapping_add(steps as u64));
@@ -201,6 +250,6 @@ impl Opened<f64> for Packed {
     fn weight_bytes(&self) -> usize {
         let sequences = self.times.weight_bytes() + self.values.weight_bytes();
         let rows = size_of_val(&self.ids[..]) + size_of_val(&self.members[..]);
-        rows + self.streams.weight_bytes() + sequences
+        rows + self.streams.weight_bytes() + sequences + self.pool.weight_bytes()
     }
 }

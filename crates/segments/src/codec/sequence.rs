@@ -136,7 +136,7 @@ fn rough_median(count: usize, member: impl Fn(usize) -> i64) -> i64 {
 }
 
 /// The greatest common divisor, or 0 if all are 0.
-fn common_unit(numbers: &[i64]) -> i64 {
+pub fn common_unit(numbers: &[i64]) -> i64 {
     let mut unit = 0;
     for number in numbers {
         let mut other = number.unsigned_abs();

@@ -124,6 +124,10 @@ impl StreamReader {
         self.0.iter().map(|stream| size_of::<Stream>() + stream.count * stream.width).sum()
     }
 
+    pub fn count(&self, stream: usize) -> usize {
+        self.0[stream].count
+    }
+
     pub fn all(&self, stream: usize) -> Result<Vec<i64>> {
         self.exactly(stream, self.0[stream].count)
     }

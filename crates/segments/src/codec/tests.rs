@@ -38,6 +38,7 @@ fn number(random: &mut StdRng, style: u32) -> f64 {
         _ if random.random_ratio(1, 50) => {
             *[i64::MIN as f64, 9.3e18, f64::NAN].choose(random).unwrap()
         }
+        3 if style % 8 == 3 => (integer % 500.0) / f64::from(random.random_range(1..=style)),
         0 => f64::from_bits(random.random::<u64>() << style),
         1 => integer / 1000.0,
         2 => integer * 0.1,
@@ -154,5 +155,27 @@ fn labels_round_trip_and_survive_damage() {
             Labels::from_sorted([(String::new(), text())].into_iter().chain(labels))
         });
         check(&mut random, &samples, Effort::Quick);
+    }
+}
+
+#[test]
+fn gauges_that_return_to_their_values_or_are_fractions_take_few_bytes() {
+    let random = &mut StdRng::seed_from_u64(1);
+    let levels = [(); 20].map(|()| random.random::<f64>());
+    let quantiles = Vec::from_iter((0..4000).map(|_| *levels.choose(random).unwrap()));
+    let rate =
+        |_| f64::from(random.random_range(0..50_000)) / f64::from(random.random_range(1..999));
+    let (rates, times) = (Vec::from_iter((0..4000).map(rate)), Vec::from_iter(0..400));
+    for (values, most_bytes) in [(quantiles, 3000), (rates, 14_000)] {
+        let (mut samples, mut encoded) = (Samples::default(), Encoded::default());
+        for (ordinal, own) in (0..).zip(values.chunks(times.len())) {
+            samples.push(Id { ordinal, ..Id::MIN }, &times, own);
+        }
+        packed::encode(&Vec::from_iter(samples.runs()), &mut encoded.block);
+        assert!(encoded.block.len() < most_bytes, "{}", encoded.block.len());
+        assert_eq!(
+            decode::<f64>(&[&[1], &encoded.block[..]].concat(), Format::Two).unwrap().values,
+            values
+        );
     }
 }
