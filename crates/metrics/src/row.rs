@@ -63,7 +63,7 @@ pub struct Code {
 }
 
 impl Code {
-    #[inline]
+    #[inline(always)]
     pub fn float(flag: bool, step_ms: i64, base: f64, value: f64) -> Self {
         let (length, payload) = quick::shorten(base, value);
         let is_rise = (length == 1) & (payload & 1 == 0) & (payload.wrapping_sub(2) < 2 * MAX_RISE);
@@ -91,7 +91,7 @@ impl Code {
         Self { bytes: u128::from(u64::from(control) | step << 8), length }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn put(self, out: &mut Vec<u8>) {
         let end = out.len() + self.length as usize;
         out.extend_from_slice(&self.bytes.to_le_bytes());

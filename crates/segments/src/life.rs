@@ -35,6 +35,11 @@ impl Tick {
     }
 
     #[inline]
+    pub fn is_shared_by(one_ms: i64, other_ms: i64) -> bool {
+        (one_ms ^ other_ms) >> TICK_BITS == 0
+    }
+
+    #[inline]
     pub const fn first_ms(self) -> i64 {
         (self.0 as i64) << TICK_BITS
     }

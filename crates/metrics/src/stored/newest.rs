@@ -22,9 +22,12 @@ const MOST_RECENT_FILES: usize = 16;
 /// How far senders that keep up are taken to differ in time.
 const SENDERS_SPREAD_MS: i64 = 10_000;
 
-/// A time, and the newest time of each series that has a sample after it. A series may be listed
+type Last = (Id, i64, Option<f64>);
+
+/// A time, and the newest time of each series that has a sample after it, with its value if that is a float.
+/// A series may be listed
 /// several times, with some of its other times.
-pub async fn newest(files: &Files, list: &[FileMeta]) -> Result<(i64, Vec<(Id, i64)>)> {
+pub async fn newest(files: &Files, list: &[FileMeta]) -> Result<(i64, Vec<Last>)> {
     let mut newest: Vec<_> = list.iter().filter(|file| holds_samples(file)).collect();
     newest.sort_by_key(|file| Reverse(file.time.end));
     let unopened = newest.get(MOST_RECENT_FILES).map(|file| Millis::within(file.time).last);
@@ -41,8 +44,8 @@ pub async fn newest(files: &Files, list: &[FileMeta]) -> Result<(i64, Vec<(Id, i
     let unread_ms = unread_ms(&blocks, passed_ms).max(unopened).unwrap_or(i64::MIN);
 
     let (floats, histograms) = futures::try_join!(
-        last_times::<f64>(&floats, after(unread_ms)),
-        last_times::<Flat>(&histograms, after(unread_ms)),
+        last_times::<f64>(&floats, after(unread_ms), |&value| Some(value)),
+        last_times::<Flat>(&histograms, after(unread_ms), |_| None),
     )?;
     Ok((unread_ms, [floats, histograms].concat()))
 }
@@ -71,12 +74,16 @@ fn unread_ms(blocks: &[&Block], passed_ms: i64) -> Option<i64> {
     first_unread.map(|block| block.time.last)
 }
 
-async fn last_times<V: Value>(segments: &[Segment], window: Millis) -> Result<Vec<(Id, i64)>> {
+async fn last_times<V: Value>(
+    segments: &[Segment],
+    window: Millis,
+    float: fn(&V) -> Option<f64>,
+) -> Result<Vec<Last>> {
     let read = |segment: &Segment| {
         let (mut merge, mut found) = (Merge::<V>::of(vec![segment.clone()], 1, window), Vec::new());
         budget::spawn(async move {
-            while let Some(Run { id, times, .. }) = merge.next().await? {
-                found.push((id, times[times.len() - 1]));
+            while let Some(Run { id, times, values }) = merge.next().await? {
+                found.push((id, times[times.len() - 1], values.last().and_then(float)));
             }
             Result::<_>::Ok(found)
         })

@@ -122,10 +122,27 @@ impl State {
         if !part.labelled.is_empty() {
             self.relabel(part, &mut out);
         }
+        let is_usual = findings.stored.is_empty() && findings.unsure.is_empty();
         let (mut repeats, mut late) = (survey.repeats.into_iter().peekable(), Vec::new());
         for (row, &Row { series, time_ms, ref sample }) in (0..).zip(&part.rows) {
             if (row as usize).is_multiple_of(WARM_AT_ONCE) {
                 self.warm(&part.rows[row as usize..], &out.slots);
+            }
+            if let (&Sample::Float(value), Some(slot), true) =
+                (sample, out.slots[series as usize], is_usual)
+                && let hot = self.series.hot_mut(slot)
+                && hot.goes_on_at(time_ms)
+            {
+                out.record.sample(Name::Ordinal(hot.ordinal), time_ms, &Sample::Float(value));
+                self.active.go_on(hot, time_ms, value);
+                out.staged.push(Staged {
+                    slot,
+                    tail: hot.tail,
+                    time_ms,
+                    sample: Sample::Float(value),
+                });
+                self.ending.now_ms = self.ending.now_ms.max(time_ms);
+                continue;
             }
             if repeats.next_if_eq(&row).is_some() {
                 continue;
@@ -233,7 +250,7 @@ impl State {
     ) -> Result<(), Room> {
         let (hot, tick) = (self.series.hot(slot), Tick::of(time_ms));
         let is_awaited = hot.has(Hot::AWAITED);
-        let moves = is_awaited || tick > Tick::of(hot.newest_ms());
+        let mut moves = is_awaited || tick > Tick::of(hot.newest_ms());
         if moves {
             let newest = self.series.life(slot).newest;
             let claim = Claim::new(Some(newest), tick);
@@ -243,7 +260,12 @@ impl State {
             } else if tick > newest {
                 out.claims.make(&mut self.tenants, tenant, claim)?;
             }
-            self.series.count_in(&mut self.tenants, slot, -1);
+            if claim.goes_on && !is_awaited {
+                self.tenants.prolong(self.series.cold(slot).tenant, newest, tick.max(newest));
+                moves = false;
+            } else {
+                self.series.count_in(&mut self.tenants, slot, -1);
+            }
             if !claim.goes_on {
                 self.series.cold_mut(slot).since = tick;
             }

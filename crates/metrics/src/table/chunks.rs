@@ -266,8 +266,21 @@ impl ChunkWriter {
         }
     }
 
-    #[inline]
-    pub fn append(&mut self, tail: &mut Tail, Code { mut bytes, mut length }: Code) {
+    #[inline(always)]
+    pub fn append(&mut self, tail: &mut Tail, code: Code) {
+        let offset = tail.end % LINE_BYTES;
+        if offset >= LINK_OFFSET - 4 || offset % 4 + code.length > 8 {
+            return self.append_across(tail, code);
+        }
+        let (line, word) = (self.chunks.line(tail.end / LINE_BYTES), offset as usize / 4);
+        let added = (code.bytes as u64) << (8 * (offset % 4));
+        line[word].store(line[word].load(Ordering::Relaxed) | added as u32, Ordering::Relaxed);
+        line[word + 1].store((added >> 32) as u32, Ordering::Relaxed);
+        tail.end += code.length;
+    }
+
+    /// For a code that takes more than two words, or may reach the next line.
+    fn append_across(&mut self, tail: &mut Tail, Code { mut bytes, mut length }: Code) {
         loop {
             let (line, mut offset) =
                 (self.chunks.line(tail.end / LINE_BYTES), tail.end % LINE_BYTES);

@@ -101,18 +101,15 @@ impl GenerationWriter {
         let hot = set.hot_mut(slot);
         let step_ms = time_ms - hot.newest_ms();
         match *sample {
+            Sample::Float(value)
+                if hot.has(Hot::CONTINUES) && (1..=i32::MAX.into()).contains(&step_ms) =>
+            {
+                self.go_on(hot, time_ms, value)
+            }
             Sample::Float(value) if step_ms > 0 => {
-                let code = match i32::try_from(step_ms) {
-                    Ok(step) if hot.has(Hot::CONTINUES) => {
-                        let before = std::mem::replace(&mut hot.step_ms, step);
-                        Code::float(false, step_ms - i64::from(before), hot.newest_float, value)
-                    }
-                    _ => {
-                        hot.step_ms = 0;
-                        Code::float(true, time_ms - self.base_ms, 0.0, value)
-                    }
-                };
-                self.chunks.append(&mut hot.tail, code);
+                self.chunks
+                    .append(&mut hot.tail, Code::float(true, time_ms - self.base_ms, 0.0, value));
+                hot.step_ms = 0;
                 hot.newest_float = value;
                 hot.set_newest_ms(time_ms);
                 hot.set(Hot::HAS_FLOAT | Hot::CONTINUES | Hot::SAMPLED, true);
@@ -120,6 +117,16 @@ impl GenerationWriter {
             _ => self.append_apart(hot, time_ms, sample),
         }
         hot.tail
+    }
+
+    /// Appends a later float to a chain that [`Hot::CONTINUES`], at a step that fits in 31 bits.
+    #[inline(always)]
+    pub fn go_on(&mut self, hot: &mut Hot, time_ms: i64, value: f64) {
+        let step_ms = time_ms - hot.newest_ms();
+        let code = Code::float(false, step_ms - i64::from(hot.step_ms), hot.newest_float, value);
+        self.chunks.append(&mut hot.tail, code);
+        (hot.step_ms, hot.newest_float) = (step_ms as i32, value);
+        hot.set_newest_ms(time_ms);
     }
 
     /// A histogram, or a float that is not its series' newest.

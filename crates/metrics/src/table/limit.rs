@@ -286,6 +286,13 @@ impl Tenants {
         }
     }
 
+    /// Moves the newest tick of a series that has had samples.
+    pub fn prolong(&mut self, tenant: u32, from: Tick, to: Tick) {
+        let census = &mut self.all[tenant as usize].untold[Standing::Sampled as usize];
+        adjust(&mut census.by_newest, from, -1);
+        adjust(&mut census.by_newest, to, 1);
+    }
+
     /// With no claim, idle series count too.
     pub fn room(&mut self, tenant: &str, claim: Option<Claim>) -> Room {
         self.tell(tenant);

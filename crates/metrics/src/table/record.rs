@@ -70,7 +70,7 @@ impl RecordWriter {
         self.series.put_bytes(stored.as_bytes());
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn sample(&mut self, name: Name, time_ms: i64, sample: &Sample) {
         let (Name::Ordinal(ordinal) | Name::Whole(Id { ordinal, .. })) = name;
         let skipped = i64::from(ordinal) - i64::from(self.ordinal) - 1;

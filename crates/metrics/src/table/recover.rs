@@ -142,10 +142,15 @@ async fn state_without(
         hot.set_newest_ms(hot.newest_ms().max(unread_ms));
     }
     for some in newest.chunks(SERIES_AT_ONCE) {
-        for &(id, time_ms) in some {
+        for &(id, time_ms, float) in some {
             if let Some(slot) = names.slot(&state.series, Name::Whole(id)) {
                 let hot = state.series.hot_mut(slot);
-                hot.set_newest_ms(hot.newest_ms().max(time_ms));
+                if time_ms > hot.newest_ms() {
+                    // What senders retry after a takeover is then known without reading a file.
+                    hot.set_newest_ms(time_ms);
+                    hot.set(Hot::HAS_FLOAT, float.is_some());
+                    hot.newest_float = float.unwrap_or_default();
+                }
                 hot.set(Hot::SAMPLED, true);
             }
         }

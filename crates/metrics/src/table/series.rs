@@ -80,6 +80,16 @@ impl Hot {
         self.newest = self.newest & !i64::from(flags) | (i64::from(flags) * i64::from(is_set));
     }
 
+    /// Tells whether a float at this time needs nothing but to be appended, as nearly all do.
+    #[inline]
+    pub fn goes_on_at(&self, time_ms: i64) -> bool {
+        const USUAL: u16 = Hot::CONTINUES | Hot::SAMPLED;
+        const UNUSUAL: u16 = Hot::SHARES_ORDINAL | Hot::AWAITED | Hot::HAS_VARIANTS;
+        (self.newest as u16 & (USUAL | UNUSUAL) == USUAL)
+            & (time_ms > self.newest_ms())
+            & Tick::is_shared_by(time_ms, self.newest_ms())
+    }
+
     #[inline]
     fn standing(&self) -> Standing {
         match (self.has(Self::AWAITED), self.has(Self::EXPECTED)) {
@@ -117,6 +127,8 @@ impl Cold {
 }
 
 struct Page {
+    /// Their low bytes, so that a series which follows its usual neighbour needs no look-up.
+    prefixes: [u8; PAGE_SERIES],
     hot: [Hot; PAGE_SERIES],
     cold: [Cold; PAGE_SERIES],
 }
@@ -272,6 +284,19 @@ impl SeriesSet {
         &self.shards[(prefix >> (32 - SHARD_BITS)) as usize]
     }
 
+    #[inline]
+    fn prefix_mut(&mut self, slot: u32) -> &mut u8 {
+        &mut self.pages[slot as usize / PAGE_SERIES].0.prefixes[slot as usize % PAGE_SERIES]
+    }
+
+    /// It is wrong for one slot in 256, so a checksum must confirm it.
+    #[inline]
+    pub fn may_have_at(&self, slot: u32, prefix: u32) -> bool {
+        (slot as usize) < self.count
+            && self.pages[slot as usize / PAGE_SERIES].0.prefixes[slot as usize % PAGE_SERIES]
+                == prefix as u8
+    }
+
     /// Asks for the map's entries of these prefixes.
     #[inline]
     pub fn warm(&self, prefixes: impl Iterator<Item = u32>) {
@@ -329,7 +354,11 @@ impl SeriesSet {
     fn new_slot(&mut self) -> u32 {
         if self.count.is_multiple_of(PAGE_SERIES) {
             let cold = Cold { family: 0, group: 0, first: Tick(0), since: Tick(0), tenant: 0 };
-            let page = Page { hot: [Hot::default(); PAGE_SERIES], cold: [cold; PAGE_SERIES] };
+            let page = Page {
+                prefixes: [0; PAGE_SERIES],
+                hot: [Hot::default(); PAGE_SERIES],
+                cold: [cold; PAGE_SERIES],
+            };
             self.pages.push((Box::new(page), self.freezes));
         }
         self.count += 1;
@@ -341,6 +370,7 @@ impl SeriesSet {
     pub fn reset(&mut self, slot: u32, hash: ShortHash, id: Id, first_ms: i64, tenant: u32) {
         let Id { family, group, ordinal } = id;
         let first = Tick::of(first_ms);
+        *self.prefix_mut(slot) = hash.prefix as u8;
         *self.cold_mut(slot) = Cold { family, group, first, since: first, tenant };
         *self.hot_mut(slot) = Hot { check: hash.check, ordinal, ..Hot::default() };
         self.hot_mut(slot).set_newest_ms(Hot::NO_TIME);
@@ -362,6 +392,7 @@ impl SeriesSet {
             if is_kept && kept < slot {
                 let own = (*self.hot_mut(slot), *self.cold(slot));
                 (*self.hot_mut(kept), *self.cold_mut(kept)) = own;
+                *self.prefix_mut(kept) = *self.prefix_mut(slot);
             }
             if !is_kept && kept == slot {
                 moved.reserve_exact(self.count);
@@ -415,7 +446,7 @@ mod tests {
         for ordinal in 0..100_000 {
             set.push(hash(ordinal), Id { ordinal, ..Id::MIN }, 0, 0);
         }
-        assert!(set.memory_bytes() < 72 * set.count());
+        assert!(set.memory_bytes() < 76 * set.count());
         for divisor in [1, 3, 3000] {
             set.retain(|set, slot| set.hot(slot).ordinal % divisor == 0);
             for ordinal in 0..100_000 {

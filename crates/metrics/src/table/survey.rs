@@ -5,7 +5,7 @@
 //! compared with what its series had under earlier ids. Files are read outside the lock, so the
 //! decision is made only once every file in the current list has been read.
 
-use std::ops::Range;
+use std::{cmp::Reverse, ops::Range};
 
 use super::{
     State,
@@ -22,8 +22,8 @@ use crate::{
     samples::Millis,
 };
 
-/// No fewer than a group has, and few enough that their entries stay in the first-level cache.
-const WARM_AT_ONCE: usize = 256;
+/// A group with more series than this out of order is not in the order of its slots.
+const FEW_LOOK_UPS: usize = 4;
 /// A group's checksum is tried against at most so many choices among series that share prefixes.
 const MAX_CHOICES: usize = 1 << 10;
 /// Once one in so many of a group's series is unknown, all their labels are asked for. Some other
@@ -55,15 +55,10 @@ impl State {
         let mut out =
             Survey { slots, incomplete, doubts, repeats, blind, questions, questioned, sweeps };
         out.slots.reserve(part.series.len());
-        self.series.warm(part.series.iter().take(WARM_AT_ONCE).map(|series| series.prefix));
-        let mut warmed = WARM_AT_ONCE;
+        let mut is_in_order = true;
         for (group, checksum) in &part.groups {
-            if group.end > warmed {
-                let next = part.series[warmed..].iter().take(WARM_AT_ONCE);
-                self.series.warm(next.map(|series| series.prefix));
-                warmed += WARM_AT_ONCE;
-            }
-            self.find_group(part, group.clone(), *checksum, &mut out);
+            is_in_order = self.find_slots(part, group.clone(), is_in_order, &mut out.slots);
+            self.check_group(part, group.clone(), *checksum, &mut out);
         }
         if !out.incomplete.is_empty() {
             return out;
@@ -106,15 +101,50 @@ impl State {
         out
     }
 
-    /// Adds the slots of the series that share a checksum, or asks for their labels.
+    /// Adds some series' likeliest slots, and returns whether most came in the order of those. Where they
+    /// do not, the map's entries are asked for together.
     #[inline]
-    fn find_group(&self, part: &ParsedPart<'_>, group: Range<usize>, sent: u64, out: &mut Survey) {
-        let (set, series) = (&self.series, &part.series[group.clone()]);
-        out.slots.extend(series.iter().map(|series| match series.labelled {
-            Some(number) => set.find(part.labelled[number as usize].hash),
-            None => set.candidates(series.prefix).next(),
-        }));
-        out.slots[group.clone()].iter().flatten().for_each(|&slot| prefetch(set.hot(slot)));
+    fn find_slots(
+        &self,
+        part: &ParsedPart<'_>,
+        group: Range<usize>,
+        was_in_order: bool,
+        slots: &mut Vec<Option<u32>>,
+    ) -> bool {
+        let (set, series) = (&self.series, &part.series[group]);
+        let (mut next, mut look_ups) =
+            (slots.last().copied().flatten().map_or(0, |last| last + 1), 0);
+        for (at, own) in series.iter().enumerate() {
+            let slot = if own.labelled.is_none() && set.may_have_at(next, own.prefix) {
+                Some(next)
+            } else {
+                if look_ups == if was_in_order { FEW_LOOK_UPS } else { 0 } {
+                    set.warm(series[at..].iter().map(|own| own.prefix));
+                }
+                look_ups += 1;
+                match own.labelled {
+                    Some(number) => set.find(part.labelled[number as usize].hash),
+                    None => set.candidates(own.prefix).next(),
+                }
+            };
+            if let Some(slot) = slot {
+                prefetch(set.hot(slot));
+                // A guess that is probably wrong would wait for memory in vain.
+                next = if was_in_order || slots.last() == Some(&slot.checked_sub(1)) {
+                    slot + 1
+                } else {
+                    u32::MAX
+                };
+            }
+            slots.push(slot);
+        }
+        look_ups <= FEW_LOOK_UPS
+    }
+
+    /// Checks the slots of the series that share a checksum, and mends them or asks for their labels.
+    #[inline]
+    fn check_group(&self, part: &ParsedPart<'_>, group: Range<usize>, sent: u64, out: &mut Survey) {
+        let set = &self.series;
         let unlabelled = || group.clone().filter(|&at| part.series[at].labelled.is_none());
         let (mut checksum, mut unknown) = (0u64, 0);
         for at in unlabelled() {
@@ -144,9 +174,11 @@ impl State {
         for at in group.clone().filter(|&at| part.series[at].labelled.is_none()) {
             let mut candidates = self.series.candidates(part.series[at].prefix);
             match (candidates.next(), candidates.next()) {
-                (Some(only), None) => missing = missing.wrapping_sub(term(at, only)),
+                (Some(only), None) => {
+                    (slots[at], missing) = (Some(only), missing.wrapping_sub(term(at, only)))
+                }
                 _ => {
-                    let all: Vec<_> = self.series.candidates(part.series[at].prefix).collect();
+                    let all = self.latest_variants(part.series[at].prefix);
                     choices = choices.saturating_mul(all.len());
                     open.push((at, all));
                 }
@@ -161,6 +193,16 @@ impl State {
             }
             sum == missing
         })
+    }
+
+    /// A prefix's candidates, less those that a later variant has replaced. Otherwise a relabelled pod
+    /// would have too many choices, and be asked for its labels each time.
+    fn latest_variants(&self, prefix: u32) -> Vec<u32> {
+        let mut all = Vec::from_iter(self.series.candidates(prefix));
+        let shared = |slot| ShortHash { prefix, check: self.series.hot(slot).check }.shared();
+        all.sort_by_key(|&slot| (shared(slot), Reverse(self.series.hot(slot).newest_ms())));
+        all.dedup_by_key(|slot| shared(*slot));
+        all
     }
 
     fn hash_of(&self, part: &ParsedPart<'_>, series: usize, survey: &Survey) -> ShortHash {

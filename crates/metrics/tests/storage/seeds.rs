@@ -8,7 +8,7 @@ use treering_core::{
     Batch, Bounds, Engine, Error, FileList, Key, KeyRange, KeySet, Outcome, Phase, Query, Shard,
     Tenant, TimeRange,
 };
-use treering_metrics::{MetricsEngine, SeriesLimit, label_values};
+use treering_metrics::{MetricsEngine, SampleBatch, SeriesLimit, Variant, label_values};
 
 use crate::{
     batch,
@@ -295,4 +295,23 @@ async fn a_runaway_stays_within_twice_its_limit_over_any_number_of_cutovers() {
         }
         assert_eq!(stored, 100 * round.min(2) as u64);
     }
+}
+
+#[tokio::test]
+async fn the_latest_variants_of_many_series_need_no_labels_and_are_seeded_too() {
+    let (old, new, rows) = (Stepped::new().await, Stepped::new().await, all(&(0..300)));
+    let part = |variant: u64, time_ms, complete: &[u32]| {
+        let mut batch = SampleBatch::new(&Tenant::default());
+        for (labels, ..) in scrape(0..300, 0, 0.0) {
+            batch.variant(labels.iter(), Variant::of(variant << 40));
+            batch.float(time_ms, 1.0);
+        }
+        batch.encode(&rows, complete)
+    };
+    send(&old, part(1, START_MS, &rows)).await;
+    send(&old, part(2, START_MS + 1, &rows)).await;
+    assert_eq!(send(&old, part(2, START_MS + 2, &[])).await.0, Outcome::default());
+    cut_over(&old, &new).await;
+    let record = send(&new, part(2, START_MS + 3, &rows)).await.1.unwrap();
+    assert_eq!(record[1], 0, "the record has no new series");
 }
