@@ -113,8 +113,15 @@ impl<'a> LabelsRef<'a> {
         self.clone().find(|(n, _)| *n == name).map(|(_, v)| v)
     }
 
-    #[inline]
+    #[inline(always)]
     fn text(&mut self) -> Option<&'a str> {
+        let length @ ..0x40 = *self.0.as_bytes().first()? else { return self.long_text() };
+        let (text, rest) = self.0.get(1..)?.split_at_checked(length.into())?;
+        self.0 = rest;
+        Some(text)
+    }
+
+    fn long_text(&mut self) -> Option<&'a str> {
         let (mut length, mut used) = (0usize, 0);
         loop {
             let byte = *self.0.as_bytes().get(used)?;

@@ -4,6 +4,8 @@
 //! predict. With the input and the output in one buffer, both are the same copy of a fixed size.
 //! Whatever is unusual is left to `snap`, which also words the errors.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 use treering_core::varint;
 
@@ -27,6 +29,30 @@ const ELEMENTS: [(u8, u16, u16); 256] = {
     table
 };
 
+/// A thread keeps a buffer of up to this size.
+const MAX_KEPT_BYTES: usize = 2 << 20;
+
+thread_local! {
+    /// It needs no zeroing, and is probably still in the processor's cache.
+    static KEPT: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+struct Buffer(Vec<u8>);
+
+impl AsRef<[u8]> for Buffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        if self.0.len() <= MAX_KEPT_BYTES {
+            let _ = KEPT.try_with(|kept| kept.set(std::mem::take(&mut self.0)));
+        }
+    }
+}
+
 /// `None` if the block is unusual or damaged. The caller has checked the length that it states.
 pub(crate) fn decompress(mut block: &[u8]) -> Option<Bytes> {
     let length = varint::take(&mut block)? as usize;
@@ -34,7 +60,11 @@ pub(crate) fn decompress(mut block: &[u8]) -> Option<Bytes> {
         return None;
     }
     let start = block.len() + COPY_BYTES;
-    let (mut buffer, end) = (vec![0; start + length + COPY_BYTES], start + length);
+    let (kept, end) = (KEPT.take(), start + length);
+    // Every byte of the result is written before it is read, so nothing of an earlier body shows.
+    let mut owner =
+        Buffer(if kept.len() < end + COPY_BYTES { vec![0; end + COPY_BYTES] } else { kept });
+    let buffer = &mut owner.0[..end + COPY_BYTES];
     buffer[..block.len()].copy_from_slice(block);
     let (mut read, mut written) = (0, start);
     while read < block.len() && written < end {
@@ -44,7 +74,7 @@ pub(crate) fn decompress(mut block: &[u8]) -> Option<Bytes> {
         let offset = usize::from(u16::from_le_bytes([low, high]) & mask | upper);
         let is_literal = kind == 0;
         if (count == 0) | (!is_literal & (offset < count)) | (offset > written - start) {
-            (read, written) = take_unusual(&mut buffer, read, (start, written), (count, offset))?;
+            (read, written) = take_unusual(buffer, read, (start, written), (count, offset))?;
             continue;
         }
         let from = std::hint::select_unpredictable(is_literal, read + 1, written - offset);
@@ -53,7 +83,7 @@ pub(crate) fn decompress(mut block: &[u8]) -> Option<Bytes> {
         read += 1 + std::hint::select_unpredictable(is_literal, usize::from(tag >> 2) + 1, kind);
         written += count;
     }
-    (read == block.len() && written == end).then(|| Bytes::from(buffer).slice(start..end))
+    (read == block.len() && written == end).then(|| Bytes::from_owner(owner).slice(start..end))
 }
 
 /// A long literal, or a copy that overlaps itself. Returns where reading and writing go on.

@@ -3,14 +3,16 @@
 //! Delta points are stored as they are, for `sum_over_time`. Adding them up on the way in would
 //! count a retry twice.
 
-use std::collections::hash_map::Entry;
+use std::{cell::RefCell, collections::hash_map::Entry, rc::Rc};
 
 use foldhash::HashMap;
+use quick_cache::unsync::Cache;
 use treering_core::{
     Error, Result,
     internal::Metadata,
     proto::{Fields, Malformed, Value},
 };
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
     collisions::Collisions,
@@ -33,7 +35,18 @@ const MAX_NAME_BYTES: usize = 64 << 10;
 const INSTRUMENT_BYTES: usize = 400;
 
 /// By name, unit, help, field of data, type and temporality. Most resources of a request repeat the others'.
-type Instruments<'a> = HashMap<([&'a [u8]; 3], u32, &'static str, bool), Instrument>;
+type Instruments<'a> = HashMap<([&'a [u8]; 3], u32, &'static str, bool), Rc<Instrument>>;
+
+/// A metric's shape and type, whether it is a delta and a sum, and whether its name gains suffixes.
+type Form = (Shape, &'static str, [bool; 3]);
+
+const KEPT_TRANSLATIONS: usize = 8 << 10;
+const MAX_KEPT_NAME_BYTES: usize = 128;
+
+thread_local! {
+    /// By the hash of name and unit. Translating a name takes as long as several points do.
+    static TRANSLATIONS: RefCell<Cache<(u128, Form), Rc<Instrument>>> = RefCell::new(Cache::new(KEPT_TRANSLATIONS));
+}
 
 pub(super) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
     let mut points = translate(context, body, Collisions::default())?;
@@ -128,26 +141,17 @@ fn push_metric<'a>(
                 return Err(Error::TooLarge(cause));
             }
             points.samples.expand(INSTRUMENT_BYTES + name.len())?;
-            let sent_as = format!("{kind} {} {is_delta} {}", shape as u8, text(unit));
-            let sent_hash = text_hash(name, sent_as.as_bytes());
-            let (unit, kind) = (text(unit), if is_delta { "unknown" } else { kind });
-            let named = |kind| names::metric(&text(name), &unit, kind, suffixes);
-            // Prometheus calls only an OTLP gauge a ratio, where format 2 called a sum one too.
-            let former = named(kind);
-            let name = if is_sum && kind == "gauge" { named("sum") } else { former.clone() };
-            if !name.is_empty() {
+            let translated = translation(name, unit, (shape, kind, [is_delta, is_sum, suffixes]));
+            let (Instrument { name: metric, unit, .. }, help) = (&*translated, &text(help));
+            if !metric.is_empty() {
                 points.samples.describe(Metadata {
-                    metric: &name,
-                    kind,
-                    help: &text(help),
-                    unit: &names::unit(&unit),
+                    metric,
+                    kind: shown_kind(kind, is_delta),
+                    help,
+                    unit,
                 })?;
             }
-            let instrument = |name| Instrument::new(name, shape, [is_delta, is_sum], sent_hash);
-            let former = (former != name).then(|| Box::new(instrument(former)));
-            let own = new.insert(instrument(name));
-            own.former = former;
-            own
+            new.insert(translated)
         }
     };
     points.deltas.start_metric();
@@ -156,4 +160,39 @@ fn push_metric<'a>(
         points.refuse_malformed(read)?;
     }
     Ok(())
+}
+
+fn shown_kind(kind: &'static str, is_delta: bool) -> &'static str {
+    if is_delta { "unknown" } else { kind }
+}
+
+fn translation(name: &[u8], unit: &[u8], form: Form) -> Rc<Instrument> {
+    let key = (xxh3_128(name) ^ xxh3_128(unit).rotate_left(1), form);
+    TRANSLATIONS.with_borrow_mut(|kept| {
+        kept.get(&key).cloned().unwrap_or_else(|| {
+            let new = Rc::new(instrument(name, &text(unit), form));
+            if name.len() + unit.len() <= MAX_KEPT_NAME_BYTES {
+                kept.insert(key, new.clone());
+            }
+            new
+        })
+    })
+}
+
+fn instrument(
+    name: &[u8],
+    unit: &str,
+    (shape, kind, [is_delta, is_sum, suffixes]): Form,
+) -> Instrument {
+    let sent_hash = text_hash(name, format!("{kind} {} {is_delta} {unit}", shape as u8).as_bytes());
+    let (named, kind) =
+        (|kind| names::metric(&text(name), unit, kind, suffixes), shown_kind(kind, is_delta));
+    // Prometheus calls only an OTLP gauge a ratio, where format 2 called a sum one too.
+    let former = named(kind);
+    let name = if is_sum && kind == "gauge" { named("sum") } else { former.clone() };
+    let instrument = |name| Instrument::new(name, shape, [is_delta, is_sum], sent_hash);
+    let former = (former != name).then(|| Box::new(instrument(former)));
+    let mut own = instrument(name);
+    (own.former, own.unit) = (former, names::unit(unit));
+    own
 }

@@ -22,7 +22,7 @@ use super::{
 use crate::{
     decoded::{Context, excerpt},
     label_set::{Clash, LabelSet},
-    samples::{Refused, Samples, describe},
+    samples::{Refused, Samples, describe, length_bit},
 };
 
 const NO_RECORDED_VALUE: u64 = 1;
@@ -76,12 +76,23 @@ pub(super) struct Instrument {
     pub name_hash: u64,
     /// It has this in format 2, if its name differs there.
     pub former: Option<Box<Self>>,
+    /// As its metadata spells it.
+    pub unit: String,
 }
 
 impl Instrument {
     pub fn new(name: String, shape: Shape, [is_delta, is_sum]: [bool; 2], sent_hash: u64) -> Self {
         let name_hash = xxh3_64(format!("{name}{}", shape.series().0[0]).as_bytes());
-        Self { name, shape, is_delta, is_sum, sent_hash, name_hash, former: None }
+        Self {
+            name,
+            shape,
+            is_delta,
+            is_sum,
+            sent_hash,
+            name_hash,
+            former: None,
+            unit: String::new(),
+        }
     }
 
     fn under(&self, rules: Rules) -> &Self {
@@ -109,6 +120,8 @@ pub(super) struct Points<'a> {
     /// The packed labels that all of the point's series have, and at most how many they are.
     common: String,
     common_count: usize,
+    /// The [`length_bit`] of each name that any of them has.
+    name_lengths: u64,
     /// Those with the name of the last series, its suffix, and where its extra label goes.
     named: String,
     suffix: Option<&'static str>,
@@ -137,6 +150,7 @@ impl<'a> Points<'a> {
             spelling: 0,
             common: String::new(),
             common_count: 0,
+            name_lengths: 0,
             named: String::new(),
             suffix: None,
             extra_place: None,
@@ -302,7 +316,9 @@ impl<'a> Points<'a> {
         (self.common_count, self.suffix) = (self.attributes.len(), None);
         let (attributes, reserved) =
             (self.attributes.pack(Clash::Join), instrument.shape.series().1);
-        self.common_count += self.source.label(rules, &attributes, reserved, &mut self.common);
+        let (count, lengths) = self.source.label(rules, &attributes, reserved, &mut self.common);
+        self.common_count += count;
+        self.name_lengths = lengths | length_bit(METRIC_NAME.len()) | length_bit(reserved.len());
         if rules == Rules::Current {
             // Values are left out where the labels have them whole, so that few variants are stored.
             let is_lossy = self.attributes.has_clash() || !self.common.is_ascii();
@@ -421,7 +437,8 @@ impl<'a> Points<'a> {
             set_label(&self.named, place.clone(), label, text, &mut self.series);
             series = LabelsRef::from_packed(&self.series);
         }
-        self.samples.series(&series, self.common_count + 1 + usize::from(extra.is_some()))?;
+        let count = self.common_count + 1 + usize::from(extra.is_some());
+        self.samples.series_of_lengths(&series, count, self.name_lengths)?;
         if let Some(hash) = self.samples.series_hash().filter(|_| !self.stale) {
             self.context.memory.keep(SERIES_BYTES)?;
             self.collisions.note(hash, self.stream);

@@ -12,6 +12,7 @@ use super::value::{attribute_hash, push_identifying, spelling_hash, text_hash, w
 use crate::{
     label_set::{Clash, LabelSet},
     lines::field_text,
+    samples::length_bit,
 };
 
 /// These begin the `instance` of a resource that states none, best first.
@@ -192,15 +193,15 @@ impl Source {
         sets.iter().sum::<usize>() + self.job.len() + self.identities[0].instance.len()
     }
 
-    /// Writes a point's labels, and returns how many the source gave. `reserved` is the label that
-    /// its buckets or quantiles will add.
+    /// Writes a point's labels, and returns how many the source gave, and the [`length_bit`] of each name.
+    /// `reserved` is the label that its buckets or quantiles will add.
     pub fn label(
         &mut self,
         rules: Rules,
         attributes: &LabelsRef<'_>,
         reserved: &str,
         out: &mut String,
-    ) -> usize {
+    ) -> (usize, u64) {
         let identity = &mut self.identities[rules as usize];
         if identity.shared_count.is_none() {
             let of_scope = self.scope.len();
@@ -221,8 +222,9 @@ impl Source {
             _ => self.promoted.get(name).is_some(),
         };
         let is_reserved = |name: &str| name == METRIC_NAME || name == reserved;
-        merge(attributes, &LabelsRef::from_packed(&identity.shared), is_reserved, yields, out);
-        identity.shared_count.unwrap_or_default()
+        let lengths =
+            merge(attributes, &LabelsRef::from_packed(&identity.shared), is_reserved, yields, out);
+        (identity.shared_count.unwrap_or_default(), lengths)
     }
 
     /// Writes the labels of `target_info`, unless it would say nothing.
@@ -250,31 +252,43 @@ impl Identity {
 }
 
 /// Joins a sender's labels with those that the translation makes. Where both have a name, with two
-/// values, the sender's gains `exported_`, as in a scrape, unless the other `yields`.
+/// values, the sender's gains `exported_`, as in a scrape, unless the other `yields`. Returns at least
+/// the [`length_bit`] of each name.
 fn merge(
     sent: &LabelsRef<'_>,
     made: &LabelsRef<'_>,
     is_reserved: impl Fn(&str) -> bool,
     yields: impl Fn(&str) -> bool,
     out: &mut String,
-) {
+) -> u64 {
     out.clear();
-    let (mut rest, mut displaced) = (made.clone().peekable(), Vec::new());
+    let (mut rest, mut displaced, mut lengths) = (made.clone(), Vec::new(), 0);
+    // Labels that stay together are copied together.
+    let (mut uncopied, mut unpassed, mut next) = (made.packed(), made.packed(), rest.next());
     for (name, value) in sent.clone() {
-        while let Some((earlier, value)) = rest.next_if(|(other, _)| *other < name) {
-            Labels::pack(out, earlier, value);
+        let is_earlier = |other: &str| other.bytes().lt(name.bytes());
+        while let Some((earlier, _)) = next.filter(|own| is_earlier(own.0)) {
+            (lengths, unpassed, next) =
+                (lengths | length_bit(earlier.len()), rest.packed(), rest.next());
         }
-        let is_taken = rest.peek().is_some_and(|made| made.0 == name && made.1 != value);
-        if is_reserved(name) || is_taken && !yields(name) {
+        out.push_str(&uncopied[..uncopied.len() - unpassed.len()]);
+        let namesake = next.filter(|own| own.0 == name);
+        if is_reserved(name) || namesake.is_some_and(|own| own.1 != value) && !yields(name) {
             displaced.push((name, value));
         } else {
-            rest.next_if(|(other, _)| *other == name);
+            if namesake.is_some() {
+                (unpassed, next) = (rest.packed(), rest.next());
+            }
             Labels::pack(out, name, value);
         }
+        (lengths, uncopied) = (lengths | length_bit(name.len()), unpassed);
     }
-    rest.for_each(|(name, value)| Labels::pack(out, name, value));
+    out.push_str(uncopied);
     if displaced.is_empty() {
-        return;
+        return next
+            .into_iter()
+            .chain(rest)
+            .fold(lengths, |all, own| all | length_bit(own.0.len()));
     }
     let placed = std::mem::take(out);
     let mut all: BTreeMap<_, _> =
@@ -287,4 +301,5 @@ fn merge(
         all.insert(free, value);
     }
     all.iter().for_each(|(name, value)| Labels::pack(out, name, value));
+    u64::MAX
 }

@@ -48,9 +48,38 @@ pub(super) struct Packer<'a> {
     /// Every symbol of 2.0 is ASCII.
     is_table_ascii: bool,
     symbols: &'a [&'a [u8]],
+    /// Those that a reference of two bytes can name.
+    short_symbols: Vec<Option<Short<'a>>>,
     previous: &'a [u8],
     flaw: Flaw,
     slow: LabelSet,
+}
+
+/// A short symbol. Protobuf puts its length just before it, as packed labels do.
+struct Short<'a> {
+    packed: &'a [u8; SHORT_TEXT_BYTES],
+    head: u64,
+}
+
+impl<'a> Short<'a> {
+    const NONE: Self = Self { packed: &[0; SHORT_TEXT_BYTES], head: 0 };
+
+    fn of(body: &'a [u8], symbol: &[u8]) -> Option<Self> {
+        let packed: &[u8; SHORT_TEXT_BYTES] =
+            body.get(offset_in(body, symbol).checked_sub(1)?..)?.first_chunk()?;
+        let is_short =
+            (1..SHORT_TEXT_BYTES).contains(&symbol.len()) && usize::from(packed[0]) == symbol.len();
+        is_short.then(|| Self { packed, head: head_of(&packed[1..], symbol.len()) })
+    }
+
+    fn text(&self) -> &'a [u8] {
+        &self.packed[1..][..self.packed[0].into()]
+    }
+}
+
+#[inline(always)]
+fn offset_in(body: &[u8], text: &[u8]) -> usize {
+    text.as_ptr().addr().wrapping_sub(body.as_ptr().addr())
 }
 
 /// A name's first eight bytes as a number that sorts as names do, from its text and what follows.
@@ -84,6 +113,7 @@ impl<'a> Packer<'a> {
             is_ascii,
             is_table_ascii,
             symbols,
+            short_symbols: symbols.iter().take(1 << 14).map(|own| Short::of(body, own)).collect(),
             previous,
             flaw,
             slow,
@@ -95,11 +125,6 @@ impl<'a> Packer<'a> {
         self.packed.clear();
         (self.length, self.count, self.previous, self.flaw) = (0, 0, &[], Flaw::None);
         (self.name_lengths, self.is_ascii) = (0, false);
-    }
-
-    #[inline(always)]
-    fn offset_of(&self, text: &[u8]) -> usize {
-        text.as_ptr().addr().wrapping_sub(self.body.as_ptr().addr())
     }
 
     /// Packs one short label, from a name and a value with what follows each in the body. Copying
@@ -122,7 +147,7 @@ impl<'a> Packer<'a> {
     /// usually encode them. Returns the rest.
     #[inline]
     fn take_quick_v1(&mut self, message: &'a [u8]) -> &'a [u8] {
-        let (body, start) = (self.body, self.offset_of(message));
+        let (body, start) = (self.body, offset_in(self.body, message));
         let (mut at, end, mut length, mut count) = (start, start + message.len(), 0, 0);
         let (mut last_head, mut last_name, mut name_lengths) = (0, &body[..0], 0);
         while let Some(window) = body.get(at..).and_then(<[u8]>::first_chunk::<WINDOW_BYTES>)
@@ -155,38 +180,37 @@ impl<'a> Packer<'a> {
     /// The same for the references of a 2.0 message.
     #[inline]
     fn take_quick_v2(&mut self, references: &[u8]) -> &'a [u8] {
-        let (body, mut length, mut count) = (self.body, 0, 0);
-        let (mut last_head, mut last_name) = (0, &body[..0]);
-        let (mut at, end) =
-            (self.offset_of(references), self.offset_of(references) + references.len());
+        let (body, symbols, quick) = (self.body, &self.short_symbols[..], &mut self.quick);
+        let (mut at, mut length, mut count, mut name_lengths) =
+            (offset_in(body, references), 0, 0, 0);
+        let (end, mut last) = (at + references.len(), &Short::NONE);
+        // A reference has one byte or two. Which cannot be predicted, so that takes no branch.
+        let take = |at: usize| {
+            let [low, high] = body.get(at..)?.first_chunk()?.map(usize::from);
+            let (is_long, high) = (low >> 7, high * (low >> 7));
+            Some((symbols.get(low & 0x7f | high << 7)?.as_ref()?, at + 1 + is_long))
+        };
         while length < QUICK_BYTES
-            && let Some((name, after_name)) = self.short_symbol(at)
-            && let Some((value, next)) = self.short_symbol(after_name)
+            && at < end
+            && let Some((name, after_name)) = take(at)
+            && let Some((value, next)) = take(after_name)
             && next <= end
+            && (name.head > last.head || name.text() > last.text())
         {
-            let head = head_of(name.0, name.1);
-            if head <= last_head && name.0[..name.1] <= *last_name {
-                break;
+            for Short { packed, .. } in [name, value] {
+                let (own, half) = (usize::from(packed[0]) % SHORT_TEXT_BYTES, SHORT_TEXT_BYTES / 2);
+                quick[length..][..half].copy_from_slice(&packed[..half]);
+                if own >= half {
+                    quick[length + half..][..half].copy_from_slice(&packed[half..]);
+                }
+                length += 1 + own;
             }
-            length = self.put_quick(length, [name, value]);
-            self.name_lengths |= length_bit(name.1);
-            (last_head, last_name, at, count) = (head, &name.0[..name.1], next, count + 1);
+            (last, at, count, name_lengths) =
+                (name, next, count + 1, name_lengths | length_bit(name.packed[0].into()));
         }
-        (self.length, self.count, self.previous) = (length, count, last_name);
-        self.is_ascii = self.is_table_ascii;
+        (self.length, self.count, self.previous) = (length, count, last.text());
+        (self.name_lengths, self.is_ascii) = (name_lengths, self.is_table_ascii);
         &body[at..end]
-    }
-
-    /// The short symbol that a reference of one or two bytes names, padded and with its length, and
-    /// where the reference ends. Which of the two it has cannot be predicted, so that takes no branch.
-    #[inline(always)]
-    fn short_symbol(&self, at: usize) -> Option<((&'a [u8], usize), usize)> {
-        let [low, high] = self.body.get(at..)?.first_chunk()?.map(usize::from);
-        let (is_long, high) = (low >> 7, high * (low >> 7));
-        let symbol = self.symbols.get(low & 0x7f | high << 7).filter(|_| high < 0x80)?;
-        let padded = self.body.get(self.offset_of(symbol)..)?.first_chunk::<SHORT_TEXT_BYTES>()?;
-        let is_short = (1..SHORT_TEXT_BYTES).contains(&symbol.len());
-        is_short.then_some(((&padded[..], symbol.len()), at + 1 + is_long))
     }
 
     fn push(&mut self, name: &'a [u8], value: &[u8]) {
