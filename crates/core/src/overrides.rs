@@ -3,10 +3,12 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
 
-use crate::{QueryLimits, Tenant, internal};
+use crate::{QueryLimits, Signal, Tenant, internal, policy::Policy};
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct TenantLimits {
     pub records_per_sec: Option<u64>,
     pub series: Option<usize>,
@@ -15,24 +17,81 @@ pub struct TenantLimits {
     pub query_memory_bytes: Option<u64>,
     /// The tenant vouches that no two of its senders of OTLP deltas share a resource.
     pub single_senders: bool,
+    /// Those above count on one node, and the rest in the whole cluster.
+    pub global_series: Option<usize>,
+    pub global_samples_per_sec: Option<u64>,
+    /// By signal.
+    pub global_bytes_per_sec: [Option<u64>; 3],
 }
 
-/// By [`Tenant::seed`]. Clones share their contents.
+/// Clones share their contents.
 #[derive(Clone, Debug, Default)]
-pub struct Overrides(Arc<RwLock<HashMap<u64, TenantLimits>>>);
+pub struct Overrides(Arc<RwLock<Known>>);
+
+/// Tenants go by [`Tenant::seed`].
+#[derive(Debug, Default)]
+struct Known {
+    of_file: HashMap<u64, TenantLimits>,
+    of_policy: HashMap<u64, TenantLimits>,
+    policy: Arc<Policy>,
+    gateways: usize,
+}
+
+fn by_seed(all: impl IntoIterator<Item = (Tenant, TenantLimits)>) -> HashMap<u64, TenantLimits> {
+    let with_internal = |(tenant, own): (Tenant, TenantLimits)| {
+        let own_tenants = [internal::DELTAS, internal::EXEMPLARS].map(|name| tenant.internal(name));
+        own_tenants.into_iter().chain([tenant]).map(move |tenant| (tenant.seed(), own))
+    };
+    all.into_iter().flat_map(with_internal).collect()
+}
 
 impl Overrides {
+    /// Replaces those of this node's own file, which hold where the policy sets none.
     pub fn replace(&self, all: impl IntoIterator<Item = (Tenant, TenantLimits)>) {
-        let with_internal = |(tenant, own): (Tenant, TenantLimits)| {
-            let own_tenants =
-                [internal::DELTAS, internal::EXEMPLARS].map(|name| tenant.internal(name));
-            own_tenants.into_iter().chain([tenant]).map(move |tenant| (tenant.seed(), own))
-        };
-        *self.0.write() = all.into_iter().flat_map(with_internal).collect();
+        self.0.write().of_file = by_seed(all);
+    }
+
+    pub fn set_policy(&self, policy: Arc<Policy>) {
+        let limits =
+            by_seed(policy.tenants.iter().map(|(tenant, own)| (tenant.clone(), own.limits)));
+        let mut known = self.0.write();
+        (known.of_policy, known.policy) = (limits, policy);
+    }
+
+    pub fn policy(&self) -> Arc<Policy> {
+        self.0.read().policy.clone()
+    }
+
+    pub fn set_gateways(&self, count: usize) {
+        self.0.write().gateways = count;
     }
 
     pub fn of(&self, tenant_seed: u64) -> TenantLimits {
-        self.0.read().get(&tenant_seed).copied().unwrap_or_default()
+        let known = self.0.read();
+        let own =
+            known.of_policy.get(&tenant_seed).copied().unwrap_or(known.policy.defaults.limits);
+        let Some(file) = known.of_file.get(&tenant_seed) else { return own };
+        TenantLimits {
+            records_per_sec: own.records_per_sec.or(file.records_per_sec),
+            series: own.series.or(file.series),
+            streams: own.streams.or(file.streams),
+            query_timeout: own.query_timeout.or(file.query_timeout),
+            query_memory_bytes: own.query_memory_bytes.or(file.query_memory_bytes),
+            single_senders: own.single_senders || file.single_senders,
+            ..own
+        }
+    }
+
+    /// The records and bytes that this gateway may take in a second. Gateways get equal shares.
+    pub fn rates(&self, tenant: &Tenant, signal: Signal, records_per_sec: u64) -> [f64; 2] {
+        let own = self.of(tenant.seed());
+        let gateways = self.0.read().gateways.max(1) as f64;
+        let share = |all: Option<u64>| all.map_or(f64::MAX, |all| all as f64 / gateways);
+        let records = share(own.global_samples_per_sec.filter(|_| signal == Signal::Metrics));
+        [
+            records.min(own.records_per_sec.unwrap_or(records_per_sec) as f64),
+            share(own.global_bytes_per_sec[signal as usize]),
+        ]
     }
 
     /// These can only be lowered: deleted files outlive the node's time-out and no more.

@@ -1,4 +1,4 @@
-//! What holds for each tenant across the cluster: its retention and its deletions.
+//! What holds for each tenant across the cluster: its limits, its retention and its deletions.
 //!
 //! What one policy has erased, every later one erases too. So a node may use any that is as new as
 //! its map's, and no record comes back in part.
@@ -8,9 +8,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Erased, Erasure, Signal, Subject, Tenant, TimeRange, Timestamp,
+    Erased, Erasure, Matcher, Signal, Subject, Tenant, TenantLimits, TimeRange, Timestamp,
     internal::{self, Exemplar},
     nanos,
+    relabel::Relabel,
 };
 
 /// Rules find their state after a stop even if their tenant keeps lines only briefly.
@@ -35,6 +36,12 @@ pub struct Terms {
     pub erased_by: u64,
     pub expiries: Vec<Expiry>,
     pub deletions: Vec<Deletion>,
+    pub limits: TenantLimits,
+    pub relabel: Vec<Relabel>,
+    /// The lines that gateways drop.
+    pub dropped_lines: Erased,
+    /// Each tests a query's text, and has the operator's reason.
+    pub blocked_queries: Vec<(Matcher, String)>,
 }
 
 /// Some records are kept for so long.

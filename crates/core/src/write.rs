@@ -97,6 +97,8 @@ pub enum Reason {
     /// A line that is stored already, and may be a twin of that one.
     Repeat,
     Deleted,
+    /// By a rule in the limits. It is counted, and its sender is not told.
+    Dropped,
 }
 
 impl Reason {
@@ -115,6 +117,7 @@ impl Reason {
             Self::NoSender => "no_sender",
             Self::Repeat => "repeat",
             Self::Deleted => "deleted",
+            Self::Dropped => "dropped",
         }
     }
 }
@@ -220,6 +223,11 @@ impl Refusals {
         for refusal in other.by_reason {
             self.add(refusal.reason, refusal.count, || refusal.example);
         }
+    }
+
+    /// Leaves a reason out of the reply.
+    pub fn hide(&mut self, reason: Reason) {
+        self.by_reason.retain(|own| own.reason != reason);
     }
 
     pub fn is_empty(&self) -> bool {

@@ -25,6 +25,7 @@ pub(crate) struct Context<'a> {
     pub request_key: Option<u64>,
     pub seen_metadata: &'a SeenMetadata,
     pub fine_clocks: &'a FineClocks,
+    pub relabel: &'a [treering_core::relabel::Relabel],
     pub otlp_suffixes: bool,
     pub otlp_promoted: &'a [String],
     /// Whether the tenant has declared that no two of its senders share a resource.

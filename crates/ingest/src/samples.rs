@@ -103,6 +103,28 @@ impl<'a> Samples<'a> {
         count: usize,
         lengths: u64,
     ) -> Result<()> {
+        if self.context.relabel.is_empty() {
+            self.start(labels, count, lengths)
+        } else {
+            self.start_relabelled(labels)
+        }
+    }
+
+    #[cold]
+    fn start_relabelled(&mut self, sent: &LabelsRef<'_>) -> Result<()> {
+        if let Some(labels) = self.relabelled(Labels::from_packed(sent.packed())) {
+            return self.start(&labels.iter(), labels.iter().count(), u64::MAX);
+        }
+        self.refused = Some((Reason::Dropped, "it matches metric_relabel_configs".into()));
+        self.expand(sent.packed().len())
+    }
+
+    fn relabelled(&self, labels: Labels) -> Option<Labels> {
+        self.context.relabel.iter().try_fold(labels, |labels, rule| rule.apply(labels))
+    }
+
+    #[inline]
+    fn start(&mut self, labels: &LabelsRef<'_>, count: usize, lengths: u64) -> Result<()> {
         let leads = labels.packed().starts_with("\x08__name__");
         let name = (leads || labels.get(METRIC_NAME).is_some()).then_some(()).ok_or_else(|| {
             (Reason::Malformed, format!("the series {} has no {METRIC_NAME}", describe(labels)))
@@ -227,7 +249,8 @@ impl<'a> Samples<'a> {
             self.refuse_exemplar((Reason::Unsupported, cause));
         } else if self.accepts(millis) {
             let owned = |labels: &LabelsRef<'_>| Labels::from_packed(labels.packed());
-            let exemplar = Exemplar { series: owned(series), labels: owned(labels), value };
+            let series = self.relabelled(owned(series)).unwrap_or_default();
+            let exemplar = Exemplar { series, labels: owned(labels), value };
             let (stream, line) = (exemplar.stream(), exemplar.line());
             let new = || LogBatchBuilder::new(&self.context.tenant.internal(internal::EXEMPLARS));
             let lines = self.exemplars.get_or_insert_with(new);

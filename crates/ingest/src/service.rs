@@ -197,7 +197,7 @@ impl Ingest {
         let copies = if signal == Signal::Metrics { 1 } else { 2 };
         let sent = rows + refusals.count() as usize;
         permit.decoded(expanded_bytes * copies + rows * ROW_BYTES);
-        permit.spend(sent, Instant::now())?;
+        permit.spend((sent, expanded_bytes), Instant::now())?;
         let parts = PartsMemory::new(permit, expanded_bytes + rows * ROW_BYTES);
 
         let (metadata, described) = metadata.unzip();
@@ -275,7 +275,7 @@ impl Ingest {
         });
         let outcome = write.await;
         ScopeGuard::into_inner(abandoned);
-        let stored = outcome.inspect_err(|error| self.report_failure(sender, signal, error))?;
+        let mut stored = outcome.inspect_err(|error| self.report_failure(sender, signal, error))?;
         let (Config { ledger, now, .. }, name) = (&self.config, signal.as_str());
         for refusal in stored.refusals.iter() {
             let (reason, count) = (refusal.reason.as_str(), refusal.count);
@@ -291,6 +291,7 @@ impl Ingest {
             let cause = Cause { reason, example, service: Some(service) };
             ledger.note_refused(sender, signal, cause, Some(count), now());
         }
+        stored.refusals.hide(Reason::Dropped);
         Ok(stored)
     }
 
@@ -323,7 +324,9 @@ impl Ingest {
         let replica_labels: Vec<_> =
             replica_labels.filter(|&name| name != treering_metrics::REPLICA_LABEL).collect();
         let take_memory = |bytes| permit.borrow_mut().grow(bytes);
+        let policy = self.config.overrides.policy();
         let context = Context {
+            relabel: &policy.terms(&tenant).relabel,
             tenant: &tenant,
             memory: Memory::new(&take_memory),
             now: (self.config.now)(),

@@ -1,7 +1,7 @@
 //! The lines that a query names for deletion.
 
 use itertools::Itertools;
-use treering_core::{Error, LINE, MatchOp, Matcher, QueryLimits, Result, Subject};
+use treering_core::{Error, LINE, MatchOp, Matcher, QueryLimits, Result, Subject, re2};
 
 use crate::syntax::{LabelFilter, LineFilter, LineOp, LogQuery, Operand, Stage, parse_selector};
 
@@ -21,7 +21,7 @@ pub fn subject(text: &str, limits: &QueryLimits) -> Result<Subject> {
 
 fn of_line(LineFilter { op, negated, operands }: &LineFilter) -> Result<Matcher> {
     let pattern = |operand: &Operand| match (op, operand) {
-        (LineOp::Contains, Operand::Text(text)) => Ok(format!("(?:{})", quoted(text))),
+        (LineOp::Contains, Operand::Text(text)) => Ok(format!("(?:{})", re2::quote(text))),
         (LineOp::Regex, Operand::Text(text)) => {
             Matcher::new(LINE, MatchOp::Regex, text).map(|_| format!("(?-s:{text})"))
         }
@@ -30,12 +30,6 @@ fn of_line(LineFilter { op, negated, operands }: &LineFilter) -> Result<Matcher>
     let patterns: Vec<_> = operands.iter().map(pattern).try_collect()?;
     let op = if *negated { MatchOp::NotRegex } else { MatchOp::Regex };
     Matcher::new(LINE, op, format!(".*(?:{}).*", patterns.join("|")))
-}
-
-fn quoted(text: &str) -> String {
-    text.chars()
-        .flat_map(|own| own.is_ascii_punctuation().then_some('\\').into_iter().chain([own]))
-        .collect()
 }
 
 fn add_conjuncts(filter: LabelFilter, fields: &mut Vec<Matcher>) -> Result<()> {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use treering_core::{
-    DatabaseId, Error, Job, Key, Outcome, Result, Selection, Signal, Timestamp, wire,
+    DatabaseId, Error, Job, Key, Outcome, Result, Selection, Signal, Timestamp, quota, wire,
 };
 
 use crate::{
@@ -72,6 +72,8 @@ pub enum Request {
     Configure(SettingsChange),
     /// Gives `()`.
     Policy(crate::policy::PolicyRequest),
+    /// From a writer to the coordinator. Gives a grant for each.
+    Quotas(MemberId, std::collections::BTreeMap<quota::Quota, quota::Use>),
     /// Gives at most `limit` of [`Sample`].
     Sample { limit: u32 },
     /// Gives `()`.

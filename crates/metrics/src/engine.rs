@@ -61,6 +61,10 @@ impl MetricsEngine {
         Self { limit: Arc::new(limit), fetch_budget: FetchBudget::default() }
     }
 
+    pub fn limit(&self) -> &SeriesLimit {
+        &self.limit
+    }
+
     /// Each tenant's series in this engine's tables, once for each epoch that has any, with its id.
     pub fn active_series(&self) -> Vec<(treering_core::Tenant, usize, u32)> {
         let tenant = |name: &str| treering_core::Tenant::from_stored(name);

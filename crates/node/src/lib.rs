@@ -10,6 +10,7 @@ mod membership;
 mod owners;
 mod pings;
 mod policy;
+mod quota;
 mod reader;
 mod reads;
 mod status;
@@ -61,6 +62,7 @@ struct Parts {
     coordinator: Arc<Coordinator>,
     gateway: Arc<Gateway>,
     reader: Arc<Reader>,
+    quotas: Mutex<quota::Quotas>,
     was_ready: AtomicBool,
     _stop_on_drop: DropGuard,
 }
@@ -109,6 +111,7 @@ impl Node {
         let parts = Arc::new(Parts {
             gateway: gateway.clone(),
             reader,
+            quotas: Mutex::default(),
             was_ready: AtomicBool::new(false),
             _stop_on_drop: cx.stop.clone().drop_guard(),
             cx: cx.clone(),
@@ -295,6 +298,11 @@ impl Parts {
             Request::Ping => reply(Ok(())),
             Request::Probe(probe) => reply(Ok(time_probe(&self.cx, probe).await)),
             Request::Configure(change) => reply(self.coordinator.request_settings(change)),
+            Request::Quotas(writer, uses) => reply(Ok(self.quotas.lock().deal(
+                (&self.cx.view.map(), self.cx.now()),
+                writer,
+                &uses,
+            ))),
             Request::Policy(request) => reply(self.coordinator.request_policy(request)),
             Request::Sample { limit } => reply(Ok(self.gateway.sample(limit))),
             Request::Scale(request) => reply(self.coordinator.request_scale(request)),

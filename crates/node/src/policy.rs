@@ -48,10 +48,9 @@ impl Node {
         self.0.cx.latest_store_time().await
     }
 
-    /// The first that is later than `version`.
-    pub async fn policy_after(&self, version: u64) -> Result<Arc<Policy>> {
-        let map = self.0.cx.view.until(|map| map.policy.id.version > version).await;
-        self.0.cx.policy(&map).await
+    /// The policy as of this node's map.
+    pub async fn policy(&self) -> Result<Arc<Policy>> {
+        self.0.cx.policy(&self.map()).await
     }
 
     /// Returns once every node follows the change. `edit` runs again if another change came first,
@@ -159,9 +158,19 @@ impl Passed {
         let (tenant, signal, places) = (batch.tenant(), batch.signal(), batch.places());
         let mut passed = Self { batch: whole.clone(), policy: policy.version, some: None };
         let mut refusals = Refusals::default();
-        let erased = erased_rows(batch, &policy.erased(tenant, signal, aged));
-        if erased.is_empty() {
+        let mut erased = erased_rows(batch, &policy.erased(tenant, signal, aged));
+        let has_lines = signal == Signal::Logs && !tenant.is_internal();
+        let mut dropped = if has_lines {
+            erased_rows(batch, &policy.terms(tenant).dropped_lines)
+        } else {
+            Vec::new()
+        };
+        if erased.is_empty() && dropped.is_empty() {
             return (passed, refusals);
+        }
+        erased.retain(|row| dropped.binary_search(row).is_err());
+        for &row in &dropped {
+            refusals.add_row(Reason::Dropped, row, || "it matches drop_lines".into());
         }
         let deleted = erased_rows(batch, &policy.deleted(tenant, signal, |_| true));
         for &row in &erased {
@@ -174,6 +183,8 @@ impl Passed {
                 format!("the record at {millis} ms {cause} of tenant {tenant}")
             });
         }
+        erased.append(&mut dropped);
+        erased.sort_unstable();
         let rows = (0..places.len() as u32).filter(|row| erased.binary_search(row).is_err());
         passed.some = Some(rows.map(|row| (row, places[row as usize])).unzip());
         (passed, refusals)

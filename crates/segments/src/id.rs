@@ -51,6 +51,14 @@ impl Id {
         KeyRange::new(Key(self.prefix()), Key(last.prefix()))
     }
 
+    /// Hashes that stand for its metric, and for its service if it has one. No two of those are equal.
+    #[inline]
+    pub fn names(self) -> [Option<u32>; 2] {
+        const UNSALTED: u32 = u32::MAX >> 2;
+        let service = self.group >> (BITS[CLUSTER] + BITS[TARGET]);
+        [Some(self.family & UNSALTED), (service != 0).then_some(service | !UNSALTED)]
+    }
+
     /// Equal for one service's series of one family.
     #[inline]
     pub fn service(self) -> u64 {

@@ -230,6 +230,13 @@ fn starts_repeat(text: &str) -> bool {
     rest.len() < text.len() && closing.starts_with('}')
 }
 
+/// The pattern that matches just this text.
+pub fn quote(text: &str) -> String {
+    text.chars()
+        .flat_map(|own| own.is_ascii_punctuation().then_some('\\').into_iter().chain([own]))
+        .collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

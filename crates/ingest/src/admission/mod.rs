@@ -85,7 +85,8 @@ struct Share {
 }
 
 struct Spent {
-    records: f64,
+    /// Records and bytes.
+    owed: [f64; 2],
     at: Instant,
 }
 
@@ -174,21 +175,26 @@ impl Admission {
         self.budget_bytes.saturating_sub(held.total).min(headroom)
     }
 
-    fn rate(&self, (tenant, _): &Flow) -> f64 {
-        self.overrides.of(tenant.seed()).records_per_sec.unwrap_or(self.records_per_sec) as f64
+    fn rate(&self, (tenant, signal): &Flow) -> [f64; 2] {
+        self.overrides.rates(tenant, *signal, self.records_per_sec)
     }
 }
 
-/// Returns how many records the flow is ahead of its rate.
-fn check_rate(spent: &HashMap<Flow, Spent>, flow: &Flow, rate: f64, now: Instant) -> Result<f64> {
-    let owed = spent.get(flow).map_or(0.0, |spent| spent.left(rate, now));
-    if owed <= rate * BURST_SECS && rate > 0.0 {
+/// Returns how many records and bytes the flow is ahead of its rates.
+fn check_rate(
+    spent: &HashMap<Flow, Spent>,
+    flow: &Flow,
+    rates: [f64; 2],
+    now: Instant,
+) -> Result<[f64; 2]> {
+    let owed = spent.get(flow).map_or([0.0; 2], |spent| spent.left(rates, now));
+    let Some(of) = (0..2).find(|&of| owed[of] > rates[of] * BURST_SECS || rates[of] == 0.0) else {
         return Ok(owed);
-    }
+    };
+    let (tenant, signal, rate, unit) =
+        (&flow.0, flow.1.as_str(), rates[of].ceil(), ["records", "bytes"][of]);
     Err(Error::Unavailable(format!(
-        "tenant {} is past {rate} {} records a second on this node (--tenant-rate)",
-        flow.0,
-        flow.1.as_str()
+        "tenant {tenant} is past {rate} {signal} {unit} a second on this node (--tenant-rate, or its share of `treering limits`)"
     )))
 }
 
@@ -219,8 +225,8 @@ impl Share {
 }
 
 impl Spent {
-    fn left(&self, rate: f64, now: Instant) -> f64 {
-        (self.records - (now - self.at).as_secs_f64() * rate).max(0.0)
+    fn left(&self, rates: [f64; 2], now: Instant) -> [f64; 2] {
+        [0, 1].map(|of| (self.owed[of] - (now - self.at).as_secs_f64() * rates[of]).max(0.0))
     }
 }
 
@@ -377,13 +383,16 @@ impl Permit {
 
     /// Counts its records against the rate, unless others have used that up since it arrived. So
     /// only one request goes past the burst, however large it is.
-    pub fn spend(&self, records: usize, now: Instant) -> Result<()> {
+    pub fn spend(&self, (records, bytes): (usize, usize), now: Instant) -> Result<()> {
         let (rate, mut buckets) = (self.admission.rate(&self.flow), self.admission.spent.lock());
         if buckets.len() >= MAX_RATE_BUCKETS {
-            buckets.retain(|flow, spent| spent.left(self.admission.rate(flow), now) > 0.0);
+            buckets.retain(|flow, spent| spent.left(self.admission.rate(flow), now) != [0.0; 2]);
         }
         let owed = check_rate(&buckets, &self.flow, rate, now)?;
-        buckets.insert(self.flow.clone(), Spent { records: owed + records as f64, at: now });
+        buckets.insert(
+            self.flow.clone(),
+            Spent { owed: [owed[0] + records as f64, owed[1] + bytes as f64], at: now },
+        );
         Ok(())
     }
 }

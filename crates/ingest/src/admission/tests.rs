@@ -150,8 +150,8 @@ fn a_tenant_past_its_rate_waits_and_others_do_not() {
         admission.permit(flow, now + Duration::from_secs(seconds))
     };
     let together = [at("a", 0), at("a", 0)];
-    together[0].spend(1500, now).unwrap();
-    assert!(together[1].spend(1500, now).unwrap_err().to_string().contains("--tenant-rate"));
+    together[0].spend((1500, 0), now).unwrap();
+    assert!(together[1].spend((1500, 0), now).unwrap_err().to_string().contains("--tenant-rate"));
     assert!(at("a", 0).grow(1).unwrap_err().to_string().contains("--tenant-rate"));
     at("b", 0).grow(1).unwrap();
     at("a", 6).grow(1).unwrap();

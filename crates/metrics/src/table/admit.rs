@@ -7,7 +7,7 @@ use super::{
     Staged, State, WARM_AT_ONCE,
     findings::{Findings, Verdict},
     generation::Generations,
-    limit::{Claim, Claims, Life, Room},
+    limit::{Bound, Claim, Claims, Life, Room},
     record::{Name, RecordWriter},
     series::Hot,
     survey::Survey,
@@ -80,6 +80,19 @@ fn refuse_series(part: &ParsedPart<'_>, row: u32, room: Option<Room>, refusals: 
         None => "a series from an earlier time".into(),
     };
     match room {
+        Some(Room { own: 0, bound: Bound::Share, .. }) => refusals.defer_row(reason, row, || {
+            format!("new series of tenant {tenant} are waiting for this writer's share of its limit")
+        }),
+        Some(Room { own: 0, bound: Bound::Cluster(limit), .. }) => refusals.add_row(reason, row, || {
+            format!("tenant {tenant} is at its limit of {limit} active series (max_global_series_per_user), so {} cannot be added", name())
+        }),
+        Some(Room { bound: Bound::Runaway, .. }) => refusals.add_row(reason, row, || {
+            format!(
+                "tenant {tenant} is near its limit of active series, and keeps the rest for smaller metrics and \
+                 services, so {} cannot be added",
+                name()
+            )
+        }),
         Some(Room { own: 0, series, .. }) => refusals.add_row(reason, row, || {
             format!(
                 "tenant {tenant} is at its limit of {series} active series on one writer \
@@ -258,7 +271,8 @@ impl State {
                 // A seeded series is not refused, but counts from its first sample.
                 out.claims.note(true);
             } else if tick > newest {
-                out.claims.make(&mut self.tenants, tenant, claim)?;
+                let names = self.series.id(slot).names();
+                out.claims.make(&mut self.tenants, tenant, claim, names)?;
             }
             if claim.goes_on && !is_awaited {
                 self.tenants.prolong(self.series.cold(slot).tenant, newest, tick.max(newest));
@@ -355,7 +369,8 @@ impl State {
             out.claims.note(true);
             return Ok(());
         }
-        out.claims.make(&mut self.tenants, tenant, Claim::new(None, Tick::of(time_ms)))
+        let names = Id { family: new.family, group: new.group, ordinal: 0 }.names();
+        out.claims.make(&mut self.tenants, tenant, Claim::new(None, Tick::of(time_ms)), names)
     }
 
     /// Fails once the database has no more ids.

@@ -11,13 +11,25 @@ use std::{collections::BTreeMap, sync::Arc};
 use foldhash::HashMap;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use treering_core::Overrides;
+use treering_core::{
+    Overrides,
+    quota::{Grant, Quota, Use},
+};
 
 use super::{ending::ACTIVE_MS, forgotten::Forgotten};
 use crate::life::Tick;
 
 /// What a series costs a writer: about 70 bytes for good, and the rest in unflushed samples.
 const BYTES_PER_SERIES: u64 = 256;
+/// A metric or a service gets no new series once it has this many for each that its tenant has left.
+/// So one that runs away leaves a tenth of the room to the others.
+const RUNAWAY_PER_LEFT: usize = 9;
+const LEAST_RUNAWAY: usize = 1000;
+/// A metric's keys lie in so many stretches, and so usually on as many writers.
+const WRITERS_PER_METRIC: usize = 4;
+
+/// Stands for a metric, and for a service if the series names one.
+pub type Names = [Option<u32>; 2];
 
 /// Shared by all of a writer's tables.
 #[derive(Debug)]
@@ -27,6 +39,14 @@ pub struct SeriesLimit {
     /// What a lone tenant could have in the writer's memory.
     affordable: usize,
     counts: Mutex<HashMap<Pool, Counts>>,
+    quotas: Mutex<Quotas>,
+}
+
+#[derive(Debug, Default)]
+struct Quotas {
+    grants: BTreeMap<Quota, Grant>,
+    /// Those whose share has run out since the last report, and at how many series.
+    spent: BTreeMap<Quota, usize>,
 }
 
 /// The series that count together.
@@ -92,6 +112,19 @@ pub struct Room {
     pub shared: usize,
     /// How many it has.
     pub series: usize,
+    pub bound: Bound,
+    /// What is left of its limit for the whole cluster, and how many writers share that.
+    pub global: Option<(usize, usize)>,
+}
+
+/// What limits a tenant's own room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bound {
+    Writer,
+    /// This writer's share of the cluster's limit, which can still grow.
+    Share,
+    Cluster(usize),
+    Runaway,
 }
 
 impl Room {
@@ -108,6 +141,8 @@ struct Census {
     series: i64,
     by_first: BTreeMap<Tick, i64>,
     by_newest: BTreeMap<Tick, i64>,
+    /// By each of their [`Names`].
+    by_name: HashMap<u32, i64>,
 }
 
 fn adjust(counts: &mut BTreeMap<Tick, i64>, tick: Tick, change: i64) {
@@ -125,8 +160,21 @@ impl Census {
         other.by_newest.iter().for_each(|(&at, n)| adjust(&mut self.by_newest, at, sign * n));
     }
 
+    fn add_name(&mut self, name: u32, change: i64) {
+        let count = self.by_name.entry(name).or_default();
+        *count += change;
+        if *count == 0 {
+            self.by_name.remove(&name);
+        }
+    }
+
+    fn add_with_names(&mut self, other: &Self, sign: i64) {
+        self.add(other, sign);
+        other.by_name.iter().for_each(|(&name, n)| self.add_name(name, sign * n));
+    }
+
     fn is_empty(&self) -> bool {
-        self.by_first.is_empty() && self.by_newest.is_empty()
+        self.by_first.is_empty() && self.by_newest.is_empty() && self.by_name.is_empty()
     }
 
     /// Whether a claim can raise the count above what it was just before.
@@ -154,8 +202,11 @@ impl Census {
 
     /// Those that count at the newest sample of all.
     fn present(&self) -> usize {
-        let newest = self.by_newest.keys().next_back();
-        self.peak(newest.map(|&newest| Claim::new(None, newest)))
+        self.peak(self.newest().map(|newest| Claim::new(None, newest)))
+    }
+
+    fn newest(&self) -> Option<Tick> {
+        self.by_newest.keys().next_back().copied()
     }
 }
 
@@ -171,8 +222,8 @@ impl SeriesLimit {
     pub fn new(memory_bytes: u64, per_tenant: Option<usize>) -> Self {
         let affordable = (memory_bytes / BYTES_PER_SERIES) as usize;
         let per_tenant = per_tenant.unwrap_or(affordable);
-        let (overrides, counts) = Default::default();
-        Self { per_tenant, overrides, affordable: affordable.max(per_tenant), counts }
+        let (overrides, counts, quotas) = Default::default();
+        Self { per_tenant, overrides, affordable: affordable.max(per_tenant), counts, quotas }
     }
 
     #[must_use]
@@ -189,20 +240,76 @@ impl SeriesLimit {
         tenants.map(|(epoch, (name, census))| (epoch, name.clone(), census.present())).collect()
     }
 
+    /// What this writer uses of the tenants' limits for the whole cluster. Introduced series count,
+    /// or others would take their places at a cutover.
+    pub fn uses(&self) -> BTreeMap<Quota, Use> {
+        let mut uses = BTreeMap::<_, Use>::new();
+        let counts = self.counts.lock();
+        for (pool, Counts { by_tenant, .. }) in
+            counts.iter().filter(|own| own.0.standing != Standing::Silent)
+        {
+            for (tenant, census) in by_tenant {
+                let seed = treering_core::Tenant::from_stored(tenant).seed();
+                let active = counts
+                    .get(&Pool { standing: Standing::Sampled, ..*pool })
+                    .and_then(|own| own.total.newest());
+                let now = active.or(census.newest()).map(|tick| Claim::new(None, tick));
+                uses.entry((pool.epoch, seed)).or_default().used += census.peak(now);
+            }
+        }
+        let mut quotas = self.quotas.lock();
+        for (quota, series) in std::mem::take(&mut quotas.spent) {
+            let own = uses.entry(quota).or_default();
+            (own.used, own.wants_more) = (own.used.max(series), true);
+        }
+        uses.retain(|quota, own| {
+            own.held = quotas.grants.get(quota).map_or(0, |grant| grant.share);
+            self.overrides.of(quota.1).global_series.map(|limit| own.limit = limit).is_some()
+        });
+        uses
+    }
+
+    pub fn set_grants(&self, grants: BTreeMap<Quota, Grant>) {
+        self.quotas.lock().grants = grants;
+    }
+
+    /// Narrows a room to this writer's grant, of which `expected` series take some too.
+    fn within_grant(&self, room: &mut Room, quota: Quota, limit: usize, expected: usize) {
+        let (mut quotas, used) = (self.quotas.lock(), room.series + expected);
+        let none = Grant { share: 0, reach: limit, writers: 1 };
+        let Grant { share, reach, writers } = quotas.grants.get(&quota).copied().unwrap_or(none);
+        room.global = Some((reach.saturating_sub(used), writers));
+        if share.saturating_sub(used) < room.own {
+            room.own = share.saturating_sub(used);
+            room.bound = if used < reach { Bound::Share } else { Bound::Cluster(limit) };
+            quotas.spent.extend((room.own == 0).then_some((quota, used)));
+        }
+    }
+
+    fn series_of(&self, pool: Pool, tenant: &str, name: u32) -> usize {
+        let counts = self.counts.lock();
+        counts
+            .get(&pool)
+            .and_then(|own| own.by_tenant.get(tenant)?.by_name.get(&name))
+            .map_or(0, |&own| own as usize)
+    }
+
     /// New series keep all tenants together under 1.5 times what is affordable, and each under twice
     /// what is left of that. So the largest are refused first, and there is always room for a small one.
     fn room(&self, epoch: u32, tenant: &str, claim: Option<Claim>) -> Room {
         let (counts, none, no_series) = (self.counts.lock(), Counts::default(), Census::default());
         let pool = |standing| counts.get(&Pool { epoch, standing }).unwrap_or(&none);
         let Counts { total, by_tenant } = pool(Standing::Sampled);
-        let mut room = Room { own: Room::UNBOUNDED, shared: Room::UNBOUNDED, series: 0 };
+        let (own, shared) = (Room::UNBOUNDED, Room::UNBOUNDED);
+        let mut room = Room { own, shared, series: 0, bound: Bound::Writer, global: None };
         let census = by_tenant.get(tenant).unwrap_or(&no_series);
         if !census.is_raised_by(claim) {
             return room;
         }
         room.series = census.peak(claim);
         let seed = treering_core::Tenant::from_stored(tenant).seed();
-        let limit = self.overrides.of(seed).series.unwrap_or(self.per_tenant).min(self.affordable);
+        let limits = self.overrides.of(seed);
+        let limit = limits.series.unwrap_or(self.per_tenant).min(self.affordable);
         room.own = limit.saturating_sub(room.series);
         if claim.is_some_and(|own| own.goes_on) {
             // It is in memory already, and must not end for what another tenant began meanwhile.
@@ -211,6 +318,9 @@ impl SeriesLimit {
         let expected =
             pool(Standing::Expected).by_tenant.get(tenant).map_or(0, |own| own.peak(claim));
         room.own = room.own.saturating_sub(expected.saturating_sub(limit));
+        if let Some(limit) = limits.global_series.filter(|_| claim.is_some()) {
+            self.within_grant(&mut room, (epoch, seed), limit, expected);
+        }
         let beside =
             |all: usize| self.affordable.saturating_sub((2 * all + room.series).div_ceil(3));
         let mut shared = beside(total.peak(claim));
@@ -235,7 +345,7 @@ impl SeriesLimit {
         let Counts { total, by_tenant } = counts.entry(pool).or_default();
         let own = by_tenant.entry(tenant.clone()).or_default();
         total.add(change, sign);
-        own.add(change, sign);
+        own.add_with_names(change, sign);
         if total.series == 0 {
             counts.remove(&pool);
         } else if own.series == 0 {
@@ -277,12 +387,19 @@ impl Tenants {
     }
 
     /// Adds 1 or -1 for a series. The limit learns of it when it is told.
-    pub fn count(&mut self, tenant: u32, standing: Standing, life: Life, change: i64) {
+    pub fn count(
+        &mut self,
+        tenant: u32,
+        standing: Standing,
+        (life, names): (Life, Names),
+        change: i64,
+    ) {
         if self.epoch.is_some() {
             let census = &mut self.all[tenant as usize].untold[standing as usize];
             census.series += change;
             adjust(&mut census.by_first, life.first, change);
             adjust(&mut census.by_newest, life.newest, change);
+            names.into_iter().flatten().for_each(|name| census.add_name(name, change));
         }
     }
 
@@ -330,7 +447,7 @@ impl Tenants {
         for (standing, (told, untold)) in STANDINGS.into_iter().zip(told.iter_mut().zip(untold)) {
             if let Some(epoch) = self.epoch.filter(|_| !untold.is_empty()) {
                 self.limit.add(Pool { epoch, standing }, name, untold, 1);
-                told.add(&std::mem::take(untold), 1);
+                told.add_with_names(&std::mem::take(untold), 1);
             }
         }
     }
@@ -358,6 +475,7 @@ pub struct Claims {
     /// Each with what had been granted by then.
     rooms: HashMap<Claim, (Room, Granted)>,
     granted: Granted,
+    runaways: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -368,26 +486,62 @@ struct Granted {
 
 impl Claims {
     /// Grants a claim, which the caller must then count, or says what stands in its way.
-    pub fn make(&mut self, tenants: &mut Tenants, tenant: &str, claim: Claim) -> Result<(), Room> {
+    pub fn make(
+        &mut self,
+        tenants: &mut Tenants,
+        tenant: &str,
+        claim: Claim,
+        names: Names,
+    ) -> Result<(), Room> {
         let now = self.granted;
         let holds = |(room, then): &&(Room, Granted)| match room.left() {
             0 => true,
             Room::UNBOUNDED => now.starts == then.starts,
             left => now.all - then.all < left,
         };
-        let room = self.rooms.get(&claim).filter(holds).map(|own| own.0).unwrap_or_else(|| {
+        let (room, then) = self.rooms.get(&claim).filter(holds).copied().unwrap_or_else(|| {
             let room = tenants.room(tenant, Some(claim));
             self.rooms.insert(claim, (room, now));
-            room
+            (room, now)
         });
         if room.left() == 0 {
             return Err(room);
         }
         if !claim.goes_on {
+            if self.is_runaway((tenants, tenant), names, room, now.all - then.all) {
+                return Err(Room { own: 0, bound: Bound::Runaway, ..room });
+            }
             tenants.recall(tenant, claim.first);
         }
         self.note(!claim.goes_on);
         Ok(())
+    }
+
+    /// So many series have been `granted` since the `room` was known.
+    fn is_runaway(
+        &mut self,
+        (tenants, tenant): (&mut Tenants, &str),
+        names: Names,
+        room: Room,
+        granted: usize,
+    ) -> bool {
+        let here = if room.bound == Bound::Writer { room.left() } else { room.shared };
+        let global = |(left, writers): (usize, usize)| {
+            left.saturating_sub(granted) / writers.min(WRITERS_PER_METRIC)
+        };
+        let left = here.saturating_sub(granted).min(room.global.map_or(usize::MAX, global));
+        let most = left.saturating_mul(RUNAWAY_PER_LEFT).max(LEAST_RUNAWAY);
+        let pool = Pool { epoch: tenants.epoch.unwrap_or_default(), standing: Standing::Sampled };
+        room.series + granted >= most
+            && names.into_iter().flatten().any(|name| {
+                if !self.runaways.contains(&name) {
+                    tenants.tell(tenant);
+                    self.runaways.extend(
+                        (tenants.limit.series_of(pool, tenant, name) >= most).then_some(name),
+                    );
+                }
+                self.runaways.contains(&name)
+            })
     }
 
     /// Notes a series that counts at more ticks than it did.
@@ -409,7 +563,12 @@ mod tests {
             table.epoch = Some(epoch);
             let (number, room) = (table.number(name), table.room(name, None).left());
             (0..room).for_each(|_| {
-                table.count(number, Standing::Sampled, Life { first: Tick(0), newest: Tick(0) }, 1)
+                table.count(
+                    number,
+                    Standing::Sampled,
+                    (Life { first: Tick(0), newest: Tick(0) }, [None; 2]),
+                    1,
+                )
             });
             let full = table.room(name, None);
             assert_eq!((full.left(), full.series), (0, room));

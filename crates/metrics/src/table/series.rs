@@ -269,7 +269,12 @@ impl SeriesSet {
     pub fn count_in(&self, tenants: &mut Tenants, slot: u32, change: i64) {
         let tenant = self.cold(slot).tenant;
         if tenant != Cold::NO_TENANT {
-            tenants.count(tenant, self.hot(slot).standing(), self.life(slot), change);
+            tenants.count(
+                tenant,
+                self.hot(slot).standing(),
+                (self.life(slot), self.id(slot).names()),
+                change,
+            );
         }
     }
 

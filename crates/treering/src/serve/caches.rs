@@ -81,7 +81,7 @@ impl Caches {
 async fn keep_scrubbing(disk: Arc<DiskCache>, node: Node) {
     loop {
         let scrub = async {
-            let (policy, map) = (node.policy_after(0).await?, node.map());
+            let (policy, map) = (node.policy().await?, node.map());
             let deletions = policy.all_terms().flat_map(|terms| &terms.deletions);
             let done = deletions.map(|own| own.version).filter(|&own| map.policy.is_done(own));
             match done.fold((0, 0), |(count, last), own| (count + 1, own.max(last))) {

@@ -12,16 +12,20 @@ use axum::{
 use serde::Deserialize;
 use serde_norway::Mapping;
 use treering_core::{
-    Error, Result, Signal, Subject, Tenant, TimeRange, Timestamp,
+    Erased, Error, MatchOp, Matcher, Overrides, Result, Signal, Subject, Tenant, TenantLimits,
+    TimeRange, Timestamp,
     policy::{Expiry, Terms},
+    relabel::Relabel,
 };
 use treering_map::show_duration;
+use treering_metrics::MetricsEngine;
 use treering_node::{Draft, Node};
 
 use super::admin::Failure;
 
 /// Each is tried on every old series or stream of its tenant.
 const MAX_SELECTORS: usize = 32;
+const FOLLOW_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -40,6 +44,46 @@ struct Limits {
     retention_period: Period,
     retention_stream: Vec<Selection>,
     block_retention: Period,
+    // Each of these numbers is 0 for no limit.
+    max_global_series_per_user: usize,
+    max_series_per_user: usize,
+    max_streams_per_user: usize,
+    ingestion_rate: u64,
+    metrics_ingestion_rate_mb: f64,
+    ingestion_rate_mb: f64,
+    ingestion_rate_limit_bytes: u64,
+    query_timeout: Period,
+    max_estimated_memory_consumption_per_query: u64,
+    /// As in the file of `--tenant-limits`.
+    single_senders: bool,
+    metric_relabel_configs: Vec<Relabel>,
+    drop_labels: Vec<String>,
+    drop_lines: Vec<String>,
+    blocked_queries: Vec<Blocked>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Blocked {
+    pattern: String,
+    #[serde(default)]
+    regex: bool,
+    #[serde(default)]
+    reason: String,
+}
+
+impl Blocked {
+    fn compile(self) -> Result<(Matcher, String)> {
+        let matcher = match self.pattern.trim() {
+            "" => return Err(invalid("a blocked query needs a pattern")),
+            pattern if self.regex => {
+                Matcher::new("", MatchOp::Regex, pattern)?;
+                Matcher::new("", MatchOp::Regex, format!(".*(?:{pattern}).*"))?
+            }
+            text => Matcher::equal("", text),
+        };
+        Ok((matcher, self.reason))
+    }
 }
 
 #[derive(Deserialize)]
@@ -73,12 +117,61 @@ impl Limits {
     fn read(defaults: &Mapping, own: Mapping) -> Result<Terms> {
         let merged = Mapping::from_iter(defaults.clone().into_iter().chain(own));
         let own: Self = serde_norway::from_value(merged.into()).map_err(invalid)?;
+        let limits = own.numbers()?;
         let expiries = [
             expiries(Signal::Metrics, own.compactor_blocks_retention_period, own.retention_series)?,
             expiries(Signal::Logs, own.retention_period, own.retention_stream)?,
             expiries(Signal::Traces, own.block_retention, Vec::new())?,
         ];
-        Ok(Terms { expiries: expiries.concat(), ..Terms::default() })
+        own.metric_relabel_configs.iter().try_for_each(Relabel::check)?;
+        let dropping = own.drop_labels.iter().map(|name| Relabel::dropping_label(name));
+        let relabel = own
+            .metric_relabel_configs
+            .into_iter()
+            .map(Ok)
+            .chain(dropping)
+            .collect::<Result<_>>()?;
+        let mut dropped_lines = Erased::default();
+        for text in &own.drop_lines {
+            dropped_lines
+                .add(&treering_logql::subject(text, &Default::default())?.into(), TimeRange::ALL);
+        }
+        let blocked_queries =
+            own.blocked_queries.into_iter().map(Blocked::compile).collect::<Result<_>>()?;
+        Ok(Terms {
+            expiries: expiries.concat(),
+            limits,
+            relabel,
+            dropped_lines,
+            blocked_queries,
+            ..Terms::default()
+        })
+    }
+
+    fn numbers(&self) -> Result<TenantLimits> {
+        fn set<T: Default + PartialEq>(number: T) -> Option<T> {
+            (number != T::default()).then_some(number)
+        }
+        let bytes = |mib: f64| match mib >= 0.0 {
+            true => Ok((mib * f64::from(1 << 20)).ceil() as u64),
+            false => Err(invalid(format!("{mib} is no rate"))),
+        };
+        let rates = [
+            bytes(self.metrics_ingestion_rate_mb)?,
+            bytes(self.ingestion_rate_mb)?,
+            self.ingestion_rate_limit_bytes,
+        ];
+        Ok(TenantLimits {
+            records_per_sec: None,
+            series: set(self.max_series_per_user),
+            streams: set(self.max_streams_per_user),
+            query_timeout: self.query_timeout.0,
+            query_memory_bytes: set(self.max_estimated_memory_consumption_per_query),
+            single_senders: self.single_senders,
+            global_series: set(self.max_global_series_per_user),
+            global_samples_per_sec: set(self.ingestion_rate),
+            global_bytes_per_sec: rates.map(set),
+        })
     }
 }
 
@@ -186,4 +279,22 @@ async fn store(
     let parsed = tokio::task::spawn_blocking(|| Parsed::new(text)).await.map_err(Error::from)??;
     node.change_policy(|draft| parsed.apply(draft, consent.delete_older)).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+/// Keeps this node's limits, and its shares of those for the whole cluster, up to date.
+pub async fn keep_following(node: Node, overrides: Overrides, samples: MetricsEngine) {
+    loop {
+        let map = node.map();
+        overrides.set_gateways(map.members.values().filter(|own| own.roles.gateway).count());
+        if let Ok(policy) = node.policy().await {
+            let has_quotas = policy.all_terms().any(|own| own.limits.global_series.is_some());
+            if policy.version > overrides.policy().version {
+                overrides.set_policy(policy);
+            }
+            if has_quotas && let Ok(grants) = node.ask_for_quotas(samples.limit().uses()).await {
+                samples.limit().set_grants(grants);
+            }
+        }
+        tokio::time::sleep(FOLLOW_EVERY).await;
+    }
 }

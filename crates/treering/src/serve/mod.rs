@@ -115,6 +115,17 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         threads.budget.clone(),
     ));
     caches.attach_disk(disk, &node);
+    // Before any request, which would otherwise be stored without being relabelled.
+    while node
+        .policy()
+        .await
+        .map(|policy| overrides.set_policy(policy))
+        .inspect_err(|error| tracing::error!(%error, "cannot read the limits"))
+        .is_err()
+    {
+        tokio::select! { () = tokio::time::sleep(Duration::from_secs(1)) => {}, () = &mut stop => return Ok(()) }
+    }
+    threads.control.spawn(limits::keep_following(node.clone(), overrides.clone(), samples.clone()));
 
     let worker = Worker {
         node: node.clone(),

@@ -64,6 +64,7 @@ pub fn load_limits(path: &Path, overrides: &Overrides) -> Result<()> {
             query_timeout,
             query_memory_bytes,
             single_senders,
+            ..TenantLimits::default()
         };
         anyhow::Ok((Tenant::new(&name)?, limits))
     };

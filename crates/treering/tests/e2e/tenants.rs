@@ -5,7 +5,10 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, HTTP, eventually, get_json, now_millis, signal, treering, write_file},
+    harness::{
+        Cluster, HTTP, eventually, get_json, now_millis, only_value, promql, signal, treering,
+        write_file,
+    },
     senders::{deliver, loki_push, nanos, remote_write, series},
 };
 
@@ -150,4 +153,84 @@ fn a_series_counts_once_although_a_cutover_has_put_it_on_two_writers() {
     let cutover = status["epochs"].as_array().unwrap().last().unwrap()["start"].as_i64().unwrap();
     eventually("the cutover", || (now_millis() > cutover / 1_000_000).then_some(()));
     send_and_count();
+}
+
+fn load_limits(cluster: &Cluster, text: &str) {
+    treering(&[
+        "limits",
+        &write_file(cluster.dir.path(), "limits.yaml", text),
+        "--url",
+        cluster.url(0),
+    ]);
+}
+
+#[test]
+fn a_limit_on_series_holds_for_three_writers_and_through_a_cutover_and_contains_a_runaway() {
+    let cluster = Cluster::start(3, &[("TREERING_MAX_FUTURE", "10s")]);
+    load_limits(&cluster, "limits: {max_global_series_per_user: 20000}");
+    let url = cluster.url(1);
+    let send = |name: &str, (metrics, jobs): (usize, usize), count: usize| {
+        let one = |at: usize| {
+            let [name, job] = [metrics, jobs].map(|all| format!("{name}{}", at % all));
+            series(
+                &[("__name__", &name), ("job", &job), ("user", &at.to_string())],
+                &[(now_millis(), 1.0)],
+            )
+        };
+        deliver(remote_write(url, (0..count).map(one).collect()))
+    };
+    let count = || only_value(&promql(url, "count({user!=''})", now_millis())) as usize;
+    // All of it fits, although it lies on few writers.
+    assert_eq!(send("bad", (1, 1), 15_000), (204, String::new()));
+    assert!(send("bad", (1, 1), 40_000).1.contains("keeps the rest for smaller metrics"));
+    assert!((17_000..19_700).contains(&count()), "{}", count());
+    assert_eq!(send("up", (1, 100), 100), (204, String::new()));
+    assert!(send("wide", (500, 499), 9000).1.contains("max_global_series_per_user"));
+    assert_eq!(count(), 20_000);
+    treering(&["scale", "5", "--url", url]);
+    let status: Value =
+        serde_json::from_str(&treering(&["status", "--json", "--url", url])).unwrap();
+    let cutover = status["epochs"].as_array().unwrap().last().unwrap()["start"].as_i64().unwrap();
+    while now_millis() < cutover / 1_000_000 + 3000 {
+        assert_eq!(send("wide", (500, 499), 9000).0, 400);
+    }
+    assert_eq!((send("up", (1, 100), 100).0, count()), (204, 20_000));
+}
+
+#[test]
+fn the_limits_drop_and_relabel_records_and_bound_their_bytes() {
+    let cluster = Cluster::start(2, &[]);
+    let limits = r#"
+overrides:
+  anonymous:
+    ingestion_rate_mb: 0.01
+    drop_lines: ['{app="a"} |= "DEBUG"']
+    drop_labels: [job]
+    metric_relabel_configs:
+      - {source_labels: [__name__], regex: comm.*, action: drop}
+      - {source_labels: [job, pod], regex: "a;(.+)", target_label: pod, replacement: "p$1"}
+"#;
+    load_limits(&cluster, limits);
+    let url = cluster.url(1);
+    let push = |line: &str| {
+        loki_push(url, json!([{"stream": {"app": "a"}, "values": [[nanos(now_millis()), line]]}]))
+    };
+    for request in [pods(url, "anonymous", 4), push("DEBUG x"), push(&"x".repeat(200_000))] {
+        assert_eq!(deliver(request), (204, String::new()));
+    }
+    assert!(push("more").send().unwrap().text().unwrap().contains("past 5243 logs bytes a second"));
+    assert_eq!(
+        get_json(url, "/api/v1/series", &[("match[]", "{pod!=''}")])["data"],
+        json!([{"__name__": "rare", "pod": "p0"}])
+    );
+    let lines =
+        get_json(url, "/loki/api/v1/query", &[("query", "sum(count_over_time({app=`a`}[1h]))")]);
+    assert_eq!(only_value(&lines["data"]["result"]), 1.0);
+    let text = treering(&["tenants", "--url", url]);
+    assert!(
+        ["3 records of metrics", "1 records of logs"]
+            .iter()
+            .all(|own| text.contains(&format!("{own} refused as dropped"))),
+        "{text}"
+    );
 }
