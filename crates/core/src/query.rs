@@ -50,6 +50,8 @@ pub struct Stats {
     pub records_scanned: u64,
     pub requests: u64,
     pub bytes_fetched: u64,
+    /// The CPU time of its tasks on other nodes.
+    pub used_elsewhere: Duration,
     /// How far outside the time that was asked for a record could have changed the answer.
     pub margin_nanos: i64,
     /// The lowest and highest floor below which its reads left records out.
@@ -76,6 +78,7 @@ impl Stats {
         self.blocks_pruned += other.blocks_pruned;
         self.blocks_read += other.blocks_read;
         self.records_scanned += other.records_scanned;
+        self.used_elsewhere += other.used_elsewhere;
         self.requests += other.requests;
         self.bytes_fetched += other.bytes_fetched;
         self.margin_nanos = self.margin_nanos.max(other.margin_nanos);

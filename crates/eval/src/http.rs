@@ -5,7 +5,7 @@ use std::{str::FromStr, time::SystemTime};
 use axum::{
     body::Bytes,
     extract::{FromRequest, Request, rejection::BytesRejection},
-    http::{StatusCode, header::CONTENT_TYPE},
+    http::{StatusCode, header::CONTENT_TYPE, request::Parts},
     response::{IntoResponse, Response},
 };
 use treering_core::{Error, Result, Timestamp};
@@ -20,18 +20,22 @@ impl<S: Send + Sync> FromRequest<S> for Params {
     type Rejection = BytesRejection;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, BytesRejection> {
-        let uri = request.uri().clone();
-        let content_type = request.headers().get(CONTENT_TYPE).map(|value| value.as_bytes());
-        let is_form =
-            content_type.is_some_and(|t| t.starts_with(b"application/x-www-form-urlencoded"));
-        let form = if is_form { Bytes::from_request(request, state).await? } else { Bytes::new() };
-        let query = uri.query().unwrap_or_default().as_bytes();
-        let pairs = form_urlencoded::parse(&form).chain(form_urlencoded::parse(query));
-        Ok(Self(pairs.map(|(name, value)| (name.into_owned(), value.into_owned())).collect()))
+        let (head, body) = request.into_parts();
+        Ok(Self::of(&head, &Bytes::from_request(Request::new(body), state).await?))
     }
 }
 
 impl Params {
+    pub fn of(head: &Parts, body: &[u8]) -> Self {
+        let content_type = head.headers.get(CONTENT_TYPE).map(|value| value.as_bytes());
+        let is_form =
+            content_type.is_some_and(|t| t.starts_with(b"application/x-www-form-urlencoded"));
+        let (form, query) =
+            (if is_form { body } else { &[] }, head.uri.query().unwrap_or_default().as_bytes());
+        let pairs = form_urlencoded::parse(form).chain(form_urlencoded::parse(query));
+        Self(pairs.map(|(name, value)| (name.into_owned(), value.into_owned())).collect())
+    }
+
     /// Every value of a repeated parameter.
     pub fn all<'a>(&'a self, name: &str) -> impl Iterator<Item = &'a str> {
         self.0.iter().filter(move |pair| pair.0 == name).map(|pair| &*pair.1)

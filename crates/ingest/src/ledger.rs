@@ -144,6 +144,16 @@ fn add(all: &mut Vec<Refused>, mut new: Refused) -> bool {
     is_first && kept <= room
 }
 
+/// What a gateway has taken from one tenant since it first heard of it.
+#[derive(Clone, Default)]
+pub struct Totals {
+    /// By signal.
+    pub records: [u64; 3],
+    pub bytes: [u64; 3],
+    /// Records, by signal and reason.
+    pub refused: BTreeMap<(&'static str, String), u64>,
+}
+
 #[derive(Clone, Default)]
 pub struct Ledger(Arc<Mutex<HashMap<Tenant, Account>>>);
 
@@ -151,6 +161,7 @@ struct Account {
     /// When each of the last two periods began, and each signal's records and bytes in it.
     periods: [(Instant, [[u64; 2]; 3]); 2],
     last_heard: Instant,
+    totals: Totals,
     refusals: Vec<Refused>,
 }
 
@@ -173,8 +184,12 @@ impl Ledger {
                 accounts.iter().min_by_key(|entry| entry.1.last_heard).map(|e| e.0.clone());
             oldest.map(|oldest| accounts.remove(&oldest));
         }
-        let new =
-            || Account { periods: [(now, [[0; 2]; 3]); 2], last_heard: now, refusals: Vec::new() };
+        let new = || Account {
+            periods: [(now, [[0; 2]; 3]); 2],
+            last_heard: now,
+            totals: Totals::default(),
+            refusals: Vec::new(),
+        };
         let account = accounts.entry(tenant.clone()).or_insert_with(new);
         account.advance(now);
         account.last_heard = now;
@@ -185,6 +200,8 @@ impl Ledger {
         self.with(tenant, |account| {
             let counts = &mut account.periods[1].1[signal as usize];
             *counts = [counts[0] + records, counts[1] + bytes];
+            account.totals.records[signal as usize] += records;
+            account.totals.bytes[signal as usize] += bytes;
         });
     }
 
@@ -208,12 +225,22 @@ impl Ledger {
             last_time,
             example: shortened(example, MAX_TEXT_BYTES),
         };
-        if !self.with(tenant, |account| add(&mut account.refusals, refused)) || records.is_none() {
+        let note = |account: &mut Account| {
+            if let Some(records) = records {
+                *account.totals.refused.entry((signal, reason.into())).or_default() += records;
+            }
+            add(&mut account.refusals, refused)
+        };
+        if !self.with(tenant, note) || records.is_none() {
             return;
         }
         // Any other example holds the tenant's data.
         let cause = service.map(|_| example);
         tracing::warn!(%tenant, signal, reason, service, sender = name, cause, "refusing records: see `treering tenants`");
+    }
+
+    pub fn totals(&self) -> BTreeMap<Tenant, Totals> {
+        self.0.lock().iter().map(|(tenant, own)| (tenant.clone(), own.totals.clone())).collect()
     }
 
     pub fn usage(&self) -> BTreeMap<Tenant, TenantUsage> {

@@ -4,7 +4,8 @@ use std::time::{Duration, Instant};
 
 use axum::{
     Extension, Json, Router,
-    extract::{Request, State},
+    body::Bytes,
+    extract::{FromRequest, Request, State},
     http::{HeaderValue, StatusCode, header},
     middleware::{self, Next},
     response::{IntoResponse, Response},
@@ -15,7 +16,12 @@ use treering_core::{
     Charge, Error, Overrides, Query, QueryLimits, Result, Tenant,
     budget::{Budget, Rank},
 };
+use treering_eval::http::Params;
 
+use crate::Registry;
+
+/// The parameters that hold a query in any language.
+const TEXT_PARAMETERS: [&str; 4] = ["query", "q", "match[]", "tags"];
 /// A request with this header gets it back, holding its [`treering_core::Stats`] as JSON.
 pub const STATS_HEADER: &str = "x-treering-stats";
 /// Grafana sets this to `true` on its alert rules' queries.
@@ -25,13 +31,14 @@ const QUERY_BYTES: usize = 64 << 10;
 /// A client that leaves sooner has only changed its mind, as a dashboard does on every zoom.
 const LEAST_TIMEOUT: Duration = Duration::from_secs(1);
 /// The status that proxies log for a request whose client left.
-const CLIENT_LEFT: &str = "499";
+const CLIENT_LEFT: u16 = 499;
 
 #[derive(Clone)]
 pub struct Frontend {
     pub limits: QueryLimits,
     pub overrides: Overrides,
     pub budget: Budget,
+    pub registry: Registry,
 }
 
 impl Frontend {
@@ -46,9 +53,40 @@ impl Frontend {
         Query::new(tenant, limits).on(Some(account))
     }
 
-    async fn run(&self, query: &Query, mut request: Request, next: Next) -> Result<Response> {
+    /// Runs a query where operators can see and stop it.
+    async fn run_listed(&self, query: &Query, request: Request, next: Next) -> Result<Response> {
         let mut charge = Charge::new(query);
         charge.add(QUERY_BYTES)?;
+        let (head, body) = request.into_parts();
+        let body = match query.until_deadline(Bytes::from_request(Request::new(body), &())).await? {
+            Ok(body) => body,
+            Err(refusal) => return Ok(refusal.into_response()),
+        };
+        let params = Params::of(&head, &body);
+        // That of a deletion may be a secret.
+        let names = TEXT_PARAMETERS.iter().filter(|_| !head.uri.path().contains("/delete"));
+        let texts = Vec::from_iter(names.flat_map(|name| params.all(name)).map(str::trim));
+        let policy = self.overrides.policy();
+        let mut blocked = policy.terms(query.tenant()).blocked_queries.iter();
+        if let Some((_, reason)) = blocked.find(|own| texts.iter().any(|text| own.0.matches(text)))
+        {
+            let cause = format!(
+                "the query is blocked by the cluster's operator (blocked_queries) {reason}"
+            );
+            return Err(Error::Invalid(cause.trim_end().into()));
+        }
+        let running = self.registry.begin(query, &head, &texts.join(" "));
+        let mut status = guard(CLIENT_LEFT, |status| self.registry.end(&running, status));
+        let outcome = tokio::select! {
+            outcome = self.run(query, Request::from_parts(head, body.into()), next) => outcome,
+            () = running.cancelled.notified() => Err(Error::Execution("an operator has cancelled the query".into())),
+        };
+        *status =
+            outcome.as_ref().map_or_else(treering_eval::http::status, Response::status).as_u16();
+        outcome
+    }
+
+    async fn run(&self, query: &Query, mut request: Request, next: Next) -> Result<Response> {
         request.extensions_mut().insert(query.clone());
         let response = query.until_deadline(query.run(next.run(request))).await??;
         // Its other tasks free their memory only when next scheduled, which can be after the client's next query.
@@ -86,10 +124,10 @@ async fn govern(
     };
     let abandoned = guard((), |()| {
         if started.elapsed() >= LEAST_TIMEOUT {
-            record(CLIENT_LEFT);
+            record(&CLIENT_LEFT.to_string());
         }
     });
-    let outcome = frontend.run(&query, request, next).await;
+    let outcome = frontend.run_listed(&query, request, next).await;
     ScopeGuard::into_inner(abandoned);
     let mut response = outcome.unwrap_or_else(|error| refusal(api, &error));
     if response.status() == StatusCode::SERVICE_UNAVAILABLE {
@@ -110,7 +148,12 @@ fn refusal(api: &str, error: &Error) -> Response {
     if api != "prometheus" {
         return (status, format!("{error}\n")).into_response();
     }
-    let kind = if matches!(error, Error::Timeout(_)) { "timeout" } else { "unavailable" };
+    let kind = match error {
+        Error::Timeout(_) => "timeout",
+        Error::Invalid(_) => "bad_data",
+        Error::Execution(_) => "execution",
+        _ => "unavailable",
+    };
     let body =
         serde_json::json!({"status": "error", "errorType": kind, "error": error.to_string()});
     (status, Json(body)).into_response()
@@ -133,6 +176,7 @@ mod tests {
             budget: Budget::start(config, Handle::current()).unwrap(),
             limits: QueryLimits { memory_bytes: SHARE, ..QueryLimits::default() },
             overrides: Overrides::default(),
+            registry: Registry::new("", Duration::MAX),
         };
         let fail = async |Extension(query): Extension<Query>| {
             let task = query.for_task();

@@ -5,6 +5,7 @@
 mod choice;
 mod frontend;
 mod placement;
+mod registry;
 mod reuse;
 mod scatter;
 mod task;
@@ -12,6 +13,7 @@ mod worker;
 
 pub use self::{
     frontend::{Frontend, STATS_HEADER},
+    registry::{Listed, Registry},
     reuse::reusing_results,
     scatter::Scatter,
     worker::Worker,

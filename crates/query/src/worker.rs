@@ -49,8 +49,11 @@ impl Worker {
             Ok(assignment) => {
                 let (tenant, limits) = (assignment.tenant.clone(), assignment.limits);
                 let query = Query::new(tenant, limits).on(Account::current());
+                let used_before = query.rank().used;
                 // Its querier cancels it, unless that is cut off or paused.
                 let result = query.until_deadline(self.run(query.clone(), assignment)).await;
+                let used = query.rank().used.saturating_sub(used_before);
+                query.record(|stats| stats.used_elsewhere += used);
                 Reply { result: result.flatten(), stats: query.stats() }
             }
             Err(error) => Reply { result: Err(error), stats: Stats::default() },

@@ -56,6 +56,8 @@ enum Command {
     Tenants(client::tenants::Args),
     /// Show or replace tenants' limits and retention.
     Limits(client::limits::Args),
+    /// List the running, costly and failed queries of all nodes, or cancel one.
+    Queries(client::queries::Args),
     /// Load, list or delete alerting and recording rules.
     Rules(client::rules::Args),
     /// Copy the history of a Prometheus, or of Mimir.
@@ -86,6 +88,7 @@ fn main() -> ExitCode {
         Command::Scale(args) => block_on(client::scale::run(args)),
         Command::Tenants(args) => block_on(client::tenants::run(args)),
         Command::Limits(args) => block_on(client::limits::run(args)),
+        Command::Queries(args) => block_on(client::queries::run(args)),
         Command::Rules(args) => block_on(client::rules::run(args)),
         Command::Import(args) => block_on(client::import::run(args)),
         Command::Settings(args) => block_on(client::settings::run(args)),

@@ -6,6 +6,7 @@ pub mod explain;
 pub mod fsck;
 pub mod import;
 pub mod limits;
+pub mod queries;
 pub mod query;
 mod question;
 pub mod rules;

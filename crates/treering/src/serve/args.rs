@@ -156,6 +156,9 @@ pub struct Args {
     /// The longest that a query may run.
     #[arg(long, env = "TREERING_QUERY_TIMEOUT", value_parser = parse_duration, default_value = "2m", help_heading = "Limits")]
     pub query_timeout: Duration,
+    /// A query that takes longer is logged, as is one that fails.
+    #[arg(long, env = "TREERING_LOG_QUERIES_LONGER_THAN", value_parser = parse_duration, default_value = "10s", help_heading = "Limits")]
+    pub log_queries_longer_than: Duration,
     /// The memory that one query may hold on one node [default: a fifth of --memory].
     #[arg(long, env = "TREERING_QUERY_MEMORY", help_heading = "Limits")]
     pub query_memory: Option<ByteSize>,

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::{
-    Router,
+    Extension, Json, Router,
     extract::{Query, State},
     http::{StatusCode, header},
     response::IntoResponse,
@@ -265,6 +265,23 @@ struct Consent {
 
 pub fn routes(node: Node) -> Router {
     Router::new().route("/admin/limits", get(show).put(store)).with_state(node)
+}
+
+/// Each request must carry its [`Tenant`] as an extension.
+pub fn tenant_routes(node: Node) -> Router {
+    Router::new().route("/api/v1/user_limits", get(show_own)).with_state(node)
+}
+
+async fn show_own(
+    State(node): State<Node>,
+    Extension(tenant): Extension<Tenant>,
+) -> Result<Json<Mapping>, Failure> {
+    let policy = node.policy().await?;
+    let file =
+        tokio::task::spawn_blocking(move || serde_norway::from_str(&policy.text).map_err(invalid));
+    let File { mut limits, mut overrides } = file.await.map_err(Error::from)??;
+    limits.extend(overrides.remove(tenant.as_str()).unwrap_or_default());
+    Ok(Json(limits))
 }
 
 async fn show(State(node): State<Node>) -> Result<impl IntoResponse, Failure> {

@@ -10,9 +10,11 @@ mod disk_cache;
 mod limits;
 mod link;
 mod listener;
+mod members;
 mod memory;
 mod page;
 mod peers;
+pub mod queries;
 mod reload;
 mod rules;
 mod slack;
@@ -35,7 +37,7 @@ use treering_logs::LogEngine;
 use treering_metrics::MetricsEngine;
 use treering_node::Node;
 use treering_promql::ReplicaNames;
-use treering_query::{Frontend, Scatter, Worker, reusing_results};
+use treering_query::{Frontend, Registry, Scatter, Worker, reusing_results};
 use treering_rpc::Client;
 
 pub use self::{access::TENANT_HEADER, args::Args, memory::default_memory_bytes};
@@ -143,7 +145,17 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     routes = routes.merge(access.require(&[Right::Admin], admin.routes().merge(usage)));
     routes = routes.merge(access.require(&[Right::Admin], caches.routes()));
     routes = routes.merge(access.require(&[Right::Admin], limits::routes(node.clone())));
-    let tenants = tenants::routes(node.clone(), ledger.clone(), samples, args.tls_ca.as_deref())?;
+    let members = members::Members::new(node.clone(), args.tls_ca.as_deref())?;
+    let registry = Registry::new(&node.id().to_string(), args.log_queries_longer_than);
+    let usage = tenants::Usage {
+        members: members.clone(),
+        ledger: ledger.clone(),
+        samples,
+        queries: registry.clone(),
+    };
+    let own = usage.tenant_routes().merge(limits::tenant_routes(node.clone()));
+    routes = routes.merge(access.require(&[Right::Read], own));
+    let tenants = usage.admin_routes().merge(queries::routes(members, registry.clone()));
     routes = routes.merge(access.require(&[Right::Admin], tenants)).merge(page::files());
     if args.roles().gateway {
         routes = routes.merge(access.require(
@@ -157,6 +169,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
             limits: args.query_limits(shares),
             overrides,
             budget: threads.budget.clone(),
+            registry,
         };
         let ruler =
             args.rules.ruler(&url, &node, &queries, scatter.clone(), env.store.clone(), shares)?;

@@ -1,23 +1,25 @@
 //! Single tenants' limits, from a file, and `/admin/tenants`: who uses what, and who is refused.
 
-use std::{collections::BTreeMap, path::Path, time::Duration};
+use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Context, Result};
 use axum::{
-    Json, Router,
-    http::{HeaderMap, header},
+    Extension, Json, Router,
+    extract::State,
+    http::{HeaderMap, Method},
     routing::get,
 };
 use bytesize::ByteSize;
-use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use treering_core::{Overrides, Tenant, TenantLimits};
 use treering_ingest::{Ledger, TenantUsage};
 use treering_metrics::MetricsEngine;
-use treering_node::Node;
+use treering_query::Registry;
+
+use super::members::Members;
 
 const OWN_PATH: &str = "/admin/tenants/own";
-const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+const OWN_STATS_PATH: &str = "/api/v1/user_stats/own";
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -113,34 +115,92 @@ impl Report {
     }
 }
 
-/// Each member is asked with the caller's own credentials.
-pub fn routes(
-    node: Node,
-    ledger: Ledger,
-    engine: MetricsEngine,
-    authority: Option<&Path>,
-) -> Result<Router> {
-    let client = crate::client::http_builder(authority)?.no_proxy().timeout(ASK_TIMEOUT).build()?;
-    let own = async move || {
-        let mut series = engine.active_series();
-        series.retain(|(tenant, ..)| !tenant.is_internal());
-        Json(OwnReport { tenants: ledger.usage(), series })
-    };
-    let gather = async move |mut headers: HeaderMap| {
-        let credentials = HeaderMap::from_iter(
-            headers.remove(header::AUTHORIZATION).map(|value| (header::AUTHORIZATION, value)),
-        );
-        let map = node.map();
-        let ask = async |address: &String| {
-            let request = client.get(format!("{address}{OWN_PATH}")).headers(credentials.clone());
-            request.send().await?.error_for_status()?.json::<OwnReport>().await
+#[derive(Clone)]
+pub struct Usage {
+    pub members: Members,
+    pub ledger: Ledger,
+    pub samples: MetricsEngine,
+    pub queries: Registry,
+}
+
+impl Usage {
+    pub fn admin_routes(&self) -> Router {
+        Router::new()
+            .route(
+                "/admin/tenants",
+                get(async |State(usage): State<Self>, headers| {
+                    Json(usage.gather(OWN_PATH, headers).await)
+                }),
+            )
+            .route(
+                OWN_PATH,
+                get(async |State(usage): State<Self>| Json(usage.own(|own| !own.is_internal()))),
+            )
+            .route("/usage_metrics", get(async |State(usage): State<Self>| usage.metrics()))
+            .with_state(self.clone())
+    }
+
+    /// Each request must carry its [`Tenant`] as an extension.
+    pub fn tenant_routes(&self) -> Router {
+        let all = async |State(usage): State<Self>,
+                         Extension(tenant): Extension<Tenant>,
+                         headers| {
+            let Report { mut tenants, unanswered } = usage.gather(OWN_STATS_PATH, headers).await;
+            Json(
+                serde_json::json!({"usage": tenants.remove(&tenant).unwrap_or_default(), "unanswered": unanswered.len()}),
+            )
         };
-        let addresses: std::collections::BTreeSet<_> =
-            map.members.values().map(|member| &member.address).collect();
-        let replies = join_all(addresses.iter().map(|address| ask(address))).await;
-        let silent = addresses.iter().zip(&replies).filter(|(_, reply)| reply.is_err());
-        let unanswered = silent.map(|(&address, _)| address.clone()).collect();
-        Json(Report::of(replies.into_iter().flatten().collect(), unanswered))
-    };
-    Ok(Router::new().route(OWN_PATH, get(own)).route("/admin/tenants", get(gather)))
+        let own = async |State(usage): State<Self>, Extension(tenant): Extension<Tenant>| {
+            Json(usage.own(|own| *own == tenant))
+        };
+        Router::new()
+            .route("/api/v1/user_stats", get(all))
+            .route(OWN_STATS_PATH, get(own))
+            .with_state(self.clone())
+    }
+
+    fn own(&self, is_wanted: impl Fn(&Tenant) -> bool) -> OwnReport {
+        let (mut tenants, mut series) = (self.ledger.usage(), self.samples.active_series());
+        tenants.retain(|tenant, _| is_wanted(tenant));
+        series.retain(|(tenant, ..)| is_wanted(tenant));
+        OwnReport { tenants, series }
+    }
+
+    async fn gather(&self, path: &str, headers: HeaderMap) -> Report {
+        let (replies, unanswered) = self.members.ask(Method::GET, path, headers).await;
+        Report::of(replies, unanswered)
+    }
+
+    /// This node's, in Prometheus's text format. No tenant's name needs an escape.
+    fn metrics(&self) -> String {
+        let mut lines = Vec::new();
+        let mut add = |name: &str, tenant: &Tenant, labels: &str, value: f64| {
+            lines.push(format!("treering_tenant_{name}{{tenant=\"{tenant}\"{labels}}} {value}\n"));
+        };
+        for (tenant, totals) in self.ledger.totals() {
+            for signal in treering_core::Signal::ALL {
+                let labels = format!(",signal=\"{}\"", signal.as_str());
+                add("records_total", &tenant, &labels, totals.records[signal as usize] as f64);
+                add("bytes_total", &tenant, &labels, totals.bytes[signal as usize] as f64);
+            }
+            for ((signal, reason), count) in totals.refused {
+                add(
+                    "refused_records_total",
+                    &tenant,
+                    &format!(",signal=\"{signal}\",reason=\"{reason}\""),
+                    count as f64,
+                );
+            }
+        }
+        for (tenant, series, epoch) in self.own(|own| !own.is_internal()).series {
+            add("active_series", &tenant, &format!(",epoch=\"{epoch}\""), series as f64);
+        }
+        for (tenant, totals) in self.queries.totals() {
+            add("queries_total", &tenant, "", totals.queries as f64);
+            add("query_cpu_seconds_total", &tenant, "", totals.cpu_seconds);
+            add("query_fetched_bytes_total", &tenant, "", totals.bytes_fetched as f64);
+        }
+        lines.sort_unstable();
+        lines.concat()
+    }
 }

@@ -234,3 +234,51 @@ overrides:
         "{text}"
     );
 }
+
+#[test]
+fn a_query_is_found_and_cancelled_through_another_node_and_then_blocked() {
+    const HEAVY: &str = "sum(quantile_over_time(0.9, common[4m:10ms]))";
+    let cluster = Cluster::start(2, &[]);
+    let (url, other) = (cluster.url(0), cluster.url(1));
+    assert_eq!(deliver(pods(url, "anonymous", 2000)).0, 204);
+    let ask = || {
+        let [start, end] = [0, 240].map(|later| (now_millis() / 1000 + later).to_string());
+        let form = url::form_urlencoded::Serializer::new(String::new())
+            .extend_pairs([("query", HEAVY), ("start", &start), ("end", &end), ("step", "0.05")])
+            .finish();
+        let request = HTTP
+            .post(format!("{url}/api/v1/query_range"))
+            .header("Content-Type", "application/x-www-form-urlencoded");
+        deliver(request.header("X-Grafana-User", "ann").body(form))
+    };
+    std::thread::scope(|scope| {
+        let asked = scope.spawn(ask);
+        let listed = eventually("the query", || {
+            get_json(other, "/admin/queries", &[])["queries"].get(0).cloned()
+        });
+        assert_eq!([&listed["text"], &listed["sender"]], [HEAVY, "127.0.0.1 x-grafana-user=ann"]);
+        treering(&["queries", "--cancel", listed["id"].as_str().unwrap(), "--url", other]);
+        let (status, reply) = asked.join().unwrap();
+        assert!(status == 422 && reply.contains("cancelled"), "{reply}");
+    });
+    let listed = treering(&["queries", "--url", other]);
+    assert!(listed.contains(" 422 ") && listed.contains(HEAVY), "{listed}");
+    load_limits(
+        &cluster,
+        "overrides: {anonymous: {blocked_queries: [{pattern: ':10ms]', regex: true, reason: ask ops}]}}",
+    );
+    let (status, reply) = ask();
+    assert!(status == 400 && reply.contains("ask ops"), "{reply}");
+    assert_eq!(
+        get_json(other, "/api/v1/user_limits", &[])["blocked_queries"][0]["reason"],
+        "ask ops"
+    );
+    assert_eq!(get_json(other, "/api/v1/user_stats", &[])["usage"]["active_series"], 2000);
+    let (_, usage) = deliver(HTTP.get(format!("{url}/usage_metrics")));
+    for line in [
+        r#"records_total{tenant="anonymous",signal="metrics"} 2000"#,
+        r#"queries_total{tenant="anonymous"} 1"#,
+    ] {
+        assert!(usage.contains(line), "{usage}");
+    }
+}
