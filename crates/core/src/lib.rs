@@ -56,7 +56,7 @@ pub use table::{
     Bounds, Engine, ErasedOf, Job, Log, Outcome, Phase, Replay, Seeds, Signal, Table, View,
     with_flushed,
 };
-pub use tenant::Tenant;
+pub use tenant::{TENANT_LABEL, Tenant};
 pub use time::{TimeRange, Timestamp, nanos};
 pub use treering_budget::{self as budget, Headroom};
 pub use write::{Batch, Fence, Reason, Refusal, Refusals, Sink};

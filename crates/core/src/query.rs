@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use treering_budget::{Account, Rank, Task};
 
-use crate::{DatabaseId, Error, Result, Tenant, Timestamp};
+use crate::{DatabaseId, Error, Labels, Matcher, Result, TENANT_LABEL, Tenant, Timestamp};
 
 /// Other nodes, also older ones, name this limit only in their error's text.
 const OVER_MEMORY: &str = "(--query-memory)";
@@ -91,6 +91,8 @@ impl Stats {
 #[derive(Clone, Debug, Default)]
 pub struct Query {
     tenant: Tenant,
+    /// It is one tenant's part of a query across several.
+    is_member: bool,
     limits: QueryLimits,
     usage: Arc<Usage>,
 }
@@ -124,7 +126,7 @@ impl Drop for Usage {
 
 impl Query {
     pub fn new(tenant: Tenant, limits: QueryLimits) -> Self {
-        Self { tenant, limits, usage: Arc::default() }
+        Self { tenant, is_member: false, limits, usage: Arc::default() }
     }
 
     /// Stands for the query whose task is running, where only its account is known.
@@ -155,7 +157,7 @@ impl Query {
 
     fn sharing(&self, whole: Arc<Whole>) -> Self {
         let usage = Usage { whole, held_bytes: 0.into(), granted_bytes: 0.into() };
-        Self { tenant: self.tenant.clone(), limits: self.limits, usage: Arc::new(usage) }
+        Self { tenant: self.tenant.clone(), usage: Arc::new(usage), ..*self }
     }
 
     fn account(&self) -> Option<&Account> {
@@ -214,6 +216,33 @@ impl Query {
     #[must_use]
     pub fn internal(&self, purpose: &str) -> Self {
         Self { tenant: self.tenant.internal(purpose), ..self.clone() }
+    }
+
+    /// The same query, reading another tenant. The records of a member show [`TENANT_LABEL`].
+    #[must_use]
+    pub fn reading(&self, tenant: Tenant, is_member: bool) -> Self {
+        Self { tenant, is_member, ..self.clone() }
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.is_member
+    }
+
+    /// What a selector asks of stored labels, or `None` if it rules out this member.
+    pub fn stored_matchers(&self, matchers: &[Matcher]) -> Option<Vec<Matcher>> {
+        let (on_tenant, others): (Vec<_>, _) =
+            matchers.iter().cloned().partition(|own| self.is_member && own.name() == TENANT_LABEL);
+        on_tenant.iter().all(|own| own.matches(self.tenant.owner())).then_some(others)
+    }
+
+    /// The labels that a member shows. As in Mimir, a stored [`TENANT_LABEL`] gets a prefix.
+    pub fn member_labels(&self, stored: &Labels) -> Labels {
+        fn displacing(labels: &Labels, name: &str, value: &str) -> Labels {
+            let moved =
+                labels.get(name).map(|old| displacing(labels, &format!("original_{name}"), old));
+            moved.as_ref().unwrap_or(labels).with(name, value)
+        }
+        displacing(stored, TENANT_LABEL, self.tenant.owner())
     }
 
     /// Set once its querier knows which map holds all that was acknowledged before it came.

@@ -267,8 +267,14 @@ fn splice<T: Stepped>(shard: &Shard, task: &T, pieces: &[Piece]) -> Result<Optio
 fn question<T: Stepped>(shard: &Shard, task: &T) -> Question {
     let steps = task.steps();
     let instant = (steps.end - steps.start == 1).then_some(steps.start);
-    let named =
-        (shard.query.tenant(), std::any::type_name::<T>(), &shard.keys, instant, task.at(0..1));
+    let named = (
+        shard.query.tenant(),
+        shard.query.is_member(),
+        std::any::type_name::<T>(),
+        &shard.keys,
+        instant,
+        task.at(0..1),
+    );
     xxh3_128(&wire::encode(&named))
 }
 

@@ -8,6 +8,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{Error, Result};
 
 const MAX_NAME_BYTES: usize = 150;
+const MAX_MEMBERS: usize = 100;
+/// Says whose each series and stream is, in a query across tenants.
+pub const TENANT_LABEL: &str = "__tenant_id__";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tenant(Arc<str>);
@@ -22,6 +25,31 @@ impl Tenant {
             )));
         }
         Ok(Self(name.into()))
+    }
+
+    /// Stands for several tenants in a query, as `a|b`.
+    pub fn federation<'a>(names: impl IntoIterator<Item = &'a str>) -> Result<Self> {
+        let names = std::collections::BTreeSet::from_iter(names);
+        if names.len() > MAX_MEMBERS {
+            return Err(Error::Invalid(format!("a query may span {MAX_MEMBERS} tenants")));
+        }
+        names.iter().try_for_each(|name| Self::new(name).map(drop))?;
+        Ok(Self(Vec::from_iter(names).join("|").into()))
+    }
+
+    pub fn is_federation(&self) -> bool {
+        self.0.contains('|')
+    }
+
+    /// Those of a federation, or else itself.
+    pub fn members(&self) -> impl Iterator<Item = Self> {
+        let (owners, purpose) = self.0.split_at(self.owner().len());
+        owners.split('|').map(move |owner| Self([owner, purpose].concat().into()))
+    }
+
+    /// Its name, less the purpose of an internal tenant.
+    pub fn owner(&self) -> &str {
+        self.0.split('/').next().unwrap_or_default()
     }
 
     /// A name read back from storage, which may be an internal tenant's.

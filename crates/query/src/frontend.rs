@@ -48,8 +48,11 @@ impl Frontend {
     }
 
     pub fn query(&self, tenant: Tenant, is_rule: bool) -> Query {
-        let account = self.budget.query(Rank { tenant: tenant.seed(), is_rule, ..Rank::default() });
-        let limits = self.overrides.query_limits(&tenant, self.limits);
+        let seed = tenant.members().next().unwrap_or_default().seed();
+        let account = self.budget.query(Rank { tenant: seed, is_rule, ..Rank::default() });
+        let limits = tenant
+            .members()
+            .fold(self.limits, |limits, own| self.overrides.query_limits(&own, limits));
         Query::new(tenant, limits).on(Some(account))
     }
 
@@ -67,8 +70,10 @@ impl Frontend {
         let names = TEXT_PARAMETERS.iter().filter(|_| !head.uri.path().contains("/delete"));
         let texts = Vec::from_iter(names.flat_map(|name| params.all(name)).map(str::trim));
         let policy = self.overrides.policy();
-        let mut blocked = policy.terms(query.tenant()).blocked_queries.iter();
-        if let Some((_, reason)) = blocked.find(|own| texts.iter().any(|text| own.0.matches(text)))
+        let blocked =
+            || query.tenant().members().flat_map(|own| &policy.terms(&own).blocked_queries);
+        if let Some((_, reason)) =
+            blocked().find(|own| texts.iter().any(|text| own.0.matches(text)))
         {
             let cause = format!(
                 "the query is blocked by the cluster's operator (blocked_queries) {reason}"

@@ -8,7 +8,7 @@ use std::pin::pin;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future, future::BoxFuture};
-use treering_core::{Backend, Charge, Error, Query, Result, Scope};
+use treering_core::{Backend, Charge, Error, KeySet, Query, Result, Scope};
 use treering_map::MemberId;
 use treering_node::Basis;
 
@@ -65,6 +65,7 @@ impl Job<'_> {
         let (scope, mut tried) = (Scope { keys: share.keys, ..scope.clone() }, tried.clone());
         let assignment = Assignment {
             tenant: query.tenant().clone(),
+            is_member: query.is_member(),
             limits: *query.limits(),
             signal: scope.signal,
             keys: scope.keys.clone(),
@@ -121,6 +122,18 @@ impl Job<'_> {
 #[async_trait]
 impl Backend for Scatter {
     async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
+        if query.tenant().is_federation() {
+            // Keys differ by tenant. Each worker narrows these to the task's.
+            let of_member = async |tenant| {
+                let scope = Scope { keys: KeySet::all(), ..scope };
+                self.scatter(&query.reading(tenant, true), scope, task.clone()).await
+            };
+            return Ok(future::try_join_all(Vec::from_iter(
+                query.tenant().members().map(of_member),
+            ))
+            .await?
+            .concat());
+        }
         let (here, may_reuse_results) = (&self.0, may_reuse_results());
         let spread = |basis| {
             let (job, scope) =

@@ -15,6 +15,9 @@ const MEMBERSHIP_CHECK: Duration = Duration::from_millis(250);
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Assignment {
     pub tenant: Tenant,
+    /// See [`Query::reading`].
+    #[serde(default)]
+    pub is_member: bool,
     pub limits: QueryLimits,
     pub signal: Signal,
     pub keys: KeySet,

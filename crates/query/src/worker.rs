@@ -48,7 +48,9 @@ impl Worker {
         let reply = match assignment {
             Ok(assignment) => {
                 let (tenant, limits) = (assignment.tenant.clone(), assignment.limits);
-                let query = Query::new(tenant, limits).on(Account::current());
+                let query = Query::new(tenant.clone(), limits)
+                    .reading(tenant, assignment.is_member)
+                    .on(Account::current());
                 let used_before = query.rank().used;
                 // Its querier cancels it, unless that is cut off or paused.
                 let result = query.until_deadline(self.run(query.clone(), assignment)).await;

@@ -56,6 +56,9 @@ pub struct Group {
     pub limit: Option<usize>,
     #[serde(default, skip_serializing_if = "Texts::is_empty")]
     pub labels: Texts,
+    /// The tenants that its rules read, in place of its own.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    source_tenants: Vec<String>,
     /// Thanos's. No answer here is ever partial.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     partial_response_strategy: Option<String>,
@@ -121,6 +124,11 @@ impl Group {
         Some(millis(&self.interval)).filter(|&millis| millis > 0).unwrap_or(DEFAULT_INTERVAL_MS)
     }
 
+    pub fn sources(&self) -> Result<Option<Tenant>> {
+        let names = self.source_tenants.iter().map(String::as_str);
+        (!self.source_tenants.is_empty()).then(|| Tenant::federation(names)).transpose()
+    }
+
     pub fn query_offset_ms(&self) -> i64 {
         millis(&self.query_offset)
     }
@@ -146,7 +154,8 @@ impl Group {
     /// Tells apart the rules that share a name and labels. Part of the storage format.
     pub fn fingerprint(&self, rule: &Definition) -> u64 {
         let parts = (&rule.record, &rule.alert, &rule.labels, &rule.expr, &self.labels);
-        xxh3_64(&serde_json::to_vec(&parts).expect("strings are JSON"))
+        let text = serde_json::to_string(&parts).expect("strings are JSON");
+        xxh3_64((text + &self.source_tenants.join("|")).as_bytes())
     }
 
     /// Tells apart all that decides a recording rule's samples and their times. Part of the storage format.
@@ -158,7 +167,13 @@ impl Group {
     /// What is left of it once it is deleted.
     pub fn without_rules(&self) -> Self {
         let (interval, query_offset) = (self.interval.clone(), self.query_offset.clone());
-        Self { name: self.name.clone(), interval, query_offset, ..Self::default() }
+        Self {
+            name: self.name.clone(),
+            interval,
+            query_offset,
+            source_tenants: self.source_tenants.clone(),
+            ..Self::default()
+        }
     }
 
     /// Its rules that `next` does not have as they are, without their annotations.
@@ -188,6 +203,7 @@ impl Group {
                 + periods([&rule.hold, &rule.keep_firing_for])
         };
         let settings = periods([&self.interval, &self.query_offset])
+            + self.source_tenants.iter().map(String::len).sum::<usize>()
             + self.partial_response_strategy.as_ref().map_or(0, String::len);
         let labels = self.labels.bytes() * self.rules.len().max(1);
         settings + labels + self.rules.iter().map(own).sum::<usize>()

@@ -64,6 +64,10 @@ pub trait Host: Send + Sync + 'static {
     async fn run(&self, tenant: Tenant, job: Job) -> Result<()>;
 }
 
+/// Among the extensions of a request that stores rules, it tells why its sender may not read a tenant.
+#[derive(Clone)]
+pub struct MayRead(pub Arc<dyn Fn(Tenant) -> Result<(), String> + Send + Sync>);
+
 pub struct Config {
     pub host: Arc<dyn Host>,
     pub backend: Arc<dyn Backend>,

@@ -4,8 +4,8 @@ use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
 use treering_core::{
-    Backend, Charge, Error, Labels, METRIC_NAME, Matcher, Query, QueryLimits, Result, Timestamp,
-    budget::give_way,
+    Backend, Charge, Error, Labels, METRIC_NAME, Matcher, Query, QueryLimits, Result, Tenant,
+    Timestamp, budget::give_way,
 };
 use treering_eval::{Grid, Pacer};
 use treering_promql::{Data, Points, Timing, Value};
@@ -33,6 +33,7 @@ pub struct Rule {
     /// Present if it is an alerting rule.
     pub alerting: Option<Alerting>,
     reads: Option<Vec<String>>,
+    sources: Option<Tenant>,
     /// A template's `query` may read anything.
     pub may_query: bool,
     /// Its group's, and then its own.
@@ -98,6 +99,7 @@ impl Rule {
             language,
             alerting: is_alerting.then_some(Alerting { hold_ms, keep_firing_ms }),
             reads,
+            sources: group.sources().map_err(|error| format!("source_tenants: {error}"))?,
             may_query,
             labels,
             annotations: rule.annotations.clone(),
@@ -108,6 +110,11 @@ impl Rule {
     /// The metrics that its expression reads, or `None` if that may be any.
     pub fn metrics_read(&self) -> Option<&[String]> {
         self.reads.as_deref()
+    }
+
+    /// The query by which it reads its input.
+    pub fn reading(&self, query: &Query) -> Query {
+        self.sources.clone().map_or_else(|| query.clone(), |own| query.reading(own, false))
     }
 
     pub fn may_read(&self, metric: &str) -> bool {
@@ -217,6 +224,7 @@ impl Rule {
         text: &str,
         Grid { start, step, len }: Grid,
     ) -> Result<Vec<Vec<(Labels, Value)>>> {
+        let query = &self.reading(query);
         if self.language == Language::Logql {
             let [start, step] = [start, step].map(|millis| Timestamp::from_millis(millis).0);
             let all =

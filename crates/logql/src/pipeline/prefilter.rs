@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use regex_syntax::hir::{Class, Hir, HirKind};
-use treering_core::MatchOp;
+use treering_core::{MatchOp, TENANT_LABEL};
 use treering_logs::Prefilter;
 
 use super::{record::CLASH_SUFFIX, step::Step};
@@ -125,7 +125,7 @@ pub fn for_labels(steps: &[Step]) -> Prefilter {
         };
         for matcher in matchers.into_iter().filter(|matcher| matcher.op() == MatchOp::Equal) {
             let (name, value) = (matcher.name(), matcher.value());
-            if value.is_empty() || name.ends_with(CLASH_SUFFIX) {
+            if value.is_empty() || name.ends_with(TENANT_LABEL) || name.ends_with(CLASH_SUFFIX) {
                 continue;
             }
             let stored = Prefilter::Label { name: name.into(), value: value.into() };

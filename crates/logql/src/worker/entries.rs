@@ -15,10 +15,10 @@ use bumpalo::Bump;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use treering_core::{Labels, Query, Result, Shard, TimeRange, Timestamp, budget::give_way};
-use treering_logs::{Block, Order, Run, Scan, Scans, Select, Unit, selector_keys};
+use treering_logs::{Block, Order, Run, Scan, Select, Unit, selector_keys};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{MAX_PARALLEL_UNITS, Source, Task, each_unit};
+use super::{MAX_PARALLEL_UNITS, Source, Task, each_unit, member::Scans};
 use crate::{
     convert::SECOND,
     pipeline::{Origin, Pipeline, Record, Wanted},

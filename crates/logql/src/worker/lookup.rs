@@ -4,9 +4,12 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use treering_core::{Charge, KeySet, Labels, Matcher, Result, Shard, TimeRange};
-use treering_logs::{StreamVolume, each_stream, selector_keys, volumes};
+use treering_logs::{StreamVolume, selector_keys};
 
-use super::{Source, Task};
+use super::{
+    Source, Task,
+    member::{each_stream, volumes},
+};
 
 /// What is found is held as it is, and in the reply.
 const HELD_COPIES: usize = 2;

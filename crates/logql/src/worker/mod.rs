@@ -3,6 +3,7 @@
 mod counter;
 mod entries;
 mod lookup;
+mod member;
 mod partials;
 mod reuse;
 mod samples;

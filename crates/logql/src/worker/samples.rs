@@ -14,11 +14,13 @@ use treering_core::{
 };
 use treering_eval::{Grid, Grouping, OverTime, distribution::Bracket};
 use treering_logs::{
-    Block, MINUTE_NANOS, Order, Run, Scan, Scans, Select, Tally, Totals, Unit, is_level,
-    selector_keys,
+    Block, MINUTE_NANOS, Order, Run, Scan, Select, Tally, Totals, Unit, is_level, selector_keys,
 };
 
-use super::{MAX_PARALLEL_UNITS, Source, Task, counter::Counter, each_unit, partials::Partials};
+use super::{
+    MAX_PARALLEL_UNITS, Source, Task, counter::Counter, each_unit, member::Scans,
+    partials::Partials,
+};
 use crate::{
     convert::SECOND,
     panes::{Pane, Windows},

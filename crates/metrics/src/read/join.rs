@@ -240,7 +240,11 @@ impl<'a> Joiner<'a> {
 
     fn add_block(&mut self, source: u32, block: &Dictionary, rows: Vec<u32>) {
         let has_erased = !self.plan.sources[source as usize].erased.is_empty();
-        if rows.is_empty() || has_erased || !takes_hashes(block, rows.len()) {
+        if rows.is_empty()
+            || has_erased
+            || self.plan.query.is_member()
+            || !takes_hashes(block, rows.len())
+        {
             let mut stored = mem::take(&mut self.scratch[0]);
             for row in rows {
                 block.stored(row as usize, &mut stored);
@@ -325,6 +329,9 @@ impl<'a> Joiner<'a> {
         }
         let shown = mem::take(shown);
         packed = if is_replica { &shown } else { packed };
+        let of_member =
+            plan.query.is_member().then(|| plan.query.member_labels(&Labels::from_packed(packed)));
+        packed = of_member.as_ref().map_or(packed, Labels::packed);
         self.add(source, id, hash, replica, |joined| {
             match &plan.needs.labels {
                 None => joined.labels.push_str(packed),

@@ -9,7 +9,8 @@ use std::{mem, ops::Range, sync::Arc};
 use foldhash::{HashMap, HashSet};
 use futures::TryStreamExt;
 use treering_core::{
-    Charge, KeyRange, KeySet, Labels, Matcher, Result, Shard, TimeRange, Weigh, re2::MatchPacer,
+    Charge, KeyRange, KeySet, Labels, Matcher, Result, Shard, TENANT_LABEL, TimeRange, Weigh,
+    re2::MatchPacer,
 };
 
 use super::{
@@ -197,6 +198,9 @@ pub async fn series(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Res
         }
     }
     let mut found = Vec::from_iter(found);
+    if shard.query.is_member() {
+        found.iter_mut().for_each(|own| *own = shard.query.member_labels(own));
+    }
     found.sort_unstable();
     Ok(found)
 }
@@ -207,7 +211,13 @@ pub async fn label_names(
     matchers: &[Matcher],
     time: TimeRange,
 ) -> Result<Vec<String>> {
-    texts(shard, None, matchers, time).await
+    let names = texts(shard, None, matchers, time).await?;
+    if !shard.query.is_member() || names.is_empty() {
+        return Ok(names);
+    }
+    let all =
+        shard.query.member_labels(&Labels::from_sorted(names.iter().map(|name| (name, name))));
+    Ok(all.iter().map(|own| own.0.into()).collect())
 }
 
 /// The values that those series have for one label, sorted.
@@ -217,7 +227,14 @@ pub async fn label_values(
     matchers: &[Matcher],
     time: TimeRange,
 ) -> Result<Vec<String>> {
-    texts(shard, Some(name), matchers, time).await
+    if shard.query.is_member() && name == TENANT_LABEL {
+        let has_any = !texts(shard, None, matchers, time).await?.is_empty();
+        return Ok(Vec::from_iter(has_any.then(|| shard.query.tenant().owner().into())));
+    }
+    let stored = name
+        .strip_prefix("original_")
+        .filter(|own| shard.query.is_member() && *own == TENANT_LABEL);
+    texts(shard, stored.or(Some(name)), matchers, time).await
 }
 
 /// The values of `label`, or else the label names, of the series that are present.

@@ -90,7 +90,10 @@ impl Plan {
         detail: Detail,
         needs: Needs,
     ) -> Result<Self> {
-        let shard = shard.within(&selector_keys(shard.query.tenant(), matchers));
+        let matchers = shard.query.stored_matchers(matchers);
+        let keys = matchers.as_ref().map(|own| selector_keys(shard.query.tenant(), own));
+        let (shard, matchers) =
+            (shard.within(&keys.unwrap_or_default()), &matchers.unwrap_or_default());
         Ok(Self {
             sources: Source::open_all(&shard, matchers, time, detail).await?,
             merges_replicas: !ReplicaLabels::default().are_named_in(matchers),
@@ -142,13 +145,15 @@ impl Plan {
         Ok(Self { margin_ms, ..plan })
     }
 
-    /// Reads some of the same series, for another time.
+    /// Reads some of the same series, for another time and with no label of their tenant.
     pub async fn select_again(
         &self,
         keys: &KeySet,
         time: TimeRange,
     ) -> Result<BoxStream<'static, Result<Part>>> {
-        select(&self.shard.within(keys), &self.matchers, time, Needs::default()).await
+        let query = self.query.reading(self.query.tenant().clone(), false);
+        select(&Shard { query, ..self.shard.within(keys) }, &self.matchers, time, Needs::default())
+            .await
     }
 
     /// One of so many equal shares of the query's memory.

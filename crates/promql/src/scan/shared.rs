@@ -54,7 +54,13 @@ pub async fn columns(shard: &Shard, scan: Scan, reduce: Reduce) -> Result<Bytes>
     // A query that takes no cached result wants to be timed alone.
     if let Some(results) = shard.databases.results().filter(|_| is_light) {
         let node = Arc::as_ptr(&results).addr();
-        let key = wire::encode(&(node, shard.query.tenant(), &shard.keys, &scan.source.matchers));
+        let key = wire::encode(&(
+            node,
+            shard.query.tenant(),
+            shard.query.is_member(),
+            &shard.keys,
+            &scan.source.matchers,
+        ));
         if let Some((run, place)) = join(xxh3_128(&key), shard, &scan, &reduce)
             && let Some((mut replies, read)) = run.wait().await?
         {

@@ -16,7 +16,7 @@ use treering_core::{Error, Tenant};
 
 use super::Failure;
 use crate::{
-    Ruler,
+    MayRead, Ruler,
     catalog::Stored,
     group::{Group, GroupKey, Language, check_name, check_tenant_bytes},
     upload::Upload,
@@ -138,6 +138,7 @@ async fn apart<T: Send + 'static>(
 async fn store(
     State(api): State<Api>,
     Extension(tenant): Extension<Tenant>,
+    may_read: Option<Extension<MayRead>>,
     Path(namespace): Path<String>,
     body: String,
 ) -> Result<Response, Failure> {
@@ -148,6 +149,16 @@ async fn store(
     let Upload { groups, is_file, .. } =
         apart(&api.0, move || Upload::parse(&body, language)).await??;
     drop(place);
+    for group in &groups {
+        if let Some(sources) = group.sources()? {
+            let verdict = may_read
+                .as_ref()
+                .map_or(Err("it is unknown who asks".into()), |own| own.0.0(sources));
+            verdict.map_err(|cause| {
+                Failure(StatusCode::FORBIDDEN, format!("source_tenants: {cause}"))
+            })?;
+        }
+    }
     let mut changes = BTreeMap::new();
     if is_file {
         let place = Place { namespace: Some(namespace.clone()), group: None };

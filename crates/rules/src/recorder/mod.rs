@@ -263,9 +263,9 @@ impl Recording {
         });
         counter!("treering_rule_times_evaluated_total").increment(times.len as u64);
         let (revisions, scopes, margin_nanos) = answer.await?;
-        for scope in scopes {
+        for (tenant, scope) in scopes {
             let reach = Reach::of(scope.time.widened(margin_nanos), times);
-            self.watch.note(scope.signal, &scope.keys, reach);
+            self.watch.note((tenant, scope.signal), &scope.keys, reach);
             self.tracks[at].note_reach(scope.signal, reach);
         }
         revisions

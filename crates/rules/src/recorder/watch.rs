@@ -31,7 +31,7 @@ const SAVED_TURNS: i64 = 3;
 /// A backend that notes what is read through it.
 pub struct Noting {
     backend: Arc<dyn Backend>,
-    scopes: Mutex<Vec<Scope>>,
+    scopes: Mutex<Vec<(Tenant, Scope)>>,
 }
 
 impl Noting {
@@ -39,7 +39,7 @@ impl Noting {
         Self { backend, scopes: Mutex::default() }
     }
 
-    pub fn into_scopes(self) -> Vec<Scope> {
+    pub fn into_scopes(self) -> Vec<(Tenant, Scope)> {
         self.scopes.into_inner()
     }
 }
@@ -47,7 +47,9 @@ impl Noting {
 #[async_trait]
 impl Backend for Noting {
     async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
-        self.scopes.lock().push(scope.clone());
+        let keys = if query.tenant().is_federation() { KeySet::all() } else { scope.keys.clone() };
+        let read = Scope { keys, ..scope };
+        self.scopes.lock().extend(query.tenant().members().map(|own| (own, read.clone())));
         self.backend.scatter(query, scope, task).await
     }
 }
@@ -77,7 +79,7 @@ impl Reach {
     }
 }
 
-/// What one group reads of one signal.
+/// What one group reads of one tenant and signal.
 #[derive(Default)]
 struct Watched {
     keys: KeySet,
@@ -88,7 +90,7 @@ struct Watched {
 
 #[derive(Default)]
 pub struct Watch {
-    signals: BTreeMap<Signal, Watched>,
+    signals: BTreeMap<(Tenant, Signal), Watched>,
     /// Records before this are past retention.
     pub floor_ms: i64,
     /// When the last look that succeeded began.
@@ -98,8 +100,8 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn note(&mut self, signal: Signal, keys: &KeySet, reach: Reach) {
-        let watched = self.signals.entry(signal).or_default();
+    pub fn note(&mut self, source: (Tenant, Signal), keys: &KeySet, reach: Reach) {
+        let watched = self.signals.entry(source).or_default();
         watched.reach.widen(reach);
         if watched.keys.intersect(keys) != *keys {
             (watched.keys, self.due_ms) = (watched.keys.union(keys), 0);
@@ -114,25 +116,29 @@ impl Watch {
         tenant: &Tenant,
         times: Range<i64>,
     ) -> Result<Vec<(Signal, TimeRange)>> {
-        let scopes =
-            Vec::from_iter(self.signals.iter().map(|(&signal, Watched { keys, reach, .. })| {
+        let scopes = Vec::from_iter(self.signals.iter().map(
+            |((tenant, signal), Watched { keys, reach, .. })| {
                 let [start, end] = [times.start - reach.before_ms, times.end + reach.after_ms];
                 let time =
                     TimeRange::new(Timestamp::from_millis(start), Timestamp::from_millis(end));
-                Scope { signal, keys: keys.clone(), time }
-            }));
+                (tenant.clone(), Scope { signal: *signal, keys: keys.clone(), time })
+            },
+        ));
         let surveys = ruler.query(tenant, async move |ruler, query| {
-            let surveys = scopes.iter().map(|scope| ruler.config.host.changes(&query, scope));
+            let scopes =
+                Vec::from_iter(scopes.into_iter().map(|own| (query.reading(own.0, false), own.1)));
+            let surveys =
+                scopes.iter().map(|(query, scope)| ruler.config.host.changes(query, scope));
             futures::future::try_join_all(Vec::from_iter(surveys)).await
         });
-        let mut written = Vec::new();
-        for ((&signal, watched), survey) in self.signals.iter_mut().zip(surveys.await?) {
+        let (mut written, surveys) = (Vec::new(), surveys.await?);
+        self.floor_ms = surveys.iter().map(|own| own.floor.millis()).max().unwrap_or(self.floor_ms);
+        for ((&(_, signal), watched), survey) in self.signals.iter_mut().zip(surveys) {
             for (id, changes) in &survey.databases {
                 let seen = watched.seen.get(id).copied().unwrap_or_default();
                 written.extend(changes.since(seen).map(|time| (signal, time)));
             }
             watched.seen = survey.databases.iter().map(|own| (own.0, own.1.revision())).collect();
-            self.floor_ms = survey.floor.millis();
         }
         Ok(written)
     }

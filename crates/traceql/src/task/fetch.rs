@@ -20,7 +20,11 @@ impl Querier {
         // Unlike other replies, these are no larger when decoded.
         for reply in self.backend.scatter(&self.query, scope, task).await? {
             self.query.charge(reply.len())?;
-            found.extend(wire::decode::<Found>(&reply)?);
+            for (id, more) in wire::decode::<Found>(&reply)? {
+                // Several tenants may have spans of one trace.
+                let join = |own: &mut Bytes| *own = [&own[..], &more].concat().into();
+                found.entry(id).and_modify(join).or_insert(more);
+            }
         }
         Ok(ids.iter().filter_map(|id| found.remove_entry(id)).collect())
     }

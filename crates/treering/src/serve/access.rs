@@ -20,6 +20,7 @@ use serde::Deserialize;
 use sha2::{Digest, Sha256};
 use treering_core::Tenant;
 use treering_logql::Permission;
+use treering_rules::MayRead;
 
 pub const TENANT_HEADER: &str = "x-scope-orgid";
 /// Set by the page, since browsers send `Sec-Fetch-Mode` only over TLS and to loopback.
@@ -126,11 +127,21 @@ impl Access {
     /// Guards the routes, and gives each request that passes the [`Tenant`] for which it has all
     /// these rights. One that outlives its reply, as a tail does, also gets its [`Permission`].
     pub fn require(&self, rights: &'static [Right], routes: Router) -> Router {
+        self.guard(rights, false, routes)
+    }
+
+    /// The same for queries, which may name several tenants, and then need the right for each.
+    pub fn require_reading_each(&self, routes: Router) -> Router {
+        self.guard(&[Right::Read], true, routes)
+    }
+
+    fn guard(&self, rights: &'static [Right], may_span: bool, routes: Router) -> Router {
         let access = self.clone();
         routes.route_layer(middleware::from_fn(move |mut request: Request, next: Next| {
             let (access, secret) = (access.clone(), presented(request.headers()));
             async move {
-                let named = named_tenant(request.headers());
+                let outlives = request.headers().contains_key(header::UPGRADE);
+                let named = named_tenant(request.headers(), may_span && !outlives);
                 let tenant = match named.and_then(|named| access.check(rights, secret, named)) {
                     Ok(tenant) => tenant,
                     Err((status, message)) => {
@@ -140,7 +151,17 @@ impl Access {
                     }
                 };
                 request.extensions_mut().insert(tenant.clone());
-                if request.headers().contains_key(header::UPGRADE) {
+                if rights == [Right::Read, Right::Write] {
+                    let access = access.clone();
+                    let may_read = move |other| {
+                        access
+                            .check(&[Right::Read], secret, Some(other))
+                            .map(drop)
+                            .map_err(|own| own.1)
+                    };
+                    request.extensions_mut().insert(MayRead(Arc::new(may_read)));
+                }
+                if outlives {
                     request.extensions_mut().insert(Permission::new(move || {
                         let verdict = access.check(rights, secret, Some(tenant.clone()));
                         verdict.map(drop).map_err(|(_, message)| message)
@@ -171,16 +192,23 @@ impl Access {
             Some(named) => named,
             None => {
                 let listed = grants.iter().flat_map(|grant| &grant.tenants);
-                let usable: BTreeSet<_> = listed.filter(|name| lacks(name).is_none()).collect();
+                let usable =
+                    BTreeSet::from_iter(listed.clone().filter(|name| lacks(name).is_none()));
+                // So that the refusal names the tenant that was meant.
+                let usable = if usable.is_empty() { listed.collect() } else { usable };
                 match usable.first() {
                     Some(only) if usable.len() == 1 && *only != ANY_TENANT => parse_tenant(only)?,
                     _ => Tenant::default(),
                 }
             }
         };
-        let Some(right) = lacks(tenant.as_str()) else { return Ok(tenant) };
-        let cause = format!("these credentials lack the {right:?} right for tenant {tenant}");
-        Err((StatusCode::FORBIDDEN, cause.to_lowercase()))
+        let lacking = tenant.as_str().split('|').find_map(|own| Some((own, lacks(own)?)));
+        let Some((tenant, right)) = lacking else { return Ok(tenant) };
+        let right = format!("{right:?}").to_lowercase();
+        Err((
+            StatusCode::FORBIDDEN,
+            format!("these credentials lack the {right} right for tenant {tenant}"),
+        ))
     }
 }
 
@@ -194,12 +222,19 @@ impl Grant {
 type Denial = (StatusCode, String);
 
 fn parse_tenant(name: &str) -> Result<Tenant, Denial> {
-    Tenant::new(name).map_err(|error| (StatusCode::BAD_REQUEST, format!("X-Scope-OrgID: {error}")))
+    Tenant::federation(name.split('|'))
+        .map_err(|error| (StatusCode::BAD_REQUEST, format!("X-Scope-OrgID: {error}")))
 }
 
-fn named_tenant(headers: &HeaderMap) -> Result<Option<Tenant>, Denial> {
+fn named_tenant(headers: &HeaderMap, may_span: bool) -> Result<Option<Tenant>, Denial> {
     let named = headers.get(TENANT_HEADER).filter(|name| !name.is_empty());
-    named.map(|name| parse_tenant(&String::from_utf8_lossy(name.as_bytes()))).transpose()
+    match named.map(|name| parse_tenant(&String::from_utf8_lossy(name.as_bytes()))).transpose()? {
+        Some(own) if own.is_federation() && !may_span => Err((
+            StatusCode::BAD_REQUEST,
+            "X-Scope-OrgID: only a query may name several tenants".into(),
+        )),
+        named => Ok(named),
+    }
 }
 
 fn presented(headers: &HeaderMap) -> Option<Fingerprint> {

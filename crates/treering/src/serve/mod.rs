@@ -180,9 +180,11 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         let deletions = govern(deletions::routes(node.clone(), scatter.clone()));
         routes = routes.merge(access.require(&[Right::Delete], deletions));
         let root = read_routes(scatter).layer(Extension(tails.clone())).merge(prometheus.clone());
+        let reads = govern(root).nest("/prometheus", govern(prometheus));
+        routes = routes.merge(access.require_reading_each(reads));
         // Mimir's prefix, under which Loki lists its rules.
-        let reads = govern(root.merge(ruler.status_routes(false)))
-            .nest("/prometheus", govern(prometheus.merge(ruler.status_routes(true))))
+        let reads = govern(ruler.status_routes(false))
+            .nest("/prometheus", govern(ruler.status_routes(true)))
             .merge(ruler.reading_routes());
         routes = routes.merge(access.require(&[Right::Read], reads));
         // A rule both reads and writes.

@@ -10,6 +10,7 @@ mod copies;
 mod damage;
 mod deploy;
 mod erasure;
+mod federation;
 mod fixture;
 mod harness;
 mod lifecycle;

@@ -1,0 +1,73 @@
+//! Storage's reads, with the label of the tenant where a query spans several.
+
+use treering_core::{Labels, Matcher, Query, Result, Shard, TimeRange};
+use treering_logs::{Order, Scan, Select, StreamVolume, Totals};
+
+/// The shard is empty if the selector rules out its tenant.
+fn stored(shard: &Shard, matchers: &[Matcher]) -> (Shard, Vec<Matcher>) {
+    match shard.query.stored_matchers(matchers) {
+        Some(matchers) => (shard.clone(), matchers),
+        None => (shard.within(&Default::default()), Vec::new()),
+    }
+}
+
+pub struct Scans(treering_logs::Scans, Query);
+
+impl Scans {
+    pub async fn new(shard: &Shard, select: Select, order: Order) -> Result<Self> {
+        let (shard, matchers) = stored(shard, &select.matchers);
+        let scans = treering_logs::Scans::new(&shard, Select { matchers, ..select }, order).await?;
+        Ok(Self(scans, shard.query))
+    }
+
+    pub async fn summing(
+        shard: &Shard,
+        select: Select,
+        mut take: impl FnMut(&Labels, &[Totals<'_>]) -> Result<bool>,
+    ) -> Result<Self> {
+        let ((shard, matchers), query) = (stored(shard, &select.matchers), &shard.query);
+        let scans =
+            treering_logs::Scans::summing(&shard, Select { matchers, ..select }, |own, totals| {
+                if query.is_member() {
+                    take(&query.member_labels(own), totals)
+                } else {
+                    take(own, totals)
+                }
+            });
+        Ok(Self(scans.await?, query.clone()))
+    }
+
+    pub async fn next(&mut self, time: TimeRange) -> Result<Option<Scan>> {
+        let mut next = self.0.next(time).await?;
+        if let Some(scan) = next.as_mut().filter(|_| self.1.is_member()) {
+            scan.streams = scan.streams.iter().map(|own| self.1.member_labels(own)).collect();
+        }
+        Ok(next)
+    }
+}
+
+pub async fn each_stream(
+    shard: &Shard,
+    matchers: &[Matcher],
+    time: TimeRange,
+    mut visit: impl FnMut(&Labels) -> Result<()>,
+) -> Result<()> {
+    let ((shard, matchers), query) = (stored(shard, matchers), &shard.query);
+    let visit = |own: &Labels| {
+        if query.is_member() { visit(&query.member_labels(own)) } else { visit(own) }
+    };
+    treering_logs::each_stream(&shard, &matchers, time, visit).await
+}
+
+pub async fn volumes(
+    shard: &Shard,
+    matchers: &[Matcher],
+    time: TimeRange,
+) -> Result<Vec<StreamVolume>> {
+    let (shard, matchers) = stored(shard, matchers);
+    let mut all = treering_logs::volumes(&shard, &matchers, time).await?;
+    if shard.query.is_member() {
+        all.iter_mut().for_each(|own| own.labels = shard.query.member_labels(&own.labels));
+    }
+    Ok(all)
+}

@@ -1,0 +1,126 @@
+//! Queries and rules across tenants.
+
+use reqwest::blocking::RequestBuilder;
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{Cluster, HTTP, eventually, now_millis, write_file},
+    senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, span},
+};
+
+const CREDENTIALS: &str = r#"
+[[credential]]
+token = "all"
+tenants = ["*"]
+rights = ["read", "write"]
+
+[[credential]]
+token = "some"
+tenants = ["a", "b", "sre"]
+rights = ["read", "write"]
+"#;
+
+#[test]
+fn queries_and_rules_span_the_tenants_that_their_credentials_may_read() {
+    let dir = tempfile::tempdir().unwrap();
+    let file = write_file(dir.path(), "credentials.toml", CREDENTIALS);
+    let cluster = Cluster::start_in(
+        dir,
+        2,
+        &[("TREERING_CREDENTIALS", &file), ("TREERING_FLUSH_INTERVAL", "2s")],
+    );
+    let (url, now) = (cluster.url(0), now_millis());
+    let send = |token, tenant, request: RequestBuilder| {
+        deliver(request.bearer_auth(token).header("X-Scope-OrgID", tenant))
+    };
+    let load = |pod, value| {
+        remote_write(url, vec![series(&[("__name__", "load"), ("pod", pod)], &[(now, value)])])
+    };
+    for (tenant, value) in [("a", 1.0), ("b", 2.0), ("c", 4.0)] {
+        let line =
+            loki_push(url, json!([{"stream": {"app": "x"}, "values": [[nanos(now), "same"]]}]));
+        let spans = otlp_spans(url, vec![span(tenant, 9, now), span(tenant, value as u64, now)]);
+        for request in [load("x", value), line, spans] {
+            assert!(send("all", tenant, request).0 < 300);
+        }
+    }
+    let get = |tenant, path: &str, query: &str| {
+        let [start, end] = [-60, 200].map(|own| (now / 1000 + own).to_string());
+        let parameters =
+            [("query", query), ("q", query), ("start", &start), ("end", &end), ("time", &end)];
+        let (status, body) =
+            send("some", tenant, HTTP.get(format!("{url}{path}")).query(&parameters));
+        assert_eq!(status, 200, "{body}");
+        serde_json::from_str::<Value>(&body).unwrap()
+    };
+    let values = |tenant, path, query| {
+        let reply = get(tenant, path, query);
+        let show = |own: &Value| {
+            format!(
+                "{}={}",
+                own["metric"]["__tenant_id__"].as_str().unwrap_or(""),
+                own["value"][1].as_str().unwrap()
+            )
+        };
+        let mut all = Vec::from_iter(reply["data"]["result"].as_array().unwrap().iter().map(show));
+        all.sort();
+        all.join(" ")
+    };
+    let (promql, logql) = ("/api/v1/query", "/loki/api/v1/query");
+    let check = || {
+        for (tenant, path, query, expected) in [
+            ("a", promql, "{pod='x'}", "=1"),
+            ("a|b", promql, "{pod='x'}", "a=1 b=2"),
+            ("b|a|b", promql, "sum(load{pod='x'})", "=3"),
+            ("a|b", promql, "sum by (__tenant_id__) (load{pod='x', __tenant_id__!='a'})", "b=2"),
+            ("a|b", logql, "count_over_time({app=`x`}[1h])", "a=1 b=1"),
+            ("a|b", logql, "sum by (__tenant_id__) (count_over_time({app=`x`}[1h]))", "a=1 b=1"),
+            ("a|b", logql, "sum(count_over_time({__tenant_id__=`a`}[1h]))", "=1"),
+            ("a|b", logql, "count_over_time({app=`x`} | __tenant_id__=`b` [1h])", "b=1"),
+        ] {
+            assert_eq!(values(tenant, path, query), expected, "{query}");
+        }
+        for path in [
+            "/api/v1/label/__tenant_id__/values",
+            "/loki/api/v1/label/__tenant_id__/values",
+            "/jaeger/api/services",
+        ] {
+            assert_eq!(get("a|b|sre", path, "")["data"], json!(["a", "b"]), "{path}");
+        }
+        assert_eq!(
+            get("a|b", "/api/v1/labels", "")["data"],
+            json!(["__name__", "__tenant_id__", "pod"])
+        );
+        assert_eq!(
+            get("a|b", "/loki/api/v1/query_range", "{app=`x`}").to_string().matches("same").count(),
+            2
+        );
+        assert_eq!(get("a|b", "/api/traces/9", "")["batches"].as_array().unwrap().len(), 2);
+        assert_eq!(
+            get("a|b", "/api/search", "{trace:id != `9`}")["traces"].as_array().unwrap().len(),
+            2
+        );
+        assert_eq!(
+            get("a|b", "/api/search", "{trace:id = `2`}")["traces"].as_array().unwrap().len(),
+            1
+        );
+    };
+    check();
+    let (status, refusal) = send("some", "a|c", HTTP.get(format!("{url}{promql}?query=load")));
+    assert!(status == 403 && refusal.contains("read right for tenant c"), "{refusal}");
+    assert_eq!(send("all", "a|b", load("x", 1.0)).0, 400);
+    assert_eq!(send("all", "a", HTTP.post(format!("{url}/compactor/delete_tenant"))).0, 403);
+
+    let store = |sources| {
+        let group = format!(
+            "{{name: g, interval: 1s, source_tenants: {sources}, rules: [{{record: total, expr: sum(load)}}]}}"
+        );
+        send("some", "sre", HTTP.post(format!("{url}/config/v1/rules/ns")).body(group)).0
+    };
+    assert_eq!([store("[a, c]"), store("[a, b]")], [403, 202]);
+    let least = |value| (values("sre", promql, "min_over_time(total[1h])") == value).then_some(());
+    eventually("the recorded sum", || least("=3"));
+    assert_eq!(send("some", "b", load("late", 10.0)).0, 204);
+    eventually("its revision", || least("=13"));
+    check();
+}
