@@ -11,7 +11,7 @@ use axum::{
 };
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
-use treering_core::{Overrides, Tenant, TenantLimits};
+use treering_core::{Overrides, Signal, Tenant, TenantLimits};
 use treering_ingest::{Ledger, TenantUsage};
 use treering_metrics::MetricsEngine;
 use treering_query::Registry;
@@ -178,7 +178,7 @@ impl Usage {
             lines.push(format!("treering_tenant_{name}{{tenant=\"{tenant}\"{labels}}} {value}\n"));
         };
         for (tenant, totals) in self.ledger.totals() {
-            for signal in treering_core::Signal::ALL {
+            for signal in Signal::ALL {
                 let labels = format!(",signal=\"{}\"", signal.as_str());
                 add("records_total", &tenant, &labels, totals.records[signal as usize] as f64);
                 add("bytes_total", &tenant, &labels, totals.bytes[signal as usize] as f64);
