@@ -121,7 +121,7 @@ impl Planner {
             let delete_before;
             (is_commanded, delete_before) = self.obey_commands(&mut map, base);
             self.advance_time(&mut map, facts, delete_before);
-            map.advance_policy(std::mem::take(&mut self.roster.requests.policy));
+            map.advance_policy(self.roster.requests.policy.clone());
             self.deal(&mut map, base, is_gathered, now);
         }
         leases::prune_replicas(&mut map);
@@ -143,6 +143,7 @@ impl Planner {
         if !(is_due || is_commanded || has_news) {
             return Step::Idle;
         }
+        self.roster.requests.policy.clear();
         (self.decided_at, self.held_since) = (now, None);
         Step::Store(map.into())
     }
