@@ -248,6 +248,10 @@ impl Parsed {
                     "{period} for {whose} is past the cluster's retention of {most}: raise that with `treering settings`"
                 )));
             }
+            terms.limits = next.limits;
+            terms.relabel.clone_from(&next.relabel);
+            terms.dropped_lines.clone_from(&next.dropped_lines);
+            terms.blocked_queries.clone_from(&next.blocked_queries);
             terms.set_expiries(&next.expiries, until, policy.version);
             for expiry in terms.expiries.iter().filter(|_| terms.erased_by == policy.version) {
                 *erases = erases.hull(TimeRange::new(Timestamp::MIN, expiry.cutoff(until)));

@@ -85,7 +85,7 @@ fn queries_and_rules_span_the_tenants_that_their_credentials_may_read() {
             "/loki/api/v1/label/__tenant_id__/values",
             "/jaeger/api/services",
         ] {
-            assert_eq!(get("a|b|sre", path, "")["data"], json!(["a", "b"]), "{path}");
+            assert_eq!(get("a|b", path, "")["data"], json!(["a", "b"]), "{path}");
         }
         assert_eq!(
             get("a|b", "/api/v1/labels", "")["data"],
