@@ -1,6 +1,7 @@
 //! The `treering` command: a node, a local cluster, and the tools that talk to them.
 
 mod allocator;
+mod backup;
 mod bucket;
 mod client;
 mod dev;
@@ -66,6 +67,9 @@ enum Command {
     Settings(client::settings::Args),
     /// Check every object in the bucket against the promises.
     Fsck(client::fsck::Args),
+    /// Copy a cluster's flushed records, rules and limits to another prefix, or back.
+    #[command(visible_alias = "restore")]
+    Backup(backup::Args),
     /// Go on without an object that is lost, so that the queries that need it answer again.
     AcceptLoss(client::accept_loss::Args),
     /// Run only the local S3-compatible store, which can inject faults.
@@ -93,6 +97,7 @@ fn main() -> ExitCode {
         Command::Import(args) => block_on(client::import::run(args)),
         Command::Settings(args) => block_on(client::settings::run(args)),
         Command::Fsck(args) => block_on(client::fsck::run(args)),
+        Command::Backup(args) => block_on(backup::run(args)),
         Command::AcceptLoss(args) => block_on(client::accept_loss::run(args)),
         Command::Store(args) => block_on(treering_devstore::run(args)),
         Command::Bench(args) => block_on(treering_load::run(*args)),

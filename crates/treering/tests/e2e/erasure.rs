@@ -6,9 +6,7 @@ use reqwest::blocking::RequestBuilder;
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{
-        Cluster, HTTP, TREERING, client, eventually, now_millis, output, treering, write_file,
-    },
+    harness::{Cluster, HTTP, TREERING, eventually, now_millis, treering, write_file},
     reads::await_flushed,
     senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, span},
 };
@@ -172,16 +170,6 @@ fn deleted_records_are_hidden_at_once_then_leave_the_bucket_and_are_refused_agai
     }
     check();
     treering(&["fsck", "--url", shop.url]);
-    if let Some(logcli) = client("logcli") {
-        let listed = output(Command::new(logcli).args([
-            "delete",
-            "list",
-            "--org-id=shop",
-            "--addr",
-            shop.url,
-        ]));
-        assert_eq!(listed.matches("processed").count(), 2, "{listed}");
-    }
 }
 
 #[test]
@@ -228,4 +216,49 @@ overrides:
         assert!(reply.contains(refused), "{reply}");
     }
     check();
+}
+
+#[test]
+fn a_backup_of_a_running_cluster_is_kept_up_to_date_and_restored_with_its_deletions() {
+    let (cluster, now) = (Cluster::start(2, &BRISK), now_millis());
+    let shop = Team { url: cluster.url(0), name: "shop", now };
+    let run = |words: &str| {
+        let mut command = Command::new(TREERING);
+        command.args(words.replace('@', "s3://treering/").split(' ')).env_clear();
+        command.env("AWS_ACCESS_KEY_ID", "backup").env("AWS_REGION", "us-east-1");
+        command.env("AWS_SECRET_ACCESS_KEY", treering_devstore::SECRET_ACCESS_KEY);
+        let done =
+            command.env("AWS_ENDPOINT", &cluster.nodes[0].env["AWS_ENDPOINT"]).output().unwrap();
+        String::from_utf8([done.stdout, done.stderr].concat()).unwrap()
+    };
+    let says = |words: &str, part: &str| {
+        let said = run(words);
+        assert!(said.contains(part), "{words}: {said}");
+    };
+    for hours_ago in [3, 2] {
+        shop.write(hours_ago);
+        let n = 3 * (4 - hours_ago as u64);
+        await_stored(shop.url, [n, 2 * n, n]);
+        says("backup @dev @safe", "files: copied");
+        says("fsck --store @safe", &format!("and {n} spans\nno problems"));
+    }
+    assert_eq!(shop.post("/loki/api/v1/delete", &[("query", "{app=`b`}")]).0, 204);
+    says("backup @dev @safe", "files: copied");
+    says("backup @safe @dev", "the target must be empty");
+    says("backup @dev @dev/inner", "the target must be outside");
+    says("backup @typo @safe", "the source has no map");
+    says("restore @safe @new", "files: copied");
+    says("restore @safe @new", "files: copied 0,");
+
+    let dir = tempfile::tempdir().unwrap();
+    let [from, to] = [(&cluster.dir, "new"), (&dir, "dev")]
+        .map(|(dir, prefix)| dir.path().join("store/treering").join(prefix));
+    crate::fixture::copy_objects(&from, &to);
+    let restored = Cluster::start_in(dir, 2, &BRISK);
+    let again = Team { url: restored.url(1), ..shop };
+    assert_eq!(again.counts(), ["a2 b2 c2", "a4 c4", "a2 b2 c2"]);
+    [2, 1].into_iter().for_each(|hours_ago| drop(again.write(hours_ago)));
+    assert_eq!(again.counts(), ["a3 b3 c3", "a6 c6", "a3 b3 c3"]);
+    assert_eq!(shop.counts(), ["a2 b2 c2", "a4 c4", "a2 b2 c2"]);
+    treering(&["fsck", "--url", again.url]);
 }

@@ -1,0 +1,33 @@
+//! `treering backup`, which also restores.
+
+use anyhow::{Result, ensure};
+use bytesize::ByteSize;
+use treering_database::{Copied, copy_cluster};
+use treering_ingest::SPELLINGS_FOLDER;
+use treering_map::Secret;
+
+use crate::bucket::{Bucket, Traffic};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The prefix of a cluster, which may be running, or of a backup. It is only read.
+    from: Bucket,
+    /// An empty prefix, or an earlier backup of that cluster, which is brought up to date.
+    to: Bucket,
+}
+
+pub async fn run(Args { from, to }: Args) -> Result<()> {
+    let folder = |bucket: &Bucket| format!("{}/", bucket.to_string().trim_end_matches('/'));
+    ensure!(!folder(&to).starts_with(&folder(&from)), "the target must be outside {from}");
+    let stores = [from.connect(Traffic::Data)?, to.connect(Traffic::Data)?];
+    for bucket in [&from, &to] {
+        bucket.probe(&bucket.connect(Traffic::Command)?).await?;
+    }
+    let Copied { files, new_files, new_bytes, open_databases } =
+        copy_cluster(stores, &["rules", SPELLINGS_FOLDER], Secret(rand::random())).await?;
+    println!("{to} has {files} files: copied {new_files}, of {}", ByteSize(new_bytes));
+    if open_databases > 0 {
+        println!("{open_databases} databases were open: their unflushed records are left out");
+    }
+    Ok(())
+}

@@ -1,0 +1,15 @@
+# A backup is a cluster at rest
+
+**Problem.** A copy of the prefix was consistent only while no node ran.
+
+| Option | Verdict |
+| --- | --- |
+| Pin files in the map, and copy logs too | Exact to the last acknowledgment. But a backup that dies holds back every deletion, and the logs are the most delicate part. Not built. |
+| Ask owners to flush first | Gains one flush interval, on a backup that is usually hours old when it is needed. It would need a running cluster and its credentials. Not built. |
+| **Copy each manifest's files, and write it without its logs** | Chosen. It only reads the source. If a file has gone meanwhile, the newer manifest is taken. |
+
+The target gets a map in which all databases are dormant. So there is no backup format: `fsck` checks it, and a restore is the same copy in the other direction.
+
+The map is read after the manifests, so that it has their tokens and a horizon past their records. Its policy is from before them, so that it calls no file purged that is not.
+
+Not tested: a run that is killed between its two maps, or a file that vanishes during a run. Not measured: its speed.
