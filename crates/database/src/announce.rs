@@ -11,7 +11,7 @@ use super::{Database, State, manifest::Position};
 /// A follower that is further behind finds its slots by listing the log.
 const LISTED_SLOTS: usize = 16;
 /// So many slots' records are kept for a successor: what is stored during its claim and the release.
-const KEPT_SLOTS: usize = 3;
+const KEPT_SLOTS: usize = 6;
 /// A follower is sent [`Handed`] once in so many slots, since it takes some kilobytes.
 const HANDED_EVERY: u64 = 16;
 

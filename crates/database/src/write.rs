@@ -1,8 +1,11 @@
 //! A part's way through a database: checked by its table, logged, and then applied.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -18,6 +21,8 @@ use super::{Database, fill::is_sequential};
 
 /// Writes are refused once a table's flushes are this many behind, which bounds a replay.
 const MAX_FLUSHES_BEHIND: f64 = 3.0;
+/// Long enough for the log to notice, and too short for a second slot.
+const HURRY_FOR: Duration = Duration::from_millis(20);
 
 /// The log as one table sees it.
 struct Appender<'a> {
@@ -138,6 +143,11 @@ impl Database {
     /// at the time of the call, since it would first have sealed the log or waited for its release.
     pub fn barrier(&self) -> BoxFuture<'static, Result<()>> {
         self.stream.barrier()
+    }
+
+    /// Has the next slot leave before its tick.
+    pub fn hurry(&self) {
+        self.stream.hurry(self.cx.now() + HURRY_FOR);
     }
 
     pub(super) async fn keep_applying(self: Arc<Self>, mut landings: Landings) -> Result<()> {

@@ -133,7 +133,7 @@ impl Stream {
 
     /// Until then slots leave without waiting for a tick, for writes that have waited already.
     pub fn hurry(&self, until: Duration) {
-        self.log.queue.update(|queue| queue.hurry_until = until);
+        self.log.queue.update(|queue| queue.hurry_until = until.max(queue.hurry_until));
     }
 }
 

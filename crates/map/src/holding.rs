@@ -103,7 +103,7 @@ impl Map {
         true
     }
 
-    /// Ends the standby's lease, and any handoff to it. The owner's reads then wait for one slot.
+    /// Ends the standby's lease, and any handoff to it. The owner must then show that it never served.
     pub fn dismiss(&mut self, id: DatabaseId) {
         let unpublished = Token(self.generation);
         if let Some(Holding::Owned { standby, is_moving, dismissed, .. }) = self.holding_mut(id) {
@@ -128,11 +128,11 @@ impl Map {
         standby.inspect(|&standby| self.set_holding(id, Holding::owned(standby))).is_some()
     }
 
-    /// Whether this was a standby that its owner has shown never to have served.
+    /// Whether this was a standby that is known never to have served.
     pub fn is_fenced(&self, id: DatabaseId, token: Token) -> bool {
         let is_listed = self.ended.get(&id).into_iter().flatten().any(|own| own.token >= token);
-        let Some(Holding::Owned { lease, dismissed, .. }) = self.holding(id) else { return false };
-        lease.token < token && Some(token) <= dismissed && !is_listed
+        let owner = self.holding(id).and_then(Holding::lease);
+        owner.is_some_and(|owner| owner.token < token) && !self.grants(id, token) && !is_listed
     }
 
     pub fn set_holding(&mut self, id: DatabaseId, holding: Holding) {

@@ -15,7 +15,7 @@ use treering_core::{
 };
 
 use crate::{
-    Counters, Dormant, Lease, MemberId, Scaling, Settings, SettingsChange, Token, Usage,
+    Counters, Dormant, Holding, Lease, MemberId, Scaling, Settings, SettingsChange, Token, Usage,
     health::Probe, heartbeat::Heartbeat,
 };
 
@@ -28,9 +28,14 @@ pub enum Request {
     Write(Vec<PartHead>, Vec<Piece>),
     /// Asks for more of a write's outcomes. Gives [`Written`].
     Await { ticket: u64 },
-    /// Gives [`Listed`], and the unflushed records after it. The owner first reaches the reader's
-    /// `generation` of the map, which may name a standby that it has not heard of.
-    Read { target: Target, generation: u64, selection: Selection, known_version: Option<u64> },
+    /// Gives [`Listed`], and the unflushed records after it. What is `known` to the reader may
+    /// include a standby that the owner has not heard of.
+    Read {
+        target: Target,
+        known: Option<Holding>,
+        selection: Selection,
+        known_version: Option<u64>,
+    },
     /// The same from a follower, once it has seen this generation.
     ReadFollower {
         database: DatabaseId,
@@ -39,7 +44,7 @@ pub enum Request {
         known_version: Option<u64>,
     },
     /// Gives `()`, and the signal's `Changes` after it.
-    Changes { target: Target, generation: u64, signal: Signal },
+    Changes { target: Target, known: Option<Holding>, signal: Signal },
     /// Gives whether the database is open here.
     IsServing(Target),
     /// A follower's long poll. What it has heard of each target follows. Gives `()`, and after it the
@@ -47,7 +52,7 @@ pub enum Request {
     Follow,
     /// From a follower with reads. What it has heard follows. Gives `()`, and after it an announcement with
     /// all that had been acknowledged or shown.
-    Position { target: Target, generation: u64 },
+    Position { target: Target, known: Option<Holding> },
     /// From a successor. Gives `()` once the owner has stopped for good, and its `Release` after it.
     HandOver(Target),
     /// From a new owner that would otherwise seal this node's log. Gives `()` once it need not.
@@ -90,6 +95,8 @@ pub enum Request {
     Witness { owner: MemberId, late_by: Duration },
     /// From an owner, with its standby's leases. Gives those under which that is still only following.
     Vouch(Vec<Target>),
+    /// From an owner to a standby that has left the map. Gives whether it has stopped without ever serving.
+    Dismiss(Target),
     /// From the coordinator to a standby: take this member's databases now. Gives `()`.
     Promote { owner: MemberId },
     /// From a gateway that cannot reach the coordinator: ask it for this. Gives `()`.

@@ -17,7 +17,7 @@ pub enum Safeguard {
     StoredPrefix,
     /// After a read has arrived, its owner has its standby's word or stores a slot.
     Proof,
-    /// An owner answers on a map that is no older than the querier's.
+    /// An owner's proof covers the standbys on the querier's map, which may be newer than its own.
     Generation,
     /// Only a node that still follows under that token gives the word.
     OnlyFollowerVouches,

@@ -173,8 +173,10 @@ async fn ask_position(cx: &Context, database: DatabaseId, follower: &Follower) -
     let owner = cx.view.owner(database).ok_or_else(ownerless)?;
     let address = map.address(owner.member).ok_or_else(ownerless)?;
     let target = Target { database, token: owner.token };
-    let (request, heard) =
-        (Request::Position { target, generation: map.changed }, wire::encode(&follower.heard()));
+    let (request, heard) = (
+        Request::Position { target, known: map.holding(database) },
+        wire::encode(&follower.heard()),
+    );
     let call = cx.exchange::<()>(address, &request, Some(heard));
     let ((), news) = tokio::select! {
         biased;

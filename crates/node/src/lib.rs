@@ -226,12 +226,12 @@ impl Parts {
             Err(error) => return reply::<()>(Err(error)),
         };
         let writer = &self.writer;
-        if let Request::Read { generation, .. }
-        | Request::Changes { generation, .. }
-        | Request::Position { generation, .. } = request
+        if let Request::Read { target, known: Some(known), .. }
+        | Request::Changes { target, known: Some(known), .. }
+        | Request::Position { target, known: Some(known), .. } = request
             && safeguard::holds(Safeguard::Generation)
         {
-            self.cx.view.poll_until(|seen| seen.map.generation >= generation).await;
+            writer.catch_up(target.database, known).await;
         }
         match request {
             Request::Write(heads, pieces) => reply(writer.write_all(heads, &pieces, tail).await),
@@ -268,6 +268,7 @@ impl Parts {
             }
             Request::Watch(standbys) => reply(Ok(writer.give_sign_of_life(&standbys).await)),
             Request::Witness { owner, late_by } => reply(Ok(writer.witness(owner, late_by).await)),
+            Request::Dismiss(standby) => reply(Ok(writer.dismiss(standby))),
             Request::Vouch(standbys) => reply(Ok(writer.vouch(standbys).await)),
             Request::Promote { owner } => {
                 writer.promote_over(owner);

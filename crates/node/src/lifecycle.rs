@@ -14,7 +14,7 @@ use super::{Node, Parts};
 
 /// The steps of a shutdown, which together fit the 30 s that Kubernetes allows by default.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(16);
-/// But an owner that is killed while it waits for a successor costs little more than one that
+/// But an owner that is killed while it waits for a handoff costs little more than one that
 /// gives up on it, so that wait may go on for this much longer.
 const AWAIT_HANDOFFS_FOR: Duration = Duration::from_secs(80);
 const FLUSH_WITHIN: Duration = Duration::from_secs(5);
@@ -76,7 +76,7 @@ impl Node {
                     || members.all(|member| member.leaving || !member.roles.writer))
         };
         let _ = timeout(HAND_OVER_WITHIN, cx.view.until(has_handed_over)).await;
-        // A successor that went away would cost the owner its lease too.
+        // A standby that went away after its claim would cost the owner its lease too.
         let is_moving = |holding: Holding| {
             holding.is_moving() && holding.leases().any(|lease| lease.member == cx.id)
         };

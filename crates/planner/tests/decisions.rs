@@ -49,9 +49,9 @@ impl Bench {
     }
 
     fn heartbeat(&self, from: MemberId, flags: Settings) -> Heartbeat {
-        let serving = |target| LeaseReport {
+        let report = |(target, progress)| LeaseReport {
             target,
-            progress: Progress::Serving,
+            progress,
             load_bytes_per_second: 0,
             is_bloated: false,
             backup_version: 0,
@@ -63,7 +63,13 @@ impl Bench {
         };
         let held = self.map().databases().flat_map(|database| {
             let own = database.holding.leases().filter(|lease| lease.member == from);
-            own.map(move |lease| Target { database: database.id, token: lease.token })
+            let follows = move |lease| {
+                database.holding.standby() == Some(lease) && !database.holding.is_moving()
+            };
+            own.map(move |lease| {
+                let progress = if follows(lease) { Progress::Following } else { Progress::Serving };
+                (Target { database: database.id, token: lease.token }, progress)
+            })
         });
         let (address, roles) = (format!("node-{}", from.0), Roles::ALL);
         Heartbeat {
@@ -84,7 +90,7 @@ impl Bench {
             query_cores: Vec::new(),
             demand: 0.1,
             flags,
-            leases: held.map(serving).collect(),
+            leases: held.map(report).collect(),
             wake: Vec::new(),
             waiting_record: None,
         }
@@ -143,6 +149,8 @@ fn a_silent_member_keeps_its_databases_for_one_lease_and_then_others_share_them(
     bench.run(LEASE - HEARTBEAT_EVERY);
     assert_eq!(bench.shares(), [4, 4]);
     bench.run(HEARTBEAT_EVERY);
+    assert_eq!(bench.shares().iter().max(), Some(&8), "its standby takes them all");
+    bench.run(seconds(10));
     assert_eq!(bench.shares(), [6, 6]);
 }
 

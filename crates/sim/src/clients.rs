@@ -111,7 +111,9 @@ impl Clients {
                 }
             }
         }
-        self.history.lock().waits.push(world.elapsed() - began);
+        let wait = world.elapsed() - began;
+        tracing::debug!(?wait, "acknowledged");
+        self.history.lock().waits.push(wait);
     }
 
     /// Lets answers hold records that are about to be sent.

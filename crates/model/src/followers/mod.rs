@@ -1,5 +1,5 @@
 //! Followers of one database: a standby that promotes itself before the map says so, and replicas
-//! that answer reads. `journal/followers.md` has the design, which the product does not have yet.
+//! that answer reads. `journal/followers.md` has the design.
 //!
 //! No step reads a clock, so every clock may be frozen. A standby may take its owner for dead at any
 //! time, the coordinator may replace the standby at any time, and any node's map may be out of date.
@@ -21,7 +21,7 @@ const REPLICA: u8 = TOKENS as u8;
 enum Safeguard {
     /// A querier has the bucket confirm its map after the query began.
     Confirmation,
-    /// An owner answers on a map that is no older than the querier's.
+    /// An owner's proof covers the standbys on the querier's map, which may be newer than its own.
     Generation,
     /// After a read has arrived, the owner has its standby's word or stores a slot.
     Proof,
@@ -116,6 +116,8 @@ struct Node {
     sent: [Slot; SLOTS],
     /// The first slot that it sent after learning of a dismissal, until that is applied.
     fence: Option<u8>,
+    /// The standby that the fence is against, if there can be no other.
+    fenced_standby: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -139,6 +141,8 @@ enum Step {
     MakeDormant,
     Poll(u8),
     Forget(u8),
+    /// In place of a slot, this owner has its one dismissed standby stop, which has never served.
+    Retire(u8),
     Follow(u8, feed::Step),
     Own(u8, owner::Step),
     Read(ReadStep),
@@ -181,6 +185,8 @@ impl Followers {
                     false => node.map.standby.is_some_and(|old| !map.names(old)),
                 };
                 if has_dismissal && self.holds(Safeguard::Fence) {
+                    let is_only = node.fence.is_none() && node.map.standby == map.dismissed;
+                    node.fenced_standby = map.dismissed.filter(|_| is_only);
                     node.fence = Some(node.first_unsent());
                 }
             }
@@ -216,7 +222,7 @@ impl Model for Followers {
         let tokens = 0..self.scripts.len() as u8;
         actions.extend([Step::Appoint, Step::Dismiss, Step::Confirm, Step::MakeDormant]);
         for token in tokens.clone() {
-            actions.extend([Step::Poll(token), Step::Forget(token)]);
+            actions.extend([Step::Poll(token), Step::Forget(token), Step::Retire(token)]);
             actions.extend(self.owners_steps(token).map(|step| Step::Own(token, step)));
         }
         for node in tokens.skip(1).chain([REPLICA]) {
@@ -235,6 +241,13 @@ impl Model for Followers {
                 let node = &mut state.nodes[usize::from(token)];
                 (self.dismisses && token > 0 && node.role == Role::Serving).then_some(())?;
                 node.role = Role::Gone;
+            }
+            Step::Retire(token) => {
+                let owner = &mut state.nodes[usize::from(token)];
+                let standby = owner.fence.take().and(owner.fenced_standby.take())?;
+                let standby = &mut state.nodes[usize::from(standby)];
+                // No map will name it again, so it stays unaware.
+                (std::mem::take(&mut standby.role) == Role::Following).then_some(())?;
             }
             Step::Follow(node, step) => self.follow(&mut state, node, step)?,
             Step::Own(token, step) => self.own(&mut state, token, step)?,

@@ -60,6 +60,7 @@ impl Followers {
                     Content::Release | Content::Nothing => {}
                 }
                 node.fence = node.fence.filter(|&slot| slot > applied_below);
+                node.fenced_standby = node.fence.and(node.fenced_standby);
                 node.next.1 += 1;
             }
             (Step::Flush | Step::Rest, Role::Serving) => {

@@ -13,8 +13,8 @@ pub(super) enum Read {
     AtOwner {
         owed: Records,
         token: u8,
-        /// The standby that the owner's map named, if that is another node.
-        standby: Option<u8>,
+        /// The standbys that the owner's map and the querier's named, if those are other nodes.
+        standbys: [Option<u8>; 2],
         /// The first slot whose storing would prove that the owner had not been replaced.
         slot: u8,
         /// The same for its fence against dismissed standbys, if one was pending.
@@ -38,6 +38,8 @@ pub(super) enum Answerer {
 pub(super) enum Proof {
     StandbysWord,
     Slot,
+    /// The manifest still has the owner's token.
+    Manifest,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -55,7 +57,7 @@ pub(super) enum ReadStep {
 impl Followers {
     pub(super) fn reads_steps(&self) -> impl Iterator<Item = ReadStep> {
         use ReadStep::*;
-        let proofs = [Proof::StandbysWord, Proof::Slot];
+        let proofs = [Proof::StandbysWord, Proof::Slot, Proof::Manifest];
         let steps = [Begin, Confirm, ReadDormant, AnswerAsFollower].into_iter();
         let arrivals = (0..self.scripts.len() as u8).map(Arrive);
         steps.chain(arrivals).chain(proofs.map(Answer)).chain(proofs.map(GivePosition))
@@ -83,15 +85,19 @@ impl Followers {
             }
             (Read::Confirmed(owed, map), ReadStep::Arrive(token)) => {
                 let owner = node(token);
-                let is_current =
-                    owner.map.generation >= map.generation || !self.holds(Safeguard::Generation);
+                // It must have heard of the last dismissed standby, if only of its appointment.
+                let (heeds, heard_of) =
+                    (self.holds(Safeguard::Generation), owner.map.standby.max(owner.map.dismissed));
+                let is_current = heard_of.max(Some(token)) >= map.dismissed || !heeds;
                 (map.names(token) && owner.role == Role::Serving && is_current).then_some(())?;
                 let slot = match self.holds(Safeguard::SlotSentAfter) {
                     true => owner.first_unsent(),
                     false => owner.next.1,
                 };
-                let standby = owner.map.standby.filter(|&standby| standby != token);
-                Read::AtOwner { owed, token, standby, slot, fence: owner.fence }
+                let unheard_of = map.standby.filter(|_| heeds && map.standby > heard_of);
+                let standbys =
+                    [owner.map.standby, unheard_of].map(|own| own.filter(|&own| own != token));
+                Read::AtOwner { owed, token, standbys, slot, fence: owner.fence }
             }
             (Read::AtOwner { owed, token, .. }, ReadStep::Answer(proof)) => {
                 self.is_proven(state, proof).then_some(())?;
@@ -115,18 +121,23 @@ impl Followers {
 
     /// Whether the owner knows that no later token had served when the read arrived.
     fn is_proven(&self, state: &State, proof: Proof) -> bool {
-        let Read::AtOwner { token, standby, slot, fence, .. } = state.read else { return false };
+        let Read::AtOwner { token, standbys, slot, fence, .. } = state.read else { return false };
         let owner = &state.nodes[usize::from(token)];
         let vouches = |standby: u8| match state.nodes[usize::from(standby)].role {
-            Role::Following | Role::Promoting { .. } => true,
-            Role::Unaware | Role::Gone => !self.holds(Safeguard::OnlyFollowerVouches),
+            Role::Unaware | Role::Following | Role::Promoting { .. } => true,
+            Role::Gone => !self.holds(Safeguard::OnlyFollowerVouches),
             Role::Serving | Role::Resting => !self.holds(Safeguard::Proof),
         };
         let is_applied = |slot: u8| owner.next.1 > slot;
         owner.role == Role::Serving
             && match proof {
-                Proof::StandbysWord => standby.is_none_or(vouches) && fence.is_none_or(is_applied),
+                Proof::StandbysWord => {
+                    standbys.into_iter().flatten().all(vouches) && fence.is_none_or(is_applied)
+                }
                 Proof::Slot => is_applied(slot),
+                Proof::Manifest => {
+                    state.bucket.manifest.is_some_and(|own| own.token == Some(token))
+                }
             }
     }
 }

@@ -152,7 +152,7 @@ impl Reader {
                 return self.writer.changes(target, signal).await;
             }
             let request =
-                Request::Changes { target, generation: self.cx.view.map().changed, signal };
+                Request::Changes { target, known: self.cx.view.map().holding(id), signal };
             let ((), changes) =
                 self.cx.exchange(&self.address(lease, target)?, &request, None).await?;
             wire::decode::<Changes>(&changes)
@@ -247,8 +247,8 @@ impl Reader {
         let (known_version, known) = self.with_list(id, signal, |list| list.clone()).unzip();
         let (replicated, selection) =
             (self.ask_replica(id, selection, known_version).await, selection.clone());
-        let generation = self.cx.view.map().changed;
-        let request = Request::Read { target, generation, selection, known_version };
+        let holding = self.cx.view.map().holding(id);
+        let request = Request::Read { target, known: holding, selection, known_version };
         let (Listed { version, is_whole, deltas }, unflushed) = match replicated {
             Some(reply) => reply,
             None => self.cx.exchange(&self.address(lease, target)?, &request, None).await?,

@@ -108,14 +108,19 @@ fn is_recent(time: TimeRange, map: &Map) -> bool {
     time.end.plus_nanos(nanos(RECENT)) > map.time
 }
 
-/// Whether the owner or its successor answers, and has the database open.
+/// Whether the owner or its standby answers, and has the database open.
 pub(crate) async fn is_served(cx: &Context, database: DatabaseId) -> bool {
     let map = cx.view.map();
     let leases = map.holding(database).into_iter().flat_map(Holding::leases);
     let probes = leases.filter_map(|lease| Some((map.address(lease.member)?, lease.token)));
     let probe = async |(address, token)| {
-        let request = Request::IsServing(Target { database, token });
-        cx.call::<bool>(address, &request, PROBE_WITHIN).await == Ok(true)
+        let target = Target { database, token };
+        let request = Request::IsServing(target);
+        tokio::select! {
+            biased;
+            () = cx.view.until_replaced(target) => false,
+            serves = cx.call::<bool>(address, &request, PROBE_WITHIN) => serves == Ok(true),
+        }
     };
     join_all(Vec::from_iter(probes).into_iter().map(probe)).await.contains(&true)
 }
@@ -127,11 +132,13 @@ async fn look(cx: &Context, database: DatabaseId) -> Look {
         let from = manifest.first_needed(token).into_iter().min().unwrap_or_default();
         Scanner::new(cx.data.clone(), source, Target { database, token }, from).read_on().await
     };
-    let scans = try_join_all(manifest.logs.iter().map(scan));
-    let (slots, is_behind) = futures::try_join!(scans, lacks_a_claim(cx, database, &manifest))?;
-    let slots = slots.concat();
-    // No slot that it needs can have been trimmed while it stood.
-    let later = load().await?.manifest;
+    let scans = async {
+        let slots = try_join_all(manifest.logs.iter().map(scan)).await?.concat();
+        // No slot that it needs can have been trimmed while it stood.
+        Ok((slots, load().await?.manifest))
+    };
+    let ((slots, later), is_behind) =
+        futures::try_join!(scans, lacks_a_claim(cx, database, &manifest))?;
     let stood =
         manifest.tables.iter().zip(&later.tables).all(|(a, b)| a.replay_from == b.replay_from);
     // After a crash of every node, the election may yet find a claim that this manifest has lost.

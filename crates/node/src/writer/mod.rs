@@ -24,7 +24,7 @@ use treering_context::{Context, Lane};
 use treering_core::{Bounds, DatabaseId, Result, Timestamp, nanos};
 use treering_database::{Database, Shared};
 use treering_map::{
-    Map, Usage,
+    Map, Token, Usage,
     heartbeat::Lapses,
     message::{LeaseReport, PartHead, Target},
     timers::WRITABLE_FOR,
@@ -40,6 +40,21 @@ struct Tenures {
     /// The members that stand by for this node, and those for which it stands by.
     standbys: PeerTasks<proof::Words>,
     owners: PeerTasks<()>,
+    /// Of each database, the last lease under which this node stopped following without having served.
+    retired: BTreeMap<DatabaseId, Token>,
+}
+
+impl Tenures {
+    fn revoke(&mut self, tenure: &Tenure) {
+        if tenure.retire() {
+            self.retired.insert(tenure.target.database, tenure.target.token);
+        }
+        tenure.revoke();
+    }
+
+    fn is_retired(&self, target: Target) -> bool {
+        self.retired.get(&target.database) == Some(&target.token)
+    }
 }
 
 pub(crate) struct Writer {
@@ -114,7 +129,8 @@ impl Writer {
                 tenures.by_target.insert(target, tenure);
             }
         }
-        old.values().for_each(|tenure| tenure.revoke());
+        old.values().for_each(|tenure| tenures.revoke(tenure));
+        tenures.retired.retain(|&id, _| map.holding(id).is_some_and(|own| own.owner().is_some()));
         tenures.standbys.keep(&self.cx, &standbys, |id, words| self.clone().keep_asking(id, words));
         tenures.owners.keep(&self.cx, &owners, |id, _| self.clone().keep_watching(id));
     }

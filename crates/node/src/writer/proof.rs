@@ -2,14 +2,16 @@
 //!
 //! The querier has the bucket confirm the map, but a standby serves before the map says so. So
 //! after a read has arrived, the owner needs its standby's word that it is still only following.
-//! Failing that, it stores a slot, which a standby that serves would have sealed out.
+//! Failing that, it stores a slot, which a standby that serves would have sealed out. If the store
+//! takes no writes either, it reads its manifest, which such a standby would have claimed.
 
 use std::{collections::BTreeSet, future::pending, sync::Arc, time::Duration};
 
+use futures::future::join;
 use tokio::time::sleep;
 use treering_context::{Context, rounds::Rounds};
-use treering_core::Result;
-use treering_database::Database;
+use treering_core::{DatabaseId, Result};
+use treering_database::{Database, manifest::Stored};
 use treering_map::{
     Holding, Lease, Map, MemberId, Token,
     message::{Request, Target},
@@ -23,65 +25,138 @@ use super::{Writer, tenure::Tenure};
 const QUESTION_PACE: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(20));
 /// After this a slot is tried too, which costs an idle log a PUT.
 const WORD_WITHIN: Duration = Duration::from_millis(50);
+/// And after this the manifest, which costs two GETs for each database, at this pace.
+const SLOT_WITHIN: Duration = Duration::from_millis(500);
+const MANIFEST_PACE: (Duration, Duration) =
+    (Duration::from_millis(100), Duration::from_millis(100));
 
 /// One standby's answers: the leases under which it was still following.
 pub(super) type Words = Rounds<Arc<BTreeSet<Target>>>;
 
 impl Tenure {
     /// The last dismissed standby, if this owner has yet to show that it never served.
-    fn unfenced(&self, map: &Map) -> Option<Token> {
+    pub fn unfenced(&self, map: &Map) -> Option<Token> {
         let dismissed = map.holding(self.target.database)?.dismissed();
         dismissed.filter(|&token| token > self.target.token && dismissed > self.fenced())
     }
 
-    /// A standby seals the log and then reads the map. The owner has read `map`, and now stores a
-    /// slot. One of the two must see the other.
-    pub async fn fence(&self, map: &Map, database: &Database) -> Result<()> {
-        if let Some(dismissed) = self.unfenced(map) {
+    /// Shows that no standby which is dismissed on `map` has served, or ever will. `before` is from a map
+    /// for which that has been done.
+    async fn fence(
+        &self,
+        cx: &Context,
+        database: &Database,
+        before: Option<Holding>,
+        map: &Map,
+    ) -> Result<()> {
+        let Some(dismissed) = self.unfenced(map) else { return Ok(()) };
+        let request = Request::Dismiss(Target { token: dismissed, ..self.target });
+        // Any other standby since then would have a higher token.
+        let only_one = before.and_then(Holding::standby).filter(|own| own.token == dismissed);
+        let has_retired = match only_one.and_then(|own| map.address(own.member)) {
+            Some(address) => cx.call(address, &request, WORD_WITHIN).await == Ok(true),
+            None => false,
+        };
+        // A standby seals the log and then reads the map. The owner has read the map, and now stores a
+        // slot. One of the two must see the other.
+        if !has_retired {
+            database.hurry();
             database.barrier().await?;
-            self.note_fenced(dismissed);
         }
+        self.note_fenced(dismissed);
         Ok(())
     }
 
-    /// So that no read need wait for it later. It never returns.
-    pub async fn keep_fencing<T>(&self, cx: &Context, database: &Database) -> T {
-        let is_due = |map: &Map| self.unfenced(map).is_some();
-        while self.fence(&*cx.view.until(is_due).await, database).await.is_ok() {}
+    /// Fences ahead of the reads, and checks the manifest for those that ask. It never returns.
+    pub async fn keep_proving<T>(&self, cx: &Context, database: &Database) -> T {
+        let fences = async {
+            let (id, mut before, mut map) = (self.target.database, None, cx.view.map());
+            while self.fence(cx, database, before, &map).await.is_ok() {
+                before = map.holding(id);
+                map = cx.view.until(|later| later.holding(id) != before).await;
+            }
+        };
+        let is_unclaimed = || async {
+            let stored = Stored::unresolved(&cx.data, self.target.database).await;
+            stored.is_ok_and(|own| own.manifest.token == self.target.token && own.damage.is_none())
+        };
+        join(fences, self.manifest_checks.keep_running(MANIFEST_PACE, is_unclaimed)).await;
         pending().await
     }
 }
 
 impl Writer {
-    /// Ends once it is certain that no standby on `map` or an earlier one had served before this call.
-    pub(super) async fn prove(
-        &self,
-        map: &Map,
-        tenure: &Tenure,
-        database: &Database,
-    ) -> Result<()> {
-        let Target { database: id, token } = tenure.target;
-        if tenure.unfenced(map).is_some() && safeguard::holds(Safeguard::Fence) {
-            return database.barrier().await;
-        }
-        let standby = map.holding(id).and_then(Holding::standby).filter(|own| own.token > token);
-        let Some(Lease { member, token }) = standby.filter(|_| safeguard::holds(Safeguard::Proof))
-        else {
-            return Ok(());
-        };
+    /// Ends once each standby that a reader knows of is on this node's map too, or has given its word.
+    pub async fn catch_up(&self, database: DatabaseId, known: Holding) {
+        let reach =
+            |token: Token| self.cx.view.poll_until(move |seen| seen.map.generation >= token.0);
+        let map = reach(known.dismissed().unwrap_or_default()).await;
+        let Some(Lease { member, token }) = known.standby() else { return };
         let word = async {
-            let Some(words) = self.tenures.lock().standbys.get(member) else { return false };
-            words.next().await.contains(&Target { database: id, token })
-        };
-        let slot = async {
-            sleep(WORD_WITHIN).await;
-            database.barrier().await
+            let target = Target { database, token };
+            self.ask(&map, member, vec![target]).await.contains(&target)
         };
         tokio::select! {
             biased;
-            true = word => Ok(()),
-            stored = slot => stored,
+            _ = reach(token) => {}
+            true = word => {}
         }
+    }
+
+    async fn ask(&self, map: &Map, standby: MemberId, leases: Vec<Target>) -> BTreeSet<Target> {
+        let Some(address) = map.address(standby) else { return BTreeSet::new() };
+        self.cx.call(address, &Request::Vouch(leases), PING_TIMEOUT).await.unwrap_or_default()
+    }
+
+    /// Ends once it is certain that no standby on this node's map, or an earlier one, had served before
+    /// this call.
+    pub(super) async fn prove(&self, tenure: &Tenure, database: &Database) -> Result<()> {
+        let slot = async {
+            sleep(WORD_WITHIN).await;
+            tracing::debug!(database = %tenure.target.database, "a read waits for a slot");
+            database.barrier().await
+        };
+        let manifest = async {
+            sleep(SLOT_WITHIN).await;
+            tenure.manifest_checks.next().await
+        };
+        tokio::select! {
+            biased;
+            vouched = self.until_vouched(tenure) => vouched,
+            stored = slot => stored,
+            true = manifest => Ok(()),
+        }
+    }
+
+    /// Waits for the fence and the standby's word, on this map or a later one.
+    async fn until_vouched(&self, tenure: &Tenure) -> Result<()> {
+        let (view, Target { database, token }) = (&self.cx.view, tenure.target);
+        let mut map = view.map();
+        while map.grants(database, token) {
+            let holding = map.holding(database);
+            let standby = holding.and_then(Holding::standby).filter(|own| own.token > token);
+            let vouched = async {
+                tenure
+                    .until_fenced(
+                        tenure.unfenced(&map).filter(|_| safeguard::holds(Safeguard::Fence)),
+                    )
+                    .await;
+                let Some(Lease { member, token }) =
+                    standby.filter(|_| safeguard::holds(Safeguard::Proof))
+                else {
+                    return true;
+                };
+                let Some(words) = self.tenures.lock().standbys.get(member) else { return false };
+                words.next().await.contains(&Target { database, token })
+            };
+            let later = tokio::select! {
+                biased;
+                true = vouched => return Ok(()),
+                later = view.until(|later| later.holding(database) != holding) => later,
+            };
+            map = later;
+        }
+        Err(tenure.target.moved())
     }
 
     /// Asks one standby for its word whenever reads wait for it, for all its databases at once.
@@ -93,20 +168,32 @@ impl Writer {
                 let Lease { member, token } = map.holding(database)?.standby()?;
                 (member == standby).then_some(Target { database, token })
             };
-            let request =
-                Request::Vouch(self.all_tenures().iter().filter_map(standbys_lease).collect());
-            let Some(address) = map.address(standby) else { return Arc::default() };
-            Arc::new(self.cx.call(address, &request, PING_TIMEOUT).await.unwrap_or_default())
+            let leases = self.all_tenures().iter().filter_map(standbys_lease).collect();
+            Arc::new(self.ask(&map, standby, leases).await)
         };
         words.keep_running(QUESTION_PACE, ask).await;
     }
 
-    /// Those of the leases under which this node is following, and so has never served.
+    /// Ends a lease that the owner's map has dropped. Returns whether this node never served under it.
+    pub fn dismiss(&self, target: Target) -> bool {
+        let mut tenures = self.tenures.lock();
+        if let Some(tenure) = tenures.by_target.get(&target).cloned() {
+            tenures.revoke(&tenure);
+        }
+        tenures.is_retired(target)
+    }
+
+    /// Those of the leases under which this node has never served.
     pub async fn vouch(self: &Arc<Self>, targets: Vec<Target>) -> BTreeSet<Target> {
         let mut following = BTreeSet::new();
         for target in targets {
             let vouches = match safeguard::holds(Safeguard::OnlyFollowerVouches) {
-                true => self.tenure(target).await.is_ok_and(|tenure| tenure.is_following()),
+                // A process never goes back to an older map, so it has not forgotten this lease.
+                true if self.cx.view.map().generation < target.token.0 => true,
+                true => {
+                    self.tenure(target).await.is_ok_and(|own| own.is_following())
+                        || self.tenures.lock().is_retired(target)
+                }
                 false => !self.is_serving(target),
             };
             following.extend(vouches.then_some(target));

@@ -27,7 +27,7 @@ impl Writer {
         let tenure = self.tenure(target).await?;
         let database = tenure.serving().await?;
         database.confirmed().await?;
-        self.prove(&self.cx.view.map(), &tenure, &database).await?;
+        self.prove(&tenure, &database).await?;
         let seen = look(database).await;
         if !self.cx.view.map().grants(target.database, target.token) {
             return Err(target.moved());

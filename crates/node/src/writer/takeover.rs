@@ -13,6 +13,8 @@ use super::{Writer, tenure::Tenure};
 
 /// Queries may be waiting for a database that no write needs.
 const GIVE_WAY_FOR: Duration = Duration::from_secs(4);
+/// Gateways should have the last owner's acknowledgments before they turn away, or they send those parts again.
+const LAST_ACKS_WITHIN: Duration = Duration::from_millis(15);
 const LOOK_EVERY: Duration = Duration::from_millis(25);
 
 pub(super) enum Opened {
@@ -26,7 +28,7 @@ impl Tenure {
         let (cx, target) = (&writer.cx, self.target);
         let mut opening = Opening::new(writer.shared.clone(), target);
         let Some(how) = self.stand_by(writer, &mut opening).await else {
-            writer.announce(vec![target]);
+            writer.announce(vec![target], LAST_ACKS_WITHIN);
             let database = opening.finish(self.stop.child_token()).await?;
             cx.count(|counters| counters.handoffs += 1);
             return Ok(Opened::Database(database));
@@ -77,7 +79,10 @@ impl Tenure {
     /// Takes the database from an owner that is still serving, once the map says so.
     async fn receive(&self, writer: &Writer, owner: Lease, opening: &mut Opening) -> Result<()> {
         let (view, database) = (&writer.cx.view, self.target.database);
-        let map = view.until(|map| map.holding(database).is_some_and(Holding::is_moving)).await;
+        let is_coming = |own: Holding| {
+            own.is_moving() && own.standby().is_some_and(|to| to.token == self.target.token)
+        };
+        let map = view.until(|map| map.holding(database).is_some_and(is_coming)).await;
         let address = map.address(owner.member).ok_or_else(|| self.target.moved())?;
         let follower = writer.followers.get(database).ok_or_else(|| self.target.moved())?;
         follower.warm_within(HANDOFF_STEP).await?;

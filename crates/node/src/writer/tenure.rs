@@ -9,7 +9,7 @@ use std::{
 };
 
 use tokio_util::sync::CancellationToken;
-use treering_context::watched::Watched;
+use treering_context::{rounds::Rounds, watched::Watched};
 use treering_core::{Error, Result};
 use treering_database::{Database, Follower, Release, Seal, explain};
 use treering_map::{
@@ -46,6 +46,8 @@ pub(super) struct Tenure {
     pub is_awaited: AtomicBool,
     is_idle: AtomicBool,
     fenced: Watched<Option<Token>>,
+    /// Whether the manifest still had this token.
+    pub manifest_checks: Rounds<bool>,
     /// It holds its memory until it has closed.
     opened: OnceLock<Weak<Database>>,
 }
@@ -53,7 +55,7 @@ pub(super) struct Tenure {
 impl Tenure {
     /// A standby has a `follower`.
     pub fn new(target: Target, follower: Option<Arc<Follower>>, stop: CancellationToken) -> Self {
-        let (is_awaited, is_idle, fenced, opened) = Default::default();
+        let (is_awaited, is_idle, fenced, manifest_checks, opened) = Default::default();
         Self {
             target,
             stop,
@@ -61,6 +63,7 @@ impl Tenure {
             is_awaited,
             is_idle,
             fenced,
+            manifest_checks,
             opened,
         }
     }
@@ -92,6 +95,14 @@ impl Tenure {
     /// Whether it is a standby that has shown and acknowledged nothing of its own.
     pub fn is_following(&self) -> bool {
         self.stage.read(|stage| matches!(stage, Stage::Following(_) | Stage::Receiving))
+    }
+
+    /// Ends the tenure if it is a standby that is still following, and returns whether it was.
+    pub fn retire(&self) -> bool {
+        self.leave_following(Stage::Ended {
+            error: self.target.moved(),
+            progress: Progress::Opening,
+        })
     }
 
     /// Whether it is a standby that could take over with no load or long replay.
@@ -131,6 +142,10 @@ impl Tenure {
 
     pub fn fenced(&self) -> Option<Token> {
         self.fenced.read(|token| *token)
+    }
+
+    pub async fn until_fenced(&self, dismissed: Option<Token>) {
+        self.fenced.until(|fenced| *fenced >= dismissed).await;
     }
 
     pub fn note_fenced(&self, dismissed: Token) {
@@ -228,7 +243,7 @@ impl Tenure {
             tokio::select! {
                 biased;
                 idle = self.until_idle_and_alone(&writer, &database.0) => idle?,
-                never = self.keep_fencing(&writer.cx, &database.0) => never,
+                never = self.keep_proving(&writer.cx, &database.0) => never,
             }
             Box::pin(self.release()).await
         };
@@ -256,10 +271,13 @@ impl Tenure {
         self.is_idle.store(true, Ordering::Relaxed);
         let is_alone =
             |map: &Map| map.holding(self.target.database).and_then(Holding::standby).is_none();
+        let fenced = async {
+            self.until_fenced(self.unfenced(&*writer.cx.view.until(is_alone).await)).await
+        };
         tokio::select! {
             biased;
             error = database.failure() => Err(error),
-            map = writer.cx.view.until(is_alone) => self.fence(&map, database).await,
+            () = fenced => Ok(()),
         }
     }
 }

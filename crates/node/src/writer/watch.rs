@@ -109,7 +109,7 @@ impl Writer {
                 match standing {
                     Standing::Waiting => {}
                     Standing::Needed => needed.push(tenure),
-                    Standing::Dismissed => tenure.revoke(),
+                    Standing::Dismissed => _ = self.dismiss(tenure.target),
                 }
             }
             return self.promote(&needed, Seal::UnlessReleased, "its owner has given it up");
@@ -172,15 +172,16 @@ impl Writer {
             tracing::warn!(%database, cause, "a standby is taking over");
         }
         self.cx.count(|counters| counters.promotions += targets.len() as u64);
-        self.announce(targets);
+        self.announce(targets, Duration::ZERO);
     }
 
     /// Has every member send these databases' writes and reads here, also those that are under way.
-    pub(super) fn announce(&self, targets: Vec<Target>) {
+    pub(super) fn announce(&self, targets: Vec<Target>, after: Duration) {
         let request = Arc::new(Request::Promoted(targets));
         for member in self.cx.view.map().members.values() {
             let (cx, address, request) = (self.cx.clone(), member.address.clone(), request.clone());
             self.cx.spawn(Lane::Control, async move {
+                sleep(after).await;
                 let _ = cx.call::<()>(&address, &request, CALL_TIMEOUT).await;
             });
         }

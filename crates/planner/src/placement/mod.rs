@@ -28,10 +28,6 @@ use treering_map::{Holding, Map, MemberId, message::Progress};
 
 use crate::Roster;
 
-// Temporary, until nodes can follow.
-const HAS_STANDBYS: bool = false;
-const HAS_REPLICAS: bool = true;
-
 /// A member takes work from others only once it has been steady for this long.
 const SETTLE_IN: Duration = Duration::from_secs(2);
 /// Owners are evened once no writer has come or gone for this long. Until then a new one takes one

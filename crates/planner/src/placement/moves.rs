@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use treering_core::DatabaseId;
 use treering_map::{Holding, Map, MemberId, Placement};
 
-use super::{HAS_REPLICAS, is_warm, standbys::Standbys};
+use super::{is_warm, standbys::Standbys};
 use crate::{Roster, leases::may_follow};
 
 /// Moves under way in the whole cluster. Each opens connections to the store, and from every gateway.
@@ -75,7 +75,7 @@ pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys:
     for database @ Placement { id, holding, .. } in owned.into_iter().rev() {
         let taker = moves.0.get(&id).filter(|own| own.started_at.is_some()).map(|own| own.to);
         let next_owner = holding.next_owner().filter(|_| holding.is_moving()).or(taker);
-        if HAS_REPLICAS && let Some(next_standby) = next_owner.and_then(|own| standbys.of(own)) {
+        if let Some(next_standby) = next_owner.and_then(|own| standbys.of(own)) {
             map.replicas.entry(id).or_default().insert(next_standby);
         }
         let wanted = taker.or(holding.owner().and_then(|owner| standbys.of(owner)));
@@ -96,7 +96,7 @@ pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys:
             }
             *count += 1;
         }
-        if HAS_REPLICAS && !is_ready && present.is_some_and(|own| is_warm(map, roster, id, own)) {
+        if !is_ready && present.is_some_and(|own| is_warm(map, roster, id, own)) {
             map.replicas.entry(id).or_default().insert(wanted);
         } else if taker.is_some() {
             map.hand_over(id, wanted);

@@ -8,7 +8,7 @@ use std::{
 use treering_core::DatabaseId;
 use treering_map::{Holding, Map, MemberId};
 
-use super::{HAS_REPLICAS, Streak, is_warm};
+use super::{Streak, is_warm};
 use crate::Roster;
 
 /// A database gets a replica while those that answer for it use this share of their cores on average.
@@ -72,7 +72,7 @@ impl Replicas {
         demands.sort_by(|a, b| b.1.total_cmp(&a.1));
 
         let mut settled = Vec::new();
-        for (id, cores) in demands.into_iter().filter(|_| HAS_REPLICAS) {
+        for (id, cores) in demands {
             let (group, demand) =
                 (self.0.entry(id).or_default(), Demand { map, roster, id, cores });
             let holders = demand.holders();

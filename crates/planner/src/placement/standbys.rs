@@ -10,7 +10,7 @@ use std::{
 
 use treering_map::{Map, MemberId};
 
-use super::{HAS_STANDBYS, SETTLE_IN, Writers, moves::Moves};
+use super::{SETTLE_IN, Writers, moves::Moves};
 use crate::Roster;
 
 #[derive(Default)]
@@ -27,7 +27,7 @@ impl Standbys {
     }
 
     pub fn of(&self, owner: MemberId) -> Option<MemberId> {
-        self.by_owner.get(&owner).copied().filter(|_| HAS_STANDBYS)
+        self.by_owner.get(&owner).copied()
     }
 
     /// For how many logs a member stands by.
