@@ -32,6 +32,8 @@ pub struct MemberStatus {
     pub roles: Roles,
     pub leaving: bool,
     pub cordon: Option<Cordon>,
+    #[serde(default)]
+    pub zone: Option<String>,
     /// The highest cluster version that it can run.
     #[serde(default)]
     pub version: u32,

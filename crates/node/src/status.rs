@@ -40,6 +40,7 @@ pub(crate) async fn gather(cx: &Context, reader: &Reader, map: &Map) -> Status {
         roles: member.roles,
         leaving: member.leaving,
         cordon: member.cordon,
+        zone: member.zone.clone(),
         version: member.version,
         ignored_flags: reports.get(id).map_or(Vec::new(), |report| report.flags.differences(map)),
         counters: reports.get(id).map(|report| report.counters.clone()),

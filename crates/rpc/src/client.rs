@@ -8,8 +8,8 @@ use std::{
 use anyhow::ensure;
 use axum::http::{StatusCode, header};
 use bytes::Bytes;
-use foldhash::HashMap;
-use parking_lot::Mutex;
+use foldhash::{HashMap, HashSet};
+use parking_lot::{Mutex, RwLock};
 use treering_core::{Error, Query, Result};
 
 use crate::{
@@ -28,6 +28,7 @@ pub struct Client {
     pub(crate) proof: OnceLock<Proof>,
     /// By channel and address.
     pipes: [Mutex<HashMap<String, Arc<Pipe>>>; 4],
+    in_other_zones: RwLock<HashSet<String>>,
 }
 
 impl Client {
@@ -42,6 +43,7 @@ impl Client {
             runtimes,
             proof: OnceLock::new(),
             pipes: Default::default(),
+            in_other_zones: RwLock::default(),
         })
     }
 
@@ -61,7 +63,17 @@ impl Client {
         if channel.is_for_queries() {
             request.insert(0, crate::put_rank(query.rank()));
         }
-        self.pipe(address, channel)?.call(request, query).await
+        let pipe = self.pipe(address, channel)?;
+        if !self.in_other_zones.read().contains(address) {
+            return pipe.call(request, query).await;
+        }
+        let crossed = metrics::counter!("treering_cross_zone_bytes_total");
+        crossed.increment(request.iter().map(|chunk| chunk.len() as u64).sum());
+        pipe.call(request, query).await.inspect(|reply| crossed.increment(reply.len() as u64))
+    }
+
+    pub fn set_in_other_zones(&self, addresses: impl Iterator<Item = String>) {
+        *self.in_other_zones.write() = addresses.collect();
     }
 
     /// The time that a peer takes to answer an empty request.

@@ -31,6 +31,7 @@ pub struct Measured {
     pub elapsed_s: f64,
     pub dollars_per_gb: f64,
     pub bytes_between_nodes: f64,
+    pub bytes_across_zones: f64,
     /// The cores and GiB of each writer's machine, if they are known.
     pub machine: Option<(f64, f64)>,
 }
@@ -52,6 +53,8 @@ pub struct Bill {
     between_nodes_mb_per_second: Option<f64>,
     /// In no total.
     three_zones_dollars: Option<f64>,
+    /// As measured, if the nodes have zones. In no total either.
+    cross_zone_dollars: Option<f64>,
 }
 
 impl Measured {
@@ -80,6 +83,10 @@ impl Measured {
             between_nodes_mb_per_second: between_nodes.map(|bytes| bytes / 1e6),
             three_zones_dollars: between_nodes.map(|bytes| {
                 bytes * MONTH_S / 1e9 * SHARE_ACROSS_ZONES * DOLLARS_PER_GB_ACROSS_ZONES
+            }),
+            cross_zone_dollars: (self.bytes_across_zones > 0.0).then(|| {
+                self.bytes_across_zones / self.larkspur_s * MONTH_S / 1e9
+                    * DOLLARS_PER_GB_ACROSS_ZONES
             }),
             cores,
             memory_gib,
@@ -111,12 +118,14 @@ mod tests {
             elapsed_s: 100.0,
             dollars_per_gb: DOLLARS_PER_BUCKET_GB,
             bytes_between_nodes: 3e8,
+            bytes_across_zones: 1e8,
             machine: Some((3.0, 8.0)),
         };
         let bill = measured.bill();
         let provisioned = 12.0 * (75.0 + 26.4) + 596.16 + 4.0 * 12.96;
         assert!((bill.total_dollars_as_provisioned.unwrap() - provisioned).abs() < 1e-6);
         assert!((bill.three_zones_dollars.unwrap() - 1036.8).abs() < 1e-6);
+        assert!((bill.cross_zone_dollars.unwrap() - 518.4).abs() < 1e-6);
         // 20 cores, 10 GiB and 25,920 GB. One PUT a second costs $12.96, and there are ten, or four.
         assert!(
             (bill.total_dollars.unwrap() - (500.0 + 33.0 + 596.16 + 129.6)).abs() < 1e-6,

@@ -35,6 +35,8 @@ pub struct ProcessUse {
     /// To other nodes, where `/metrics` is read.
     #[serde(default)]
     pub sent_bytes: u64,
+    #[serde(default)]
+    pub cross_zone_bytes: u64,
 }
 
 impl ProcessUse {
@@ -42,6 +44,7 @@ impl ProcessUse {
     pub fn add(&mut self, other: &Self) {
         self.cpu_ms += other.cpu_ms;
         self.sent_bytes += other.sent_bytes;
+        self.cross_zone_bytes += other.cross_zone_bytes;
         self.memory_bytes = self.memory_bytes.max(other.memory_bytes);
     }
 
@@ -53,6 +56,7 @@ impl ProcessUse {
         Self {
             cpu_ms: self.cpu_ms.saturating_sub(earlier.cpu_ms),
             sent_bytes: self.sent_bytes.saturating_sub(earlier.sent_bytes),
+            cross_zone_bytes: self.cross_zone_bytes.saturating_sub(earlier.cross_zone_bytes),
             ..self
         }
     }
@@ -65,6 +69,7 @@ impl<'a> std::iter::Sum<&'a Self> for ProcessUse {
             cpu_ms: sum.cpu_ms + process.cpu_ms,
             memory_bytes: sum.memory_bytes + process.memory_bytes,
             sent_bytes: sum.sent_bytes + process.sent_bytes,
+            cross_zone_bytes: sum.cross_zone_bytes + process.cross_zone_bytes,
         })
     }
 }
@@ -102,7 +107,7 @@ impl ProcessMeter {
         let local = self.pids.iter().filter_map(|pid| {
             let process = self.system.process(*pid)?;
             let (cpu_ms, memory_bytes) = (process.accumulated_cpu_time(), process.memory());
-            let total = ProcessUse { cpu_ms, memory_bytes, sent_bytes: 0 };
+            let total = ProcessUse { cpu_ms, memory_bytes, ..ProcessUse::default() };
             Some((
                 pid.to_string(),
                 Ok(Some(Reading { total, started_s: None, at: Instant::now() })),
@@ -158,6 +163,7 @@ async fn scrape(client: &reqwest::Client, url: &str) -> reqwest::Result<Option<R
         total: ProcessUse {
             cpu_ms: (cpu_s * 1000.0).round() as u64,
             memory_bytes: memory_bytes as u64,
+            cross_zone_bytes: value("treering_cross_zone_bytes_total").unwrap_or(0.0) as u64,
             sent_bytes: value("treering_peer_sent_bytes_total").unwrap_or(0.0) as u64,
         },
         started_s: value("process_start_time_seconds"),
@@ -245,7 +251,7 @@ impl StoreMeter {
         let StoreEffort { cpu_ms, memory_bytes, .. } = effort;
         Ok(StoreUse {
             counts: serde_json::from_value(stats)?,
-            process: ProcessUse { cpu_ms, memory_bytes, sent_bytes: 0 },
+            process: ProcessUse { cpu_ms, memory_bytes, ..ProcessUse::default() },
             cores_available: effort.cores,
             latency_ms: effort.latency_ms,
             is_like_s3: effort.latency.starts_with("s3"),

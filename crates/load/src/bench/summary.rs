@@ -401,6 +401,7 @@ impl Stretch<'_> {
                 peak_scale: self.peak_scale(),
                 elapsed_s: self.sending_s,
                 dollars_per_gb: run.dollars_per_gb,
+                bytes_across_zones: self.sending.nodes_use().cross_zone_bytes as f64,
                 bytes_between_nodes: self.sending.nodes_use().sent_bytes as f64,
                 machine: run.machine,
             };

@@ -24,6 +24,7 @@ mod starting;
 mod telemetry;
 pub mod tenants;
 mod threads;
+mod zones;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
@@ -116,6 +117,9 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         peers.clone(),
         threads.budget.clone(),
     ));
+    if let Some(zone) = args.zone.clone() {
+        threads.control.spawn(zones::keep_naming_other_zones(node.clone(), peers.clone(), zone));
+    }
     caches.attach_disk(disk, &node);
     // Before any request, which would otherwise be stored without being relabelled.
     while node

@@ -40,3 +40,4 @@ mod tenants;
 mod translation;
 mod write_limits;
 mod writes;
+mod zones;

@@ -42,9 +42,10 @@ export function drawNodes(status, meter) {
  * @param {Member} member
  * @param {Status} status
  */
-function tags({ address, roles, leaving, cordon, ignored_flags, counters }, status) {
+function tags({ address, roles, leaving, cordon, zone, ignored_flags, counters }, status) {
   const held = Object.keys(roles).filter((role) => roles[role]);
   const names = held.length < Object.keys(roles).length ? held : [];
+  if (zone) names.push(`zone ${zone}`);
   if (address === status.coordinator) names.push("coordinator");
   // The map says of a cordoned member too that it is leaving.
   if (leaving && !cordon) names.push("leaving");

@@ -19,6 +19,7 @@ export interface Member {
   roles: Record<string, boolean>;
   leaving: boolean;
   cordon: "unreachable" | "store" | "slow" | null;
+  zone: string | null;
   ignored_flags: string[];
   counters: { databases_owned: number } | null;
 }
