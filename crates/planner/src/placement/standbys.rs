@@ -49,6 +49,12 @@ impl Standbys {
         for &member in next_owners.iter().chain(self.by_owner.values()) {
             *logs.entry(member).or_default() += 1;
         }
+        // The zone with the most unpaired writers is drawn on first, or they would be left to each other.
+        let mut unpaired = BTreeMap::<_, i32>::new();
+        for id in writers.keys().filter(|id| !self.by_owner.contains_key(id)) {
+            let is_standby = logs[id] > usize::from(next_owners.contains(id));
+            *unpaired.entry(&map.members[id].zone).or_default() += i32::from(!is_standby);
+        }
         for owner in next_owners {
             let zone = &map.members[&owner].zone;
             let present = self.by_owner.get(&owner).copied();
@@ -58,10 +64,15 @@ impl Standbys {
                 id != owner
                     && present.is_none_or(|old| steady_for >= SETTLE_IN && rank(id) < rank(old))
             });
-            let best = others.min_by_key(|&(&id, steady_for)| (rank(id), Reverse(steady_for)));
+            let best = others.min_by_key(|&(&id, steady_for)| {
+                (rank(id), Reverse((unpaired.get(&map.members[&id].zone), steady_for)))
+            });
             if let Some(standby) = best.map(|(&id, _)| id).or(present) {
                 self.by_owner.insert(owner, standby);
                 *logs.entry(standby).or_default() += 1;
+                for zone in [zone, &map.members[&standby].zone] {
+                    *unpaired.entry(zone).or_default() -= i32::from(present.is_none());
+                }
             }
         }
     }

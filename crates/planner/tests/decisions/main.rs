@@ -1,5 +1,7 @@
 //! The planner alone, among members that do at once whatever the map says. No cluster runs.
 
+mod placement;
+
 use std::{collections::BTreeMap, time::Duration};
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -14,13 +16,19 @@ use treering_planner::{Facts, Planner, Roster, Step};
 
 const COORDINATOR: MemberId = MemberId(0);
 const TICK: Duration = Duration::from_millis(50);
+/// Between the keys that gateways see.
+const KEY_STEP: u64 = u64::MAX / 1000;
 const DAY: Duration = Duration::from_secs(86_400);
 
 fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
 }
 
+type Adjust = Box<dyn Fn(&Map, &mut Heartbeat)>;
+
 struct Bench {
+    /// Changes what an idle member would report.
+    adjust: Adjust,
     planner: Planner,
     now: Duration,
     /// The members that send heartbeats, with their flags.
@@ -31,17 +39,26 @@ struct Bench {
 
 impl Bench {
     fn with_members(count: u64) -> Self {
+        Self::adjusted(count, |_, _| {})
+    }
+
+    fn adjusted(count: u64, adjust: fn(&Map, &mut Heartbeat)) -> Self {
         let (map, now) = (Map::empty(0, [0; 32]), seconds(1));
         let term = Lease { member: COORDINATOR, token: Token(map.generation + 1) };
         let planner = Planner::new(term, &map, Roster::new(&map, now), 16 << 20, now);
         let running = (0..count).map(|id| (MemberId(id), Settings::default())).collect();
-        let mut bench = Self { planner, now, running, stored: vec![(Duration::ZERO, map)] };
+        let (adjust, stored) = (Box::new(adjust), vec![(Duration::ZERO, map)]);
+        let mut bench = Self { adjust, planner, now, running, stored };
         bench.run(seconds(5));
         bench
     }
 
     fn map(&self) -> &Map {
         &self.stored[self.stored.len() - 1].1
+    }
+
+    fn keys(&self) -> impl Iterator<Item = Key> {
+        (0..1000).map(|key| Key(key * KEY_STEP))
     }
 
     fn wall(&self) -> Timestamp {
@@ -71,6 +88,7 @@ impl Bench {
                 (Target { database: database.id, token: lease.token }, progress)
             })
         });
+        let followed = self.map().replicas.iter().filter(|(_, members)| members.contains(&from));
         let (address, roles) = (format!("node-{}", from.0), Roles::ALL);
         Heartbeat {
             from,
@@ -86,9 +104,9 @@ impl Bench {
             cores: 4.0,
             busy: 0.03,
             memory: 0.0,
-            warm_replicas: Vec::new(),
+            warm_replicas: followed.map(|(&id, _)| id).collect(),
             query_cores: Vec::new(),
-            demand: 0.1,
+            demand: 1.0,
             flags,
             leases: held.map(report).collect(),
             wake: Vec::new(),
@@ -102,10 +120,13 @@ impl Bench {
             self.planner.roster.note_running(self.now);
             if self.now.as_millis().is_multiple_of(HEARTBEAT_EVERY.as_millis()) {
                 for (&id, &flags) in &self.running {
-                    self.planner.roster.hear_ballot(self.heartbeat(id, flags), self.now);
+                    let mut heartbeat = self.heartbeat(id, flags);
+                    (self.adjust)(self.map(), &mut heartbeat);
+                    self.planner.roster.hear_ballot(heartbeat, self.now);
                 }
             }
             let (now, base) = (self.now, &self.stored[self.stored.len() - 1].1);
+            self.planner.roster.judge(base, COORDINATOR, now);
             let backed_up = Some(base).filter(|own| !own.epochs.is_empty());
             let facts = Facts { now, store_time: self.wall(), backed_up, is_restored: false };
             match self.planner.next(base, facts) {
@@ -114,8 +135,8 @@ impl Bench {
                     self.stored.push((now, *map));
                 }
                 Step::Sample { .. } => {
-                    let sample = |key| Sample { key: Key(key), weight: 1 };
-                    self.planner.hear_samples((0..1000).map(sample).collect());
+                    let samples = self.keys().map(|key| Sample { key, weight: 1 }).collect();
+                    self.planner.hear_samples(samples);
                 }
                 Step::Wait(_) | Step::Idle => {}
             }
@@ -170,7 +191,10 @@ fn a_command_opens_one_epoch_at_the_horizon_which_is_cut_by_the_gateways_keys() 
     bench.scale(4);
     bench.run(seconds(5));
     let [_, new] = &bench.map().epochs[..] else { panic!("{:?}", bench.map().epochs) };
-    assert_eq!((new.start, &new.firsts[..]), (horizon, &[0, 251, 501, 751].map(Key)[..]));
+    assert_eq!(
+        (new.start, &new.firsts[..]),
+        (horizon, &[0, 251, 501, 751].map(|key| Key(key * KEY_STEP))[..])
+    );
 }
 
 /// What must hold from any map to the next, whatever has been reported.

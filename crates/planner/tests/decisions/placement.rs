@@ -1,0 +1,212 @@
+//! Who owns and who follows, as members come and go and the load changes.
+
+use std::collections::BTreeSet;
+
+use treering_core::DatabaseId;
+use treering_map::{Holding, Map, MemberId, heartbeat::Heartbeat};
+
+use super::{Bench, seconds};
+
+const HOT: DatabaseId = DatabaseId { epoch: 0, range: 0 };
+
+impl Bench {
+    /// Each owner with each of its standbys.
+    fn pairs(&self) -> BTreeSet<[u64; 2]> {
+        let pair = |own: Holding| [own.lease(), own.standby()].map(|own| own.unwrap().member.0);
+        self.map().databases().map(|database| pair(database.holding)).collect()
+    }
+
+    fn assert_half_own(&self) {
+        let pairs = self.pairs();
+        let members = BTreeSet::from_iter(pairs.iter().flatten());
+        assert_eq!([pairs.len() * 2, members.len()], [self.running.len(); 2], "{pairs:?}");
+    }
+
+    fn join(&mut self, ids: impl Iterator<Item = u64>) {
+        self.running.extend(ids.map(|id| (MemberId(id), Default::default())));
+    }
+
+    /// The changes of owner in each map from the one at `first` on.
+    fn moves_since(&self, first: usize) -> Vec<usize> {
+        let moves = |old: &Map, new: &Map| {
+            let both = old.databases().zip(new.databases());
+            both.filter(|(old, new)| old.holding.owner() != new.holding.owner()).count()
+        };
+        self.stored[first - 1..].windows(2).map(|pair| moves(&pair[0].1, &pair[1].1)).collect()
+    }
+}
+
+/// Has those that can answer for a database share so many cores of queries.
+fn add_queries(map: &Map, beat: &mut Heartbeat, id: DatabaseId, cores: f32) {
+    let owner = map.holding(id).and_then(Holding::owner);
+    let servers = Vec::from_iter(owner.into_iter().chain(map.followers(id)));
+    if servers.contains(&beat.from) {
+        let used = (cores / servers.len() as f32).min(beat.cores * (1.0 - beat.busy));
+        beat.busy += used / beat.cores;
+        beat.query_cores.push((id, used));
+    }
+}
+
+#[test]
+fn half_of_the_writers_own_and_each_other_one_stands_by_for_one_log() {
+    let mut bench = Bench::with_members(12);
+    bench.assert_half_own();
+    let first = bench.stored.len();
+    bench.join(12..48);
+    bench.run(seconds(20));
+    bench.assert_half_own();
+    assert_eq!(bench.moves_since(first).iter().sum::<usize>(), 36);
+
+    let ([lost, _], first) = (bench.pairs().pop_last().unwrap(), bench.stored.len());
+    bench.running.remove(&MemberId(lost));
+    bench.run(seconds(20));
+    bench.join(48..49);
+    bench.run(seconds(20));
+    bench.assert_half_own();
+    assert_eq!(bench.moves_since(first).iter().sum::<usize>(), 2, "only by the promotion");
+}
+
+#[test]
+fn a_new_holder_has_loaded_a_database_before_its_standby_is_dismissed() {
+    let mut bench = Bench::with_members(3);
+    bench.join(3..12);
+    bench.run(seconds(20));
+    bench.assert_half_own();
+    for pair in bench.stored.windows(2) {
+        for (old, new) in pair[0].1.databases().zip(pair[1].1.databases()) {
+            if let (Some(_), Some(next)) = (old.holding.standby(), new.holding.standby()) {
+                assert!(pair[0].1.followers(old.id).any(|id| id == next.member), "{old:?} {new:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn more_writers_own_for_as_long_as_writes_strain_the_owners() {
+    let mut bench = Bench::with_members(12);
+    for (share_each, owners) in [(0.05, 6), (0.1, 10), (0.05, 6)] {
+        bench.adjust = Box::new(move |map, beat| {
+            let owned = map.databases().filter(|own| own.holding.owner() == Some(beat.from));
+            beat.busy = share_each * owned.count() as f32;
+        });
+        bench.run(seconds(120));
+        assert_eq!(bench.pairs().len(), owners);
+    }
+}
+
+#[test]
+fn a_hot_database_gets_replicas_on_query_nodes_within_seconds_and_loses_them_when_it_cools() {
+    let mut bench = Bench::with_members(3);
+    let with_queries = |cores| {
+        Box::new(move |map: &Map, beat: &mut Heartbeat| {
+            beat.member.roles.writer = beat.from.0 < 3;
+            add_queries(map, beat, HOT, cores);
+        })
+    };
+    bench.adjust = with_queries(2.0);
+    bench.join(3..30);
+    bench.run(seconds(10));
+    assert!(bench.map().replicas.is_empty());
+
+    bench.adjust = with_queries(20.0);
+    bench.run(seconds(10));
+    let replicas = bench.map().replicas.clone();
+    assert_eq!(replicas[&HOT].len(), 11, "13 nodes use about 40% of their four cores each");
+    bench.run(seconds(100));
+    assert_eq!(bench.map().replicas, replicas);
+
+    bench.adjust = with_queries(0.5);
+    bench.run(seconds(90));
+    assert!(bench.map().replicas.is_empty());
+}
+
+#[test]
+fn owners_trade_databases_until_their_queries_and_writes_are_even() {
+    let mut bench = Bench::with_members(4);
+    // Dealt in runs, these four have one owner.
+    let asked = [0, 1, 2, 3].map(|range| DatabaseId { range, ..HOT });
+    bench.adjust = Box::new(move |map, beat| {
+        beat.leases.iter_mut().for_each(|report| report.load_bytes_per_second = 1 << 20);
+        asked.into_iter().for_each(|id| add_queries(map, beat, id, 0.3));
+    });
+    bench.run(seconds(120));
+    let owners = BTreeSet::from(asked.map(|id| bench.map().holding(id).unwrap().owner()));
+    assert_eq!(owners.len(), 4);
+}
+
+#[test]
+fn a_new_epoch_cuts_a_much_queried_range_finer_and_keeps_other_keys_on_their_node() {
+    let mut bench = Bench::with_members(3);
+    bench.join(3..6);
+    bench.run(seconds(20));
+    bench.scale(24);
+    bench.run(seconds(60));
+    let [old, new] = &bench.map().epochs[..] else { panic!() };
+    let owners = |key| [old, new].map(|epoch| epoch.holdings[epoch.range_of(key)].owner());
+    let kept = bench.keys().map(owners).filter(|[old, new]| old == new).count();
+    assert!(kept > 950, "{kept} of 1000");
+
+    let (hot, keys) = (DatabaseId { epoch: 1, range: 0 }, new.keys(0));
+    bench.adjust = Box::new(move |map, beat| {
+        beat.leases.iter_mut().for_each(|report| report.load_bytes_per_second = 1 << 20);
+        add_queries(map, beat, hot, 0.6);
+    });
+    bench.run(seconds(100));
+    bench.scale(24);
+    bench.run(seconds(5));
+    assert_eq!(bench.map().epochs[2].range_of(keys.last), 12, "it is half of all cost");
+}
+
+#[test]
+fn standbys_and_the_deputy_are_in_other_zones_and_a_lost_zone_opens_nothing_cold() {
+    let mut bench =
+        Bench::adjusted(12, |_, beat| beat.member.zone = Some((beat.from.0 / 4).to_string()));
+    bench.run(seconds(5));
+    let (pairs, before) = (bench.pairs(), bench.map().clone());
+    assert!(pairs.iter().all(|[owner, standby]| owner / 4 != standby / 4), "{pairs:?}");
+    assert_eq!(Vec::from_iter(pairs.iter().map(|[owner, _]| owner / 4)), [0, 0, 1, 1, 2, 2]);
+    assert!(before.deputy.unwrap().member.0 >= 4);
+    bench.assert_half_own();
+
+    bench.running.retain(|id, _| id.0 < 8);
+    bench.run(seconds(5));
+    assert!(
+        bench
+            .map()
+            .databases()
+            .all(|own| before.grants(own.id, own.holding.lease().unwrap().token))
+    );
+}
+
+#[test]
+fn the_active_zone_gets_its_databases_back() {
+    let mut bench = Bench::adjusted(12, |_, beat| {
+        beat.member.is_reserve = beat.from.0 < 6;
+        beat.member.zone = Some(beat.member.is_reserve.to_string());
+    });
+    let are_active =
+        |bench: &Bench| bench.pairs().iter().all(|&[owner, standby]| standby < 6 && owner >= 6);
+    assert!(are_active(&bench));
+    bench.running.retain(|id, _| id.0 < 6);
+    bench.run(seconds(20));
+    bench.join(12..18);
+    bench.run(seconds(20));
+    assert!(are_active(&bench));
+    bench.assert_half_own();
+}
+
+#[test]
+fn at_480_writers_moves_and_evictions_come_a_bounded_number_at_a_time() {
+    let mut bench = Bench::with_members(120);
+    let first = bench.stored.len();
+    bench.join(120..480);
+    bench.run(seconds(30));
+    bench.assert_half_own();
+    assert_eq!(bench.moves_since(first).iter().max(), Some(&96));
+
+    let first = bench.stored.len();
+    bench.running.retain(|id, _| id.0 < 144);
+    bench.run(seconds(5));
+    let sizes = Vec::from_iter(bench.stored[first..].iter().map(|(_, map)| map.members.len()));
+    assert!(sizes.contains(&420) && sizes.iter().all(|&size| size > 300), "{sizes:?}");
+}
