@@ -14,7 +14,7 @@ fn layout(url: &str) -> Option<BTreeSet<[String; 2]>> {
         let member = status["members"].as_array()?.iter().find(|own| &own["address"] == address);
         member?["zone"].as_str().map(String::from)
     };
-    let databases = status["epochs"][0]["databases"].as_array()?.iter();
+    let databases = status["epochs"].as_array()?.last()?["databases"].as_array()?.iter();
     let serving = databases.map(|own| Some(own).filter(|_| own["state"] == "serving"));
     serving.map(|own| Some([zone_of(&own?["owner"])?, zone_of(&own?["standby"])?])).collect()
 }
