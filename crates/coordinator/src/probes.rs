@@ -73,7 +73,7 @@ impl Coordinator {
 
     /// Has them take over from a cordoned owner at once, since the next map may be a second away.
     fn tell_standbys(&self, map: &Map, owner: MemberId) {
-        let owned = map.databases().filter(|database| database.holding.owner() == Some(owner));
+        let owned = map.awake().filter(|database| database.holding.owner() == Some(owner));
         let standbys = owned.filter_map(|database| map.address(database.holding.standby()?.member));
         for address in BTreeSet::from_iter(standbys.map(String::from)) {
             let cx = self.cx.clone();

@@ -23,7 +23,6 @@ pub struct Heartbeat {
     pub to: Option<Lease>,
     /// On the sender's own clock, so that a delayed heartbeat cannot undo a later one.
     pub sent_at: Duration,
-    pub uptime: Option<Duration>,
     /// Since it sent the first heartbeat that has had no reply.
     pub unanswered_for: Duration,
     pub member: Member,

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use treering_core::{DatabaseId, Timestamp};
 
-use crate::{Map, MemberId, Token};
+use crate::{Map, MemberId, Placement, Token};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lease {
@@ -77,6 +77,18 @@ impl Holding {
 }
 
 impl Map {
+    /// The databases that are not dormant, oldest epoch first. With a long history they are very few of all.
+    pub fn awake(&self) -> impl Iterator<Item = Placement> + '_ {
+        self.epochs.iter().enumerate().flat_map(move |(index, epoch)| {
+            let awake = epoch
+                .holdings
+                .iter()
+                .enumerate()
+                .filter(|(_, own)| !matches!(own, Holding::Dormant(_)));
+            awake.map(move |(range, _)| self.placement(index, range))
+        })
+    }
+
     /// The members that keep up with a database: its standby, and then its replicas.
     pub fn followers(&self, id: DatabaseId) -> impl Iterator<Item = MemberId> {
         let standby = self.holding(id).and_then(Holding::standby).map(|lease| lease.member);

@@ -47,7 +47,6 @@ struct State {
 pub(crate) struct Membership {
     cx: Arc<Context>,
     writer: Arc<Writer>,
-    started_at: Duration,
     state: Mutex<State>,
     pub pings: Arc<Mutex<Pings>>,
 }
@@ -56,7 +55,7 @@ impl Membership {
     pub fn new(cx: Arc<Context>, writer: Arc<Writer>) -> Self {
         let state =
             State { cpu: (cx.now(), cx.env.clock.cpu_time(), [0.0; 2]), ..State::default() };
-        Self { started_at: cx.now(), cx, writer, state: Mutex::new(state), pings: Arc::default() }
+        Self { cx, writer, state: Mutex::new(state), pings: Arc::default() }
     }
 
     pub fn ask_to_wake(&self, database: DatabaseId) {
@@ -218,7 +217,6 @@ impl Candidate for Membership {
             from: cx.id,
             to: cx.view.map().coordinator,
             sent_at: cx.now(),
-            uptime: Some(cx.now().saturating_sub(self.started_at)),
             unanswered_for: self.silence().0,
             member: Member {
                 leaving,

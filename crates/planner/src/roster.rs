@@ -280,7 +280,7 @@ impl Roster {
         self.is_failover
             || is_quiet
             || stays.iter().max() >= Some(&GATHER_AT_MOST)
-            || map.databases().any(|database| {
+            || map.awake().any(|database| {
                 database.holding.owner().is_some_and(|owner| self.peers.contains_key(&owner))
             })
     }
@@ -333,7 +333,8 @@ impl Roster {
     pub(super) fn update_members(&mut self, map: &mut Map, own: MemberId, now: Duration) {
         let lost = self.silences(map, now).filter(|&(_, _, lost_at)| now >= lost_at);
         let mut lost = Vec::from_iter(lost.map(|(id, ..)| id));
-        lost.sort_by_cached_key(|&id| map.databases().all(|own| own.holding.owner() != Some(id)));
+        let owners = BTreeSet::from_iter(map.awake().filter_map(|own| own.holding.owner()));
+        lost.sort_by_key(|id| !owners.contains(id));
         lost.truncate(MOST_DROPPED.max(map.members.len() / DROP_ONE_IN));
         for id in lost {
             tracing::warn!(address = map.address(id), "a member has lost its leases");

@@ -86,7 +86,7 @@ impl Roster {
     fn excused(&mut self, map: &Map, now: Duration) -> BTreeSet<MemberId> {
         let mut excused = BTreeSet::new();
         self.health.taken.retain(|_, (_, at)| now < *at + TAKEN_FOR);
-        for database in map.databases() {
+        for database in map.awake() {
             let (id, holding) = (database.id, database.holding);
             let Some(lease) = holding.lease() else { continue };
             let progress = |lease| self.report(id, lease).map(|report| report.progress);
@@ -169,7 +169,7 @@ fn has_store_trouble(last: &Heartbeat) -> bool {
 
 /// Each owner's delay, as the median gateway saw it. So one bad link or gateway blames no writer.
 fn writes(map: &Map, heard: &[&Heartbeat], excused: &BTreeSet<MemberId>) -> Vec<Reading> {
-    let owners = BTreeSet::from_iter(map.databases().filter_map(|own| own.holding.owner()));
+    let owners = BTreeSet::from_iter(map.awake().filter_map(|own| own.holding.owner()));
     let reports = || heard.iter().map(|last| &last.delays.writes);
     let mut others = Vec::from_iter(reports().filter_map(|report| report.others));
     let usual = median(&mut others);

@@ -224,7 +224,7 @@ impl Health {
             (own.is_cordoned, room) = (true, room.saturating_sub(1));
             newly.push(id);
             if own.work == Work::Writes {
-                let owned = map.databases().filter(|database| database.holding.owner() == Some(id));
+                let owned = map.awake().filter(|database| database.holding.owner() == Some(id));
                 self.taken.extend(owned.map(|database| (database.id, (id, now))));
             }
         }

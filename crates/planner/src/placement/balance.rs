@@ -43,7 +43,7 @@ impl<'a> Balancer<'a> {
         let share = |steady_for| Share { steady_for: Reverse(steady_for), ..Share::default() };
         let shares = takers.map(|(&id, &steady_for)| (id, share(steady_for))).collect();
         let mut balancer = Self { roster, loads, moves, owners, shares };
-        for database in map.databases() {
+        for database in map.awake() {
             balancer.share_of(&database).into_iter().for_each(|share| share.in_all += 1);
         }
         balancer

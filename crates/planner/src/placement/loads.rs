@@ -62,7 +62,7 @@ impl Loads {
         }
 
         let mut known = std::mem::take(&mut self.by_database);
-        for database in map.databases() {
+        for database in map.awake() {
             let Some(lease) = database.holding.leases().next() else { continue };
             let (token, report) = (lease.token, roster.report(database.id, lease));
             let measure = match (known.remove(&database.id), report) {

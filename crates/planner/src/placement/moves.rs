@@ -66,11 +66,11 @@ impl Moves {
 /// Takes each database one step towards the owner and standby that it should have.
 pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys: &Standbys) {
     let mut loading = BTreeMap::<MemberId, usize>::new();
-    for Placement { id, holding, .. } in map.databases() {
+    for Placement { id, holding, .. } in map.awake() {
         let cold = holding.standby().filter(|lease| !is_warm(map, roster, id, lease.member));
         cold.into_iter().for_each(|lease| *loading.entry(lease.member).or_default() += 1);
     }
-    let owned = Vec::from_iter(map.databases().filter(|own| own.holding.owner().is_some()));
+    let owned = Vec::from_iter(map.awake().filter(|own| own.holding.owner().is_some()));
     // The newest epochs take the writes, so they come first.
     for database @ Placement { id, holding, .. } in owned.into_iter().rev() {
         let taker = moves.0.get(&id).filter(|own| own.started_at.is_some()).map(|own| own.to);

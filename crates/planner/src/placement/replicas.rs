@@ -149,7 +149,7 @@ impl Demand<'_> {
         }
         let (share, memory) = (self.cores / (servers.len() + 1) as f32, self.memory());
         let owner = map.holding(self.id)?.owner();
-        let same_log = map.databases().filter(|own| own.holding.owner() == owner);
+        let same_log = map.awake().filter(|own| own.holding.owner() == owner);
         let readers = BTreeSet::from_iter(same_log.flat_map(|own| map.followers(own.id)));
         let helpful = queriers.iter().filter(|(id, own)| {
             !servers.contains(id)

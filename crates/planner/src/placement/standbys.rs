@@ -21,7 +21,7 @@ pub(super) struct Standbys {
 impl Standbys {
     /// Those that an earlier coordinator chose.
     pub fn on(map: &Map) -> Self {
-        let holdings = map.databases().map(|own| own.holding).filter(|own| !own.is_moving());
+        let holdings = map.awake().map(|own| own.holding).filter(|own| !own.is_moving());
         let pairs = holdings.filter_map(|own| Some((own.owner()?, own.standby()?.member)));
         Self { by_owner: pairs.collect() }
     }
@@ -39,9 +39,9 @@ impl Standbys {
     /// is replaced only by a better one.
     pub fn pair(&mut self, map: &Map, roster: &Roster, writers: &Writers, moves: &Moves) {
         let next_owners =
-            BTreeSet::from_iter(map.databases().filter_map(|own| moves.destination(&own)));
+            BTreeSet::from_iter(map.awake().filter_map(|own| moves.destination(&own)));
         let mut owners = next_owners.clone();
-        owners.extend(map.databases().filter_map(|own| own.holding.owner()));
+        owners.extend(map.awake().filter_map(|own| own.holding.owner()));
         self.by_owner
             .retain(|owner, standby| owners.contains(owner) && roster.stays(map, *standby));
         // The logs that each member will write or follow.

@@ -94,7 +94,6 @@ impl Bench {
             from,
             to: self.map().coordinator,
             sent_at: self.now,
-            uptime: None,
             unanswered_for: Duration::ZERO,
             member: Member::new(address, roles),
             gone: false,
