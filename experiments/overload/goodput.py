@@ -27,10 +27,10 @@ BEFORE, SURGE, AFTER, SKIPPED = 15, 40, 10, 10
 
 def figures(nodes: list[int]) -> Counter[str]:
     found: Counter[str] = Counter()
-    pattern = r"^treering_((?:class_cpu|writer_overloads|takeovers|write_stage)\S*) (\S+)"
+    pattern = r"^treering_((?:class_cpu|writer_overloads|takeovers|ack_stage)\S*) (\S+)"
     for node in nodes:
         for name, value in re.findall(pattern, call(node, "/metrics")[1], re.MULTILINE):
-            found[re.sub(r'.*="|".*', "", name)] += round(float(value))
+            found[re.sub(r'^.*?="|".*', "", name)] += round(float(value))
     return found
 
 
@@ -74,7 +74,7 @@ def measure(lab: Lab, count: int, capacity: float, multiple: float, flags: list[
     shares = {it: n / len(seconds) / LARKSPUR[it] / capacity for it, n in stored.items()}
     print(f"goodput {sum(shares.values()) / 3:.0%}:", *(f"{k} {v:.0%}" for k, v in shares.items()))
     for name, result in json.loads((lab.folder / "steady.json").read_text()).items():
-        if name.startswith(("surge", "after")) and "ack_ms" in result:
+        if name in ("surge: all writes", "after: all writes"):
             print(f"  steady, {name}: {result['ack_ms']}, {result['retries']} retries")
     print(" ", dict(used))
 

@@ -19,7 +19,11 @@ use crate::{
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// A connection to a peer that has gone silent fails after about three of these.
+/// The kernel ends a connection whose packets go unacknowledged for this long, since after a partition
+/// TCP may pause for many seconds. A peer that is only busy acknowledges them, until its buffer is full.
+#[cfg(target_os = "linux")]
+const UNACKNOWLEDGED_FOR: Duration = Duration::from_millis(1500);
+/// An idle connection is probed this often.
 const KEEPALIVE: Duration = Duration::from_secs(3);
 
 pub struct Client {
@@ -38,6 +42,8 @@ impl Client {
             .tcp_keepalive(KEEPALIVE)
             .tcp_keepalive_interval(KEEPALIVE)
             .tcp_keepalive_retries(2);
+        #[cfg(target_os = "linux")]
+        let http = http.tcp_user_timeout(UNACKNOWLEDGED_FOR);
         Ok(Self {
             http: http.build()?,
             runtimes,
@@ -85,7 +91,7 @@ impl Client {
 
     fn pipe(&self, address: &str, channel: Channel) -> Result<Arc<Pipe>> {
         let mut pipes = self.pipes[channel as usize].lock();
-        if let Some(pipe) = pipes.get(address).filter(|pipe| pipe.is_current()) {
+        if let Some(pipe) = pipes.get(address).filter(|pipe| !pipe.is_closed()) {
             return Ok(pipe.clone());
         }
         pipes.retain(|_, pipe| !pipe.is_closed());

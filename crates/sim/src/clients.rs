@@ -141,7 +141,13 @@ impl Clients {
         let (node, batch) =
             (host.node().ok_or_else(gone)?, ToyBatch::new(signal, records.to_vec()));
         let sent_at = self.world.now();
-        let write = timeout(SENDER_TIMEOUT, host.run(async move { node.write(batch).await }));
+        let write = timeout(SENDER_TIMEOUT, async {
+            // As a request waits before it is decoded.
+            while node.check_room(&Tenant::default(), signal).is_err() && host.is_alive() {
+                sleep(Duration::from_millis(10)).await;
+            }
+            host.run(async move { node.write(batch).await }).await
+        });
         let refusals = write.await.ok().flatten().ok_or_else(gone)??;
         self.note_answer(signal, records, &refusals, sent_at);
         Ok(())

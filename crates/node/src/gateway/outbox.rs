@@ -163,8 +163,8 @@ impl Outbox {
     }
 
     async fn deliver(self: Arc<Self>, trip: Trip, mut bundle: Bundle) {
+        let sent_at = self.cx.now();
         let exchanges = async {
-            let sent_at = self.cx.now();
             let mut written = self.write(&trip, &mut bundle).await?;
             loop {
                 self.learn(&trip, &written);

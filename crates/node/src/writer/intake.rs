@@ -201,8 +201,9 @@ impl Writer {
     ) -> Result<Outcome> {
         let PartHead { signal, tenant, .. } = part.head;
         let turn = self.intake.turns.take(Work { tenant, kind: signal as usize, has_begun: true });
-        let busy = |_| Error::Overloaded("overloaded: a writer's cores are busy".into());
-        let turn = timeout_at(part.deadline - LEAST_TIME, turn).await.map_err(busy)?;
+        let busy = || Error::Overloaded("overloaded: a writer's cores are busy".into());
+        let turn = timeout_at(part.deadline - LEAST_TIME, turn).await.ok();
+        let turn = turn.filter(|_| Instant::now() < part.deadline).ok_or_else(busy)?;
         let packed = Packed { bytes: take(&mut part.packed.bytes), ..part.packed };
         let mut write = pin!(database.write(signal, (packed, &part.pieces), bounds));
         // One poll takes it as far as the log's queue, unless its table has to read files.
