@@ -12,4 +12,4 @@ The target gets a map in which all databases are dormant. So there is no backup 
 
 The map is read after the manifests, so that it has their tokens and a horizon past their records. Its policy is from before them, so that it calls no file purged that is not.
 
-Not tested: a run that is killed between its two maps, or a file that vanishes during a run. Not measured: its speed.
+A restore of a running demo gave the same 9,001 series, 3,001 lines and rule group. Not tested: a run that is killed between its two maps, or a file that vanishes during a run. Not measured: its speed.
