@@ -243,6 +243,11 @@ pub trait Table: Send + Sync + 'static {
     /// The memory that the table holds.
     fn memory_bytes(&self) -> usize;
 
+    /// The part of that which knows its series, and which no flush frees.
+    fn series_bytes(&self) -> usize {
+        0
+    }
+
     /// The active series that the table has gained since a point, which is at first 0, and the next such
     /// point. Their parts hold no record, and are written to the next epoch's tables before it begins.
     fn seeds(&self, since: u32) -> (Seeds, u32) {

@@ -107,6 +107,7 @@ pub struct Database {
     state: Watched<State>,
     /// What the budget has been told that each table holds.
     memory_bytes: Mutex<[u64; 3]>,
+    series_bytes: Mutex<u64>,
     load: Mutex<Rate>,
     weighted_load: Mutex<Rate>,
 }
@@ -240,6 +241,10 @@ impl Database {
             let held = self.tables[signal as usize].memory_bytes() as u64;
             self.shared.budget.replace(signal, std::mem::replace(told, held), held);
         }
+        let series = self.tables[Signal::Metrics as usize].series_bytes() as u64;
+        self.shared
+            .budget
+            .replace_series(std::mem::replace(&mut self.series_bytes.lock(), series), series);
     }
 }
 
@@ -248,5 +253,6 @@ impl Drop for Database {
         for (signal, told) in Signal::ALL.into_iter().zip(*self.memory_bytes.get_mut()) {
             self.shared.budget.replace(signal, told, 0);
         }
+        self.shared.budget.replace_series(*self.series_bytes.get_mut(), 0);
     }
 }

@@ -1,6 +1,13 @@
 //! A writer's memory budget, shared so that no signal's or tenant's storm can starve the others.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use treering_core::{Error, Headroom, Rate, Result, Signal};
@@ -15,6 +22,8 @@ pub struct Budget {
     headroom: Headroom,
     /// By signal: what the tables hold, and the parts that are not yet durable.
     held_bytes: Mutex<[u64; 3]>,
+    /// How much of that is series. No flush frees them, so they have a share of their own, as large as the limit.
+    series_bytes: AtomicU64,
     tenants: [Mutex<Tenants>; 3],
 }
 
@@ -57,7 +66,13 @@ impl Tenants {
 
 impl Budget {
     pub fn new(limit_bytes: u64, headroom: Headroom) -> Self {
-        Self { limit_bytes, headroom, held_bytes: Mutex::default(), tenants: Default::default() }
+        Self {
+            limit_bytes,
+            headroom,
+            held_bytes: Mutex::default(),
+            series_bytes: 0.into(),
+            tenants: Default::default(),
+        }
     }
 
     /// Every signal may always hold an eighth of the limit. Past that, logs and traces are
@@ -75,17 +90,18 @@ impl Budget {
         let mut tenants = self.tenants[signal as usize].lock();
         let leeway = tenants.leeway(tenant, now);
         let mut held = self.held_bytes.lock();
-        let total = held.iter().sum::<u64>();
+        let counted = self.counted(*held);
+        let total = counted.iter().sum::<u64>();
         let eighth = self.present_limit(total) / 8;
         let ceiling =
             if signal == Signal::Metrics || is_internal { 8 * eighth } else { 6 * eighth };
         let extra = (eighth as f64 * leeway) as u64;
-        if held[signal as usize] >= eighth + extra && total >= ceiling + extra {
+        if counted[signal as usize] >= eighth + extra && total >= ceiling + extra {
             return Err(Error::Overloaded(format!(
                 "overloaded: a writer has used its {} MiB for unflushed data, {} MiB of it on {} \
                  (--memory): add writers or memory if this lasts",
                 total >> 20,
-                held[signal as usize] >> 20,
+                counted[signal as usize] >> 20,
                 signal.as_str()
             )));
         }
@@ -109,9 +125,25 @@ impl Budget {
         *self.held_bytes.lock()
     }
 
+    pub fn replace_series(&self, old_bytes: u64, new_bytes: u64) {
+        self.series_bytes.fetch_add(new_bytes.wrapping_sub(old_bytes), Ordering::Relaxed);
+    }
+
+    /// What counts against the limit.
+    pub fn counted_bytes(&self) -> u64 {
+        self.counted(self.held_bytes()).iter().sum()
+    }
+
+    fn counted(&self, mut held: [u64; 3]) -> [u64; 3] {
+        let (metrics, series) =
+            (&mut held[Signal::Metrics as usize], self.series_bytes.load(Ordering::Relaxed));
+        *metrics = metrics.saturating_sub(series.min(self.limit_bytes));
+        held
+    }
+
     /// Whether tables should flush early, before anything has to be refused.
     pub fn is_tight(&self) -> bool {
-        let total: u64 = self.held_bytes().iter().sum();
+        let total = self.counted_bytes();
         total >= self.present_limit(total) / 8 * 5
     }
 }
@@ -129,6 +161,17 @@ mod tests {
     fn fill(budget: &Arc<Budget>, signal: Signal, tenant: u64) -> Vec<Admitted> {
         std::iter::from_fn(|| budget.admit(signal, false, tenant, 50, Duration::ZERO).ok())
             .collect()
+    }
+
+    #[test]
+    fn series_cause_no_early_flush_until_they_pass_their_own_share() {
+        for (series, is_tight, parts) in [(8000, false, 80), (14_000, true, 20)] {
+            let budget = Arc::new(Budget::new(8000, Headroom::default()));
+            budget.replace(Signal::Metrics, 0, series);
+            budget.replace_series(0, series);
+            assert_eq!(budget.is_tight(), is_tight);
+            assert_eq!(fill(&budget, Signal::Metrics, 0).len(), parts);
+        }
     }
 
     #[test]

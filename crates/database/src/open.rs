@@ -140,6 +140,7 @@ impl Opening {
             mending: Default::default(),
             applied: Default::default(),
             memory_bytes: Default::default(),
+            series_bytes: Default::default(),
             load: load.into(),
             weighted_load: weighted_load.into(),
             opened_at: cx.now(),

@@ -210,7 +210,7 @@ impl Candidate for Membership {
         let (cx, config) = (&self.cx, &self.cx.config);
         let (leaving, address) = (self.is_leaving(), config.address.clone());
         let [busy, lately_busy] = self.busy_shares();
-        let held: u64 = self.writer.shared.budget.held_bytes().iter().sum();
+        let held = self.writer.shared.budget.counted_bytes();
         let memory = held as f64 / config.memory_bytes.max(1) as f64;
         let pings = self.pings.lock().answered.clone();
         Heartbeat {

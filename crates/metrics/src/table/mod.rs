@@ -395,6 +395,10 @@ impl Table for SampleTable {
 
     fn memory_bytes(&self) -> usize {
         let unflushed: usize = self.generations.load().iter().map(|own| own.memory_bytes()).sum();
-        self.series_bytes.load(Ordering::Relaxed) + unflushed
+        self.series_bytes() + unflushed
+    }
+
+    fn series_bytes(&self) -> usize {
+        self.series_bytes.load(Ordering::Relaxed)
     }
 }

@@ -231,7 +231,8 @@ impl Args {
     }
 
     pub fn series_limit(&self) -> treering_metrics::SeriesLimit {
-        treering_metrics::SeriesLimit::new(self.shares().tables, self.tenant_series)
+        // Series have a share of their own, as large as that of unflushed records.
+        treering_metrics::SeriesLimit::new(2 * self.shares().tables, self.tenant_series)
     }
 
     pub fn tenant_streams(&self) -> usize {
