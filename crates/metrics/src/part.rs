@@ -24,7 +24,7 @@ use treering_core::{Bounds, Error, Result, Tenant, Timestamp};
 
 use crate::{
     codec::cursor::{Cursor, PADDING, Put},
-    id::group_of,
+    id::Groups,
     identity::{Hasher, ShortHash, Variant, family_of},
     life::Tick,
     row::{Code, Decoded, Sample, checked_time, put_histogram},
@@ -240,7 +240,7 @@ impl<'a> ParsedPart<'a> {
     }
 
     fn take_labels(&mut self, cursor: &mut Cursor<'a>, first: usize, bounds: Bounds) -> Result<()> {
-        let mut hasher = None;
+        let (mut hasher, mut groups) = (None, None);
         for _ in 0..cursor.count()? {
             let (position, variant) = (cursor.varint()? as usize, Variant(cursor.varint()? as u32));
             let packed = cursor.text()?;
@@ -249,7 +249,8 @@ impl<'a> ParsedPart<'a> {
             let series = self.series[first..].get_mut(position).ok_or_else(malformed)?;
             let (hash, family) = (ShortHash::of(found.hash, variant), family_of(found.key.0));
             (series.prefix, series.labelled) = (hash.prefix, Some(self.labelled.len() as u32));
-            self.labelled.push(Labelled { hash, variant, family, group: group_of(packed), packed });
+            let group = groups.get_or_insert_with(Groups::default).of(packed);
+            self.labelled.push(Labelled { hash, variant, family, group, packed });
         }
         Ok(())
     }

@@ -118,12 +118,37 @@ fn level_of(name: &str) -> Option<usize> {
 /// Readers expect a series to have the same group in every database and replica, so this is part
 /// of the storage format.
 pub fn group_of(packed: &str) -> u32 {
+    group_by(packed, level_of)
+}
+
+/// Finds the groups of many series, whose labels mostly have the names of the one before.
+#[derive(Default)]
+pub struct Groups<'a>([(&'a str, Option<usize>); 32]);
+
+impl<'a> Groups<'a> {
+    pub fn of(&mut self, packed: &'a str) -> u32 {
+        group_by(packed, |name| {
+            let known =
+                &mut self.0[(name.len() + usize::from(*name.as_bytes().first()?)) % self.0.len()];
+            if known.0 != name {
+                *known = (name, level_of(name));
+            }
+            known.1
+        })
+    }
+}
+
+#[inline]
+fn group_by<'a>(packed: &'a str, mut level_of: impl FnMut(&'a str) -> Option<usize>) -> u32 {
     let (labels, mut hashes) = (LabelsRef::from_packed(packed), [0u64; 4]);
-    let underscored = labels.clone().take_while(|(name, _)| *name <= REPLICA_LIST_LABEL);
-    let list = underscored.last().filter(|(name, _)| *name == REPLICA_LIST_LABEL);
-    let replicas = ReplicaLabels::of(list.unwrap_or_default().1);
+    let mut underscored =
+        labels.clone().take_while(|(name, _)| name.bytes().le(REPLICA_LIST_LABEL.bytes()));
+    let replicas =
+        underscored.find(|own| own.0 == REPLICA_LIST_LABEL).map(|own| ReplicaLabels::of(own.1));
     for (name, value) in labels {
-        if let Some(level) = level_of(name).filter(|_| !replicas.contains(name)) {
+        if let Some(level) =
+            level_of(name).filter(|_| !replicas.is_some_and(|own| own.contains(name)))
+        {
             hashes[level] = xxh3_64_with_seed(value.as_bytes(), hashes[level]);
         }
     }

@@ -342,7 +342,6 @@ pub struct PostingsWriter {
     index: IndexWriter,
     /// The pairs of the last series, most of which the next one has too.
     recent: Vec<u32>,
-    unmarked: String,
     next_place: u32,
     free_words: usize,
 }
@@ -350,33 +349,27 @@ pub struct PostingsWriter {
 impl PostingsWriter {
     /// Adds a series in stored form.
     pub fn add(&mut self, id: Id, first_ms: i64, stored: &str) {
-        let variant = Variant::of_stored(stored);
-        if variant == Variant::NONE {
-            return self.add_unmarked(id, first_ms, stored, variant);
+        let (variant, (tenant, mut rest)) = (Variant::of_stored(stored), unpack_stored(stored));
+        if self.recent.first().is_none_or(|&pair| self.postings.pair(pair).label().1 != tenant) {
+            let mut packed = String::new();
+            pack_stored(&mut packed, tenant, "");
+            self.recent = vec![self.intern("", &packed)];
         }
-        let (mut unmarked, (tenant, packed)) =
-            (std::mem::take(&mut self.unmarked), unpack_stored(stored));
-        unmarked.clear();
-        pack_stored(&mut unmarked, tenant, packed);
-        self.add_unmarked(id, first_ms, &unmarked, variant);
-        self.unmarked = unmarked;
-    }
-
-    fn add_unmarked(&mut self, id: Id, first_ms: i64, stored: &str, variant: Variant) {
-        let (mut rest, mut count) = (LabelsRef::from_packed(stored), 0);
-        while let (before, Some((name, _))) = (rest.packed(), rest.next()) {
-            let packed = &before[..before.len() - rest.packed().len()];
-            let recent = self.recent.get(count).copied();
-            let pair = recent.filter(|&pair| *self.postings.pair(pair).packed == *packed);
-            let pair = pair.unwrap_or_else(|| self.intern(name, packed));
+        let mut count = 1;
+        loop {
+            let recent = self.recent.get(count).map(|&pair| &*self.postings.pair(pair).packed);
+            if let Some(after) = recent.and_then(|own| rest.strip_prefix(own)) {
+                (rest, count) = (after, count + 1);
+                continue;
+            }
+            let mut labels = LabelsRef::from_packed(rest);
+            let Some((name, _)) = labels.next() else { break };
+            let pair = self.intern(name, &rest[..rest.len() - labels.packed().len()]);
             match self.recent.get_mut(count) {
                 Some(recent) => *recent = pair,
                 None => self.recent.push(pair),
             }
-            count += 1;
-        }
-        if count == 0 {
-            return;
+            (rest, count) = (labels.packed(), count + 1);
         }
         let place = self.new_row(Row::HEAD_WORDS + 2 * count);
         let (postings, pairs) = (&*self.postings, &self.recent[..count]);

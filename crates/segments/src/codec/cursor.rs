@@ -98,7 +98,8 @@ impl<'a> Cursor<'a> {
 
     #[inline]
     pub fn text(&mut self) -> Result<&'a str> {
-        str::from_utf8(self.bytes()?).map_err(|_| super::damaged("text that is not UTF-8"))
+        simdutf8::basic::from_utf8(self.bytes()?)
+            .map_err(|_| super::damaged("text that is not UTF-8"))
     }
 
     #[inline]

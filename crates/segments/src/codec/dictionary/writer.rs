@@ -14,30 +14,31 @@ use crate::{
     life::Tick,
 };
 
+/// The code of a step of 0.
+const SAME_VALUE: u8 = 1;
+
 #[derive(Default)]
 struct ColumnWriter<'a> {
     name: &'a str,
     numbers: HashMap<&'a str, i64>,
-    last: Option<(&'a str, i64)>,
+    /// Its last label in packed form, and the number of that value.
+    last: (&'a str, i64),
     values: Vec<u8>,
     codes: Vec<u8>,
 }
 
 impl<'a> ColumnWriter<'a> {
     #[inline]
-    fn push(&mut self, value: &'a str) {
+    fn push(&mut self, packed: &'a str, value: &'a str) {
         let known = self.numbers.len() as i64;
-        let number = match self.last {
-            Some((last, number)) if last == value => number,
-            _ => *self.numbers.entry(value).or_insert(known),
-        };
+        let number = *self.numbers.entry(value).or_insert(known);
         if number == known {
             self.values.put_bytes(value.as_bytes());
             self.codes.put_varint(NEW_VALUE);
         } else {
-            self.codes.put_varint(1 + zigzag(number - self.last.map_or(0, |last| last.1)));
+            self.codes.put_varint(1 + zigzag(number - self.last.1));
         }
-        self.last = Some((value, number));
+        self.last = (packed, number);
     }
 }
 
@@ -59,11 +60,21 @@ pub struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    pub fn push(&mut self, id: Id, labels: LabelsRef<'a>, times: &[i64]) {
+    pub fn push(&mut self, id: Id, mut labels: LabelsRef<'a>, times: &[i64]) {
         self.variants.push(Variant::of_stored(labels.packed()));
         let mut width = 0;
         let mut changed = self.shape_numbers.is_empty();
-        for (name, value) in labels {
+        loop {
+            let rest = labels.packed();
+            // Most labels are those of the series before, and need not be taken apart.
+            if let Some(column) = self.shape.get(width).map(|&own| &mut self.columns[own])
+                && let Some(after) = rest.strip_prefix(column.last.0)
+            {
+                column.codes.push(SAME_VALUE);
+                (labels, width) = (LabelsRef::from_packed(after), width + 1);
+                continue;
+            }
+            let Some((name, value)) = labels.next() else { break };
             let name = if width == TENANT_COLUMN { "" } else { name };
             if self.shape.get(width).is_none_or(|&column| self.columns[column].name != name) {
                 let fresh = self.columns.len();
@@ -79,7 +90,8 @@ impl<'a> Writer<'a> {
                 self.shape.push(column);
                 changed = true;
             }
-            self.columns[self.shape[width]].push(value);
+            self.columns[self.shape[width]]
+                .push(&rest[..rest.len() - labels.packed().len()], value);
             width += 1;
         }
         if changed || width < self.shape.len() {
