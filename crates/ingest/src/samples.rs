@@ -125,7 +125,24 @@ impl<'a> Samples<'a> {
 
     #[inline]
     fn start(&mut self, labels: &LabelsRef<'_>, count: usize, lengths: u64) -> Result<()> {
-        let leads = labels.packed().starts_with("\x08__name__");
+        let (packed, unusual) =
+            (labels.packed(), self.replica_lengths | length_bit(RECORDED_BY.len()));
+        let leads = packed.starts_with("\x08__name__");
+        if leads
+            && lengths & unusual == 0
+            && count <= MAX_LABELS
+            && packed.len() <= MAX_LABELS_BYTES
+        {
+            self.refused = None;
+            self.batch.variant(labels.clone(), self.variant);
+        } else {
+            self.unusual_series(labels, count, lengths, leads);
+        }
+        self.context.memory.keep(ROW_BYTES)?;
+        self.expand(packed.len())
+    }
+
+    fn unusual_series(&mut self, labels: &LabelsRef<'_>, count: usize, lengths: u64, leads: bool) {
         let name = (leads || labels.get(METRIC_NAME).is_some()).then_some(()).ok_or_else(|| {
             (Reason::Malformed, format!("the series {} has no {METRIC_NAME}", describe(labels)))
         });
@@ -153,8 +170,6 @@ impl<'a> Samples<'a> {
             }
             Err(refused) => self.refused = Some(refused),
         }
-        self.context.memory.keep(ROW_BYTES)?;
-        self.expand(labels.packed().len())
     }
 
     /// Returns 64 bits of the current series' hash, unless it is refused.

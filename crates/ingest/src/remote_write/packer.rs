@@ -86,7 +86,30 @@ fn offset_in(body: &[u8], text: &[u8]) -> usize {
 #[inline(always)]
 fn head_of(padded: &[u8], length: usize) -> u64 {
     let head = u64::from_be_bytes(padded[..8].try_into().expect("it has that length"));
-    head & !u64::MAX.unbounded_shr(8 * length as u32)
+    head & HEAD_MASKS[length]
+}
+
+const HEAD_MASKS: [u64; SHORT_TEXT_BYTES] = {
+    let (mut masks, mut length) = ([u64::MAX; SHORT_TEXT_BYTES], 0);
+    while length < 8 {
+        masks[length] = !(u64::MAX >> (8 * length));
+        length += 1;
+    }
+    masks
+};
+
+/// Kept out of line, since a call in the loop would cost it its registers.
+#[cold]
+#[inline(never)]
+fn follows(name: &[u8], previous: &[u8]) -> bool {
+    name > previous
+}
+
+/// Copies a name and a value, each with its length before it. A fixed size takes no call.
+#[inline(always)]
+fn put_label<const BYTES: usize>(label: &[u8; WINDOW_BYTES], name: usize, out: &mut [u8]) {
+    out[..BYTES].copy_from_slice(&label[3..][..BYTES]);
+    out[1 + name..][..BYTES].copy_from_slice(&label[5 + name..][..BYTES]);
 }
 
 /// Has no branch that depends on the bytes, or on a last few of them.
@@ -127,36 +150,20 @@ impl<'a> Packer<'a> {
         (self.name_lengths, self.is_ascii) = (0, false);
     }
 
-    /// Packs one short label, from a name and a value with what follows each in the body. Copying
-    /// all that takes no call. Returns the new length.
-    #[inline(always)]
-    fn put_quick(&mut self, mut at: usize, texts: [(&[u8], usize); 2]) -> usize {
-        for (padded, length) in texts {
-            self.quick[at] = length as u8;
-            let (out, half) = (&mut self.quick[at + 1..][..SHORT_TEXT_BYTES], SHORT_TEXT_BYTES / 2);
-            out[..half].copy_from_slice(&padded[..half]);
-            if length > half {
-                out[half..].copy_from_slice(&padded[half..SHORT_TEXT_BYTES]);
-            }
-            at += 1 + length;
-        }
-        at
-    }
-
     /// Takes labels from the front of a 1.0 message while they are short, in order and as senders
     /// usually encode them. Returns the rest.
     #[inline]
     fn take_quick_v1(&mut self, message: &'a [u8]) -> &'a [u8] {
         let (body, start) = (self.body, offset_in(self.body, message));
-        let (mut at, end, mut length, mut count) = (start, start + message.len(), 0, 0);
-        let (mut last_head, mut last_name, mut name_lengths) = (0, &body[..0], 0);
+        let (mut at, end, mut length) = (start, start + message.len(), 0);
+        let (mut last_head, mut name_lengths) = (0, 0);
         while let Some(window) = body.get(at..).and_then(<[u8]>::first_chunk::<WINDOW_BYTES>)
             && length < QUICK_BYTES
         {
             // The next label's place rests on one load, so that the work on several overlaps.
-            let (whole, name) = (usize::from(window[1]), usize::from(window[3]) % SHORT_TEXT_BYTES);
+            let tags = u32::from_le_bytes(*window.first_chunk().expect("it is longer")) as usize;
+            let (whole, name) = (tags >> 8 & 0xff, (tags >> 24) % SHORT_TEXT_BYTES);
             let (value, next) = (whole.wrapping_sub(name + 4), at + 2 + whole);
-            let tags = u32::from_le_bytes([window[0], window[1], window[2], window[3]]);
             if tags & 0xc0ff_80ff != 0x000a_000a
                 || !(1..SHORT_TEXT_BYTES).contains(&value)
                 || window[4 + name..][..2] != [0x12, value as u8]
@@ -165,14 +172,21 @@ impl<'a> Packer<'a> {
                 break;
             }
             let head = head_of(&window[4..], name);
-            if head <= last_head && window[4..4 + name] <= *last_name {
+            if head <= last_head && !follows(&window[4..4 + name], self.previous) {
                 break;
             }
-            length = self.put_quick(length, [(&window[4..], name), (&window[6 + name..], value)]);
-            (last_head, last_name) = (head, &window[4..4 + name]);
-            (at, count, name_lengths) = (next, count + 1, name_lengths | length_bit(name));
+            let out = &mut self.quick[length..][..2 * SHORT_TEXT_BYTES];
+            if (name | value) < SHORT_TEXT_BYTES / 2 {
+                put_label::<{ SHORT_TEXT_BYTES / 2 }>(window, name, out);
+            } else {
+                put_label::<SHORT_TEXT_BYTES>(window, name, out);
+            }
+            (last_head, self.previous) = (head, &window[4..4 + name]);
+            (at, length, name_lengths) =
+                (next, length + whole - 2, name_lengths | length_bit(name));
         }
-        (self.length, self.count, self.previous) = (length, count, last_name);
+        // Each label has lost four bytes.
+        (self.length, self.count) = (length, (at - start - length) / 4);
         (self.name_lengths, self.is_ascii) = (name_lengths, is_ascii(&body[start..at]));
         &body[at..end]
     }
