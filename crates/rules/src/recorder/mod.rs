@@ -20,14 +20,14 @@ mod watch;
 mod writes;
 
 use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use foldhash::{HashMap, HashSet};
 use metrics::counter;
 use tokio::time::sleep;
-use treering_core::{Error, Result};
+use treering_core::{Error, Query, Result, Scope, Tenant};
 use treering_eval::Grid;
 
 pub use self::{
@@ -87,6 +87,9 @@ struct Recording {
     /// When missed times are next tried, and the wait after that.
     retry: (i64, i64),
 }
+
+/// With what the query read, and by how many nanoseconds it may have reached beyond that.
+type Evaluated = (Result<Revisions>, Vec<(Tenant, Scope)>, i64);
 
 impl Recording {
     async fn resume(ruler: Arc<Ruler>, stored: Arc<Stored>) -> Self {
@@ -244,12 +247,26 @@ impl Recording {
     }
 
     async fn ask(&mut self, at: usize, times: Grid) -> Result<Revisions> {
+        let found = self.evaluate(at, times, Arc::default()).await;
+        self.note_reads(at, times, found?)
+    }
+
+    /// Queries with the same `confirmed` generation see all that was acknowledged before the first began.
+    fn evaluate(
+        &mut self,
+        at: usize,
+        times: Grid,
+        confirmed: Arc<OnceLock<u64>>,
+    ) -> impl Future<Output = Result<Evaluated>> + use<> {
         let (version, known) = (self.tracks[at].version.clone(), self.tracks[at].known());
         let predecessors = match times.start == version.recorder.first_ms {
             true => self.predecessors.of(&self.ruler.catalog, &self.stored, version.recorder),
             false => Vec::new(),
         };
-        let answer = self.ruler.query(&self.stored.key.tenant, async move |ruler, query| {
+        counter!("treering_rule_times_evaluated_total").increment(times.len as u64);
+        let (ruler, tenant) = (self.ruler.clone(), self.stored.key.tenant.clone());
+        let work = async move |ruler: Arc<Ruler>, query: Query| {
+            confirmed.get().inspect(|&&known| _ = query.confirmed_generation().set(known));
             let (config, backend) = (&ruler.config, Noting::new(ruler.config.backend.clone()));
             let reconciler = Reconciler {
                 config,
@@ -259,10 +276,14 @@ impl Recording {
                 predecessors: &predecessors,
             };
             let revisions = reconciler.reconcile(times, known).await;
+            query.confirmed_generation().get().inspect(|&&own| _ = confirmed.set(own));
             Ok((revisions, backend.into_scopes(), query.stats().margin_nanos))
-        });
-        counter!("treering_rule_times_evaluated_total").increment(times.len as u64);
-        let (revisions, scopes, margin_nanos) = answer.await?;
+        };
+        async move { ruler.query(&tenant, work).await }
+    }
+
+    fn note_reads(&mut self, at: usize, times: Grid, found: Evaluated) -> Result<Revisions> {
+        let (revisions, scopes, margin_nanos) = found;
         for (tenant, scope) in scopes {
             let reach = Reach::of(scope.time.widened(margin_nanos), times);
             self.watch.note((tenant, scope.signal), &scope.keys, reach);

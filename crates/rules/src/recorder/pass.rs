@@ -1,26 +1,49 @@
-//! A pass: a group's rules, in order, at its present time.
+//! A pass: a group's rules at its present time.
 
-use std::time::Duration;
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use foldhash::HashSet;
+use futures::{FutureExt, future::join_all};
 use metrics::{counter, histogram};
 use tokio::time::{Instant, timeout};
+use treering_eval::Grid;
 
-use super::{Recording, needs_dividing};
+use super::{Recording, needs_dividing, writes::Writes};
 
 /// A slower look does not hold up a pass.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
+const RULES_AT_ONCE: usize = 8;
+
+/// The rules that are evaluated together next. None reads or records the metric of one before it.
+#[derive(Default)]
+struct Batch {
+    rules: Vec<(usize, Grid)>,
+    metrics: HashSet<String>,
+}
+
+struct Pass {
+    batch: Batch,
+    writes: Writes,
+    /// The metrics of the rules that have failed.
+    failed: HashSet<String>,
+    /// The bucket confirms the map once, and again after each write that later rules must see.
+    confirmed: Arc<OnceLock<u64>>,
+}
 
 impl Recording {
     /// Evaluates the present, and with it the last few times if they need that. A rule sees what
     /// those before it gave, and only one that may read it waits for the store.
     pub(super) async fn pass(&mut self) {
         let (started, now_ms) = (Instant::now(), self.ruler.now_millis());
-        let (sample_ms, mut failed) = (self.sample_ms(now_ms), HashSet::default());
+        let sample_ms = self.sample_ms(now_ms);
         _ = timeout(LOOK_TIMEOUT, self.look()).await;
         self.allow_ends(now_ms).await;
         self.give_up_old_times();
-        let mut writes = self.begin_writes();
+        let (batch, failed, confirmed) = Default::default();
+        let mut pass = Pass { batch, writes: self.begin_writes(), failed, confirmed };
         let late_ms = now_ms + self.stored.group.interval_ms() / 2;
         let missed = self.tracks.iter_mut().map(|own| own.reach(sample_ms)).max().unwrap_or(0);
         counter!("treering_rule_group_times_missed_total").increment(missed);
@@ -31,8 +54,15 @@ impl Recording {
                 && own.missing_ms().is_some_and(|ms| ms < own.reached_ms)
         });
         for at in 0..self.tracks.len() {
-            let (track, started) = (&mut self.tracks[at], Instant::now());
-            let version = track.version.clone();
+            let (version, Batch { rules, metrics }) =
+                (self.tracks[at].version.clone(), &pass.batch);
+            if rules.len() == RULES_AT_ONCE
+                || metrics.contains(&version.metric)
+                || version.reads_any(metrics)
+            {
+                self.evaluate_batch(&mut pass).await;
+            }
+            let (track, failed) = (&mut self.tracks[at], &mut pass.failed);
             track.may_end &=
                 version.is_current() || !failed.contains(&version.metric) || track.has_ended();
             // Failures take time too. A round tries the rule again.
@@ -43,23 +73,18 @@ impl Recording {
                 failed.insert(version.metric.clone());
                 continue;
             }
-            let Some(mut times) = track.take_present(sample_ms - self.pace.depth_ms(0)) else {
+            let Some(times) = track.take_present(sample_ms - self.pace.depth_ms(0)) else {
                 continue;
             };
-            if writes.is_full() || version.reads_any(&writes.metrics) {
-                writes.store(&*self.ruler.config.sink, &mut self.tracks).await;
+            if pass.writes.is_full() || version.reads_any(&pass.writes.metrics) {
+                pass.writes.store(&*self.ruler.config.sink, &mut self.tracks).await;
+                pass.confirmed = Arc::default();
             }
-            let mut answer = self.ask(at, times).await;
-            if needs_dividing(&answer, times) {
-                times = self.tracks[at].keep_last(times);
-                answer = self.ask(at, times).await;
-            }
-            if !self.accept(at, times, answer, &mut writes) {
-                failed.insert(version.metric.clone());
-            }
-            self.tracks[at].state.seconds = started.elapsed().as_secs_f32();
+            pass.batch.rules.push((at, times));
+            pass.batch.metrics.insert(version.metric.clone());
         }
-        writes.store(&*self.ruler.config.sink, &mut self.tracks).await;
+        self.evaluate_batch(&mut pass).await;
+        pass.writes.store(&*self.ruler.config.sink, &mut self.tracks).await;
         let time_ms = self.stored.group.time_at(self.stored.key.id(), now_ms);
         if self.checkpoint.time_ms.replace(time_ms) != Some(time_ms) && self.has_rules() {
             let current = self.tracks.iter().filter(|own| own.version.is_current());
@@ -70,5 +95,25 @@ impl Recording {
         }
         (self.checkpoint.seconds, self.is_checkpoint_stored) =
             (started.elapsed().as_secs_f64(), false);
+    }
+
+    async fn evaluate_batch(&mut self, pass: &mut Pass) {
+        let (rules, started) = (std::mem::take(&mut pass.batch).rules, Instant::now());
+        let evaluate = |&(at, times): &(usize, Grid)| {
+            self.evaluate(at, times, pass.confirmed.clone())
+                .map(move |found| (found, started.elapsed()))
+        };
+        let all = join_all(Vec::from_iter(rules.iter().map(evaluate))).await;
+        for ((at, mut times), (found, took)) in rules.into_iter().zip(all) {
+            let mut answer = found.and_then(|found| self.note_reads(at, times, found));
+            if needs_dividing(&answer, times) {
+                times = self.tracks[at].keep_last(times);
+                answer = self.ask(at, times).await;
+            }
+            if !self.accept(at, times, answer, &mut pass.writes) {
+                pass.failed.insert(self.tracks[at].version.metric.clone());
+            }
+            self.tracks[at].state.seconds = took.as_secs_f32();
+        }
     }
 }
