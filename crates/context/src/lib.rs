@@ -47,6 +47,8 @@ pub use crate::{
     env::{Clock, Engines, Env, Lane, Spawner, SystemClock, Transport},
 };
 
+const SMALL_CLUSTER: usize = 16;
+
 pub struct Context {
     pub id: MemberId,
     pub config: Config,
@@ -72,6 +74,13 @@ pub struct Context {
 impl Context {
     pub fn now(&self) -> Duration {
         self.env.clock.monotonic()
+    }
+
+    /// The time between a log's slots. A request waits for the slowest of all logs' PUTs, so a large
+    /// cluster leaves more time for that: `journal/store-tail.md`.
+    pub fn tick(&self) -> Duration {
+        let is_large = self.view.map().members.len() > SMALL_CLUSTER;
+        if is_large { self.config.log_interval * 7 / 8 } else { self.config.log_interval }
     }
 
     pub async fn sleep_until(&self, moment: Duration) {

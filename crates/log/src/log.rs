@@ -89,7 +89,7 @@ impl Log {
 
     /// A store that throttles is sent fewer, larger slots. Gateways need not know.
     pub(super) fn interval(&self) -> Duration {
-        self.cx.config.log_interval * self.cx.data.slowdown()
+        self.cx.tick() * self.cx.data.slowdown()
     }
 
     /// Ticks follow the time of day, so that writers with good clocks tick together and a request

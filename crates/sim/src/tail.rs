@@ -51,6 +51,12 @@ fn under(store: Option<LikeS3>, nodes: usize, config: Config, length: Duration) 
 }
 
 #[test]
+fn acknowledgments_of_48_nodes_stay_under_500_ms_at_a_store_like_s3() {
+    let (p99, copies) = under(Some(USUAL), 48, Config::new(""), seconds(60));
+    assert!(p99 < Duration::from_millis(500) && copies < 0.06, "{p99:?}, {copies}");
+}
+
+#[test]
 fn acknowledgments_of_48_nodes_stay_under_650_ms_when_the_store_stalls_and_throttles() {
     let (p99, copies) = under(Some(BAD_DAY), 48, Config::new(""), seconds(60));
     assert!(p99 < Duration::from_millis(650) && copies < 0.08, "{p99:?}, {copies}");
@@ -64,18 +70,9 @@ fn a_store_with_no_tail_gets_no_copies_of_slots() {
 
 #[test]
 #[ignore = "a measurement, for journal/store-tail.md"]
-fn the_tail_by_nodes_and_tick() {
-    for (store, nodes, tick) in [
-        (USUAL, 6, 275),
-        (USUAL, 24, 275),
-        (USUAL, 24, 250),
-        (USUAL, 48, 275),
-        (USUAL, 48, 250),
-        (BAD_DAY, 24, 275),
-        (BAD_DAY, 48, 275),
-    ] {
-        let config = Config { log_interval: Duration::from_millis(tick), ..Config::new("") };
-        let found = under(Some(store), nodes, config, seconds(200));
-        println!("{store:?}, {nodes} nodes, {tick} ms: p99 and copies {found:.3?}");
+fn the_tail_by_nodes() {
+    for (store, nodes) in [(USUAL, 12), (USUAL, 48), (USUAL, 96), (BAD_DAY, 12), (BAD_DAY, 48)] {
+        let found = under(Some(store), nodes, Config::new(""), seconds(200));
+        println!("{store:?}, {nodes} nodes: p99 and copies {found:.3?}");
     }
 }
