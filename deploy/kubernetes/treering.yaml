@@ -75,7 +75,9 @@ spec:
             capabilities: {drop: [ALL]}
           volumeMounts:
             - {name: credentials, mountPath: /etc/treering, readOnly: true}
+            - {name: cache, mountPath: /var/tmp}
       volumes:
+        - {name: cache, emptyDir: {}}
         - name: credentials
           secret: {secretName: treering-credentials}
 ---

@@ -5,6 +5,7 @@ mod written;
 
 use std::{
     any::{Any, TypeId},
+    ops::Range,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
@@ -44,6 +45,28 @@ pub trait Disk: Send + Sync + 'static {
     fn put(&self, key: u128, block: &[u8]);
 
     async fn clear(&self);
+}
+
+/// A second tier for the files that this node writes. It gives the very bytes that it was given, or none.
+#[async_trait]
+pub trait Shelf: Send + Sync + 'static {
+    /// Returns at once.
+    fn keep(&self, file: u128, bytes: Bytes);
+
+    async fn read(&self, file: u128, range: Range<u64>) -> Option<Bytes>;
+
+    fn forget(&self, file: u128);
+
+    fn clear(&self);
+}
+
+/// The nodes that write files. A file's name ends in its author's mark.
+#[async_trait]
+pub trait Authors: Send + Sync + 'static {
+    fn own_mark(&self) -> u32;
+
+    /// What [`Cache::read_written`] gives at that author, if it answers sooner than the bucket would.
+    async fn read(&self, author: u32, file: u128, range: Range<u64>) -> Option<Bytes>;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -93,6 +116,8 @@ pub struct Cache(Arc<Tiers>);
 struct Tiers {
     memory: sync::Cache<Slot, Entry, ByBytes>,
     disk: OnceLock<Arc<dyn Disk>>,
+    shelf: OnceLock<Box<dyn Shelf>>,
+    authors: OnceLock<Box<dyn Authors>>,
     fetcher: Arc<Fetcher>,
     written: RwLock<Written>,
     capacity_bytes: AtomicU64,
@@ -108,10 +133,12 @@ impl Cache {
             .expect("both capacities are set");
         let (hasher, lifecycle) = Default::default();
         let memory = sync::Cache::with_options(options, ByBytes, hasher, lifecycle);
-        let (disk, fetcher, written) = Default::default();
+        let (disk, shelf, authors, fetcher, written) = Default::default();
         Self(Arc::new(Tiers {
             memory,
             disk,
+            shelf,
+            authors,
             fetcher,
             written,
             capacity_bytes: capacity_bytes.into(),
@@ -121,6 +148,28 @@ impl Cache {
     /// Adds the second tier, once. It comes late because it must know which cluster this is.
     pub fn attach(&self, disk: Arc<dyn Disk>) {
         self.0.disk.get_or_init(|| disk);
+    }
+
+    pub fn attach_shelf(&self, shelf: impl Shelf) {
+        self.0.shelf.get_or_init(|| Box::new(shelf));
+    }
+
+    pub fn attach_authors(&self, authors: impl Authors) {
+        self.0.authors.get_or_init(|| Box::new(authors));
+    }
+
+    /// Part of a file that this node wrote, if it still has that.
+    pub async fn read_written(&self, file: u128, range: Range<u64>) -> Option<Bytes> {
+        match self.written(file, false) {
+            Some(whole) => {
+                Some(whole.slice_ref(whole.get(range.start as usize..range.end as usize)?))
+            }
+            None => self.0.shelf.get()?.read(file, range).await,
+        }
+    }
+
+    pub(crate) fn authors(&self) -> Option<&dyn Authors> {
+        self.0.authors.get().map(|authors| &**authors)
     }
 
     /// Evicts what no longer fits.
@@ -136,6 +185,7 @@ impl Cache {
     }
 
     pub(crate) fn keep_written(&self, file: u128, bytes: Bytes, is_flush: bool) {
+        self.0.shelf.get().inspect(|shelf| shelf.keep(file, bytes.clone()));
         self.change_written(|written| {
             written.drop_unread(UNREAD_FILES_STAY);
             written.insert(file, bytes, is_flush);
@@ -143,6 +193,7 @@ impl Cache {
     }
 
     pub(crate) fn forget_written(&self, file: u128) {
+        self.0.shelf.get().inspect(|shelf| shelf.forget(file));
         self.change_written(|written| written.remove(file));
     }
 
@@ -176,6 +227,7 @@ impl Cache {
     }
 
     pub async fn clear_disk(&self) {
+        self.0.shelf.get().inspect(|shelf| shelf.clear());
         if let Some(disk) = self.disk() {
             disk.clear().await;
         }

@@ -40,6 +40,11 @@ impl FileMeta {
     pub fn stem(&self) -> &str {
         self.name.rsplit_once('-').map_or(&self.name, |(stem, _)| stem)
     }
+
+    /// The mark of the node that wrote it.
+    pub(crate) fn author(&self) -> Option<u32> {
+        u32::from_str_radix(self.name.rsplit_once('.')?.1, 16).ok()
+    }
 }
 
 impl Default for FileMeta {

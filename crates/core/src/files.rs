@@ -96,7 +96,8 @@ impl Files {
         (Self { insistence: Arc::downgrade(&guard), ..self.clone() }, guard)
     }
 
-    /// A writer that names its files `<stem>-<n>`. The stem must never have been used before.
+    /// A writer that names its files `<stem>-<n>`, and then a dot and this node's mark if it has one.
+    /// The stem must never have been used before.
     pub fn writer(&self, stem: String) -> FileWriter {
         FileWriter { files: self.clone(), stem, next: AtomicU64::new(0) }
     }
@@ -348,25 +349,41 @@ impl Files {
         indexes.retain(|&index| {
             let wanted = extents[index].range();
             let shared = fetcher.find(identity, &wanted).map(|joined| {
-                let (files, path, size) = (self.clone(), self.path(file), file.size);
                 let range = joined.start..wanted.end;
-                let bytes = range.end - range.start;
-                joined
-                    .or(budget::download(bytes, async move { files.get(&path, size, range).await }))
+                joined.or(budget::download(range.end - range.start, self.fetch(file, range)))
             });
             shared.map(|flight| flights.push((flight, vec![index], false))).is_none()
         });
         indexes.sort_unstable_by_key(|&index| extents[index].offset);
         let own = coalesce(extents, indexes, widens.then_some(file.size)).into_iter().map(
             |(range, members)| {
-                let (files, path, size, wanted) =
-                    (self.clone(), self.path(file), file.size, range.clone());
-                let get = async move { files.get(&path, size, wanted).await };
+                let get = self.fetch(file, range.clone());
                 (fetcher.start(identity, range, get), members, true)
             },
         );
         // A reader's own go first, since the others are being sent anyway.
         own.chain(flights).collect()
+    }
+
+    /// Reads a range from the node that wrote the file, which may be this one, or else from the store.
+    fn fetch(
+        &self,
+        file: &FileMeta,
+        range: Range<u64>,
+    ) -> impl Future<Output = Result<Bytes>> + use<> {
+        let (files, path, size) = (self.clone(), self.path(file), file.size);
+        let (identity, author) = (self.identity(file), file.author());
+        async move {
+            if let Some(bytes) = files.cache.read_written(identity, range.clone()).await {
+                return Ok(bytes);
+            }
+            if let Some((authors, author)) = files.cache.authors().zip(author)
+                && let Some(bytes) = authors.read(author, identity, range.clone()).await
+            {
+                return Ok(bytes);
+            }
+            files.get(&path, size, range).await
+        }
     }
 
     async fn get(&self, path: &Path, size: u64, range: Range<u64>) -> Result<Bytes> {
@@ -449,8 +466,10 @@ impl FileWriter {
     /// Stores a file, and returns `meta` with its name, size and checksum filled in.
     pub async fn put(&self, file: FileBuilder, meta: FileMeta) -> Result<FileMeta> {
         let bytes = file.finish();
+        let mark = self.files.cache.authors().map(|authors| format!(".{:08x}", authors.own_mark()));
+        let mark = mark.unwrap_or_default();
         let meta = FileMeta {
-            name: format!("{}-{}", self.stem, self.next.fetch_add(1, Ordering::Relaxed)),
+            name: format!("{}-{}{mark}", self.stem, self.next.fetch_add(1, Ordering::Relaxed)),
             size: bytes.len() as u64,
             checksum: xxh3_64(&bytes),
             ..meta

@@ -38,7 +38,7 @@ pub mod varint;
 pub mod wire;
 mod write;
 
-pub use cache::{Cache, Disk, Weigh};
+pub use cache::{Authors, Cache, Disk, Shelf, Weigh};
 pub use changes::{Changes, Cutoffs, Revision, Survey};
 pub use erasure::{Erased, ErasedByTenant, Erasure, Holes, LINE, Subject};
 pub use error::{Error, Result};

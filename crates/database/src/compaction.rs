@@ -102,15 +102,17 @@ impl Compactor {
         }
     }
 
-    /// The other compactors: those that own no database of the current epoch, and those that do.
+    /// The other compactors: those of this zone, where the inputs are cached, that own no database of the
+    /// current epoch, and the rest.
     fn other_compactors(&self, map: &Map) -> (Vec<MemberId>, Vec<MemberId>) {
         let current = map.epoch_at(map.time).into_iter().flat_map(|index| map.databases_of(index));
         let owners: BTreeSet<_> = current.filter_map(|database| database.holding.owner()).collect();
+        let zone_of = |id: &MemberId| map.members.get(id).map(|member| &member.zone);
         map.members
             .iter()
             .filter(|&(&id, member)| id != self.cx.id && member.roles.compactor && !member.leaving)
             .map(|(&id, _)| id)
-            .partition(|id| !owners.contains(id))
+            .partition(|id| !owners.contains(id) && zone_of(id) == zone_of(&self.cx.id))
     }
 
     /// Offers the work to one of `members`. After an error it may still be writing the stem.

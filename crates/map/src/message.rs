@@ -59,6 +59,8 @@ pub enum Request {
     Release(Target),
     /// From a node that has seen this generation. Gives a line for each table that has lost records.
     AcceptLoss { generation: u64, object: String },
+    /// Part of a file that this node wrote. Gives its checksum, if it is still cached, and then its bytes.
+    ReadFile { file: u128, range: std::ops::Range<u64> },
     /// Gives the new files, or `None` if the node is busy.
     Compact(Compaction),
     /// Gives [`super::heartbeat::HeartbeatReply`].

@@ -278,6 +278,11 @@ impl Parts {
                 self.cx.view.note_promoted(targets);
                 reply(Ok(()))
             }
+            Request::ReadFile { file, range } => {
+                let found = self.cx.env.cache.read_written(file, range).await;
+                let checksum = found.as_deref().map(xxhash_rust::xxh3::xxh3_64);
+                reply_with_tail(Ok((checksum, found.unwrap_or_default())))
+            }
             Request::Compact(_) if self.membership.is_leaving() => reply(Ok(None::<()>)),
             Request::Compact(work) => reply(writer.shared.compactor.try_here(work).await),
             Request::IsCompacting { database, stem } => {

@@ -10,16 +10,21 @@ use tokio::runtime::Handle;
 use treering_core::{Cache, results::Results};
 use treering_node::Node;
 
-use super::{args::Shares, disk_cache::DiskCache};
+use super::{
+    args::Shares,
+    disk_cache::{self, DiskCache},
+    kept_files::KeptFiles,
+};
 
 const SCRUB_CHECK_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct DiskArgs {
-    /// A folder, of this node's own, that caches what queries read. It may be lost at any time.
+    /// A folder, of this node's own, that caches the files that it writes and what queries read. It may
+    /// be lost at any time [default: only the former are cached, in $TMPDIR or /var/tmp].
     #[arg(long, env = "TREERING_CACHE_DIR", help_heading = "Limits")]
     cache_dir: Option<PathBuf>,
-    /// The space that --cache-dir may use.
+    /// The disk space that the cache may use. With 0 it uses none.
     #[arg(
         long,
         env = "TREERING_CACHE_DISK_SIZE",
@@ -31,9 +36,22 @@ pub struct DiskArgs {
 
 impl DiskArgs {
     /// Called before the node joins, since a large cache takes a while to open.
-    pub async fn open(&self, runtime: &Handle) -> Result<Option<DiskCache>> {
-        let Some(dir) = &self.cache_dir else { return Ok(None) };
-        DiskCache::open(dir, self.cache_disk_size.0, runtime.clone()).await.map(Some)
+    pub async fn open(&self, files: &Cache, runtime: &Handle) -> Result<Option<DiskCache>> {
+        let (dir, bytes) = (self.cache_dir.as_deref(), self.cache_disk_size.0);
+        let for_blocks = dir.map_or(0, |_| (bytes / 2).max(disk_cache::MIN_BYTES).min(bytes));
+        let blocks = match dir.filter(|_| bytes > 0) {
+            Some(dir) => Some(DiskCache::open(dir, for_blocks, runtime.clone()).await?),
+            None => None,
+        };
+        if bytes > for_blocks {
+            match KeptFiles::open(dir, bytes - for_blocks, runtime.clone()) {
+                Some(kept) => files.attach_shelf(kept),
+                None => tracing::warn!(
+                    "no disk caches new files, so GETs will cost more: set --cache-dir"
+                ),
+            }
+        }
+        Ok(blocks)
     }
 }
 

@@ -26,7 +26,7 @@ use treering_core::Disk;
 /// The unit of eviction, and the limit on an entry. Each is one open file.
 const REGION_BYTES: u64 = 16 << 20;
 const MAX_REGIONS: u64 = 2048;
-const MIN_BYTES: u64 = 4 * REGION_BYTES;
+pub const MIN_BYTES: u64 = 4 * REGION_BYTES;
 /// Blocks that wait to be written. Past this they are dropped: a read never waits for the disk.
 const QUEUE_BYTES: usize = 32 << 20;
 /// The bucket has every block too, so a disk that takes longer than this is passed over for a while.

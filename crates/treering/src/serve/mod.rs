@@ -3,10 +3,12 @@
 mod access;
 mod admin;
 mod args;
+mod authors;
 mod caches;
 mod connections;
 mod deletions;
 mod disk_cache;
+mod kept_files;
 mod limits;
 mod link;
 mod listener;
@@ -104,7 +106,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     let caches = Caches::new(shares);
     let env = environment(args, threads, caches.files.clone(), peers.clone(), engines)?;
     memory::watch(shares, env.cache.clone(), threads)?;
-    let disk = args.disk.open(threads.transfers.handle()).await?;
+    let disk = args.disk.open(&caches.files, threads.transfers.handle()).await?;
     let join = args.store.once_usable(|| {
         // A new seed, so that a second attempt does not meet the first one's probe.
         Node::start(config.clone(), Env { seed: rand::random(), ..env.clone() })
@@ -132,6 +134,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         tokio::select! { () = tokio::time::sleep(Duration::from_secs(1)) => {}, () = &mut stop => return Ok(()) }
     }
     threads.control.spawn(limits::keep_following(node.clone(), overrides.clone(), samples.clone()));
+    caches.files.attach_authors(authors::Members::new(&node.context(), peers.clone()));
 
     let worker = Worker {
         node: node.clone(),

@@ -92,6 +92,31 @@ fn a_disk_cache_outlives_a_crash_and_its_damage_changes_no_answer() {
 }
 
 #[test]
+fn new_files_are_read_from_their_writers_disk_and_from_the_bucket_once_that_lacks_them() {
+    let cluster =
+        Cluster::start(3, &[("TREERING_FLUSH_INTERVAL", "1s"), ("TREERING_QUIET_AFTER", "2s")]);
+    let (nodes, end) = (&cluster.nodes, now_millis());
+    let total = |name| nodes.iter().map(|node| counter(&node.url, name)).sum::<u64>();
+    for ids in [0..50, 50..100] {
+        write_all_signals(cluster.url(0), ids, end - 1000);
+        nodes.iter().for_each(|node| await_flushed(&node.url));
+    }
+    eventually("a compaction", || (total("treering_compactions_total") > 0).then_some(()));
+    let gets_after_emptying = |keeps_disk: bool| {
+        for node in nodes {
+            let url = format!("{}/admin/empty-caches?keep_disk={keeps_disk}", node.url);
+            assert_eq!(HTTP.post(url).send().unwrap().status(), 204);
+        }
+        nodes.iter().for_each(|node| assert_eq!(count_all_signals(&node.url, end), [100; 3]));
+        let stats = get_json(&nodes[0].env["AWS_ENDPOINT"], "/_stats", &[]);
+        stats["kinds"]["dev/db/*/segments/*"]["get"].as_u64().unwrap()
+    };
+    assert_eq!(gets_after_emptying(true), 0);
+    assert!(total(r#"treering_peer_file_reads_total{outcome="hit"}"#) > 0);
+    assert!(gets_after_emptying(false) > 0);
+}
+
+#[test]
 fn a_worker_that_dies_or_hangs_with_a_task_costs_a_retry_and_not_the_query() {
     for last_signal in [Signal::KILL, Signal::STOP] {
         let cluster = Cluster::start(3, &[]);
