@@ -1,4 +1,4 @@
-# Cold queries delay writes on a slow link (open)
+# Cold queries delay writes on a slow link (fixed)
 
 **Found by** the [measurements of the budget](one-order.md#the-link), for 0.3.0: on links of 22 MB/s they took the p99 of acknowledgments from 452 to 1,870 ms.
 
@@ -14,3 +14,5 @@ least window, and has not been tried.
 **Wrong guess.** That `scripts/narrow_link.py` would show it. There one node's writes took 0.31 s beside 64 cold queries, and 0.27 s alone. It gives each connection its turn.
 
 **Test.** `known_issue_cold_queries_leave_no_queue_on_a_slow_link`, of the window alone, is expected to fail.
+
+**Fixed since.** [The window's floor follows the link's speed](store-tail.md). The test of the window now passes, as `cold_queries_leave_no_queue_on_a_slow_link`. The run on narrow links was not repeated.

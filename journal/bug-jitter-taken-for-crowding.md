@@ -1,4 +1,4 @@
-# A store whose latency varies by seconds is taken to be crowded (open)
+# A store whose latency varies by seconds is taken to be crowded (fixed)
 
 **Found by** the outside test under load. It came with [the fixes to the incident](narrow-incident.md).
 
@@ -12,3 +12,5 @@ bound is halved. With few requests each reading is a single draw, and the bound 
 widening the threshold by their spread. Both also let a real queue stand for longer, and the incident recovers with a margin of only 10 s. Either needs that run repeated on idle cores.
 
 **Test.** `known_issue_a_store_whose_latency_only_varies_is_used_in_full`, which is expected to fail.
+
+**Fixed since,** by [deleting the guess](store-tail.md). Nothing now lowers a bound because replies begin late.

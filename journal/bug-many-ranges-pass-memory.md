@@ -1,4 +1,4 @@
-# With thousands of ranges, a restart takes the other nodes past their memory (narrowed)
+# With thousands of ranges, a restart takes the other nodes past their memory (fixed)
 
 **Found by** the outside test of the core. 0.3.0 has it too.
 
@@ -24,6 +24,8 @@ a flush, for as long as it lives, and one that is passed to an `async` block has
 
 The load that first showed the bug was not kept, so these are not its figures. Each step that is boxed costs one allocation.
 
-**Still open.** Nothing bounds how many databases open at once, and each request takes a connection whose buffers nothing counts. Nodes had up to 3,700 open, and most of that last peak of 609 MiB is
+**What was left.** Nothing bounds how many databases open at once, and each request takes a connection whose buffers nothing counts. Nodes had up to 3,700 open, and most of that last peak of 609 MiB is
 probably theirs. A bound on requests was not tried: a wait for it would look like a silent store, to hedges and to the test for a cordon. One on openings would make such a failover take several times as long.
 `sim::openings::known_issue_a_takeover_of_many_databases_makes_few_requests_together` is expected to fail.
+
+**Fixed since.** [Each class of request is bounded](store-tail.md), and the wait for a place is not counted as silence. `sim::openings::a_takeover_of_many_databases_makes_few_requests_together` passes. The peak of memory was not measured again.

@@ -77,7 +77,9 @@ impl Clock for SystemClock {
 pub enum Lane {
     /// Map polls, heartbeats and the coordinator: little work, but a delay of seconds costs leases.
     Control,
-    /// Checking parts, the log, and messages to writers. No poll may take more than milliseconds.
+    /// A log's ticks and PUTs. An upload takes many turns, and each would wait behind others' work.
+    Log,
+    /// Checking and applying parts, and messages to writers. No poll may take more than milliseconds.
     Ingest,
     /// Opening databases, and replaying their logs.
     Takeover,

@@ -226,8 +226,12 @@ impl Cache {
         self.change_written(|written| written.shrink_to(0));
     }
 
-    pub async fn clear_disk(&self) {
+    pub fn clear_shelf(&self) {
         self.0.shelf.get().inspect(|shelf| shelf.clear());
+    }
+
+    pub async fn clear_disk(&self) {
+        self.clear_shelf();
         if let Some(disk) = self.disk() {
             disk.clear().await;
         }

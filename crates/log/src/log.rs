@@ -59,7 +59,7 @@ impl Log {
         let log = Arc::new(Self { cx: cx.clone(), id, queue: Watched::default() });
         let stream = log.queue.update(|queue| log.stream(queue, first));
         let writing = log.clone();
-        cx.spawn(Lane::Ingest, async move {
+        cx.spawn(Lane::Log, async move {
             let (flights, landings) = mpsc::channel(MAX_SLOTS_IN_FLIGHT - 1);
             tokio::select! {
                 biased;
@@ -136,7 +136,7 @@ impl Log {
             let footer = footer.encode();
             let chunks = [header].into_iter().chain(sections).chain([footer.clone()]);
             let body = PutPayload::from_iter(chunks);
-            let stored = self.cx.run(Lane::Ingest, store(self.cx.clone(), log, slot, body)).boxed();
+            let stored = self.cx.run(Lane::Log, store(self.cx.clone(), log, slot, body)).boxed();
             place.send(Flight { landings, footer, needed_from, stored });
         }
     }
@@ -146,7 +146,7 @@ impl Log {
             if safeguard::holds(Safeguard::StoredPrefix) {
                 stored.await?;
             } else {
-                self.cx.spawn(Lane::Ingest, stored.map(drop));
+                self.cx.spawn(Lane::Log, stored.map(drop));
             }
             self.queue.update(|queue| queue.land(landings, footer, needed_from, self.cx.now()));
         }

@@ -73,11 +73,9 @@ impl Caches {
     }
 
     pub fn attach_disk(&self, disk: Option<DiskCache>, node: &Node) {
-        if let Some(disk) = disk {
-            let disk = Arc::new(disk.of_cluster(&node.secret()));
-            self.files.attach(disk.clone());
-            tokio::spawn(keep_scrubbing(disk, node.clone()));
-        }
+        let disk = disk.map(|disk| Arc::new(disk.of_cluster(&node.secret())));
+        disk.iter().for_each(|disk| self.files.attach(disk.clone()));
+        tokio::spawn(keep_scrubbing(self.files.clone(), disk, node.clone()));
     }
 
     /// For measuring cold queries. No answer ever depends on it.
@@ -96,15 +94,20 @@ impl Caches {
 }
 
 /// Empties the disk once a deletion's records have left the bucket, since it cannot tell which blocks had them.
-async fn keep_scrubbing(disk: Arc<DiskCache>, node: Node) {
+async fn keep_scrubbing(files: Cache, disk: Option<Arc<DiskCache>>, node: Node) {
+    let mut seen = (0, 0);
     loop {
         let scrub = async {
             let (policy, map) = (node.policy().await?, node.map());
             let deletions = policy.all_terms().flat_map(|terms| &terms.deletions);
             let done = deletions.map(|own| own.version).filter(|&own| map.policy.is_done(own));
-            match done.fold((0, 0), |(count, last), own| (count + 1, own.max(last))) {
-                (0, _) => Ok(()),
-                (count, last) => disk.scrub_after(&format!("{count} up to version {last}")).await,
+            let (count, last) = done.fold((0, 0), |(count, last), own| (count + 1, own.max(last)));
+            if std::mem::replace(&mut seen, (count, last)) != (count, last) {
+                files.clear_shelf();
+            }
+            match disk.as_ref().filter(|_| count > 0) {
+                Some(disk) => disk.scrub_after(&format!("{count} up to version {last}")).await,
+                None => Ok(()),
             }
         };
         if let Err(error) = scrub.await {

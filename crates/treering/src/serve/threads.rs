@@ -17,8 +17,10 @@ const CORES_PER_TRANSFER_THREAD: usize = 4;
 pub struct Threads {
     /// The map and the leases.
     pub control: Runtime,
-    /// Clients' connections, and a write's whole way from there to the log.
+    /// Clients' connections, and a write's whole way from there to the log's queue.
     pub writes: Runtime,
+    /// The log's ticks, and its connections to the store.
+    pub log: Runtime,
     /// The connections that carry files, and queries between nodes.
     pub transfers: Runtime,
     /// What rules do between their queries: compiling, alerts and checkpoints.
@@ -44,6 +46,7 @@ impl Threads {
         };
         Ok(Self {
             control: builder("control").worker_threads(1).build()?,
+            log: builder("log").worker_threads(1).build()?,
             rules: builder("rules")
                 .worker_threads(cores.div_ceil(CORES_PER_RULES_THREAD))
                 .build()?,
@@ -60,7 +63,7 @@ impl Threads {
     }
 
     pub fn lanes(&self) -> Lanes {
-        Lanes(self.runtimes(), self.budget.clone())
+        Lanes(self.runtimes(), self.log.handle().clone(), self.budget.clone())
     }
 
     /// Leaves every thread running until the process exits. The budget's cannot be stopped, and
@@ -76,13 +79,14 @@ fn builder(name: &str) -> Builder {
     builder
 }
 
-pub struct Lanes(treering_rpc::Runtimes, Budget);
+pub struct Lanes(treering_rpc::Runtimes, tokio::runtime::Handle, Budget);
 
 impl Spawner for Lanes {
     fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
-        let Self(runtimes, budget) = self;
+        let Self(runtimes, log, budget) = self;
         let account = match lane {
             Lane::Control => return drop(runtimes.control.spawn(task)),
+            Lane::Log => return drop(log.spawn(task)),
             Lane::Ingest => return drop(runtimes.writes.spawn(task)),
             Lane::Takeover => budget.background(Class::Takeover),
             Lane::Flush => budget.background(Class::Flush),
@@ -112,6 +116,7 @@ mod tests {
         let niceness = || rustix::process::getpriority_process(None).unwrap();
         for lane in [
             Lane::Control,
+            Lane::Log,
             Lane::Ingest,
             Lane::Takeover,
             Lane::Flush,

@@ -1,0 +1,32 @@
+# One node reads the map for many
+
+**Problem.** Each query needs a GET of the map that left after it began. Nodes shared only their own, so 200 queries a second made 163 GETs, or $169 a month. And 480 nodes would ask for more than S3 gives one object.
+
+| Option | Verdict |
+| --- | --- |
+| Leases, or witnesses that vouch for a map | They trust a clock, or need an operator once all old nodes are gone |
+| The coordinator reads for all | Its loss would then delay queries just when it causes an election, and 480 nodes would send it tens of thousands of calls a second |
+| **The first member of each 64 reads for them** | The proof is unchanged: the GET still leaves after the query began |
+
+`model::shared_confirmation` shows that three rules are needed: a query waits for a later call, a call waits for a later GET, and the sharer answers only a process that its map lists. The last is for a node that was
+started on a copy of the bucket, whose map names the original's members.
+
+A silent sharer cannot be told from a slow GET until the store's usual time has passed. So it is hedged by the node's own read at that time. After losing once it is asked side by side with the bucket, until it wins. That needs no timer and no list of suspects.
+
+| 12 simulated nodes, 200 confirmations a second, store at 20 to 200 ms, four seeds | |
+| --- | --- |
+| GETs of the map a second, with the 12 idle polls | 37 to 38 |
+| Wait, p50 and p99 | 111 to 114, and 211 ms |
+| The longest wait when the sharer is paused | 437 to 455 ms |
+
+Reads are 40 ms apart only after one that several callers shared. A fixed gap would hold a lone client to 25 queries a second at a quick store.
+
+## Idle polls
+
+Conditional GETs alone do not stop idle traffic from growing with the square of the cluster, since the map's time changes every 3 s. The map now begins with the fields that change so, and a digest of the rest. A poll that nobody waits for reads those 76 bytes,
+and joins them to the rest that it has. An idle node among 120 reads 25 bytes a second, and one among 12, whose map is small enough to read whole, reads 284. The price is a second round trip for a real change that no hint announced.
+
+## Rule groups
+
+A pass ran its rules one by one, and each waited 138 ms for its own confirmation. It now runs up to eight together, unless one reads or records the metric of another, and later ones use the first's confirmation.
+After a write that a later rule reads, the map is confirmed again, since a new owner may have taken that write.

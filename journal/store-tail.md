@@ -1,0 +1,53 @@
+# A fixed tick, and a store that stalls and throttles
+
+**Problem.** A request waits for the slowest of all logs' PUTs. With 1% of them stalled and 1% refused, 48 writers had a p99 of 783 ms, and half of all writes missed the gate. Three controllers made it worse:
+
+| Controller | Its guess | What it did |
+| --- | --- | --- |
+| The adaptive tick | Late writes need a shorter tick | Ran at 6.5 slots a second in the incident, against 3.6, and still missed the gate |
+| The slowdown | Two refusals close together mean throttling | Doubled a writer's tick for seconds. With 48 writers and 1% of random refusals, one of them is in that state about a sixth of the time |
+| The test for a crowded store | Replies that begin late mean a queue | Took jitter for one, and read files two at a time |
+
+All three are gone. Figures are from the simulation, whose store draws S3's times and has no time for bytes (`sim::tail`), in single runs of 200 s.
+
+## Hedges
+
+The delay is 1.15 times the 90th percentile of the last 128 requests, plus the bytes at 90 MB/s. [The estimate](fewer-logs.md#the-tail) was for the 95th percentile itself. But at a store with no tail, such as
+20 to 200 ms, that copies 5% of the slots, and no copy can win. The margin puts the delay at 209 ms there, and at the 96th percentile on S3. It is also the budget: no more than a tenth of requests can pass their own 90th percentile.
+
+| Store | Logs | Tick | p99 | Copies of slots |
+| --- | --- | --- | --- | --- |
+| Like S3 | 6 | 275 | 462 | 4.4% |
+| | 24 | 275 | **515** | 4.1% |
+| | 24 | 250 | 484 | 3.7% |
+| | 48 | 275 | **523** | 3.8% |
+| | 48 | 250 | 496 | 4.1% |
+| 1% stalled and 1% refused | 24 | 275 | 600 | 5.6% |
+| | 48 | 275 | 601 | 5.5% |
+| The same, with the third attempt after twice the delay, as it was (60 s) | 48 | 275 | **687** | 5.6% |
+
+I had not expected the third attempt to matter. But with 48 logs, two attempts in a row fare badly in over 1% of ticks.
+
+No hedge brings 24 logs inside the gate at 275 ms, since the slowest of 24 ordinary PUTs is the cause. A tick of 250 for all would cost six logs 2.2 PUTs a second for nothing. So a cluster of over 16 nodes
+ticks at seven eighths of the interval. That follows the map, and never the load, so it cannot feed back.
+
+## Throttling
+
+Each class has a fixed number of places. A refusal takes one, and seven successes return one. The log's tick is the same number: it widens from the fourth lost place on, which 1% of random refusals hardly ever reach.
+
+The hard case is a store that takes a third of the PUTs that four writers want. Cells are the bytes uploaded against the usual, and the p99. Runs differ by 0.3 and several seconds between seeds.
+
+| Rule | Result |
+| --- | --- |
+| As it was | 1.9; 3.9 s |
+| Three successes for a place, and the tick as places over places left | 2.4 and 3.1; 17 and 23 s |
+| Five, eight and sixteen | 1.8, 2.1 and 2.3; 7, 11 and 14 s. The last step of the tick, from 4 to 7 times, overshoots the senders' timeout |
+| One more tick for each lost place, with five, eight and twelve (three seeds each) | 1.8 to 2.3; 3.8 to 10.6 s |
+| **With seven, and other writes waiting longer than slots** | 1.9; 6.0 s |
+
+So a hard cap is served a little worse than before, which is the price of ignoring lone refusals.
+
+## The link
+
+The window for reads could not fall below 4 MiB, because busy cores also delay the pings that cut it. Its floor is now what the fastest body of the last second would carry in 100 ms. A late reply whose body then comes at once says nothing,
+so jitter is ignored. If no body reaches 250 kB/s, the window is halved with no ping at all, for a narrow link that all nodes share. [The incident on such a link](narrow-incident.md) has not been run again.
