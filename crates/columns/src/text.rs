@@ -3,7 +3,7 @@
 use treering_core::{Result, Weigh};
 
 use crate::{
-    Dictionary, Encoder, FieldNames, Needle, Sieve, Strings, Verdict,
+    Dictionary, Encoder, FieldNames, Measures, Needle, Sieve, Strings, Verdict,
     cursor::{damaged, take_byte},
     sieve::IdKeys,
     strings::decode_plain,
@@ -115,12 +115,13 @@ impl Text {
     /// Sorts `rows`, which rise strictly, into classes whose named fields any JSON or lenient logfmt
     /// parser reads alike. Returns each row's class, numbered as they first appear, and a text for each
     /// class, in which the variables that do not matter are made up. `None` if few rows are alike.
+    /// Where the second names can reach only one number, in its line, a class's rows may differ in that.
     pub fn classes(
         &self,
-        names: &FieldNames,
+        names: (&FieldNames, Option<&FieldNames>),
         rows: &[u32],
         times: &[i64],
-    ) -> Result<Option<(Vec<u32>, Strings)>> {
+    ) -> Result<Option<(Vec<u32>, Strings, Measures)>> {
         match &self.0 {
             Form::Templates { templates, variables } => {
                 templates.classes(variables, names, rows, times)

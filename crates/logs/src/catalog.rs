@@ -112,7 +112,7 @@ pub async fn volumes(
         let line_bytes = totals.iter().flat_map(|own| own.line_bytes).sum::<i64>() as u64;
         add(StreamVolume { labels: labels.clone(), blocks: 1, entries, line_bytes }).map(|()| true)
     };
-    let mut scans = Scans::summing(shard, select, take).await?;
+    let mut scans = Scans::summing(shard, select, |_| true, take).await?;
     while let Some(scan) = scans.next(time).await? {
         volumes_in(scan).await?.into_iter().try_for_each(&mut add)?;
     }

@@ -132,9 +132,10 @@ impl Engine for LogEngine {
                 ids.verify(&files, file).await?;
             }
             for page in rollup.totals {
-                let stored = files.blocks(file, &[page.streams, page.cells]).await?;
+                let stored =
+                    files.blocks(file, &[page.streams, page.cells[0], page.cells[1]]).await?;
                 decode_page_streams(&stored[0])
-                    .and_then(|streams| Cells::decode(&stored[1], streams.len(), true))
+                    .and_then(|streams| Cells::decode(&stored[1], streams.len(), 1, true))
                     .map_err(|error| files.blame(file, error))?;
             }
         }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use hashbrown::HashMap;
-use treering_columns::{Dictionary, FieldNames, Strings, cursor::damaged};
+use treering_columns::{Dictionary, FieldNames, Measures, Strings, cursor::damaged};
 use treering_core::{Labels, LabelsRef, Result, Timestamp};
 
 use crate::{
@@ -22,11 +22,14 @@ pub(crate) struct Projection {
     names: Option<Vec<String>>,
     /// All that the reader takes from lines and metadata.
     pub fields: Option<FieldNames>,
+    /// One more, which it takes as a number.
+    pub measured: Option<FieldNames>,
 }
 
 impl Projection {
     pub fn of(select: &Select) -> Self {
-        let mut projection = Self { lines: select.lines, names: None, fields: None };
+        let mut projection =
+            Self { lines: select.lines, names: None, fields: None, measured: None };
         projection.narrow(true, select.metadata.as_deref());
         projection
     }
@@ -88,6 +91,7 @@ pub(crate) struct Kept<'a> {
     pub texts: Strings,
     /// Whether one text stands for all the entries whose wanted fields are alike.
     pub is_abridged: bool,
+    pub measures: Measures,
 }
 
 impl Kept<'_> {
@@ -107,6 +111,7 @@ pub struct Block {
     metadata: Texts,
     kinds: Vec<u32>,
     is_abridged: bool,
+    measures: Measures,
 }
 
 #[derive(Default)]
@@ -159,8 +164,16 @@ impl Block {
     pub(crate) fn new(mut kept: Kept<'_>, projection: &Projection) -> Result<Self> {
         let (runs, times) = (std::mem::take(&mut kept.runs), std::mem::take(&mut kept.times));
         let (text, lines, metadata, kinds) = Default::default();
-        let mut block =
-            Self { runs, times, text, lines, metadata, kinds, is_abridged: kept.is_abridged };
+        let mut block = Self {
+            runs,
+            times,
+            text,
+            lines,
+            metadata,
+            kinds,
+            is_abridged: kept.is_abridged,
+            measures: std::mem::take(&mut kept.measures),
+        };
         match &kept.fields {
             Some(fields) => block.add_fields(fields, &kept.places, projection)?,
             None => block.add_texts(&kept, projection)?,
@@ -269,6 +282,11 @@ impl Block {
     /// Whether rows of one kind also share a line. See [`crate::Unit::abridge`].
     pub fn is_abridged(&self) -> bool {
         self.is_abridged
+    }
+
+    /// The numbers in which an abridged block's rows of one kind still differ.
+    pub fn measures(&self) -> &Measures {
+        &self.measures
     }
 
     pub fn kind_count(&self) -> usize {

@@ -13,6 +13,7 @@ use crate::{
     scan::Context,
     summing::Summed,
     survey::{Candidate, Found, Place, Survey},
+    totals::{CELL_MINUTES, MINUTE_NANOS},
 };
 
 const UNIT_BLOCKS: usize = 16;
@@ -21,6 +22,7 @@ const FREE_INDEX_BYTES: usize = 16 << 20;
 /// A stage takes no further file once its indexes have this size, or this share of the query's memory.
 const STAGE_BYTES: u64 = 32 << 20;
 const STAGES_IN_MEMORY: u64 = 32;
+const LEAST_CELLS: i64 = 24;
 
 /// Plans a whole read at once, which holds every index of its time. [`Scans`] holds a few.
 pub async fn scan(shard: &Shard, select: Select, order: Order) -> Result<Scan> {
@@ -35,6 +37,8 @@ pub struct Scans {
     found: Found,
     summed: HashMap<Place, Arc<Summed>>,
     unread: VecDeque<Candidate>,
+    /// About how many lines all stages have together.
+    lines: Option<f64>,
     /// The pieces of each of `unread`.
     loading: Option<BoxStream<'static, Result<Vec<Piece>>>>,
 }
@@ -44,19 +48,28 @@ impl Scans {
         let survey = Survey::new(shard, select, order).await?;
         let found = survey.find().await?;
         let unread = found.candidates.clone().into();
-        Ok(Self { survey, found, summed: HashMap::new(), unread, loading: None })
+        Ok(Self { survey, found, summed: HashMap::new(), unread, lines: None, loading: None })
     }
 
     /// Like [`Self::new`], but first offers `take` streams' lines as totals, unless the prefilter tests
     /// their text. It must test their labels itself. The lines that it accepts are in no stage.
+    /// `fits` says whether it can use totals of so many nanoseconds.
     pub async fn summing(
         shard: &Shard,
         select: Select,
+        fits: impl Fn(i64) -> bool,
         mut take: impl FnMut(&Labels, &[Totals<'_>]) -> Result<bool>,
     ) -> Result<Self> {
+        let minutes = select.time.end.minute() - select.time.start.minute();
         let mut scans = Self::new(shard, select, Order::OldestFirst).await?;
-        if scans.survey.search.test.tests_only_labels() {
-            scans.summed = scans.survey.sum(scans.unread.make_contiguous(), &mut take).await?;
+        // What the ends cut off is scanned, which is little only beside a long time.
+        let fits =
+            |&own: &i64| fits(own * MINUTE_NANOS) && (own == 1 || minutes >= LEAST_CELLS * own);
+        if let Some(table) = CELL_MINUTES.iter().rposition(fits)
+            && scans.survey.search.test.tests_only_labels()
+        {
+            scans.summed =
+                scans.survey.sum(scans.unread.make_contiguous(), table, &mut take).await?;
             scans.unread.retain(|own| !own.partitions.is_empty());
         }
         Ok(scans)
@@ -71,7 +84,21 @@ impl Scans {
         self.plan(share.min(STAGE_BYTES) as usize).await.map(Some)
     }
 
+    /// About what share of the lines the stages so far have had.
+    pub fn share_planned(&self) -> f64 {
+        self.lines.map_or(0.0, |all| 1.0 - self.unread_lines() / all.max(1.0))
+    }
+
+    fn unread_lines(&self) -> f64 {
+        let each = self.unread.iter().filter_map(|own| {
+            let share = own.partitions.len() as f64 / own.summary.partitions.len() as f64;
+            Some(self.survey.file(own.place)?.records as f64 * share)
+        });
+        each.sum()
+    }
+
     async fn plan(&mut self, most_bytes: usize) -> Result<Scan> {
+        self.lines = self.lines.or_else(|| Some(self.unread_lines()));
         let (survey, order) = (&self.survey, self.survey.search.order);
         let loading = self.loading.get_or_insert_with(|| {
             sort_in(order, self.unread.make_contiguous(), |own| own.time);

@@ -16,7 +16,7 @@ use crate::{
     Totals,
     stream::Stream,
     survey::{Candidate, Place, Survey, unless_lost},
-    totals::{Cells, decode_page_streams},
+    totals::{CELL_MINUTES, Cells, cell_of, decode_page_streams},
 };
 
 /// Each compaction's totals take up to some megabytes.
@@ -33,25 +33,26 @@ impl Summed {
     }
 }
 
-/// The part of `lines` that lies in `wanted`, less the minutes that `wanted` cuts through.
-fn whole_minutes(lines: TimeRange, wanted: TimeRange) -> TimeRange {
+/// The part of `lines` that lies in `wanted`, less the cells of so many minutes that `wanted` cuts through.
+fn whole_cells(lines: TimeRange, wanted: TimeRange, minutes: i64) -> TimeRange {
+    let after = |cell| Timestamp::from_minutes(cell * minutes).plus_nanos(1);
     let mut time = lines;
     if wanted.start > lines.start {
-        time.start = Timestamp::from_minutes(wanted.start.plus_nanos(-1).minute()).plus_nanos(1);
+        time.start = after(cell_of(wanted.start.plus_nanos(-1).minute(), minutes));
     }
     if wanted.end < lines.end {
-        time.end = Timestamp::from_minutes(wanted.end.minute() - 1).plus_nanos(1);
+        time.end = after(cell_of(wanted.end.minute(), minutes) - 1);
     }
     time
 }
 
 impl Survey {
     /// The file that has the totals of a place and its siblings, and its wanted pages' streams. Each
-    /// is followed by its cells if `with_cells`.
+    /// is followed by one `table` of its cells, if that is given.
     async fn fetch_totals(
         &self,
         place: Place,
-        with_cells: bool,
+        table: Option<usize>,
     ) -> Result<Option<(&FileMeta, Vec<Bytes>)>> {
         let Some((file, summary, listed)) = self.last_sibling(place) else { return Ok(None) };
         let snapshot = &self.snapshots[place.database];
@@ -68,7 +69,8 @@ impl Survey {
                 KeyRange::ALL,
             )
         });
-        let extents = pages.flat_map(|page| [Some(page.streams), with_cells.then_some(page.cells)]);
+        let extents =
+            pages.flat_map(|page| [Some(page.streams), table.map(|table| page.cells[table])]);
         let extents = Vec::from_iter(extents.flatten());
         let stored = self.snapshots[place.database].files.blocks(file, &extents).await;
         Ok(unless_lost(stored)?.map(|stored| (file, stored)))
@@ -91,7 +93,7 @@ impl Survey {
         let fetches = candidates.chunk_by_mut(|a, b| self.are_siblings(a.place, b.place));
         let fetches =
             Vec::from_iter(fetches.filter(|own| is_worth_a_summary(own)).map(|own| async {
-                self.fetch_totals(own[0].place, false).await.map(|found| (own, found))
+                self.fetch_totals(own[0].place, None).await.map(|found| (own, found))
             }));
         let (mut fetched, mut pacer) = (
             stream::iter(fetches).buffer_unordered(4 * PARALLEL_FETCHES).boxed(),
@@ -124,12 +126,13 @@ impl Survey {
     pub async fn sum(
         &self,
         candidates: &mut [Candidate],
+        table: usize,
         take: &mut impl FnMut(&Labels, &[Totals<'_>]) -> Result<bool>,
     ) -> Result<HashMap<Place, Arc<Summed>>> {
         let fetches = candidates.chunk_by_mut(|a, b| self.are_siblings(a.place, b.place));
         let fetches = Vec::from_iter(fetches.map(|own| async {
             let found = match is_worth_a_summary(own) || !self.search.selector.keys.is_named() {
-                true => self.fetch_totals(own[0].place, true).await?,
+                true => self.fetch_totals(own[0].place, Some(table)).await?,
                 false => None,
             };
             Result::<_>::Ok((own, found))
@@ -151,7 +154,8 @@ impl Survey {
             let pages = Vec::from(stored.as_chunks().0).into_iter().map(move |[streams, cells]| {
                 budget::spawn(async move {
                     let streams = decode_page_streams(&streams)?;
-                    Cells::decode(&cells, streams.len(), with_bytes).map(|cells| (streams, cells))
+                    Cells::decode(&cells, streams.len(), CELL_MINUTES[table], with_bytes)
+                        .map(|cells| (streams, cells))
                 })
             });
             let mut pages = stream::iter(pages).buffered(PARALLEL_PAGES).boxed();
@@ -169,7 +173,7 @@ impl Survey {
                     if before.overlaps(lines) {
                         wanted.start = wanted.start.max(before.end);
                     }
-                    let mut summed = whole_minutes(lines, wanted);
+                    let mut summed = whole_cells(lines, wanted, CELL_MINUTES[table]);
                     // A line at the end of time lies in no range.
                     if summed.is_empty()
                         || lines.end == Timestamp::MAX

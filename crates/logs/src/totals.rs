@@ -25,6 +25,8 @@ use crate::{
 };
 
 pub const MINUTE_NANOS: i64 = Timestamp::from_minutes(1).0;
+/// The minutes in a cell of each of a page's two tables.
+pub const CELL_MINUTES: [i64; 2] = [1, 10];
 const PAGE_CELLS: usize = 128 << 10;
 /// A compaction holds no more cells than this. Past it, streams are so quiet that a scan is as quick.
 const MAX_CELLS: usize = 3 << 20;
@@ -72,7 +74,7 @@ pub(crate) fn each_cell<'a>(
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct TotalsPage {
     pub streams: Extent,
-    pub cells: Extent,
+    pub cells: [Extent; 2],
     pub first_service: u32,
     pub last_service: u32,
 }
@@ -138,7 +140,7 @@ impl TotalsWriter {
         };
         for streams in streams.split_inclusive_mut(fills_page) {
             let stored = encode(streams);
-            let Some(left) = room.checked_sub(stored[0].len() + stored[1].len()) else {
+            let Some(left) = room.checked_sub(stored.iter().map(Vec::len).sum()) else {
                 return Vec::new();
             };
             room = left;
@@ -148,30 +150,49 @@ impl TotalsWriter {
         // A look-up of labels reads only the streams, in one request.
         let streams = pages.iter().map(|(stored, _)| file.push(&stored[0])).collect_vec();
         let page =
-            |((stored, [first_service, last_service]), streams): (([Vec<u8>; 2], [u32; 2]), _)| {
-                TotalsPage { streams, cells: file.push(&stored[1]), first_service, last_service }
+            |((stored, [first_service, last_service]), streams): (([Vec<u8>; 3], [u32; 2]), _)| {
+                TotalsPage {
+                    streams,
+                    cells: [1, 2].map(|at| file.push(&stored[at])),
+                    first_service,
+                    last_service,
+                }
             };
         pages.into_iter().zip(streams).map(page).collect()
     }
 }
 
-fn encode(streams: &mut [(Stream, StreamCells)]) -> [Vec<u8>; 2] {
-    let (mut encoder, [mut head, mut body]) = (Encoder::new(Effort::Tight), [vec![], vec![]]);
+fn encode(streams: &mut [(Stream, StreamCells)]) -> [Vec<u8>; 3] {
+    let (mut encoder, mut head) = (Encoder::new(Effort::Tight), Vec::new());
     put_varint(&mut head, streams.len() as u64);
     encode_streams(&streams.iter().map(|own| own.0.clone()).collect_vec(), &mut encoder, &mut head);
     let times = || streams.iter().map(|own| own.1.time);
     encoder.integers(&times().map(|own| own.start.0).collect_vec(), &mut head);
     encoder
         .integers(&times().map(|own| own.end.0.wrapping_sub(own.start.0)).collect_vec(), &mut head);
+    let [fine, coarse] = CELL_MINUTES.map(|minutes| encode_cells(streams, minutes, &mut encoder));
+    [head, fine, coarse]
+}
 
+/// The number of the cell of so many minutes that has `minute`. It too ends with its number.
+pub(crate) fn cell_of(minute: i64, minutes: i64) -> i64 {
+    (minute - 1).div_euclid(minutes) + 1
+}
+
+fn encode_cells(
+    streams: &mut [(Stream, StreamCells)],
+    minutes: i64,
+    encoder: &mut Encoder,
+) -> Vec<u8> {
+    let (number, mut body) = (|cell: &Cell| cell_of(cell.0.into(), minutes), Vec::new());
     let [mut lengths, mut firsts, mut steps, mut lines, mut bytes] =
         [const { Vec::<i64>::new() }; 5];
     for cells in streams.iter_mut().flat_map(|own| own.1.series.values_mut()) {
         cells.sort_by_key(|cell| cell.0);
-        let (start, mut minute) = (steps.len(), cells[0].0);
-        firsts.push(minute.into());
-        for cells in cells.chunk_by(|a, b| a.0 == b.0) {
-            steps.push((cells[0].0 - std::mem::replace(&mut minute, cells[0].0)).into());
+        let (start, mut minute) = (steps.len(), number(&cells[0]));
+        firsts.push(minute);
+        for cells in cells.chunk_by(|a, b| number(a) == number(b)) {
+            steps.push(number(&cells[0]) - std::mem::replace(&mut minute, number(&cells[0])));
             lines.push(cells.iter().map(|cell| i64::from(cell.1)).sum());
             bytes.push(cells.iter().map(|cell| i64::from(cell.2)).sum());
         }
@@ -183,7 +204,7 @@ fn encode(streams: &mut [(Stream, StreamCells)]) -> [Vec<u8>; 2] {
     for column in [lengths, firsts, steps, lines, bytes] {
         encoder.integers(&column, &mut body);
     }
-    [head, body]
+    body
 }
 
 /// A page's streams, each with the times of its lines.
@@ -202,6 +223,7 @@ pub(crate) struct Cells {
     /// Where each stream's series lie, and each series' cells.
     streams: Vec<Range<usize>>,
     series: Vec<(String, Range<usize>)>,
+    cell_minutes: i64,
     minutes: Vec<i64>,
     lines: Vec<i64>,
     bytes: Vec<i64>,
@@ -211,7 +233,7 @@ pub(crate) struct Cells {
 pub struct Totals<'a> {
     /// Its `detected_level` and `level`.
     pub metadata: LabelsRef<'a>,
-    /// They rise. Minute `m` has the times up to and with `m` times [`MINUTE_NANOS`].
+    /// Each cell's last [minute](Timestamp::minute). They rise.
     pub minutes: &'a [i64],
     pub lines: &'a [i64],
     /// Empty unless lines were selected.
@@ -231,7 +253,12 @@ fn take_stretches(input: &mut &[u8], count: usize) -> Result<(Vec<Range<usize>>,
 }
 
 impl Cells {
-    pub fn decode(mut stored: &[u8], streams: usize, with_bytes: bool) -> Result<Self> {
+    pub fn decode(
+        mut stored: &[u8],
+        streams: usize,
+        cell_minutes: i64,
+        with_bytes: bool,
+    ) -> Result<Self> {
         let input = &mut stored;
         let (streams, series) = take_stretches(input, streams)?;
         let levels = decode_strings(input, series)?;
@@ -243,17 +270,19 @@ impl Cells {
         for ((level, cells), mut minute) in levels.iter().zip(stretches).zip(firsts) {
             for step in &mut minutes[cells.clone()] {
                 minute = minute.wrapping_add(*step);
-                *step = minute;
+                *step = minute.wrapping_mul(cell_minutes);
             }
             let level = String::from_utf8(level.into()).map_err(|_| damaged("a level"))?;
             series.push((level, cells));
         }
-        Ok(Self { streams, series, minutes, lines, bytes })
+        Ok(Self { streams, series, cell_minutes, minutes, lines, bytes })
     }
 
     /// The stream's totals in the minutes that `time` touches, for each level that has any.
     pub fn of(&self, stream: usize, time: TimeRange) -> Vec<Totals<'_>> {
-        let wanted = time.start.minute()..=time.end.plus_nanos(-1).minute();
+        let last_minute =
+            |time: Timestamp| cell_of(time.minute(), self.cell_minutes) * self.cell_minutes;
+        let wanted = last_minute(time.start)..=last_minute(time.end.plus_nanos(-1));
         let each = self.series[self.streams[stream].clone()].iter().map(|(level, cells)| {
             let all = &self.minutes[cells.clone()];
             let own = cells.start + all.partition_point(|minute| minute < wanted.start())

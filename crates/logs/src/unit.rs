@@ -61,8 +61,12 @@ impl Unit {
 
     /// Says that the reader only takes these names from metadata, JSON and lenient logfmt. A block
     /// may then give one line and metadata, true in those names, for all entries that are alike.
-    pub fn abridge(&mut self, names: &[String]) {
-        self.projection.fields = FieldNames::new(names);
+    /// They may differ in the number that is `measured`: see [`Block::measures`].
+    pub fn abridge(&mut self, names: &[String], measured: Option<&[String]>) {
+        let own = &mut self.projection;
+        own.measured = measured.and_then(FieldNames::new);
+        own.fields =
+            FieldNames::new(names).filter(|_| own.measured.is_some() == measured.is_some());
     }
 
     /// Says that the reader treats all times in `(second - 1, second]` alike. A block may then give
@@ -208,20 +212,29 @@ impl Blocks {
 
         let runs = runs.into_iter().map(|(run, _)| run).filter(|run| !run.rows.is_empty());
         let own_times = kept.iter().map(|&row| Timestamp(times[row as usize])).collect();
-        let mut is_abridged = false;
+        let (mut is_abridged, mut measures) = Default::default();
         let (texts, places) = if let Some(whole) = whole {
             whole
         } else if fields.is_some() || kept.is_empty() {
             (Strings::default(), kept)
         } else if let Some(names) = names
-            && let Some((classes, texts)) = rows.text()?.classes(names, &kept, times)?
+            && let Some((classes, texts, own)) =
+                rows.text()?.classes((names, self.projection.measured.as_ref()), &kept, times)?
         {
-            is_abridged = true;
+            (is_abridged, measures) = (true, own);
             (texts, classes)
         } else {
             (rows.texts(&kept)?, (0..kept.len() as u32).collect())
         };
-        Ok(Kept { runs: runs.collect(), times: own_times, places, fields, texts, is_abridged })
+        Ok(Kept {
+            runs: runs.collect(),
+            times: own_times,
+            places,
+            fields,
+            texts,
+            is_abridged,
+            measures,
+        })
     }
 
     /// The wanted rows, as far as their times, levels and templates tell.

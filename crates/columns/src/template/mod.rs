@@ -9,6 +9,7 @@ mod decode;
 mod digits;
 mod encode;
 mod ids;
+mod measures;
 mod reach;
 mod render;
 mod scan;
@@ -16,6 +17,7 @@ mod variable;
 
 pub(crate) use decode::Templates;
 pub(crate) use encode::Split;
+pub use measures::Measures;
 pub use reach::FieldNames;
 pub(crate) use scan::is_always_one_piece;
 

@@ -1,11 +1,13 @@
 //! Decodes the variables, and puts chosen rows back together.
 
+use std::ops::Range;
+
 use hashbrown::HashMap;
 use memchr::memmem::Finder;
 use treering_core::Result;
 
 use super::{
-    Templates,
+    Measures, Templates,
     digits::Digits,
     ids::Ids,
     reach::{FieldNames, after_text, after_variable},
@@ -200,14 +202,27 @@ impl Templates {
     pub fn classes(
         &self,
         variables: &[u8],
-        names: &FieldNames,
+        (names, measured): (&FieldNames, Option<&FieldNames>),
         rows: &[u32],
         times: &[i64],
-    ) -> Result<Option<(Vec<u32>, Strings)>> {
+    ) -> Result<Option<(Vec<u32>, Strings, Measures)>> {
         if 2 * self.of_rows().1 > rows.len() {
             return Ok(None);
         }
-        let masks = self.relevant_pieces(names);
+        let mut masks = self.relevant_pieces(names);
+        let mut measured_at = vec![usize::MAX; masks.len()];
+        for (template, more) in
+            measured.iter().flat_map(|own| self.relevant_pieces(own)).enumerate()
+        {
+            let at = more.trailing_zeros() as usize;
+            if more.is_power_of_two()
+                && more & masks[template] == 0
+                && self.has_number_at(template, at)
+            {
+                measured_at[template] = at;
+            }
+            masks[template] |= more;
+        }
         let matters = |mask: u64, at: usize| at >= 64 || mask >> at & 1 == 1;
         let mut is_read = vec![false; self.kinds.len()];
         for (template, &mask) in masks.iter().enumerate() {
@@ -224,11 +239,16 @@ impl Templates {
         // A class is a template, narrowed by one value after another.
         let (mut narrowed, mut numbers) = (HashMap::new(), vec![u32::MAX; masks.len()]);
         let (mut classes, mut next) = (Vec::with_capacity(rows.len()), 0);
+        let mut digits = vec![0; measured.map_or(0, |_| rows.len())];
         for row in rows.iter().map(|&row| row as usize) {
             let mut class = self.rows[row] as usize;
             if let Some(cursor) = &mut cursor {
                 let (mask, time) = (masks[class], times.get(row).copied().unwrap_or(0));
-                let narrow = |value| {
+                let measured_at = measured_at[class];
+                let narrow = |at, value| {
+                    if at == measured_at {
+                        return digits[classes.len()] = value;
+                    }
                     class = *narrowed.entry((class, value)).or_insert_with(|| {
                         numbers.push(u32::MAX);
                         numbers.len() - 1
@@ -249,7 +269,21 @@ impl Templates {
                 return Ok(None);
             }
         }
-        Ok(Some((classes, open()?.write_rows(times, firsts.into_iter())?)))
+        let mut places = vec![None; firsts.len()];
+        let note = |class: usize, at, place, kind| {
+            if at == measured_at[self.rows[firsts[class]] as usize] {
+                places[class] = Some((place, kind));
+            }
+        };
+        let texts = open()?.write_rows(times, firsts.iter().copied(), note)?;
+        Ok(Some((classes, texts, Measures { places, digits })))
+    }
+
+    /// Whether a template's variable is a number, and no label beside its line comes before it.
+    fn has_number_at(&self, template: usize, at: usize) -> bool {
+        let pieces = &self.pieces_of(template)[..=at];
+        matches!(self.kinds[self.piece_columns[pieces[at] as usize] as usize], Kind::Number { .. })
+            && pieces.iter().all(|&piece| !self.piece_texts.get(piece as usize).contains(&0xff))
     }
 
     /// The text of `rows`, which rise. `times` is what the encoder was given.
@@ -276,7 +310,7 @@ impl Templates {
                 ids.spell_all();
             }
         }
-        cursor.write_rows(times, rows)
+        cursor.write_rows(times, rows, |_, _, _, _| ())
     }
 }
 
@@ -314,20 +348,26 @@ fn next_pooled(
 
 impl Cursor<'_> {
     /// The text of `rows`, which rise. A column that is not read gives any value of its kind.
+    /// `note` is shown each number's text, its position among the pieces, and its place there.
     fn write_rows(
         mut self,
         times: &[i64],
         rows: impl ExactSizeIterator<Item = usize>,
+        mut note: impl FnMut(usize, usize, Range<usize>, Kind),
     ) -> Result<Strings> {
         let Templates { text_bytes, rows: all, .. } = self.templates;
         let expected_bytes = (text_bytes / all.len().max(1) + 1) * rows.len() + 64;
         let (mut out, mut next) = (Strings::with_capacity(rows.len(), expected_bytes), 0);
         let reads_any = self.columns.iter().any(|column| !matches!(column, Values::None));
-        for row in rows {
+        for (text, row) in rows.enumerate() {
             let time = times.get(row).copied().unwrap_or(0);
             (if reads_any { next..row } else { 0..0 })
                 .try_for_each(|skipped| self.skip(skipped, |_| ()))
-                .and_then(|()| self.write(row, time, &mut out.bytes))
+                .and_then(|()| {
+                    self.write(row, time, &mut out.bytes, |at, place, kind| {
+                        note(text, at, place, kind)
+                    })
+                })
                 .ok_or_else(|| damaged("a row's variables"))?;
             out.end_row();
             next = row + 1;
@@ -370,7 +410,7 @@ impl Cursor<'_> {
         row: usize,
         time: i64,
         matters: impl Fn(usize) -> bool,
-        mut give: impl FnMut(u64),
+        mut give: impl FnMut(usize, u64),
     ) -> Option<()> {
         let templates = self.templates;
         for (at, &piece) in templates.pieces_of(templates.rows[row] as usize).iter().enumerate() {
@@ -380,14 +420,14 @@ impl Cursor<'_> {
                 Values::Numbers { kind, time_digits, numbers, used } => {
                     if matters(at) {
                         let base = time_digits.map_or(0, |dropped| kind.predict(time, dropped));
-                        give(numbers.get(*used)?.wrapping_add(base) as u64);
+                        give(at, numbers.get(*used)?.wrapping_add(base) as u64);
                     }
                     *used += 1;
                 }
                 Values::Pooled { references, used, .. } => {
                     let (home, index) = next_pooled(references, column, used, &mut self.pool)?;
                     if matters(at) {
-                        give(u64::from(home) << 32 | u64::from(index));
+                        give(at, u64::from(home) << 32 | u64::from(index));
                     }
                 }
             }
@@ -396,9 +436,15 @@ impl Cursor<'_> {
     }
 
     #[inline]
-    fn write(&mut self, row: usize, time: i64, out: &mut Vec<u8>) -> Option<()> {
-        let templates = self.templates;
-        for &piece in templates.pieces_of(templates.rows[row] as usize) {
+    fn write(
+        &mut self,
+        row: usize,
+        time: i64,
+        out: &mut Vec<u8>,
+        mut note: impl FnMut(usize, Range<usize>, Kind),
+    ) -> Option<()> {
+        let (templates, row_start) = (self.templates, out.len());
+        for (at, &piece) in templates.pieces_of(templates.rows[row] as usize).iter().enumerate() {
             if out.len() > templates.text_bytes {
                 return None;
             }
@@ -413,7 +459,9 @@ impl Cursor<'_> {
                 Values::None => templates.kinds[column as usize].write_any(out),
                 Values::Numbers { kind, time_digits, numbers, used } => {
                     let base = time_digits.map_or(0, |dropped| kind.predict(time, dropped));
+                    let start = out.len() - row_start;
                     kind.write(numbers.get(*used)?.wrapping_add(base) as u64, out);
+                    note(at, start..out.len() - row_start, *kind);
                     *used += 1;
                 }
                 Values::Pooled { references, used, .. } => {

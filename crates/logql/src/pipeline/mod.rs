@@ -24,7 +24,7 @@ pub use self::{
     record::{ERROR, ERROR_DETAILS, Origin, Record, StreamLabels},
     step::Step,
 };
-use crate::syntax::Stage;
+use crate::{convert::Unit, syntax::Stage};
 
 /// A task looks whether it should give way, and so can be cancelled, after this many lines.
 const LINES_PER_TURN: usize = 8;
@@ -41,6 +41,8 @@ pub struct Pipeline {
     line_tests: Vec<LineTest>,
     steps: Vec<Step>,
     wanted: Wanted,
+    /// Those that are wanted for anything but `unwrap`.
+    wanted_as_text: Wanted,
     /// Whether one line may take long.
     is_timed: bool,
 }
@@ -75,12 +77,21 @@ impl Pipeline {
             }
         }
         give_to_storage(prefilter::for_labels(&steps));
-        let wanted = wanted(&steps, output);
+        let others = steps.iter().filter(|step| !matches!(step, Step::Unwrap(..)));
+        let wanted_as_text = wanted(others, output.clone());
+        let wanted = wanted(steps.iter(), output);
         if wanted == Wanted::Only(Vec::new()) {
             steps.retain(|step| !step.only_extracts());
         }
         let is_timed = is_wide || steps.iter().any(|step| !step.templates().is_empty());
-        Ok(Self { prefilter: prefilter::all_of(prefilters), line_tests, steps, wanted, is_timed })
+        Ok(Self {
+            prefilter: prefilter::all_of(prefilters),
+            line_tests,
+            steps,
+            wanted,
+            wanted_as_text,
+            is_timed,
+        })
     }
 
     /// Whether a task should give way after its line number `count`.
@@ -124,6 +135,7 @@ impl Pipeline {
     }
 
     /// The names that are all it takes from a line, if it reads lines only as JSON or logfmt.
+    /// The label that it unwraps is among them only if something else reads it too.
     pub fn fields_read(&self) -> Option<Vec<String>> {
         let by_name = |step: &Step| match step {
             // Lines of one template have one outline.
@@ -131,9 +143,26 @@ impl Pipeline {
             Step::Logfmt(parser) => !parser.strict && parser.fields.is_empty(),
             _ => !step.uses_line(),
         };
-        self.wanted
+        self.wanted_as_text
             .metadata(|_| false)
             .filter(|_| !self.tests_line() && self.steps.iter().all(by_name))
+    }
+
+    /// The names from which the unwrapped label can come.
+    pub fn unwrapped(&self) -> Option<Vec<String>> {
+        self.steps.iter().find_map(|step| match step {
+            Step::Unwrap(label, _) => Wanted::Only(vec![label.clone()]).metadata(|_| false),
+            _ => None,
+        })
+    }
+
+    pub fn unwraps(&self, unit: Unit) -> bool {
+        self.steps.iter().any(|step| matches!(step, Step::Unwrap(_, own) if *own == unit))
+    }
+
+    /// Whether any stage follows `unwrap`, and so may drop the lines on which that fails.
+    pub fn tests_failures(&self) -> bool {
+        !matches!(self.steps.last(), Some(Step::Unwrap(..)))
     }
 
     pub fn tests_line(&self) -> bool {
@@ -146,10 +175,10 @@ impl Pipeline {
     }
 }
 
-fn wanted(steps: &[Step], output: Wanted) -> Wanted {
+fn wanted<'a>(mut steps: impl Iterator<Item = &'a Step>, output: Wanted) -> Wanted {
     let Wanted::Only(output) = output else { return Wanted::All };
     let mut names: Vec<&str> = output.iter().map(String::as_str).collect();
-    if steps.iter().any(|step| step.labels_read(&mut names).is_none()) {
+    if steps.any(|step| step.labels_read(&mut names).is_none()) {
         return Wanted::All;
     }
     Wanted::Only(names.into_iter().unique().map(str::to_owned).collect())

@@ -3,7 +3,6 @@
 use foldhash::HashMap;
 use itertools::Itertools;
 use treering_core::{LabelsRef, Query, Result, TimeRange, Timestamp};
-use treering_logs::MINUTE_NANOS;
 
 use super::partials::Partials;
 use crate::{
@@ -88,14 +87,14 @@ impl Counter {
         open.1 += amount;
     }
 
-    /// Adds an amount for each of some rising minutes, whose lines each lie in one slot.
+    /// Adds an amount for each of some cells, given their last minutes, which rise. No slot's edge parts a cell's lines.
     pub fn add_minutes(&mut self, group: u32, mut minutes: &[i64], mut amounts: &[i64]) {
-        let mut slot = 0;
+        let (mut slot, end) = (0, self.slots[self.slots.len() - 1].1);
         while let Some(&first) = minutes.first() {
-            let start = |minute: i64| Timestamp((minute - 1).saturating_mul(MINUTE_NANOS) + 1);
-            slot = self.slot_of(start(first), slot);
+            let time = |minute| Timestamp::from_minutes(minute).min(end);
+            slot = self.slot_of(time(first), slot);
             let (pane, last) = self.slot(slot);
-            let count = minutes.iter().take_while(|&&minute| start(minute) <= last).count();
+            let count = minutes.iter().take_while(|&&minute| time(minute) <= last).count();
             if pane.is_some() {
                 self.add(group, slot, amounts[..count].iter().sum::<i64>() as u64);
             }

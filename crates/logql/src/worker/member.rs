@@ -23,18 +23,27 @@ impl Scans {
     pub async fn summing(
         shard: &Shard,
         select: Select,
+        fits: impl Fn(i64) -> bool,
         mut take: impl FnMut(&Labels, &[Totals<'_>]) -> Result<bool>,
     ) -> Result<Self> {
         let ((shard, matchers), query) = (stored(shard, &select.matchers), &shard.query);
-        let scans =
-            treering_logs::Scans::summing(&shard, Select { matchers, ..select }, |own, totals| {
+        let scans = treering_logs::Scans::summing(
+            &shard,
+            Select { matchers, ..select },
+            fits,
+            |own, totals| {
                 if query.is_member() {
                     take(&query.member_labels(own), totals)
                 } else {
                     take(own, totals)
                 }
-            });
+            },
+        );
         Ok(Self(scans.await?, query.clone()))
+    }
+
+    pub fn share_planned(&self) -> f64 {
+        self.0.share_planned()
     }
 
     pub async fn next(&mut self, time: TimeRange) -> Result<Option<Scan>> {

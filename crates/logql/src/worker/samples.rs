@@ -5,18 +5,22 @@
 //! pipeline runs once for each kind of it. A count by parsed fields runs it once for the lines that
 //! storage knows to be alike in those fields. Only otherwise does it run for each line.
 
+mod measured;
+
 use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bumpalo::Bump;
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    Error, Labels, LabelsRef, Query, Result, Shard, TimeRange, Timestamp, budget::give_way,
+    Error, Labels, LabelsRef, Progress, Query, Result, Shard, TimeRange, Timestamp,
+    budget::give_way,
 };
 use treering_eval::{Grid, Grouping, OverTime, distribution::Bracket};
 use treering_logs::{
-    Block, MINUTE_NANOS, Order, Run, Scan, Select, Tally, Totals, Unit, is_level, selector_keys,
+    Block, Order, Run, Scan, Select, Tally, Totals, Unit, is_level, selector_keys,
 };
 
+use self::measured::Known;
 use super::{
     MAX_PARALLEL_UNITS, Source, Task, counter::Counter, each_unit, member::Scans,
     partials::Partials,
@@ -90,26 +94,30 @@ impl Samples {
             unit_room_bytes,
         });
         let (pipeline, mut total) = (&plan.pipeline, Partials::default());
-        let cuts_no_minute = windows.is_single() || windows.are_whole(MINUTE_NANOS);
-        let mut scans = if by_labels && !pipeline.tests_line() && cuts_no_minute {
+        let mut scans = if by_labels && !pipeline.tests_line() {
             plan.take_totals(shard, select, &mut total).await?
         } else {
             Scans::new(shard, select, Order::OldestFirst).await?
         };
-        let fields = pipeline.fields_read().filter(|_| uses_line && measure == Measure::One);
+        let fields = pipeline.fields_read().filter(|_| uses_line && measure != Measure::Bytes);
+        let measured = pipeline.unwrapped();
+        let (progress, mut share) = (Progress::new(&shard.query), 0.0);
         while let Some(Scan { streams, mut units }) = scans.next(TimeRange::ALL).await? {
             let in_all = |name: &str| streams.iter().all(|labels| labels.get(name).is_some());
             let metadata = pipeline.wanted().metadata(in_all);
             for unit in &mut units {
                 unit.project(lines, metadata.as_deref());
-                fields.iter().for_each(|names| unit.abridge(names));
+                fields.iter().for_each(|names| unit.abridge(names, measured.as_deref()));
                 if by_labels && windows.are_whole(SECOND) {
                     unit.round_times();
                 }
             }
             let streams = Arc::new(plan.settle(streams).await);
             let start = |unit| Some(plan.clone().read(streams.clone(), unit));
+            let of_unit = (scans.share_planned() - share) / units.len() as f64;
             let merge = |part: Partials| {
+                share += of_unit;
+                progress.check(share + of_unit * MAX_PARALLEL_UNITS as f64)?;
                 total.merge(part, &shard.query)?;
                 total.fit(&mut room_bytes);
                 total.charge(&shard.query)
@@ -180,9 +188,17 @@ struct Scratch {
     lines_since_turn: usize,
     /// For each kind of metadata in a block, the [`Settled::Open`] number it last had, and its group.
     kinds: Vec<(usize, Option<u32>)>,
+    /// What is known of each kind of an abridged block, where values are unwrapped.
+    outcomes: Vec<Known>,
 }
 
 impl Scratch {
+    #[inline]
+    fn fit(&mut self, query: &Query) -> Result<()> {
+        self.partials.fit(&mut self.room_bytes);
+        self.partials.charge(query)
+    }
+
     #[inline]
     async fn take_turn(&mut self, pipeline: &Pipeline) {
         self.lines_since_turn += 1;
@@ -228,7 +244,8 @@ impl Plan {
             }
             counter.charge().map(|()| true)
         };
-        let scans = Scans::summing(shard, select, take).await?;
+        let fits = |nanos| self.windows.is_single() || self.windows.are_whole(nanos);
+        let scans = Scans::summing(shard, select, fits, take).await?;
         counter.iter_mut().for_each(|counter| counter.drain_into(total, self.op));
         total.charge(&self.query).map(|()| scans)
     }
@@ -281,9 +298,12 @@ impl Plan {
         for block in unit.read().await? {
             let block = block?;
             scratch.kinds.clear();
+            scratch.outcomes.clear();
             scratch.kinds.resize(block.kind_count(), (usize::MAX, None));
             for run in block.runs() {
-                if self.by_labels || block.is_abridged() {
+                if block.is_abridged() && self.measure == Measure::Value {
+                    self.measure_run((&streams, &block, run), &counter, &mut scratch).await?;
+                } else if self.by_labels || block.is_abridged() {
                     self.count_run((&streams, &block, run), &mut counter, &mut scratch).await?;
                 } else {
                     self.read_run((&streams, &block, run), &mut counter, &mut scratch).await?;
@@ -392,15 +412,8 @@ impl Plan {
                 && let Some(value) = self.sample_row((block, row), &stream, scratch)?
             {
                 if self.measure == Measure::Value {
-                    let group = &scratch.group;
-                    scratch.partials.update(LabelsRef::from_packed(group), |panes| match self.op {
-                        RangeOp::Values(OverTime::Quantile(_)) => {
-                            panes.add_ranked(pane, value, || self.focus_of(group, pane))
-                        }
-                        op => panes.add(op, pane, time, value),
-                    });
-                    scratch.partials.fit(&mut scratch.room_bytes);
-                    scratch.partials.charge(&self.query)?;
+                    self.add_value(&scratch.group, (pane, time, value), &mut scratch.partials);
+                    scratch.fit(&self.query)?;
                 } else {
                     let group = counter.group(&scratch.group);
                     counter.add(group, slot, value as u64);
@@ -410,6 +423,21 @@ impl Plan {
             scratch.take_turn(&self.pipeline).await;
         }
         Ok(())
+    }
+
+    #[inline]
+    fn add_value(
+        &self,
+        group: &str,
+        (pane, time, value): (Pane, Timestamp, f64),
+        to: &mut Partials,
+    ) {
+        to.update(LabelsRef::from_packed(group), |panes| match self.op {
+            RangeOp::Values(OverTime::Quantile(_)) => {
+                panes.add_ranked(pane, value, || self.focus_of(group, pane))
+            }
+            op => panes.add(op, pane, time, value),
+        });
     }
 
     fn focus_of(&self, group: &str, pane: Pane) -> Bracket {

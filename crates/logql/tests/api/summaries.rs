@@ -157,3 +157,59 @@ async fn counts_and_searches_for_ids_read_no_block_of_a_compaction() {
         }
     }
 }
+
+#[tokio::test]
+async fn numbers_are_unwrapped_from_columns_as_they_are_from_text() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let shapes = [
+        r#"{"route":"/a","status":S,"took":N}"#,
+        r#"{"route":"/b","took":"N","status":S}"#,
+        r#"{"route":"/c","took":-N,"status":S}"#,
+        r#"{"route":"/d","took":"Ne300","status":S}"#,
+        r#"{"route":"/e","other":{"took":N},"took":"Inf"}"#,
+        r#"{"route":"/f","mistook":N,"took":N}"#,
+        "route=/g took=Nms status=S",
+        "route=/h status=S took=N",
+        "route=/i status=S",
+    ];
+    let lines = (0..6000).map(|at| {
+        let mut text =
+            shapes.choose(rng).unwrap().replace('S', ["200", "503"].choose(rng).unwrap());
+        while text.contains('N') {
+            let small = rng.random_range(0..900);
+            let numbers = [
+                0.to_string(),
+                format!("{small}"),
+                format!("{small}.{small:03}"),
+                format!("{}", rng.random::<u64>() / 2),
+            ];
+            text = text.replacen('N', numbers.choose(rng).unwrap(), 1);
+        }
+        let stream = [r#"app="a""#, r#"app="b" took="7""#].choose(rng).unwrap();
+        let metadata = if at % 9 == 0 { format!(r#"took="{}""#, at % 4) } else { String::new() };
+        Line::new(stream, START + at * SECOND / 2, &text, &metadata)
+    });
+    let lines = Vec::from_iter(lines);
+    let [text, columns] =
+        [Store::new(Layout::Head, &lines).await, Store::new(Layout::Compacted, &lines).await];
+    let mut answered = 0;
+    for _ in 0..150 {
+        let mut pick = |options: &[&'static str]| *options.choose(rng).unwrap();
+        let query = format!(
+            r#"{}{{app=~".+"}} | {} {} | unwrap {} {} [20s]) by ({})"#,
+            pick(&["max_over_time(", "last_over_time(", "quantile_over_time(0.5, "]),
+            pick(&["json", "logfmt"]),
+            pick(&["", "| status >= 500", r#"| route =~ "/[abch]""#, "| took > 5"]),
+            pick(&["took", "took", "took_extracted", "duration(took)"]),
+            pick(&["", r#"| __error__ = """#]),
+            pick(&["route", "app, status"]),
+        );
+        let expected = text.range(&query, &[("step", "20")]).await.map_err(|own| own.0);
+        assert!(
+            columns.range(&query, &[("step", "20")]).await.map_err(|own| own.0) == expected,
+            "{query}"
+        );
+        answered += usize::from(expected.is_ok_and(|own| !items(&own).is_empty()));
+    }
+    assert!(answered > 50, "{answered}");
+}

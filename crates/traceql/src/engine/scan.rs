@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use treering_core::{Charge, Query, Result, Shard, TimeRange, Timestamp, budget};
+use treering_core::{Charge, Progress, Query, Result, Shard, TimeRange, Timestamp, budget};
 use treering_traces::{Reader, Spans, Unit};
 
 use super::{Frame, Program, Row};
@@ -28,6 +28,11 @@ pub trait Fold<T> {
     /// About how many of the newest spans may satisfy it, if seeing a span twice changes nothing.
     fn newest_spans(&self) -> Option<usize> {
         None
+    }
+
+    /// Whether it is never satisfied before the end.
+    fn needs_all(&self) -> bool {
+        false
     }
 
     fn add(&mut self, part: T) -> Result<()>;
@@ -100,8 +105,10 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
             None => (time.start, reader.search(search).await?),
         };
         unplanned.end = planned_from;
-        let mut queue = Queue::default();
-        units.into_iter().for_each(|unit| queue.push(Step { unit, state: State::Planned }));
+        let (mut queue, progress) = (Queue::default(), Progress::new(&shard.query));
+        let (share, mut done) = (1.0 / units.len() as f64, 0.0);
+        let reads_all = fold.needs_all() && running.program.counts.is_none();
+        units.into_iter().for_each(|unit| queue.push(Step { unit, share, state: State::Planned }));
         loop {
             let affordable = budget_spans / largest_batch.unwrap_or(EXPECTED_BATCH_SPANS);
             let most = |step: &Step| match goes_far && matches!(step.state, State::Planned) {
@@ -116,11 +123,15 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
                     move |program, frame, next| {
                         let has_spans = !frame.all_rows().is_empty();
                         let part = has_spans.then(|| digest(frame, program.rows(frame, time)));
-                        Ok((part.transpose()?, next))
+                        Ok((part.transpose()?, next, step.share))
                     },
                 );
             }
-            let Some((spans, (part, next))) = running.next().await? else { break };
+            let Some((spans, (part, next, share))) = running.next().await? else { break };
+            if reads_all && next.is_empty() {
+                done += share;
+                progress.check(done + share * running.tasks.len() as f64)?;
+            }
             // Blocks that a split has found may well be enough, so they do not widen the scan.
             let was_read = part.is_some() || next.is_empty();
             width = MAX_WIDTH.min(width + usize::from(was_read));
@@ -152,6 +163,8 @@ enum State {
 
 struct Step {
     unit: Unit,
+    /// Of the whole scan.
+    share: f64,
     state: State,
 }
 
@@ -159,7 +172,8 @@ impl Step {
     /// Splits the unit, or reads it or its `newest` spans, and returns the steps that are left of it.
     async fn take(self, newest: Option<usize>, goes_far: bool) -> Result<(Spans, Vec<Self>)> {
         let steps = |units: Vec<_>, state| {
-            Vec::from_iter(units.into_iter().map(|unit| Self { unit, state }))
+            let share = self.share / units.len() as f64;
+            Vec::from_iter(units.into_iter().map(|unit| Self { unit, share, state }))
         };
         match (self.state, newest) {
             (State::Planned, _) if goes_far => {

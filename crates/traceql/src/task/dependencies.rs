@@ -45,6 +45,10 @@ struct Total {
 }
 
 impl Fold<Calls> for Total {
+    fn needs_all(&self) -> bool {
+        true
+    }
+
     fn add(&mut self, part: Calls) -> Result<()> {
         for (pair, count) in part {
             if !self.calls.contains_key(&pair) {

@@ -99,6 +99,10 @@ pub struct Total {
 }
 
 impl Fold<Vec<Entry>> for Total {
+    fn needs_all(&self) -> bool {
+        true
+    }
+
     fn add(&mut self, part: Vec<Entry>) -> Result<()> {
         let groups = part.into_iter().map(|(key, step, cell)| (key, [(step, cell)]));
         self.tally.merge(groups, &mut self.held)

@@ -1,0 +1,37 @@
+//! The one number in which rows of a class may differ.
+
+use std::ops::Range;
+
+use super::variable::{Kind, POWERS};
+
+/// See [`crate::Text::classes`].
+#[derive(Default)]
+pub struct Measures {
+    /// Where each class's text has it, if it does.
+    pub(super) places: Vec<Option<(Range<usize>, Kind)>>,
+    /// Each row's digits.
+    pub(super) digits: Vec<u64>,
+}
+
+impl Measures {
+    #[inline]
+    pub fn vary_in(&self, class: usize) -> bool {
+        matches!(self.places.get(class), Some(Some(_)))
+    }
+
+    /// What a row's number reads as, unless it has too many digits to tell without reading it.
+    #[inline]
+    pub fn get(&self, class: usize, row: usize) -> Option<f64> {
+        let Some((_, Kind::Number { scale, .. })) = self.places.get(class)? else { return None };
+        let digits = Some(self.digits[row]).filter(|&own| own < 1 << f64::MANTISSA_DIGITS)?;
+        Some(digits as f64 / POWERS[usize::from(*scale)] as f64)
+    }
+
+    /// A class's `text`, or its start, with the row's own number.
+    pub fn put_in(&self, text: &str, class: usize, row: usize) -> String {
+        let Some(Some((place, kind))) = self.places.get(class) else { return text.into() };
+        let mut number = Vec::new();
+        kind.write(self.digits[row], &mut number);
+        [&text[..place.start], &String::from_utf8_lossy(&number), &text[place.end..]].concat()
+    }
+}

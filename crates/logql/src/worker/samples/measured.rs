@@ -1,0 +1,93 @@
+//! Unwraps the rows of an abridged block, which has one line for each kind and one number for each row.
+//!
+//! Nothing but `unwrap` reads that number, so rows of a kind pass or fail together, in one group. The
+//! pipeline runs on a kind's rows until it has shown that their value is the number itself.
+
+use treering_core::Result;
+use treering_logs::{Block, Run};
+
+use super::{Plan, Scratch, Settled, Streams};
+use crate::{convert::Unit, pipeline::Record, worker::counter::Counter};
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Outcome {
+    #[default]
+    Unknown,
+    Dropped,
+    Constant(f64),
+    /// One row's value was its number, which was this. That may be chance, where another field is read.
+    Once(f64),
+    Number,
+}
+
+#[derive(Default)]
+pub(super) struct Known {
+    /// The [`Settled::Open`] number of the streams for which the rest holds.
+    likeness: usize,
+    outcome: Outcome,
+    group: String,
+}
+
+impl Plan {
+    pub(super) async fn measure_run(
+        &self,
+        (streams, block, run): (&Streams, &Block, &Run),
+        counter: &Counter,
+        scratch: &mut Scratch,
+    ) -> Result<()> {
+        let Settled::Open(likeness) = streams.settled[run.stream] else { return Ok(()) };
+        let reads_numbers = self.pipeline.unwraps(Unit::Number);
+        let (mut stream, measures, mut slot) = (Vec::new(), block.measures(), 0);
+        scratch.outcomes.resize_with(block.kind_count(), Known::default);
+        for row in run.rows.clone() {
+            let (time, kind) = (block.times()[row], block.kinds()[row] as usize);
+            slot = counter.slot_of(time, slot);
+            let Some(pane) = counter.slot(slot).0 else { continue };
+            let (known, number) = (&mut scratch.outcomes[kind], measures.get(kind, row));
+            if std::mem::replace(&mut known.likeness, likeness) != likeness {
+                known.outcome = Outcome::Unknown;
+            }
+            let value = match (known.outcome, number) {
+                (Outcome::Dropped, _) => None,
+                (Outcome::Constant(value), _) | (Outcome::Number, Some(value)) => Some(value),
+                _ => {
+                    if stream.is_empty() {
+                        stream.extend(streams.labels[run.stream].iter());
+                    }
+                    scratch.arena.reset();
+                    let value = {
+                        let line = measures.put_in(block.line(row), kind, row);
+                        let mut record = Record::new(&scratch.arena, &stream, time, &line);
+                        record.add_metadata(block.metadata(row));
+                        self.sample(record, &mut known.group)?
+                    };
+                    known.outcome = match (value, known.outcome) {
+                        (Some(value), _) if !measures.vary_in(kind) => Outcome::Constant(value),
+                        // Only some of its numbers may fail to be read, which a filter then drops.
+                        (None, _) if !measures.vary_in(kind) || !self.pipeline.tests_failures() => {
+                            Outcome::Dropped
+                        }
+                        (Some(own), before) if reads_numbers && value == number && own > 0.0 => {
+                            match before {
+                                Outcome::Once(other) if other != own => Outcome::Number,
+                                _ => Outcome::Once(own),
+                            }
+                        }
+                        (_, before) => before,
+                    };
+                    scratch.take_turn(&self.pipeline).await;
+                    value
+                }
+            };
+            if let Some(value) = value {
+                self.add_value(
+                    &scratch.outcomes[kind].group,
+                    (pane, time, value),
+                    &mut scratch.partials,
+                );
+                scratch.fit(&self.query)?;
+            }
+        }
+        Ok(())
+    }
+}
