@@ -33,6 +33,16 @@ datasources:
     secureJsonData:
       httpHeaderValue1: Bearer $TREERING_TOKEN
 
+  - name: Treering span metrics
+    uid: treering-span-metrics
+    type: prometheus
+    access: proxy
+    url: http://treering:9400/span-metrics
+    jsonData:
+      httpHeaderName1: Authorization
+    secureJsonData:
+      httpHeaderValue1: Bearer $TREERING_TOKEN
+
   - name: Treering traces
     uid: treering-traces
     type: tempo
@@ -41,6 +51,7 @@ datasources:
     jsonData:
       httpHeaderName1: Authorization
       streamingEnabled: {search: false, metrics: false}
+      serviceMap: {datasourceUid: treering-span-metrics}
       tracesToLogsV2:
         datasourceUid: treering-logs
         filterByTraceID: true

@@ -1,5 +1,5 @@
-//! One signal's epochs and databases in one process and in memory, for tests and benchmarks of
-//! the engines and query languages. Nothing flushes or compacts unless it is told to.
+//! One signal's epochs and databases in one process and in memory, for tests, benchmarks and
+//! series that one query derives. Nothing flushes or compacts unless it is told to.
 
 use std::{
     collections::BTreeMap,

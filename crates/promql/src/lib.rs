@@ -20,6 +20,6 @@ pub use api::{ReplicaNames, router};
 pub use engine::{Answer, Data, Points, evaluate};
 pub use histogram::Histogram;
 pub use inspect::{may_select, metrics_read, selector, selectors};
-pub use scan::work;
+pub use scan::{asked_by, work};
 pub use timing::Timing;
 pub use values::Value;

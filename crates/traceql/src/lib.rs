@@ -11,5 +11,5 @@ mod task;
 mod value;
 
 pub use api::{named_traces, router};
-pub use task::work;
+pub use task::{span_metrics, work};
 pub use value::Literal;

@@ -122,6 +122,15 @@ impl Task {
     }
 }
 
+/// A task's selectors, and the windows in which it reads samples, if it reads any.
+pub fn asked_by(task: &[u8]) -> Result<(Vec<Vec<Matcher>>, Option<metrics::Windows>)> {
+    Ok(match wire::decode(task)? {
+        Task::Columns(scan, _) => (vec![scan.source.matchers.clone()], Some(scan.source.windows())),
+        Task::Samples(matchers, extent) => (vec![matchers], Some(extent.stored(None))),
+        Task::Series(own) | Task::Labels(_, own) | Task::Cardinality(own) => (own.selectors, None),
+    })
+}
+
 fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
     let reply = async move {
         let shard = &shard;

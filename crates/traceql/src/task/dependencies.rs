@@ -21,7 +21,7 @@ pub fn shown_service(name: Option<Value>) -> String {
     name.unwrap_or_else(|| NO_SERVICE.into())
 }
 
-fn first_scalar(name: Value) -> Option<Value> {
+pub fn first_scalar(name: Value) -> Option<Value> {
     let is_scalar = |own: &Value| match own {
         Value::Float(float) => !float.is_nan(),
         _ => matches!(own, Value::Text(_) | Value::Int(_) | Value::Bool(_)),

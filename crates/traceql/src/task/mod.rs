@@ -8,6 +8,7 @@ mod grouper;
 mod metrics;
 mod reuse;
 mod search;
+mod span_metrics;
 mod tags;
 mod tally;
 
@@ -20,6 +21,7 @@ pub use metrics::{Series, Steps};
 pub use reuse::work;
 pub use search::{Hit, ShownSet, ShownSpan};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub use span_metrics::span_metrics;
 pub use tags::ODD_SERVICE;
 use treering_core::{
     Backend, Key, KeyRange, KeySet, Query, Result, Scope, Shard, Signal, TimeRange, wire,
@@ -40,6 +42,7 @@ enum Task {
     /// These look only at the spans that come out of a pipeline.
     TagNamesAfter(Vec<Stage>, tags::Names),
     TagValuesAfter(Vec<Stage>, tags::Values),
+    Derive(span_metrics::Derive),
 }
 
 fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
@@ -51,6 +54,7 @@ fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
             Task::Measure(measure) => wire::encode(&measure.run(&shard).await?),
             Task::TagNames(names) => wire::encode(&names.run(&shard, Vec::new()).await?),
             Task::TagValues(values) => wire::encode(&values.run(&shard, Vec::new()).await?),
+            Task::Derive(derive) => wire::encode(&derive.run(&shard).await?),
             Task::Dependencies(time) => wire::encode(&dependencies::run(&shard, time).await?),
             Task::TagNamesAfter(stages, names) => wire::encode(&names.run(&shard, stages).await?),
             Task::TagValuesAfter(stages, values) => {

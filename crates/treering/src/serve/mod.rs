@@ -21,6 +21,7 @@ mod reload;
 mod rules;
 mod slack;
 mod socket;
+mod span_metrics;
 mod stall;
 mod starting;
 mod telemetry;
@@ -256,7 +257,9 @@ fn write_routes(
 }
 
 fn read_routes(backend: Arc<dyn Backend>) -> Router {
-    treering_logql::router(backend.clone()).merge(treering_traceql::router(backend))
+    treering_logql::router(backend.clone())
+        .merge(span_metrics::routes(backend.clone()))
+        .merge(treering_traceql::router(backend))
 }
 
 /// The system's clocks, with the time of day off by some seconds.

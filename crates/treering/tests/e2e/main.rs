@@ -34,6 +34,7 @@ mod rules;
 mod senders;
 mod sick_node;
 mod slow_link;
+mod span_metrics;
 mod startup;
 mod stopped_imports;
 mod tenants;

@@ -1,0 +1,361 @@
+//! Tempo's span metrics and service graph, computed from the stored spans when they are asked for.
+//!
+//! So a resent span counts once, a late one counts at once, and nothing is written. A counter begins
+//! at zero where its query's first window does.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use treering_core::{
+    Backend, Charge, KeySet, Labels, METRIC_NAME, MatchOp, Matcher, Query, Result, Shard,
+    TimeRange, Timestamp, budget::give_way, re2::MatchPacer,
+};
+
+use super::{
+    Querier, Task,
+    dependencies::{first_scalar, shown_service},
+};
+use crate::{
+    engine::{Fold, Frame, Program, Row, Source, scan},
+    syntax::{AttributeScope, Comparison, Expr, Field, Intrinsic, Stage},
+    value::{Literal, NANOS_PER_SECOND, Value},
+};
+
+const SERVER: i64 = 2;
+const CLIENT: i64 = 3;
+const PRODUCER: i64 = 4;
+const CONSUMER: i64 = 5;
+const ERROR: i64 = 2;
+/// What names the other end of a call that has no span there, best first.
+const PEERS: [&str; 5] = ["peer.service", "db.namespace", "db.name", "db.system.name", "db.system"];
+
+/// What is counted and timed.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Family {
+    Spans,
+    Servers,
+    Clients,
+    Failures,
+}
+
+impl Family {
+    const ALL: [Self; 4] = [Self::Spans, Self::Servers, Self::Clients, Self::Failures];
+
+    /// The names of its counter and of its histogram.
+    fn names(self) -> [Option<&'static str>; 2] {
+        match self {
+            Self::Spans => {
+                ["traces_spanmetrics_calls_total", "traces_spanmetrics_latency"].map(Some)
+            }
+            Self::Servers => [
+                "traces_service_graph_request_total",
+                "traces_service_graph_request_server_seconds",
+            ]
+            .map(Some),
+            Self::Clients => [None, Some("traces_service_graph_request_client_seconds")],
+            Self::Failures => [Some("traces_service_graph_request_failed_total"), None],
+        }
+    }
+
+    /// Tempo's default buckets.
+    fn bounds_nanos(self) -> impl Iterator<Item = u64> {
+        let (first, count) = if self == Self::Spans { (2_000_000, 14) } else { (100_000_000, 8) };
+        (0..count).map(move |doublings| first << doublings)
+    }
+
+    /// The name and `le` of each of a group's series, and what it reads.
+    fn series(self) -> Vec<(String, String, Reading)> {
+        let ([counter, histogram], all) = (self.names(), Reading::UpTo(u8::MAX));
+        let mut series = Vec::from_iter(counter.map(|name| (name.into(), String::new(), all)));
+        if let Some(name) = histogram {
+            let bounds =
+                self.bounds_nanos().map(|nanos| (nanos as f64 / NANOS_PER_SECOND).to_string());
+            let buckets = bounds.chain(["+Inf".into()]).zip(0..);
+            series
+                .extend(buckets.map(|(le, at)| (format!("{name}_bucket"), le, Reading::UpTo(at))));
+            series.push((format!("{name}_count"), String::new(), all));
+            series.push((format!("{name}_sum"), String::new(), Reading::Seconds));
+        }
+        series
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Reading {
+    UpTo(u8),
+    Seconds,
+}
+
+/// A count and its nanoseconds, by the first edge at or after the spans' starts, and by bucket.
+type Cells = BTreeMap<(u32, u8), (u64, u128)>;
+const CELL_BYTES: usize = 96;
+
+#[derive(Serialize, Deserialize)]
+pub struct Derive {
+    family: Family,
+    service: Option<String>,
+    /// They rise.
+    edges: Vec<Timestamp>,
+}
+
+struct Total {
+    groups: BTreeMap<Labels, Cells>,
+    held: Charge,
+}
+
+impl Fold<Vec<(Labels, Cells)>> for Total {
+    fn needs_all(&self) -> bool {
+        true
+    }
+
+    fn add(&mut self, part: Vec<(Labels, Cells)>) -> Result<()> {
+        for (labels, cells) in part {
+            let label_bytes = labels.packed().len();
+            let all = self.groups.entry(labels).or_default();
+            let before = all.len();
+            for (key, (count, nanos)) in cells {
+                let own = all.entry(key).or_default();
+                *own = (own.0 + count, own.1 + nanos);
+            }
+            let group_bytes = if before == 0 { label_bytes + 6 * CELL_BYTES } else { 0 };
+            self.held.add(group_bytes + CELL_BYTES * (all.len() - before))?;
+        }
+        Ok(())
+    }
+}
+
+struct Sources {
+    service: Source,
+    kind: Source,
+    status: Source,
+    /// The span's name, or else its peers.
+    names: Vec<Source>,
+}
+
+/// A span that is counted, or a call's two ends, of which one may have no span.
+#[derive(Clone, Copy)]
+enum Counted {
+    Span(Row),
+    Call { client: Option<Row>, server: Option<Row> },
+}
+
+impl Sources {
+    fn kind(&self, frame: &Frame, row: Row) -> i64 {
+        if let Value::Kind(kind) = frame.value(self.kind, frame.at(row)) { kind } else { 0 }
+    }
+
+    fn peer(&self, frame: &Frame, row: Row) -> Option<usize> {
+        self.names.iter().position(|&source| !frame.value(source, frame.at(row)).is_nil())
+    }
+
+    /// The call that is dated by this span, if any is.
+    fn call(&self, frame: &Frame, row: Row) -> Option<Counted> {
+        let (parent, children) =
+            frame.with_tree(frame.trace_of(row), |tree| (tree.parent(row), tree.child_count(row)));
+        let (client, server) =
+            match (parent.map(|own| self.kind(frame, own)), self.kind(frame, row)) {
+                (Some(CLIENT | PRODUCER), SERVER | CONSUMER) => (parent, Some(row)),
+                (None, SERVER) if frame.spans.parent_ids[row as usize] == 0 => (None, Some(row)),
+                (_, CLIENT) if children == 0 && self.peer(frame, row).is_some() => {
+                    (Some(row), None)
+                }
+                _ => return None,
+            };
+        Some(Counted::Call { client, server })
+    }
+
+    /// Equal for two of a batch only if their labels are.
+    fn key(&self, frame: &Frame, counted: Counted) -> [Option<u64>; 4] {
+        let of = |source, row: Option<Row>| row.map(|row| frame.identity(source, frame.at(row)));
+        match counted {
+            Counted::Span(row) => {
+                [self.service, self.names[0], self.kind, self.status].map(|own| of(own, Some(row)))
+            }
+            Counted::Call { client, server: None } => {
+                let peer = client.and_then(|row| self.peer(frame, row)).unwrap_or(0);
+                [of(self.service, client), None, Some(peer as u64), of(self.names[peer], client)]
+            }
+            Counted::Call { client, server } => {
+                [of(self.service, client), of(self.service, server), of(self.kind, server), None]
+            }
+        }
+    }
+
+    fn labels(&self, frame: &Frame, counted: Counted) -> Labels {
+        let text = |source, row| frame.value(source, frame.at(row)).to_string();
+        let service = |row| shown_service(first_scalar(frame.value(self.service, frame.at(row))));
+        let (client, server) = match counted {
+            Counted::Call { client, server } => (client, server),
+            Counted::Span(row) => {
+                return Labels::from_pairs([
+                    ("service", service(row)),
+                    ("span_name", text(self.names[0], row)),
+                    ("span_kind", format!("SPAN_KIND_{}", text(self.kind, row).to_uppercase())),
+                    (
+                        "status_code",
+                        format!("STATUS_CODE_{}", text(self.status, row).to_uppercase()),
+                    ),
+                ]);
+            }
+        };
+        let (server, connection) = match (client, server) {
+            (Some(row), None) => {
+                let peer = self.peer(frame, row).unwrap_or(0);
+                (text(self.names[peer], row), if peer == 0 { "virtual_node" } else { "database" })
+            }
+            (Some(_), Some(row)) if self.kind(frame, row) == CONSUMER => {
+                (service(row), "messaging_system")
+            }
+            (Some(_), Some(row)) => (service(row), ""),
+            (None, row) => (row.map(service).unwrap_or_default(), "virtual_node"),
+        };
+        let client = client.map_or("user".into(), service);
+        Labels::from_pairs([
+            ("client", client),
+            ("server", server),
+            ("connection_type", connection.into()),
+        ])
+    }
+}
+
+impl Derive {
+    pub async fn run(self, shard: &Shard) -> Result<BTreeMap<Labels, Cells>> {
+        let Self { family, service, edges } = self;
+        let is_named =
+            |name| Expr::compare(Field::service_name(), Comparison::Equal, Literal::Text(name));
+        let mut program =
+            Program::matching(&Vec::from_iter(service.map(is_named).map(Stage::Filter)))?;
+        let mut names = vec![Intrinsic::Name.into()];
+        if family != Family::Spans {
+            program.projection.need_tree();
+            names = PEERS.map(|key| Field::attribute(AttributeScope::Span, key)).into();
+        }
+        let mut bind = |field: &Field| program.projection.bind(field);
+        let sources = Sources {
+            service: bind(&Field::service_name()),
+            kind: bind(&Intrinsic::Kind.into()),
+            status: bind(&Intrinsic::Status.into()),
+            names: names.iter().map(bind).collect(),
+        };
+        let time = TimeRange::around(edges.iter().copied());
+        let digest = move |frame: &Frame, rows: Vec<Row>| {
+            let has_failed =
+                |row| matches!(frame.value(sources.status, frame.at(row)), Value::Status(ERROR));
+            let mut groups = HashMap::<_, (Counted, Cells)>::default();
+            for row in rows {
+                let counted = if family == Family::Spans {
+                    Some(Counted::Span(row))
+                } else {
+                    sources.call(frame, row)
+                };
+                let (counted, timed) = match (counted, family) {
+                    (None, _) => continue,
+                    (Some(Counted::Call { client, server }), Family::Failures)
+                        if !client.into_iter().chain(server).any(has_failed) =>
+                    {
+                        continue;
+                    }
+                    (Some(own @ Counted::Call { client: Some(client), .. }), Family::Clients) => {
+                        (own, client)
+                    }
+                    (Some(own), _) => (own, row),
+                };
+                let nanos = frame.spans.durations_nanos[timed as usize];
+                let edge = edges.partition_point(|&edge| edge < frame.spans.starts[row as usize]);
+                let bucket = family.bounds_nanos().take_while(|&bound| bound < nanos).count();
+                let (_, cells) =
+                    groups.entry(sources.key(frame, counted)).or_insert((counted, Cells::new()));
+                let cell = cells.entry((edge as u32, bucket as u8)).or_default();
+                *cell = (cell.0 + 1, cell.1 + u128::from(nanos));
+            }
+            let labelled = groups.into_values().map(|(counted, cells)| {
+                let labels = sources.labels(frame, counted);
+                frame
+                    .hold(labels.packed().len() + CELL_BYTES * cells.len())
+                    .map(|()| (labels, cells))
+            });
+            labelled.collect()
+        };
+        let mut total = Total { groups: BTreeMap::new(), held: Charge::new(&shard.query) };
+        scan(
+            shard,
+            program,
+            TimeRange::new(time.start.plus_nanos(1), time.end),
+            digest,
+            &mut total,
+        )
+        .await?;
+        Ok(total.groups)
+    }
+}
+
+/// Shows `visit` each series that matches any selector, with its value at each of the rising `edges`.
+pub async fn span_metrics(
+    backend: Arc<dyn Backend>,
+    query: &Query,
+    selectors: &[Vec<Matcher>],
+    edges: &[Timestamp],
+    mut visit: impl FnMut(Labels, &[f64]) -> Result<()>,
+) -> Result<()> {
+    let (querier, mut pacer) = (Querier { backend, query: query.clone() }, MatchPacer::default());
+    for family in Family::ALL {
+        let mut series = family.series();
+        series.retain(|(name, ..)| {
+            selectors
+                .iter()
+                .any(|all| all.iter().all(|own| own.name() != METRIC_NAME || own.matches(name)))
+        });
+        if series.is_empty() {
+            continue;
+        }
+        let is_service = |own: &&Matcher| own.name() == "service" && own.op() == MatchOp::Equal;
+        let service = match (family, selectors) {
+            (Family::Spans, [only]) => {
+                only.iter().find(is_service).map(|own| own.value().to_owned())
+            }
+            _ => None,
+        };
+        let task = Task::Derive(Derive {
+            family,
+            service: service.filter(|own| is_only_text(own)),
+            edges: edges.into(),
+        });
+        let mut total = Total { groups: BTreeMap::new(), held: Charge::new(query) };
+        let replies =
+            querier.scatter(KeySet::all(), TimeRange::around(edges.iter().copied()), task);
+        replies.await?.into_iter().try_for_each(|part: Vec<_>| total.add(part))?;
+        for ((labels, cells), (name, le, reading)) in itertools::iproduct!(&total.groups, &series) {
+            let labels =
+                Labels::from_pairs(labels.iter().chain([(METRIC_NAME, &**name), ("le", le)]));
+            let mut is_selected = false;
+            for matchers in selectors {
+                is_selected = is_selected || pacer.all_match(matchers, &labels.iter()).await;
+            }
+            if is_selected {
+                visit(labels, &counter(cells, *reading, edges.len()))?;
+                give_way().await;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Whether no other value of `service.name` than this text is shown as it, arrays aside.
+fn is_only_text(name: &str) -> bool {
+    name != super::NO_SERVICE && name.parse::<f64>().is_err() && name.parse::<bool>().is_err()
+}
+
+fn counter(cells: &Cells, reading: Reading, edges: usize) -> Vec<f64> {
+    let (mut cells, mut sum) = (cells.iter().peekable(), 0);
+    let values = (0..edges as u32).map(|edge| {
+        while let Some((&(_, bucket), &(count, nanos))) = cells.next_if(|own| own.0.0 <= edge) {
+            sum += match reading {
+                Reading::UpTo(last) => u128::from(count) * u128::from(bucket <= last),
+                Reading::Seconds => nanos,
+            };
+        }
+        sum as f64 / if matches!(reading, Reading::Seconds) { NANOS_PER_SECOND } else { 1.0 }
+    });
+    values.collect()
+}
