@@ -43,6 +43,7 @@ they are known by content. Otherwise a hash of the observed time becomes the ori
 unless a line is alone in its stream both times. That case has the bytes of two requests for one page. Lines with an offset are now named like any other, which they were not.
 
 **Wrong guess.** A sum of its lines' hashes would tell a section from another. `[x, y]` and `[y, x]` in one instant share it, as seed 137 of the agents' model showed.
+And a section whose lines had all been at an edge seemed worth naming. But a collector that joins two retries of one line each makes such a section, and got a 400.
 
 **Tests.** `a_twin_at_an_edge_is_named_in_any_order_of_requests_and_by_any_owner`, `a_resend_or_a_log_that_is_read_again_is_named_by_no_owner` and
 `lines_with_an_offset_count_once_when_they_are_read_again_and_observed_anew`.
