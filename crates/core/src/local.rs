@@ -45,6 +45,7 @@ struct Database {
     id: DatabaseId,
     keys: KeyRange,
     table: RwLock<Arc<dyn Table>>,
+    follower: Mutex<Option<Arc<dyn Table>>>,
     list: RwLock<FileList>,
     log: Mutex<Vec<Bytes>>,
     changes: Mutex<Changes>,
@@ -56,7 +57,8 @@ impl Log for Database {
         let mut log = self.log.lock();
         log.push(record.clone());
         self.changes.lock().mark(0, time);
-        let applied = self.table.read().apply(record);
+        let followed = self.follower.lock().iter().try_for_each(|own| own.apply(record.clone()));
+        let applied = self.table.read().apply(record).and(followed);
         self.changes.lock().publish();
         Box::pin(future::ready(applied))
     }
@@ -71,6 +73,7 @@ impl Database {
         let mut list = self.list.write();
         *list = list.iter().filter(|file| !removed.contains(file)).cloned().chain(added).collect();
         self.table.read().committed(list.clone(), flushed);
+        self.follower.lock().iter().for_each(|own| own.committed(list.clone(), flushed));
     }
 }
 
@@ -138,6 +141,7 @@ impl Local {
                 id,
                 keys: KeyRange::new(first, last),
                 table: RwLock::new(table),
+                follower: Mutex::default(),
                 list: RwLock::default(),
                 log: Mutex::default(),
                 changes: Mutex::default(),
@@ -162,6 +166,11 @@ impl Local {
             {
                 let mut log = database.log.lock();
                 table.freeze();
+                let mut follower = database.follower.lock();
+                match follower.as_ref().zip(table.freeze_notes()) {
+                    Some((follower, notes)) => follower.freeze_as(notes)?,
+                    None => *follower = None,
+                }
                 log.clear();
             }
             let (sequence, out) = self.writer(&database);
@@ -196,14 +205,29 @@ impl Local {
     /// Opens every table anew and replays its log, as a takeover does.
     pub async fn reopen(&self) -> Result<()> {
         for (database, _) in self.databases() {
-            let list = database.list.read().clone();
-            let table = self.engine.open(self.files(database.id), list).await?;
-            for record in database.log.lock().iter() {
-                table.clone().prepare_replay(record.clone())?()?;
-            }
-            *database.table.write() = table;
+            *database.table.write() = self.replayed(&database).await?;
         }
         Ok(())
+    }
+
+    /// Puts each table's follower in its place, if it has one, and gives it a new follower.
+    pub async fn promote(&self) -> Result<()> {
+        for (database, _) in self.databases() {
+            let next = self.replayed(&database).await?;
+            if let Some(follower) = database.follower.lock().replace(next) {
+                *database.table.write() = follower;
+            }
+        }
+        Ok(())
+    }
+
+    async fn replayed(&self, database: &Database) -> Result<Arc<dyn Table>> {
+        let list = database.list.read().clone();
+        let table = self.engine.open(self.files(database.id), list).await?;
+        for record in database.log.lock().iter() {
+            table.clone().prepare_replay(record.clone())?()?;
+        }
+        Ok(table)
     }
 
     /// Runs [`Engine::verify`] on every database, and sums the counts.

@@ -209,6 +209,18 @@ pub trait Table: Send + Sync + 'static {
     /// again until that flush is committed.
     fn freeze(&self);
 
+    /// What the freeze that was just made has decided, beyond what the log says. A table that gives no
+    /// such notes is opened anew by its followers after the flush.
+    fn freeze_notes(&self) -> Option<Bytes> {
+        None
+    }
+
+    /// Freezes a follower's table, at the place in the log where its owner's gave these notes.
+    fn freeze_as(&self, _notes: Bytes) -> Result<()> {
+        self.freeze();
+        Ok(())
+    }
+
     /// Writes the frozen records as files. `sequence` rises with each flush of the database.
     /// Called again after a failure. Besides new files it may return changed entries of listed
     /// ones: see [`with_flushed`].

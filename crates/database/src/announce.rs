@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{Changes, Revision, Signal};
 use treering_log::{Landing, Record};
@@ -24,6 +25,17 @@ pub struct Watermark {
     pub(super) backup_version: u64,
     /// By signal. Of all commits, only those that these count change an answer.
     pub(super) removals: [Revision; 3],
+    /// By signal, where the table was last frozen. A later freeze is not before `position`.
+    pub(super) frozen_at: [Position; 3],
+}
+
+/// A freeze that a follower's table can repeat.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Freeze {
+    /// The table's replay point before the flush, and after it.
+    pub from: Position,
+    pub to: Position,
+    pub notes: Bytes,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -32,11 +44,23 @@ pub struct Announcement {
     /// Each slot from `listed_from` on that has records of the database.
     pub(super) slots: Vec<u64>,
     pub(super) listed_from: u64,
-    /// By signal, where the table was last frozen. A later freeze is not before the watermark.
-    pub(super) frozen_at: [Position; 3],
+    /// By signal, the last freeze, unless the follower has heard of it.
+    pub(super) freezes: [Option<Freeze>; 3],
     /// The database's size, in a follower's first announcement.
     pub(super) bytes: u64,
     pub(super) handed: Option<Handed>,
+}
+
+impl Announcement {
+    /// Takes what its owner has left out for having sent it in an `earlier` one.
+    pub(super) fn complete(&mut self, earlier: &Self) {
+        (self.bytes, self.handed) = (earlier.bytes, self.handed.take().or(earlier.handed.clone()));
+        for (index, freeze) in self.freezes.iter_mut().enumerate().filter(|own| own.1.is_none()) {
+            *freeze = earlier.freezes[index]
+                .clone()
+                .filter(|own| own.to == self.watermark.frozen_at[index]);
+        }
+    }
 }
 
 /// What the next owner cannot learn from the bucket.
@@ -120,15 +144,19 @@ impl Database {
         let applied = self.applied.lock();
         // Before the manifest's version, which then has each removal that was counted.
         let removals = self.changes.each_ref().map(|changes| changes.lock().last_removal());
-        let (watermark, frozen_at) = self.state.read(|state| {
+        let (watermark, mut freezes) = self.state.read(|state| {
             let watermark = Watermark {
                 position: Position { token: self.target.token, slot: state.applied_below },
                 manifest_version: state.manifest.version,
                 backup_version: state.backup.version,
                 removals,
+                frozen_at: state.tables.each_ref().map(|table| table.frozen_at),
             };
-            (watermark, state.tables.each_ref().map(|table| table.frozen_at))
+            (watermark, state.tables.each_ref().map(|table| table.last_freeze.clone()))
         });
+        for (freeze, known) in freezes.iter_mut().zip(heard.watermark.frozen_at) {
+            freeze.take_if(|freeze| freeze.to == known);
+        }
         let period = |Position { token, slot }| (token, slot / HANDED_EVERY);
         let is_due = period(watermark.position) != period(heard.watermark.position);
         let usage = (heard.watermark == Watermark::default()).then(|| self.usage());
@@ -136,7 +164,7 @@ impl Database {
             watermark,
             slots: applied.slots.iter().copied().collect(),
             listed_from: applied.listed_from,
-            frozen_at,
+            freezes,
             bytes: usage.map_or(0, |own| own.bytes.iter().sum::<u64>() + own.unflushed_bytes),
             handed: is_due.then(|| Handed {
                 changes: Signal::ALL.map(|signal| self.changes(signal)),

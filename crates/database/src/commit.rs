@@ -20,7 +20,7 @@ use super::{
 const KEPT_DELTAS: usize = 256;
 
 impl Database {
-    pub(super) fn is_moving(&self, map: &Map) -> bool {
+    fn is_moving(&self, map: &Map) -> bool {
         let holding = map.holding(self.target.database).filter(|holding| holding.is_moving());
         holding.and_then(Holding::lease).is_some_and(|own| own.token == self.target.token)
     }

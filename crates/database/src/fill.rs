@@ -10,6 +10,7 @@ use treering_core::{DatabaseId, Error, Replay, Result, Signal, Table, TimeRange}
 use treering_log::{Record, Slot};
 
 use super::{
+    announce::Freeze,
     manifest::{Gap, Manifest, Position},
     repair::Closed,
     showing::{Entry, Reached, Showing, Shown},
@@ -26,7 +27,9 @@ const WARN_EVERY: Duration = Duration::from_secs(10);
 pub(super) enum Feed<R = Vec<Record>> {
     Records(Arc<Slot>, R),
     Lost(Arc<Slot>, Error),
-    /// A later one, whose files have no more of the log.
+    /// It comes before the first record that follows it, and is made when that comes.
+    Freeze(Freeze),
+    /// A later one, whose files have no more of the log than was frozen.
     Manifest(Arc<Manifest>),
     Reached(Reached),
     /// Is told whether nothing has been lost so far.
@@ -37,14 +40,14 @@ fn position_of(slot: &Slot) -> Position {
     Position { token: slot.owner.token, slot: slot.number }
 }
 
-impl Feed {
+impl<R> Feed<R> {
     pub fn position(&self) -> Option<Position> {
         match self {
             Self::Lost(slot, _) if slot.cut_at.is_some() => {
                 Some(Position { slot: u64::MAX - 1, ..position_of(slot) })
             }
             Self::Records(slot, _) | Self::Lost(slot, _) => Some(position_of(slot)),
-            Self::Manifest(_) | Self::Reached(_) | Self::Ask(_) => None,
+            Self::Freeze(_) | Self::Manifest(_) | Self::Reached(_) | Self::Ask(_) => None,
         }
     }
 }
@@ -56,6 +59,9 @@ pub(super) struct Replayed {
     pub table: Arc<dyn Table>,
     pub bytes: u64,
     pub times: Vec<(Position, TimeRange)>,
+    /// Where it is frozen, if it is, and how many of its `bytes`.
+    pub frozen: Option<(Position, u64)>,
+    next_freeze: Option<Freeze>,
     pub gaps: Vec<Gap>,
     /// The first and the last slot of `gaps`.
     lost: Option<(Position, Position)>,
@@ -67,12 +73,35 @@ pub(super) struct Replayed {
 
 impl Replayed {
     fn new(table: Arc<dyn Table>, now: Duration) -> Self {
-        let (bytes, times, gaps, lost, damage) = Default::default();
-        Self { table, bytes, times, gaps, lost, loaded_at: now, done_at: now, damage }
+        let (bytes, times, frozen, next_freeze, gaps, lost, damage) = Default::default();
+        Self {
+            table,
+            bytes,
+            times,
+            frozen,
+            next_freeze,
+            gaps,
+            lost,
+            loaded_at: now,
+            done_at: now,
+            damage,
+        }
     }
 
     pub fn closed(damage: Error, now: Duration) -> Self {
         Self { damage: Some(damage.clone()), ..Self::new(Arc::new(Closed(damage)), now) }
+    }
+
+    /// Makes the freeze that is due before `position`, unless it would lack records.
+    fn freeze_before(&mut self, position: Position) -> Result<()> {
+        if let Some(freeze) = self.next_freeze.take_if(|freeze| freeze.to <= position)
+            && self.gaps.is_empty()
+            && self.damage.is_none()
+        {
+            self.table.freeze_as(freeze.notes)?;
+            self.frozen = Some((freeze.to, self.bytes));
+        }
+        Ok(())
     }
 
     fn apply(&mut self, slot: &Slot, steps: Steps) -> Result<()> {
@@ -150,9 +179,10 @@ impl Fill {
         }
     }
 
-    pub async fn run(mut self, mut feeds: UnboundedReceiver<Feed>) -> Result<Replayed> {
+    pub async fn run(self, mut feeds: UnboundedReceiver<Feed>) -> Result<Replayed> {
         let (mut replayed, cx, signal) = (self.open().await?, self.cx.clone(), self.signal);
         let table = replayed.table.clone();
+        let shown = Shown::new(table.clone(), self.manifest.clone());
         let prepare = |feed: Feed| match feed {
             Feed::Records(..) => {
                 let table = table.clone();
@@ -170,12 +200,16 @@ impl Fill {
         let mut feeds = feeds.map(prepare).buffered(SECTIONS_AHEAD).boxed();
         while let Some(feed) = feeds.try_next().await? {
             let has_stopped = is_sequential(signal) && !replayed.gaps.is_empty();
+            if let Some(position) = feed.position() {
+                replayed.freeze_before(position)?;
+            }
             match feed {
+                Feed::Freeze(freeze) => replayed.next_freeze = Some(freeze),
                 Feed::Ask(is_whole) => _ = is_whole.send(replayed.gaps.is_empty()),
-                Feed::Manifest(manifest) => self.take_manifest(&mut replayed, manifest)?,
-                Feed::Reached(reached) => self.show(&replayed, reached),
+                Feed::Manifest(manifest) => self.take_manifest(&mut replayed, &shown, manifest)?,
+                Feed::Reached(reached) => self.show(&replayed, shown.clone(), reached),
                 Feed::Lost(slot, _)
-                    if position_of(&slot) < self.manifest.table(signal).replay_from
+                    if position_of(&slot) < shown.manifest().table(signal).replay_from
                         && slot.cut_at.is_none() => {}
                 Feed::Lost(slot, _) | Feed::Records(slot, _) if has_stopped => {
                     replayed.leave_out(&slot, signal, None);
@@ -195,28 +229,40 @@ impl Fill {
         Ok(Replayed { done_at: cx.now(), ..replayed })
     }
 
-    fn take_manifest(&mut self, replayed: &mut Replayed, manifest: Arc<Manifest>) -> Result<()> {
-        let list = manifest.table(self.signal).files.list();
-        if list != self.manifest.table(self.signal).files.list() {
-            if replayed.damage.is_some() {
-                return Err(Error::Stale("a table's files were replaced while it loaded".into()));
-            }
-            replayed.table.committed(list.clone(), false);
+    fn take_manifest(
+        &self,
+        replayed: &mut Replayed,
+        shown: &Shown,
+        manifest: Arc<Manifest>,
+    ) -> Result<()> {
+        let entry = manifest.table(self.signal);
+        let due = replayed.next_freeze.as_ref().map(|own| own.to).or(replayed.frozen.unzip().0);
+        let is_flushed = due.is_some_and(|due| due <= entry.replay_from);
+        replayed.freeze_before(entry.replay_from)?;
+        let has_new_files = entry.files.list() != shown.manifest().table(self.signal).files.list();
+        if has_new_files && replayed.damage.is_some() || is_flushed && replayed.frozen.is_none() {
+            return Err(Error::Stale("a damaged table's files have been replaced".into()));
+        }
+        // Readers must see the files before the table drops their records.
+        shown.replace_manifest(manifest.clone());
+        if has_new_files || is_flushed {
+            replayed.table.committed(entry.files.list().clone(), is_flushed);
+        }
+        if let Some((position, bytes)) = replayed.frozen.take_if(|_| is_flushed) {
+            replayed.bytes -= bytes;
+            replayed.times.retain(|own| own.0 >= position);
         }
         // A trimmed slot counts as lost for every signal, until the manifest shows that this one had nothing there.
-        if replayed.lost.take_if(|lost| lost.1 < manifest.table(self.signal).replay_from).is_some()
-        {
+        if replayed.lost.take_if(|lost| lost.1 < entry.replay_from).is_some() {
             replayed.gaps.clear();
         }
-        self.manifest = manifest;
         Ok(())
     }
 
-    fn show(&self, replayed: &Replayed, Reached { count, least_version }: Reached) {
-        if self.manifest.version < least_version {
+    fn show(&self, replayed: &Replayed, shown: Shown, Reached { count, least_version }: Reached) {
+        if shown.manifest().version < least_version {
             return;
         }
-        let shown = Shown { table: replayed.table.clone(), manifest: self.manifest.clone() };
         let lost_before =
             replayed.lost.map(|(first, _)| Position { slot: first.slot + 1, ..first });
         let is_closed = replayed.damage.is_some();
@@ -237,6 +283,7 @@ fn prepare(table: &Arc<dyn Table>, feed: Feed) -> Feed<Result<Steps>> {
             Feed::Records(slot, records.into_iter().map(step).collect())
         }
         Feed::Lost(slot, cause) => Feed::Lost(slot, cause),
+        Feed::Freeze(freeze) => Feed::Freeze(freeze),
         Feed::Manifest(manifest) => Feed::Manifest(manifest),
         Feed::Reached(reached) => Feed::Reached(reached),
         Feed::Ask(sender) => Feed::Ask(sender),

@@ -10,6 +10,7 @@ use treering_core::{FileMeta, Result, Signal, Table, with_flushed};
 
 use super::{
     Database, State, TableState,
+    announce::Freeze,
     fill::is_sequential,
     manifest::{Gap, Manifest, Position},
 };
@@ -31,6 +32,17 @@ struct Frozen {
     has_records: bool,
     /// The signals that will have nothing unflushed before `position`.
     caught_up: [bool; 3],
+}
+
+impl State {
+    /// Leaves the table due for another flush, of what came after.
+    fn take_inherited_freeze(&mut self, index: usize) -> Option<Frozen> {
+        std::mem::take(&mut self.tables[index].has_inherited_freeze).then_some(())?;
+        self.next_sequence += 1;
+        let (position, caught_up) =
+            (self.tables[index].frozen_at, [0, 1, 2].map(|own| own == index));
+        Some(Frozen { position, sequence: self.next_sequence - 1, has_records: true, caught_up })
+    }
 }
 
 impl Database {
@@ -80,14 +92,6 @@ impl Database {
                 biased;
                 () = self.state.until(is_urgent) => {}
                 () = self.timed_turn(flush_at) => {}
-            }
-            // A successor loads the series anew after each flush, and so might never be ready.
-            if is_sequential(signal) {
-                tokio::select! {
-                    biased;
-                    _ = self.cx.view.until(|map| !self.is_moving(map)) => {}
-                    () = self.state.until(|s| s.tables[index].flush_at == Some(Duration::ZERO)) => {}
-                }
             }
             Box::pin(self.flush_with_gaps(signal, Vec::new())).await?;
             // The flush of what was replayed is due at once, and so sets no table apart.
@@ -189,10 +193,14 @@ impl Database {
 
     fn freeze(&self, index: usize) -> Frozen {
         let _between_slots = self.applied.lock();
-        let has_records = self.state.read(|state| state.tables[index].unflushed_bytes() > 0);
-        if has_records {
-            self.tables[index].freeze();
+        if let Some(inherited) = self.state.update(|state| state.take_inherited_freeze(index)) {
+            return inherited;
         }
+        let has_records = self.state.read(|state| state.tables[index].unflushed_bytes() > 0);
+        let notes = has_records.then(|| {
+            self.tables[index].freeze();
+            self.tables[index].freeze_notes()
+        });
         self.state.update(|state| {
             // An idle signal must not keep earlier owners' logs.
             let is_flushed = |table: &TableState| table.unflushed_bytes() == 0 && !table.is_damaged;
@@ -202,6 +210,8 @@ impl Database {
             (table.frozen_bytes, table.flush_at) = (table.applied_bytes, None);
             state.next_sequence += 1;
             let position = Position { token: self.target.token, slot: state.applied_below };
+            let from = state.manifest.tables[index].replay_from;
+            table.last_freeze = notes.flatten().map(|notes| Freeze { from, to: position, notes });
             table.frozen_at = position;
             Frozen { position, sequence: state.next_sequence - 1, has_records, caught_up }
         })

@@ -75,8 +75,12 @@ impl Follower {
         self.replay.lock().await.take()
     }
 
+    pub(super) fn latest(&self) -> Option<Arc<Announcement>> {
+        self.latest.read(|latest| latest.clone().unzip().1)
+    }
+
     pub fn heard(&self) -> Heard {
-        let latest = self.latest.read(|latest| latest.as_ref().map(|own| own.1.watermark));
+        let latest = self.latest().map(|own| own.watermark);
         Heard { watermark: latest.unwrap_or_default(), lost_before: self.showing().lost_before() }
     }
 
@@ -86,8 +90,7 @@ impl Follower {
             Some((count, known)) if known.watermark >= news.watermark => *count,
             _ => {
                 let (count, known) = latest.take().unzip();
-                news.bytes = known.as_ref().map_or(news.bytes, |known| known.bytes);
-                news.handed = news.handed.take().or_else(|| known?.handed.clone());
+                known.inspect(|known| news.complete(known));
                 latest.insert((count.unwrap_or(0) + 1, Arc::new(news))).0
             }
         })
@@ -197,9 +200,10 @@ impl Follower {
         let (mut before, mut least_version) = (news.watermark, 0);
         replay.keep_for_flushes(&news);
         loop {
-            let Watermark { position, manifest_version, backup_version, removals } = news.watermark;
+            let Watermark { position, manifest_version, backup_version, removals, .. } =
+                news.watermark;
             let has_new_owner = position.token != before.position.token;
-            if has_new_owner {
+            if has_new_owner || replay.lacks_flush_before(&news) {
                 replay.adopt(self.load_manifest(&news).await?, None)?;
             }
             // A listing passes over trimmed slots, and a seal in a deleted log looks like its end. Only a
@@ -223,7 +227,11 @@ impl Follower {
             }
             replay.keep_for_flushes(&news);
             before = news.watermark;
-            (count, news) = self.after(count).await;
+            (count, news) = tokio::select! {
+                biased;
+                () = replay.showing.until_ended() => return Err(Error::Stale("a table has failed".into())),
+                next = self.after(count) => next,
+            };
         }
     }
 }

@@ -3,6 +3,8 @@
 //! In a planned handoff the owner's release takes the place of the seal. The owner stops at a tick and
 //! sends that slot's records once it is stored, so no write waits much longer than for any tick.
 
+use std::sync::Arc;
+
 use treering_core::{Error, Result, wire};
 use treering_map::{
     message::{Request, Target},
@@ -13,10 +15,11 @@ use super::{Follower, Opening, Release, Seal, at_work::while_at_work, manifest::
 
 impl Opening {
     /// Stops the follower, and goes on from where it is.
-    pub async fn resume(&mut self, follower: &Follower) {
+    pub async fn resume(&mut self, follower: &Arc<Follower>) {
         // A new replay learns from the footers what a lost slot held, and so leaves a smaller gap.
         let replay = follower.take_replay().await.filter(|replay| replay.showing.is_sound());
         self.replay = self.replay.take().or(replay);
+        self.follower = Some(follower.clone());
     }
 
     /// Takes the database from an owner that is still serving, and that has stopped on success.
@@ -30,6 +33,10 @@ impl Opening {
             let mut backup = Backup { version: stored.backup_version.clone(), ..Backup::default() };
             backup.write(&cx.data, self.target, stored.manifest.clone()).await?;
             stored.backup_version = backup.version;
+        }
+        // The release brings only the last few slots.
+        if let Some(news) = self.follower.as_ref().and_then(|follower| follower.latest()) {
+            self.claim(None).await?.read_announced(&news, Vec::new()).await?;
         }
         let (request, question) = (Request::HandOver(owner), Request::IsServing(owner));
         let stays = || cx.view.map().members.values().any(|m| m.address == address && !m.leaving);

@@ -14,7 +14,7 @@ use treering_map::{
 };
 
 use super::{
-    Database, Replay, Seal, Shared,
+    Database, Follower, Replay, Seal, Shared,
     fill::Replayed,
     manifest::{Backup, Stored},
     repair::{is_damage, restore_claims_before},
@@ -30,6 +30,8 @@ pub struct Opening {
     pub(super) shared: Arc<Shared>,
     pub(super) target: Target,
     pub(super) replay: Option<Replay>,
+    /// It has stopped, but still hears from the owner.
+    pub(super) follower: Option<Arc<Follower>>,
     stream: Option<(Stream, Landings)>,
     pub(super) claimed: Option<Stored>,
     /// The last owner has stopped at its request, after the backup was written.
@@ -40,8 +42,8 @@ pub struct Opening {
 
 impl Opening {
     pub fn new(shared: Arc<Shared>, target: Target) -> Self {
-        let (replay, stream, claimed, is_direct, started_at) = Default::default();
-        Self { shared, target, replay, stream, claimed, is_direct, started_at }
+        let (replay, follower, stream, claimed, is_direct, started_at) = Default::default();
+        Self { shared, target, replay, follower, stream, claimed, is_direct, started_at }
     }
 
     /// Claims the manifest, and leaves a replay that fits it. If it is to `seal`, it does so meanwhile.
@@ -62,7 +64,14 @@ impl Opening {
                 known.claim(&cx.data, (target, source), least_version).await
             };
             let (claimed, ()) = futures::try_join!(claim, seal)?;
-            if replay.adopt(claimed.clone(), Some(token)).is_err() {
+            // An owner that still serves may have frozen a table, and flushed it, before the claim.
+            let news =
+                self.follower.as_ref().and_then(|own| own.latest()).filter(|_| seal.is_none());
+            let has_failed = match news {
+                Some(news) => replay.read_announced(&news, Vec::new()).await.is_err(),
+                None => false,
+            };
+            if has_failed || replay.adopt(claimed.clone(), Some(token)).is_err() {
                 *replay = Replay::over(&self.shared, database, claimed.clone(), Some(token));
             }
             self.claimed = Some(claimed);
@@ -159,6 +168,9 @@ impl Opening {
             if !replayed.gaps.is_empty() {
                 let horizon = database.cx.view.refreshed().await.horizon;
                 replayed.gaps.iter_mut().for_each(|gap| gap.bound_by(horizon));
+                if replayed.frozen.is_some() {
+                    database.flush_with_gaps(signal, Vec::new()).await?;
+                }
                 database.flush_with_gaps(signal, replayed.gaps).await?;
             }
         }

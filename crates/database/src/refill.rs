@@ -1,8 +1,8 @@
 //! One signal's tables in a replay that outlasts the owner's flushes.
 //!
-//! A follower never freezes or encodes. After each flush it opens a table over the new files, gives it
-//! the records since the freeze, and drops the old one. So at any moment it holds just what a takeover
-//! would have built, whatever the owner decided at its freeze, such as which series have ended.
+//! After a flush whose freeze it could not repeat, a follower opens a table over the new files, gives it
+//! the records since the freeze, and drops the old one. That costs nothing for lines and spans. A table
+//! of samples would load all its series, so it is opened anew only after a loss or a long pause.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -19,6 +19,7 @@ use super::{
 
 #[derive(Clone)]
 pub(super) enum Step {
+    Nothing,
     Feed(Feed),
     /// No flush that is still to come ends before this.
     KeepFrom(Position),
@@ -73,8 +74,11 @@ impl Refill {
 
     pub fn take(&mut self, step: Step) {
         match step {
+            Step::Nothing => {}
             Step::Feed(Feed::Records(_, records)) if records.is_empty() => {}
-            Step::Feed(feed @ (Feed::Ask(_) | Feed::Manifest(_))) => self.newest.give(feed),
+            Step::Feed(feed @ (Feed::Ask(_) | Feed::Freeze(_) | Feed::Manifest(_))) => {
+                self.newest.give(feed)
+            }
             Step::Feed(feed) => {
                 if let Feed::Reached(reached) = feed {
                     self.reached = Some(reached);
@@ -89,11 +93,14 @@ impl Refill {
                 self.kept.retain(|feed| feed.position() >= Some(position));
             }
             Step::Reopen(manifest) => {
+                let has_same_owner = manifest.token == self.fill.manifest.token;
                 (self.fill.manifest, self.fill.opening) = (manifest, self.fill.opening + 1);
                 let newest = Running::start(self.fill.clone());
                 let feeds = self.kept.iter().cloned().chain(self.reached.map(Feed::Reached));
                 feeds.for_each(|feed| newest.give(feed));
-                self.previous = Some(std::mem::replace(&mut self.newest, newest));
+                // A table with a freeze that was never committed would misread a later owner's records.
+                self.previous =
+                    Some(std::mem::replace(&mut self.newest, newest)).filter(|_| has_same_owner);
             }
         }
     }

@@ -23,7 +23,7 @@ use treering_map::{
 
 use super::{
     Announcement, Release, Shared,
-    announce::{Handed, Sections},
+    announce::{Freeze, Handed, Sections},
     at_work::while_at_work,
     fill::{Feed, Fill, Replayed, is_sequential},
     manifest::{LogEntry, Manifest, Position, Stored},
@@ -70,6 +70,12 @@ pub(crate) struct Replay {
     tables: BoxFuture<'static, Result<Vec<Replayed>>>,
     /// A table can be opened anew at this position or any later one.
     kept_from: Position,
+    /// By signal, the freeze that its table has been given and no manifest has yet committed.
+    freezes: [Option<Freeze>; 3],
+    /// Every record before this has been found, unless a listing has passed over it.
+    announced: Position,
+    /// A log has been listed since the manifest was read, so trimmed slots may be in neither.
+    may_have_skipped: bool,
     pub showing: Arc<Showing>,
     pub handed: Option<Handed>,
     /// Cancelled once a file has stayed unreadable.
@@ -110,6 +116,9 @@ impl Replay {
             planned,
             tables: tables.boxed(),
             kept_from: Position::END,
+            freezes: Default::default(),
+            announced: Position::default(),
+            may_have_skipped: false,
             showing,
             handed: None,
             stuck,
@@ -148,29 +157,68 @@ impl Replay {
             // Such a table learns of a repair only by opening anew.
             let may_be_repaired = is_sequential(signal)
                 && before.changes.last_removal() != after.changes.last_removal();
-            let is_compacted = before.replay_from == after.replay_from && !may_be_repaired;
-            if before.gaps == after.gaps && (has_same_files || is_compacted) {
+            let is_compacted = before.replay_from == after.replay_from;
+            let fits = match self.freezes[signal as usize].as_ref().filter(|_| !is_compacted) {
+                Some(&Freeze { to, .. }) => {
+                    let is_whole =
+                        to <= self.announced && !self.may_have_skipped && self.showing.is_sound();
+                    to == after.replay_from && is_whole && !may_be_repaired
+                }
+                None => has_same_files || is_compacted && !may_be_repaired,
+            };
+            if fits && before.gaps == after.gaps {
                 return Some(Step::Feed(Feed::Manifest(new.clone())));
             }
             (after.replay_from >= self.kept_from).then(|| Step::Reopen(new.clone()))
         };
+        // Another owner need not flush what the last one froze, nor end the same series.
+        let is_frozen = self.freezes.iter().zip(&new.tables).any(|(freeze, table)| {
+            freeze.as_ref().is_some_and(|own| own.from == table.replay_from)
+        });
+        let may_add = |token| token > old.token && (!is_frozen || Some(token) == own);
         let is_in_order = new.version >= old.version
-            && new.logs.iter().all(|log| old.logs.contains(log) || log.token > old.token);
+            && new.logs.iter().all(|log| old.logs.contains(log) || may_add(log.token));
         let ([Some(metrics), Some(logs), Some(traces)], true) =
             (Signal::ALL.map(step), is_in_order)
         else {
             return Err(Error::Stale("the manifest has changed under a replay".into()));
         };
         let _ = self.planned.send(Planned::Ready([metrics, logs, traces]));
-        self.stored = stored;
+        for (freeze, table) in self.freezes.iter_mut().zip(&new.tables) {
+            freeze.take_if(|own| own.from != table.replay_from);
+        }
+        (self.stored, self.may_have_skipped) = (stored, false);
         self.list_logs(own);
         Ok(())
+    }
+
+    /// Whether the `news` has a freeze that follows a flush which the manifest lacks.
+    pub fn lacks_flush_before(&self, news: &Announcement) -> bool {
+        let mut tables = news.freezes.iter().zip(&self.stored.manifest.tables);
+        tables
+            .any(|(freeze, table)| freeze.as_ref().is_some_and(|own| own.from > table.replay_from))
+    }
+
+    /// Has the tables freeze where their owner's did. It comes before any record that follows.
+    fn expect_freezes(&mut self, news: &Announcement) {
+        let steps = [0, 1, 2].map(|index| {
+            let (from, token) =
+                (self.stored.manifest.tables[index].replay_from, self.stored.manifest.token);
+            let fits = |own: &Freeze| own.from == from && own.to.token == token;
+            match (&self.freezes[index], news.freezes[index].clone().filter(fits)) {
+                (None, Some(new)) => {
+                    Step::Feed(Feed::Freeze(self.freezes[index].insert(new).clone()))
+                }
+                _ => Step::Nothing,
+            }
+        });
+        let _ = self.planned.send(Planned::Ready(steps));
     }
 
     /// Keeps, from now on, just the records that follow a flush which the manifest does not have yet.
     /// That manifest must be no older than the `news`.
     pub fn keep_for_flushes(&mut self, news: &Announcement) {
-        let tables = news.frozen_at.iter().zip(&self.stored.manifest.tables);
+        let tables = news.watermark.frozen_at.iter().zip(&self.stored.manifest.tables);
         let under_way = tables.filter(|(frozen, table)| **frozen > table.replay_from);
         let first = under_way.map(|own| *own.0).fold(news.watermark.position, Position::min);
         if self.kept_from == Position::END || first > self.kept_from {
@@ -198,6 +246,7 @@ impl Replay {
         {
             return Err(Error::Stale("a replay cannot reach its owner's position".into()));
         }
+        self.expect_freezes(news);
         self.handed = news.handed.clone().or(self.handed.take());
         for Reading { log, scanner, tail } in &mut self.logs {
             if scanner.has_ended || log.token > token {
@@ -205,7 +254,7 @@ impl Replay {
             }
             if log.token < token {
                 plan(&self.planned, scanner.read_on().await?);
-                has_listed = true;
+                (has_listed, self.may_have_skipped) = (true, true);
                 if !scanner.has_ended {
                     return Err(Error::Stale("an earlier owner's log has no end".into()));
                 }
@@ -213,7 +262,7 @@ impl Replay {
             }
             if scanner.next < news.listed_from {
                 plan(&self.planned, scanner.read_below(end).await?);
-                has_listed = true;
+                (has_listed, self.may_have_skipped) = (true, true);
                 if scanner.next < news.listed_from {
                     return Err(Error::Stale("a log lacks slots that were announced".into()));
                 }
@@ -233,15 +282,16 @@ impl Replay {
         }
         // Or what the listings brought would be kept for as long as the database is followed.
         self.logs.iter().flat_map(|own| &own.scanner.replayer).for_each(|own| own.forget());
+        self.announced = news.watermark.position;
         Ok(has_listed)
     }
 
     /// Returns whether every log has then ended without a listing.
     pub async fn read_to_release(&mut self, Release { last, sections }: Release) -> Result<bool> {
-        let has_listed = self.read_announced(&last, sections).await?;
+        self.read_announced(&last, sections).await?;
         let token = last.watermark.position.token;
         self.logs.iter_mut().for_each(|own| own.scanner.has_ended |= own.log.token == token);
-        Ok(!has_listed && self.logs.iter().all(|own| own.scanner.has_ended))
+        Ok(!self.may_have_skipped && self.logs.iter().all(|own| own.scanner.has_ended))
     }
 
     /// Finds the end of each log, and starts to replay what is left.

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use treering_context::watched::Watched;
 use treering_core::{Signal, Table};
@@ -21,7 +22,22 @@ pub(super) struct Reached {
 #[derive(Clone)]
 pub struct Shown {
     pub table: Arc<dyn Table>,
-    pub manifest: Arc<Manifest>,
+    manifest: Arc<Mutex<Arc<Manifest>>>,
+}
+
+impl Shown {
+    pub(super) fn new(table: Arc<dyn Table>, manifest: Arc<Manifest>) -> Self {
+        Self { table, manifest: Arc::new(manifest.into()) }
+    }
+
+    /// A reader must take this after the table's records, so that a flush hides nothing.
+    pub fn manifest(&self) -> Arc<Manifest> {
+        self.manifest.lock().clone()
+    }
+
+    pub(super) fn replace_manifest(&self, manifest: Arc<Manifest>) {
+        *self.manifest.lock() = manifest;
+    }
 }
 
 pub(super) struct Entry {
@@ -71,6 +87,10 @@ impl Showing {
 
     pub fn is_live(&self) -> bool {
         self.0.read(|tables| tables.is_live)
+    }
+
+    pub async fn until_ended(&self) {
+        self.0.until(|tables| !tables.is_live).await;
     }
 
     pub fn hold_while_loading(&self, turn: OwnedSemaphorePermit) {

@@ -9,6 +9,7 @@ use std::{
 use treering_core::{Error, Phase, Result};
 
 use super::{
+    announce::Freeze,
     fill::Replayed,
     manifest::{Delta, Manifest, Position},
 };
@@ -50,6 +51,9 @@ pub(super) struct TableState {
     pub frozen_bytes: u64,
     pub flushed_bytes: u64,
     pub frozen_at: Position,
+    pub last_freeze: Option<Freeze>,
+    /// It was frozen as a follower, and its last owner never committed that flush.
+    pub has_inherited_freeze: bool,
     pub last_write: Duration,
     /// It has had no write for `quiet_after`.
     pub is_quiet: bool,
@@ -73,8 +77,12 @@ pub(super) struct TableState {
 impl State {
     pub fn new(manifest: Arc<Manifest>, replayed: &[Replayed], now: Duration) -> Self {
         let mut tables = std::array::from_fn(|index| {
-            let Replayed { bytes, damage, gaps, .. } = &replayed[index];
+            let Replayed { bytes, frozen, damage, gaps, .. } = &replayed[index];
+            let (frozen_at, frozen_bytes) = frozen.unwrap_or_default();
             TableState {
+                frozen_at,
+                frozen_bytes,
+                has_inherited_freeze: frozen.is_some(),
                 applied_bytes: *bytes,
                 // At once, or a run of crashes would make each replay longer than the last.
                 flush_at: (*bytes > 0).then_some(Duration::ZERO),

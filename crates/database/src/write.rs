@@ -85,7 +85,7 @@ impl Database {
         let (index, now) = (signal as usize, self.cx.now());
         let unflushed = self.state.read(|state| state.tables[index].unflushed_bytes());
         let flushes_behind = unflushed as f64 / self.cx.config.flush_bytes as f64;
-        if flushes_behind >= MAX_FLUSHES_BEHIND + leeway && !self.is_moving(&self.cx.view.map()) {
+        if flushes_behind >= MAX_FLUSHES_BEHIND + leeway {
             let (signal, database) = (signal.as_str(), self.target.database);
             Err(Error::Overloaded(format!("flushes of {signal} in database {database} are behind")))
         } else {

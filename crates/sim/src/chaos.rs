@@ -70,7 +70,11 @@ pub async fn run(seed: u64) -> Run {
         if requests.len() < 60 {
             requests.spawn(write_then_read(clients.clone()));
         }
-        sleep(world.millis(0..400)).await;
+        let gap = world.millis(0..400);
+        if seed % 4 >= 2 {
+            world.feign_queries(gap);
+        }
+        sleep(gap).await;
     }
 
     let recovery = async {

@@ -277,6 +277,8 @@ struct Head {
     applied: BTreeSet<(Record, bool)>,
     open: Vec<Record>,
     frozen: Vec<Record>,
+    /// Present in a follower, which may learn of several commits at once.
+    is_frozen_as_owner: Option<bool>,
 }
 
 #[async_trait]
@@ -321,6 +323,18 @@ impl Table for ToyTable {
         head.frozen = std::mem::take(&mut head.open);
     }
 
+    fn freeze_notes(&self) -> Option<Bytes> {
+        let head = self.0.lock();
+        self.1.then(|| wire::encode(&BTreeSet::from_iter(&head.frozen).len()))
+    }
+
+    fn freeze_as(&self, notes: Bytes) -> Result<()> {
+        self.freeze();
+        let is_same = self.freeze_notes() == Some(notes);
+        self.0.lock().is_frozen_as_owner = Some(is_same);
+        Ok(())
+    }
+
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
         let records = self.0.lock().frozen.clone();
         write_file(out, records, FileMeta { sequence, ..FileMeta::default() }).await
@@ -329,7 +343,16 @@ impl Table for ToyTable {
     fn committed(&self, list: FileList, flushed: bool) {
         let mut head = self.0.lock();
         if flushed {
-            assert!(head.list[..] == list[..list.len() - 1], "the table knew every earlier file");
+            match head.is_frozen_as_owner.take() {
+                None => assert!(
+                    head.list[..] == list[..list.len() - 1],
+                    "the table knew every earlier file"
+                ),
+                Some(is_same) => assert!(
+                    is_same || safeguard::REMOVED.get().is_some(),
+                    "it froze what its owner did"
+                ),
+            }
             head.frozen.clear();
         }
         head.list = list;

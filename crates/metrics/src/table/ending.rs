@@ -38,7 +38,7 @@ pub struct Ending {
     swept_ms: i64,
     swept_for_room_ms: i64,
     flushes: u32,
-    marks: Vec<Marked>,
+    pub marks: Vec<Marked>,
     pub frozen: Arc<[Marked]>,
 }
 

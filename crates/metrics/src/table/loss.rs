@@ -49,6 +49,11 @@ impl Losses {
         Self { files, until_ms, cut_off, ..Self::default() }
     }
 
+    /// Whether no flush, under way or to come, has a loss to mend.
+    pub fn is_empty(&self) -> bool {
+        self.files.len() + self.orphans.len() + self.frozen.0.len() + self.frozen.1.len() == 0
+    }
+
     /// Whether a file is known to be lost, now or earlier.
     pub fn has(&self, file: &FileMeta) -> bool {
         is_cut_off(file) || self.files.iter().chain(&self.frozen.0).any(|own| own.name == file.name)

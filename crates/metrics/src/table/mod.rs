@@ -9,6 +9,7 @@ mod deltas;
 mod ending;
 mod findings;
 mod flush;
+mod follow;
 mod forgotten;
 mod gap;
 mod generation;
@@ -111,6 +112,7 @@ pub struct SampleTable {
     /// Each write holds a clone from when it is staged until the log has answered it. A record leaves
     /// `staged` earlier, before every reader sees it.
     unanswered: Arc<()>,
+    unapplied: Mutex<follow::Unapplied>,
     /// Replaced only under `state`.
     generations: ArcSwap<Generations>,
     /// Until orphans are flushed, reads that reach back to this time fail so.
@@ -147,6 +149,7 @@ impl SampleTable {
             state,
             staged,
             unanswered: Arc::default(),
+            unapplied: Mutex::default(),
             generations,
             hidden,
             series_bytes,
@@ -216,8 +219,10 @@ impl SampleTable {
         let time = if admitted.staged.is_empty() { TimeRange::EMPTY } else { part.time.range() };
         staged.push_back(admitted.staged);
         let unanswered = self.unanswered.clone();
+        let record = admitted.record.finish();
+        self.unapplied.lock().add(&record);
         drop((staged, state));
-        let appended = log.append(admitted.record.finish(), time);
+        let appended = log.append(record, time);
         Ok(Progress::Done(outcome, Some((appended, unanswered))))
     }
 
@@ -246,6 +251,21 @@ impl SampleTable {
         findings.sweeps = sweeps;
         self.measure(&state);
         Ok(())
+    }
+
+    fn begin_generation(&self, state: &mut State) {
+        let frozen = self.generations.load_full();
+        // What is not yet durable stays hidden in the frozen generation, and goes in the next.
+        state.active = GenerationWriter::new(frozen.active.chunks.series_count());
+        for staged in self.staged.lock().iter_mut().flatten() {
+            let Staged { slot, time_ms, .. } = *staged;
+            state.active.cover(Millis::EMPTY.include(time_ms));
+            staged.tail = state.active.append(&mut state.series, slot, time_ms, &staged.sample);
+        }
+        let Generations { active, list, .. } = Generations::clone(&frozen);
+        let next = Generations { frozen: Some(active), active: state.active.shared(), list };
+        self.generations.store(Arc::new(next));
+        self.measure(state);
     }
 
     fn replay(&self, record: record::Record) -> Result<()> {
@@ -296,6 +316,7 @@ impl Table for SampleTable {
         let Some(samples) = self.staged.lock().pop_front() else {
             return self.replay(record::read(&record)?);
         };
+        self.unapplied.lock().remove(&record);
         let chunks = &self.generations.load().active.chunks;
         for few in samples.chunks(WARM_AT_ONCE) {
             few.iter().for_each(|sample| chunks.warm_start(sample.tail));
@@ -320,24 +341,24 @@ impl Table for SampleTable {
     }
 
     fn freeze(&self) {
-        let mut guard = self.state.lock();
-        let (state, frozen) = (&mut *guard, self.generations.load_full());
+        let state = &mut *self.state.lock();
         state.names = None;
         state.series.freeze();
         state.freeze_marks(&self.staged);
         state.losses.freeze();
+        self.unapplied.lock().freeze();
+        self.begin_generation(state);
+    }
 
-        // What is not yet durable stays hidden in the frozen generation, and goes in the next.
-        state.active = GenerationWriter::new(frozen.active.chunks.series_count());
-        for staged in self.staged.lock().iter_mut().flatten() {
-            let Staged { slot, time_ms, .. } = *staged;
-            state.active.cover(Millis::EMPTY.include(time_ms));
-            staged.tail = state.active.append(&mut state.series, slot, time_ms, &staged.sample);
-        }
-        let Generations { active, list, .. } = Generations::clone(&frozen);
-        let next = Generations { frozen: Some(active), active: state.active.shared(), list };
-        self.generations.store(Arc::new(next));
-        self.measure(state);
+    fn freeze_notes(&self) -> Option<Bytes> {
+        self.take_notes()
+    }
+
+    fn freeze_as(&self, notes: Bytes) -> Result<()> {
+        let state = &mut *self.state.lock();
+        state.freeze_as(&notes)?;
+        self.begin_generation(state);
+        Ok(())
     }
 
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {

@@ -134,6 +134,11 @@ impl LoggedSeries {
     }
 }
 
+/// Whether a record that this version has just written defines any series.
+pub fn has_series(record: &[u8]) -> bool {
+    record[1] != 0
+}
+
 pub fn read(record: &[u8]) -> Result<Record> {
     let mut cursor = Cursor(record);
     match cursor.byte()? {

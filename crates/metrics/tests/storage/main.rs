@@ -4,6 +4,7 @@ mod churn;
 mod cutovers;
 mod damage;
 mod durability;
+mod followers;
 mod gaps;
 mod hot_names;
 mod late;

@@ -182,7 +182,8 @@ async fn run(seed: u64, steps: usize, pods: usize, series: usize, ticks: i64, pa
             21..29 => local.flush().await.unwrap(),
             29 => local.compact(Phase::Live).await.unwrap(),
             30 => local.compact(Phase::Closed).await.unwrap(),
-            31..34 => local.reopen().await.unwrap(),
+            31 => local.reopen().await.unwrap(),
+            32..34 => local.promote().await.unwrap(),
             34 => {
                 let start = Timestamp::from_millis(now * STEP_MS);
                 local.scale(start, random.random_range(1..5)).await.unwrap();

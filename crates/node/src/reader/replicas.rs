@@ -15,8 +15,13 @@ impl Reader {
         selection: &Selection,
         query: &Query,
     ) -> Option<Result<Contents>> {
-        let read = |Shown { table, manifest }| {
-            Contents::of(&self.cx, (table, || manifest), selection, query)
+        let read = |shown: Shown| {
+            Contents::of(
+                &self.cx,
+                (shown.table.clone(), move || shown.manifest()),
+                selection,
+                query,
+            )
         };
         self.writer.followers.look((id, selection.signal), read).await
     }
@@ -28,13 +33,16 @@ impl Reader {
         selection: &Selection,
         known_version: Option<u64>,
     ) -> Result<(Listed, Bytes)> {
-        let read = |Shown { table, manifest }| async move {
+        let read = |shown: Shown| async move {
+            let records =
+                unflushed(&self.cx, shown.table.clone(), selection, &Query::guest()).await?;
+            let manifest = shown.manifest();
             let entry = manifest.table(selection.signal);
             entry.check_whole(selection.time)?;
             let is_whole = known_version != Some(entry.version);
             let deltas = Vec::from_iter(is_whole.then(|| Delta::between(&[], entry.files.list())));
             let listed = Listed { version: entry.version, is_whole, deltas: wire::encode(&deltas) };
-            Ok((listed, unflushed(&self.cx, table, selection, &Query::guest()).await?))
+            Ok((listed, records))
         };
         let read = self.writer.followers.look((id, selection.signal), read).await;
         read.unwrap_or_else(|| Err(Error::Stale(format!("this node is behind the owner of {id}"))))

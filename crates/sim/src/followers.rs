@@ -1,0 +1,194 @@
+//! What following a database costs, and that a follower's answers are exact however it has fallen behind.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::{task::JoinSet, time::sleep};
+use treering_context::Config;
+use treering_core::{Databases, KeySet, Query, Signal, TimeRange};
+use treering_map::{
+    Map, Roles, Scaling,
+    safeguard::{REMOVED, Safeguard},
+};
+
+use super::{
+    chaos::hurried,
+    clients::selection,
+    cluster::{Cluster, DAY, seconds},
+    simulate, toy,
+    world::{Host, World},
+};
+
+impl World {
+    /// Reports queries that have kept every machine but the last busy for a `time`, so that the last gets replicas.
+    pub fn feign_queries(&self, time: Duration) {
+        let hosts = self.hosts();
+        for host in &hosts[..hosts.len() - 1] {
+            *host.busy_cores.lock() = 0.7;
+            if let Some(node) = host.node() {
+                let all = node.map().databases().map(|database| database.id).collect();
+                node.note_query_cost(&all, &KeySet::all(), time / 2);
+            }
+        }
+    }
+}
+
+impl Cluster {
+    /// One writer, and a query-only node.
+    async fn with_querier(seed: u64, config: Config) -> (Self, Arc<Host>) {
+        let cluster = Self::start(seed, 1, config.clone()).await;
+        let roles = Roles { writer: false, coordinator: false, compactor: false, ..Roles::ALL };
+        let querier = cluster.world.boot_with(1, Config { roles, ..config });
+        sleep(seconds(3)).await;
+        (cluster, querier)
+    }
+
+    async fn call_for_replicas(&self) {
+        let world = self.world.clone();
+        tokio::spawn(async move {
+            loop {
+                world.feign_queries(seconds(1) / 4);
+                sleep(seconds(1) / 4).await;
+            }
+        });
+        let began = self.world.elapsed();
+        let is_followed = |map: Arc<Map>| {
+            map.databases().all(|own| !own.is_current(&map) || map.replicas.contains_key(&own.id))
+        };
+        while !self.world.store.map().is_some_and(is_followed) {
+            assert!(self.world.elapsed() < began + seconds(20));
+            sleep(seconds(1)).await;
+        }
+        sleep(seconds(2)).await;
+    }
+
+    /// Starts a query of all times every 10 ms.
+    async fn keep_querying(&self, host: &Arc<Host>, time: Duration) {
+        let (mut queries, end) = (JoinSet::new(), self.world.elapsed() + time);
+        while self.world.elapsed() < end {
+            let (clients, host) = (self.clients.clone(), host.clone());
+            let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
+            queries.spawn(async move { clients.query(&host, all).await });
+            sleep(Duration::from_millis(10)).await;
+        }
+        queries.join_all().await;
+    }
+}
+
+#[test]
+fn a_follower_gets_each_slot_once_for_all_its_databases_however_often_it_is_read() {
+    simulate(async {
+        let config = Config { max_future: Some(seconds(6)), ..Config::new("") };
+        let (cluster, follower) = Cluster::with_querier(1, config).await;
+        cluster.node(0).scale(Scaling::Fixed(4)).await.unwrap();
+        sleep(seconds(60)).await;
+        cluster.longest_wait(cluster.call_for_replicas()).await;
+        let store = &cluster.world.store;
+        assert_eq!(store.map().unwrap().replicas.len(), 4);
+        store.reads.lock().clear();
+        let lists = store.traffic.lock().lists;
+        cluster.longest_wait(cluster.keep_querying(&follower, seconds(10))).await;
+
+        let mut reads = store.reads.lock().clone();
+        reads.retain(|path, _| path.as_ref().contains("/log/"));
+        let (slots, gets) = (reads.len() as u64, reads.values().sum::<u64>());
+        // A slow GET is hedged.
+        assert!(slots >= 30 && gets <= slots + slots / 10, "{gets} GETs of {slots} slots");
+        assert_eq!(store.traffic.lock().lists, lists);
+        assert!(cluster.total(|counters| counters.follower_reads) >= 4000);
+        cluster.audit(0).await;
+    });
+}
+
+#[test]
+fn a_follower_drops_what_its_owner_flushes() {
+    toy::RECORD_BYTES.set(1000);
+    simulate(async {
+        let (cluster, _) = Cluster::with_querier(2, hurried(DAY)).await;
+        cluster.call_for_replicas().await;
+        let (mut owned, mut followed) = (0, 0);
+        let watch = async {
+            for _ in 0..600 {
+                sleep(Duration::from_millis(100)).await;
+                owned = cluster.total(|own| own.memory_bytes.iter().sum()).max(owned);
+                followed = cluster.total(|own| own.followed_bytes).max(followed);
+            }
+        };
+        cluster.longest_wait(watch).await;
+        assert!(cluster.total(|own| own.flushes) > 30 && cluster.total(|own| own.compactions) > 3);
+        assert!((owned / 2..owned * 3 / 2).contains(&followed), "{followed} beside {owned}");
+        cluster.audit(0).await;
+    });
+}
+
+#[test]
+fn most_reads_at_a_follower_wait_for_no_get_and_none_for_two() {
+    simulate(async {
+        let (cluster, follower) = Cluster::with_querier(3, Config::new("")).await;
+        cluster.call_for_replicas().await;
+        let mut waits = Vec::new();
+        let read = async {
+            for _ in 0..1000 {
+                let (node, began) = (follower.node().unwrap(), cluster.world.elapsed());
+                // The confirmation of the map takes a GET, at the owner too.
+                let query = Query::default();
+                query.confirmed_generation().set(0).unwrap();
+                let all = selection(Signal::Metrics, KeySet::all(), TimeRange::ALL);
+                follower
+                    .run(async move { node.snapshots(&query, all).await })
+                    .await
+                    .unwrap()
+                    .unwrap();
+                waits.push(cluster.world.elapsed() - began);
+                sleep(cluster.world.millis(0..550)).await;
+            }
+        };
+        cluster.under_load(Duration::from_millis(97), 4, read).await;
+        waits.sort_unstable();
+        let [p50, p90, p99] = [500, 900, 990].map(|rank| waits[rank].as_millis());
+        println!("reads at a follower: p50 {p50} ms, p90 {p90} ms, p99 {p99} ms");
+        assert!(p50 <= 20 && p99 <= 210);
+    });
+}
+
+#[test]
+fn a_follower_loads_its_series_once_however_often_they_are_flushed() {
+    simulate(async {
+        let (cluster, follower) = Cluster::with_querier(4, hurried(DAY)).await;
+        cluster.call_for_replicas().await;
+        toy::LOAD_SECONDS.set(1000);
+        for _ in 0..8 {
+            cluster.send_now(Signal::Metrics, 15).await;
+        }
+        let all = selection(Signal::Metrics, KeySet::all(), TimeRange::ALL);
+        assert_eq!(cluster.clients.query(&follower, all).await, Ok(600));
+        assert!(cluster.total(|own| own.flushes) >= 6);
+        assert_eq!(cluster.total(|own| own.follower_reads), 1);
+    });
+}
+
+/// The follower has read the manifest, and cannot list the log until its owner has flushed and trimmed it.
+fn violations_after_a_trim(seed: u64) -> Vec<String> {
+    simulate(async {
+        let config = Config { flush_interval: seconds(25), ..Config::new("") };
+        let (cluster, follower) = Cluster::with_querier(seed, config).await;
+        cluster.send_now(Signal::Logs, 20).await;
+        cluster.world.store.faults.lock().cannot_list.insert(follower.machine);
+        cluster.call_for_replicas().await;
+        while cluster.objects_with("/log/") > 3 {
+            sleep(seconds(1)).await;
+        }
+        cluster.world.store.faults.lock().cannot_list.clear();
+        cluster.keep_querying(&follower, seconds(15)).await;
+        assert!(cluster.total(|own| own.follower_reads) > 0);
+        cluster.world.violations()
+    })
+}
+
+#[test]
+fn a_follower_passes_over_trimmed_slots_only_with_the_files_that_have_them() {
+    (0..4).for_each(|seed| assert_eq!(violations_after_a_trim(seed), [""; 0], "seed {seed}"));
+    REMOVED.set(Some(Safeguard::NoSkip));
+    let is_loss = |violation: &String| violation.contains("lacks the acknowledged");
+    (0..4)
+        .for_each(|seed| assert!(violations_after_a_trim(seed).iter().any(is_loss), "seed {seed}"));
+}
