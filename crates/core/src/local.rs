@@ -1,6 +1,8 @@
 //! One signal's epochs and databases in one process and in memory, for tests, benchmarks and
 //! series that one query derives. Nothing flushes or compacts unless it is told to.
 
+mod helped;
+
 use std::{
     collections::BTreeMap,
     sync::{
@@ -33,6 +35,7 @@ pub struct Local {
     cache: Cache,
     results: Option<Arc<Results>>,
     is_remote: bool,
+    is_helped: bool,
     epochs: Arc<RwLock<Vec<Epoch>>>,
 }
 
@@ -87,6 +90,7 @@ impl Local {
             store,
             cache,
             is_remote: false,
+            is_helped: false,
             epochs: Arc::default(),
         };
         local.scale(Timestamp::MIN, 1).await?;
@@ -103,6 +107,12 @@ impl Local {
     #[must_use]
     pub fn cold(&self) -> Self {
         Self { cache: Cache::new(CACHE_BYTES), is_remote: true, ..self.clone() }
+    }
+
+    /// The same databases, with each task shared out as if it had proved heavy.
+    #[must_use]
+    pub fn helped(&self) -> Self {
+        Self { is_helped: true, ..self.clone() }
     }
 
     /// The same databases, with results cached from query to query.
@@ -364,6 +374,7 @@ impl Backend for Local {
         let tasks: Vec<_> = (newest.into_iter().flatten())
             .map(|database| Shard { keys: scope.keys.clip(database.keys), ..self.shard(query) })
             .filter(|shard| !shard.keys.is_empty())
+            .map(|shard| if self.is_helped { self.with_helpers(shard) } else { shard })
             .map(|shard| worker(shard, task.clone()))
             .collect();
         future::try_join_all(tasks).await

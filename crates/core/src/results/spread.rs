@@ -1,4 +1,4 @@
-//! Shares a long task's steps with other nodes, once it has proved to be heavy.
+//! Shares a long task's steps, or a search's files, with other nodes, once it has proved to be heavy.
 //!
 //! Only unflushed records tie a task to their owner. But the owner also has the files in its cache,
 //! so a task starts there whole, and most end there.
@@ -7,10 +7,10 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::{TryStreamExt, future::try_join_all, stream::FuturesOrdered};
 
 use super::{Piece, Stepped, splice};
-use crate::{Charge, Error, Query, Result, Shard};
+use crate::{Charge, Error, Query, Result, Shard, TimeRange, Timestamp, Worker};
 
 /// Nodes that have no other part in a query.
 #[async_trait]
@@ -67,6 +67,52 @@ impl Shard {
             Some(reply) => Ok(reply),
             None => whole().compute(self).await,
         }
+    }
+
+    /// Runs a search for the first matches from one end of `time`. If it proves heavy, it is cut into
+    /// stretches of time, and so into sets of files, which `within` encodes.
+    ///
+    /// `take` is given each reply, from that end on, until it says that it has enough.
+    pub async fn search(
+        &self,
+        (time, is_newest_first): (TimeRange, bool),
+        compute: Worker,
+        within: impl Fn(TimeRange) -> Bytes,
+        mut take: impl FnMut(Bytes) -> Result<bool>,
+    ) -> Result<()> {
+        let alone = compute(self.for_task(), within(time));
+        let Some(helpers) = self.databases.helpers() else { return take(alone.await?).map(drop) };
+        tokio::select! {
+            biased;
+            reply = alone => return take(reply?).map(drop),
+            () = helpers.are_needed(&self.query) => {}
+        }
+        let (count, length) =
+            (helpers.count() + 1, i128::from(time.end.0) - i128::from(time.start.0));
+        let edge = |number: usize| {
+            Timestamp((i128::from(time.start.0) + length * number as i128 / count as i128) as i64)
+        };
+        let mut numbers = Vec::from_iter(0..count);
+        if is_newest_first {
+            numbers.reverse();
+        }
+        let mut replies = FuturesOrdered::from_iter(numbers.into_iter().map(|number| {
+            let task = within(TimeRange::new(edge(number), edge(number + 1)));
+            async move {
+                // The newest stretch needs the unflushed records, and stays.
+                if number + 1 < count {
+                    match helpers.run(number, &self.query, task.clone()).await {
+                        Err(error) if error.is_transient() => {}
+                        reply => return reply,
+                    }
+                }
+                compute(self.for_task(), task).await
+            }
+        }));
+        while let Some(reply) = replies.try_next().await?
+            && !take(reply)?
+        {}
+        Ok(())
     }
 
     fn for_task(&self) -> Self {

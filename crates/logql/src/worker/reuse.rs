@@ -9,8 +9,9 @@ use treering_core::{
     results::{Piece, Stepped, Whole},
     wire,
 };
+use treering_logs::Order;
 
-use super::{Samples, Task, compute, partials::Partials};
+use super::{Entries, Entry, Samples, Task, compute, partials::Partials};
 use crate::{
     panes::Windows,
     syntax::{LabelSource, Stage},
@@ -28,12 +29,28 @@ pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
                 }
                 samples.time()
             }
+            Task::Entries(entries) if shard.databases.helpers().is_some() => {
+                return search(&shard, entries).await;
+            }
             Task::Streams(streams) => streams.time,
             _ => return compute(shard, task).await,
         };
         shard.reusing(Whole { signal: Signal::Logs, time, task, compute }).await
     };
     reply.boxed()
+}
+
+async fn search(shard: &Shard, entries: Entries) -> Result<Bytes> {
+    let within = |time| wire::encode(&Task::Entries(Entries { time, ..entries.clone() }));
+    let mut found = Vec::<Entry>::new();
+    let take = |reply| {
+        found.append(&mut wire::decode(&reply)?);
+        Ok(found.len() >= entries.limit)
+    };
+    shard
+        .search((entries.time, entries.order == Order::NewestFirst), compute, within, take)
+        .await?;
+    Ok(wire::encode(&found))
 }
 
 fn has_template(stage: &Stage) -> bool {

@@ -65,7 +65,7 @@ async fn kept_results_change_no_answer() {
         rounds[due.max(late) as usize].push(line);
     }
     let store = Store::new(Layout::Spread, &rounds[0]).await;
-    let reusing = Store { local: store.local.reusing_results(), ..store.clone() };
+    let reusing = Store { local: store.local.reusing_results().helped(), ..store.clone() };
     let (texts, mut with_data) = (Vec::from_iter((0..100).map(|_| generator.metric(2))), 0);
     for (lines, minute) in rounds[1..].iter().zip(52..) {
         store.write(lines).await;

@@ -25,9 +25,8 @@ pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
             Task::Measure(measure) => measure,
             Task::Find(find) => {
                 let reads_all = Program::matching(&find.pipeline)?.projection.whole_traces;
-                return shard
-                    .reusing(whole(if reads_all { TimeRange::ALL } else { find.time }))
-                    .await;
+                let time = if reads_all { TimeRange::ALL } else { find.time };
+                return shard.reusing(Whole { compute: find_with_help, ..whole(time) }).await;
             }
             _ => return compute(shard, task).await,
         };
@@ -41,6 +40,15 @@ pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
         }
     };
     reply.boxed()
+}
+
+fn find_with_help(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+    match wire::decode(&task) {
+        Ok(Task::Find(find)) => {
+            async move { Ok(wire::encode(&find.run_with_help(&shard).await?)) }.boxed()
+        }
+        _ => compute(shard, task),
+    }
 }
 
 /// Then a span of any time may change any step.

@@ -10,10 +10,10 @@ use std::{
 use foldhash::HashMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use treering_core::{KeySet, Result, Shard, TimeRange, Timestamp};
+use treering_core::{KeySet, Result, Shard, TimeRange, Timestamp, wire};
 use treering_traces::{Reader, TraceId};
 
-use super::{Querier, Task};
+use super::{Querier, Task, compute};
 use crate::{
     engine::{Evaluations, Fold, Frame, Program, Row, Source, SpanSet, scan, trace_keys},
     syntax::{Field, Intrinsic, Stage},
@@ -180,8 +180,32 @@ impl Find {
         self.limit.min((mean + 2.0 * mean.sqrt()).ceil() as usize + 1)
     }
 
+    fn limit_in(&self, shard: &Shard) -> usize {
+        if self.is_shared { self.share(&shard.keys) } else { self.limit }
+    }
+
+    /// Like [`Self::run`], but other nodes may search stretches of its time.
+    pub async fn run_with_help(self, shard: &Shard) -> Result<Found> {
+        let mut newest = Newest::new(self.limit_in(shard));
+        let within = |time| {
+            wire::encode(&Task::Find(Self { time, pipeline: self.pipeline.clone(), ..self }))
+        };
+        let take = |reply| {
+            newest.add(wire::decode::<Found>(&reply)?.ranked)?;
+            Ok(newest.threshold().is_some())
+        };
+        shard.search((self.time, true), compute, within, take).await?;
+        Ok(self.found(newest, shard))
+    }
+
+    fn found(&self, newest: Newest, shard: &Shard) -> Found {
+        let is_cut_short = newest.limit < self.limit && newest.threshold().is_some();
+        let cut_short = if is_cut_short { shard.keys.clone() } else { KeySet::default() };
+        Found { ranked: newest.ranked.into_iter().collect(), cut_short }
+    }
+
     pub async fn run(self, shard: &Shard) -> Result<Found> {
-        let limit = if self.is_shared { self.share(&shard.keys) } else { self.limit };
+        let limit = self.limit_in(shard);
         let digest = move |frame: &Frame, rows: Vec<Row>| {
             let pieces = rows.chunk_by(|&a, &b| frame.trace_of(a) == frame.trace_of(b));
             // A trace may stand in a batch many times, and must take only one of the places.
@@ -194,9 +218,7 @@ impl Find {
         };
         let mut newest = Newest::new(limit);
         scan(shard, Program::matching(&self.pipeline)?, self.time, digest, &mut newest).await?;
-        let is_cut_short = limit < self.limit && newest.threshold().is_some();
-        let cut_short = if is_cut_short { shard.keys.clone() } else { KeySet::default() };
-        Ok(Found { ranked: newest.ranked.into_iter().collect(), cut_short })
+        Ok(self.found(newest, shard))
     }
 }
 

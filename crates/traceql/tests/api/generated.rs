@@ -98,7 +98,7 @@ async fn kept_results_change_no_answer() {
         rounds[due.max(late) as usize].push(span);
     }
     let plain = Server::new().await;
-    let reusing = Server { local: plain.local.reusing_results(), ..plain.clone() };
+    let reusing = Server { local: plain.local.reusing_results().helped(), ..plain.clone() };
     let texts = Vec::from_iter((0..60).map(|index| {
         format!("{} | {}", generate::query(rng, index % 2).0, generate::metrics_function(rng))
     }));
