@@ -44,6 +44,8 @@ pub struct Announcement {
     /// Each slot from `listed_from` on that has records of the database.
     pub(super) slots: Vec<u64>,
     pub(super) listed_from: u64,
+    /// The last slot has released the database, so the log has no more of it.
+    pub(super) is_last: bool,
     /// By signal, the last freeze, unless the follower has heard of it.
     pub(super) freezes: [Option<Freeze>; 3],
     /// The database's size, in a follower's first announcement.
@@ -98,11 +100,13 @@ pub struct Release {
 pub(super) struct Applied {
     slots: VecDeque<u64>,
     listed_from: u64,
+    is_released: bool,
     sections: VecDeque<Sections>,
 }
 
 impl Applied {
-    pub fn note(&mut self, Landing { slot, records, .. }: &Landing) {
+    pub fn note(&mut self, Landing { slot, records, is_last, .. }: &Landing) {
+        self.is_released = *is_last;
         if records.iter().all(Vec::is_empty) {
             return;
         }
@@ -164,6 +168,7 @@ impl Database {
             watermark,
             slots: applied.slots.iter().copied().collect(),
             listed_from: applied.listed_from,
+            is_last: applied.is_released,
             freezes,
             bytes: usage.map_or(0, |own| own.bytes.iter().sum::<u64>() + own.unflushed_bytes),
             handed: is_due.then(|| Handed {

@@ -212,6 +212,9 @@ impl Follower {
             let needs_manifest = has_new_owner
                 || removals != before.removals
                 || may_have_skipped && safeguard::holds(Safeguard::NoSkip);
+            // Reads need not wait for the last commit. An erasure ends with an empty one, after which
+            // readers no longer hide its records.
+            least_version = manifest_version.saturating_sub(1).max(least_version);
             if !needs_manifest {
                 replay.show(Reached { count, least_version });
             }

@@ -58,12 +58,13 @@ impl Opening {
             let (known, least_version) =
                 (replay.stored.clone(), cx.view.map().least_version(database));
             let source = self.stream.get_or_insert_with(|| self.shared.wal.attach(target)).0.source;
-            let seal = async { if let Some(how) = seal { replay.seal(how).await } else { Ok(()) } };
+            let sealing =
+                async { if let Some(how) = seal { replay.seal(how).await } else { Ok(()) } };
             let claim = async {
                 let known = restore_claims_before(cx, target, known).await?;
                 known.claim(&cx.data, (target, source), least_version).await
             };
-            let (claimed, ()) = futures::try_join!(claim, seal)?;
+            let (claimed, ()) = futures::try_join!(claim, sealing)?;
             // An owner that still serves may have frozen a table, and flushed it, before the claim.
             let news =
                 self.follower.as_ref().and_then(|own| own.latest()).filter(|_| seal.is_none());

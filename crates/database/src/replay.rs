@@ -279,6 +279,7 @@ impl Replay {
                 });
             }
             scanner.skip_to(end);
+            scanner.has_ended |= news.is_last;
         }
         // Or what the listings brought would be kept for as long as the database is followed.
         self.logs.iter().flat_map(|own| &own.scanner.replayer).for_each(|own| own.forget());
@@ -289,8 +290,6 @@ impl Replay {
     /// Returns whether every log has then ended without a listing.
     pub async fn read_to_release(&mut self, Release { last, sections }: Release) -> Result<bool> {
         self.read_announced(&last, sections).await?;
-        let token = last.watermark.position.token;
-        self.logs.iter_mut().for_each(|own| own.scanner.has_ended |= own.log.token == token);
         Ok(!self.may_have_skipped && self.logs.iter().all(|own| own.scanner.has_ended))
     }
 

@@ -18,7 +18,11 @@ use super::Node;
 pub struct Basis(u64);
 
 /// The databases, on a node whose map has reached a query's [`Basis`].
-pub struct Reading(Node);
+pub struct Reading {
+    node: Node,
+    /// The owners are busy, so followers are asked for unflushed records first.
+    pub spares_owners: bool,
+}
 
 impl Node {
     /// Runs `read`, perhaps twice, so that it sees all that was acknowledged before `query` came.
@@ -63,7 +67,7 @@ impl Node {
     pub async fn reading(&self, Basis(generation): Basis) -> Result<Reading> {
         let reached = self.0.cx.view.poll_until(|seen| seen.map.generation >= generation);
         within(READ_DEADLINE, "the map that the querier has", reached).await?;
-        Ok(Reading(self.clone()))
+        Ok(Reading { node: self.clone(), spares_owners: false })
     }
 }
 
@@ -71,18 +75,18 @@ impl Reading {
     /// On this, another node sees all that this one has seen so far, which may be more than the
     /// query must. Cached results, and queries that share its run, rest on that.
     pub fn basis(&self) -> Basis {
-        Basis(self.0.map().changed)
+        Basis(self.node.map().changed)
     }
 }
 
 #[async_trait]
 impl Databases for Reading {
     async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
-        self.0.0.reader.snapshots(query, selection).await
+        self.node.0.reader.snapshots(query, selection, self.spares_owners).await
     }
 
     async fn changes(&self, query: &Query, scope: &Scope) -> Result<Option<Survey>> {
-        self.0.0.reader.changes(query, scope).await.map(Some)
+        self.node.0.reader.changes(query, scope).await.map(Some)
     }
 }
 

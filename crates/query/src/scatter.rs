@@ -74,6 +74,7 @@ impl Job<'_> {
             helpers: share.helpers,
             basis: self.basis,
             is_offer,
+            was_declined: !tried.busy.is_empty(),
             addressee: None,
         };
         let worker = worker.unwrap_or(node.id());

@@ -29,6 +29,9 @@ pub struct Assignment {
     /// Other nodes could run it, so a worker with no idle core should decline.
     #[serde(default)]
     pub is_offer: bool,
+    /// Some node has declined it.
+    #[serde(default)]
+    pub was_declined: bool,
     /// The node at its address may by now be another, even one on a copy of the bucket.
     #[serde(default)]
     pub addressee: Option<MemberId>,

@@ -81,7 +81,8 @@ impl Worker {
 
     async fn compute(self, query: &Query, assignment: Assignment) -> Result<Bytes> {
         // Before the task can join another's run, which then has that map too.
-        let reading = self.node.reading(assignment.basis).await?;
+        let mut reading = self.node.reading(assignment.basis).await?;
+        reading.spares_owners = assignment.was_declined;
         let surroundings = Arc::new(Surroundings { worker: self, reading, assignment });
         let (Surroundings { worker, assignment, .. }, mut restarts) = (&*surroundings, 0);
         loop {

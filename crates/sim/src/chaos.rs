@@ -73,6 +73,7 @@ pub async fn run(seed: u64) -> Run {
         let gap = world.millis(0..400);
         if seed % 4 >= 2 {
             world.feign_queries(gap);
+            *clients.share_from_followers.lock() = 0.5;
         }
         sleep(gap).await;
     }

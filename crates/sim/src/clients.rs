@@ -49,6 +49,8 @@ pub struct Clients {
     pub history: Mutex<History>,
     /// The machines that the load balancer has taken out.
     pub avoided: Mutex<BTreeSet<usize>>,
+    /// The share of queries that ask a follower for unflushed records, as if the owner were busy.
+    pub share_from_followers: Mutex<f64>,
 }
 
 pub fn selection(signal: Signal, keys: KeySet, time: TimeRange) -> Selection {
@@ -66,6 +68,7 @@ impl Clients {
             world: world.clone(),
             history: Mutex::default(),
             avoided: Mutex::default(),
+            share_from_followers: Mutex::default(),
         })
     }
 
@@ -239,8 +242,15 @@ impl Clients {
     async fn ask(&self, host: &Arc<Host>, selection: Selection) -> Result<Vec<Record>> {
         let gone = || Error::Unavailable("no answer".into());
         let node = host.node().ok_or_else(gone)?;
+        let spares_owners = self.world.chance(*self.share_from_followers.lock());
         let query = async move {
-            let snapshots = node.snapshots(&Query::default(), selection.clone()).await?;
+            let (node, query, wanted) = (&node, &Query::default(), &selection);
+            let read = |basis| async move {
+                let mut reading = node.reading(basis).await?;
+                reading.spares_owners = spares_owners;
+                reading.snapshots(query, wanted.clone()).await
+            };
+            let snapshots = node.read(query, read).await?;
             let reads = snapshots.iter().map(|snapshot| toy::read(snapshot, &selection));
             Ok(try_join_all(reads).await?.concat())
         };

@@ -43,7 +43,7 @@ pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
 async fn search(shard: &Shard, entries: Entries) -> Result<Bytes> {
     let within = |time| wire::encode(&Task::Entries(Entries { time, ..entries.clone() }));
     let mut found = Vec::<Entry>::new();
-    let take = |reply| {
+    let take = |reply: Bytes| {
         found.append(&mut wire::decode(&reply)?);
         Ok(found.len() >= entries.limit)
     };

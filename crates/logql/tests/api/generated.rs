@@ -35,8 +35,9 @@ fn query(generator: &mut Generator) -> (String, [(&'static str, &'static str); 3
 async fn answers_are_the_same_on_one_epoch_and_on_many() {
     let mut generator = Generator::new(2);
     let lines = generator.lines(START, 1500, true);
-    let stores =
+    let mut stores =
         futures::future::join_all(Layout::ALL.map(|layout| Store::new(layout, &lines))).await;
+    stores[1].local = stores[1].local.helped();
     let mut with_data = 0;
     for _ in 0..400 {
         let (text, params) = query(&mut generator);

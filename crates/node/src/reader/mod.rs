@@ -53,6 +53,7 @@ impl Reader {
         &self,
         query: &Query,
         mut selection: Selection,
+        spares_owners: bool,
     ) -> Result<Vec<Snapshot>> {
         let map = self.cx.fresh_map().await?;
         let (policy, state) = (self.cx.policy(&map).await?, &map.policy);
@@ -69,7 +70,13 @@ impl Reader {
                 let are_gone = |version| state.is_done_in(database.id, version);
                 let erased =
                     policy.erased_unless(&selection.tenant, selection.signal, state.aged, are_gone);
-                self.snapshot(query, &selection, database, retained, erased.within(selection.time))
+                self.snapshot(
+                    query,
+                    &selection,
+                    (database, spares_owners),
+                    retained,
+                    erased.within(selection.time),
+                )
             })
             .buffered(PARALLEL_DATABASES)
             .try_collect()
@@ -83,7 +90,7 @@ impl Reader {
         &self,
         query: &Query,
         selection: &Selection,
-        database: Placement,
+        (database, spares_owner): (Placement, bool),
         retained: TimeRange,
         erased: Erased,
     ) -> Result<Snapshot> {
@@ -97,7 +104,7 @@ impl Reader {
             let list = table.mended_list(&**self.cx.engine(selection.signal), &self.cx.view.map());
             Ok(Contents { list, ..Contents::default() })
         };
-        let owned = |lease, target| self.ask_owner(lease, target, selection, query);
+        let owned = |lease, target| self.ask_owner(lease, target, selection, query, spares_owner);
         let Contents { list, unflushed, view } =
             self.ask(Some(query), id, (selection.signal, selection.time), stored, owned).await?;
         query.charge(unflushed.len())?;
@@ -236,6 +243,7 @@ impl Reader {
         target: Target,
         selection: &Selection,
         query: &Query,
+        spares_owner: bool,
     ) -> Result<Contents> {
         if lease.member == self.cx.id {
             return self.writer.read(target, selection, query).await;
@@ -245,8 +253,11 @@ impl Reader {
             return contents;
         }
         let (known_version, known) = self.with_list(id, signal, |list| list.clone()).unzip();
-        let (replicated, selection) =
-            (self.ask_replica(id, selection, known_version).await, selection.clone());
+        let replicated = match spares_owner {
+            true => self.ask_follower(id, selection, known_version).await,
+            false => None,
+        };
+        let selection = selection.clone();
         let holding = self.cx.view.map().holding(id);
         let request = Request::Read { target, known: holding, selection, known_version };
         let (Listed { version, is_whole, deltas }, unflushed) = match replicated {

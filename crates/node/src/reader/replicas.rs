@@ -48,15 +48,14 @@ impl Reader {
         read.unwrap_or_else(|| Err(Error::Stale(format!("this node is behind the owner of {id}"))))
     }
 
-    /// Spares the owner of a database that is read so much that it has replicas.
-    pub(super) async fn ask_replica(
+    /// Asks any one, and gives `None` if the owner must be asked after all.
+    pub(super) async fn ask_follower(
         &self,
         database: DatabaseId,
         selection: &Selection,
         known_version: Option<u64>,
     ) -> Option<(Listed, Bytes)> {
         let (cx, map) = (&self.cx, self.cx.view.map());
-        map.replicas.get(&database)?;
         let others = Vec::from_iter(map.followers(database).filter(|&member| member != cx.id));
         let member = others[cx.random().checked_rem(others.len() as u64)? as usize];
         let (generation, selection) = (map.changed, selection.clone());

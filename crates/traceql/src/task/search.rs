@@ -7,6 +7,7 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -190,7 +191,7 @@ impl Find {
         let within = |time| {
             wire::encode(&Task::Find(Self { time, pipeline: self.pipeline.clone(), ..self }))
         };
-        let take = |reply| {
+        let take = |reply: Bytes| {
             newest.add(wire::decode::<Found>(&reply)?.ranked)?;
             Ok(newest.threshold().is_some())
         };

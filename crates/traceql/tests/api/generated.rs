@@ -34,8 +34,10 @@ async fn answers_are_right_on_one_epoch_and_the_same_on_many() {
     let (plain, mut matched) = (Server::new().await, 0);
     plain.write(&traces.concat()).await;
     let scattered = scattered(rng, traces.concat()).await;
+    let helped = Server { local: scattered.local.helped(), ..scattered.clone() };
     let same = async |path: &str, params: &[(&str, &str)]| {
         let reply = plain.json(path, params).await;
+        assert!(path != "/api/search" || reply == helped.json(path, params).await, "{params:?}");
         assert!(reply == scattered.json(path, params).await, "{path} {params:?}");
         reply
     };
