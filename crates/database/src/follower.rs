@@ -5,11 +5,17 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::OwnedSemaphorePermit,
+    time::{sleep, timeout},
+};
 use tokio_util::sync::CancellationToken;
 use treering_context::{Lane, watched::Watched};
 use treering_core::{DatabaseId, Error, Result, Signal, Table};
-use treering_map::safeguard::{self, Safeguard};
+use treering_map::{
+    Holding, Map,
+    safeguard::{self, Safeguard},
+};
 
 use super::{
     Announcement, Heard, Replay, Shared,
@@ -135,7 +141,7 @@ impl Follower {
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        self.showing().memory_bytes()
+        self.showing().tables().iter().map(|(_, table)| table.memory_bytes() as u64).sum()
     }
 
     /// Runs `look` on a table that has all that the owner had at an announcement. Gives `None` if the
@@ -155,7 +161,12 @@ impl Follower {
         (!self.is_stopped()).then_some(seen)
     }
 
-    /// Packing is much of a flush's work, and pays only in a table that is read.
+    /// Packs its tables, to free memory.
+    pub fn tidy_all(&self) {
+        self.showing().tables().into_iter().for_each(|(signal, table)| self.tidy(signal, table));
+    }
+
+    /// Packing is much of a flush's work, so it waits until a table is read or memory is short.
     fn tidy(&self, signal: Signal, table: Arc<dyn Table>) {
         let Ok(turn) = self.tidying[signal as usize].clone().try_lock_owned() else { return };
         self.shared.cx.spawn_until(&self.stop, Lane::Flush, async move {
@@ -186,11 +197,29 @@ impl Follower {
         Stored::load(&cx.data, self.id, least).await
     }
 
+    /// Databases that are being handed to this node go first, since their owners may be about to stop.
+    async fn take_turn(&self, bytes: u64) -> OwnedSemaphorePermit {
+        let cx = &self.shared.cx;
+        let is_coming =
+            |holding: Holding| holding.is_moving() && holding.next_owner() == Some(cx.id);
+        let may_load = |map: &Map| {
+            map.holding(self.id).is_some_and(is_coming)
+                || !map.databases().any(|other| is_coming(other.holding))
+        };
+        loop {
+            cx.view.until(may_load).await;
+            let turn = self.shared.arrivals.take_turn(bytes).await;
+            if may_load(&cx.view.map()) {
+                return turn;
+            }
+        }
+    }
+
     /// A promotion may cancel this at any point, and go on with `replay`.
     async fn follow(&self, replay: &mut Option<Replay>) -> Result<std::convert::Infallible> {
         let bytes = self.after(0).await.1.bytes;
         self.is_queued.update(|is_queued| *is_queued = true);
-        let turn = self.shared.arrivals.take_turn(bytes).await;
+        let turn = self.take_turn(bytes).await;
         self.is_queued.update(|is_queued| *is_queued = false);
         let (mut count, mut news) = self.after(0).await;
         let stored = self.load_manifest(&news).await?;

@@ -143,7 +143,12 @@ impl Budget {
 
     /// Whether tables should flush early, before anything has to be refused.
     pub fn is_tight(&self) -> bool {
-        let total = self.counted_bytes();
+        self.is_tight_beside(0)
+    }
+
+    /// The same, if the tables that this node follows count too.
+    pub fn is_tight_beside(&self, followed_bytes: u64) -> bool {
+        let total = self.counted_bytes() + followed_bytes;
         total >= self.present_limit(total) / 8 * 5
     }
 }

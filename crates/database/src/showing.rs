@@ -142,9 +142,10 @@ impl Showing {
         self.0.read(|tables| tables.entries.each_ref().map(|own| of(own).unwrap_or_default()))
     }
 
-    pub fn memory_bytes(&self) -> u64 {
-        let of = |entry: &Entry| entry.shown.table.clone();
-        let tables = self.0.read(|all| Vec::from_iter(all.entries.iter().flatten().map(of)));
-        tables.iter().map(|table| table.memory_bytes() as u64).sum()
+    pub fn tables(&self) -> Vec<(Signal, Arc<dyn Table>)> {
+        let of = |(signal, entry): (Signal, &Option<Entry>)| {
+            Some((signal, entry.as_ref()?.shown.table.clone()))
+        };
+        self.0.read(|all| Signal::ALL.into_iter().zip(&all.entries).filter_map(of).collect())
     }
 }

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
-use treering_context::{Context, Lane, rounds::Rounds, watched::Watched, within};
+use treering_context::{Context, Lane, rounds::Rounds, view::Seen, watched::Watched, within};
 use treering_core::{DatabaseId, Error, Result, Signal, wire};
 use treering_database::{Announcement, Follower, Shared, Shown};
 use treering_map::{
@@ -39,13 +39,13 @@ impl Drop for Followed {
 pub(crate) struct Followers {
     shared: Arc<Shared>,
     followed: Mutex<BTreeMap<DatabaseId, Followed>>,
-    /// Counts the followers that have been started.
-    starts: Watched<u64>,
+    /// Counts the changes to which databases are followed.
+    changes: Watched<u64>,
 }
 
 impl Followers {
     pub fn new(shared: Arc<Shared>) -> Self {
-        Self { shared, followed: Mutex::default(), starts: Watched::default() }
+        Self { shared, followed: Mutex::default(), changes: Watched::default() }
     }
 
     pub fn get(&self, id: DatabaseId) -> Option<Arc<Follower>> {
@@ -68,17 +68,25 @@ impl Followers {
         all.iter().map(|follower| follower.memory_bytes()).sum()
     }
 
+    pub fn relieve_memory(&self) {
+        if self.shared.budget.is_tight_beside(self.memory_bytes()) {
+            self.followed.lock().values().for_each(|own| own.follower.tidy_all());
+        }
+    }
+
     /// Starts and stops followers. One whose node has become the owner is kept for its promotion.
     pub fn follow(&self, map: &Map) {
         let (own, mut followed) = (self.shared.cx.id, self.followed.lock());
         let token_in =
             |id| Some(map.holding(id)?.leases().find(|lease| lease.member == own)?.token);
         let is_named = |id| map.followers(id).any(|member| member == own);
+        let before = followed.len();
         followed.retain(|&id, known| {
             let (token, is_stopped) = (token_in(id), known.follower.is_stopped());
             let is_spent = std::mem::replace(&mut known.token, token) != token && is_stopped;
             (token.is_some() || is_named(id)) && !is_spent
         });
+        self.changes.update(|changes| *changes += (before - followed.len()) as u64);
         for id in map.databases().map(|database| database.id).filter(|&id| is_named(id)) {
             followed.entry(id).or_insert_with(|| self.start(id, token_in(id)));
         }
@@ -92,7 +100,7 @@ impl Followers {
         cx.spawn_until(followed.follower.stopping(), Lane::Ingest, async move {
             positions.keep_running(POSITION_GAPS, || ask_position(&caller, id, &follower)).await;
         });
-        self.starts.update(|starts| *starts += 1);
+        self.changes.update(|changes| *changes += 1);
         followed
     }
 
@@ -112,35 +120,28 @@ impl Followers {
         Some(seen)
     }
 
-    fn by_owner(&self) -> BTreeMap<MemberId, Vec<Target>> {
-        let mut by_owner = BTreeMap::<_, Vec<_>>::new();
-        let (cx, ids) = (&self.shared.cx, Vec::from_iter(self.followed.lock().keys().copied()));
-        for database in ids {
-            if let Some(owner) = cx.view.owner(database).filter(|owner| owner.member != cx.id) {
-                by_owner
-                    .entry(owner.member)
-                    .or_default()
-                    .push(Target { database, token: owner.token });
-            }
-        }
-        by_owner
-    }
-
     pub async fn keep_listening(self: Arc<Self>) {
-        let view = &self.shared.cx.view;
+        let cx = &self.shared.cx;
         loop {
-            let (starts, mut generation) = (self.starts.read(|own| *own), view.map().generation);
-            let by_owner = self.by_owner();
-            let owners_change = async {
-                while self.by_owner() == by_owner {
-                    generation = view.until(|map| map.generation != generation).await.generation;
+            let changes = self.changes.read(|own| *own);
+            let ids = Vec::from_iter(self.followed.lock().keys().copied());
+            let owners_on = |seen: &Seen| {
+                let mut by_owner = BTreeMap::<_, Vec<_>>::new();
+                for (database, owner) in ids.iter().filter_map(|&id| Some((id, seen.owner(id)?))) {
+                    by_owner
+                        .entry(owner.member)
+                        .or_default()
+                        .push(Target { database, token: owner.token });
                 }
+                by_owner.remove(&cx.id);
+                Some(by_owner)
             };
+            let by_owner = cx.view.find(owners_on).await;
             let listen = by_owner.iter().map(|(&owner, targets)| self.listen(owner, targets));
             tokio::select! {
                 biased;
-                () = self.starts.until(|own| *own != starts) => {}
-                () = owners_change => {}
+                () = self.changes.until(|own| *own != changes) => {}
+                _ = cx.view.find(|seen| owners_on(seen).filter(|now| *now != by_owner)) => {}
                 _ = join_all(listen), if !by_owner.is_empty() => {}
             }
         }

@@ -109,6 +109,11 @@ impl Membership {
         self.writer.news.notify_one();
     }
 
+    /// The share of its cores that the process used in the second before the last heartbeat.
+    pub fn busy_share(&self) -> f64 {
+        self.state.lock().cpu.2[0] / self.cx.config.cores.max(1) as f64
+    }
+
     /// The share of its cores that the process has used, over each of [`CPU_MEMORIES`].
     fn busy_shares(&self) -> [f64; 2] {
         let (cx, now) = (&self.cx, self.cx.now());
@@ -236,7 +241,8 @@ impl Candidate for Membership {
             },
             cores: config.cores.max(1) as f32,
             busy: busy as f32,
-            memory: memory as f32,
+            memory: (held + self.writer.followers.memory_bytes()) as f32
+                / config.memory_bytes.max(1) as f32,
             warm_replicas: self.writer.followers.warm_replicas(),
             query_cores: self.writer.demand.cores(self.cx.now()),
             demand: (lately_busy / USUAL_CPU_SHARE).max(memory / USUAL_MEMORY_SHARE) as f32,

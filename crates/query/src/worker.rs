@@ -6,7 +6,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use scopeguard::defer;
 use treering_core::{
-    Databases, Error, Query, Result, Scope, Selection, Shard, Signal, Snapshot, Stats, Survey,
+    Databases, Error, KeySet, Query, Result, Scope, Selection, Shard, Signal, Snapshot, Stats,
+    Survey,
     budget::{Account, Budget},
     results::{Helpers, Results},
     wire,
@@ -21,6 +22,11 @@ const MAX_RESTARTS: usize = 3;
 /// A task is shared with helpers once its query has used this much here, in CPU or its worth of
 /// fetches. That work is lost, and the helpers' caches are cold.
 const USE_BEFORE_HELP: Duration = Duration::from_secs(1);
+/// An owner that uses more of its cores than this leaves tasks to followers that have a free one, and
+/// keeps the rest for writes. Below it, their colder caches would cost more than that gains.
+const OWNERS_SHARE: f64 = 0.5;
+/// So little that the task comes back to the owner if the followers have any queue at all.
+const BACKLOG_PER_SHARE: f32 = 0.01;
 const USE_CHECK: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
@@ -64,11 +70,7 @@ impl Worker {
     }
 
     pub(super) async fn run(self, query: Query, assignment: Assignment) -> Result<Answer> {
-        let backlog = match assignment.is_offer {
-            true if self.node.is_catching_up(&assignment.keys) => f32::MAX,
-            true => self.budget.backlog(),
-            false => 0.0,
-        };
+        let backlog = if assignment.is_offer { self.backlog(&assignment.keys) } else { 0.0 };
         if backlog > 0.0 {
             metrics::counter!("treering_query_tasks_declined_total").increment(1);
             return Ok(Answer::Declined(backlog));
@@ -77,6 +79,15 @@ impl Worker {
         // A task that is shed or cancelled was demand too.
         defer!(node.note_query_cost(&query.stats().databases, &keys, query.rank().used - before));
         self.compute(&query, assignment).await.map(Answer::Done)
+    }
+
+    /// How many queries a task would wait behind, for each core. Anything above zero declines it.
+    fn backlog(&self, keys: &KeySet) -> f32 {
+        if self.node.is_catching_up(keys) {
+            return f32::MAX;
+        }
+        let busy = self.node.busy_share_as_owner().filter(|&share| share > OWNERS_SHARE);
+        self.budget.backlog() + busy.map_or(0.0, |share| share as f32 * BACKLOG_PER_SHARE)
     }
 
     async fn compute(self, query: &Query, assignment: Assignment) -> Result<Bytes> {

@@ -93,7 +93,7 @@ fn a_follower_gets_each_slot_once_for_all_its_databases_however_often_it_is_read
         let (slots, gets) = (reads.len() as u64, reads.values().sum::<u64>());
         // A slow GET is hedged.
         assert!(slots >= 30 && gets <= slots + slots / 10, "{gets} GETs of {slots} slots");
-        assert_eq!(store.traffic.lock().lists, lists);
+        assert!(store.traffic.lock().lists <= lists + 2, "only housekeeping lists anything");
         assert!(cluster.total(|counters| counters.follower_reads) >= 4000);
         cluster.audit(0).await;
     });

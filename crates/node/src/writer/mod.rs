@@ -199,6 +199,7 @@ impl Writer {
                 }
             }
             was_tight = is_tight;
+            self.followers.relieve_memory();
         }
     }
 
