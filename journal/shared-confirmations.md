@@ -23,8 +23,10 @@ Reads are 40 ms apart only after one that several callers shared. A fixed gap wo
 
 ## Idle polls
 
-Conditional GETs alone do not stop idle traffic from growing with the square of the cluster, since the map's time changes every 3 s. The map now begins with the fields that change so, and a digest of the rest. A poll that nobody waits for reads those 76 bytes,
+Conditional GETs alone do not stop idle traffic from growing with the square of the cluster, since the map's time changes every 3 s. The map now begins with the fields that change so, and a digest of the rest. A poll that nobody waits for reads those 84 bytes,
 and joins them to the rest that it has. An idle node among 120 reads 25 bytes a second, and one among 12, whose map is small enough to read whole, reads 284. The price is a second round trip for a real change that no hint announced.
+
+Any new field that changes in every generation must go in the head. The time from which tenants' retentions count was first put in the rest, and those 25 bytes became 1,200. The simulation's test caught it.
 
 ## Rule groups
 

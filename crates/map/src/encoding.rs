@@ -21,8 +21,8 @@ fn join(head: &[u8], rest: &[u8]) -> Bytes {
 }
 
 impl Map {
-    /// The magic, six numbers, the digest of the rest, and a checksum of all these.
-    pub const HEAD_BYTES: usize = MAGIC.len() + 6 * 8 + 16 + CHECKSUM_BYTES;
+    /// The magic, seven numbers, the digest of the rest, and a checksum of all these.
+    pub const HEAD_BYTES: usize = MAGIC.len() + 7 * 8 + 16 + CHECKSUM_BYTES;
 
     pub fn encode(&self) -> Bytes {
         let Self { generation, nonce, wanted_writers, time, horizon, floor, .. } = *self;
@@ -31,23 +31,17 @@ impl Map {
             zstd::bulk::compress(&rest, ZSTD_LEVEL).expect("compressing in memory cannot fail");
         let mut head = Vec::new();
         [generation, nonce, wanted_writers.into()].iter().for_each(|&own| head.put_u64_le(own));
-        [time, horizon, floor].iter().for_each(|own| head.put_i64_le(own.0));
+        [time, horizon, floor, self.policy.aged].iter().for_each(|own| head.put_i64_le(own.0));
         head.put_u128_le(xxh3_128(&rest));
         join(&layout::frame(MAGIC, &head), &rest)
     }
 
-    fn with_head(self, mut head: &[u8]) -> Self {
-        let [generation, nonce, wanted_writers] = [(); 3].map(|()| head.get_u64_le());
-        let [time, horizon, floor] = [(); 3].map(|()| Timestamp(head.get_i64_le()));
-        Self {
-            generation,
-            nonce,
-            wanted_writers: wanted_writers as u32,
-            time,
-            horizon,
-            floor,
-            ..self
-        }
+    fn with_head(mut self, mut head: &[u8]) -> Self {
+        [self.generation, self.nonce] = [(); 2].map(|()| head.get_u64_le());
+        self.wanted_writers = head.get_u64_le() as u32;
+        [self.time, self.horizon, self.floor, self.policy.aged] =
+            [(); 4].map(|()| Timestamp(head.get_i64_le()));
+        self
     }
 
     /// The bytes of the map that begins with `head`, if it differs from the `known` in that alone.

@@ -56,13 +56,7 @@ fn an_idle_node_reads_no_more_in_a_large_cluster_than_in_a_small_one() {
         simulate(async {
             let cluster = Cluster::start(0, nodes as usize, Config::new("")).await;
             let read = || cluster.world.store.traffic.lock().downloaded_bytes;
-            // Standbys are appointed a few at a time.
-            let rest = || cluster.world.store.map().unwrap().epochs.clone();
-            let mut last = Vec::new();
-            while std::mem::replace(&mut last, rest()) != rest() {
-                assert!(cluster.world.elapsed() < seconds(600), "the map never settles");
-                sleep(seconds(40)).await;
-            }
+            sleep(seconds(60)).await;
             let before = read();
             sleep(seconds(30)).await;
             (read() - before) / nodes / 30
