@@ -73,7 +73,7 @@ impl Database {
         let dead = self.state.read(|state| Vec::from_iter(state.dead.keys().cloned()));
         tracing::debug!(database = %self.target.database, ?dead, "no listed file has erased records");
         // A node that has taken over on an older map would by then have the new one, and the manifest.
-        sleep(self.cx.config.delete_after).await;
+        tokio::join!(biased; sleep(self.cx.config.delete_after), self.stream.expunge());
         self.state.until(|state| !dead.iter().any(|name| state.dead.contains_key(name))).await;
         self.commit(|_| {}, None).await?;
         let is_known = |map: &Map| map.policy.purged(self.target.database) >= reached;

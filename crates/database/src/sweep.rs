@@ -24,6 +24,7 @@ impl Database {
         let (mut backed_up_at, mut backed_up_bytes) = (self.cx.now(), 0);
         let (mut swept_at, mut listed_at) = (self.cx.now(), self.cx.now());
         let (mut was_current, purge) = (false, Purge::below(self.cx.view.map().floor));
+        let mut flushed_for = None;
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
             // Fresh, in case the bucket was emptied and another cluster now uses these names.
@@ -35,6 +36,11 @@ impl Database {
                 // Its records would only hold memory, and lengthen a failover.
                 self.flush_larger_than(config.flush_bytes / 32);
             }
+            let held_up = self.stream.holds_up();
+            if held_up > flushed_for {
+                self.state.update(|state| state.tables.iter_mut().for_each(TableState::flush_now));
+                flushed_for = held_up;
+            }
             let (is_done, flushed_bytes) = self.state.update(|state| {
                 state.note_quiet(has_ended, now.saturating_sub(config.quiet_after));
                 (state.is_done(), state.tables.iter().map(|table| table.flushed_bytes).sum::<u64>())
@@ -43,6 +49,7 @@ impl Database {
             let (manifest, backup) = (self.manifest(), self.backup.lock().await.manifest.clone());
             let is_far_behind = now >= backed_up_at + backup_every
                 || flushed_bytes >= backed_up_bytes + FLUSHES_PER_BACKUP * config.flush_bytes
+                || held_up.is_some()
                 || !backup.needed_logs().eq(manifest.needed_logs());
             if backup.version != manifest.version && is_far_behind {
                 Box::pin(self.write_backup()).await?;

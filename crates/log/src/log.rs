@@ -164,15 +164,20 @@ impl Log {
                     queue.has_news = false;
                     return (queue.stored_below, queue.in_flight.is_empty());
                 }
-                queue.has_news |= queue.first_needed() > queue.needed_from + 1;
+                queue.has_news |= queue.may_trim();
                 (queue.trim_below, false)
             });
             due.extend((due_below..trim_below).map(|slot| layout::slot(&folder, slot)));
             due_below = due_below.max(trim_below);
             let end = Some(self.id.end()).filter(|end| is_finished && !due.contains(end));
             due = self.cx.delete_some(end.into_iter().chain(due).collect()).await;
-            if is_finished && due.is_empty() {
-                return;
+            if due.is_empty() {
+                self.queue.update_quietly_unless(|queue| {
+                    std::mem::replace(&mut queue.deleted_below, due_below) < due_below
+                });
+                if is_finished {
+                    return;
+                }
             }
         }
     }

@@ -76,6 +76,13 @@ struct Attached {
     recent: [Recent; 3],
 }
 
+impl Attached {
+    fn first_needed(&self) -> Option<u64> {
+        let unflushed = self.unflushed.iter().filter(|slots| !slots.is_empty());
+        unflushed.map(|slots| slots.start).chain(self.release_slot).min()
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Queue {
     entries: VecDeque<(Target, Entry)>,
@@ -90,6 +97,11 @@ pub(super) struct Queue {
     /// As the last slot to leave said, and as the last to be stored did.
     pub needed_from: u64,
     pub trim_below: u64,
+    pub deleted_below: u64,
+    /// Slots below this may have erased records, so every database that needs one should flush.
+    pub unwanted_below: u64,
+    /// No slot from this on has a record.
+    records_below: u64,
     /// Of the last slot to be stored.
     pub last_footer: Bytes,
     /// Until then, slots do not wait for a tick.
@@ -188,11 +200,24 @@ impl Queue {
     }
 
     pub fn first_needed(&self) -> u64 {
-        let needed = self.databases.values().flat_map(|database| {
-            let unflushed = database.unflushed.iter().filter(|slots| !slots.is_empty());
-            unflushed.map(|slots| slots.start).chain(database.release_slot)
-        });
+        let needed = self.databases.values().flat_map(Attached::first_needed);
         needed.fold(self.stored_below, u64::min).max(self.needed_from)
+    }
+
+    /// Whether an empty slot would let more be deleted than the last empty one.
+    pub fn may_trim(&self) -> bool {
+        self.first_needed() > self.needed_from + u64::from(self.needed_from >= self.records_below)
+    }
+
+    pub fn needs_unwanted(&self, target: Target) -> bool {
+        let first = self.databases.get(&target).and_then(Attached::first_needed);
+        first.is_some_and(|slot| slot < self.unwanted_below)
+    }
+
+    /// The slot after the last that has a record of the database.
+    pub fn end_of(&self, target: Target) -> u64 {
+        let all = self.databases.get(&target).into_iter().flat_map(|own| &own.unflushed);
+        all.map(|slots| slots.end).max().unwrap_or(0)
     }
 
     /// Takes the next slot's number and contents from the front.
@@ -217,6 +242,7 @@ impl Queue {
                     }
                     landing.records[signal as usize].push(record);
                     database.unflushed[signal as usize].end = slot + 1;
+                    self.records_below = slot + 1;
                     taken += bytes;
                 }
                 Entry::Repeat(waiter) => landing.repeats.push(waiter),

@@ -131,6 +131,23 @@ impl Stream {
         self.log.queue.update(|queue| queue.note_flushed(self.target, below));
     }
 
+    /// Has the log's databases flush, and ends once no slot is left that now has a record of this one.
+    pub async fn expunge(&self) {
+        let end = self.log.queue.update(|queue| {
+            let end = queue.end_of(self.target);
+            queue.unwanted_below = queue.unwanted_below.max(end);
+            end
+        });
+        self.log.queue.until(|queue| queue.deleted_below >= end).await;
+    }
+
+    /// If an [`Self::expunge`] waits for this database's flush and backup, the slot that it must get past.
+    pub fn holds_up(&self) -> Option<u64> {
+        self.log
+            .queue
+            .read(|queue| queue.needs_unwanted(self.target).then_some(queue.unwanted_below))
+    }
+
     /// Until then slots leave without waiting for a tick, for writes that have waited already.
     pub fn hurry(&self, until: Duration) {
         self.log.queue.update(|queue| queue.hurry_until = until.max(queue.hurry_until));

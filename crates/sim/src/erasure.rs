@@ -6,10 +6,11 @@ use tokio::{
     task::JoinSet,
     time::{sleep, timeout},
 };
+use treering_context::Config;
 use treering_core::{
     Databases, Key, KeyRange, KeySet, Query, Reason, Result, Signal, Sink, Subject, Tenant,
     TimeRange, Timestamp,
-    policy::{Deletion, Expiry},
+    policy::{Deletion, Expiry, Policy},
 };
 use treering_database::fsck;
 use treering_map::{Holding, Scaling};
@@ -46,12 +47,16 @@ async fn spans(node: Node, hides: bool) -> Result<Vec<Record>> {
 }
 
 fn delete(Draft { policy, erases, .. }: Draft<'_>) {
+    delete_within(policy, erases, TimeRange::ALL);
+}
+
+fn delete_within(policy: &mut Policy, erases: &mut TimeRange, time: TimeRange) {
     let (version, terms) = (policy.version, policy.terms_mut(&Tenant::default()));
     if terms.deletions.is_empty() {
         let subjects =
             vec![Arc::new(Subject { traces: KeySet::from_iter([DELETED]), ..Subject::default() })];
         let ((id, query), signal) = (Default::default(), Some(Signal::Traces));
-        (*erases, terms.erased_by) = (TimeRange::ALL, version);
+        (*erases, terms.erased_by) = (time, version);
         terms.deletions.push(Deletion {
             id,
             version,
@@ -135,6 +140,43 @@ async fn delete_under_faults(seed: u64) {
 #[test]
 fn a_deletion_holds_from_its_reply_and_is_completed_through_random_faults() {
     (0..60).for_each(|seed| simulate(delete_under_faults(seed)));
+}
+
+#[test]
+fn an_idle_writers_log_has_no_deleted_record_once_the_deletion_is_done() {
+    simulate(async {
+        // With two epochs, the log also has a database that the deletion does not concern.
+        let config = Config {
+            flush_interval: DAY,
+            max_future: Some(seconds(6)),
+            quiet_after: DAY,
+            ..Config::new("")
+        };
+        let cluster = Cluster::start(1, 1, config).await;
+        let (world, node, past) = (&cluster.world, cluster.node(0), cluster.world.now());
+        node.scale(Scaling::Fixed(2)).await.unwrap();
+        sleep(seconds(90)).await;
+        for time in [world.now(), past] {
+            node.write(ToyBatch::new(Signal::Traces, cluster.clients.records(20, 64, time)))
+                .await
+                .unwrap();
+        }
+        let slots = world.store.find("/log/");
+        let delete_past = |Draft { policy, erases, .. }: Draft<'_>| {
+            delete_within(policy, erases, TimeRange::inclusive(past, past));
+            Ok(())
+        };
+        node.change_policy(delete_past).await.unwrap();
+        while !world.store.map().unwrap().policy.is_done(1) {
+            assert!(world.elapsed() < seconds(600), "it is never done");
+            sleep(seconds(1)).await;
+        }
+        let left = world.store.find("/log/");
+        assert!(
+            slots.len() >= 2 && !slots.iter().any(|slot| left.contains(slot)),
+            "a slot is left"
+        );
+    });
 }
 
 #[test]
