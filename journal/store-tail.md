@@ -29,7 +29,17 @@ The delay is 1.15 times the 90th percentile of the last 128 requests, plus the b
 I had not expected the third attempt to matter. But with 48 logs, two attempts in a row fare badly in over 1% of ticks.
 
 No hedge brings 24 logs inside the gate at 275 ms, since the slowest of 24 ordinary PUTs is the cause. A tick of 250 for all would cost six logs 2.2 PUTs a second for nothing. So a cluster of over 16 nodes
-ticks at seven eighths of the interval. That follows the map, and never the load, so it cannot feed back.
+ticks sooner. That follows the map, and never the load, so it cannot feed back.
+
+I first chose seven eighths of the interval, which is 241 ms. With that, 48 real processes on three cores, 24 of them owners, took 30 light writes a second from the local store with `--latency s3`. Each row is one run of 45 to 50 s.
+
+| Store | Acknowledgment p99 | Over 500 ms | Query p99 |
+| --- | --- | --- | --- |
+| Like S3 | 494 ms | 0.8% | 85 ms |
+| With 1% stalled and 1% refused | 613 ms | 8.8% | 74 ms |
+
+That leaves nothing for CPU. At an incident's peak, 24 nodes of one core had a p99 of 535 to 584 ms at a tick of 275. So it is **three quarters, or 206 ms.** A large cluster pays a third more for its slots, and still
+a quarter less than under the adaptive tick.
 
 ## Throttling
 
