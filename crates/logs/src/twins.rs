@@ -39,6 +39,8 @@ pub(crate) struct RecentLines {
     streams: HashMap<u64, RecentStream>,
     /// A stream that is not listed has no line from this time on.
     floor: Timestamp,
+    /// No stream's `floor` or `repeats_end` is later, so a section from here on needs no look.
+    doubt_end: Timestamp,
     /// How many lines are frozen, and how many came since.
     unflushed: [usize; 2],
 }
@@ -111,13 +113,14 @@ fn senders_sections<'a>(part: Part<'a>) -> impl Iterator<Item = Result<(Section<
 impl RecentLines {
     pub fn after(list: &[FileMeta]) -> Self {
         let floor = list.iter().map(|file| file.time.end).max().unwrap_or(Timestamp::MIN);
-        Self { streams: HashMap::new(), floor, unflushed: [0; 2] }
+        Self { streams: HashMap::new(), floor, doubt_end: floor, unflushed: [0; 2] }
     }
 
     /// Notes a part that is in the log.
     pub fn note(&mut self, part: Part<'_>) -> Result<()> {
         for section in senders_sections(part) {
             let (section, body) = section?;
+            body.prefetch();
             let stream = self.streams.entry(stream_hash(&section, &body)).or_insert(RecentStream {
                 lines: Vec::new(),
                 floor: self.floor,
@@ -125,6 +128,7 @@ impl RecentLines {
                 is_active: true,
             });
             self.unflushed[1] += stream.note(&section, body);
+            self.doubt_end = self.doubt_end.max(stream.floor).max(stream.repeats_end);
         }
         Ok(())
     }
@@ -134,6 +138,9 @@ impl RecentLines {
         let mut suspects = Vec::new();
         for (section, &first_row) in senders_sections(part).zip(first_rows) {
             let (section, body) = section?;
+            if section.first >= self.doubt_end {
+                continue;
+            }
             let stream = self.streams.get(&stream_hash(&section, &body));
             let Some(stream) = stream.filter(|own| section.first < own.floor.max(own.repeats_end))
             else {
@@ -182,6 +189,7 @@ impl RecentLines {
             stream.lines.retain(|own| own.time >= floor.0 || own.section & UNFROZEN != 0);
             stream.lines.shrink_to_fit();
             stream.floor = stream.floor.max(floor);
+            self.doubt_end = self.doubt_end.max(floor);
             true
         });
         self.unflushed[0] = 0;

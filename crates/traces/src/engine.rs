@@ -115,12 +115,10 @@ impl Engine for SpanEngine {
                 .filter_map(main)
                 .fold(TimeRange::EMPTY, TimeRange::hull)
         };
+        let places = groups.iter().map(|own| (own[0].sequence, time(own))).collect_vec();
         let mut jobs = Vec::new();
-        for inputs in &groups {
-            let waits = |other: &Vec<FileMeta>| {
-                other[0].sequence < inputs[0].sequence && time(other).overlaps(time(inputs))
-            };
-            if !groups.iter().any(waits) {
+        for (inputs, own) in groups.iter().zip(&places) {
+            if !places.iter().any(|other| other.0 < own.0 && other.1.overlaps(own.1)) {
                 jobs.push(
                     JobDetail { neighbours: neighbours(inputs, list), ..JobDetail::default() }
                         .of(inputs.clone()),

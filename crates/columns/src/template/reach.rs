@@ -45,7 +45,11 @@ impl FieldNames {
             while states & REST == 0
                 && let Some(at) = word.find(&text[from..])
             {
-                states |= after_text(*state, &text[from + at + word.needle().len()..]);
+                // The end of a longer word is no key's last word, unless an escape parts them.
+                if !matches!(text[..from + at], [.., before, last] if last.is_ascii_alphabetic() && before != b'\\')
+                {
+                    states |= after_text(*state, &text[from + at + word.needle().len()..]);
+                }
                 from += at + 1;
             }
         }

@@ -93,11 +93,13 @@ async fn random_queries_are_answered_as_they_are_from_unflushed_lines() {
             ]);
             let by =
                 pick(&["", "service_name", "detected_level, level", "team", "level_extracted"]);
-            let (function, width) =
-                (pick(&["count_over_time", "bytes_rate"]), pick(&["1m", "7m", "90s", "1h"]));
+            let (function, width) = (
+                pick(&["count_over_time", "bytes_rate"]),
+                pick(&["1m", "7m", "90s", "20m", "5h", "5h"]),
+            );
             let metric = format!("sum by ({by}) ({function}({selector} {stage} [{width}]))");
             let (step, sought) = (
-                pick(&["60", "300", "100"]),
+                pick(&["60", "600", "100"]),
                 id(rng.random_range(0..MINUTES * per_minute * 9 / 8)),
             );
             let filters = [
@@ -168,6 +170,7 @@ async fn numbers_are_unwrapped_from_columns_as_they_are_from_text() {
         r#"{"route":"/d","took":"Ne300","status":S}"#,
         r#"{"route":"/e","other":{"took":N},"took":"Inf"}"#,
         r#"{"route":"/f","mistook":N,"took":N}"#,
+        r#"{"route":"/j","\ttook":N}"#,
         "route=/g took=Nms status=S",
         "route=/h status=S took=N",
         "route=/i status=S",

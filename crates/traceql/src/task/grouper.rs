@@ -15,6 +15,7 @@ use crate::{
 
 /// A table with an entry for every possible number beats hashing up to this many times the rows.
 const TABLE_TO_ROWS: u64 = 8;
+const MAX_UNHELD_BYTES: usize = 16 << 10;
 
 pub struct Grouper {
     pub by: Vec<Source>,
@@ -70,7 +71,7 @@ impl Numbers {
 }
 
 impl Grouper {
-    /// `hold` is told the size of each label as it is copied.
+    /// `hold` is told the size of the labels as they are copied.
     pub fn tally(
         &self,
         frame: &Frame,
@@ -123,11 +124,15 @@ impl Grouper {
             }
             cell.count += spans.weights.get(row as usize).map_or(0, |weight| weight - 1);
         }
+        let mut unheld_bytes = 0;
         let entry = |(first, cell): (usize, Cell)| {
             let mut key = Vec::with_capacity(self.by.len() + usize::from(self.buckets));
             for &by in &self.by {
                 let label = Datum::from(frame.value(by, frame.at(rows[first])));
-                hold(key.push_mut(label).held_bytes())?;
+                unheld_bytes += key.push_mut(label).held_bytes();
+                if unheld_bytes >= MAX_UNHELD_BYTES {
+                    hold(std::mem::take(&mut unheld_bytes))?;
+                }
             }
             key.extend(buckets.get(first).copied().map(Datum::FloatBits));
             Ok((key, step(rows[first]), cell))

@@ -182,14 +182,17 @@ impl ValueIndexWriter {
             field.entries.push(new);
         });
         let Some((_, listed)) = field.listed.as_deref_mut() else { return };
-        field.has_shared_tokens |= field.measurements > MAX_MEASUREMENTS
-            || !matches!((kind, bytes.len()), (Type::Str | Type::Bool, _) | (Type::Int, ..7));
+        field.has_shared_tokens |=
+            !matches!((kind, bytes.len()), (Type::Str | Type::Bool, _) | (Type::Int, ..7));
         if field.has_shared_tokens || field.entries.len() > known {
             let before = listed.values.memory_bytes();
             listed.intern(kind, bytes);
             let after = listed.values.memory_bytes();
             self.listed_bytes += after - before;
-            if after > MAX_LIST_BYTES || self.listed_bytes > 2 * MAX_LISTS_BYTES {
+            if field.measurements > MAX_MEASUREMENTS
+                || after > MAX_LIST_BYTES
+                || self.listed_bytes > 2 * MAX_LISTS_BYTES
+            {
                 self.listed_bytes = self.listed_bytes.saturating_sub(after);
                 field.listed = None;
             }
