@@ -111,17 +111,19 @@ impl Load {
     ) -> Option<Fetched> {
         let (mut blocks, mut largest) = (Vec::new(), 0);
         segment.visit_blocks(ids, |&block, own| {
-            let Block { time, summary, series, .. } = block;
+            let Block { time, summary, hourly, series, .. } = block;
             if !time.overlaps(window) || windows.is_some_and(|windows| !windows.touch(time)) {
                 return;
             }
-            let is_whole = |windows: Windows| windows.fidelity.is_some() && !windows.cut(time);
-            let block =
-                if summary.length > 0 && window.covers(time) && windows.is_some_and(is_whole) {
+            let block = match windows.filter(|own| own.fidelity.is_some() && window.covers(time)) {
+                Some(windows) if summary.length > 0 && !windows.cut(time) => {
                     Block { extent: summary, weight: 16 * series, ..block }
-                } else {
-                    block
-                };
+                }
+                Some(windows) if hourly.length > 0 && windows.are_hourly() => {
+                    Block { extent: hourly, weight: block.weight / 8, ..block }
+                }
+                _ => block,
+            };
             let share = own.len().min(series as usize) as f64 / f64::from(series.max(1));
             self.weight += share * f64::from(block.weight);
             largest = largest.max(block.weight);

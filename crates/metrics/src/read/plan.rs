@@ -117,7 +117,7 @@ impl Plan {
             let windows = self.needs.windows.map(|own| Windows {
                 first_end_ms: own.first_end_ms + ahead_ms,
                 width_ms: own.width_ms + ahead_ms,
-                ..own
+                ..own.in_full()
             });
             let time = Millis { last: self.shown.last + ahead_ms, ..self.shown }.range();
             let needs = Needs { windows, lookahead_ms: 0, ..self.needs.clone() };

@@ -1,7 +1,8 @@
 //! Finds out which series have a sample in the range, and decodes as few as it can for that.
 //!
 //! A block that lies wholly in the range proves its series present by naming them, and its summary
-//! names them too. So only the blocks at the range's ends are read for their times.
+//! names them too. A summary also has each series' first and last time, which settles those that begin
+//! or end in a block at the range's ends.
 
 use std::ops::Range;
 
@@ -85,11 +86,27 @@ pub async fn stored<V: Value>(
     window: Millis,
     present: &mut [bool],
 ) -> Result<()> {
-    let mut fetches = Vec::new();
+    let doubted = scan::<V>(segments, ids, window, present, true).await?;
+    let doubted = Vec::from_iter((0..ids.len()).filter(|&at| doubted[at] && !present[at]));
+    let (ids, mut found): (Vec<_>, Vec<_>) = doubted.iter().map(|&at| (ids[at], false)).unzip();
+    scan::<V>(segments, &ids, window, &mut found, false).await?;
+    doubted.into_iter().zip(found).for_each(|(at, is_found)| present[at] = is_found);
+    Ok(())
+}
+
+/// Returns for each id whether a summary may have left out its samples in the window.
+async fn scan<V: Value>(
+    segments: &[Segment],
+    ids: &[Id],
+    window: Millis,
+    present: &mut [bool],
+    takes_summaries: bool,
+) -> Result<Vec<bool>> {
+    let (mut fetches, mut doubted) = (Vec::new(), vec![false; ids.len()]);
     for segment in segments {
         let (mut chunks, mut bytes) = (Vec::<Vec<Block>>::new(), FETCH_BYTES);
         segment.visit_blocks(ids, |&block, _| {
-            let is_named = block.summary.length > 0 && window.covers(block.time);
+            let is_named = block.summary.length > 0 && takes_summaries;
             let block = if is_named { Block { extent: block.summary, ..block } } else { block };
             if block.time.overlaps(window) {
                 if bytes >= FETCH_BYTES {
@@ -116,17 +133,22 @@ pub async fn stored<V: Value>(
             }
             let (mut opened, mut next) = (fetched.open::<V>(position)?, 0);
             let blame = |error| fetched.blame(error);
-            for (id, present) in ids[start..end].iter().zip(&mut present[start..end]) {
-                if !*present && let Some(row) = opened.find(*id, &mut next).map_err(blame)? {
-                    *present = window.covers(block.time) || {
+            for at in start..end {
+                if !present[at]
+                    && let Some(row) = opened.find(ids[at], &mut next).map_err(blame)?
+                {
+                    present[at] = window.covers(block.time) || {
                         pieces.clear();
                         opened.append(row, &mut pieces).map_err(blame)?;
-                        !pieces.times.is_empty()
+                        let within = window.among(&pieces.times);
+                        doubted[at] |= !pieces.skipped.is_empty()
+                            && (1..pieces.times.len()).contains(&within.start);
+                        !within.is_empty()
                     };
                 }
             }
             treering_core::budget::give_way().await;
         }
     }
-    Ok(())
+    Ok(doubted)
 }

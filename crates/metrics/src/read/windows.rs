@@ -1,6 +1,9 @@
 //! The windows in which a reader looks at floats, which tell it what it can leave undecoded.
 
-use crate::{codec::summary::Fidelity, samples::Millis};
+use crate::{
+    codec::{hours, summary::Fidelity},
+    samples::Millis,
+};
 
 /// Windows `(end - width, end]` at evenly spaced ends. Floats outside all of them may be left out.
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +31,13 @@ impl Windows {
     pub(super) fn cut(&self, time: Millis) -> bool {
         let (first, last) = (i128::from(time.first), i128::from(time.last));
         [0, self.width_ms.into()].iter().any(|shift| self.any_ends(first + shift, last + shift))
+    }
+
+    /// Whether an hourly summary has every edge.
+    pub(super) fn are_hourly(&self) -> bool {
+        let edges = [self.first_end_ms, self.first_end_ms.saturating_sub(self.width_ms)];
+        (self.count == 1 || self.step_ms % hours::HOUR_MS == 0)
+            && edges.into_iter().all(|edge| hours::next_edge(edge) == edge)
     }
 
     /// Whether a window ends at or after `from`, and before `until`.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use treering_core::{Error, Labels, Matcher, Result, TimeRange};
 use treering_eval::{ABSENT, Column, Grid, is_absent};
-use treering_metrics::{Series as Stored, is_stale};
+use treering_metrics::{Fidelity, Series as Stored, is_stale};
 
 use super::{Context, Extent, Windows, replicas};
 use crate::{
@@ -50,7 +50,8 @@ impl Source {
     pub fn windows(&self) -> treering_metrics::Windows {
         match &self.read {
             Read::Latest(extent) | Read::LatestTime(extent) | Read::InfoTime(extent) => {
-                extent.stored(None)
+                // Every summary keeps the last sample before an edge.
+                extent.stored(Some(Fidelity::Presence))
             }
             Read::Counter(extent) => replicas::with_history(extent).stored(None),
             Read::Windows(windows) => {

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use treering_core::{Labels, Matcher, Phase, Query, Sink, Stats, Tenant, TimeRange, local::Local};
+use treering_core::{
+    Labels, Matcher, Phase, Query, Sink, Stats, Tenant, TimeRange, Timestamp, local::Local,
+};
 use treering_metrics::{MetricsEngine, STALE_NAN, SampleBatch};
 use treering_promql::{Timing, evaluate};
 
@@ -102,4 +104,58 @@ async fn summaries_change_no_bit_of_an_answer_and_save_most_of_the_work() {
     let stored: u64 = compacted.list().iter().map(|file| file.size).sum();
     assert_eq!(listed.unwrap().len(), SERIES);
     assert!(query.stats().bytes_fetched * 10 < stored, "{:?} of {stored}", query.stats());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nor_do_hourly_summaries_whether_or_not_a_graph_has_their_edges() {
+    const HOUR: i64 = 3_600_000;
+    let ([fresh, compacted], mut random) = (stores().await, StdRng::seed_from_u64(3));
+    let over_time = ["avg", "count", "first", "last", "max", "min"];
+    let over_time =
+        over_time.map(|name| format!("{name}_over_time(m_total{{n!~'4|12|20|28|36|44'}}[$])"));
+    let others = [
+        "rate(m_total[$])",
+        "delta(m_total[$])",
+        "resets(m_total[$])",
+        "m_total",
+        "timestamp(m_total)",
+    ];
+    for text in others.into_iter().chain(over_time.iter().map(|own| &**own)) {
+        // The last of each list are just off an edge.
+        for width in [HOUR, HOUR + 15_000, HOUR + 60_000, 300_000, 7 * HOUR, HOUR + 67_000, 293_000]
+        {
+            let text = text.replace('$', &format!("{width}ms"));
+            let start = random.random_range(1..9) * HOUR
+                + [0, 0, 0, -9000, 7000].choose(&mut random).unwrap();
+            let step = *[HOUR, HOUR, 3 * HOUR, HOUR + 7000].choose(&mut random).unwrap();
+            let timing = Timing::range(start, start + 24 * HOUR, step);
+            assert_eq!(
+                ask(&compacted, &text, timing).await.0,
+                ask(&fresh, &text, timing).await.0,
+                "{text} {start} {step}"
+            );
+        }
+    }
+    for text in ["rate(m_total{n=~'8|9|16|24'}[1h15s])", "m_total{n=~'3|4|5|6'}"] {
+        let timing = Timing::range(0, 70 * HOUR, HOUR);
+        let (whole, thinned) =
+            (ask(&fresh, text, timing).await.1, ask(&compacted, text, timing).await.1);
+        assert!(thinned.records_scanned * 25 < whole.records_scanned, "{text}: {thinned:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_listing_inside_a_block_is_the_same_with_summaries() {
+    let (stores, mut random) = (stores().await, StdRng::seed_from_u64(4));
+    for width in [1, 3, 3000, 6000, 3_600_000].repeat(12) {
+        let start = random.random_range(0..SCRAPES) * SCRAPE_MS + random.random_range(0..12);
+        let time =
+            TimeRange::new(Timestamp::from_millis(start), Timestamp::from_millis(start + width));
+        let mut listed = Vec::new();
+        for local in &stores {
+            let shard = local.cold().shard(&Query::default());
+            listed.push(treering_metrics::label_values(&shard, "n", &[], time).await.unwrap());
+        }
+        assert_eq!(listed[0], listed[1], "{time:?}");
+    }
 }

@@ -7,9 +7,10 @@ use super::{
     Effort, Encoded, Format, Opened, Value,
     cursor::Cursor,
     damaged,
+    hours::HOUR_MS,
     packed::{self, Packed},
     plain::{self, Plain},
-    summary::{self, Summary},
+    summary::{self, Grain, Summary},
 };
 use crate::{
     format1,
@@ -20,10 +21,12 @@ use crate::{
 const PLAIN: u8 = 0;
 const PACKED: u8 = 1;
 const SUMMARY: u8 = 2;
+const HOURLY: u8 = 3;
 /// Shorter series take about as long to decode as their summaries.
 const MIN_SUMMARISED_SAMPLES: usize = 256;
 /// A block's bytes for each byte that its summary may take.
 const BYTES_PER_SUMMARY_BYTE: usize = 8;
+const BYTES_PER_HOURLY_BYTE: usize = 3;
 
 impl Value for f64 {
     const KIND: u8 = 6;
@@ -54,11 +57,17 @@ impl Value for f64 {
         out.block.push(PACKED);
         packed::encode(runs, &mut out.block);
         let samples: usize = runs.iter().map(|run| run.times.len()).sum();
+        let summarise = |kind: u8, grain, share: usize, summary: &mut Vec<u8>| {
+            summary.push(kind);
+            summary::encode(runs, grain, summary);
+            if summary.len() * share > out.block.len() {
+                summary.clear();
+            }
+        };
         if samples >= MIN_SUMMARISED_SAMPLES * runs.len() {
-            out.summary.push(SUMMARY);
-            summary::encode(runs, &mut out.summary);
-            if out.summary.len() * BYTES_PER_SUMMARY_BYTE > out.block.len() {
-                out.summary.clear();
+            summarise(SUMMARY, Grain::Block, BYTES_PER_SUMMARY_BYTE, &mut out.summary);
+            if runs.iter().any(|run| run.times[run.times.len() - 1] - run.times[0] > HOUR_MS) {
+                summarise(HOURLY, Grain::Hour, BYTES_PER_HOURLY_BYTE, &mut out.hourly);
             }
         }
     }
@@ -69,7 +78,8 @@ impl Value for f64 {
             (PLAIN, Format::One) => Floats::Decoded((format1::plain(cursor)?, window)),
             (PLAIN, Format::Two) => Floats::Plain(Plain::open(&block, cursor, window)?),
             (PACKED, _) => Floats::Packed(Packed::open(&block, cursor, format, window)?.into()),
-            (SUMMARY, Format::Two) => Floats::Summary(Summary::open(&block, cursor)?),
+            (SUMMARY, Format::Two) => Floats::Summary(Summary::open(&block, cursor, Grain::Block)?),
+            (HOURLY, Format::Two) => Floats::Summary(Summary::open(&block, cursor, Grain::Hour)?),
             _ => return Err(damaged("an unknown encoding")),
         })
     }

@@ -6,6 +6,7 @@ pub mod dictionary;
 mod floats;
 mod fraction;
 pub mod histograms;
+pub mod hours;
 pub mod ids;
 pub mod packed;
 mod plain;
@@ -59,6 +60,8 @@ pub struct Encoded {
     pub block: Vec<u8>,
     /// Empty unless it is worth its bytes.
     pub summary: Vec<u8>,
+    /// Its hourly summary, likewise.
+    pub hourly: Vec<u8>,
     /// The hash of each distinct label.
     pub terms: Vec<u64>,
 }

@@ -3,6 +3,9 @@
 //! A summary is each series thinned to a few samples, with the count and the sum of the rest. It
 //! keeps the first and the last, the least and the greatest, stale markers, and both sides of each
 //! fall. So `rate` does the same arithmetic on the same numbers as it would with every sample.
+//! An hourly summary does the same for each stretch between the edges of [`super::hours`].
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use treering_core::Result;
@@ -10,6 +13,7 @@ use treering_core::Result;
 use super::{
     Opened,
     cursor::{Cursor, Put},
+    hours,
     plain::{self, Plain},
 };
 use crate::{
@@ -39,12 +43,36 @@ pub enum Fidelity {
 /// The samples that a summary leaves out of one series. None is a stale marker.
 #[derive(Clone, Copy, Debug)]
 pub struct Skipped {
-    /// A time in the block, which any window holds whole or not at all.
+    /// A time in their stretch, which any window holds whole or not at all.
     pub time_ms: i64,
     pub count: u32,
     /// Their sum, and what rounding took from it.
     pub sum: [f64; 2],
     pub fidelity: Fidelity,
+}
+
+/// Where a summary cuts its series into stretches.
+#[derive(Clone, Copy)]
+pub enum Grain {
+    Block,
+    Hour,
+}
+
+impl Grain {
+    fn stretches(self, times: &[i64]) -> impl Iterator<Item = Range<usize>> {
+        let mut end = 0;
+        std::iter::from_fn(move || {
+            let (start, &first_ms) = (end, times.get(end)?);
+            let edge_ms = if let Self::Hour = self { hours::next_edge(first_ms) } else { i64::MAX };
+            end += times[start..].iter().take_while(|&&time| time <= edge_ms).count();
+            Some(start..end)
+        })
+    }
+
+    /// Whether a stretch with so many samples, before thinning or after, has totals.
+    fn has_totals(self, samples: usize) -> bool {
+        matches!(self, Self::Block) || samples > 1
+    }
 }
 
 /// Lists the positions of the samples to keep.
@@ -94,59 +122,85 @@ fn sum_between(values: &[f64], kept: &[usize]) -> [f64; 2] {
     })
 }
 
-pub fn encode(runs: &[Run<'_, f64>], out: &mut Vec<u8>) {
-    let (mut thinned, mut kept, mut totals) = (Samples::default(), Vec::new(), Vec::new());
+fn put_totals(values: &[f64], kept: &[usize], fidelity: Fidelity, out: &mut Vec<u8>) {
+    let sum = if fidelity > Fidelity::Presence { sum_between(values, kept) } else { [0.0; 2] };
+    let is_whole = sum[1] == 0.0 && sum[0].fract() == 0.0 && sum[0].abs() < MAX_EXACT_INTEGER;
+    let count = (values.len() - kept.len()) as u64;
+    out.put_varint(count << 3 | u64::from(is_whole) << 2 | fidelity as u64);
+    if is_whole {
+        out.put_signed(sum[0] as i64);
+    } else {
+        out.extend(sum.iter().flat_map(|part| part.to_le_bytes()));
+    }
+}
+
+#[inline]
+fn take_totals(totals: &mut Cursor<'_>, time_ms: i64) -> Result<Skipped> {
+    let head = totals.varint()?;
+    let sum = match head & 4 {
+        0 => [totals.array()?, totals.array()?].map(f64::from_le_bytes),
+        _ => [totals.signed()? as f64, 0.0],
+    };
+    let fidelity = match head & 3 {
+        0 => Fidelity::Presence,
+        1 => Fidelity::Totals,
+        _ => Fidelity::Resets,
+    };
+    Ok(Skipped { time_ms, count: (head >> 3) as u32, sum, fidelity })
+}
+
+pub fn encode(runs: &[Run<'_, f64>], grain: Grain, out: &mut Vec<u8>) {
+    let (mut thinned, mut kept, mut all_totals) = (Samples::default(), Vec::new(), Vec::new());
     for run in runs {
-        let fidelity = thin(run.values, &mut kept);
-        let sum =
-            if fidelity > Fidelity::Presence { sum_between(run.values, &kept) } else { [0.0; 2] };
-        let is_whole = sum[1] == 0.0 && sum[0].fract() == 0.0 && sum[0].abs() < MAX_EXACT_INTEGER;
-        let count = (run.values.len() - kept.len()) as u64;
-        totals.put_varint(count << 3 | u64::from(is_whole) << 2 | fidelity as u64);
-        if is_whole {
-            totals.put_signed(sum[0] as i64);
-        } else {
-            totals.extend(sum.iter().flat_map(|part| part.to_le_bytes()));
+        let (mut times, mut values, mut totals) = (Vec::new(), Vec::new(), Vec::new());
+        for stretch in grain.stretches(run.times) {
+            let own = &run.values[stretch.clone()];
+            let fidelity = thin(own, &mut kept);
+            if grain.has_totals(own.len()) {
+                put_totals(own, &kept, fidelity, &mut totals);
+            }
+            times.extend(kept.iter().map(|at| run.times[stretch.start + at]));
+            values.extend(kept.iter().map(|&at| own[at]));
         }
-        let (times, values): (Vec<_>, Vec<_>) =
-            kept.iter().map(|&position| (run.times[position], run.values[position])).unzip();
+        match grain {
+            Grain::Block => all_totals.extend(totals),
+            Grain::Hour => all_totals.put_bytes(&totals),
+        }
         thinned.push(run.id, &times, &values);
     }
-    out.put_bytes(&totals);
+    out.put_bytes(&all_totals);
     plain::encode(&thinned.runs().collect::<Vec<_>>(), out);
 }
 
 pub struct Summary {
+    grain: Grain,
     thinned: Plain,
-    skipped: Vec<Skipped>,
+    totals: Bytes,
+    /// Where each series' totals start.
+    starts: Vec<u32>,
 }
 
 impl Summary {
     /// `cursor` lies in `block`, after the byte that names the encoding.
-    pub fn open(block: &Bytes, mut cursor: Cursor<'_>) -> Result<Self> {
-        let mut totals = Cursor(cursor.bytes()?);
+    pub fn open(block: &Bytes, mut cursor: Cursor<'_>, grain: Grain) -> Result<Self> {
+        let totals = block.slice_ref(cursor.bytes()?);
         let thinned = Plain::open(block, cursor, Millis::ALL)?;
-        let mut skipped = Vec::with_capacity(thinned.rows());
+        let (mut rest, mut starts) = (Cursor(&totals), Vec::with_capacity(thinned.rows()));
         for _ in 0..thinned.rows() {
-            let head = totals.varint()?;
-            let sum = match head & 4 {
-                0 => [totals.array()?, totals.array()?].map(f64::from_le_bytes),
-                _ => [totals.signed()? as f64, 0.0],
-            };
-            let fidelity = match head & 3 {
-                0 => Fidelity::Presence,
-                1 => Fidelity::Totals,
-                _ => Fidelity::Resets,
-            };
-            skipped.push(Skipped { time_ms: 0, count: (head >> 3) as u32, sum, fidelity });
+            let mut left = rest.0.len();
+            match grain {
+                Grain::Block => _ = take_totals(&mut rest, 0)?,
+                Grain::Hour => left = rest.bytes()?.len() + rest.0.len(),
+            }
+            starts.push((totals.len() - left) as u32);
         }
-        Ok(Self { thinned, skipped })
+        Ok(Self { grain, thinned, totals, starts })
     }
 }
 
 impl Opened<f64> for Summary {
     fn rows(&self) -> usize {
-        self.skipped.len()
+        self.starts.len()
     }
 
     fn id(&mut self, row: usize) -> Result<Id> {
@@ -158,13 +212,17 @@ impl Opened<f64> for Summary {
     }
 
     fn append(&mut self, row: usize, out: &mut Pieces<f64>) -> Result<()> {
+        let known = out.times.len();
         self.thinned.append(row, out)?;
-        let time_ms = out.times.last().copied().unwrap_or_default();
-        out.skipped.push(Skipped { time_ms, ..self.skipped[row] });
+        let mut totals = Cursor(&self.totals[self.starts[row] as usize..]);
+        let times = &out.times[known..];
+        for stretch in self.grain.stretches(times).filter(|own| self.grain.has_totals(own.len())) {
+            out.skipped.push(take_totals(&mut totals, times[stretch.end - 1])?);
+        }
         Ok(())
     }
 
     fn weight_bytes(&self) -> usize {
-        self.thinned.weight_bytes() + size_of_val(&self.skipped[..])
+        self.thinned.weight_bytes() + size_of_val(&self.starts[..])
     }
 }

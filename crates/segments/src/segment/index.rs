@@ -33,6 +33,8 @@ pub struct Block {
     pub extent: Extent,
     /// Of no length if it has no summary.
     pub summary: Extent,
+    /// Its hourly summary, likewise.
+    pub hourly: Extent,
 }
 
 impl Block {
@@ -59,9 +61,14 @@ impl Index {
         extents.take_while(move |extent| extent.range().end <= bytes.end)
     }
 
-    /// The blocks must lie end to end, and so must their summaries.
+    /// The blocks must lie end to end, and so must their summaries of each kind.
     fn encode(blocks: &[Block]) -> Vec<u8> {
         let (mut out, mut last_id, mut last_ms) = (Vec::new(), Id::MIN, 0);
+        let has_hourly = blocks.iter().any(|block| block.hourly.length > 0);
+        if has_hourly {
+            out.put_varint(0);
+            out.put_varint(blocks[0].hourly.offset.into());
+        }
         out.put_varint(blocks.len() as u64);
         out.put_varint(blocks[0].extent.offset.into());
         out.put_varint(blocks[0].summary.offset.into());
@@ -77,6 +84,9 @@ impl Index {
             for number in [block.weight, block.extent.length, block.summary.length] {
                 out.put_varint(number.into());
             }
+            if has_hourly {
+                out.put_varint(block.hourly.length.into());
+            }
             last_ms = block.time.first;
         }
         out
@@ -86,7 +96,10 @@ impl Index {
         if format == Format::One {
             return format1::index(cursor);
         }
-        let count = cursor.count()?;
+        let (mut count, mut hourly_offset) = (cursor.count()?, None);
+        if count == 0 {
+            (hourly_offset, count) = (Some(cursor.varint()? as u32), cursor.count()?);
+        }
         let mut offsets = [cursor.varint()? as u32, cursor.varint()? as u32];
         let (mut blocks, mut first) = (Vec::with_capacity(count), 0i64);
         let (mut first_id, mut last_id) = (Id::MIN, Id::MIN);
@@ -101,7 +114,9 @@ impl Index {
             let (series, weight) = ((head >> 1) as u32, cursor.varint()? as u32);
             let (extent, summary) =
                 (next(cursor, &mut offsets[0])?, next(cursor, &mut offsets[1])?);
-            blocks.push(Block { first_id, last_id, time, series, weight, extent, summary });
+            let hourly = hourly_offset.as_mut().map(|offset| next(cursor, offset));
+            let hourly = hourly.transpose()?.unwrap_or_default();
+            blocks.push(Block { first_id, last_id, time, series, weight, extent, summary, hourly });
         }
         Ok(Self(blocks))
     }

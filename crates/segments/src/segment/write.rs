@@ -33,7 +33,7 @@ pub const PIECE_WEIGHT: usize = 1 << 20;
 struct Draft {
     file: FileBuilder,
     blocks: Vec<Block>,
-    summaries: Vec<Vec<u8>>,
+    summaries: Vec<[Vec<u8>; 2]>,
     postings: Vec<(u64, u16)>,
     notes: Notes,
     records: u64,
@@ -151,10 +151,10 @@ impl<'a, V: Value> SegmentWriter<'a, V> {
             encoded.block.clear();
             V::encode(&runs, self.effort, encoded);
             postings.extend(encoded.terms.drain(..).map(|hash| (hash, blocks.len() as u16)));
-            summaries.push(mem::take(&mut encoded.summary));
+            summaries.push([&mut encoded.summary, &mut encoded.hourly].map(mem::take));
             let (series, weight) = (runs.len() as u32, weight as u32);
-            let (extent, summary) = (file.push(&encoded.block), Extent::default());
-            blocks.push(Block { first_id, last_id, time, series, weight, extent, summary });
+            let (extent, (summary, hourly)) = (file.push(&encoded.block), Default::default());
+            blocks.push(Block { first_id, last_id, time, series, weight, extent, summary, hourly });
             notes.series += u64::from(series);
         }
         let ids = self.slab.ids.iter();
@@ -174,12 +174,12 @@ impl<'a, V: Value> SegmentWriter<'a, V> {
             mem::take(&mut self.draft);
         let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return };
         let keys = whole_families(first.first_id.prefix(), last.last_id.prefix());
-        for (block, summary) in blocks.iter_mut().zip(summaries) {
-            block.summary = match summary.is_empty() {
-                true => Extent { offset: file.size() as u32, length: 0 },
-                false => file.push(&summary),
-            };
-        }
+        let mut push = |summary: &[u8]| match summary.is_empty() {
+            true => Extent { offset: file.size() as u32, length: 0 },
+            false => file.push(summary),
+        };
+        blocks.iter_mut().zip(&summaries).for_each(|(block, own)| block.summary = push(&own[0]));
+        blocks.iter_mut().zip(&summaries).for_each(|(block, own)| block.hourly = push(&own[1]));
         if !postings.is_empty() && blocks.len() >= terms::MIN_BLOCKS {
             notes.terms = Some(Terms::write(postings, blocks.len(), &mut file));
         }
