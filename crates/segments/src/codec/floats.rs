@@ -26,7 +26,8 @@ const HOURLY: u8 = 3;
 const MIN_SUMMARISED_SAMPLES: usize = 256;
 /// A block's bytes for each byte that its summary may take.
 const BYTES_PER_SUMMARY_BYTE: usize = 8;
-const BYTES_PER_HOURLY_BYTE: usize = 3;
+/// A block's samples for each byte that its hourly summary may take.
+const SAMPLES_PER_HOURLY_BYTE: usize = 3;
 
 impl Value for f64 {
     const KIND: u8 = 6;
@@ -57,17 +58,22 @@ impl Value for f64 {
         out.block.push(PACKED);
         packed::encode(runs, &mut out.block);
         let samples: usize = runs.iter().map(|run| run.times.len()).sum();
-        let summarise = |kind: u8, grain, share: usize, summary: &mut Vec<u8>| {
+        let summarise = |kind: u8, grain, most_bytes: usize, summary: &mut Vec<u8>| {
             summary.push(kind);
             summary::encode(runs, grain, summary);
-            if summary.len() * share > out.block.len() {
+            if summary.len() > most_bytes {
                 summary.clear();
             }
         };
         if samples >= MIN_SUMMARISED_SAMPLES * runs.len() {
-            summarise(SUMMARY, Grain::Block, BYTES_PER_SUMMARY_BYTE, &mut out.summary);
+            summarise(
+                SUMMARY,
+                Grain::Block,
+                out.block.len() / BYTES_PER_SUMMARY_BYTE,
+                &mut out.summary,
+            );
             if runs.iter().any(|run| run.times[run.times.len() - 1] - run.times[0] > HOUR_MS) {
-                summarise(HOURLY, Grain::Hour, BYTES_PER_HOURLY_BYTE, &mut out.hourly);
+                summarise(HOURLY, Grain::Hour, samples / SAMPLES_PER_HOURLY_BYTE, &mut out.hourly);
             }
         }
     }
