@@ -517,7 +517,7 @@ fn a_node_that_spins_swells_or_dies_is_caught() {
 fn a_slow_recovery_is_caught() {
     let resumes_after = |trial, wait_ms: i64| {
         let crashed = Story::new(Signal::Logs).then(Event::Trial(trial));
-        let (index, fresh) = (crashed.entries.len() - 1, Record { time_ms: NOW_MS + 12_000, ..A });
+        let (index, fresh) = (crashed.entries.len() - 1, Record { time_ms: NOW_MS + 14_000, ..A });
         let mut story = Signal::ALL
             .into_iter()
             .fold(crashed, |story, signal| Story { signal, ..story }.acked(&[fresh]));

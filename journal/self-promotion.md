@@ -1,0 +1,47 @@
+# Self-promotion: when a standby takes over, and what reads pay for it
+
+**Problem.** [followers.md](followers.md) lets a standby promote itself at any moment, and leaves open when it should. A false alarm seals a healthy log and doubles
+one node's load, which could raise the next alarm. And every read now needs a proof from its owner, which must not make reads wait.
+
+Figures are from the simulation at 20 to 200 ms of store latency, as the median and worst of 20 seeds, unless they say otherwise.
+
+## Detection
+
+| An owner is | By its lease, as in 0.4.0 | By its standby | The floor that was drawn beforehand |
+| --- | --- | --- | --- |
+| Killed | up to 2.7 s | 0.87, 0.98 s | 1.02, 1.24 s |
+| Paused | up to 2.7 s | 1.06, 1.25 s | The same |
+| Cut off from all but the bucket | up to 3.4 s | 0.98, 1.35 s | The same |
+| Healthy, and taken for dead | | 0.82, 1.00 s | |
+
+Each cell is the longest write through another node.
+
+- **The owner holds the standby's call for 100 ms.** A poll would cost the same. But an open call fails when the process dies, which is why a kill beats the floor, and it lets a sealed owner speak at once.
+- **Witnesses.** The design had none. But a standby that is cut off from the nodes and not from the bucket would seal a healthy log, and nobody could reach it until its lease ended.
+  So up to six members call the owner during the last 150 ms of the silence, which adds no time. Half must miss it, and one that reaches it ends the alarm. Losing or cutting off a standby then costs a write nothing: 476, 486 ms.
+- **Overload.** A member agrees only to a silence of three times the longest delay that it has itself seen in a minute. At first only the standby judged so. One paused owner would then have made its standby slow to act for a minute,
+  and one lucky standby could misjudge a starved cluster. As a vote, it follows the median member. Five nodes that all pause for longer and longer, up to 2 s, promote nobody.
+- **Only a standby that has caught up with all of the log's databases promotes itself.** Otherwise a false alarm would cost a loading. This also limits cascades: after a promotion there is no next one until a new standby has been appointed and has loaded.
+
+Two nodes have no witness. If their link is cut, each takes the other's databases.
+
+## What reads pay
+
+The model's rules were safe and, taken literally, too slow. A test that reads every 10 ms through a shutdown allows 100 ms, and got 451.
+
+| Rule as first modelled | What happened | Now |
+| --- | --- | --- |
+| After a dismissal the owner stores a slot | Every shutdown, move and change of standby dismisses one, so reads waited for a tick and a PUT | If the owner saw that standby on its last map, there can be no other, and its word that it has stopped will do. A slot is for a standby that is dead, and leaves before its tick |
+| The owner's map is no older than the querier's | A node can read a new map up to 200 ms before the coordinator hears that it is stored and passes it on. Any change to any database then stalled that node's reads | The reader sends that database's holding. The owner asks a standby that it has not heard of for its word |
+| Only a node that follows gives the word | The same wait, at a standby that has not seen its appointment | Its generation shows that it cannot have served |
+| With no word, a slot | With a dead standby and a store that takes no writes, a healthy owner answered nothing | After 500 ms, a manifest that is still its own |
+
+I first had a standby *resign* as it shut down, so that the map need record no dismissal. That left moves and changes of standby, and the worst read at 259 to 315 ms. The dismissed standby's word covers all three, so resignation was deleted.
+All four changes are in the model, which still fails without any one rule. In `crates/sim/src/promotion.rs` the product fails without `Proof`, `Generation`, `OnlyFollowerVouches`, `Fence` or `StillNamed`.
+Those need scripted scenarios with an idle owner, since a busy one meets the seal within a tick.
+
+## Smaller findings
+
+- A standby's lease is never reported as used, so once dismissed it looked like a claim that a damaged manifest might have lost. The next promotion would have searched that member's logs first, for three more round trips. The map now forgets a standby that its owner has fenced.
+- Telling gateways of a planned handoff at once made writes slower, 577 ms against under 500. The news passed the old owner's last acknowledgments, and those parts were sent again.
+- A dismissed standby took the flag of a handoff to its replacement for its own, and began to take over by force. No answer was wrong, since the rules allow for that.
