@@ -81,6 +81,8 @@ fn join_on_a_slow_store(seed: u64, load_seconds: u64) -> (u64, u64) {
             sleep(seconds(90)).await;
             world.store.faults.lock().slow.clear();
             toy::LOAD_SECONDS.set(0);
+            // Loadings that have begun take their time.
+            sleep(seconds(2 * load_seconds)).await;
         };
         cluster.under_load(seconds(1), 30, join).await;
         cluster.audit(0).await;
@@ -95,11 +97,8 @@ fn on_a_slow_store_no_handoff_is_forced() {
 }
 
 #[test]
-fn and_one_that_is_forced_for_its_loading_seals_no_living_writers_log() {
-    for seed in 0..4 {
-        let (takeovers, failed) = join_on_a_slow_store(seed, 50);
-        assert!(takeovers > 0 && failed == 0, "seed {seed}: {takeovers}, {failed}");
-    }
+fn nor_is_one_whose_taker_is_slow_to_load() {
+    (0..4).for_each(|seed| assert_eq!(join_on_a_slow_store(seed, 50), (0, 0), "seed {seed}"));
 }
 
 /// Its probes pass, so it is not cordoned.

@@ -48,12 +48,13 @@ impl Writer {
     pub async fn witness(&self, owner: MemberId, late_by: Duration) -> Testimony {
         let (cx, map, began) = (&self.cx, self.cx.view.map(), self.cx.now());
         let Some(address) = map.address(owner) else { return Testimony::Unsure };
-        if cx.call::<()>(address, &Request::Ping, WITNESS_WAIT).await.is_ok() {
-            Testimony::Alive
-        } else if cx.now() > began + WITNESS_WAIT + OWN_STALL || self.is_usual(late_by) {
-            Testimony::Unsure
-        } else {
-            Testimony::Lost
+        match timeout(WITNESS_WAIT, cx.exchange::<()>(address, &Request::Ping, None)).await {
+            Ok(Ok(_)) => Testimony::Alive,
+            Err(_) if cx.now() > began + WITNESS_WAIT + OWN_STALL || self.is_usual(late_by) => {
+                Testimony::Unsure
+            }
+            // No delay explains a connection that is refused.
+            Ok(Err(_)) | Err(_) => Testimony::Lost,
         }
     }
 
@@ -98,7 +99,7 @@ impl Writer {
             let Ok(standings) =
                 self.cx.call::<Vec<Standing>>(address, &request, LONGEST_LEASE).await
             else {
-                if self.is_lost(owner, Duration::MAX).await {
+                if self.is_lost(owner, None).await {
                     self.promote(&self.followed(owner), Seal::AtOnce, "its owner takes no calls");
                 }
                 sleep(SIGN_OF_LIFE_EVERY).await;
@@ -123,15 +124,16 @@ impl Writer {
             let ask_at = due.max(cx.now()) + SILENCE - WITNESS_WAIT;
             cx.sleep_until(ask_at).await;
             let late_by = ask_at + WITNESS_WAIT - due;
-            if cx.now() <= ask_at + OWN_STALL && self.is_lost(owner, late_by).await {
+            if cx.now() <= ask_at + OWN_STALL && self.is_lost(owner, Some(late_by)).await {
                 return cx.sleep_until(due + late_by).await;
             }
         }
     }
 
     /// Whether this node could take the owner's place, and no witness reaches the owner. Half of all
-    /// who are concerned must say so, or else it may be this node that is cut off.
-    async fn is_lost(&self, owner: MemberId, late_by: Duration) -> bool {
+    /// who are concerned must say so, or else it may be this node that is cut off. A call that has
+    /// failed is not `late_by` anything.
+    async fn is_lost(&self, owner: MemberId, late_by: Option<Duration>) -> bool {
         let (cx, map, tenures) = (&self.cx, self.cx.view.map(), self.followed(owner));
         let is_fit = cx.view.age() < FRESH_FOR
             && map.members.get(&cx.id).is_some_and(|own| !own.leaving)
@@ -139,13 +141,14 @@ impl Writer {
         let Some(address) = map.address(owner).filter(|_| is_fit && !tenures.is_empty()) else {
             return false;
         };
-        let request = Request::Witness { owner, late_by };
+        let request = Request::Witness { owner, late_by: late_by.unwrap_or(WITNESS_WAIT) };
         let witnesses = cx.some_members(&map, address, WITNESSES).into_iter();
         let mut replies = FuturesUnordered::from_iter(
             witnesses
                 .map(|witness| cx.call::<Testimony>(witness, &request, WITNESS_WAIT + OWN_STALL)),
         );
-        let mut lacking = replies.len().div_ceil(2) + usize::from(self.is_usual(late_by));
+        let mut lacking = replies.len().div_ceil(2)
+            + usize::from(late_by.is_some_and(|delay| self.is_usual(delay)));
         while lacking > 0 {
             match replies.next().await {
                 Some(Ok(Testimony::Lost)) => lacking -= 1,
