@@ -136,7 +136,7 @@ impl Coordinator {
             .filter(|(id, member)| **id != cx.id && cx.links.is_direct(&member.address))
             .map(|(&id, member)| (id, member.address.as_str()))
             .collect();
-        let (began, mut roster) = (cx.now(), Roster::new(&first, cx.now()));
+        let mut roster = Roster::new(&first, cx.now());
         loop {
             let (round_began, request) = (cx.now(), Request::Canvass { rank });
             let ask = async |(&id, address): (&MemberId, &&str)| {
@@ -188,11 +188,12 @@ impl Coordinator {
                 && seen.unchanged_since + DROPPED_WITHIN / 2 < lost_at
                 && (seen.confirmed_at >= lost_at + DROPPED_WITHIN + HEARTBEAT_EVERY
                     || cause == Cause::Vacant && seen.confirmed_at >= lost_at);
+            // Members that have answered no ballot were probably lost with the coordinator, and a second
+            // write of the map would come a second later.
+            let is_shared = is_abandoned || cause == Cause::Silent;
             for &id in others.keys() {
-                if is_abandoned || Some(id) == incumbent && !silence.is_zero() {
+                if is_shared || Some(id) == incumbent && !silence.is_zero() {
                     roster.note_absent(id, silent_since);
-                } else if cause == Cause::Silent {
-                    roster.note_absent(id, began);
                 }
             }
             if cause == Cause::Vacant || is_abandoned {

@@ -156,6 +156,20 @@ fn a_standby_that_is_lost_or_cannot_reach_its_owner_delays_no_write() {
     assert!(worst_of("a standby is lost", scenario) <= Duration::from_millis(500));
 }
 
+/// With no zones to go by, an owner may be lost together with its standby.
+#[test]
+fn an_owner_its_standby_and_the_coordinator_are_replaced_by_one_map() {
+    let scenario = async |seed| {
+        let cluster = Cluster::with_standbys(seed, 9).await;
+        let (world, (owner, standby)) = (&cluster.world, cluster.world.pair(1));
+        let lost = [owner, standby, world.coordinator().unwrap().machine];
+        cluster
+            .ride(&lost, seconds(4), || lost.iter().for_each(|&at| world.hosts()[at].pause()))
+            .await
+    };
+    assert!(worst_of("a third is lost", scenario) <= Duration::from_millis(3500));
+}
+
 #[test]
 fn a_store_that_is_slow_for_all_promotes_nobody() {
     for seed in 0..SEEDS / 4 {
