@@ -4,6 +4,7 @@
 while 82 of 192 cores idled. The gate leaves all of an incident's faults about 4 s of late writes, and no write may wait over 1.5 s.
 
 This entry is the design, as modelled in `crates/model/src/followers` before any product code. [fewer-logs.md](fewer-logs.md) decides who has a log.
+[self-promotion.md](self-promotion.md) has what building it changed: four rules became cheaper for reads.
 
 ## How a failover begins
 

@@ -22,8 +22,26 @@ Each cell is the longest write through another node.
 - **Overload.** A member agrees only to a silence of three times the longest delay that it has itself seen in a minute. At first only the standby judged so. One paused owner would then have made its standby slow to act for a minute,
   and one lucky standby could misjudge a starved cluster. As a vote, it follows the median member. Five nodes that all pause for longer and longer, up to 2 s, promote nobody.
 - **Only a standby that has caught up with all of the log's databases promotes itself.** Otherwise a false alarm would cost a loading. This also limits cascades: after a promotion there is no next one until a new standby has been appointed and has loaded.
+- **A failed call is not a death.** I first let any error skip the silence. But a call also fails when its route changes, and that promoted a standby in a starved cluster. Now the witnesses must be refused too.
 
 Two nodes have no witness. If their link is cut, each takes the other's databases.
+
+## Real processes
+
+Single runs of a release build near `6781b6c`, on three cores that other work also used. The load was light: 10 or 20 requests of 500 series a second, each of which needs every owner. So the figures leave out the replay of large slots.
+No request failed, and no log shows a false alarm. The figures for 0.4.0 are from an earlier run of the same scripts, in which every node owned.
+
+| Fault | Longest write, 0.4.0 | Now | Longest query, now |
+| --- | --- | --- | --- |
+| An owner of 12 nodes is killed | 2.2 s | 0.66 s | 0.56 s |
+| It is paused | 2.2 s | 0.91 s | 1.09 s |
+| The coordinator, which owns, is killed | | 0.70 s | 0.99 s |
+| One of 24 is killed every 20 s, four times | p99 2.3 s | p99 0.71 s, longest 0.95 s | 1.34 s |
+| 8 of 24 are paused with the coordinator, as one zone of three | 5.5 s for 4 of 12 | 1.00 s | 1.09 s |
+| The same with no `--zone` | | 4.02 s | 4.42 s |
+
+In the last row the owners' standbys were lost too. The election dropped only the coordinator, since the others had been asked for less than a lease, and the next map could come only a second later.
+A candidate now dates the silence of members that answer no ballot from the coordinator's. In the simulation that case then takes 2.77, 3.00 s. It has not been run again on real processes.
 
 ## What reads pay
 

@@ -81,8 +81,11 @@ fn join_on_a_slow_store(seed: u64, load_seconds: u64) -> (u64, u64) {
             sleep(seconds(90)).await;
             world.store.faults.lock().slow.clear();
             toy::LOAD_SECONDS.set(0);
-            // Loadings that have begun take their time.
-            sleep(seconds(2 * load_seconds)).await;
+            // It loads several at once, over one link.
+            let deadline = world.elapsed() + seconds(8 * load_seconds);
+            while cluster.node(4).counters().databases_owned == 0 && world.elapsed() < deadline {
+                sleep(seconds(1)).await;
+            }
         };
         cluster.under_load(seconds(1), 30, join).await;
         cluster.audit(0).await;
