@@ -118,6 +118,8 @@ async fn leave_together(seed: u64, leaving: usize, load_seconds: u64) -> Duratio
     let config = Config { flush_bytes: 10_000, flush_interval: seconds(3), ..Config::new("") };
     let cluster = Cluster::start(seed, 8, config).await;
     let leavers = &cluster.world.hosts()[8 - leaving..];
+    let first_openings: u64 =
+        (0..8 - leaving).map(|own| cluster.node(own).counters().takeovers).sum();
     let action = async {
         sleep(seconds(10)).await;
         toy::LOAD_SECONDS.set(load_seconds);
@@ -126,7 +128,9 @@ async fn leave_together(seed: u64, leaving: usize, load_seconds: u64) -> Duratio
     };
     let wait = cluster.longest_wait(action).await;
     assert_eq!(cluster.client_errors(), 0, "seed {seed}");
-    assert_eq!(cluster.total(|counters| counters.handoffs), leaving as u64, "seed {seed}");
+    // One that goes to its warm standby first may be moved again, for balance.
+    assert!(cluster.total(|counters| counters.handoffs) >= leaving as u64, "seed {seed}");
+    assert_eq!(cluster.total(|counters| counters.takeovers), first_openings, "seed {seed}");
     cluster.audit(0).await;
     wait
 }
