@@ -39,6 +39,9 @@ pub struct Heartbeat {
     pub memory: f32,
     /// The databases that it has loaded as a replica.
     pub warm_replicas: Vec<DatabaseId>,
+    /// The part of `query_cores` for databases that it does not hold, whose holders had no free core.
+    #[serde(default)]
+    pub spilled_cores: Vec<(DatabaseId, f32)>,
     /// The cores that each database's queries have lately used on this node.
     pub query_cores: Vec<(DatabaseId, f32)>,
     /// How many nodes like it its present work calls for.

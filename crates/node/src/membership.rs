@@ -243,6 +243,7 @@ impl Candidate for Membership {
             busy: busy as f32,
             memory: (held + self.writer.followers.memory_bytes()) as f32
                 / config.memory_bytes.max(1) as f32,
+            spilled_cores: self.writer.spilled.cores(self.cx.now()),
             warm_replicas: self.writer.followers.warm_replicas(),
             query_cores: self.writer.demand.cores(self.cx.now()),
             demand: (lately_busy / USUAL_CPU_SHARE).max(memory / USUAL_MEMORY_SHARE) as f32,

@@ -9,7 +9,7 @@ use treering_context::within;
 use treering_core::{
     DatabaseId, Databases, KeySet, Query, Result, Scope, Selection, Snapshot, Survey,
 };
-use treering_map::{Map, MemberId, timers::READ_DEADLINE};
+use treering_map::{Holding, Map, MemberId, timers::READ_DEADLINE};
 
 use super::Node;
 
@@ -61,12 +61,25 @@ impl Node {
     }
 
     /// Counts what a task has used against the current databases with its keys, of those that it has `read`.
-    pub fn note_query_cost(&self, read: &BTreeSet<DatabaseId>, keys: &KeySet, used: Duration) {
+    pub fn note_query_cost(
+        &self,
+        read: &BTreeSet<DatabaseId>,
+        keys: &KeySet,
+        used: Duration,
+        was_declined: bool,
+    ) {
         let map = self.map();
         let read = read.iter().filter_map(|&id| map.database(id));
         let read = read.filter(|own| own.is_current(&map) && keys.overlaps(own.bounds.keys));
         let ids = Vec::from_iter(read.map(|own| own.id));
         self.0.writer.demand.add(&ids, used, self.0.cx.now());
+        let is_held = |&id: &DatabaseId| {
+            let owner = map.holding(id).and_then(Holding::owner);
+            map.followers(id).chain(owner).any(|member| member == self.id())
+        };
+        if was_declined && !ids.iter().any(is_held) {
+            self.0.writer.spilled.add(&ids, used, self.0.cx.now());
+        }
     }
 
     pub async fn reading(&self, Basis(generation): Basis) -> Result<Reading> {

@@ -77,7 +77,8 @@ impl Worker {
         }
         let (node, keys, before) = (self.node.clone(), assignment.keys.clone(), query.rank().used);
         // A task that is shed or cancelled was demand too.
-        defer!(node.note_query_cost(&query.stats().databases, &keys, query.rank().used - before));
+        let (used, was_declined) = (|| query.rank().used - before, assignment.was_declined);
+        defer!(node.note_query_cost(&query.stats().databases, &keys, used(), was_declined));
         self.compute(&query, assignment).await.map(Answer::Done)
     }
 

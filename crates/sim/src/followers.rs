@@ -26,7 +26,7 @@ impl World {
             *host.busy_cores.lock() = 0.7;
             if let Some(node) = host.node() {
                 let all = node.map().databases().map(|database| database.id).collect();
-                node.note_query_cost(&all, &KeySet::all(), time / 2);
+                node.note_query_cost(&all, &KeySet::all(), time / 2, false);
             }
         }
     }

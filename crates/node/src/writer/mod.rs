@@ -70,6 +70,7 @@ pub(crate) struct Writer {
     /// How late signs of life, and this node's own timers, have been.
     delays: Mutex<Lapses>,
     pub demand: Demand,
+    pub spilled: Demand,
     pub followers: Arc<Followers>,
     inbox: inbox::Inbox,
     pub intake: intake::Intake,
@@ -80,6 +81,7 @@ impl Writer {
         let shared = Arc::new(Shared::new(cx.clone()));
         Self {
             demand: Demand::default(),
+            spilled: Demand::default(),
             followers: Arc::new(Followers::new(shared.clone())),
             shared,
             news: Notify::new(),

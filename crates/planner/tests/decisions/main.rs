@@ -105,6 +105,7 @@ impl Bench {
             memory: 0.0,
             warm_replicas: followed.map(|(&id, _)| id).collect(),
             query_cores: Vec::new(),
+            spilled_cores: Vec::new(),
             demand: 1.0,
             flags,
             leases: held.map(report).collect(),

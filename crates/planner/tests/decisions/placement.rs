@@ -121,6 +121,20 @@ fn a_hot_database_gets_replicas_on_query_nodes_within_seconds_and_loses_them_whe
 }
 
 #[test]
+fn a_node_that_takes_a_databases_spilled_queries_becomes_its_replica_though_no_holder_looks_busy() {
+    let mut bench = Bench::with_members(3);
+    bench.adjust = Box::new(|_, beat| {
+        if beat.from.0 == 3 {
+            beat.member.roles.writer = false;
+            (beat.query_cores, beat.spilled_cores) = (vec![(HOT, 0.5)], vec![(HOT, 0.5)]);
+        }
+    });
+    bench.join(3..4);
+    bench.run(seconds(10));
+    assert!(bench.map().replicas[&HOT].iter().map(|member| member.0).eq([3]));
+}
+
+#[test]
 fn owners_trade_databases_until_their_queries_and_writes_are_even() {
     let mut bench = Bench::with_members(4);
     // Dealt in runs, these four have one owner.
