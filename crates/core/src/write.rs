@@ -37,6 +37,11 @@ pub trait Batch: Send + Sync + 'static {
         None
     }
 
+    /// Whether its request had to wait long to be decoded, so that its flow offers more than is taken.
+    fn is_backlog(&self) -> bool {
+        false
+    }
+
     /// Asks for the memory to keep so many more bytes of parts. Each part repeats what its rows
     /// share with others, so all of them can be many times the batch.
     fn hold(&self, _bytes: usize) -> Result<()> {

@@ -14,6 +14,8 @@ use treering_core::{Error, Headroom, Rate, Result, Signal};
 
 /// A part on its way to the log is held as it came, as a record, and in the HTTP client.
 const PART_COPIES: u64 = 2;
+/// A part of a backlog stands for so many more that wait at the gateways.
+const BACKLOG_FACTOR: u64 = 7;
 /// Tenants that have gone quiet are forgotten this often.
 const FORGET_EVERY: Duration = Duration::from_secs(60);
 
@@ -111,6 +113,11 @@ impl Budget {
         Ok(Admitted { budget: self.clone(), signal, bytes, leeway })
     }
 
+    /// A storm that is being held back would otherwise look no busier than its neighbours.
+    pub fn note_backlog(&self, part: &Admitted, tenant: u64, now: Duration) {
+        self.tenants[part.signal as usize].lock().add(tenant, part.bytes * BACKLOG_FACTOR, now);
+    }
+
     /// The limit, or less if the process has no room to reach it.
     fn present_limit(&self, held_bytes: u64) -> u64 {
         self.limit_bytes.min(held_bytes.saturating_add(self.headroom.bytes()))
@@ -193,6 +200,15 @@ mod tests {
         let budget = Arc::new(Budget::new(80_000, Headroom::default()));
         let held = [1, 2, 3].map(|tenant| fill(&budget, Signal::Logs, tenant));
         assert_eq!(held.each_ref().map(Vec::len), [600, 86, 12]);
+    }
+
+    #[test]
+    fn so_does_one_that_is_held_to_its_neighbours_rate() {
+        let (budget, now) = (Arc::new(Budget::new(80_000, Headroom::default())), Duration::ZERO);
+        let admit = |tenant| budget.admit(Signal::Logs, false, tenant, 50, now).ok();
+        let pair = || Some((admit(1).inspect(|own| budget.note_backlog(own, 1, now))?, admit(2)?));
+        let _held = Vec::from_iter(std::iter::from_fn(pair));
+        assert!(fill(&budget, Signal::Logs, 2).len() > 80);
     }
 
     #[test]

@@ -25,6 +25,7 @@ struct Account {
 struct Charged {
     batch: Arc<dyn Batch>,
     memory: Arc<PartsMemory>,
+    is_backlog: bool,
 }
 
 impl PartsMemory {
@@ -34,7 +35,8 @@ impl PartsMemory {
     }
 
     pub fn charging(self: &Arc<Self>, batch: Arc<dyn Batch>) -> Arc<dyn Batch> {
-        Arc::new(Charged { batch, memory: self.clone() })
+        let is_backlog = self.0.lock().permit.is_backlog;
+        Arc::new(Charged { batch, memory: self.clone(), is_backlog })
     }
 
     /// Why a part found no memory, if one did not.
@@ -66,6 +68,10 @@ impl Batch for Charged {
 
     fn field(&self, row: u32, name: &str) -> Option<&str> {
         self.batch.field(row, name)
+    }
+
+    fn is_backlog(&self) -> bool {
+        self.is_backlog
     }
 
     fn hold(&self, bytes: usize) -> Result<()> {

@@ -198,6 +198,9 @@ pub struct PartHead {
     /// Exemplars and metadata are stored as lines, but a request of samples fails without them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_internal: bool,
+    /// More of its flow waits at the gateway.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_backlog: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fence: Option<treering_core::Fence>,
 }

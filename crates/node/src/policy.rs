@@ -230,6 +230,10 @@ impl Batch for Passed {
         (fence != Fence::default()).then_some(fence)
     }
 
+    fn is_backlog(&self) -> bool {
+        self.batch.is_backlog()
+    }
+
     fn hold(&self, bytes: usize) -> Result<()> {
         self.batch.hold(bytes)
     }

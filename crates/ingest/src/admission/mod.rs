@@ -98,6 +98,8 @@ pub(crate) struct Permit {
     is_large: bool,
     arrived_at: Instant,
     has_started: bool,
+    /// It waited long for its turn.
+    pub is_backlog: bool,
     is_decoding: bool,
     /// Set if its flow is past its rate, which no wait would cure.
     over_rate: Option<Error>,
@@ -165,6 +167,7 @@ impl Admission {
             is_large: false,
             arrived_at: now,
             has_started: false,
+            is_backlog: false,
             is_decoding: false,
             over_rate,
         }
@@ -324,6 +327,7 @@ impl Permit {
         };
         held.replace(self, self.bytes, 0);
         (self.is_decoding, self.has_started) = (true, true);
+        self.is_backlog = queued_at.elapsed() > LONGEST_TURN;
         held.replace(self, 0, self.bytes);
         Ok(turn)
     }

@@ -45,6 +45,7 @@ impl Parcel {
             length: encoded.bytes.len() as u64,
             is_compressed: encoded.is_compressed,
             is_internal: batch.tenant().is_internal(),
+            is_backlog: batch.is_backlog(),
             fence: batch.fence(),
         };
         let piece = Piece { rows: rows.len() as u32, digest: *digest };

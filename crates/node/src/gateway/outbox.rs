@@ -109,11 +109,15 @@ impl Outbox {
                     .for_each(|(tally, at)| tally.settle(at, outcome.clone(), None));
                 continue;
             };
-            let new = || Queue { address: address.into(), ..Queue::default() };
+            let new = || Queue {
+                address: address.into(),
+                timetable: Timetable::new(self.cx.config.log_interval),
+                ..Queue::default()
+            };
             let queue = by_writer.entry(writer).or_insert_with(new);
             queue.bytes += weight(&parcel);
             queue.parcels.push(parcel);
-            let departure = queue.timetable.departure(now, members, has_waited);
+            let departure = queue.timetable.departure(now, has_waited);
             let due_at = *queue.due_at.insert(departure.min(queue.due_at.unwrap_or(departure)));
             if due_at <= now.monotonic || queue.bytes >= full_bytes {
                 ready.push(writer);

@@ -8,17 +8,15 @@ use std::{collections::VecDeque, time::Duration};
 use treering_core::{Timestamp, nanos};
 use treering_map::message::Receipt;
 
-/// Messages leave to arrive this long before a tick. The first has most of the parts, and time for
-/// a hiccup or a second trip. The others have what came since, and little is lost if they are late.
+/// Messages leave to arrive this long before a tick. The first has most of the parts, and time for a
+/// hiccup. The second has time for a second trip. The parts of the third have waited so little that
+/// the next tick is still in time for them.
 const LEADS: [Duration; 3] =
-    [Duration::from_millis(40), Duration::from_millis(10), Duration::from_millis(3)];
-/// The least pause between two messages grows with the cluster, until it would show in
-/// acknowledgments.
-const GAP_PER_MEMBER: Duration = Duration::from_micros(500);
-const MAX_GAP: Duration = Duration::from_millis(20);
+    [Duration::from_millis(60), Duration::from_millis(18), Duration::from_millis(4)];
 /// The parts that one reply sends back leave again together.
 const GATHER_FOR: Duration = Duration::from_millis(1);
-const GRAINS_PER_GAP: u32 = 4;
+/// Writers that are this nearly as far share a departure, and so one wake-up of this node.
+const GRAIN_NANOS: i64 = 2_000_000;
 const REMEMBERED_LAGS: usize = 7;
 
 /// One moment on a gateway's two clocks.
@@ -30,8 +28,8 @@ pub(super) struct Moment {
 
 #[derive(Default)]
 pub(super) struct Timetable {
-    /// The writer's log interval. While it is unknown or zero, parts are sent without delay.
-    interval: Option<Duration>,
+    /// The writer's log interval.
+    interval: Duration,
     /// From a message's leaving, on this clock, to its parts' being in the log's queue, on the
     /// writer's. That covers the network, the writer's backlog, and the clocks' difference.
     lags_nanos: VecDeque<i64>,
@@ -40,26 +38,27 @@ pub(super) struct Timetable {
 }
 
 impl Timetable {
+    /// Until it replies, the writer is taken to tick when this node does.
+    pub fn new(interval: Duration) -> Self {
+        Self { interval, ..Self::default() }
+    }
+
     /// When a part that is ready now should leave, on the monotonic clock. One that `has_waited`
     /// for a departure before is not held for another.
-    pub fn departure(&self, now: Moment, members: usize, has_waited: bool) -> Duration {
+    pub fn departure(&self, now: Moment, has_waited: bool) -> Duration {
         if has_waited {
             return now.monotonic + GATHER_FOR;
         }
-        let Some(last_sent) = self.last_sent else { return now.monotonic };
-        let gap = (GAP_PER_MEMBER * members as u32).min(MAX_GAP);
-        let soonest = (last_sent + gap).max(now.monotonic);
+        let interval = self.interval;
         // After a whole tick without a message, company is unlikely.
-        let interval = self.interval.filter(|&interval| now.monotonic < last_sent + interval);
-        let Some(interval) = interval else { return soonest };
-        // Writers that are about as far share a departure, and so one wake-up of this node.
-        let grain = nanos(gap / GRAINS_PER_GAP).max(1);
-        let lag =
-            self.median_lag_nanos.wrapping_add(grain / 2).div_euclid(grain).wrapping_mul(grain);
-        let arrival = now.wall.0.wrapping_add(lag).wrapping_add(nanos(soonest - now.monotonic));
+        if self.last_sent.is_none_or(|sent| now.monotonic >= sent + interval) {
+            return now.monotonic;
+        }
+        let grains = self.median_lag_nanos.wrapping_add(GRAIN_NANOS / 2).div_euclid(GRAIN_NANOS);
+        let arrival = now.wall.0.wrapping_add(grains.wrapping_mul(GRAIN_NANOS));
         let wait = |lead| arrival.wrapping_add(nanos(lead)).wrapping_neg();
         let waits = LEADS.map(|lead| wait(lead).rem_euclid(nanos(interval).max(1)) as u64);
-        soonest + Duration::from_nanos(waits.into_iter().min().unwrap_or_default())
+        now.monotonic + Duration::from_nanos(waits.into_iter().min().unwrap_or_default())
     }
 
     pub fn is_idle_since(&self, moment: Duration) -> bool {
@@ -71,7 +70,7 @@ impl Timetable {
     }
 
     pub fn note_receipt(&mut self, sent_at: Timestamp, receipt: Receipt) {
-        self.interval = Some(receipt.log_interval);
+        self.interval = receipt.log_interval;
         self.lags_nanos.truncate(REMEMBERED_LAGS - 1);
         self.lags_nanos.push_front(receipt.queued_at.0.wrapping_sub(sent_at.0));
         let mut sorted = Vec::from(self.lags_nanos.clone());
@@ -93,7 +92,7 @@ mod tests {
 
     /// Of a writer that was last sent a message at the tick of 1 s.
     fn after_lags(lags_millis: &[i64]) -> Timetable {
-        let mut timetable = Timetable::default();
+        let mut timetable = Timetable::new(TICK);
         timetable.note_sent(at(1000).monotonic);
         for lag in lags_millis {
             let queued_at = at(1000).wall.plus_nanos(lag * 1_000_000);
@@ -103,30 +102,29 @@ mod tests {
     }
 
     fn departure(timetable: &Timetable, ready_millis: u64, has_waited: bool) -> u128 {
-        timetable.departure(at(ready_millis), 48, has_waited).as_millis()
+        timetable.departure(at(ready_millis), has_waited).as_millis()
     }
 
     #[test]
     fn a_part_leaves_in_time_for_the_first_tick_that_it_can_make() {
         let timetable = after_lags(&[5]);
-        let left = [1001, 1155, 1156, 1186, 1193].map(|ready| departure(&timetable, ready, false));
-        assert_eq!(left, [1155, 1155, 1185, 1192, 1355]);
+        let left = [1001, 1134, 1135, 1177, 1191].map(|ready| departure(&timetable, ready, false));
+        assert_eq!(left, [1134, 1134, 1176, 1190, 1334]);
     }
 
     #[test]
     fn the_writers_clock_counts_however_wrong_and_one_slow_message_does_not() {
-        assert_eq!(departure(&after_lags(&[90_075, 90_075, 93_000]), 1001, false), 1085);
-        assert_eq!(departure(&after_lags(&[-90_025]), 1030, false), 1185);
+        assert_eq!(departure(&after_lags(&[90_075, 90_075, 93_000]), 1001, false), 1064);
+        assert_eq!(departure(&after_lags(&[-90_025]), 1030, false), 1164);
         let wild = Receipt { queued_at: Timestamp::MIN, log_interval: Duration::ZERO };
         let mut timetable = after_lags(&[]);
         timetable.note_receipt(Timestamp::MAX, wild);
-        assert_eq!(departure(&timetable, 1001, false), 1020);
+        assert_eq!(departure(&timetable, 1001, false), 1001);
     }
 
     #[test]
-    fn nothing_is_held_that_has_waited_or_is_alone_or_for_a_writer_whose_ticks_are_unknown() {
+    fn nothing_is_held_that_has_waited_or_is_alone() {
         assert_eq!(departure(&after_lags(&[5]), 1001, true), 1002);
         assert_eq!(departure(&after_lags(&[5]), 1201, false), 1201);
-        assert_eq!(departure(&after_lags(&[]), 1050, false), 1050);
     }
 }

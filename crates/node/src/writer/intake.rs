@@ -139,6 +139,9 @@ impl Writer {
         let (until, length) = (part.deadline - LEAST_TIME, part.packed.plain_length());
         let admit = || self.shared.budget.admit(signal, is_internal, tenant, length, self.cx.now());
         let admitted = self.intake.room(&head, until, admit).await?;
+        if head.is_backlog {
+            self.shared.budget.note_backlog(&admitted, tenant, self.cx.now());
+        }
 
         let closed = |_| Error::Unavailable("waited too long for a database to open".into());
         let (database, bounds) =
