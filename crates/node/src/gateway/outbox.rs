@@ -10,7 +10,7 @@ use treering_context::{Context, Lane, within};
 use treering_core::{Error, Outcome, Result, Timestamp};
 use treering_map::{
     Map, MemberId,
-    message::{Request, Written},
+    message::{Request, Written, load_of},
     timers::WRITE_DEADLINE,
 };
 
@@ -222,8 +222,8 @@ impl Outbox {
     }
 }
 
-/// About what a parcel adds to its message.
-fn weight(Parcel { part, piece, is_loose, .. }: &Parcel) -> usize {
+/// About what a parcel adds to its message, weighted by the work that its writer has with it.
+fn weight(Parcel { head, part, piece, is_loose, .. }: &Parcel) -> usize {
     let will_shrink = *is_loose && treering_log::is_text(part, piece.rows as usize);
-    part.len() / if will_shrink { TEXT_SHRINKAGE } else { 1 }
+    load_of(head.signal, part.len()) as usize / if will_shrink { TEXT_SHRINKAGE } else { 1 }
 }
