@@ -1,6 +1,6 @@
 # Writers that are short of cores collapse, and stay down after the surge
 
-**Open.** One cause is fixed. The case that first showed the bug failed with an earlier form of that fix, and has not been run again.
+**Fixed** by [credit](credit.md), which replaced the limit below. 24 nodes on one core now store more in the surge than before it. The case of 48 nodes that first showed the bug has not been run again.
 
 **Found by** the outside test of the incident: `scripts/narrow_incident.py --cpus A,B --up 200 --down 200`, which puts 48 nodes on 2 cores. The 36 that join bring
 no cores, as real ones would.
@@ -51,7 +51,7 @@ The senders of the surge had stopped by then, so at that depth their retries are
 
 **Left.**
 
-- The first 30 s of such an overload still store next to nothing, which `tests/known-issues/starved_writers_store_nothing.py` shows.
+- The first 30 s of such an overload still store next to nothing, which `experiments/overload/starved.py` shows.
 - The limit needs a writer's refusal, and a deeper overload delays that past the deadline (`known_issue_so_is_one_that_delays_the_writers_refusals_past_the_deadline`). Limiting at every time-out was
   not tried, since it would also slow the recovery from a failover or an outage of the store.
 - Connections to the store are bounded only [while idle](bug-many-ranges-pass-memory.md). Before that they rose from 300 to about 8,000 as the writers joined, probably for replays, and stayed open. In the first case they held the

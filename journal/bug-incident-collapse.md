@@ -39,8 +39,7 @@ and now sends 25 different ones.
 **Left.** On a full link writes go in waves: senders fill the logs for about 10 s, time out, and are acknowledged at a retry. Idle connections stay open, so 48
 nodes hold 2,000 to 3,000.
 
-**Still open.** Writers that run out of cores [collapse still](bug-collapse-short-of-cores.md).
-`tests/known-issues/starved_writers_store_nothing.py` is expected to fail: 24 nodes on one core store 7,000 records a second, and none once the load is 20 times that.
+Writers that ran out of cores [still collapsed](bug-collapse-short-of-cores.md), until gateways had [credit](credit.md).
 
 **At full size,** 0.4.0 later rode it with an exact audit, and missed both gates. One slow machine made over half of all writes late for 48 s, and one kill 90% for 24 s.
 17% of queries failed, while 82 of 192 cores idled. [followers.md](followers.md) is the design that answers both.

@@ -1,5 +1,7 @@
 # A gateway's pace outlasted the want of cores, if senders timed out early
 
+**Fixed:** [credit](credit.md) has replaced that limit.
+
 **Found by** the outside test of the core, in [the limit that ends a collapse](bug-collapse-short-of-cores.md). 0.3.0 has no such limit.
 
 **How it showed.** Writers were starved for 30 s, and 200 senders timed out at 4 or 5 s. Most writes got 503 for 25 to 79 s after the writers had recovered. It was 13 s with a time-out of 30 s, and

@@ -243,7 +243,6 @@ pub struct WriterTimes {
 pub struct Receipt {
     /// The writer's time of day when it had queued the message's parts for its log.
     pub queued_at: Timestamp,
-    pub log_interval: Duration,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

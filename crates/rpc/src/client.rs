@@ -91,7 +91,7 @@ impl Client {
 
     fn pipe(&self, address: &str, channel: Channel) -> Result<Arc<Pipe>> {
         let mut pipes = self.pipes[channel as usize].lock();
-        if let Some(pipe) = pipes.get(address).filter(|pipe| !pipe.is_closed()) {
+        if let Some(pipe) = pipes.get(address).filter(|pipe| pipe.is_current()) {
             return Ok(pipe.clone());
         }
         pipes.retain(|_, pipe| !pipe.is_closed());

@@ -28,6 +28,8 @@ pub enum Kind {
     Failure,
     /// The caller no longer waits.
     Cancel,
+    /// Sent back at once.
+    Ping,
 }
 
 pub struct Frame {
@@ -123,7 +125,7 @@ pub fn receive(reader: impl AsyncRead) -> impl Stream<Item = io::Result<Frame>> 
     let mut codec = LengthDelimitedCodec::builder();
     codec.max_frame_length(HEAD_BYTES + MAX_BODY_BYTES).new_read(reader).map(|frame| {
         let mut bytes = frame?.freeze();
-        let kinds = [Kind::Data, Kind::Failure, Kind::Cancel];
+        let kinds = [Kind::Data, Kind::Failure, Kind::Cancel, Kind::Ping];
         let kind = kinds.get(usize::from(bytes.try_get_u8()?)).copied();
         let (call, bytes_left) = (bytes.try_get_u64()?, bytes.try_get_u64()? as usize);
         Ok(Frame { kind, call, bytes_left, bytes })

@@ -1,6 +1,11 @@
 //! The two ends of one connection. Replies come in any order.
 
-use std::{io, pin::pin, sync::Arc, time::Duration};
+use std::{
+    io,
+    pin::pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -20,6 +25,13 @@ use treering_core::{Charge, Error, Query, Result, wire};
 
 use crate::frame::{self, Frame, Kind, Order};
 
+/// A pipe that has owed a reply this long is sent a ping. If that has no answer either after as
+/// long, the pipe takes no new calls. The kernel ends a broken connection sooner, but cannot see past a
+/// proxy. Both together outlast a write's deadline, so that a busy peer is not sent new connections.
+const SILENCE: Duration = Duration::from_millis(2500);
+/// No call has this number.
+const PING: u64 = 0;
+
 /// The calling end. Dropping it closes the connection.
 pub struct Pipe {
     calls: Arc<Mutex<Calls>>,
@@ -31,6 +43,9 @@ pub struct Pipe {
 struct Calls {
     last_number: u64,
     waiting: HashMap<u64, Waiting>,
+    /// Since the last frame came: when the first call was made, and when a ping was sent.
+    silent_since: Option<Instant>,
+    pinged_at: Option<Instant>,
     end: Option<Error>,
 }
 
@@ -75,6 +90,17 @@ impl Pipe {
         self.calls.lock().end.is_some()
     }
 
+    /// Whether new calls should come here rather than to a new pipe.
+    pub fn is_current(&self) -> bool {
+        let mut calls = self.calls.lock();
+        let is_overdue = |since: Option<Instant>| since.is_some_and(|at| at.elapsed() > SILENCE);
+        if calls.pinged_at.is_none() && is_overdue(calls.silent_since) {
+            calls.pinged_at = Some(Instant::now());
+            _ = self.orders.send(Order::send(Kind::Ping, PING, Vec::new()));
+        }
+        calls.end.is_none() && !is_overdue(calls.pinged_at)
+    }
+
     /// A large reply counts against `query` while it arrives.
     pub async fn call(&self, request: Vec<Bytes>, query: &Query) -> Result<Bytes> {
         let (reply, replied) = oneshot::channel();
@@ -84,6 +110,7 @@ impl Pipe {
             calls.last_number += 1;
             let waiting = Waiting { reply, received: Vec::new(), charge: Charge::new(query) };
             calls.waiting.insert(calls.last_number, waiting);
+            calls.silent_since.get_or_insert_with(Instant::now);
             calls.last_number
         };
         let _cancel = CancelOnDrop(self, number);
@@ -109,6 +136,7 @@ fn cancel(orders: &mpsc::UnboundedSender<Order>, call: u64) {
 
 impl Calls {
     fn take(&mut self, frame: Frame, orders: &mpsc::UnboundedSender<Order>) -> io::Result<()> {
+        (self.silent_since, self.pinged_at) = (None, None);
         let (call, Some(kind @ (Kind::Data | Kind::Failure))) = (frame.call, frame.kind) else {
             return Ok(());
         };
@@ -177,6 +205,7 @@ pub async fn serve<F: Future<Output = Result<Bytes>>>(
                     running.remove(&call).inspect(AbortHandle::abort);
                     _ = orders.send(Order::Withdraw(call));
                 }
+                Some(Kind::Ping) => _ = orders.send(Order::send(Kind::Ping, call, Vec::new())),
                 Some(Kind::Failure) | None => {}
             }
         }
@@ -190,7 +219,7 @@ mod tests {
 
     use tokio::{
         io::{AsyncWriteExt, DuplexStream, duplex},
-        time::timeout,
+        time::{sleep, timeout},
     };
     use treering_core::QueryLimits;
 
@@ -289,7 +318,19 @@ mod tests {
             far.write_all(noise).await.unwrap();
             far.shutdown().await.unwrap();
             let reply = pipe.call(Vec::new(), &Query::default()).await;
-            assert!(matches!(reply, Err(Error::Unavailable(_))) && pipe.is_closed());
+            assert!(matches!(reply, Err(Error::Unavailable(_))) && !pipe.is_current());
+        }
+    }
+
+    #[tokio::test]
+    async fn a_silent_pipe_is_replaced_and_one_with_a_slow_call_is_not() {
+        let ((silent, _far), (slow, _), query) = (pipe(), echo(), Query::default());
+        let pipes = [&silent, &slow];
+        let mut calls = pipes.map(|pipe| Box::pin(pipe.call(Vec::new(), &query)));
+        calls.iter_mut().for_each(|call| assert_eq!(call.now_or_never(), None));
+        for expected in [[true, true], [false, true]] {
+            sleep(SILENCE * 11 / 10).await;
+            assert_eq!(pipes.map(Pipe::is_current), expected);
         }
     }
 }

@@ -160,6 +160,22 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn one_database_that_is_stuck_does_not_bound_the_requests_that_do_not_touch_it() {
+        let credits = Credits::default();
+        let stuck = credits.claim(FLOW, COST, false);
+        for _ in 0..15 {
+            let others = [(); 8].map(|()| {
+                assert_eq!(credits.check(FLOW), Ok(()));
+                credits.claim(FLOW, COST, false)
+            });
+            sleep(Duration::from_millis(300)).await;
+            others.into_iter().for_each(|claim| claim.end(Ok(Duration::from_millis(300))));
+        }
+        stuck.end(Err(Error::Unavailable("stuck".into())));
+        assert!(round(&credits, 1, None).await >= 40);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn late_records_that_wait_for_their_database_take_none_away() {
         let credits = Credits::default();
         let late = credits.claim(FLOW, COST, true);

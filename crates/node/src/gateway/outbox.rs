@@ -96,7 +96,7 @@ impl Outbox {
         parcels: impl IntoIterator<Item = (MemberId, Parcel)>,
         has_waited: bool,
     ) {
-        let (members, mut ready) = (map.members.len(), Vec::new());
+        let (members, tick, mut ready) = (map.members.len(), self.cx.tick(), Vec::new());
         let full_bytes = FULL_MESSAGE_BYTES.min(HELD_BYTES / members.max(1));
         let mut guard = self.queues.lock();
         let (Queues { by_writer, next_look }, now) = (&mut *guard, self.now());
@@ -109,15 +109,11 @@ impl Outbox {
                     .for_each(|(tally, at)| tally.settle(at, outcome.clone(), None));
                 continue;
             };
-            let new = || Queue {
-                address: address.into(),
-                timetable: Timetable::new(self.cx.config.log_interval),
-                ..Queue::default()
-            };
+            let new = || Queue { address: address.into(), ..Queue::default() };
             let queue = by_writer.entry(writer).or_insert_with(new);
             queue.bytes += weight(&parcel);
             queue.parcels.push(parcel);
-            let departure = queue.timetable.departure(now, has_waited);
+            let departure = queue.timetable.departure(now, tick, has_waited);
             let due_at = *queue.due_at.insert(departure.min(queue.due_at.unwrap_or(departure)));
             if due_at <= now.monotonic || queue.bytes >= full_bytes {
                 ready.push(writer);

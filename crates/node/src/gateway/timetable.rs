@@ -28,8 +28,6 @@ pub(super) struct Moment {
 
 #[derive(Default)]
 pub(super) struct Timetable {
-    /// The writer's log interval.
-    interval: Duration,
     /// From a message's leaving, on this clock, to its parts' being in the log's queue, on the
     /// writer's. That covers the network, the writer's backlog, and the clocks' difference.
     lags_nanos: VecDeque<i64>,
@@ -38,18 +36,12 @@ pub(super) struct Timetable {
 }
 
 impl Timetable {
-    /// Until it replies, the writer is taken to tick when this node does.
-    pub fn new(interval: Duration) -> Self {
-        Self { interval, ..Self::default() }
-    }
-
     /// When a part that is ready now should leave, on the monotonic clock. One that `has_waited`
     /// for a departure before is not held for another.
-    pub fn departure(&self, now: Moment, has_waited: bool) -> Duration {
+    pub fn departure(&self, now: Moment, interval: Duration, has_waited: bool) -> Duration {
         if has_waited {
             return now.monotonic + GATHER_FOR;
         }
-        let interval = self.interval;
         // After a whole tick without a message, company is unlikely.
         if self.last_sent.is_none_or(|sent| now.monotonic >= sent + interval) {
             return now.monotonic;
@@ -70,7 +62,6 @@ impl Timetable {
     }
 
     pub fn note_receipt(&mut self, sent_at: Timestamp, receipt: Receipt) {
-        self.interval = receipt.log_interval;
         self.lags_nanos.truncate(REMEMBERED_LAGS - 1);
         self.lags_nanos.push_front(receipt.queued_at.0.wrapping_sub(sent_at.0));
         let mut sorted = Vec::from(self.lags_nanos.clone());
@@ -92,17 +83,17 @@ mod tests {
 
     /// Of a writer that was last sent a message at the tick of 1 s.
     fn after_lags(lags_millis: &[i64]) -> Timetable {
-        let mut timetable = Timetable::new(TICK);
+        let mut timetable = Timetable::default();
         timetable.note_sent(at(1000).monotonic);
         for lag in lags_millis {
             let queued_at = at(1000).wall.plus_nanos(lag * 1_000_000);
-            timetable.note_receipt(at(1000).wall, Receipt { queued_at, log_interval: TICK });
+            timetable.note_receipt(at(1000).wall, Receipt { queued_at });
         }
         timetable
     }
 
     fn departure(timetable: &Timetable, ready_millis: u64, has_waited: bool) -> u128 {
-        timetable.departure(at(ready_millis), has_waited).as_millis()
+        timetable.departure(at(ready_millis), TICK, has_waited).as_millis()
     }
 
     #[test]
@@ -116,10 +107,10 @@ mod tests {
     fn the_writers_clock_counts_however_wrong_and_one_slow_message_does_not() {
         assert_eq!(departure(&after_lags(&[90_075, 90_075, 93_000]), 1001, false), 1064);
         assert_eq!(departure(&after_lags(&[-90_025]), 1030, false), 1164);
-        let wild = Receipt { queued_at: Timestamp::MIN, log_interval: Duration::ZERO };
+        let wild = Receipt { queued_at: Timestamp::MIN };
         let mut timetable = after_lags(&[]);
         timetable.note_receipt(Timestamp::MAX, wild);
-        assert_eq!(departure(&timetable, 1001, false), 1001);
+        assert!((1001..1201).contains(&departure(&timetable, 1001, false)));
     }
 
     #[test]

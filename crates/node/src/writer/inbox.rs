@@ -148,7 +148,7 @@ impl Writer {
     }
 
     fn receipt(&self) -> Receipt {
-        Receipt { queued_at: self.cx.env.clock.wall(), log_interval: self.cx.tick() }
+        Receipt { queued_at: self.cx.env.clock.wall() }
     }
 
     pub async fn await_ticket(&self, ticket: u64) -> Result<Written> {

@@ -6,7 +6,10 @@ Many nodes share one core. They take a light load, and then one that is several 
 import csv
 import os
 import subprocess
+import sys
+from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).parents[2] / "tests/known-issues"))
 from lab import Lab, expect_failure
 
 NODES, SECONDS = 24, 24

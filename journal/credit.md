@@ -1,0 +1,73 @@
+# Credit, turns and digests
+
+**Problem.** Stress made each record dearer, so an overload fed itself. A part that had waited 750 ms was refused after its request had been decoded, and was offered again every 100 ms.
+A handoff, a time-out or a few second trips each switched off joining. A window, brakes and a throttle then tried to undo the harm, with a dozen timers between them. 24 nodes on one core
+[stored nothing](bug-collapse-short-of-cores.md), and a tenant within its share fell 33 s behind another's surge.
+
+## What was built
+
+| Piece | Where | Replaces |
+| --- | --- | --- |
+| **Credit.** A flow may have in progress what its writers lately finished in 1.5 s and one trip to the store | `gateway/credit.rs` | `Window`, `Brakes`, `Throttle`, and matching a refusal by its text |
+| **Turns.** One queue for decoding and tables, fair by time among tenants and then signals. A tenant's parts go before its new requests | `budget/turns.rs` | Turns by request, and `MAX_QUEUE_TIME` |
+| **Deadlines.** A part waits at its writer, and is refused only when it can no longer be in time | `writer/intake.rs` | Offering it again |
+| **Digests** of each request's part, from before joining | `log/recent.rs` | `expect_retries` |
+
+## Options for credit
+
+Only the last was built. The others were rejected by reasoning.
+
+| Option | Why not, or why |
+| --- | --- |
+| Each writer grants bytes to each gateway | Which writers a request needs is known only after decoding, so the check is "all of them" anyway. A promoted standby would need credit of its own |
+| Credit only for bytes that no table has taken yet | It needs no estimate. But it takes a second reply for each message, and a writer that is silent for a second stops every request |
+| Writers announce a fair rate | A rate goes on while no reply comes, which is the deep overload |
+| Stop and go, as the brakes were | Between the signal and its effect, 48 gateways can decode more than one slow writer finishes by the deadline |
+| **A window for each flow, renewed by acknowledgments** | One formula covers cores, memory, links and the store. A part that moves to a standby keeps its credit |
+
+A window that lasts through a failover also allows a queue of 1.5 s. So it cannot protect a neighbour, and the writer's queue has to be fair.
+
+## Figures
+
+All on a shared machine with a load average of 45 to 100, one run each. No piece was measured alone.
+
+| | Before | After |
+| --- | --- | --- |
+| Simulation, decoding competes with writers: goodput at 1.25 and 5 times capacity | under 50%, and 0 | over 90% at both |
+| Simulation: a backlog of 1,000 senders | Never worked off | Worked off |
+| 24 nodes on one core take 7,000 records a second, and are then offered 20 times that (`experiments/overload/starved.py`) | 0, on 0.4.0 | 16,200 a second |
+
+The simulation's stand-in for admission changed too: a gateway now decodes one request at a time, in line, so that credit can hold the next.
+
+## Wrong guesses
+
+- **That a sender's leaving says nothing.** Requests that waited almost 4 s were stored just after their senders left. They earned no credit, so the next waited as long, for ever.
+  The claim now lives as long as the parts do. A request that has waited 1.5 s also lets newer ones pass.
+- **That fair cores protect a neighbour.** Its median fell from 1,270 to 436 ms, and its p99 stayed at 12 s, while writers refused 1,800 parts. A writer keeps room for tenants that send less than the busiest, and a storm that is held back sends no more than its neighbour.
+  So a part whose request waited over 500 ms now counts eight times.
+- **That digests could replace the gateway's receipts.** Those serve databases that go dormant between attempts, which have no owner to remember anything.
+- **That the kernel's time-out could replace the ping of a silent connection.** It cannot see past a proxy. The ping stays, and replaces a connection after 5 s, not 0.8 s.
+
+Lines and spans are still forgotten at a flush, since [a resend must outlast a lost file](bug-resend-after-lost-file-skipped.md) and costs no more than a first attempt. A rule's results have no digest: the same bytes may revise a later result.
+
+## The timetable
+
+The least pause between messages grew with the cluster, to 20 ms. After a second trip it could swallow the tick's last departures. It is gone, and the leads are 60, 18 and 4 ms, not 40, 10 and 3:
+a part that leaves with the last and misses its tick has then waited at most 18 ms. Held samples count by their work, four times their bytes, so less of a tick's work reaches a writer at once. These were reasoned, and not measured apart.
+
+Mean milliseconds of a request's last part, with the old leads, and the store at 20 to 200 ms:
+
+| | route | hold and tick | network | table | store | apply | retry |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 48 nodes, two gateways, 4% of Larkspur | 1.6 | 170 | 2.2 | 1.4 | 193 | 1.5 | 0.6 |
+| 12 nodes, one gateway, the same | 0.6 | 148 | 1.9 | 2.5 | 174 | 2.1 | 3.1 |
+| 2 nodes, 5%, requests of 100 to 200 records | 0.1 | 144 | 1.9 | 3.4 | 150 | 7.2 | 3.8 |
+
+So on idle cores all but the tick and the store come to 7 to 16 ms. `apply` grows with an owner's load, since a whole tick's records are applied between the PUT and the reply.
+Replying first, and having reads wait for the apply, would remove it. That changes fresh reads, and was not built.
+
+## Fan-out
+
+A quiet gateway sent a writer's first part alone and the rest in a second message. It now sends one. With half of the nodes owning, a request of 2,000 samples on 48 nodes takes 27 messages, where it took 93.
+CPU for a sample was still 2.4 times that on 12 nodes, against a target of 1.2, in a run that an epoch's seeding disturbed.
+Named fields in heads were about 2% of the write threads' time, so they stay. With requests of 100 to 200 records, HTTP was 5% of those threads' time and the allocator 8%.
