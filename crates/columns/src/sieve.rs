@@ -170,12 +170,18 @@ fn long_minimizers(id: &[u8]) -> impl Iterator<Item = u32> {
         ((both as u64).wrapping_mul(SPREAD).rotate_left(32) ^ (both >> 64) as u64)
             .wrapping_mul(SPREAD)
     };
-    let least =
-        id.windows(LONG_ID_BYTES).filter_map(move |span| span.array_windows().map(rank).min());
-    let mut before = None;
-    least
-        .filter(move |&rank| before.replace(rank) != Some(rank))
-        .map(|rank| shorten(token_hash(&rank.to_le_bytes(), 0)))
+    // A part that ranks least stays so until it leaves the span, or a lesser one enters.
+    let mut least = None::<(u64, usize)>;
+    id.windows(LONG_ID_BYTES).enumerate().filter_map(move |(start, span)| {
+        let mut parts = span.array_windows().enumerate().map(|(at, own)| (rank(own), start + at));
+        let before = least;
+        least = match before.filter(|own| own.1 >= start) {
+            Some(kept) => parts.next_back().min(Some(kept)),
+            None => parts.min(),
+        };
+        let (rank, _) = least.filter(|own| before.is_none_or(|before| before.0 != own.0))?;
+        Some(shorten(token_hash(&rank.to_le_bytes(), 0)))
+    })
 }
 
 /// The key of every `span` bytes of `id`, once for each stretch that shares it.

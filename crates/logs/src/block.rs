@@ -20,6 +20,8 @@ use crate::{
 
 pub(crate) const MAX_ROWS: usize = 16 << 10;
 const MAX_TEXT_BYTES: usize = 4 << 20;
+/// A block with more keys is mostly random text, whose keys would take half as much memory again.
+const MAX_LONG_IDS: usize = 8 * MAX_ROWS;
 
 /// A block's columns, which follow the lanes of its filters. This one also has each row's second.
 pub(crate) const LEVELS: usize = LANES;
@@ -149,7 +151,7 @@ impl Draft {
         let sieve = encoder.text(&self.texts, &self.times.nanos, &mut columns[TEXT]);
         columns.iter_mut().zip(sieve.lanes).for_each(|(column, lane)| *column = lane);
         let (longest_id, escapes) = (sieve.longest_id, escapes_in(self.texts.as_bytes()));
-        let long_ids = Some(Arc::new(sieve.long_ids));
+        let long_ids = (sieve.long_ids.len() <= MAX_LONG_IDS).then(|| Arc::new(sieve.long_ids));
         let entry = BlockEntry {
             longest_id,
             escapes,

@@ -74,7 +74,7 @@ pub(crate) struct BlockEntry {
     pub settled: bool,
     /// Its filters' keys are of lower case.
     pub folds_case: bool,
-    /// The keys of its long ids, until it is in a file.
+    /// The keys of its long ids, unless they are too many, until it is in a file.
     #[serde(skip)]
     pub long_ids: Option<Arc<Vec<u32>>>,
     pub runs: Range<usize>,

@@ -135,8 +135,10 @@ impl<'a> SegmentWriter<'a> {
             (block, &mut self.file);
         self.totals = self.totals.take().and_then(|own| own.with(&runs, &columns[LEVELS]));
         self.escapes |= entry.escapes;
-        if let (Some(own), IdSetWriter::Fresh(all)) = (entry.long_ids.take(), &mut self.ids) {
-            all.extend_from_slice(&own);
+        match (entry.long_ids.take(), &mut self.ids) {
+            (Some(own), IdSetWriter::Fresh(all)) => all.extend_from_slice(&own),
+            (None, IdSetWriter::Fresh(_)) => self.ids = IdSetWriter::Unknown,
+            _ => {}
         }
         if file.columns.is_empty() {
             let bytes = self.expected_bytes.min(FILE_BYTES);
