@@ -37,9 +37,17 @@ pub struct Delays {
 /// How long writers took over a gateway's last message to each, less the wait for their tick.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WriteDelays {
-    pub slowest: Vec<(MemberId, Duration)>,
+    pub slowest: Vec<WriteDelay>,
     /// The median, which stands for the other writers, if there were too many to list.
     pub others: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WriteDelay {
+    pub writer: MemberId,
+    pub whole: Duration,
+    /// The part of that which the writer waited for the store.
+    pub store: Duration,
 }
 
 /// A small request to the store, which a member times at the coordinator's asking.

@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use tokio::time::sleep;
 use treering_context::Config;
-use treering_map::{Roles, Scaling};
+use treering_map::{Lease, Roles, Scaling};
 
 use super::{
     cluster::{Cluster, seconds},
@@ -46,8 +46,11 @@ fn and_it_returns_only_once_it_can_list() {
     for seed in 0..4 {
         simulate(async {
             let cluster = Cluster::usual(seed, 3).await;
+            let map = cluster.world.store.map().unwrap();
+            let at = |lease: Option<Lease>| map.address(lease?.member)?.parse::<usize>().ok();
+            let followed = map.awake().find(|own| at(own.holding.standby()) == Some(0)).unwrap();
             cluster.world.store.faults.lock().cannot_list.insert(0);
-            cluster.world.hosts()[1].kill();
+            cluster.world.hosts()[at(followed.holding.lease()).unwrap()].kill();
             sleep(cluster.world.config.delete_after + seconds(20)).await;
             for _ in 0..90 {
                 assert_eq!(cluster.cordoned(), ["0"], "seed {seed}");

@@ -8,6 +8,7 @@ use treering_context::Config;
 use treering_core::{KeySet, Signal, TimeRange, Timestamp};
 use treering_database::init;
 use treering_log::is_seal;
+use treering_map::Roles;
 use treering_map::Scaling;
 
 use treering_node::AckTimes;
@@ -337,11 +338,17 @@ fn queries_that_wait_for_a_live_owner_ask_the_store_for_nothing() {
 #[test]
 fn a_gateway_says_where_acknowledgments_waited_and_for_which_writer() {
     simulate(async {
-        let cluster = Cluster::start(3, 3, Config::new("")).await;
-        let (world, slow) = (&cluster.world, cluster.other_than_coordinator().machine);
+        let with = |writer| Config {
+            roles: Roles { writer, coordinator: !writer, ..Roles::ALL },
+            ..Config::new("")
+        };
+        let (cluster, slow) = (Cluster::start(3, 3, with(true)).await, 0);
+        let world = &cluster.world;
+        cluster.clients.avoided.lock().insert(world.boot_with(3, with(false)).machine);
+        sleep(seconds(12)).await;
         world.store.faults.lock().slow.insert(slow, (400..401, false));
-        // It would be relieved if it did not seem to have too much work.
-        *world.hosts()[slow].busy_cores.lock() = 0.9;
+        // With no coordinator it is not relieved.
+        world.coordinator().unwrap().kill();
         let send = async |number| {
             sleep(Duration::from_millis(97) * number).await;
             let records = cluster.clients.records(60, 1024, world.now());

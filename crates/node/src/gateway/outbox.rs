@@ -10,7 +10,8 @@ use treering_context::{Context, Lane, within};
 use treering_core::{Error, Outcome, Result, Timestamp};
 use treering_map::{
     Map, MemberId,
-    message::{Request, Written, load_of},
+    health::WriteDelay,
+    message::{Request, WriterTimes, Written, load_of},
     timers::WRITE_DEADLINE,
 };
 
@@ -169,10 +170,7 @@ impl Outbox {
             loop {
                 self.learn(&trip, &written);
                 if !written.outcomes.is_empty() {
-                    let (cx, planned) =
-                        (&self.cx, written.times.tick.min(self.cx.config.log_interval));
-                    let delay = cx.now().saturating_sub(sent_at + planned);
-                    cx.write_delays.note(trip.writer, delay, cx.now());
+                    self.note_delay(&trip, sent_at, written.times);
                 }
                 let times =
                     RoundTrip { sent_at, answered_at: self.cx.now(), at_writer: written.times };
@@ -186,6 +184,14 @@ impl Outbox {
         let ended = within(WRITE_DEADLINE, "a writer", exchanges).await.flatten();
         let skipped = || Error::Stale("a writer skipped a part".into());
         bundle.fail_rest(|| ended.clone().err().unwrap_or_else(skipped));
+    }
+
+    /// For the test that finds slow writers.
+    fn note_delay(&self, trip: &Trip, sent_at: Duration, times: WriterTimes) {
+        let (cx, planned) = (&self.cx, times.tick.min(self.cx.config.log_interval));
+        let whole = cx.now().saturating_sub(sent_at + planned);
+        cx.write_delays
+            .note(WriteDelay { writer: trip.writer, whole, store: times.store }, cx.now());
     }
 
     async fn write(&self, trip: &Trip, bundle: &mut Bundle) -> Result<Written> {

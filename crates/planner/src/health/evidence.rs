@@ -7,7 +7,7 @@ use std::{
 
 use treering_map::{
     Map, MemberId,
-    health::Probe,
+    health::{Probe, WriteDelay},
     heartbeat::Heartbeat,
     message::Progress,
     timers::{FRESH_FOR, HEARTBEAT_EVERY, PING_TIMEOUT},
@@ -20,7 +20,7 @@ use crate::Roster;
 const LONGEST_STALL: Duration = Duration::from_secs(1);
 /// Writes that waited for an opening or a handoff are reported for up to this long after it.
 const SETTLES_IN: Duration = Duration::from_secs(2);
-/// A member that uses this share of its cores has too much work, and is not slow.
+/// A member that uses this share of its cores has too much work, so only its wait for the store counts.
 const SATURATED: f32 = 0.8;
 /// Databases that make a second writer late within this time would do so to any.
 const TAKEN_FOR: Duration = Duration::from_secs(300);
@@ -104,8 +104,7 @@ impl Roster {
             }
         }
         self.health.unsettled_at.retain(|_, at| now < *at + SETTLES_IN);
-        let saturated = self.peers.iter().filter(|(_, peer)| peer.last.busy >= SATURATED);
-        excused.extend(saturated.map(|(id, _)| id).chain(self.health.unsettled_at.keys()));
+        excused.extend(self.health.unsettled_at.keys());
         excused
     }
 
@@ -170,15 +169,17 @@ fn has_store_trouble(last: &Heartbeat) -> bool {
 /// Each owner's delay, as the median gateway saw it. So one bad link or gateway blames no writer.
 fn writes(map: &Map, heard: &[&Heartbeat], excused: &BTreeSet<MemberId>) -> Vec<Reading> {
     let owners = BTreeSet::from_iter(map.awake().filter_map(|own| own.holding.owner()));
+    let saturated = heard.iter().filter(|last| last.busy >= SATURATED).map(|last| last.from);
+    let saturated = BTreeSet::from_iter(saturated);
     let reports = || heard.iter().map(|last| &last.delays.writes);
     let mut others = Vec::from_iter(reports().filter_map(|report| report.others));
     let usual = median(&mut others);
     // The delays that name each writer, and how many gateways count it among their others.
     let mut named: BTreeMap<_, (Vec<_>, usize)> = BTreeMap::new();
     for report in reports() {
-        for &(writer, delay) in &report.slowest {
+        for &WriteDelay { writer, whole, store } in &report.slowest {
             let (delays, unnamed) = named.entry(writer).or_insert((Vec::new(), others.len()));
-            delays.push(delay);
+            delays.push(if saturated.contains(&writer) { store } else { whole });
             *unnamed -= usize::from(report.others.is_some());
         }
     }
