@@ -81,7 +81,10 @@ impl Coordinator {
             let pause = if rank >= OUTSIDER { OUTSIDER_PAUSE } else { Duration::ZERO };
             *self.defers_until.lock() = self.cx.now() + pause + DEFER_FOR;
         }
-        Ballot { heartbeat: self.membership.describe(), is_in_office: self.office.lock().is_some() }
+        // A coordinator that has found its own store too slow may be unable to put that on the map.
+        let mut heartbeat = self.membership.describe();
+        heartbeat.member.cordon = self.with_roster(|own, _| own.cordon(self.cx.id)).ok().flatten();
+        Ballot { heartbeat, is_in_office: self.office.lock().is_some() }
     }
 
     /// The deputy is first in line, then the other members by id, and last those that are leaving.

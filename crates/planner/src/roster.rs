@@ -9,7 +9,7 @@ use std::{
 
 use treering_core::{DatabaseId, Timestamp, nanos};
 use treering_map::{
-    Lease, Map, Member, MemberId, SettingsChange, Token,
+    Cordon, Lease, Map, Member, MemberId, SettingsChange, Token,
     heartbeat::{Heartbeat, HeartbeatReply, Lapses},
     message::{LeaseReport, ScaleRequest, Target},
     timers::{FRESH_FOR, HEARTBEAT_EVERY, LEASE, LONGEST_LEASE, SUSPECT_AFTER},
@@ -96,7 +96,14 @@ pub struct Roster {
 
 impl Roster {
     pub fn new(map: &Map, now: Duration) -> Self {
-        Self { health: Health::new(map, now), running_at: now, ..Self::default() }
+        let mut health = Health::default();
+        map.members.iter().for_each(|(&id, member)| health.adopt(id, member.cordon, now));
+        Self { health, running_at: now, ..Self::default() }
+    }
+
+    /// It may not be on the map yet.
+    pub fn cordon(&self, id: MemberId) -> Option<Cordon> {
+        self.health.cordon(id)
     }
 
     /// Readies a candidate's roster for the write that would elect it.
@@ -156,6 +163,7 @@ impl Roster {
 
     /// Takes in what a member said when it was called.
     pub fn hear_ballot(&mut self, heartbeat: Heartbeat, now: Duration) {
+        self.health.adopt(heartbeat.from, heartbeat.member.cordon, now);
         self.admit(heartbeat, now).is_reachable = true;
     }
 

@@ -15,6 +15,8 @@ use treering_map::{Cordon, Map, MemberId, health::Probe};
 /// A member's longest delay counts against its being a control for one to two of these. So the last
 /// to recover from an outage is not compared with the first.
 const MEMORY: Duration = Duration::from_secs(8);
+/// A writer is a control only if it has answered this recently.
+const MEANWHILE: Duration = Duration::from_millis(600);
 /// The probation of a member that was an outlier this recently doubles, up to so many times.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
 const MOST_DOUBLINGS: u32 = 4;
@@ -124,17 +126,18 @@ pub(crate) struct Health {
 }
 
 impl Health {
-    /// The probation of those that an earlier coordinator cordoned starts over.
-    pub fn new(map: &Map, now: Duration) -> Self {
-        let outliers = map.members.iter().filter_map(|(&id, member)| {
-            let work = match member.cordon? {
-                Cordon::Unreachable => Work::Pings,
-                Cordon::Store => Work::Probe(Probe::Write),
-                Cordon::Slow => Work::Writes,
-            };
-            Some((id, Outlier { work, since: now, late_at: now, doublings: 0, is_cordoned: true }))
-        });
-        Self { outliers: outliers.collect(), ..Self::default() }
+    /// Takes over an earlier coordinator's verdict, if it had one. The probation starts over.
+    pub fn adopt(&mut self, id: MemberId, cordon: Option<Cordon>, now: Duration) {
+        let work = match cordon {
+            Some(Cordon::Unreachable) => Work::Pings,
+            Some(Cordon::Store) => Work::Probe(Probe::Write),
+            Some(Cordon::Slow) => Work::Writes,
+            None => return,
+        };
+        self.outliers.insert(
+            id,
+            Outlier { work, since: now, late_at: now, doublings: 0, is_cordoned: true },
+        );
     }
 
     pub fn is_outlier(&self, id: MemberId) -> bool {
@@ -152,13 +155,22 @@ impl Health {
     /// Compares readings that were taken together.
     fn compare(&mut self, work: Work, readings: &[Reading], now: Duration) {
         let rule = work.rule();
-        let mut longest = Vec::from_iter(readings.iter().map(|own| {
+        for own in readings {
+            self.records.entry((own.member, work)).or_default().note(own.delay, now);
+        }
+        // Not every writer replies in every round.
+        let since =
+            now.saturating_sub(if work == Work::Writes { MEANWHILE } else { Duration::ZERO });
+        let peers = self
+            .records
+            .iter()
+            .filter(|&(&(_, own), record)| own == work && record.read_at >= since);
+        let mut longest = Vec::from_iter(peers.map(|(&(id, _), record)| {
             // A member that has lately stopped is no control, though no work may have met that.
-            let stall = self.record(own.member, Work::Running).longest(now);
-            let stall = if work == Work::Writes { stall } else { Duration::ZERO };
-            self.records.entry((own.member, work)).or_default().note(own.delay, now).max(stall)
+            let stall = (work == Work::Writes).then(|| self.record(id, Work::Running).longest(now));
+            record.longest(now).max(stall.unwrap_or_default())
         }));
-        if readings.len() < 2 {
+        if longest.len() < 2 {
             return;
         }
         let control =
@@ -169,13 +181,21 @@ impl Health {
             // A writer that is far behind replies seldom, and has been late in between too.
             let between =
                 late_at.take().map_or(Duration::ZERO, |at| (now - at).min(rule.tolerated));
-            if delay <= limit || is_excused {
+            tracing::trace!(?work, %member, ?delay, ?limit, is_excused, ?late_for, "a reading");
+            // Writes that are only a little late must be so more often.
+            let is_nearly_late = work == Work::Writes && delay > limit * 5 / 8;
+            if delay <= limit && !is_nearly_late || is_excused {
                 let forgiven = if rule.varies_with_load { span / 8 } else { Duration::MAX };
                 *late_for = late_for.saturating_sub(forgiven);
                 continue;
             }
-            let span = if work == Work::Writes { span.max(between) } else { span };
-            (*late_for, *late_at) = (rule.tolerated.min(*late_for + span), Some(now));
+            let span = match work {
+                _ if delay <= limit => span / 2,
+                Work::Writes => span.max(between),
+                _ => span,
+            };
+            (*late_for, *late_at) =
+                (rule.tolerated.min(*late_for + span), (delay > limit).then_some(now));
             if let Some(outlier) = self.outliers.get_mut(&member) {
                 outlier.late_at = now;
                 // Late writes have many causes, and any other test tells more.

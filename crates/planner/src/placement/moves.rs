@@ -43,7 +43,10 @@ impl Moves {
         self.0.retain(|&id, own| {
             map.holding(id).and_then(Holding::owner) == Some(own.from)
                 && [own.from, own.to].iter().all(|&member| roster.stays(map, member))
-                && own.started_at.is_none_or(|at| now < at + GIVE_UP_AFTER)
+                && own.started_at.is_none_or(|at| {
+                    now < at + GIVE_UP_AFTER
+                        && roster.peers.get(&own.to).is_some_and(|taker| taker.steady_since <= at)
+                })
         });
     }
 
