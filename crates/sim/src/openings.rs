@@ -104,7 +104,6 @@ fn nor_is_one_whose_taker_is_slow_to_load() {
     (0..4).for_each(|seed| assert_eq!(join_on_a_slow_store(seed, 50), (0, 0), "seed {seed}"));
 }
 
-/// Its probes pass, so it is not cordoned.
 #[test]
 fn a_writer_whose_log_hangs_is_not_waited_for_once_it_is_told_to_stop() {
     for seed in 0..8 {

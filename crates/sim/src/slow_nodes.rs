@@ -8,7 +8,7 @@ use treering_core::Signal;
 use treering_map::Cordon;
 
 use super::{
-    cluster::{Cluster, seconds, worst_of},
+    cluster::{Cluster, seconds},
     cpu::SAMPLES_PER_RECORD,
     simulate,
     world::Host,
@@ -48,19 +48,22 @@ impl Cluster {
 
 /// For how long writes are late once `fault` strikes an owner, which is at times the coordinator.
 fn time_to_relief(name: &str, fault: impl AsyncFn(&Cluster, &Host)) -> Duration {
-    worst_of(name, async |seed| {
+    let scenario = async |seed| {
         let cluster = Cluster::usual(seed, [2, 3, 5, 12][seed as usize % 4]).await;
         let owners = cluster.owners();
         let victim = &owners[seed as usize / 4 % owners.len()];
         cluster.clients.avoided.lock().insert(victim.machine);
         cluster.last_late_write(seconds(4) + cluster.world.millis(0..3000)).await;
-        let fault = timeout(seconds(15), fault(&cluster, victim));
-        let (late_for, _) = futures::join!(cluster.last_late_write(seconds(15)), fault);
+        let fault = timeout(seconds(10), fault(&cluster, victim));
+        let (late_for, _) = futures::join!(cluster.last_late_write(seconds(10)), fault);
         victim.resume();
         assert!(matches!(cluster.cordons()[..], [(at, _)] if at == victim.machine), "seed {seed}");
         cluster.audit(usize::from(victim.machine == 0)).await;
         late_for
-    })
+    };
+    let times = Vec::from_iter((0..12).map(|seed| simulate(scenario(seed))));
+    println!("{name}: {times:?}");
+    times.into_iter().max().unwrap()
 }
 
 #[test]
@@ -68,7 +71,7 @@ fn a_writer_whose_store_is_600_ms_slower_is_relieved() {
     let late_for = time_to_relief("a slower store", async |cluster, victim| {
         cluster.world.store.faults.lock().slow.insert(victim.machine, (600..601, true));
     });
-    assert!(late_for <= seconds(12));
+    assert!(late_for <= seconds(3));
 }
 
 #[test]
@@ -81,7 +84,7 @@ fn so_is_one_that_stops_for_a_second_in_three() {
             sleep(seconds(2)).await;
         }
     });
-    assert!(late_for <= seconds(12));
+    assert!(late_for <= seconds(2));
 }
 
 #[test]
@@ -92,7 +95,7 @@ fn and_one_that_is_left_with_half_of_the_cpu_that_it_needs() {
         sleep(seconds(1)).await;
         victim.cpu.limit(victim.cpu.used().as_secs_f64() / 2.0);
     });
-    assert!(late_for - seconds(1) <= seconds(12));
+    assert!(late_for - seconds(1) <= seconds(6));
 }
 
 #[test]

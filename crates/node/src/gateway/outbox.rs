@@ -181,7 +181,10 @@ impl Outbox {
                 written = self.exchange(&trip, Request::Await { ticket }, Vec::new()).await?;
             }
         };
-        let ended = within(WRITE_DEADLINE, "a writer", exchanges).await.flatten();
+        let ended = within(WRITE_DEADLINE, "a writer", exchanges).await;
+        let ended = ended
+            .inspect_err(|_| self.note_delay(&trip, sent_at, WriterTimes::default()))
+            .flatten();
         let skipped = || Error::Stale("a writer skipped a part".into());
         bundle.fail_rest(|| ended.clone().err().unwrap_or_else(skipped));
     }
