@@ -79,6 +79,8 @@ pub struct Roster {
     /// The same, for those that have not been asked either.
     unasked_since: Duration,
     running_at: Duration,
+    /// When this node's last pause ended. It may plan before its own heartbeat reports that.
+    resumed_at: Duration,
     /// Until it is elected, if this node is a member of a cluster at work.
     pub is_failover: bool,
     pub(super) health: Health,
@@ -127,6 +129,7 @@ impl Roster {
                 *since = now.min(*since + stall);
             }
             self.unasked_since += stall;
+            self.resumed_at = now;
         }
     }
 
@@ -274,7 +277,10 @@ impl Roster {
         map.members.iter().filter_map(move |(&id, member)| {
             let peer = self.peers.get(&id).filter(|peer| peer.is_reachable)?;
             let is_punctual = now <= peer.heard_at + HEARTBEAT_EVERY * 3 / 2;
-            let steady_for = now.saturating_sub(if is_punctual { peer.steady_since } else { now });
+            let is_own = map.coordinator.is_some_and(|lease| lease.member == id);
+            let since =
+                if is_own { peer.steady_since.max(self.resumed_at) } else { peer.steady_since };
+            let steady_for = now.saturating_sub(if is_punctual { since } else { now });
             (self.stays(map, id) && self.is_well(id, now)).then_some((id, member, steady_for))
         })
     }
