@@ -24,3 +24,6 @@ a read that needs it now fails with both addresses, unless the bucket alone can 
 
 **Rejected without building.** Standing down with no such check. Two nodes with a wrong `--advertise` would then [lock the sound one out](bug-uncallable-coordinator-locks-out.md).
 Nor does [a call to its own address](bug-uncallable-coordinator-locks-out.md) settle it for two nodes. A sound node behind a NAT fails that too, and would be locked out by a peer behind a firewall. And one node would serve, as now.
+
+**Closed for two nodes:** the one that can be called owns, and both serve and are ready. `sim::links::if_it_is_one_of_two_then_both_go_on_serving`. The only node with a role must
+still be able to call others, which the manual now states as a requirement. See [slow-nodes.md](slow-nodes.md).

@@ -29,3 +29,6 @@ A second newcomer ends it. So it is if no newcomer has all of the coordinator's 
 - Letting any newcomer depose a lone coordinator that it cannot call. One that is itself cut off would take over a sound node, and lock that out.
 - Letting two newcomers do so without the coordinator's call. Two nodes in another network that share its bucket would lock it out, with all of its clients.
 - Having a coordinator cordon itself if it cannot call its own address. A lone node behind a NAT fails that test, and works.
+
+**Closed for a single newcomer:** it takes the office if the coordinator can call it, whoever is at fault, since both then serve. `sim::links::and_to_a_single_one`. A newcomer that
+lacks one of the lone node's roles is still not admitted. See [slow-nodes.md](slow-nodes.md).

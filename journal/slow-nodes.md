@@ -1,0 +1,39 @@
+# One test for slow nodes
+
+**Problem.** A writer whose store was 600 ms slower made every write late, and was never moved. Three tests for cordons, shunning and drains each had thresholds of their own, and it passed under all of them.
+
+| Option | Verdict |
+| --- | --- |
+| Each writer reports its own delays | Not built. It misses the network, and whatever waits in a starved node's sockets |
+| Probe every node all the time | Not built. A PUT and a listing a second cost $311 a month for 12 nodes |
+| **Gateways report each writer's delay, and probes run only on suspicion** | Built. All kinds of work go through one comparison with peers, and one cumulative sum |
+
+A verdict goes straight to the standby, since the next map may be a second away. [The manual](../docs/placement.md#slow-nodes) has the rule.
+
+## Results
+
+The time from the fault until the last write that took over 500 ms was sent. The target is 2 s. The real runs had 12 nodes, or 4 for CPU, on three shared cores at a light load. The simulation has 12 seeds, of 2 to 12 nodes.
+
+| Fault | Before, one run | Real processes | Simulated | Simulated, with the test and no standbys |
+| --- | --- | --- | --- | --- |
+| The store is 600 ms slower | Never: 100% late | About 1.5 s in four runs, and 4.5 s in one | 1.4 to 2.6 s | Median 3.4 s |
+| It stops 1 s in 3 | Never: 32% late | About 0.5 s in two runs | 0.3 to 0.5 s | 6.7 s |
+| It gets half of the CPU that it used | Not run | Cordoned after 2.5 s in one run. **Not in 15 s in another,** with 42% late | 1.5 to 3.4 s | 9.3 s |
+
+The run of 4.5 s was decided by probes. It was the third fault in one cluster, so its victim had probably taken the first one's databases, and was excused for them. In the run that was not relieved, the peers
+shared two full cores, which probably raised the limit. Neither cause was checked. The CPU case needs a run on separate machines.
+
+## What failed
+
+- **Reporting a delay for as long as it was the latest.** One late slot counted in three rounds, and cordoned sound nodes. Each is now reported once.
+- **Taking any quick peer for a control.** With a tenth of requests failing, or at the end of an outage, some peer is always lucky. A throttled member is now no control, and a probe is the better of two.
+- **Probing while all were throttled** raised uploads from 1.7 to 2.5 times the usual. No probe is sent without a control.
+- **Twice the peers' longest delay as the only limit.** A starved node made 35% of writes late and was not cordoned. Milder lateness now counts half.
+- **I expected replies to be enough.** A badly starved writer stops replying, so a missed deadline counts too, and a control need not be of the same round.
+- **A node that had just stopped took databases back,** and the next stop made writes late again. A paused coordinator even gave them to itself, before its own heartbeat told of the pause.
+
+## Links that work one way
+
+The old code tried to find out which of two nodes was at fault, which cannot be done. It need not be: if the one that can be called owns the databases, both serve. So a newcomer takes the office from
+a lone coordinator that can call it. It still has to leave its address in the bucket, the only channel that it has. The invitation must follow a whole round trip, or two halves of a cut take turns.
+Calls in both directions over one connection would end the whole family, and were not built.
