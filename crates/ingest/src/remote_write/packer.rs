@@ -386,3 +386,65 @@ impl<'a> Packer<'a> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+
+    use super::*;
+
+    fn field(tag: u8, bytes: &[u8]) -> Vec<u8> {
+        let mut out = vec![tag];
+        prost::encoding::encode_varint(bytes.len() as u64, &mut out);
+        [&out, bytes].concat()
+    }
+
+    #[test]
+    fn both_versions_give_the_labels_that_were_sent_whatever_their_lengths_and_order() {
+        let random = &mut StdRng::seed_from_u64(1);
+        for round in 0..5000 {
+            let mut text = |_| {
+                let length =
+                    *[0, 1, 7, 8, 9, 30, 31, 32, 33, 62, 63, 64, 130].choose(random).unwrap();
+                String::from_iter(
+                    (0..length).map(|_| if random.random_ratio(1, 9) { 'b' } else { 'a' }),
+                )
+            };
+            let mut pairs = Vec::from_iter((0..round % 24).map(|_| [0, 1].map(&mut text)));
+            pairs.retain(|[name, _]| !name.is_empty());
+            pairs.sort();
+            pairs.dedup_by(|a, b| a[0] == b[0]);
+            let expected =
+                Labels::from_pairs(pairs.iter().map(|[name, value]| (&**name, &**value)));
+            let half = pairs.len() / 2;
+            pairs[half * (round % 5).min(2)..].reverse();
+            let padding = field(0x7a, &[0; WINDOW_BYTES][..round % WINDOW_BYTES]);
+
+            let label = |[name, value]: &[String; 2]| {
+                field(0x0a, &[field(0x0a, name.as_bytes()), field(0x12, value.as_bytes())].concat())
+            };
+            let body = Vec::from_iter(pairs.iter().flat_map(label).chain(padding.clone()));
+            let mut packer = Packer::new(&body, &[]);
+            packer.read_v1(&body[..body.len() - padding.len()]);
+            assert_eq!(
+                (packer.count, packer.labels().unwrap().packed()),
+                (pairs.len(), expected.packed())
+            );
+
+            let (unused, mut references) = (round % 200, Vec::new());
+            (unused..unused + 2 * pairs.len())
+                .for_each(|own| prost::encoding::encode_varint(own as u64, &mut references));
+            let texts =
+                std::iter::repeat_n("", unused).chain(pairs.iter().flatten().map(|own| &**own));
+            let table = Vec::from_iter(texts.flat_map(|own| field(0x22, own.as_bytes())));
+            let body = [&table[..], &field(0x0a, &references), &padding].concat();
+            let symbols = Vec::from_iter(Fields(&body).repeated(4).flatten());
+            let mut packer = Packer::new(&body, &symbols);
+            packer.read_v2(&body[table.len()..]);
+            assert_eq!(
+                (packer.count, packer.labels().unwrap().packed()),
+                (pairs.len(), expected.packed())
+            );
+        }
+    }
+}

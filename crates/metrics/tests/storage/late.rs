@@ -92,3 +92,17 @@ async fn a_histogram_is_a_repeat_with_the_empty_buckets_that_prometheus_pads_it_
         assert!(write(&local, &[(labels("wait"), 2000, value)]).await.is_empty());
     }
 }
+
+#[tokio::test]
+async fn after_a_takeover_a_retry_of_a_flushed_newest_sample_reads_no_file() {
+    let local = local().await;
+    let rows = [1000, 2000].map(|time_ms| (labels("up"), time_ms, float(0.1)));
+    write(&local, &rows).await;
+    local.flush().await.unwrap();
+    let store = Arc::new(ThrottledStore::new(local.store().clone(), ThrottleConfig::default()));
+    let owner = local.through(store.clone());
+    owner.reopen().await.unwrap();
+    store.config_mut(|config| config.wait_get_per_call = Duration::from_secs(3600));
+    let retry = tokio::time::timeout(Duration::from_secs(10), write(&owner, &rows[1..]));
+    assert!(retry.await.unwrap().is_empty());
+}
