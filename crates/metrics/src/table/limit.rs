@@ -21,8 +21,8 @@ use crate::life::Tick;
 
 /// What a series costs a writer: about 70 bytes for good, and the rest in unflushed samples.
 const BYTES_PER_SERIES: u64 = 256;
-/// A metric or a service gets no new series once it has this many for each that its tenant has left.
-/// So one that runs away leaves a tenth of the room to the others.
+/// A metric or a service gets no new series once it has this many for each that its tenant has left
+/// in the cluster. So one that runs away leaves a tenth of the room to the others.
 const RUNAWAY_PER_LEFT: usize = 9;
 const LEAST_RUNAWAY: usize = 1000;
 /// A metric's keys lie in so many stretches, and so usually on as many writers.
@@ -240,7 +240,7 @@ impl SeriesLimit {
         tenants.map(|(epoch, (name, census))| (epoch, name.clone(), census.present())).collect()
     }
 
-    /// What this writer uses of the tenants' limits for the whole cluster. Introduced series count,
+    /// What this writer uses of the tenants' limits for the whole cluster. Seeded series count,
     /// or others would take their places at a cutover.
     pub fn uses(&self) -> BTreeMap<Quota, Use> {
         let mut uses = BTreeMap::<_, Use>::new();
@@ -525,11 +525,8 @@ impl Claims {
         room: Room,
         granted: usize,
     ) -> bool {
-        let here = if room.bound == Bound::Writer { room.left() } else { room.shared };
-        let global = |(left, writers): (usize, usize)| {
-            left.saturating_sub(granted) / writers.min(WRITERS_PER_METRIC)
-        };
-        let left = here.saturating_sub(granted).min(room.global.map_or(usize::MAX, global));
+        let Some((left, writers)) = room.global else { return false };
+        let left = left.saturating_sub(granted) / writers.min(WRITERS_PER_METRIC);
         let most = left.saturating_mul(RUNAWAY_PER_LEFT).max(LEAST_RUNAWAY);
         let pool = Pool { epoch: tenants.epoch.unwrap_or_default(), standing: Standing::Sampled };
         room.series + granted >= most

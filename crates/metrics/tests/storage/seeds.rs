@@ -315,3 +315,9 @@ async fn the_latest_variants_of_many_series_need_no_labels_and_are_seeded_too() 
     let record = send(&new, part(2, START_MS + 3, &rows)).await.1.unwrap();
     assert_eq!(record[1], 0, "the record has no new series");
 }
+
+#[tokio::test]
+async fn one_metric_may_fill_a_writers_limit() {
+    let [database] = databases(SeriesLimit::new(1 << 30, Some(10_000)), [0]).await;
+    assert_eq!(refused(&database, 0..10_001, START_MS).await, 1);
+}
