@@ -30,6 +30,15 @@ with no look-up. Seeds are therefore sorted by their old ordinals. The price is 
 The old argument that no rule does all still holds. This one gives up new series of a tenant that had more than its limit in the last hour, which is what a limit is for.
 A seed that has missed a whole epoch holds no place, but is not refused if it comes. Memory alone bounds seeds, at twice the default limit.
 
+## Results
+
+Two nodes and their load shared three cores, with 1.8M series and 30 s of notice. Each version ran once, and both audits were exact. **Seeds are no cheaper than introductions were.** Their gain is in the limit, and in what a write no longer does.
+
+| | Introductions | Seeds |
+| --- | --- | --- |
+| Acknowledgment p99 in the notice, and after it | 503, 583 ms | 559, 525 ms |
+| Nodes' CPU over 45 s | 36.0 s | 35.6 s |
+
 ## Tests
 
 `metrics/tests/storage/seeds.rs` has the three cases that were expected to fail, and a runaway through five cutovers.

@@ -1,18 +1,12 @@
 //! The numbers that stand for a series: its hash between nodes, and its key in the map.
 
 use treering_core::{Key, KeyRange, KeySet, Labels, LabelsRef, METRIC_NAME, Tenant};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 use crate::{
     recorded::RECORDED_BY,
     replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels},
 };
-
-/// This one chooses its vector instructions at run time, which halves the time for long labels.
-#[inline]
-fn xxh3_128(bytes: &[u8]) -> u128 {
-    twox_hash::XxHash3_128::oneshot(bytes)
-}
 
 const ORDINAL_MASK: u64 = u32::MAX as u64;
 
