@@ -39,8 +39,19 @@ All on a shared machine with a load average of 45 to 100, one run each. No piece
 
 The simulation's stand-in for admission changed too: a gateway now decodes one request at a time, in line, so that credit can hold the next.
 
+Two real nodes on one core, at five times a capacity that was estimated and not calibrated (`experiments/overload/goodput.py BINARY 2 0.07 5`). The binaries differ in other work too.
+
+| | Goodput: mean; samples, lines, spans | The steady tenant: p50, p99 in ms; retries | Parts refused |
+| --- | --- | --- | --- |
+| Before | 83%; 58, 137, 53 | 1,270, 16,800; 278 | 6,362 |
+| Credit, turns, deadlines and digests | 83%; 48, 116, 85 | 436, 12,000; 134 | 1,803 |
+| And a backlog counts eight times, with the new timetable and standbys | 84%; 45, 118, 89 | 413, 1,080; 0 | 230 |
+
+**Both targets, 90% and 500 ms, are missed here.** Most of the surge's samples are of new series, which cost four times as much, and goodput counts records.
+
 ## Wrong guesses
 
+- **That late requests could hold credit if they never lowered it.** 24 senders that waited for one old database took all of it, and their tenant's live writes got 503. They now take none.
 - **That a sender's leaving says nothing.** Requests that waited almost 4 s were stored just after their senders left. They earned no credit, so the next waited as long, for ever.
   The claim now lives as long as the parts do. A request that has waited 1.5 s also lets newer ones pass.
 - **That fair cores protect a neighbour.** Its median fell from 1,270 to 436 ms, and its p99 stayed at 12 s, while writers refused 1,800 parts. A writer keeps room for tenants that send less than the busiest, and a storm that is held back sends no more than its neighbour.

@@ -49,7 +49,6 @@ pub(super) struct Claim {
     cost: u64,
     began_at: Instant,
     finished_before: u64,
-    is_late: bool,
     /// If it was stored, how long it spent with the tick and the store.
     outcome: Option<Result<Duration>>,
 }
@@ -69,9 +68,7 @@ impl Credits {
         }
     }
 
-    /// A request that `is_late` has records of an epoch that has ended. Those databases may take
-    /// minutes to open, which says nothing of what the writers can take.
-    pub fn claim(&self, flow: Flow, cost: u64, is_late: bool) -> Claim {
+    pub fn claim(&self, flow: Flow, cost: u64) -> Claim {
         let (State { accounts, pruned_at }, now) = (&mut *self.0.lock(), Instant::now());
         if pruned_at.is_none_or(|at| now >= at + FORGET_AFTER) {
             accounts.retain(|_, own| own.in_progress > 0 || now < own.used_at + FORGET_AFTER);
@@ -86,7 +83,7 @@ impl Credits {
         });
         let (credits, cost, finished_before) = (self.clone(), cost.max(1), account.finished);
         account.in_progress += cost;
-        Claim { credits, flow, cost, began_at: now, finished_before, is_late, outcome: None }
+        Claim { credits, flow, cost, began_at: now, finished_before, outcome: None }
     }
 }
 
@@ -110,7 +107,7 @@ impl Drop for Claim {
         let allowed = stored_in.unwrap_or_default().min(MAX_QUEUE) + MAX_QUEUE;
         let in_time = |amount: u64| (amount as f64 * allowed.div_duration_f64(took)) as u64;
         let earned = in_time(account.finished - self.finished_before);
-        if (took > allowed || matches!(failure, Some(Error::Overloaded(_)))) && !self.is_late {
+        if took > allowed || matches!(failure, Some(Error::Overloaded(_))) {
             account.credit = earned;
         } else if stored_in.is_some() {
             let regained = in_time(account.credit).min(FIRST_CREDIT);
@@ -131,7 +128,7 @@ mod tests {
 
     /// Starts all that the credit allows, and returns how many that was.
     async fn round(credits: &Credits, millis: u64, store_millis: Option<u64>) -> usize {
-        let start = || credits.check(FLOW).ok().map(|()| credits.claim(FLOW, COST, false));
+        let start = || credits.check(FLOW).ok().map(|()| credits.claim(FLOW, COST));
         let claims = Vec::from_iter(std::iter::from_fn(start));
         sleep(Duration::from_millis(millis)).await;
         let outcome = store_millis.map(Duration::from_millis);
@@ -143,7 +140,7 @@ mod tests {
     async fn credit_ends_when_nothing_finishes_and_is_back_in_a_few_round_trips() {
         let credits = Credits::default();
         assert_eq!([round(&credits, 4500, None).await, round(&credits, 4500, None).await], [11, 1]);
-        let held = credits.claim(FLOW, COST, false);
+        let held = credits.claim(FLOW, COST);
         assert_eq!(credits.check(FLOW), Err(Error::Overloaded("full".into())));
         assert_eq!(credits.check((1, Signal::Logs)), Ok(()));
         drop(held);
@@ -162,25 +159,16 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn one_database_that_is_stuck_does_not_bound_the_requests_that_do_not_touch_it() {
         let credits = Credits::default();
-        let stuck = credits.claim(FLOW, COST, false);
+        let stuck = credits.claim(FLOW, COST);
         for _ in 0..15 {
             let others = [(); 8].map(|()| {
                 assert_eq!(credits.check(FLOW), Ok(()));
-                credits.claim(FLOW, COST, false)
+                credits.claim(FLOW, COST)
             });
             sleep(Duration::from_millis(300)).await;
             others.into_iter().for_each(|claim| claim.end(Ok(Duration::from_millis(300))));
         }
         stuck.end(Err(Error::Unavailable("stuck".into())));
         assert!(round(&credits, 1, None).await >= 40);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn late_records_that_wait_for_their_database_take_none_away() {
-        let credits = Credits::default();
-        let late = credits.claim(FLOW, COST, true);
-        sleep(Duration::from_secs(5)).await;
-        drop(late);
-        assert_eq!(round(&credits, 1, None).await, 11);
     }
 }

@@ -146,8 +146,12 @@ impl Gateway {
         });
         let cost =
             parts.iter().map(|part| load_of(flow.1, part.encoded.plain_length()) + PART_COST);
-        // Parts are in the order of their epochs.
-        let claim = parts.first().map(|first| self.credits.claim(flow, cost.sum(), ended(first)));
+        // An ended epoch, whose parts come first, may take minutes to open. If such requests held
+        // credit meanwhile, they would stop the live ones. Only memory bounds them.
+        let claim = parts
+            .first()
+            .filter(|first| !ended(first))
+            .map(|_| self.credits.claim(flow, cost.sum()));
         let tally = Arc::new(Tally::new(parts.len(), claim));
         let written = self.write_parts(&map, batch, &parts, &tally, deadline).await;
         tally.end(written.as_ref().err());
