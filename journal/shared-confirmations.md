@@ -19,6 +19,8 @@ A silent sharer cannot be told from a slow GET until the store's usual time has 
 | Wait, p50 and p99 | 111 to 114, and 211 ms |
 | The longest wait when the sharer is paused | 437 to 455 ms |
 
+Twelve real nodes with 750 queries a second made 37 GETs a second in all, and a cap on the map's GETs, scaled from S3's for 480 nodes, left their p99 at 234 ms. It had been 676.
+
 Reads are 40 ms apart only after one that several callers shared. A fixed gap would hold a lone client to 25 queries a second at a quick store.
 
 ## Idle polls
@@ -32,3 +34,5 @@ Any new field that changes in every generation must go in the head. The time fro
 
 A pass ran its rules one by one, and each waited 138 ms for its own confirmation. It now runs up to eight together, unless one reads or records the metric of another, and later ones use the first's confirmation.
 After a write that a later rule reads, the map is confirmed again, since a new owner may have taken that write.
+
+On three real nodes, 15 groups of 200 rules every 15 s now make 11,963 of their 12,000 evaluations a minute, with none counted as missed. They made 7,369. That is one run.

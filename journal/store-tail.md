@@ -43,7 +43,7 @@ a quarter less than under the adaptive tick.
 
 ## Throttling
 
-Each class has a fixed number of places. A refusal takes one, and seven successes return one. The log's tick is the same number: it widens from the fourth lost place on, which 1% of random refusals hardly ever reach.
+Each class has a fixed number of places. A refusal takes one or two, and seven successes return one. The log's tick is the same number: it widens from the fourth lost place on, which 1% of random refusals hardly ever reach.
 
 The hard case is a store that takes a third of the PUTs that four writers want. Cells are the bytes uploaded against the usual, and the p99. Runs differ by 0.3 and several seconds between seeds.
 
@@ -53,9 +53,10 @@ The hard case is a store that takes a third of the PUTs that four writers want. 
 | Three successes for a place, and the tick as places over places left | 2.4 and 3.1; 17 and 23 s |
 | Five, eight and sixteen | 1.8, 2.1 and 2.3; 7, 11 and 14 s. The last step of the tick, from 4 to 7 times, overshoots the senders' timeout |
 | One more tick for each lost place, with five, eight and twelve (three seeds each) | 1.8 to 2.3; 3.8 to 10.6 s |
-| **With seven, and other writes waiting longer than slots** | 1.9; 6.0 s |
-
-So a hard cap is served a little worse than before, which is the price of ignoring lone refusals.
+| With seven, and other writes waiting longer than slots (nine seeds) | 1.7 to 2.1; 3.8 to 15 s. Six missed the test's limits of 2 and 10 s. I had first judged it by one that passed |
+| That, with a smaller budget for retries, or twice the backoff, or both | No better: three to five of nine missed |
+| With a slower return of places | Better under the cap, but often too slow to recover after it |
+| **Two places for a refusal that follows others** | 1.4 to 1.9; 3.3 to 7.5 s, in the same nine seeds. Six new ones gave 1.6 to 1.8, and 3.2 to 8.0 s |
 
 ## The link
 

@@ -1,7 +1,7 @@
 //! How many requests of one class a node has at the store, and so how many connections.
 //!
-//! The bound is fixed while the store answers. Each refusal takes a place away, and seven successes
-//! give one back, so a store that throttles is sent about a seventh more than it takes.
+//! The bound is fixed while the store answers. A lone refusal takes a place away, and others take two.
+//! Seven successes give one back, so a store that throttles is sent little more than it takes.
 
 use std::time::Duration;
 
@@ -10,6 +10,8 @@ use tokio::{sync::Notify, time::Instant};
 
 const SUCCESSES_PER_PLACE: f32 = 7.0;
 const RECOVERED_AFTER_SUCCESSES: u32 = 3;
+/// A class that has lost more than this has had several refusals close together.
+const LONE_REFUSAL_PLACES: f32 = 1.5;
 /// A store that fails one request in a hundred at random hardly ever takes so many places.
 const THROTTLED_PLACES: f32 = 4.0;
 /// The bound falls to this many places, or to one part in this many if that is fewer.
@@ -90,7 +92,9 @@ impl Window {
     pub fn note_refusal(&self) {
         let mut state = self.state.lock();
         let least = LEAST_PLACES.min(self.most / LEAST_PLACES);
-        state.places = (self.places(&state) - 1.0).max(least);
+        let places = self.places(&state);
+        let cost = if places <= self.most - LONE_REFUSAL_PLACES { 2.0 } else { 1.0 };
+        state.places = (places - cost).max(least);
         (state.refused_at, state.successes_since) = (Some(Instant::now()), 0);
     }
 
