@@ -81,7 +81,10 @@ fn a_new_node_takes_ranges_with_no_epoch_and_one_that_cannot_put_loses_them() {
     let began = Instant::now();
     write_all_signals(url, 100..200, now_millis());
     println!("writes waited {:?}", began.elapsed());
-    assert!(!owners(url).contains(&newcomer));
+    // Its standby serves before the map says so, which takes one write of the map.
+    let written_at = Instant::now();
+    eventually("the map to show it", || (!owners(url).contains(&newcomer)).then_some(()));
+    assert!(written_at.elapsed().as_secs() < 5);
     assert!(treering(&["status", "--url", url]).contains(&format!("{newcomer} is cordoned")));
     assert_eq!(count_all_signals(&newcomer, now_millis()), [200; 3]);
     assert_eq!(get_json(url, "/admin/status", &[])["epochs"].as_array().unwrap().len(), 1);
