@@ -5,6 +5,7 @@ while 82 of 192 cores idled. The gate leaves all of an incident's faults about 4
 
 This entry is the design, as modelled in `crates/model/src/followers` before any product code. [fewer-logs.md](fewer-logs.md) decides who has a log.
 [self-promotion.md](self-promotion.md) has what building it changed: four rules became cheaper for reads.
+[following-a-log.md](following-a-log.md) has the follower itself, and [offering-tasks.md](offering-tasks.md) how queries find it.
 
 ## How a failover begins
 

@@ -1,0 +1,35 @@
+# Offering a task to the next node
+
+**Problem.** In the full incident 17% of queries failed while 82 of 192 cores idled, since a range's tasks ran only on its owner.
+
+| How a querier finds a free core | Result |
+| --- | --- |
+| Loads that ride on replies or heartbeats | Not built. Each of 48 queriers sends a given node a few tasks a second, so its figures would be older than the queues |
+| **The worker declines, and says how long its queue is** | No state to keep. A decline costs one round trip, and a cluster of 48 that is all busy is asked at most 11 times for a task |
+| The standby always first | On 12 nodes, in one run each, the busiest node fell from 1.68 to 1.49 times the mean, for 25 more GETs a second and 15% more CPU in queries. Calm hours set the bill, so the owner stays first until it uses half of its cores |
+
+## One hot metric
+
+`experiments/followers/hot_metric.py` sums 3M samples of 10,000 series up to the last acknowledged scrape, with ten clients for each node, and checks every answer. None was wrong.
+Each node has one core, and the store and the clients share those three. The versions took turns on a busy machine.
+
+| Right answers a second | One node | Three nodes | Ratio | 503s in 30 s |
+| --- | --- | --- | --- | --- |
+| a5ff6f4 | 50.8, 44.3, 51.7 | 39.4, 38.9, 37.0 | 0.78, 0.88, 0.72 | 301, 304, 322 |
+| With offers and replicas | 43.3, 47.1, 48.5 | 102.6, 116.1, 125.4 | 2.37, 2.46, 2.59 | 0 |
+
+So one run of three met the target of 2.5. The added nodes gave their full share in their first 5 s. Offers and replicas were not measured apart, and these runs came before
+the rule about half of an owner's cores.
+
+The third node was then killed or stopped under that load. The longest query took 876, 904 and 826 ms. The two that were left shed 14, 9 and 0 queries in 10 s, with no idle core between them.
+
+## Wrong guesses
+
+- My first run showed 16 answers a second on one node, and so a gain of eight times. That node had not yet flushed, and reads this metric about three times as slowly from memory.
+- A replica was at first added only where holders looked busy and the candidate idle. But tasks spill at once, so the candidate is soon busy too, and an owner whose cores other programs take never looks busy. A node that runs spilled tasks now becomes a replica.
+- I sent remote reads to followers whenever a database had replicas. Moves make replicas too, and their reads then waited for GETs while the owner idled. Now only a declined task asks a follower.
+
+## Sharing a scan
+
+Cutting a task by keys would need no help from the languages, but the blocks of lines are not in key order, so each piece would read much the same blocks. Files are bounded in time, so a heavy search
+is cut into stretches of time. Their replies are taken in order until the limit is met. Random queries give the same answers with and without it. Its speed has not been measured, and instant queries are still not shared.
