@@ -6,7 +6,7 @@
 | --- | --- |
 | Loads that ride on replies or heartbeats | Not built. Each of 48 queriers sends a given node a few tasks a second, so its figures would be older than the queues |
 | **The worker declines, and says how long its queue is** | No state to keep. A decline costs one round trip, and a cluster of 48 that is all busy is asked at most 11 times for a task |
-| The standby always first | On 12 nodes, in one run each, the busiest node fell from 1.68 to 1.49 times the mean, for 25 more GETs a second and 15% more CPU in queries. Calm hours set the bill, so the owner stays first until it uses half of its cores |
+| The standby always first | On 12 nodes, in one run each, the busiest node fell from 1.68 to 1.49 times the mean, for 25 more GETs a second and 15% more CPU in queries. Calm hours set the bill, so the owner stays first |
 
 ## One hot metric
 
@@ -19,9 +19,18 @@ Each node has one core, and the store and the clients share those three. The ver
 | With offers and replicas | 43.3, 47.1, 48.5 | 102.6, 116.1, 125.4 | 2.37, 2.46, 2.59 | 0 |
 
 So one run of three met the target of 2.5. The added nodes gave their full share in their first 5 s. Offers and replicas were not measured apart, and these runs came before
-the rule about half of an owner's cores.
+the bounds below, so they need repeating.
 
 The third node was then killed or stopped under that load. The longest query took 876, 904 and 826 ms. The two that were left shed 14, 9 and 0 queries in 10 s, with no idle core between them.
+
+## Moving tasks too eagerly
+
+At first a node declined after 30 ms of any queue, and an owner above half of its cores. Replicas came at 40% busy, and were asked before the owner. That served one hot metric, and
+ruined the incident: 24 nodes of one core used 21 cores at the peak, against 6.6 before standbys and offers, and made 900 GETs a second against 60. A smaller run had 17 declines for each query, and
+25 ms of CPU for each against 10. The likely cause is that a moved task misses the caches of files and results, which makes more nodes busy, which moves more tasks.
+
+Now a node declines only with three queries waiting for each core, after 500 ms of queueing. The owner is always asked first. Replicas come at 75%, and a node has at most two.
+The incident has yet to be run with these bounds. A benchmark of one metric, with cached results turned off, could not have shown the fault.
 
 ## Wrong guesses
 

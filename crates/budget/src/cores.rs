@@ -32,7 +32,7 @@ const WIDEN_AFTER: Duration = Duration::from_millis(2);
 /// A cheap query's poll that takes longer has failed to yield, and counts as a heavy one's.
 const LONG_POLL: Duration = Duration::from_millis(20);
 /// Queries that have waited for cores without a break for less than this are a burst, and no backlog.
-const BACKLOG_AFTER: Duration = Duration::from_millis(30);
+const BACKLOG_AFTER: Duration = Duration::from_millis(500);
 /// How often queues and memory are looked at for queries to refuse.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 

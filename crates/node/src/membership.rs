@@ -109,11 +109,6 @@ impl Membership {
         self.writer.news.notify_one();
     }
 
-    /// The share of its cores that the process used in the second before the last heartbeat.
-    pub fn busy_share(&self) -> f64 {
-        self.state.lock().cpu.2[0] / self.cx.config.cores.max(1) as f64
-    }
-
     /// The share of its cores that the process has used, over each of [`CPU_MEMORIES`].
     fn busy_shares(&self) -> [f64; 2] {
         let (cx, now) = (&self.cx, self.cx.now());

@@ -48,11 +48,6 @@ impl Node {
         self.0.reader.probes.until_silent(&self.0.cx, member).await;
     }
 
-    /// The share of its cores that this node uses, if it holds any unflushed records as their owner.
-    pub fn busy_share_as_owner(&self) -> Option<f64> {
-        (self.0.writer.shared.budget.held_bytes() != [0; 3]).then(|| self.0.membership.busy_share())
-    }
-
     /// Whether this node follows a current database with some of these keys, and cannot answer for it yet.
     pub fn is_catching_up(&self, keys: &KeySet) -> bool {
         let (cold, map) = (self.0.writer.followers.catching_up(), self.map());

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 const FOLLOWERS_ASKED: usize = 3;
 /// A node that holds nothing of a range must fetch its files, and ask for its recent records. That is
 /// slower than waiting behind fewer queries than this for each core.
-const COLD_BACKLOG: f32 = 3.0;
+const COLD_BACKLOG: f32 = 4.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Choice {
@@ -42,18 +42,18 @@ impl Tried {
         Self { seed: xxh3_64(task), ..Self::default() }
     }
 
-    /// The `usual` worker has the files in its cache, so it goes first, unless the range is so hot that
-    /// all have. `ranked` gives every worker, in an order on which all queriers agree.
+    /// The `usual` worker has the files and results in its caches, so it goes first. `ranked` gives every
+    /// worker, in an order on which all queriers agree.
     pub fn choose(
         &self,
         usual: MemberId,
-        (mut holders, is_hot): (Vec<MemberId>, bool),
+        mut holders: Vec<MemberId>,
         ranked: impl FnOnce() -> Vec<MemberId>,
     ) -> Choice {
         holders.retain(|&id| id != usual);
         holders.sort_by_key(|id| xxh3_64_with_seed(&id.0.to_le_bytes(), self.seed));
         holders.truncate(FOLLOWERS_ASKED);
-        holders.insert(if is_hot { holders.len() } else { 0 }, usual);
+        holders.insert(0, usual);
         let warm = match self.next_of(&holders) {
             Ok(offer) => return offer,
             Err(least_busy) => least_busy,
@@ -103,8 +103,7 @@ mod tests {
         let (mut tried, mut asked) = (Tried::by(&[task]), Vec::new());
         loop {
             let ranked = || (0..48).map(MemberId).collect();
-            let Choice { worker, is_offer } =
-                tried.choose(MemberId(0), (vec![MemberId(1)], false), ranked);
+            let Choice { worker, is_offer } = tried.choose(MemberId(0), vec![MemberId(1)], ranked);
             let worker = worker.unwrap();
             asked.push(worker.0);
             if !is_offer || backlog(worker.0) == 0.0 {

@@ -50,13 +50,12 @@ pub fn shares(map: &Map, scope: &Scope, tried: &Tried) -> Vec<Share> {
     for (range, usual) in place(&scope.keys, &ranges, &workers, dormant) {
         let is_worker = |id: &MemberId| workers.iter().any(|worker| worker.1 == *id);
         let followers = map.followers(range.id).filter(is_worker).collect();
-        let is_hot = map.replicas.get(&range.id).is_some_and(|replicas| !replicas.is_empty());
         let ranked = || {
             let mut ranked = workers.clone();
             ranked.sort_by_cached_key(|(address, _)| Reverse(score(address, range)));
             ranked.into_iter().map(|(_, id)| id).collect()
         };
-        let choice = usual.map(|usual| tried.choose(usual, (followers, is_hot), ranked));
+        let choice = usual.map(|usual| tried.choose(usual, followers, ranked));
         let keys = scope.keys.clip(range.bounds.keys);
         by_worker.entry(choice.unwrap_or(Choice::QUERIER)).or_default().extend(keys.ranges());
     }

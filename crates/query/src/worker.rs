@@ -22,11 +22,9 @@ const MAX_RESTARTS: usize = 3;
 /// A task is shared with helpers once its query has used this much here, in CPU or its worth of
 /// fetches. That work is lost, and the helpers' caches are cold.
 const USE_BEFORE_HELP: Duration = Duration::from_secs(1);
-/// An owner that uses more of its cores than this leaves tasks to followers that have a free one, and
-/// keeps the rest for writes. Below it, their colder caches would cost more than that gains.
-const OWNERS_SHARE: f64 = 0.5;
-/// So little that the task comes back to the owner if the followers have any queue at all.
-const BACKLOG_PER_SHARE: f32 = 0.01;
+/// A task costs more on a node whose caches lack its files and results, so it waits behind fewer queries
+/// than this for each core. Moving it sooner fed on itself: see `journal/offering-tasks.md`.
+const LEAST_BACKLOG: f32 = 3.0;
 const USE_CHECK: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
@@ -87,8 +85,7 @@ impl Worker {
         if self.node.is_catching_up(keys) {
             return f32::MAX;
         }
-        let busy = self.node.busy_share_as_owner().filter(|&share| share > OWNERS_SHARE);
-        self.budget.backlog() + busy.map_or(0.0, |share| share as f32 * BACKLOG_PER_SHARE)
+        Some(self.budget.backlog()).filter(|&own| own >= LEAST_BACKLOG).unwrap_or(0.0)
     }
 
     async fn compute(self, query: &Query, assignment: Assignment) -> Result<Bytes> {

@@ -23,10 +23,10 @@ impl World {
     pub fn feign_queries(&self, time: Duration) {
         let hosts = self.hosts();
         for host in &hosts[..hosts.len() - 1] {
-            *host.busy_cores.lock() = 0.7;
+            *host.busy_cores.lock() = 0.9;
             if let Some(node) = host.node() {
                 let all = node.map().databases().map(|database| database.id).collect();
-                node.note_query_cost(&all, &KeySet::all(), time / 2, false);
+                node.note_query_cost(&all, &KeySet::all(), time.mul_f64(0.9), false);
             }
         }
     }
@@ -79,11 +79,11 @@ fn a_follower_gets_each_slot_once_for_all_its_databases_however_often_it_is_read
     simulate(async {
         let config = Config { max_future: Some(seconds(6)), ..Config::new("") };
         let (cluster, follower) = Cluster::with_querier(1, config).await;
-        cluster.node(0).scale(Scaling::Fixed(4)).await.unwrap();
+        cluster.node(0).scale(Scaling::Fixed(2)).await.unwrap();
         sleep(seconds(60)).await;
         cluster.longest_wait(cluster.call_for_replicas()).await;
         let store = &cluster.world.store;
-        assert_eq!(store.map().unwrap().replicas.len(), 4);
+        assert_eq!(store.map().unwrap().replicas.len(), 2);
         store.reads.lock().clear();
         let lists = store.traffic.lock().lists;
         cluster.longest_wait(cluster.keep_querying(&follower, seconds(10))).await;
@@ -94,7 +94,7 @@ fn a_follower_gets_each_slot_once_for_all_its_databases_however_often_it_is_read
         // A slow GET is hedged.
         assert!(slots >= 30 && gets <= slots + slots / 10, "{gets} GETs of {slots} slots");
         assert!(store.traffic.lock().lists <= lists + 2, "only housekeeping lists anything");
-        assert!(cluster.total(|counters| counters.follower_reads) >= 4000);
+        assert!(cluster.total(|counters| counters.follower_reads) >= 2000);
         cluster.audit(0).await;
     });
 }

@@ -12,16 +12,18 @@ use super::{Streak, is_warm};
 use crate::Roster;
 
 /// A database gets a replica while those that answer for it use this share of their cores on average.
-const BUSY: f32 = 0.4;
+const BUSY: f32 = 0.75;
 /// If the replica would take at least this share of its own cores, and still be less busy than they.
-const WORTHWHILE: f32 = 0.03;
+const WORTHWHILE: f32 = 0.1;
 /// It loses one when the others would have stayed below this share without it, for this long.
-const CALM: f32 = 0.25;
+const CALM: f32 = 0.5;
 const CALM_FOR: Duration = Duration::from_secs(30);
 /// From when a replica is warm until reports show the queries that it has taken.
 const SHOWS_AFTER: Duration = Duration::from_secs(2);
 /// One that takes longer to load no longer holds back the next.
 const LOADS_WITHIN: Duration = Duration::from_secs(20);
+/// Following makes a node busier, which must not call for ever more replicas.
+const MOST_PER_NODE: usize = 2;
 /// A replica's tables may fill this share of its memory for them.
 const MOST_MEMORY: f32 = 0.6;
 
@@ -43,6 +45,13 @@ struct Querier {
     cores: f32,
     busy: f32,
     memory: f32,
+    replicas: usize,
+}
+
+impl Querier {
+    fn has_room(&self, memory: f32) -> bool {
+        self.replicas < MOST_PER_NODE && self.memory + memory <= MOST_MEMORY
+    }
 }
 
 impl Replicas {
@@ -64,7 +73,8 @@ impl Replicas {
         let queriers = roster.available(map, now).filter(|(_, member, _)| member.roles.querier);
         let mut queriers = BTreeMap::from_iter(queriers.map(|(id, ..)| {
             let last = &roster.peers[&id].last;
-            (id, Querier { cores: last.cores, busy: last.busy, memory: last.memory })
+            let replicas = self.0.values().filter(|group| group.members.contains(&id)).count();
+            (id, Querier { cores: last.cores, busy: last.busy, memory: last.memory, replicas })
         }));
         let mut demands = roster.query_cores();
         self.0.keys().for_each(|&id| _ = demands.entry(id).or_default());
@@ -99,6 +109,7 @@ impl Replicas {
             {
                 demand.shift(&mut queriers, &group.members, replica);
                 group.members.push(replica);
+                queriers.entry(replica).and_modify(|own| own.replicas += 1);
                 (group.added, group.warm) =
                     ((group.members.len() - before, now), Streak::default());
             }
@@ -151,7 +162,7 @@ impl Demand<'_> {
             let mut spilled = self.roster.peers[id].last.spilled_cores.iter();
             spilled.any(|&(database, cores)| database == self.id && cores / own.cores >= WORTHWHILE)
                 && !servers.contains(id)
-                && own.memory + memory <= MOST_MEMORY
+                && own.has_room(memory)
         };
         queriers.iter().find(is_one).map(|(&id, _)| id)
     }
@@ -169,7 +180,7 @@ impl Demand<'_> {
         let helpful = queriers.iter().filter(|(id, own)| {
             !servers.contains(id)
                 && (WORTHWHILE..busy - own.busy - WORTHWHILE).contains(&(share / own.cores))
-                && own.memory + memory <= MOST_MEMORY
+                && own.has_room(memory)
         });
         let ranked = helpful.map(|(&id, own)| {
             (id, own.busy - if readers.contains(&id) { WORTHWHILE * 2.0 } else { 0.0 })

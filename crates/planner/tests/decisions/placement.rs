@@ -111,7 +111,7 @@ fn a_hot_database_gets_replicas_on_query_nodes_within_seconds_and_loses_them_whe
     bench.adjust = with_queries(20.0);
     bench.run(seconds(10));
     let replicas = bench.map().replicas.clone();
-    assert_eq!(replicas[&HOT].len(), 11, "13 nodes use about 40% of their four cores each");
+    assert_eq!(replicas[&HOT].len(), 5, "7 nodes use about 75% of their four cores each");
     bench.run(seconds(100));
     assert_eq!(bench.map().replicas, replicas);
 
