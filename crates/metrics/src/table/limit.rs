@@ -281,7 +281,9 @@ impl SeriesLimit {
         room.global = Some((reach.saturating_sub(used), writers));
         if share.saturating_sub(used) < room.own {
             room.own = share.saturating_sub(used);
-            room.bound = if used < reach { Bound::Share } else { Bound::Cluster(limit) };
+            // A share is below the use only if it is from before a takeover.
+            room.bound =
+                if used < reach || used > share { Bound::Share } else { Bound::Cluster(limit) };
             quotas.spent.extend((room.own == 0).then_some((quota, used)));
         }
     }
