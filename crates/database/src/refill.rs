@@ -93,14 +93,16 @@ impl Refill {
                 self.kept.retain(|feed| feed.position() >= Some(position));
             }
             Step::Reopen(manifest) => {
+                // One that is still loading would only take the link from the new one.
+                let is_shown = self.fill.showing.shows(self.fill.signal, self.fill.opening);
                 let has_same_owner = manifest.token == self.fill.manifest.token;
                 (self.fill.manifest, self.fill.opening) = (manifest, self.fill.opening + 1);
                 let newest = Running::start(self.fill.clone());
                 let feeds = self.kept.iter().cloned().chain(self.reached.map(Feed::Reached));
                 feeds.for_each(|feed| newest.give(feed));
                 // A table with a freeze that was never committed would misread a later owner's records.
-                self.previous =
-                    Some(std::mem::replace(&mut self.newest, newest)).filter(|_| has_same_owner);
+                self.previous = Some(std::mem::replace(&mut self.newest, newest))
+                    .filter(|_| is_shown && has_same_owner);
             }
         }
     }

@@ -111,6 +111,11 @@ impl Showing {
         });
     }
 
+    pub fn shows(&self, signal: Signal, opening: u64) -> bool {
+        let is_it = |entry: &Entry| entry.opening == opening;
+        self.0.read(|tables| tables.entries[signal as usize].as_ref().is_some_and(is_it))
+    }
+
     pub async fn until_replaced(&self, signal: Signal, opening: u64) {
         let is_later = |entry: &Entry| entry.opening > opening;
         self.0.until(|tables| tables.entries[signal as usize].as_ref().is_some_and(is_later)).await;
