@@ -15,8 +15,13 @@ use super::{LogId, slot::Footer};
 /// A slot's footer, and all of the slot if that was asked for. `None` if it is gone or damaged.
 pub(super) type Found = Result<Option<(Arc<Footer>, Option<Bytes>)>>;
 
-/// By a slot's number, and whether all of it is read.
-type Reads = Mutex<BTreeMap<(u64, bool), WeakJoint<Found>>>;
+#[derive(Default)]
+struct Reads {
+    /// By a slot's number, and whether all of it is read.
+    by_slot: Mutex<BTreeMap<(u64, bool), WeakJoint<Found>>>,
+    /// What the last replayer to finish had read. A promotion may end before the next has listed the log.
+    left: Mutex<Vec<Joint<Found>>>,
+}
 
 #[derive(Default)]
 pub struct Replayers(Mutex<BTreeMap<LogId, Weak<Reads>>>);
@@ -37,10 +42,21 @@ impl Replayers {
     }
 }
 
+impl Drop for Replayer {
+    fn drop(&mut self) {
+        let mut read = std::mem::take(self.offered.get_mut());
+        read.retain(Joint::is_finished);
+        if !read.is_empty() {
+            *self.reads.left.lock() = read;
+        }
+    }
+}
+
 impl Replayer {
     /// Stops offering what it has read.
     pub fn forget(&self) {
         self.offered.lock().clear();
+        self.reads.left.lock().clear();
     }
 
     /// With this one.
@@ -55,14 +71,14 @@ impl Replayer {
         key: (u64, bool),
         own: impl Future<Output = Found> + Send + 'static,
     ) -> Found {
-        let other = self.reads.lock().get(&key).and_then(WeakJoint::upgrade);
+        let other = self.reads.by_slot.lock().get(&key).and_then(WeakJoint::upgrade);
         if let Some(other) = other
             && let sound @ Ok(Some(_)) = self.wait_for(other).await
         {
             return sound;
         }
         let own = Joint::new(own);
-        self.reads.lock().insert(key, own.downgrade());
+        self.reads.by_slot.lock().insert(key, own.downgrade());
         self.wait_for(own).await
     }
 
