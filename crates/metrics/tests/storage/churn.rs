@@ -162,7 +162,7 @@ async fn an_explosion_refuses_only_its_tenants_new_series_and_leaves_memory_for_
         flush(&database, round).await;
         assert!(database.table.memory_bytes() < TABLE_BYTES / 3);
     }
-    assert!((LIMIT * 9 / 10..LIMIT).contains(&(100_000 - total)), "a runaway leaves some room");
+    assert_eq!(total, 100_000 - LIMIT);
     assert_eq!(refused("offender", 0..100, 20).await, 0, "its known series go on");
     assert_eq!(refused("quiet", 0..5000, 20).await, 0);
     flush(&database, 10).await;
