@@ -32,7 +32,7 @@ The rules for clocks stay too, for senders with no position. They only move the 
 The reply's status took longest. Loki's agents log a 400 and go on, and log no body of a 2xx. But Alloy counts the whole batch as dropped on a 400, which is wrong
 after a restart. So the status is 400 only on a connection that has been used. A first request gets 200, or 204 if it has nothing new, which a test of cutovers had relied on.
 
-A twin is still unnamed if its batch is overtaken. Remembering more parts would name most pieces of any split resend.
+A twin was still unnamed if its batch was overtaken. [That has since been fixed](twins-in-any-order.md).
 
 ## Other options
 

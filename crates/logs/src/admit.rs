@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use treering_columns::cursor::damaged;
 use treering_core::{
     Bounds, Labels, Reason, Refusals, Result, Tenant, TimeRange, Timestamp, internal,
@@ -11,9 +10,6 @@ use treering_core::{
 
 use crate::{
     active::{ActiveStreams, Tenure},
-    edges::Edges,
-    entry::Entry,
-    ordinal::is_known_by_request,
     part::{Body, Part, PartWriter, Section},
     stream::StreamId,
 };
@@ -26,6 +22,8 @@ pub(crate) struct Admitted {
     /// Empty if all were refused.
     pub time: TimeRange,
     pub refusals: Refusals,
+    /// The row of the sender's part at which each of the record's sections begins.
+    pub first_rows: Vec<u32>,
 }
 
 pub(crate) fn admit(
@@ -33,31 +31,23 @@ pub(crate) fn admit(
     bounds: Bounds,
     active: &ActiveStreams,
     tenure: &Tenure,
-    edges: &Mutex<Edges>,
 ) -> Result<Admitted> {
     let part = Part::parse(&record)?;
     let tenant = Tenant::from_stored(part.tenant);
-    let Checked { streams, sections, endings, time } = check(part.clone(), tenant.seed(), bounds)?;
+    let Checked { streams, sections, time } = check(part.clone(), tenant.seed(), bounds)?;
     // Of the internal tenants, only that of exemplars has streams that a sender's labels make.
     let is_limited = part.tenant.split_once('/').is_none_or(|(_, own)| own == internal::EXEMPLARS);
     let refused =
         if is_limited { active.admit(tenant.seed(), &streams, tenure) } else { Vec::new() };
     let mut refusals = Refusals::default();
-    if !part.tenant.contains('/') {
-        let mut edges = edges.lock();
-        for (position, (id, own)) in streams.iter().zip(&sections).enumerate() {
-            if refused.binary_search(&position).is_err() {
-                let section = (id.label_hash() as u64, &own.section, own.rows.start);
-                edges.note(section, &endings[own.ending.clone()], &mut refusals)?;
-            }
-        }
-    }
+    let admitted = sections.iter().enumerate().filter(|own| refused.binary_search(&own.0).is_err());
+    let first_rows = admitted.map(|(_, own)| own.rows.start).collect();
     if refused.is_empty() {
-        return Ok(Admitted { record, time, refusals });
+        return Ok(Admitted { record, time, refusals, first_rows });
     }
 
     let (mut kept, mut time) = (PartWriter::new(&tenant, 0), TimeRange::EMPTY);
-    for (position, CheckedSection { section, rows, .. }) in sections.into_iter().enumerate() {
+    for (position, CheckedSection { section, rows }) in sections.into_iter().enumerate() {
         let body = Body::parse(section.body)?;
         if refused.binary_search(&position).is_err() {
             kept.copy(&section);
@@ -76,27 +66,23 @@ pub(crate) fn admit(
         };
         rows.for_each(|row| refusals.add_row(Reason::StreamLimit, row, cause));
     }
-    Ok(Admitted { record: kept.finish(), time, refusals })
+    Ok(Admitted { record: kept.finish(), time, refusals, first_rows })
 }
 
 struct Checked<'a> {
     streams: Vec<StreamId>,
     sections: Vec<CheckedSection<'a>>,
-    /// The entries at each section's last time that another request's line could be taken for.
-    endings: Vec<Entry<'a>>,
     time: TimeRange,
 }
 
 struct CheckedSection<'a> {
     section: Section<'a>,
     rows: Range<u32>,
-    /// Its place in `endings`.
-    ending: Range<usize>,
 }
 
 /// Once in the log, a part must flush, so all of it is checked first.
 fn check(part: Part<'_>, tenant_seed: u64, bounds: Bounds) -> Result<Checked<'_>> {
-    let (mut streams, mut sections, mut endings) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut streams, mut sections) = (Vec::new(), Vec::new());
     let (mut time, mut row) = (TimeRange::EMPTY, 0);
     for section in part {
         let section = section?;
@@ -108,21 +94,17 @@ fn check(part: Part<'_>, tenant_seed: u64, bounds: Bounds) -> Result<Checked<'_>
         bounds.check(section.key, section.first)?;
         bounds.check(section.key, section.last)?;
         let (mut first, mut last) = (Timestamp::MAX, Timestamp::MIN);
-        let (first_row, first_ending) = (row, endings.len());
+        let first_row = row;
         for entry in body {
-            let entry = entry?;
-            let own = Timestamp(entry.time);
+            let own = Timestamp(entry?.time);
             (first, last, row) = (first.min(own), last.max(own), row + 1);
-            let may_have_lost_twin = own == section.last && !is_known_by_request(entry.ordinal);
-            endings.extend(may_have_lost_twin.then_some(entry));
         }
         if (first, last) != (section.first, section.last) || first > last {
             return Err(damaged("a section's times"));
         }
         streams.push(id);
-        let (rows, ending) = (first_row..row, first_ending..endings.len());
-        sections.push(CheckedSection { section, rows, ending });
+        sections.push(CheckedSection { section, rows: first_row..row });
         time = time.hull(section.time());
     }
-    Ok(Checked { streams, sections, endings, time })
+    Ok(Checked { streams, sections, time })
 }

@@ -58,8 +58,8 @@ impl Engine for LogEngine {
         Signal::Logs
     }
 
-    async fn open(&self, _files: Files, _list: FileList) -> Result<Arc<dyn Table>> {
-        Ok(Arc::new(LogTable::new(self.0.clone())))
+    async fn open(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>> {
+        Ok(Arc::new(LogTable::new(self.0.clone(), files, list)))
     }
 
     fn join(&self, parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {

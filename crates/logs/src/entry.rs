@@ -39,12 +39,11 @@ pub(crate) fn put_text(line: &str, metadata: LabelsRef<'_>, out: &mut Vec<u8>) {
 pub(crate) fn put_derived_text(line: &Line<'_>, out: &mut Vec<u8>) -> bool {
     out.extend_from_slice(line.text.as_bytes());
     out.push(END);
-    let (mut has_position, mut has_offset, mut observed) = (false, false, None);
-    for (name, value) in line.metadata.clone() {
-        has_position |= POSITIONS.contains(&name);
-        has_offset |= name == OFFSET;
+    let (mut metadata, mut has_position, mut observed) = (line.metadata.clone(), false, None);
+    while let Some((name, value)) = metadata.next() {
+        has_position |= POSITIONS.contains(&name) || name == OFFSET;
         // An agent that reads a file again observes its lines anew. Positions sort before this name.
-        if has_position && name == OBSERVED {
+        if name == OBSERVED && (has_position || metadata.get(OFFSET).is_some_and(is_number)) {
             observed = Some((name, value));
         } else {
             put_label(name.as_bytes(), value.as_bytes(), out);
@@ -54,7 +53,11 @@ pub(crate) fn put_derived_text(line: &Line<'_>, out: &mut Vec<u8>) -> bool {
     for (name, value) in line.derived.into_iter().chain(observed) {
         put_label(name.as_bytes(), value.as_bytes(), out);
     }
-    has_position || has_offset
+    has_position
+}
+
+fn is_number(value: &str) -> bool {
+    value.parse::<i64>().is_ok()
 }
 
 /// The start of a text, which is all that two copies of an entry share.

@@ -17,7 +17,6 @@ mod catalog;
 mod chunk;
 mod compact;
 mod crowd;
-mod edges;
 mod engine;
 mod entry;
 mod fine_clocks;
@@ -43,6 +42,7 @@ mod stream;
 mod summary;
 mod survey;
 mod table;
+mod twins;
 mod unit;
 mod writer;
 

@@ -103,6 +103,10 @@ impl Origin {
         }
     }
 
+    pub fn is_placed(self) -> bool {
+        self.0 & PLACED != 0
+    }
+
     fn is_placed_with_gaps(self) -> bool {
         self.0 & PLACED_GAPS == PLACED_GAPS
     }
@@ -219,12 +223,11 @@ fn split(ordinal: u64) -> (Origin, u32) {
     (Origin(ordinal >> COUNT_BITS), (ordinal % (1 << COUNT_BITS)) as u32)
 }
 
-/// Whether only an unchanged resend of its request has a copy of such a line.
-#[inline]
-pub(crate) fn is_known_by_request(ordinal: u64) -> bool {
-    let (origin, _) = split(ordinal);
-    origin.0 & !(KEYED - 1) == KEYED
-        || origin.0 & PLACED != 0 && origin.place() != Place::Unsure as u64
+/// Whether two lines that differ in nothing but these ordinals are one line.
+pub(crate) fn are_copies(first: u64, second: u64) -> bool {
+    let ((first, count), (second, other_count)) = (split(first), split(second));
+    count == other_count
+        && (first == second || second.sought().any(|mark| first.left().any(|own| own == mark)))
 }
 
 impl<K: Hash + Eq> Seen<K> {

@@ -32,7 +32,7 @@ pub(crate) const POSITIONS: [&str; 4] =
 
 /// Whether the line has something that a twin would not share.
 pub(crate) fn has_no_twin(text: &[u8]) -> bool {
-    metadata_of(text, &POSITIONS).is_some() || offset(text).or(finely_observed(text)).is_some()
+    metadata_of(text, &POSITIONS).is_some() || finely_observed(identity_of(text)).is_some()
 }
 
 fn is_whole(row: &Row) -> bool {
@@ -52,7 +52,7 @@ pub(crate) fn set_origins(
 ) {
     // One line alone says nothing of its clock, but a request of several whole seconds does.
     let all_are_coarse = rows.iter().all(is_whole) && rows.iter().any(|r| r.time != rows[0].time);
-    let observes_each_line = tells_lines_apart(finely_observed, rows, texts);
+    let observes_each_line = observes_each_line(rows, texts);
     let (mut request, mut ordinals, mut start) = (None, Vec::new(), 0);
     for stream in by_stream(rows) {
         let is_coarse = all_are_coarse || has_coarse_clock(stream);
@@ -62,16 +62,18 @@ pub(crate) fn set_origins(
             fine_clocks.insert(own_hash);
         }
         let has_unknown_clock = stream.len() == 1 && !fine_clocks.contains(own_hash);
-        let has_offsets = has_positions && tells_lines_apart(offset, stream, texts);
+        let offsets = if has_positions { count_offsets(stream, texts) } else { 0 };
         for (at, row) in (start..).zip(stream) {
             let (text, is_whole) = (&texts[row.text.clone()], is_whole(row));
             let mut hashed = || *request.get_or_insert_with(|| hash(rows, texts, &stream_hash));
             let mut of = |place| Origin::of(hashed(), place);
-            let has_position = || has_positions && metadata_of(text, &POSITIONS).is_some();
             let origin = match first_until.filter(|_| is_whole) {
-                _ if (is_whole || key.is_some() || storm.is_some()) && has_position() => continue,
+                _ if has_positions && metadata_of(text, &POSITIONS).is_some() => continue,
                 _ if let Some(key) = key => Origin::keyed(hashed(), key),
-                _ if is_whole && has_offsets && offset(text).is_some() => Origin::OBSERVED,
+                _ if offsets > 1 && offset(text).is_some() => continue,
+                _ if is_whole && offsets == 1 && stream.len() == 1 && offset(text).is_some() => {
+                    Origin::OBSERVED
+                }
                 _ if is_whole && observes_each_line && finely_observed(text).is_some() => {
                     Origin::OBSERVED
                 }
@@ -85,8 +87,17 @@ pub(crate) fn set_origins(
                     name.map_or_else(|| of(Place::Unsure), |name| Origin::of(name, Place::Unsure))
                 }
                 None if is_whole => Origin::BY_CHANCE,
-                None if row.gaps != 0 => Origin::NONE,
+                None if row.gaps != 0 || has_positions => Origin::NONE,
                 None => continue,
+            };
+            // The offset may be a page's, so the observed time must still tell twins apart.
+            let origin = match (has_positions && key.is_none()).then(|| observed_apart(text)) {
+                Some(Some(observed)) => {
+                    let seed = if origin.is_placed() { origin.first_ordinal() } else { 0 };
+                    let hash = xxh3_64_with_seed(observed, seed);
+                    Origin::of(Request { lines: hash, order: hash }, Place::Unsure)
+                }
+                _ => origin,
             };
             let origin = if row.gaps == 0 { origin } else { origin.with_gaps(row.gaps) };
             ordinals.push((at, origin.first_ordinal()));
@@ -111,11 +122,29 @@ fn hash(rows: &[Row], texts: &[u8], stream_hash: impl Fn(u32) -> u64) -> Request
     request
 }
 
-/// Whether no two lines at whole seconds share this number. Many receivers give one observed time to
-/// all that they fetch at once, and an `offset` may as well be that of a page of results.
-fn tells_lines_apart(number: fn(&[u8]) -> Option<i64>, rows: &[Row], texts: &[u8]) -> bool {
+/// Whether no two lines at whole seconds share their observed time. Many receivers give one to all
+/// that they fetch at once.
+fn observes_each_line(rows: &[Row], texts: &[u8]) -> bool {
     let whole = rows.iter().filter(|row| is_whole(row));
-    whole.filter_map(|row| number(&texts[row.text.clone()])).all_unique()
+    whole.filter_map(|row| finely_observed(&texts[row.text.clone()])).all_unique()
+}
+
+/// How many offsets a stream's lines have, or zero if two different lines share one: an `offset` may
+/// as well be that of a page of results.
+fn count_offsets(rows: &[Row], texts: &[u8]) -> usize {
+    let mut lines = HashMap::new();
+    for row in rows {
+        let line = (row.time, identity_of(&texts[row.text.clone()]));
+        if offset(line.1).is_some_and(|offset| *lines.entry(offset).or_insert(line) != line) {
+            return 0;
+        }
+    }
+    lines.len()
+}
+
+/// The observed time of a line whose identity leaves it out.
+fn observed_apart(text: &[u8]) -> Option<&[u8]> {
+    metadata_of(&text[identity_of(text).len()..], &[OBSERVED])
 }
 
 fn number(text: &[u8], name: &str) -> Option<i64> {

@@ -8,30 +8,55 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use treering_core::{
-    Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Query, Result, Selection, Table,
-    Timestamp, View,
+    Bounds, Error, FileList, FileMeta, FileWriter, Files, Log, Outcome, Query, Refusals, Result,
+    Selection, Table, Timestamp, View,
 };
 
 use crate::{
     active::{ActiveStreams, Tenure},
     admit::{Admitted, admit},
     compact::{count_repeats, merge},
-    edges::Edges,
     head::{Generation, Head},
     part::Part,
     reply,
+    twins::{RecentLines, find_in_files},
 };
 
 pub(crate) struct LogTable {
     head: Mutex<Head>,
     active: Arc<ActiveStreams>,
     tenure: Tenure,
-    edges: Mutex<Edges>,
+    files: Files,
+    /// Together they have every line.
+    stored: Mutex<(RecentLines, FileList)>,
 }
 
 impl LogTable {
-    pub fn new(active: Arc<ActiveStreams>) -> Self {
-        Self { head: Mutex::default(), active, tenure: Tenure::default(), edges: Mutex::default() }
+    pub fn new(active: Arc<ActiveStreams>, files: Files, list: FileList) -> Self {
+        let stored = Mutex::new((RecentLines::after(&list), list));
+        Self { head: Mutex::default(), active, tenure: Tenure::default(), files, stored }
+    }
+
+    /// Names the lines of an applied record that may be twins, and count once.
+    async fn name_repeats(
+        &self,
+        record: &[u8],
+        first_rows: &[u32],
+        refusals: &mut Refusals,
+    ) -> Result<()> {
+        let (mut suspects, list) = {
+            let (recent, list) = &*self.stored.lock();
+            (recent.suspects(Part::parse(record)?, first_rows)?, list.clone())
+        };
+        if suspects.is_empty() {
+            return Ok(());
+        }
+        match Box::pin(find_in_files(&mut suspects, &self.files, &list)).await {
+            Err(error @ (Error::Unavailable(_) | Error::Overloaded(_))) => return Err(error),
+            // A damaged file fails the queries that need it, and stops no write.
+            Ok(()) | Err(_) => suspects.iter().for_each(|own| own.name_repeats(refusals)),
+        }
+        Ok(())
     }
 
     fn snapshot(&self) -> Head {
@@ -60,23 +85,24 @@ impl LogTable {
 #[async_trait]
 impl Table for LogTable {
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
-        let Admitted { record, time, refusals } =
-            admit(part, bounds, &self.active, &self.tenure, &self.edges)?;
+        let Admitted { record, time, mut refusals, first_rows } =
+            admit(part, bounds, &self.active, &self.tenure)?;
         if !time.is_empty() {
-            log.append(record, time).await?;
+            log.append(record.clone(), time).await?;
+            self.name_repeats(&record, &first_rows, &mut refusals).await?;
         }
         Ok(Outcome { refusals, ..Outcome::default() })
     }
 
     fn apply(&self, record: Bytes) -> Result<()> {
-        Part::parse(&record)?;
+        self.stored.lock().0.note(Part::parse(&record)?)?;
         self.head.lock().push(record);
         Ok(())
     }
 
     fn freeze(&self) {
         self.head.lock().freeze();
-        self.edges.lock().age();
+        self.stored.lock().0.freeze();
     }
 
     async fn tidy(&self) -> Result<()> {
@@ -88,8 +114,12 @@ impl Table for LogTable {
         merge(&sources, FileMeta { sequence, ..FileMeta::default() }, Timestamp::MIN, out).await
     }
 
-    fn committed(&self, _list: FileList, flushed: bool) {
+    fn committed(&self, list: FileList, flushed: bool) {
+        let mut stored = self.stored.lock();
+        stored.1 = list;
         if flushed {
+            stored.0.flushed();
+            drop(stored);
             // Freeing takes long enough to hold up `apply`, so it comes after the lock.
             let _released = std::mem::take(&mut self.head.lock().frozen);
         }
@@ -104,6 +134,7 @@ impl Table for LogTable {
     }
 
     fn memory_bytes(&self) -> usize {
-        self.snapshot().memory_bytes()
+        let marks = self.stored.lock().0.memory_bytes();
+        self.snapshot().memory_bytes() + marks
     }
 }

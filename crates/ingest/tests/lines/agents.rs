@@ -1,5 +1,7 @@
 //! Random agents that batch, resend and restart. The model is the log that each one reads.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
@@ -109,7 +111,8 @@ impl Agent {
         let is_bare = self.marks == Marks::Nothing;
         let rereads = matches!(self.marks, Marks::Position(_))
             || is_bare && !self.has_twins && !self.is_coarse;
-        let (mut next, mut life, mut named, mut batches) = (0, 0, 0, Vec::<Vec<usize>>::new());
+        let (mut next, mut life, mut named, mut batches) =
+            (0, 0, BTreeMap::new(), Vec::<Vec<usize>>::new());
         let (most, mut requests) = (1 << rng.random_range(0..5), Vec::new());
         let mut has_flushed = false;
         while next < self.log.len() {
@@ -124,7 +127,7 @@ impl Agent {
             // A lost reply, or else a queue on disk that is sent again after a restart.
             let resent = match rng.random_range(0..8) {
                 0 | 1 => 1,
-                2 if !is_bare || !self.has_twins => requests.len().min(4),
+                2 => requests.len().min(4),
                 _ => 0,
             };
             let last = requests.len() - 1;
@@ -134,15 +137,17 @@ impl Agent {
                     (if self.is_otlp { OTLP } else { LOKI }, self.body(places, *made_in, rng));
                 let reply = post(gateways.choose(rng).unwrap(), path, &body, key.as_deref()).await;
                 if let Some((start, _)) = reply.split_once(" refused as a repeat") {
-                    assert!(is_bare && (attempt == 0 || life > 0), "{reply}");
-                    named += start.rsplit('"').next().unwrap().parse::<usize>().unwrap();
+                    assert!(is_bare || self.marks == Marks::Position("offset"), "{reply}");
+                    let count = start.rsplit('"').next().unwrap().parse::<usize>().unwrap();
+                    let first = *named.entry(at).or_insert(if attempt == 0 { count } else { 0 });
+                    assert!(count == first || life > 0, "{reply}");
                 }
             }
             match rng.random_range(0..12) {
                 0 if rereads => {
                     (next, life) = (next - rng.random_range(0..=next.min(20)), life + 1)
                 }
-                // A writer remembers how a stream's last request ended through one flush.
+                // A writer remembers which lines were at a request's edges through one flush.
                 1 if !is_bare || !self.has_twins || !std::mem::replace(&mut has_flushed, true) => {
                     cluster.local.flush().await.unwrap();
                 }
@@ -151,7 +156,7 @@ impl Agent {
             }
         }
         let sent = batches.into_iter().flatten().unique().map(|at| self.log[at].clone());
-        (sent.collect(), named)
+        (sent.collect(), named.values().sum())
     }
 }
 

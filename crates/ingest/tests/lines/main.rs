@@ -179,3 +179,43 @@ async fn a_number_that_lines_share_or_one_key_for_every_request_loses_no_line() 
         assert_eq!(cluster.lines().await.len(), 4);
     }
 }
+
+/// An export of lines, each with its time, its `offset` and when it was observed.
+fn with_offsets(lines: &[(i64, i64, i64)]) -> Vec<u8> {
+    let records = lines.iter().map(|(time, offset, observed)| {
+        json!({
+            "timeUnixNano": (START + time).to_string(),
+            "observedTimeUnixNano": (START + observed).to_string(),
+            "body": text("GET /"),
+            "attributes": [{"key": "offset", "value": {"intValue": offset.to_string()}}],
+        })
+    });
+    let scope = json!({"logRecords": Vec::from_iter(records)});
+    json!({"resourceLogs": [{"scopeLogs": [scope]}]}).to_string().into()
+}
+
+#[tokio::test]
+async fn lines_with_an_offset_count_once_when_they_are_read_again_and_observed_anew() {
+    for tick in [0, 1_000_000, SECOND] {
+        let cluster = Cluster::new(Timestamp::MIN).await;
+        for (life, size) in [(1, 4), (2, 3), (3, 9)] {
+            let log = Vec::from_iter((0..9).map(|at| (at / 2 * tick, 6 * at, 100 * life + at)));
+            for batch in log.chunks(size) {
+                post(&cluster.gateway(Timestamp(START)), OTLP, &with_offsets(batch), None).await;
+            }
+        }
+        assert_eq!(cluster.lines().await.len(), 9, "{tick}");
+    }
+}
+
+#[tokio::test]
+async fn twins_with_the_offset_of_a_page_are_told_apart_by_when_they_were_observed() {
+    for (time, size) in [(0, 1), (0, 2), (1_000_000, 1), (1_000_000, 2)] {
+        let cluster = Cluster::new(Timestamp::MIN).await;
+        let log = [1, 2, 3, 4].map(|observed| (time, 20, observed));
+        for batch in log.chunks(size).chain(log.chunks(3)) {
+            post(&cluster.gateway(Timestamp(START)), OTLP, &with_offsets(batch), None).await;
+        }
+        assert_eq!(cluster.lines().await.len(), 4, "{time} {size}");
+    }
+}

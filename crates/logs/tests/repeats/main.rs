@@ -4,6 +4,7 @@ mod earlier;
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use itertools::Itertools;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_core::{
     Batch, Labels, Phase, Query, SERVICE_NAME, Sink, Tenant, TimeRange, Timestamp, local::Local,
@@ -264,22 +265,60 @@ async fn a_line_that_ends_one_request_and_begins_the_next_counts_once_and_is_nam
     let named = local.write(today(&second)).await.unwrap();
     assert!(named.only_repeats().is_some_and(|own| own.count == 1), "{named}");
     assert!(named.to_string().contains("GET /1 200"), "{named}");
-    for again in [&second, &first] {
-        assert!(local.write(today(again)).await.unwrap().is_empty());
-    }
+    // The first reply may have been lost.
+    assert_eq!(local.write(today(&second)).await.unwrap(), named);
+    assert!(local.write(today(&first)).await.unwrap().is_empty());
     assert_eq!(count([&first[..], &second]).await, 5);
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_twin_at_an_edge_counts_or_is_named_when_its_requests_come_out_of_order() {
+/// How many lines the reply to each request names. Between requests come so many flushes, and then
+/// perhaps a new owner.
+async fn named(requests: &[&[Line]], flushes: usize, moves: bool) -> Vec<u64> {
     let local = Local::new(Arc::new(LogEngine::default())).await.unwrap();
-    let (earlier, later) = ([(0, 1, 0), (0, 2, 1)], [(0, 2, 1), (0, 3, 0)]);
-    assert!(local.write(today(&later)).await.unwrap().is_empty());
-    let named = local.write(today(&earlier)).await.unwrap().count();
-    let counted = count([&later[..], &earlier]).await;
-    assert!(counted >= 3, "{counted}");
-    assert_eq!(counted + named, 4, "known issue: the twin is taken for a repeat in silence");
+    let mut named = Vec::new();
+    for request in requests {
+        named.push(local.write(today(request)).await.unwrap().count());
+        for _ in 0..flushes {
+            local.write(today(&[(9, 1, 0)])).await.unwrap();
+            local.flush().await.unwrap();
+        }
+        if moves {
+            local.reopen().await.unwrap();
+        }
+    }
+    named
+}
+
+#[tokio::test]
+async fn a_twin_at_an_edge_is_named_in_any_order_of_requests_and_by_any_owner() {
+    let cases: [&[&[Line]]; 4] = [
+        &[&[(0, 1, 0), (0, 2, 1)], &[(0, 2, 1), (0, 3, 0)]],
+        &[
+            &[(0, 1, 0), (0, 2, 1)],
+            &[(0, 2, 1), (0, 3, 0), (0, 4, 1)],
+            &[(0, 4, 1), (0, 99_001, 0)],
+        ],
+        // The second begins with an older line, and the first ends with a newer one.
+        &[&[(0, 1, 0), (0, 3, 1), (0, 4, 0)], &[(0, 3, 1), (0, 2, 0), (0, 5, 0)]],
+        // One instant lies in three requests.
+        &[&[(0, 1, 0), (0, 2, 1)], &[(0, 2, 2)], &[(0, 2, 1), (0, 2, 3)]],
+    ];
+    for requests in cases.iter().flat_map(|own| own.iter().copied().permutations(own.len())) {
+        let lost = requests.concat().len() as u64 - count(requests.clone()).await;
+        for (flushes, moves) in (0..4).cartesian_product([false, true]) {
+            let named: u64 = named(&requests, flushes, moves).await.iter().sum();
+            assert!(lost > 0 && named == lost, "{named} of {requests:?}, {flushes} {moves}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_resend_or_a_log_that_is_read_again_is_named_by_no_owner() {
+    let log: Vec<Line> = (1..=12).map(|n| (0, 20_001 * i64::from(n), n)).collect();
+    let requests = [&log[..8], &log[..8], &log[..3], &log[3..4], &log[4..8], &log[5..], &log[5..]];
+    for (flushes, moves) in (0..4).cartesian_product([false, true]) {
+        assert_eq!(named(&requests, flushes, moves).await, [0; 7], "{flushes} {moves}");
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,341 @@
+//! Names the lines of a request that another request has stored, unless they are plainly a resend.
+//!
+//! They may be twins that a batch's edge parted, or a log that is read again. The bytes are the same,
+//! so they count once, and the sender is told. Nothing that is stored depends on this.
+//!
+//! A table remembers its recent lines by hash, and looks for older ones in its files. So the answer
+//! is the same in any order of arrival, and under any owner.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::future::try_join_all;
+use hashbrown::HashMap;
+use treering_core::{FileMeta, Files, Labels, Reason, Refusals, Result, Timestamp};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::{
+    entry::{Entry, identity_of, line_of},
+    ordinal::{COUNT_BITS, are_copies},
+    origin::has_no_twin,
+    part::{Body, Part, Section},
+    rows::Columns,
+    source::Source,
+    stream::service_of,
+    summary::Summary,
+};
+
+const EXAMPLE_CHARS: usize = 120;
+/// So much of each stream outlasts a flush in memory, for retries to need no file.
+const KEPT_NANOS: i64 = 30_000_000_000;
+const KEPT_LINES: usize = 16 << 10;
+/// The line had its section's first or last time.
+const AT_EDGE: u32 = 1;
+const UNFROZEN: u32 = 2;
+const BLOCKS_AT_ONCE: usize = 32;
+
+/// The first copy of each unflushed line, and of some before them.
+pub(crate) struct RecentLines {
+    streams: HashMap<u64, RecentStream>,
+    /// A stream that is not listed has no line from this time on.
+    floor: Timestamp,
+    /// How many lines are frozen, and how many came since.
+    unflushed: [usize; 2],
+}
+
+struct RecentStream {
+    /// By time and text.
+    lines: Vec<Mark>,
+    /// Lines before this time may be only in files.
+    floor: Timestamp,
+    /// No line from this time on has come in two different sections.
+    repeats_end: Timestamp,
+    is_active: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Mark {
+    time: i64,
+    text: u32,
+    ordinal: u64,
+    /// A hash of its section's lines, above [`AT_EDGE`] and [`UNFROZEN`].
+    section: u32,
+}
+
+impl Mark {
+    fn of(entry: &Entry<'_>) -> Self {
+        // With the count in the hash, a request's many twins are not all compared with each other.
+        let seed = entry.time as u64 ^ entry.ordinal << (64 - COUNT_BITS);
+        let text = xxh3_64_with_seed(identity_of(entry.text), seed) as u32;
+        Self { time: entry.time, text, ordinal: entry.ordinal, section: 0 }
+    }
+
+    fn place(&self) -> (i64, u32) {
+        (self.time, self.text)
+    }
+
+    fn shares_section(&self, other: &Self) -> bool {
+        self.section | UNFROZEN == other.section | UNFROZEN
+    }
+
+    fn copy_in<'a>(&self, sorted: &'a [Self]) -> Option<&'a Self> {
+        let alike = &sorted[sorted.partition_point(|own| own.place() < self.place())..];
+        let mut alike = alike.iter().take_while(|own| own.place() == self.place());
+        alike.find(|own| are_copies(own.ordinal, self.ordinal))
+    }
+}
+
+/// Adds a mark for each of a section's lines, in their order.
+fn mark(section: &Section<'_>, body: Body<'_>, marks: &mut Vec<Mark>) {
+    let start = marks.len();
+    marks.extend(body.flatten().map(|entry| Mark::of(&entry)));
+    let texts = marks[start..].iter().map(|own| own.text);
+    let hash = texts.fold(0, |all: u32, own| all.wrapping_mul(31).wrapping_add(own));
+    for own in &mut marks[start..] {
+        let is_at_edge = [section.first.0, section.last.0].contains(&own.time);
+        own.section = hash << 2 | UNFROZEN | if is_at_edge { AT_EDGE } else { 0 };
+    }
+}
+
+fn stream_hash(section: &Section<'_>, body: &Body<'_>) -> u64 {
+    section.key.0 ^ xxh3_64(body.labels.packed().as_bytes())
+}
+
+/// Internal tenants' lines have no sender to tell.
+fn senders_sections<'a>(part: Part<'a>) -> impl Iterator<Item = Result<(Section<'a>, Body<'a>)>> {
+    let sections = (!part.tenant.contains('/')).then_some(part).into_iter().flatten();
+    sections.map(|section| section.and_then(|own| Ok((own, Body::parse(own.body)?))))
+}
+
+impl RecentLines {
+    pub fn after(list: &[FileMeta]) -> Self {
+        let floor = list.iter().map(|file| file.time.end).max().unwrap_or(Timestamp::MIN);
+        Self { streams: HashMap::new(), floor, unflushed: [0; 2] }
+    }
+
+    /// Notes a part that is in the log.
+    pub fn note(&mut self, part: Part<'_>) -> Result<()> {
+        for section in senders_sections(part) {
+            let (section, body) = section?;
+            let stream = self.streams.entry(stream_hash(&section, &body)).or_insert(RecentStream {
+                lines: Vec::new(),
+                floor: self.floor,
+                repeats_end: Timestamp::MIN,
+                is_active: true,
+            });
+            self.unflushed[1] += stream.note(&section, body);
+        }
+        Ok(())
+    }
+
+    /// The sections of a part that has been noted, which may share lines with other sections.
+    pub fn suspects<'a>(&self, part: Part<'a>, first_rows: &[u32]) -> Result<Vec<Suspect<'a>>> {
+        let mut suspects = Vec::new();
+        for (section, &first_row) in senders_sections(part).zip(first_rows) {
+            let (section, body) = section?;
+            let stream = self.streams.get(&stream_hash(&section, &body));
+            let Some(stream) = stream.filter(|own| section.first < own.floor.max(own.repeats_end))
+            else {
+                continue;
+            };
+            let mut marks = Vec::new();
+            mark(&section, body.clone(), &mut marks);
+            let copies = marks
+                .iter()
+                .map(|own| own.copy_in(&stream.lines).filter(|first| !first.shares_section(own)));
+            suspects.push(Suspect {
+                is_all_edges: copies
+                    .clone()
+                    .all(|own| own.is_some_and(|own| own.section & AT_EDGE != 0)),
+                is_repeat: copies.map(|copy| copy.is_some()).collect(),
+                may_be_in_files: section.first < stream.floor,
+                section,
+                body,
+                first_row,
+                marks,
+            });
+        }
+        Ok(suspects)
+    }
+
+    pub fn freeze(&mut self) {
+        self.unflushed = [self.unflushed.iter().sum(), 0];
+        let lines = self.streams.values_mut().flat_map(|stream| &mut stream.lines);
+        lines.for_each(|line| line.section &= !UNFROZEN);
+    }
+
+    /// The frozen lines are in files. Forgets most of them, and the streams that have gone silent.
+    pub fn flushed(&mut self) {
+        self.streams.retain(|_, stream| {
+            let newest = Timestamp(stream.lines.last().map_or(i64::MIN, |own| own.time));
+            if !std::mem::take(&mut stream.is_active) {
+                self.floor = self.floor.max(stream.floor).max(newest.plus_nanos(1));
+                return false;
+            }
+            let surplus =
+                stream.lines.iter().rev().nth(KEPT_LINES).map_or(i64::MIN, |own| own.time);
+            let floor = newest.plus_nanos(-KEPT_NANOS).max(Timestamp(surplus).plus_nanos(1));
+            stream.lines.retain(|own| own.time >= floor.0 || own.section & UNFROZEN != 0);
+            stream.lines.shrink_to_fit();
+            stream.floor = stream.floor.max(floor);
+            true
+        });
+        self.unflushed[0] = 0;
+    }
+
+    /// What flushes would free.
+    pub fn memory_bytes(&self) -> usize {
+        self.unflushed.iter().sum::<usize>() * size_of::<Mark>()
+    }
+}
+
+impl RecentStream {
+    /// Returns how many of the section's lines are new.
+    fn note(&mut self, section: &Section<'_>, body: Body<'_>) -> usize {
+        self.is_active = true;
+        let lines = &mut self.lines;
+        let (known, mut unsorted) = (lines.len(), lines.len());
+        let overlaps = lines.last().is_some_and(|own| own.time >= section.first.0);
+        mark(section, body, lines);
+        if overlaps {
+            unsorted = lines[..known].partition_point(|own| own.time < section.first.0);
+            for own in lines.split_off(known) {
+                match own.copy_in(&lines[unsorted..known]) {
+                    None => lines.push(own),
+                    Some(first) if first.shares_section(&own) => {}
+                    Some(_) => {
+                        self.repeats_end = self.repeats_end.max(Timestamp(own.time).plus_nanos(1));
+                    }
+                }
+            }
+        }
+        lines[unsorted..].sort_by_key(Mark::place);
+        lines.len() - known
+    }
+}
+
+pub(crate) struct Suspect<'a> {
+    section: Section<'a>,
+    body: Body<'a>,
+    first_row: u32,
+    marks: Vec<Mark>,
+    is_repeat: Vec<bool>,
+    /// Whether each of its lines began or ended another section.
+    is_all_edges: bool,
+    may_be_in_files: bool,
+}
+
+impl Suspect<'_> {
+    pub fn name_repeats(&self, refusals: &mut Refusals) {
+        let lines = Vec::from_iter(self.body.clone().flatten().zip(&self.is_repeat).zip(0..));
+        let instants = Vec::from_iter(lines.chunk_by(|a, b| a.0.0.time == b.0.0.time));
+        let is_old = Vec::from_iter(instants.iter().map(|own| own.iter().all(|line| *line.0.1)));
+        let is_between_edges = self.is_all_edges && instants.len() <= 2;
+        for (at, instant) in instants.iter().enumerate() {
+            // A batch's edge parts one instant. Several in a row, or a whole section, were sent before.
+            let has_old_neighbour =
+                is_old[..at].last() == Some(&true) || is_old.get(at + 1) == Some(&true);
+            if is_old[at] && (has_old_neighbour || instants.len() == 1) && !is_between_edges {
+                continue;
+            }
+            for &((entry, &is_repeat), row) in *instant {
+                if is_repeat && !has_no_twin(entry.text) {
+                    refusals.add_row(Reason::Repeat, self.first_row + row, || self.example(&entry));
+                }
+            }
+        }
+    }
+
+    fn example(&self, entry: &Entry<'_>) -> String {
+        let line = String::from_utf8_lossy(line_of(entry.text));
+        let line: String = line.chars().take(EXAMPLE_CHARS).collect();
+        let stream = Labels::from_packed(self.body.labels.packed()).to_string();
+        format!(
+            "the line {line:?} at {} of {stream:.EXAMPLE_CHARS$} also came in another request, and \
+             counts once. If it was logged twice, give lines a position such as \
+             log.file.record_offset, or requests an Idempotency-Key",
+            entry.time
+        )
+    }
+
+    /// The places of its lines at `time`.
+    fn at(&self, time: i64) -> std::ops::Range<usize> {
+        let marks = &self.marks;
+        marks.partition_point(|own| own.time < time)..marks.partition_point(|own| own.time <= time)
+    }
+}
+
+/// Marks the suspects' lines that files hold. Indexes rule out most, and times nearly all the rest.
+pub(crate) async fn find_in_files(
+    suspects: &mut [Suspect<'_>],
+    files: &Files,
+    list: &[FileMeta],
+) -> Result<()> {
+    let sources = list.iter().filter_map(|file| {
+        let sections = suspects.iter().filter(|own| own.may_be_in_files).map(|own| own.section);
+        let sections = sections.filter(|own| own.time().overlaps(file.time));
+        let services = Vec::from_iter(sections.map(|own| service_of(own.key)));
+        (!services.is_empty()).then_some(async move {
+            let mut partitions = Summary::of(file)?.partitions;
+            partitions.retain(|own| {
+                services
+                    .iter()
+                    .any(|service| (own.first_service..=own.last_service).contains(service))
+            });
+            Source::of_file(files, file, &partitions).await
+        })
+    });
+    for source in try_join_all(Vec::from_iter(sources)).await?.concat() {
+        find_in(suspects, &source).await?;
+    }
+    Ok(())
+}
+
+async fn find_in(suspects: &mut [Suspect<'_>], source: &Arc<Source>) -> Result<()> {
+    let (index, mut by_key) = (&source.index, HashMap::<_, Vec<usize>>::new());
+    for (at, suspect) in suspects.iter().enumerate().filter(|own| own.1.may_be_in_files) {
+        by_key.entry(suspect.section.key).or_default().push(at);
+    }
+    let by_stream = Vec::from_iter(index.streams.iter().map(|own| by_key.get(&own.id.key())));
+    let mut by_block = BTreeMap::<_, Vec<_>>::new();
+    for block in 0..index.blocks.len() {
+        for run in index.runs_of(block) {
+            for &at in by_stream[run.stream as usize].into_iter().flatten() {
+                let Suspect { section, body, .. } = &suspects[at];
+                if section.time().overlaps(run.time())
+                    && body.labels.packed() == index.stream_of(run).labels.packed()
+                {
+                    by_block.entry(block).or_default().push((run, at));
+                }
+            }
+        }
+    }
+    for blocks in Vec::from_iter(by_block.keys().copied()).chunks(BLOCKS_AT_ONCE) {
+        for (&block, rows) in blocks.iter().zip(source.open(blocks, Columns::TIMES).await?) {
+            let mut tied = BTreeMap::<u32, Vec<usize>>::new();
+            for &(run, at) in &by_block[&block] {
+                let within = rows.within(run, suspects[at].section.time());
+                for row in within.filter(|&row| !suspects[at].at(rows.times.nanos[row]).is_empty())
+                {
+                    tied.entry(row as u32).or_default().push(at);
+                }
+            }
+            if tied.is_empty() {
+                continue;
+            }
+            let rows = source.open(&[block], Columns::TEXT).await?.remove(0);
+            let texts = rows.texts(&Vec::from_iter(tied.keys().copied()))?;
+            for ((&row, tied), text) in tied.iter().zip(texts.iter()) {
+                let (time, ordinal) =
+                    (rows.times.nanos[row as usize], rows.times.ordinal(row as usize));
+                let stored = [Mark::of(&Entry { time, ordinal, text })];
+                for &at in tied {
+                    let suspect = &mut suspects[at];
+                    for line in suspect.at(time) {
+                        suspect.is_repeat[line] |= suspect.marks[line].copy_in(&stored).is_some();
+                    }
+                }
+            }
+        }
+    }
+    Ok(())
+}
