@@ -223,6 +223,11 @@ fn split(ordinal: u64) -> (Origin, u32) {
     (Origin(ordinal >> COUNT_BITS), (ordinal % (1 << COUNT_BITS)) as u32)
 }
 
+/// Whether the line's request had an `Idempotency-Key`, so that no twin in another is taken for it.
+pub(crate) fn is_keyed(ordinal: u64) -> bool {
+    split(ordinal).0.0 & !(KEYED - 1) == KEYED
+}
+
 /// Whether two lines that differ in nothing but these ordinals are one line.
 pub(crate) fn are_copies(first: u64, second: u64) -> bool {
     let ((first, count), (second, other_count)) = (split(first), split(second));

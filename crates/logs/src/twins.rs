@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
     entry::{Entry, identity_of, line_of},
-    ordinal::{COUNT_BITS, are_copies},
+    ordinal::{COUNT_BITS, are_copies, is_keyed},
     origin::has_no_twin,
     part::{Body, Part, Section},
     rows::Columns,
@@ -238,7 +238,7 @@ impl Suspect<'_> {
                 continue;
             }
             for &((entry, &is_repeat), row) in *instant {
-                if is_repeat && !has_no_twin(entry.text) {
+                if is_repeat && !is_keyed(entry.ordinal) && !has_no_twin(entry.text) {
                     refusals.add_row(Reason::Repeat, self.first_row + row, || self.example(&entry));
                 }
             }
