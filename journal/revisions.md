@@ -93,5 +93,5 @@ Reading 30 days of 100 series of random fractions, at one a minute, in the optim
 
 A sender's series pays one comparison when it is read, and a test of a bit mask when it is written. Neither was timed apart.
 
-**Left.** Two groups share no time of an edit, so a rule that moves and changes its `query_offset` at once has a gap or an overlap of that length. How far a group has recorded is one number, so a rule that needs a lost file
+**Left.** [recorded-succession.md](recorded-succession.md) ends the four wrong answers that this design still had. How far a group has recorded is one number, so a rule that needs a lost file
 holds back alerts on its siblings for 5 minutes. A compaction could drop superseded revisions if it knew the labels, which would also let summaries back in. A block of labels that has any recorded series is matched without its cached hashes, as with HA pairs.

@@ -5,7 +5,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{BufReader, BufWriter},
     sync::Arc,
     time::Duration,
@@ -26,7 +26,7 @@ use treering_core::{Error, Result};
 use crate::{
     group::{Definition, Group, GroupKey},
     lines::OUTAGE_TOLERANCE_MS,
-    recorder::Spans,
+    recorder::{Spans, Starts, moved_starts},
 };
 
 pub const GROUPS_FOLDER: &str = "rules/groups";
@@ -99,6 +99,9 @@ impl Stored {
 }
 
 pub type Groups = BTreeMap<GroupKey, Arc<Stored>>;
+
+/// A group to store or delete, and when those of its rules begin that come from other groups.
+type Change = (GroupKey, Option<Group>, Starts);
 
 #[derive(Default)]
 struct Shard {
@@ -266,9 +269,18 @@ impl Catalog {
 
     /// Stores or deletes groups. Each object changes at once, and after an error only some may have.
     pub async fn change(&self, changes: Vec<(GroupKey, Option<Group>)>, now_ms: i64) -> Result<()> {
+        // Another node may just have deleted the group from which a rule moves here.
+        if let Err(error) = self.check().await
+            && !matches!(error, Error::Corrupt(_) | Error::Newer(_))
+        {
+            return Err(error);
+        }
+        let tenants = BTreeSet::from_iter(changes.iter().map(|own| &own.0.tenant));
+        let known = self.with_deleted(|stored| tenants.contains(&stored.key.tenant));
+        let starts = moved_starts(&known, &changes, now_ms);
         let mut by_shard = BTreeMap::<_, Vec<_>>::new();
-        for change in changes {
-            by_shard.entry(shard_of(&change.0)).or_default().push(change);
+        for ((key, group), moved) in changes.into_iter().zip(starts) {
+            by_shard.entry(shard_of(&key)).or_default().push((key, group, moved));
         }
         let swaps = by_shard.iter().map(|(&shard, own)| patiently(self.swap(shard, own, now_ms)));
         let swapped: Result<()> = join_all(swaps).await.into_iter().collect();
@@ -281,12 +293,7 @@ impl Catalog {
         swapped.and(patiently(touch).await)
     }
 
-    async fn swap(
-        &self,
-        shard: usize,
-        changes: &[(GroupKey, Option<Group>)],
-        now: i64,
-    ) -> Result<()> {
+    async fn swap(&self, shard: usize, changes: &[Change], now: i64) -> Result<()> {
         let (_turn, path) = (self.turns[shard].lock().await, path_of(shard));
         // A new object must not hide the loss of a former one.
         if self.shard(shard).version.is_none() {
@@ -357,10 +364,10 @@ impl Catalog {
     }
 }
 
-fn changed(groups: &Groups, changes: &[(GroupKey, Option<Group>)], now: i64) -> Groups {
+fn changed(groups: &Groups, changes: &[Change], now: i64) -> Groups {
     let mut groups = groups.clone();
     groups.retain(|_, stored| !stored.is_forgotten(now));
-    for (key, group) in changes.iter().cloned() {
+    for (key, group, moved) in changes.iter().cloned() {
         let stored = match (groups.get(&key), group) {
             (Some(old), None) if !old.is_deleted => old.deleted(now),
             (_, None) => continue,
@@ -371,7 +378,7 @@ fn changed(groups: &Groups, changes: &[(GroupKey, Option<Group>)], now: i64) -> 
                 revived_ms: old.map_or(0, |old| if old.is_deleted { now } else { old.revived_ms }),
                 changed_ms: now,
                 former: old.map_or_else(Vec::new, |old| old.former_after(&group, now)),
-                spans: Spans::after(old.map(|old| &**old), &group, now),
+                spans: Spans::after(old.map(|old| &**old), &group, &moved, now),
                 group,
                 is_deleted: false,
             },
@@ -511,7 +518,7 @@ mod tests {
         for now in 0..50 {
             let rules = json!([{"alert": "A", "expr": format!("{now}{}", " ".repeat(100_000))}]);
             let group = serde_json::from_value(json!({"name": "g", "rules": rules})).unwrap();
-            groups = changed(&groups, &[(key.clone(), Some(group))], now);
+            groups = changed(&groups, &[(key.clone(), Some(group), Starts::new())], now);
         }
         assert_eq!(Vec::from_iter(groups[&key].former.iter().map(|own| own.until_ms)), [48, 49]);
     }

@@ -51,6 +51,9 @@ pub trait Host: Send + Sync + 'static {
     /// A recent time that does not rest on this node's clock alone.
     fn time(&self) -> Timestamp;
 
+    /// Rises whenever [`Self::evaluators`] changes. Samples that carry an earlier one are refused.
+    fn fence(&self) -> u64;
+
     /// The addresses of the nodes that evaluate rules, from a fresh map.
     async fn evaluators(&self) -> Result<Vec<String>>;
 
@@ -87,6 +90,8 @@ pub struct Ruler {
     watermark: Mutex<Watermark>,
     /// The revision of the catalog that this node's tasks were last told of.
     scheduled_revision: AtomicU64,
+    /// A [`Host::fence`] under which this node's tasks are its own.
+    fence: AtomicU64,
     turns: Turns,
     /// Bounds the queries by which recording rules backfill and revise.
     rounds: Semaphore,
@@ -107,6 +112,7 @@ impl Ruler {
             notifier,
             watermark,
             scheduled_revision,
+            fence: AtomicU64::new(0),
             turns,
             rounds: Semaphore::new(recorder::ROUNDS_AT_ONCE),
             alert_bytes,

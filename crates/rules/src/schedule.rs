@@ -60,6 +60,7 @@ pub async fn run(ruler: &Arc<Ruler>) {
     let (mut tasks, mut reviewed) = (Tasks::default(), None);
     loop {
         sleep(REVIEW_EVERY).await;
+        let fence = ruler.config.host.fence();
         let Ok(evaluators) = ruler.config.host.evaluators().await else { continue };
         let (revision, count) = (ruler.catalog.revision(), tasks.count());
         tasks.groups.retain(|_, task| !task.0.is_finished());
@@ -69,6 +70,7 @@ pub async fn run(ruler: &Arc<Ruler>) {
             tasks.review(ruler, &evaluators);
             ruler.scheduled_revision.store(revision, Relaxed);
         }
+        ruler.fence.store(fence, Relaxed);
         gauge!("treering_rule_groups").set(tasks.count() as f64);
     }
 }

@@ -1,8 +1,10 @@
 //! A writer that wakes in mid-flush, after its successor has acknowledged records and died. Random
 //! faults seldom bring that about.
 
+use std::sync::Arc;
+
 use tokio::{sync::oneshot, time::sleep};
-use treering_core::{DatabaseId, Signal};
+use treering_core::{DatabaseId, Error, Signal, Sink};
 use treering_map::{
     layout,
     safeguard::{REMOVED, Safeguard},
@@ -12,6 +14,7 @@ use super::{
     chaos::hurried,
     cluster::{Cluster, DAY, seconds},
     simulate,
+    toy::ToyBatch,
 };
 
 fn violations_after_a_late_flush(seed: u64) -> Vec<String> {
@@ -62,4 +65,33 @@ fn without_the_manifests_token_it_loses_acknowledged_records() {
         let is_loss = |violation: &String| violation.contains("lacks the acknowledged");
         assert!(violations.iter().any(is_loss), "seed {seed}: {violations:?}");
     }
+}
+
+#[test]
+fn a_rules_samples_from_before_a_pause_are_refused_even_after_their_node_has_rejoined() {
+    simulate(async {
+        let cluster = Cluster::start(1, 3, hurried(DAY)).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        let sleeper = cluster.other_than_coordinator();
+        let fence = || cluster.node(sleeper.machine).map().queriers_changed;
+        let write = async |fence, is_expected| {
+            let (node, records) =
+                (cluster.node(sleeper.machine), clients.records(30, 64, world.now()));
+            if is_expected {
+                clients.expect(Signal::Metrics, &records);
+            }
+            let mut batch = ToyBatch::new(Signal::Metrics, records);
+            Arc::get_mut(&mut batch).unwrap().fence = Some(fence);
+            sleeper.run(async move { node.write(batch).await }).await.unwrap()
+        };
+        let before = fence();
+        assert!(write(before, true).await.unwrap().is_empty());
+        sleeper.pause();
+        sleep(seconds(40)).await;
+        sleeper.resume();
+        sleep(seconds(20)).await;
+        assert!(matches!(write(before, false).await, Err(Error::Invalid(_))));
+        assert!(write(fence(), true).await.unwrap().is_empty());
+        assert_eq!(cluster.audit(0).await, 60);
+    });
 }

@@ -70,6 +70,7 @@ pub fn engines_where_opening_reads(reader: Option<Signal>) -> Engines {
 }
 
 pub struct ToyBatch {
+    pub fence: Option<u64>,
     tenant: Tenant,
     signal: Signal,
     records: Vec<Record>,
@@ -83,7 +84,7 @@ impl ToyBatch {
 
     pub fn of(tenant: Tenant, signal: Signal, records: Vec<Record>) -> Arc<Self> {
         let places = records.iter().map(|record| (record.key, record.time)).collect();
-        Arc::new(Self { tenant, signal, records, places })
+        Arc::new(Self { fence: None, tenant, signal, records, places })
     }
 }
 
@@ -94,6 +95,10 @@ impl Batch for ToyBatch {
 
     fn signal(&self) -> Signal {
         self.signal
+    }
+
+    fn fence(&self) -> Option<u64> {
+        self.fence
     }
 
     fn places(&self) -> &[(Key, Timestamp)] {

@@ -7,21 +7,25 @@
 use std::{mem, ops::Range, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
+use futures::TryStreamExt;
 use treering_core::{
-    Charge, KeySet, Labels, Matcher, Result, Shard, TimeRange, Weigh, re2::MatchPacer,
+    Charge, KeyRange, KeySet, Labels, Matcher, Result, Shard, TimeRange, Weigh, re2::MatchPacer,
 };
 
 use super::{
-    Needs,
+    Needs, Series,
     plan::{Page, Place, Plan, waves},
-    presence::{ROUNDS, take_present},
+    presence::{ROUNDS, Round, take_present},
+    source::Source,
 };
 use crate::{
     codec::dictionary::Dictionary,
     id::Id,
-    identity::{unpack_stored, whole_families},
+    identity::{Hasher, unpack_stored, whole_families},
+    is_stale,
     recorded::RECORDED_BY,
     replica::ReplicaLabels,
+    samples::Millis,
     table::Detail,
 };
 
@@ -31,6 +35,7 @@ const ENTRY_BYTES: usize = 48;
 const BYTES_PER_HIT: usize = 64;
 /// A wave of labels takes one of this many shares of the query's memory.
 const SHARES: u64 = 8;
+const RECENT_MS: i64 = 600_000;
 
 /// One matching series of one database.
 #[derive(Clone, Copy)]
@@ -45,6 +50,72 @@ impl Hit {
     fn series(&self) -> (u32, Id) {
         (self.source, self.id)
     }
+
+    /// Its packed labels, less the hidden ones. The first buffer is left with its stored form.
+    fn shown<'a>(
+        self,
+        plan: &Plan,
+        blocks: &[Arc<Dictionary>],
+        buffers: &'a mut [String; 4],
+    ) -> &'a str {
+        let [stored, recorded, shown, replica] = buffers;
+        blocks[self.block as usize].stored(self.row as usize, stored);
+        let (_, packed) = plan.split_recorder(unpack_stored(stored).1, recorded);
+        if plan.split_replica(packed, shown, replica) { shown } else { packed }
+    }
+}
+
+/// Removes the hits that a round finds present. Returns those that a query would show, which a
+/// rule's series is not if all its values have been withdrawn.
+async fn take_shown(
+    plan: &Plan,
+    blocks: &[Arc<Dictionary>],
+    hits: &mut Vec<Hit>,
+    round: Round,
+) -> Result<Vec<Hit>> {
+    let mut shown = take_present(plan, hits, Hit::series, round).await?;
+    let recorders = Vec::from_iter(blocks.iter().map(|block| block.column(RECORDED_BY)));
+    let is_recorded = |hit: &mut Hit| {
+        let (block, pairs) = (&blocks[hit.block as usize], &recorders[hit.block as usize]);
+        !plan.is_raw
+            && !pairs.is_empty()
+            && block.labels(hit.row).iter().any(|own| pairs.contains(own))
+    };
+    let (mut doubted, mut charge) = (HashMap::default(), Charge::new(&plan.query));
+    let (mut buffers, mut hasher) =
+        (<[String; 4]>::default(), Hasher::new(plan.query.tenant().as_str()));
+    for hit in shown.extract_if(.., is_recorded) {
+        let packed = hit.shown(plan, blocks, &mut buffers).to_owned();
+        charge.add(packed.len() + ENTRY_BYTES + BYTES_PER_HIT)?;
+        let key = hasher.identify(unpack_stored(&buffers[0]).1).key;
+        doubted.entry(packed).or_insert((key, Vec::new())).1.push(hit);
+    }
+    // Most have a value in their last minutes, which spares reading the rest.
+    let newest_ms = plan.sources.iter().filter_map(Source::newest_stored_ms).max();
+    let cut_ms =
+        newest_ms.map_or(i64::MIN, |own| own.saturating_sub(RECENT_MS)).max(plan.shown.first);
+    for time in [Millis { first: cut_ms, ..plan.shown }, Millis { last: cut_ms - 1, ..plan.shown }]
+    {
+        if doubted.is_empty() || time.first > time.last {
+            continue;
+        }
+        let keys = doubted.values().map(|&(key, _)| KeyRange::new(key, key)).collect();
+        let mut parts = plan.select_again(&keys, time.range()).await?;
+        while let Some(part) = parts.try_next().await? {
+            let mut reader = part.read();
+            while let Some(series) = reader.next().await? {
+                let has_value = |own: Series| {
+                    !own.histograms.is_empty() || own.values.iter().any(|&own| !is_stale(own))
+                };
+                if series.replicas().any(has_value) {
+                    shown.extend(
+                        doubted.remove(series.labels.packed()).into_iter().flat_map(|own| own.1),
+                    );
+                }
+            }
+        }
+    }
+    Ok(shown)
 }
 
 /// The matches among some blocks of labels.
@@ -105,15 +176,13 @@ fn new_series(plan: &Plan, source: u32, page: usize) -> Result<Dictionary> {
 pub async fn series(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Result<Vec<Labels>> {
     let plan = Plan::new(shard, matchers, time, Detail::OneEach, Needs::default()).await?;
     let (mut found, places) = (HashSet::default(), plan.places(&plan.prefixes()));
-    let [mut stored, mut recorded, mut shown, mut replica] = Default::default();
+    let mut buffers = Default::default();
     for places in waves(&places, plan.share_bytes(SHARES)) {
         let mut wave = Wave::find(&plan, places, |_| true).await?;
         for round in ROUNDS {
-            for hit in take_present(&plan, &mut wave.hits, Hit::series, round).await? {
-                wave.blocks[hit.block as usize].stored(hit.row as usize, &mut stored);
-                let (_, packed) = plan.split_recorder(unpack_stored(&stored).1, &mut recorded);
-                let is_replica = plan.split_replica(packed, &mut shown, &mut replica);
-                if found.insert(Labels::from_packed(if is_replica { &shown } else { packed })) {
+            for hit in take_shown(&plan, &wave.blocks, &mut wave.hits, round).await? {
+                let packed = hit.shown(&plan, &wave.blocks, &mut buffers);
+                if found.insert(Labels::from_packed(packed)) {
                     plan.query.charge(packed.len() + ENTRY_BYTES)?;
                 }
             }
@@ -232,7 +301,7 @@ impl Texts<'_> {
             for is_witnesses in [true, false] {
                 let tried = if is_witnesses { &mut witnesses } else { &mut hits };
                 tried.retain(|&hit| texts_of(hit).any(|text| !self.confirmed[text]));
-                for hit in take_present(plan, tried, Hit::series, round.clone()).await? {
+                for hit in take_shown(plan, &blocks, tried, round.clone()).await? {
                     texts_of(hit).for_each(|text| self.confirmed[text] = true);
                 }
             }

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::{future::try_join_all, stream::BoxStream};
 use tokio::sync::OnceCell;
 use treering_core::{
     Extent, Key, KeyRange, KeySet, Labels, LabelsRef, Matcher, Query, Result, Shard, TimeRange,
     Weigh, re2::MatchPacer,
 };
 
-use super::{Needs, Windows, join, selector_keys, source::Source};
+use super::{Needs, Part, Windows, join, select, selector_keys, source::Source};
 use crate::{
     codec::dictionary::Dictionary,
     id::Id,
@@ -140,6 +140,15 @@ impl Plan {
         self.query.record(|stats| stats.margin_nanos = stats.margin_nanos.max(margin_nanos));
         let plan = Self::new(&self.shard, &self.matchers, time, Detail::All, needs).await?;
         Ok(Self { margin_ms, ..plan })
+    }
+
+    /// Reads some of the same series, for another time.
+    pub async fn select_again(
+        &self,
+        keys: &KeySet,
+        time: TimeRange,
+    ) -> Result<BoxStream<'static, Result<Part>>> {
+        select(&self.shard.within(keys), &self.matchers, time, Needs::default()).await
     }
 
     /// One of so many equal shares of the query's memory.

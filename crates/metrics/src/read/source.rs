@@ -68,6 +68,12 @@ impl Source {
         Ok(try_join_all(opens.collect::<Vec<_>>()).await?.into_iter().flatten().collect())
     }
 
+    /// About the last time in the window of which its files have a sample.
+    pub fn newest_stored_ms(&self) -> Option<i64> {
+        let ends = self.sample_files.iter().map(|&position| self.list[position].time.end.millis());
+        ends.max().map(|own| own.min(self.window.last))
+    }
+
     async fn open(
         snapshot: Snapshot,
         Shard { query, keys, .. }: &Shard,

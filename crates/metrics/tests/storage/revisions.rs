@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use treering_core::{Key, KeyRange, Labels, MatchOp, Matcher, Phase, Tenant, TimeRange, Timestamp};
 use treering_metrics::{
-    ENDED_NAN, RECORDED_BY, Recorder, STALE_NAN, WITHDRAWN_NAN, label_names, selector_keys, series,
+    ENDED_NAN, RECORDED_BY, Recorder, STALE_NAN, WITHDRAWN_NAN, label_names, label_values,
+    selector_keys, series,
 };
 
 use crate::{Answer, Value, float, histogram, labels, local, millis, read, shard, write};
@@ -130,11 +131,22 @@ async fn a_rules_label_shows_only_to_a_selector_that_names_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "it is listed")]
-async fn known_issue_a_series_whose_samples_are_all_withdrawn_is_not_listed() {
+async fn a_series_whose_samples_are_all_withdrawn_is_not_listed() {
     let (local, stored) = (local().await, labels("m").with(RECORDED_BY, &RECORDERS[0].to_string()));
-    write(&local, &[(stored.clone(), 999, float(1.0)), (stored, 1000, float(WITHDRAWN_NAN))]).await;
-    let shard = shard(&local, &Tenant::default());
-    assert_eq!(read(&shard, &[], TimeRange::ALL).await.unwrap(), Answer::new());
-    assert_eq!(series(&shard, &[], TimeRange::ALL).await.unwrap(), [], "it is listed");
+    let kept = stored.with("__name__", "kept");
+    let stored = stored.with("pod", "a");
+    // A cutover parts the sample from its withdrawal, and the series' end stays.
+    local.scale(Timestamp::from_millis(1000), 2).await.unwrap();
+    let rows = [(999, 1.0), (1000, WITHDRAWN_NAN), (1999, ENDED_NAN)];
+    write(&local, &rows.map(|(ms, value)| (stored.clone(), ms, float(value)))).await;
+    let rows = [(999, 1.0), (7_200_999, 1.0), (7_201_000, WITHDRAWN_NAN)];
+    write(&local, &rows.map(|(ms, value)| (kept.clone(), ms, float(value)))).await;
+    for _ in 0..2 {
+        let (shard, all) = (shard(&local, &Tenant::default()), TimeRange::ALL);
+        assert_eq!(series(&shard, &[], all).await.unwrap(), [labels("kept")]);
+        assert_eq!(series(&shard, &[], millis(5000, 8_000_000)).await.unwrap(), []);
+        assert_eq!(label_names(&shard, &[], all).await.unwrap(), ["__name__"]);
+        assert_eq!(label_values(&shard, "__name__", &[], all).await.unwrap(), ["kept"]);
+        local.flush().await.unwrap();
+    }
 }

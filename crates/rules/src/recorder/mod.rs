@@ -11,6 +11,7 @@ mod neighbours;
 mod pass;
 mod reconcile;
 mod round;
+mod succession;
 mod times;
 mod track;
 mod upgrade;
@@ -18,7 +19,10 @@ mod versions;
 mod watch;
 mod writes;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use foldhash::{HashMap, HashSet};
 use metrics::counter;
@@ -29,11 +33,13 @@ use treering_eval::Grid;
 pub use self::{
     checkpoint::{Checkpoint, RuleState, stream},
     round::ROUNDS_AT_ONCE,
-    versions::Spans,
+    succession::moved_starts,
+    versions::{Spans, Starts},
 };
 use self::{
     doubt::Doubt,
     reconcile::{LOOKBACK_MS, Reconciler, Revisions},
+    succession::Predecessors,
     track::Track,
     versions::{Version, edited_ms, versions},
     watch::{Noting, Pace, Reach, Watch},
@@ -74,6 +80,7 @@ struct Recording {
     /// The last that was made.
     checkpoint: Checkpoint,
     is_checkpoint_stored: bool,
+    predecessors: Predecessors,
     watch: Watch,
     pace: Pace,
     doubt: Option<Doubt>,
@@ -92,6 +99,7 @@ impl Recording {
             doubt: settled_ms.map(Doubt::after),
             tracks: Vec::new(),
             is_checkpoint_stored: true,
+            predecessors: Predecessors::default(),
             watch: Watch::default(),
             retry: (0, RETRY_MS[0]),
             stored: stored.clone(),
@@ -231,12 +239,25 @@ impl Recording {
         self.checkpoint.upgrade.unended.retain(|own| !done.contains(&own.version(stored).recorder));
     }
 
+    fn begin_writes(&self) -> Writes {
+        Writes::new(&self.stored.key.tenant, self.ruler.fence.load(Relaxed))
+    }
+
     async fn ask(&mut self, at: usize, times: Grid) -> Result<Revisions> {
         let (version, known) = (self.tracks[at].version.clone(), self.tracks[at].known());
+        let predecessors = match times.start == version.recorder.first_ms {
+            true => self.predecessors.of(&self.ruler.catalog, &self.stored, version.recorder),
+            false => Vec::new(),
+        };
         let answer = self.ruler.query(&self.stored.key.tenant, async move |ruler, query| {
             let (config, backend) = (&ruler.config, Noting::new(ruler.config.backend.clone()));
-            let reconciler =
-                Reconciler { config, backend: &backend, query: &query, version: &version };
+            let reconciler = Reconciler {
+                config,
+                backend: &backend,
+                query: &query,
+                version: &version,
+                predecessors: &predecessors,
+            };
             let revisions = reconciler.reconcile(times, known).await;
             Ok((revisions, backend.into_scopes(), query.stats().margin_nanos))
         });

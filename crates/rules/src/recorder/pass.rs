@@ -6,7 +6,7 @@ use foldhash::HashSet;
 use metrics::{counter, histogram};
 use tokio::time::{Instant, timeout};
 
-use super::{Recording, needs_dividing, writes::Writes};
+use super::{Recording, needs_dividing};
 
 /// A slower look does not hold up a pass.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -20,7 +20,7 @@ impl Recording {
         _ = timeout(LOOK_TIMEOUT, self.look()).await;
         self.allow_ends(now_ms).await;
         self.give_up_old_times();
-        let mut writes = Writes::new(&self.stored.key.tenant);
+        let mut writes = self.begin_writes();
         let late_ms = now_ms + self.stored.group.interval_ms() / 2;
         let missed = self.tracks.iter_mut().map(|own| own.reach(sample_ms)).max().unwrap_or(0);
         counter!("treering_rule_group_times_missed_total").increment(missed);

@@ -12,7 +12,7 @@ use treering_eval::{Grid, Pacer};
 use treering_metrics::{ENDED_NAN, MAX_REVISIONS, RECORDED_BY, Recorder, WITHDRAWN_NAN};
 use treering_promql::{Data, Points, Timing, Value};
 
-use super::versions::Version;
+use super::{succession::Predecessor, versions::Version};
 use crate::{
     Config,
     rule::{Found, selector_text},
@@ -105,6 +105,8 @@ pub struct Reconciler<'a> {
     pub backend: &'a dyn Backend,
     pub query: &'a Query,
     pub version: &'a Version,
+    /// Empty unless the times begin with the version's first.
+    pub predecessors: &'a [Predecessor],
 }
 
 impl Reconciler<'_> {
@@ -125,9 +127,10 @@ impl Reconciler<'_> {
                 }
                 Err(error) => return Err(error),
             };
+        let taken_over = self.series_of_predecessors(times.start).await?;
         let mut results = self.evaluate(times).await?.into_iter();
         let mut living =
-            stored.range(..times.start).next_back().map(|own| own.1.living()).unwrap_or_default();
+            stored.range(..times.start).next_back().map(|own| own.1.living()).unwrap_or(taken_over);
         for time_ms in (times.start..=last_ms).step_by(times.step as usize) {
             let (stored, is_over) =
                 (stored.remove(&time_ms).unwrap_or_default(), time_ms >= version.span.end);
@@ -153,7 +156,7 @@ impl Reconciler<'_> {
             }
             for (labels, (_, sample)) in &stored.own {
                 // An end may be that of a sample which lies further back than was read.
-                if is_over || sample.is_value() {
+                if is_over || time_ms == version.recorder.first_ms || sample.is_value() {
                     wanted.entry(labels.clone()).or_insert(Sample::Withdrawn);
                 }
             }
@@ -220,8 +223,27 @@ impl Reconciler<'_> {
         Ok(all)
     }
 
+    /// The series that a version ends at its first time, unless it gives them itself.
+    async fn series_of_predecessors(&self, time_ms: i64) -> Result<HashSet<Labels>> {
+        let mut all = HashSet::default();
+        for predecessor in
+            self.predecessors.iter().filter(|_| time_ms == self.version.recorder.first_ms)
+        {
+            let own = Matcher::equal(RECORDED_BY, predecessor.recorder.to_string());
+            let last_ms = predecessor.last_ms;
+            for Points { labels, mut points } in self.read(own, last_ms, last_ms).await? {
+                let labels = labels.with(RECORDED_BY, "");
+                let is_living = points.pop().is_some_and(|own| Sample::stored(own.1).is_value());
+                if is_living && !predecessor.may_pass_to_another(&labels) {
+                    all.insert(labels);
+                }
+            }
+        }
+        Ok(all)
+    }
+
     /// A version that is over leaves a series to a rule that gives it at that rule's next time, as
-    /// when it has moved. At the very same time, that rule's value wins anyway.
+    /// when it has moved, or that has ended it. At the very same time, that rule's value wins anyway.
     async fn keep_those_without_successor(
         &self,
         ended: &mut HashSet<Labels>,
@@ -235,10 +257,12 @@ impl Reconciler<'_> {
             let next_ms = other.time_from(after_ms.max(other.first_ms));
             let is_in_time = next_ms - other.interval_ms < self.version.span.end + KNOWN_WITHIN_MS;
             let newest = points.into_iter().rfind(|own| other.time_at(own.0) == next_ms);
-            if is_in_time
-                && next_ms != end_ms
-                && newest.is_some_and(|own| Sample::stored(own.1).is_value())
-            {
+            let is_taken = match newest.map(|own| Sample::stored(own.1)) {
+                Some(Sample::Value(_)) => next_ms != end_ms,
+                Some(Sample::Ended) => next_ms < end_ms,
+                Some(Sample::Withdrawn) | None => false,
+            };
+            if is_in_time && is_taken {
                 ended.remove(&labels.with(RECORDED_BY, ""));
             }
         }

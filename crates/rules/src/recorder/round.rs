@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 
-use super::{RETRY_MS, Recording, WAKE_EVERY_MS, needs_dividing, track::Track, writes::Writes};
+use super::{RETRY_MS, Recording, WAKE_EVERY_MS, needs_dividing, track::Track};
 
 /// So many of a node's groups query the past at once. Rules go before dashboards.
 pub const ROUNDS_AT_ONCE: usize = 8;
@@ -43,13 +43,13 @@ impl Recording {
             }
         };
         let Some(times) = self.tracks[at].take_past() else { return true };
+        let mut writes = self.begin_writes();
         let answer = self.ask(at, times).await;
         drop(turn);
         if needs_dividing(&answer, times) {
             self.tracks[at].halve(times);
             return true;
         }
-        let mut writes = Writes::new(&self.stored.key.tenant);
         self.accept(at, times, answer, &mut writes);
         writes.store(&*ruler.config.sink, &mut self.tracks).await;
         true

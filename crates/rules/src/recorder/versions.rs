@@ -17,25 +17,27 @@ use crate::{catalog::Stored, group::Group, lines::to_json, rule::Rule};
 /// Stands for the start of a rule that an earlier release stored.
 const BEFORE_UPGRADE: i64 = 0;
 
+/// The times at which rules begin, by [`Group::recipe`].
+pub type Starts = BTreeMap<u64, i64>;
+
 /// The times for which the recording rules of a [`Group`] hold.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Spans {
-    /// By [`Group::recipe`].
-    starts_ms: BTreeMap<u64, i64>,
+    starts_ms: Starts,
     /// Of rules that a group has lost, unless an earlier release stored them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    end_ms: Option<i64>,
+    pub(super) end_ms: Option<i64>,
 }
 
 impl Spans {
-    /// Those of `next`, if it is stored `now` in place of `old`.
-    pub fn after(old: Option<&Stored>, next: &Group, now: i64) -> Self {
+    /// Those of `next`, if it is stored `now` in place of `old`. Some rules have `moved` from other groups.
+    pub fn after(old: Option<&Stored>, next: &Group, moved: &Starts, now: i64) -> Self {
         let old = old.filter(|old| !old.is_deleted);
         let kept = HashSet::from_iter(old.iter().flat_map(|old| recipes(&old.group)));
         let edited_ms = old.map_or(now - next.query_offset_ms(), |old| edited_ms(old, now));
         let start = |recipe| match old.filter(|_| kept.contains(&recipe)) {
             Some(old) => (recipe, old.spans.start_ms(recipe)),
-            None => (recipe, edited_ms),
+            None => (recipe, moved.get(&recipe).copied().unwrap_or(edited_ms)),
         };
         Self { starts_ms: recipes(next).map(start).collect(), end_ms: None }
     }
@@ -50,7 +52,7 @@ impl Spans {
         self.starts_ms.is_empty()
     }
 
-    fn start_ms(&self, recipe: u64) -> i64 {
+    pub(super) fn start_ms(&self, recipe: u64) -> i64 {
         self.starts_ms.get(&recipe).copied().unwrap_or(BEFORE_UPGRADE)
     }
 }
@@ -62,6 +64,14 @@ pub fn edited_ms(old: &Stored, now: i64) -> i64 {
 
 fn recipes(group: &Group) -> impl Iterator<Item = u64> {
     group.rules.iter().filter(|rule| !rule.record.is_empty()).map(|rule| group.recipe(rule))
+}
+
+/// That of one version of a rule. Part of the storage format.
+pub fn recorder(group_id: u64, group: &Group, recipe: u64, start_ms: i64) -> Recorder {
+    let id = xxh3_64(to_json(&(group_id, recipe, start_ms)).as_bytes());
+    let first_ms = group.time_at(group_id, 0) - group.query_offset_ms();
+    let times = Recorder { id, interval_ms: group.interval_ms(), first_ms };
+    Recorder { first_ms: times.time_from(start_ms), ..times }
 }
 
 #[derive(Clone)]
@@ -114,15 +124,12 @@ pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
         stored.former.iter().filter_map(|own| Some((&own.group, &own.spans, own.spans.end_ms?)));
     let (mut all, mut positions) = (Vec::<Version>::new(), HashMap::default());
     for (group, spans, end_ms) in former.chain([(&stored.group, &stored.spans, i64::MAX)]) {
-        let (interval_ms, time_ms) = (group.interval_ms(), group.time_at(stored.key.id(), 0));
-        let times = Recorder { id: 0, interval_ms, first_ms: time_ms - group.query_offset_ms() };
         let records = group.rules.iter().enumerate().filter(|own| !own.1.record.is_empty());
         for (place, definition) in records {
             let Ok(rule) = Rule::new(stored.key.language, group, definition) else { continue };
             let recipe = group.recipe(definition);
             let start_ms = spans.start_ms(recipe);
-            let id = xxh3_64(to_json(&(stored.key.id(), recipe, start_ms)).as_bytes());
-            let recorder = Recorder { id, interval_ms, first_ms: times.time_from(start_ms) };
+            let recorder = recorder(stored.key.id(), group, recipe, start_ms);
             let start_ms = if start_ms == BEFORE_UPGRADE { upgraded_ms } else { start_ms };
             let version = Version {
                 recorder,
@@ -133,7 +140,7 @@ pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
                 is_recursive: false,
             };
             // Copies of one rule are one version, as is a rule that comes back where it ended.
-            let position = *positions.entry(id).or_insert(all.len());
+            let position = *positions.entry(recorder.id).or_insert(all.len());
             match all.get_mut(position) {
                 Some(copy) => copy.span = version.span,
                 None => all.push(version),

@@ -26,6 +26,7 @@ struct Share {
 
 pub struct Writes {
     tenant: Tenant,
+    fence: u64,
     batch: SampleBatch,
     shares: Vec<Share>,
     /// Those with samples that no query can see yet.
@@ -33,9 +34,11 @@ pub struct Writes {
 }
 
 impl Writes {
-    pub fn new(tenant: &Tenant) -> Self {
-        let (shares, metrics) = Default::default();
-        Self { tenant: tenant.clone(), batch: SampleBatch::new(tenant), shares, metrics }
+    /// The `fence` must be from before any of its rules was evaluated.
+    pub fn new(tenant: &Tenant, fence: u64) -> Self {
+        let ((shares, metrics), mut batch) = (Default::default(), SampleBatch::new(tenant));
+        batch.fence = Some(fence);
+        Self { tenant: tenant.clone(), fence, batch, shares, metrics }
     }
 
     pub fn is_full(&self) -> bool {
@@ -78,7 +81,8 @@ impl Writes {
 
     /// Stores what was added, and tells each track what became of its times.
     pub async fn store(&mut self, sink: &dyn Sink, tracks: &mut [Track]) {
-        let Self { batch, shares, .. } = std::mem::replace(self, Self::new(&self.tenant));
+        let Self { batch, shares, .. } =
+            std::mem::replace(self, Self::new(&self.tenant, self.fence));
         let written = if batch.is_empty() {
             Ok(Default::default())
         } else {

@@ -387,15 +387,13 @@ async fn steps_across_a_move(offsets: [&str; 2]) -> Vec<i64> {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it has a gap")]
-async fn known_issue_a_move_to_a_shorter_query_offset_leaves_no_gap() {
+async fn a_move_to_a_shorter_query_offset_leaves_no_gap() {
     let steps = steps_across_a_move(["30s", "0s"]).await;
     assert!(steps.iter().all(|&step| step < 4000), "it has a gap: {steps:?}");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is recorded twice")]
-async fn known_issue_a_move_to_a_longer_query_offset_records_no_stretch_twice() {
+async fn a_move_to_a_longer_query_offset_records_no_stretch_twice() {
     let steps = steps_across_a_move(["0s", "30s"]).await;
     assert!(steps.len() <= 3, "it is recorded twice: {steps:?}");
 }
@@ -404,4 +402,67 @@ async fn known_issue_a_move_to_a_longer_query_offset_records_no_stretch_twice() 
 async fn a_move_that_keeps_its_query_offset_leaves_no_gap_and_doubles_nothing() {
     let steps = steps_across_a_move(["30s", "30s"]).await;
     assert!((1..=3).contains(&steps.len()) && steps.iter().all(|&step| step < 4000), "{steps:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_a_move_in_two_requests_in_either_order_whatever_its_offsets() {
+    let offsets = [["0s", "40s"], ["40s", "0s"], ["0s", "7m"], ["7m", "0s"]];
+    for (offsets, deletes_first) in offsets.into_iter().flat_map(|own| [(own, true), (own, false)])
+    {
+        let cluster = Cluster::start(2).await;
+        let store = async |namespace, expr, offset| {
+            let mut own = group("g", "2s", json!([record("clock", expr)]));
+            own["query_offset"] = json!(offset);
+            cluster.store(namespace, &own.to_string()).await;
+        };
+        store("unrelated", "absent(none{other='1'})", "20s").await;
+        store("old", "time()", offsets[0]).await;
+        cluster.wait(120).await;
+        for deletes in [deletes_first, !deletes_first] {
+            match deletes {
+                true => assert_eq!(cluster.call("DELETE", "/config/v1/rules/old", "").await.0, 202),
+                false => store("new", "time()", offsets[1]).await,
+            }
+        }
+        cluster.wait(600).await;
+        let samples = cluster.samples("clock{other=''}").await;
+        let odd = Vec::from_iter(
+            samples.windows(2).map(|own| own[1].0 - own[0].0).filter(|&own| own != 2000),
+        );
+        assert!(
+            samples.len() > 100 && matches!(odd[..], [] | [..4000]),
+            "{offsets:?} {deletes_first}: {odd:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_gets_new_labels_and_other_times_at_once_never_shows_both_series() {
+    let (labelled, relabelled) = (
+        json!({"record": "x", "expr": "absent(none{a='1'})", "labels": {"b": "1"}}),
+        record("x", "absent(none{a='2'})"),
+    );
+    for (name, rule) in [("g", &labelled), ("g", &relabelled), ("h", &labelled), ("h", &relabelled)]
+    {
+        let cluster = Cluster::start(2).await;
+        // This one only moves, and must not be ended by its namesake.
+        let other = |name| group(name, "1m", json!([record("x", "absent(none{other='1'})")]));
+        let first = group("g", "2m", json!([record("x", "absent(none{a='1'})")]));
+        cluster.store("ns", &file([first, other("o")])).await;
+        cluster.wait(130).await;
+        let last_ms = cluster.samples("x{other=''}").await.last().unwrap().0;
+        cluster.wait_until((last_ms - START_MS) / 1000 + 125).await;
+        cluster.store("ns", &file([group(name, "5s", json!([rule])), other("p")])).await;
+        for second in 0..150 {
+            let shown = [cluster.now("x{other=''}").await, cluster.now("x{other='1'}").await];
+            assert_eq!(shown, [1, 1], "{name} {rule}, after {second} s");
+            cluster.wait(1).await;
+        }
+        let counts = "count(x)[150s:1s]";
+        assert_eq!(
+            cluster.now(&format!("max_over_time({counts}) == min_over_time({counts})")).await,
+            1
+        );
+        assert_eq!(cluster.now("x{a='1', b=''}").await, 0);
+    }
 }

@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicI64, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -68,6 +68,8 @@ struct World {
     logs: Local,
     started: Instant,
     members: Mutex<Vec<String>>,
+    /// How often those have changed.
+    fence: Arc<AtomicU64>,
     faults: Arc<Faults>,
     log_reads: AtomicUsize,
     sample_reads: Mutex<(usize, i64)>,
@@ -98,6 +100,10 @@ impl Host for World {
         Timestamp::from_millis(START_MS + self.started.elapsed().as_millis() as i64)
     }
 
+    fn fence(&self) -> u64 {
+        self.fence.load(Relaxed)
+    }
+
     async fn evaluators(&self) -> Result<Vec<String>> {
         unless(&self.faults.reads).map(|()| self.members.lock().clone())
     }
@@ -123,6 +129,10 @@ impl Host for Node {
             0 => self.0.time(),
             millis => Timestamp::from_millis(millis.max(self.0.time().millis() - 90_000)),
         }
+    }
+
+    fn fence(&self) -> u64 {
+        self.0.fence()
     }
 
     async fn evaluators(&self) -> Result<Vec<String>> {
@@ -151,9 +161,12 @@ impl Sink for World {
             let secs = self.faults.paused_write_secs.swap(0, Relaxed);
             if secs > 0 {
                 // What has been sent arrives, even if its evaluator has been stopped meanwhile.
-                let metrics = self.metrics.clone();
+                let (metrics, fence) = (self.metrics.clone(), self.fence.clone());
                 return tokio::spawn(async move {
                     tokio::time::sleep(Duration::from_secs(secs as u64)).await;
+                    if batch.fence().is_some_and(|own| own < fence.load(Relaxed)) {
+                        return Err(Error::Invalid("fenced".into()));
+                    }
                     metrics.write(batch).await
                 })
                 .await?;
@@ -238,6 +251,7 @@ impl Cluster {
             logs: logs.with_worker(treering_logql::work),
             started: Instant::now(),
             members: Mutex::new(addresses.iter().map(|&address| address.into()).collect()),
+            fence: Arc::default(),
             faults: Arc::default(),
             log_reads: AtomicUsize::default(),
             sample_reads: Mutex::default(),
@@ -305,11 +319,13 @@ impl Cluster {
         self.stop(address);
         self.wait(secs).await;
         self.world.members.lock().retain(|member| member != address);
+        self.world.fence.fetch_add(1, Relaxed);
     }
 
     /// Only these evaluate from now on.
     pub fn set_members(&self, addresses: &[&str]) {
         *self.world.members.lock() = addresses.iter().map(|&address| address.into()).collect();
+        self.world.fence.fetch_add(1, Relaxed);
     }
 
     /// Checkpoints are read as logs.

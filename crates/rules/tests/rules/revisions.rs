@@ -150,12 +150,15 @@ async fn run(seed: u64) {
         let mut next = Edition { since_ms: now, ..*editions.last().unwrap() };
         match random.random_range(0..if is_busy { 120 } else { 1 }) {
             1..6 if now > editions.last().unwrap().since_ms + 25_000 => {
-                match random.random_range(0..5) {
-                    0 => next.name += 1,
-                    1 => next.interval_secs = 5 - next.interval_secs,
-                    2 => next.offset_secs = 3 - next.offset_secs,
-                    3 => next.factor += 1,
-                    _ => next.team += 1,
+                let edits = random.random_range(1..32);
+                for edit in (0..5).filter(|edit| edits >> edit & 1 == 1) {
+                    match edit {
+                        0 => next.name += 1,
+                        1 => next.interval_secs = 5 - next.interval_secs,
+                        2 => next.offset_secs = 3 - next.offset_secs,
+                        3 => next.factor += 1,
+                        _ => next.team += 1,
+                    }
                 }
                 cluster.store("ns", &next.file()).await;
                 editions.push(next);
@@ -224,9 +227,9 @@ async fn run(seed: u64) {
             "{case}: {own:?}"
         );
         for &millis in &own {
-            // A former version ends its series at its own next time, and a failing one ends none.
+            // A rule that fails ends no series.
             for (name, expr) in edition.rules() {
-                let may_linger = millis < start_ms + 3000 || name == "lone" && editions.len() > 1;
+                let may_linger = name == "lone" && editions.len() > 1;
                 assert_right(&cluster, (name, &expr), millis, may_linger, &case).await;
             }
         }
@@ -309,7 +312,7 @@ async fn a_sender_that_is_always_late_costs_few_queries() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_evaluator_that_wakes_replaces_no_later_revision_and_its_own_series_is_withdrawn() {
+async fn an_evaluator_that_wakes_replaces_no_later_revision_and_adds_no_series() {
     let cluster = Cluster::start(2).await;
     cluster.set_members(&["a"]);
     let rules = [
@@ -326,6 +329,7 @@ async fn an_evaluator_that_wakes_replaces_no_later_revision_and_its_own_series_i
     cluster.wait(20).await;
     for _ in 0..60 {
         assert!(cluster.samples("sum").await.iter().all(|own| own.1 == 2.0));
+        assert_eq!(cluster.samples("few").await, []);
         cluster.wait(1).await;
     }
     assert_eq!(

@@ -83,9 +83,13 @@ impl Host for Querier {
         self.node.time()
     }
 
+    fn fence(&self) -> u64 {
+        self.node.map().queriers_changed
+    }
+
     async fn evaluators(&self) -> treering_core::Result<Vec<String>> {
         let map = self.node.fresh_map().await?;
-        let queriers = || map.members.values().filter(|member| member.roles.querier);
+        let queriers = || map.queriers().map(|(_, member)| member);
         // One that is cordoned or drained is better than none.
         let has_well = queriers().any(|member| !member.leaving);
         let able = queriers().filter(|member| !has_well || !member.leaving);

@@ -1,0 +1,233 @@
+//! Which rule a new one replaces, in its own group or another.
+//!
+//! A rule file does not say, so it is the likest rule of the same metric. The new rule takes over its
+//! predecessor's time, and begins by that one's `query_offset`. It also takes over its series, and ends
+//! those that it does not give in the write that has its own first samples.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use foldhash::{HashMap, HashSet};
+use itertools::Itertools;
+use treering_core::Labels;
+use treering_metrics::Recorder;
+
+use super::{
+    reconcile::{KNOWN_WITHIN_MS, LOOKBACK_MS},
+    versions::{Spans, Starts, edited_ms, recorder},
+};
+use crate::{
+    catalog::{Catalog, Stored},
+    group::{Definition, Group, GroupKey},
+    rule::output,
+};
+
+/// Each costs its successor a query. Any others end their series themselves.
+const MAX_PREDECESSORS: usize = 16;
+
+/// One version of a recording rule, present or former, as the catalog has it.
+struct Entry<'a> {
+    stored: &'a Stored,
+    group: &'a Group,
+    spans: &'a Spans,
+    rule: &'a Definition,
+    recipe: u64,
+    /// When its group lost it.
+    until_ms: Option<i64>,
+}
+
+impl Entry<'_> {
+    fn start_ms(&self) -> i64 {
+        self.spans.start_ms(self.recipe)
+    }
+
+    fn recorder(&self) -> Recorder {
+        recorder(self.stored.key.id(), self.group, self.recipe, self.start_ms())
+    }
+
+    /// What it shares with another rule, the most telling first.
+    fn likeness(&self, key: &GroupKey, group: &Group, rule: &Definition) -> [bool; 3] {
+        let has_labels = (&self.rule.labels, &self.group.labels) == (&rule.labels, &group.labels);
+        [self.rule.expr == rule.expr, self.stored.key == *key, has_labels]
+    }
+
+    /// The higher, the likelier `next` is to have replaced it. `None` if nothing ties them.
+    fn claim_of(&self, next: &Self) -> Option<(bool, [bool; 3])> {
+        let likeness @ [has_expr, has_group, _] =
+            self.likeness(&next.stored.key, next.group, next.rule);
+        let is_same_edit = self.spans.end_ms == Some(next.start_ms());
+        let outlives = next.spans.end_ms.is_none_or(|own| Some(own) > self.spans.end_ms);
+        // The very same rule goes on with the series, however long it has been there.
+        let is_copy = has_expr && likeness[2];
+        (outlives && (is_same_edit || has_expr || has_group))
+            .then_some((is_same_edit || is_copy, likeness))
+    }
+}
+
+fn records(group: &Group) -> impl Iterator<Item = &Definition> {
+    group.rules.iter().filter(|rule| !rule.record.is_empty())
+}
+
+fn editions(stored: &Stored) -> impl Iterator<Item = (&Group, &Spans, Option<i64>)> {
+    let former = stored.former.iter().filter(|own| own.spans.end_ms.is_some());
+    let former = former.map(|own| (&own.group, &own.spans, Some(own.until_ms)));
+    former.chain([(&stored.group, &stored.spans, None)])
+}
+
+/// By metric, the rules of `known` that record what one of `groups` does.
+fn namesakes<'a>(
+    known: &'a [Arc<Stored>],
+    groups: impl Iterator<Item = &'a Group>,
+) -> HashMap<&'a str, Vec<Entry<'a>>> {
+    let mut all =
+        HashMap::from_iter(groups.flat_map(records).map(|own| (&*own.record, Vec::new())));
+    for stored in known {
+        for (group, spans, until_ms) in editions(stored) {
+            for rule in records(group) {
+                if let Some(entries) = all.get_mut(&*rule.record) {
+                    entries.push(Entry {
+                        stored,
+                        group,
+                        spans,
+                        rule,
+                        recipe: group.recipe(rule),
+                        until_ms,
+                    });
+                }
+            }
+        }
+    }
+    all
+}
+
+/// For each of one tenant's changes, when its rules begin if they replace those of other groups.
+///
+/// That is where the predecessor would end if it were removed `now`. So a move in two requests, in
+/// either order, leaves out or doubles only the time between them.
+pub fn moved_starts(
+    known: &[Arc<Stored>],
+    changes: &[(GroupKey, Option<Group>)],
+    now: i64,
+) -> Vec<Starts> {
+    let recipes = |group: &Group| HashSet::from_iter(records(group).map(|own| group.recipe(own)));
+    let kept = BTreeMap::from_iter(
+        changes.iter().map(|(key, group)| (key, group.as_ref().map(recipes).unwrap_or_default())),
+    );
+    let candidate = |own: &Entry| match own.until_ms.zip(own.spans.end_ms) {
+        Some((until_ms, end_ms)) => {
+            (now <= until_ms + LOOKBACK_MS).then(|| (true, end_ms + (now - until_ms).max(0)))
+        }
+        None => match kept.get(&own.stored.key).map(|kept| kept.contains(&own.recipe)) {
+            Some(true) => None,
+            is_kept => Some((is_kept.is_some(), edited_ms(own.stored, now))),
+        },
+    };
+    let namesakes = namesakes(known, changes.iter().filter_map(|own| own.1.as_ref()));
+    let candidates = HashMap::from_iter(namesakes.iter().map(|(&metric, entries)| {
+        (metric, Vec::from_iter(entries.iter().filter_map(|own| Some((own, candidate(own)?)))))
+    }));
+    let start = |key: &GroupKey, group: &Group, rule: &Definition| {
+        let ranked = candidates[&*rule.record].iter().filter_map(|&(own, (is_lost, start_ms))| {
+            let [has_expr, has_group, has_labels] = own.likeness(key, group, rule);
+            let rank = (has_expr && has_labels, is_lost, has_expr, has_group, has_labels);
+            (is_lost || has_expr).then_some((
+                rank,
+                own.until_ms.unwrap_or(now),
+                has_group && own.until_ms.is_none(),
+                start_ms,
+            ))
+        });
+        let (.., is_edit, start_ms) = ranked.max()?;
+        (!is_edit).then(|| (group.recipe(rule), start_ms))
+    };
+    let starts = |(key, group): &(GroupKey, Option<Group>)| {
+        let each = |group| records(group).filter_map(move |rule| start(key, group, rule));
+        group.iter().flat_map(each).collect()
+    };
+    changes.iter().map(starts).collect()
+}
+
+/// A version that is over, and that would end its series only after its successor's first time.
+#[derive(Clone)]
+pub struct Predecessor {
+    pub recorder: Recorder,
+    /// Its last time with samples.
+    pub last_ms: i64,
+    /// The fixed labels of the other rules that are as likely to have replaced it.
+    rivals: Vec<Labels>,
+}
+
+impl Predecessor {
+    pub fn may_pass_to_another(&self, series: &Labels) -> bool {
+        self.rivals
+            .iter()
+            .any(|own| own.iter().all(|(name, value)| series.get(name) == Some(value)))
+    }
+
+    fn all_of(next: &Entry, namesakes: &[Entry]) -> Vec<Self> {
+        let first_ms = next.recorder().first_ms;
+        let lost = namesakes.iter().filter(|own| own.until_ms.is_some());
+        let lost = HashSet::from_iter(lost.map(|own| (own.spans.end_ms, &own.rule.expr)));
+        let has_only_moved = |own: &Entry| lost.contains(&(Some(own.start_ms()), &own.rule.expr));
+        let is_just_over = |own: &&Entry| {
+            own.spans.end_ms.is_some_and(|end_ms| {
+                (end_ms..end_ms + own.group.interval_ms()).contains(&first_ms)
+                    && own.recorder().first_ms < end_ms
+            })
+        };
+        let claims = namesakes
+            .iter()
+            .filter(is_just_over)
+            .filter_map(|own| Some((own.claim_of(next)?, own)));
+        let predecessor = |(claim, own): (_, &Entry)| {
+            let recorder = own.recorder();
+            let last_ms = recorder.time_at(own.spans.end_ms? - 1);
+            // Where both write at one time, a value shows rather than an end.
+            let is_rival = |other: &&Entry| {
+                own.claim_of(other) >= Some(claim)
+                    && (other.rule.expr == own.rule.expr || !has_only_moved(other))
+                    && Some(other.start_ms() - KNOWN_WITHIN_MS) <= own.spans.end_ms
+                    && other.recorder().first_ms != first_ms
+            };
+            let labels =
+                |own: &Entry| output(&own.rule.record, [&own.group.labels, &own.rule.labels]);
+            let rivals = namesakes.iter().filter(is_rival).map(labels);
+            (first_ms < last_ms + recorder.interval_ms).then(|| Self {
+                recorder,
+                last_ms,
+                rivals: rivals.collect(),
+            })
+        };
+        claims.k_largest_by_key(MAX_PREDECESSORS, |own| own.0).filter_map(predecessor).collect()
+    }
+}
+
+/// Those of one group's versions, as one revision of the catalog has them.
+#[derive(Default)]
+pub struct Predecessors {
+    revision: Option<u64>,
+    by_successor: HashMap<Recorder, Vec<Predecessor>>,
+}
+
+impl Predecessors {
+    pub fn of(
+        &mut self,
+        catalog: &Catalog,
+        stored: &Stored,
+        successor: Recorder,
+    ) -> Vec<Predecessor> {
+        let revision = catalog.revision();
+        if self.revision.replace(revision) != Some(revision) {
+            let known = catalog.with_deleted(|other| other.key.tenant == stored.key.tenant);
+            let own =
+                known.iter().filter(|own| own.key == stored.key).flat_map(|own| editions(own));
+            self.by_successor.clear();
+            for entries in namesakes(&known, own.map(|own| own.0)).values() {
+                for next in entries.iter().filter(|own| own.stored.key == stored.key) {
+                    self.by_successor.insert(next.recorder(), Predecessor::all_of(next, entries));
+                }
+            }
+            self.by_successor.retain(|_, own| !own.is_empty());
+        }
+        self.by_successor.get(&successor).cloned().unwrap_or_default()
+    }
+}
