@@ -112,9 +112,32 @@ skew by a moment, and gave 5 for 1.
 `crates/promql/tests/promql/pairs.rs` generates two or three replicas, scrapes of 0.5 s to 10 minutes with jitter, skews, outages, failed scrapes, crash loops and label changes, as
 floats and native histograms. `PAIRS=20000` sets the number of seeds, and the tests of holes and of switches passed that once.
 
-## Still open
+## Subqueries of more than a selector
 
-Both need clocks that differ, and each has a `known_issue_` test in `pairs.rs`.
+`resets(sum(x)[14m:15s])` took a switch for a reset, since the sum has lost its series' switches.
 
-- A counter function over a subquery of anything but a plain selector, such as `resets(sum(x)[14m:15s])`, does not know the switches.
-- Under a skew of over a minute, a label change shows both series for as long as the skew.
+| Option | Verdict |
+| --- | --- |
+| Carry the switches through every operator | Each aggregation and join would need them, across nodes. Not built |
+| Read the replica with the highest value | After a restart that is the one that lags, so the restart counts twice. It also changes a healthy pair's answers. Rejected on paper |
+| Move the readings after a switch, as a window does | A step would depend on all earlier ones. If the move is forgotten after some minutes, the counter falls there instead. Rejected on paper |
+| **Repeat the last reading until the new replica has caught up** | The effect ends by itself within the skew, so a step is the same in every range. 80 lines, and 11 more minutes are read |
+
+A sweep of a restart's time against five skews found two mistakes in the first version. A reading from before the restart, which had been held back, was later taken for the
+newer one and added 10^9 to an increase. And a replica that was down during the restart dates it at its return, so a reset has to be a span between two samples.
+
+## Going back with right clocks
+
+One of 240 random pairs with scrapes of 2 minutes showed a false reset, and its samples were not kept. A test that `timestamp(x)` never falls found three causes with such scrapes:
+
+- The interval was measured over the whole lookback, so a sample that was overdue could stop being so. Now only steps that end at or after it count.
+- The replica that took over could have an older sample than the one that was overdue.
+- A stale marker ruled out the replica that was being shown. Now markers decide only whether the series goes on.
+
+It then passed 2,000 seeds.
+
+## What cannot be fixed
+
+Under a skew of over a minute, a label change shows both series for as long as the skew. With right clocks, a replica whose service discovery is 90 s ahead of the other's
+sends the same samples. There each series has 90 s in which only one replica has it, and no hole may pass a minute, so both must show.
+`replicas_that_date_a_change_over_a_minute_apart_each_show_what_they_scraped` builds the two histories.

@@ -1,5 +1,6 @@
 //! Aggregation operators. Those with a mergeable state run on the shards.
 
+use futures::{FutureExt, future::BoxFuture};
 use itertools::Itertools;
 use treering_core::{Error, METRIC_NAME, Result};
 use treering_eval::{Column, Grouping, Groups, Pacer, text};
@@ -13,7 +14,19 @@ use crate::{
 };
 
 impl Engine<'_> {
-    pub(super) async fn aggregate(
+    /// Its future is large, and must stay out of the stack frames that each level of a query takes.
+    #[inline(never)]
+    pub(super) fn aggregate<'a>(
+        &'a self,
+        reduction: Reduction,
+        grouping: &'a Grouping,
+        arguments: &'a [Expr],
+        frame: Frame,
+    ) -> BoxFuture<'a, Result<Vec<Series>>> {
+        self.read_and_group(reduction, grouping, arguments, frame).boxed()
+    }
+
+    async fn read_and_group(
         &self,
         reduction: Reduction,
         grouping: &Grouping,

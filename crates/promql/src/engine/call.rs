@@ -141,9 +141,13 @@ impl Engine<'_> {
             }
             Kind::Subquery(subquery) => {
                 let grid = self.subquery_grid(subquery, steps)?;
+                // Over a plain selector, the function is told of the switches between replicas.
+                let is_counter =
+                    function.looks_for_resets() && subquery.inner.bare().selector().is_none();
+                let frame = Frame { grid, is_counter, ..frame.with_buckets() };
                 let inner = match grid.len {
                     0 => Flow::Vector(Vec::new()),
-                    _ => self.flow(&subquery.inner, Frame { grid, ..frame.with_buckets() }).await?,
+                    _ => self.flow(&subquery.inner, frame).await?,
                 };
                 let (ends, width) =
                     (self.timing.shifted(steps, &subquery.shift), subquery.range.millis);

@@ -2,7 +2,7 @@
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use treering_core::{METRIC_NAME, Result};
-use treering_eval::merge_duplicates;
+use treering_eval::{SetOp, merge_duplicates};
 
 use super::{Engine, Flow, Frame};
 use crate::{
@@ -40,7 +40,14 @@ impl Engine<'_> {
         if rest.is_empty() {
             return start.await;
         }
-        let operands = rest.iter().map(|link| self.flow(&link.operand, frame));
+        let operands = rest.iter().map(|link| {
+            let only_filters = link.operator.is_comparison()
+                || matches!(link.operator, Operator::Set(SetOp::And | SetOp::Unless));
+            self.flow(
+                &link.operand,
+                Frame { is_counter: frame.is_counter && !only_filters, ..frame },
+            )
+        });
         let mut reads = Vec::new();
         for operand in [start.boxed()].into_iter().chain(operands) {
             reads.push(async move {

@@ -92,6 +92,7 @@ pub async fn evaluate(
         reads_names: false,
         is_piece: false,
         counts_quantiles: false,
+        is_counter: false,
     };
     let data = engine.answer(expr.bare(), frame).await?;
     let notes = engine.notes.into_inner();
@@ -119,6 +120,8 @@ struct Frame {
     is_piece: bool,
     /// The series of a `quantile` around it did not fit even for one step.
     counts_quantiles: bool,
+    /// The function of a subquery around it takes a fall in its values for a reset.
+    is_counter: bool,
 }
 
 impl Frame {
@@ -133,6 +136,11 @@ enum Flow {
     /// A vector that has not been read yet.
     Pending(Box<Scan>),
     Vector(Vec<Series>),
+}
+
+/// It takes a boxed future, since `map_ok` puts a copy of its own on the stack at each level of a query.
+fn of_vector(vector: BoxFuture<'_, Result<Vec<Series>>>) -> BoxFuture<'_, Result<Flow>> {
+    vector.map_ok(Flow::Vector).boxed()
 }
 
 impl Engine<'_> {
@@ -201,13 +209,13 @@ impl Engine<'_> {
             }
             Kind::Chain(first, links) => self.chain(first, links, frame).boxed(),
             Kind::Aggregate(_, Reduction::Quantile, grouping, arguments) => {
-                self.quantile_in_pieces(grouping, arguments, frame).map_ok(Flow::Vector).boxed()
+                of_vector(self.quantile_in_pieces(grouping, arguments, frame).boxed())
             }
             Kind::Aggregate(_, Reduction::Fold(fold), grouping, arguments) => {
-                self.fold_or_regroup(*fold, grouping, arguments, frame).map_ok(Flow::Vector).boxed()
+                of_vector(self.fold_or_regroup(*fold, grouping, arguments, frame).boxed())
             }
             Kind::Aggregate(_, reduction, grouping, arguments) => {
-                self.aggregate(*reduction, grouping, arguments, frame).map_ok(Flow::Vector).boxed()
+                of_vector(self.aggregate(*reduction, grouping, arguments, frame))
             }
             Kind::Negate(inner) => Box::pin(async move {
                 let operation =
@@ -231,6 +239,9 @@ impl Engine<'_> {
                             steps,
                             position,
                         })
+                    }
+                    _ if frame.is_counter => {
+                        Read::Counter(Extent { edges: Edges::Plain, ..extent })
                     }
                     _ => Read::Latest(Extent { edges: Edges::Plain, ..extent }),
                 };
@@ -267,7 +278,14 @@ impl Engine<'_> {
     }
 
     /// Runs a flow to its end: on the shards if it is still pending, and otherwise here.
-    async fn reduce(&self, flow: Flow, mut reduce: Reduce) -> Result<Vec<Series>> {
+    ///
+    /// Its future is large, and must stay out of the stack frames that each level of a query takes.
+    #[inline(never)]
+    fn reduce(&self, flow: Flow, reduce: Reduce) -> BoxFuture<'_, Result<Vec<Series>>> {
+        self.run(flow, reduce).boxed()
+    }
+
+    async fn run(&self, flow: Flow, mut reduce: Reduce) -> Result<Vec<Series>> {
         let (mut notes, mut pacer) = (Notes::default(), Pacer::default());
         match flow {
             Flow::Scalar(values) => return Ok(vec![unlabelled(values)]),

@@ -198,6 +198,10 @@ impl Function {
             keywords.into_iter().find(|word| word.eq_ignore_ascii_case(name)).unwrap_or(name);
         FUNCTIONS.iter().find(|function| function.name == name).map(Self)
     }
+
+    pub fn looks_for_resets(self) -> bool {
+        matches!(self.name, "rate" | "increase" | "irate" | "resets")
+    }
 }
 
 impl Deref for Function {

@@ -64,7 +64,10 @@ struct Columns {
 impl Columns {
     fn ends(&self) -> Grid {
         match &self.scan.source.read {
-            Read::Latest(extent) | Read::LatestTime(extent) | Read::InfoTime(extent) => extent.ends,
+            Read::Latest(extent)
+            | Read::Counter(extent)
+            | Read::LatestTime(extent)
+            | Read::InfoTime(extent) => extent.ends,
             Read::Windows(windows) => windows.extent.ends,
         }
     }
@@ -73,7 +76,10 @@ impl Columns {
     fn by_step(&mut self) -> (Vec<&mut Grid>, Vec<&mut Vec<f64>>) {
         let (mut grids, mut scalars) = (Vec::new(), Vec::from_iter(self.reduce.parameter()));
         match &mut self.scan.source.read {
-            Read::Latest(extent) | Read::LatestTime(extent) | Read::InfoTime(extent) => {
+            Read::Latest(extent)
+            | Read::Counter(extent)
+            | Read::LatestTime(extent)
+            | Read::InfoTime(extent) => {
                 grids.push(&mut extent.ends);
             }
             Read::Windows(windows) => {

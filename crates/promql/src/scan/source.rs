@@ -7,7 +7,7 @@ use treering_core::{Error, Labels, Matcher, Result, TimeRange};
 use treering_eval::{ABSENT, Column, Grid, is_absent};
 use treering_metrics::{Series as Stored, is_stale};
 
-use super::{Context, Extent, Windows};
+use super::{Context, Extent, Windows, replicas};
 use crate::{
     functions::{Samples, seconds},
     histogram::{Hint, Histogram},
@@ -26,7 +26,9 @@ pub struct Source {
 pub enum Read {
     /// Each window's newest sample, unless that is a stale marker.
     Latest(Extent),
-    /// The time of that sample.
+    /// The same, but an HA pair's does not step back at a switch of replica.
+    Counter(Extent),
+    /// The time of the newest sample.
     LatestTime(Extent),
     /// The same, of series that must hold only floats.
     InfoTime(Extent),
@@ -39,6 +41,7 @@ impl Source {
             Read::Latest(extent) | Read::LatestTime(extent) | Read::InfoTime(extent) => {
                 extent.time()
             }
+            Read::Counter(extent) => replicas::with_history(extent).time(),
             Read::Windows(windows) => windows.extent.time(),
         }
     }
@@ -49,6 +52,7 @@ impl Source {
             Read::Latest(extent) | Read::LatestTime(extent) | Read::InfoTime(extent) => {
                 extent.stored(None)
             }
+            Read::Counter(extent) => replicas::with_history(extent).stored(None),
             Read::Windows(windows) => {
                 windows.extent.stored(windows.function.and_then(|function| function.fidelity()))
             }
@@ -79,7 +83,7 @@ impl Source {
     ) -> Result<()> {
         out.drops_name = false;
         let (Extent { ends, width, .. }, wants_time) = match &self.read {
-            Read::Latest(extent) => (*extent, false),
+            Read::Latest(extent) | Read::Counter(extent) => (*extent, false),
             Read::InfoTime(_) if !series.histograms.is_empty() => {
                 let labels = Labels::from_packed(series.labels.packed());
                 return Err(Error::Execution(format!(

@@ -115,8 +115,7 @@ impl Windows {
     }
 
     pub fn looks_for_resets(&self) -> bool {
-        self.function
-            .is_some_and(|own| matches!(own.name, "rate" | "increase" | "irate" | "resets"))
+        self.function.is_some_and(|own| own.looks_for_resets())
     }
 
     /// Notes it if a column is the rate of a metric that is not named like a counter.

@@ -522,6 +522,7 @@ async fn a_step_is_the_same_in_every_range_layout_and_cached_result() {
             "histogram_count(rate(native[$ms]))",
             "increase(hits_total[$ms] smoothed)",
             "rate(hits_total[$ms:#ms] offset 1s)",
+            "rate(sum(hits_total)[$ms:#ms])",
         ];
         let texts = texts.map(|own| {
             own.replace('$', &(30 * interval).to_string()).replace('#', &interval.to_string())
@@ -557,22 +558,82 @@ fn skewed(first_outages: Vec<Range<i64>>, deploys: Vec<i64>) -> World {
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
-async fn known_issue_a_switch_is_no_reset_in_a_subquery_of_any_expression() {
-    let world = skewed(Vec::from([5 * MINUTE..10 * MINUTE; 1]), Vec::new());
-    let (local, timing) = (store(&world.data(), Layout::Head).await, Timing::instant(15 * MINUTE));
-    assert_eq!(ask(&local, "resets(hits_total[14m:15s])", timing).await[0].1, 0.0);
-    assert_eq!(
-        ask(&local, "resets(sum(hits_total)[14m:15s])", timing).await[0].1,
-        0.0,
-        "known issue"
-    );
+async fn a_switch_is_no_reset_in_a_subquery_of_any_expression() {
+    let given = (0, skewed(Vec::from([5 * MINUTE..10 * MINUTE; 1]), Vec::new()));
+    for (_, world) in [given].into_iter().chain(worlds(120)) {
+        let world = World { restarts: Vec::new(), ..world };
+        let (local, step) = (store(&world.data(), Layout::Head).await, world.interval_ms);
+        for inner in [
+            "sum(hits_total)",
+            "sum(native)",
+            "histogram_count(native)",
+            "(2 * hits_total > 0 and source >= 0)",
+            "label_replace(hits_total, 'a', 'b', '', '')",
+        ] {
+            let text = format!("resets({inner}[{}ms:{step}ms])", 20 * step);
+            let resets = ask(&local, &text, Timing::range(0, world.end_ms, 7 * step)).await;
+            assert!(resets.iter().all(|own| own.1 == 0.0), "{text} {world:?}");
+        }
+    }
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
-async fn known_issue_a_series_and_its_successor_take_turns_under_a_skew_of_over_a_minute() {
-    let local = store(&skewed(Vec::new(), vec![10 * MINUTE]).data(), Layout::Head).await;
-    let counts = ask(&local, "count(build)", Timing::range(MINUTE, 15 * MINUTE, 5000)).await;
-    assert!(counts.iter().all(|own| own.1 == 1.0), "known issue");
+async fn and_a_restart_there_counts_once_wherever_the_switches_are() {
+    for (second, skew_ms) in
+        itertools::iproduct!((260..900).step_by(20), [0, 90_000, -90_000, 170_000, -170_000])
+    {
+        let mut world = skewed(Vec::from([5 * MINUTE..10 * MINUTE; 1]), Vec::new());
+        world.restarts.push(second * 1000..second * 1000 + 1);
+        world.replicas[1].skew_ms = skew_ms;
+        let (local, end) = (store(&world.data(), Layout::Head).await, Timing::instant(20 * MINUTE));
+        let resets = ask(&local, "resets(sum(hits_total)[19m:15s])", end).await[0].1;
+        let increase = ask(&local, "increase(sum(hits_total)[19m:15s])", end).await[0].1;
+        let error_ms = (increase as i64 - 19 * MINUTE).abs();
+        assert!(resets == 1.0, "{resets} {world:?}");
+        // The window's start and the restart may each be dated by either clock.
+        assert!(
+            error_ms <= MINUTE + 2 * world.interval_ms + 2 * skew_ms.abs(),
+            "{increase} {world:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn with_right_clocks_an_instant_selector_never_goes_back_to_an_older_sample() {
+    for (seed, _) in worlds(300) {
+        let mut world = World::generate(seed, 0);
+        if world.interval_ms >= 30_000 {
+            world.interval_ms = [MINUTE, 90_000, 2 * MINUTE, 3 * MINUTE][seed as usize % 4];
+        }
+        let steps = Timing::range(0, world.end_ms, world.end_ms / 4000 + 1);
+        let shown =
+            ask(&store(&world.data(), Layout::Head).await, "timestamp(source)", steps).await;
+        let back = shown.array_windows().find(|[before, now]| now.1 < before.1);
+        assert_eq!(back, None, "{world:?}");
+    }
+}
+
+/// A skew of 90 s gives the same samples as right clocks do if one replica learns of the change 90 s
+/// before the other. Each then has a series that the other lacks, and neither may have a hole.
+#[tokio::test]
+async fn replicas_that_date_a_change_over_a_minute_apart_each_show_what_they_scraped() {
+    let mut world = skewed(Vec::new(), vec![10 * MINUTE]);
+    let versions = |world: &World, replica: &str| {
+        let of_replica = |own: &Labels| own.get("__replica__") == Some(replica);
+        let all = world.data().into_iter();
+        let all = all.filter(|own| of_replica(&own.0) && own.0.get("version").is_some());
+        let seconds = |(labels, samples): (Labels, Vec<(i64, Sample)>)| {
+            let inside = samples.into_iter().filter(|own| (0..15 * MINUTE).contains(&own.0));
+            (labels, Vec::from_iter(inside.map(|own| own.0 / 1000)))
+        };
+        Vec::from_iter(all.map(seconds))
+    };
+    let (local, under_skew) = (store(&world.data(), Layout::Head).await, versions(&world, "b"));
+    (world.replicas[1].skew_ms, world.deploys[0]) = (0, 10 * MINUTE - 90_000);
+    assert_eq!(versions(&world, "b"), under_skew);
+    for (time, count) in ask(&local, "count(build)", Timing::range(MINUTE, 15 * MINUTE, 7000)).await
+    {
+        let both_scraped = (10 * MINUTE - 83_000..=10 * MINUTE).contains(&time);
+        assert_eq!(count, if both_scraped { 2.0 } else { 1.0 }, "at {time}");
+    }
 }

@@ -194,34 +194,50 @@ impl<'a> Timelines<'a> {
 
     /// The replica and the time of the sample that an instant selector reads at `end`.
     ///
-    /// It is the latest of the first replica that has the series and is not overdue. A stale marker
-    /// ends the series for all, but for a replica that is seen to carry on after it. So a series is
-    /// never shown beside its successor merely because one replica has yet to see the change.
+    /// It is the first replica's latest, unless that has ended or is overdue and the next has a newer
+    /// one. A stale marker ends the series for all, unless a replica is seen to carry on after it. So a
+    /// series is never shown beside its successor merely because one replica has yet to see the change.
     pub fn instant(&self, start: i64, end: i64) -> Option<(usize, i64)> {
         let ending = |own: &Timeline<'_>| {
             let marker_ms = around(&own.markers, start, end).0?;
             (around(&own.values, start, end).0 < Some(marker_ms)).then_some(marker_ms)
         };
-        let ended_ms = self.all.iter().filter_map(ending).max();
-        let latest = self.all.iter().enumerate().filter_map(|(replica, own)| {
+        let carries_on = |own: &Timeline<'_>, ended_ms: i64| {
             let (latest_ms, next_ms) = around(&own.values, start, end);
-            let carries_on = ended_ms.is_none_or(|ended_ms| {
-                // Endings within a minute of each other are one ending, seen by two clocks.
-                let (own_end_ms, soon_ms) = (around(&own.markers, end, end).1, end + MAX_HOLE_MS);
-                let comes = |next| next <= soon_ms && own_end_ms.is_none_or(|own| next < own);
-                ending(own).is_none()
-                    && own_end_ms.is_none_or(|own| own > ended_ms + MAX_HOLE_MS)
-                    && (latest_ms >= Some(ended_ms) || next_ms.is_some_and(comes))
-            });
-            latest_ms.filter(|_| carries_on).map(|time| (replica, time))
-        });
-        let is_overdue = |age_ms: i64| {
-            let interval = |own: &Timeline<'_>| own.interval_ms(&between(&own.values, start, end));
-            age_ms > MAX_HOLE_MS
-                && age_ms
-                    > with_jitter(self.all.iter().filter_map(interval).min().unwrap_or_default())
+            // Endings within a minute of each other are one ending, seen by two clocks.
+            let (own_end_ms, soon_ms) = (around(&own.markers, end, end).1, end + MAX_HOLE_MS);
+            let comes = |next| next <= soon_ms && own_end_ms.is_none_or(|own| next < own);
+            ending(own).is_none()
+                && own_end_ms.is_none_or(|own| own > ended_ms + MAX_HOLE_MS)
+                && latest_ms.is_some_and(|own| own >= ended_ms || next_ms.is_some_and(comes))
         };
-        let newest = || latest.clone().min_by_key(|&(_, time)| Reverse(time));
-        latest.clone().find(|&(_, time)| !is_overdue(end - time)).or_else(newest)
+        if let Some(ended_ms) = self.all.iter().filter_map(ending).max()
+            && !self.all.iter().any(|own| carries_on(own, ended_ms))
+        {
+            return None;
+        }
+        let latest = self.all.iter().map(|own| around(&own.values, start, end).0).enumerate();
+        latest.filter_map(|(replica, time)| Some((replica, time?))).reduce(|own, next| {
+            let gives_way =
+                || ending(&self.all[own.0]).is_some() || self.is_overdue(own, start, end);
+            if next.1 > own.1 && gives_way() { next } else { own }
+        })
+    }
+
+    /// Whether a replica's latest sample is over a minute old, and its next scrape is late.
+    ///
+    /// The interval is the shortest of the step that led to that sample and all steps that have ended
+    /// since. So a sample that is overdue stays so, and no later step goes back to it.
+    fn is_overdue(&self, (replica, time): (usize, i64), start: i64, end: i64) -> bool {
+        let age_ms = end - time;
+        let has_shorter_step = |own: &Timeline<'_>| {
+            let steps = own.values[between(&own.values, start, end)].array_windows().rev();
+            steps
+                .take_while(|[_, to]| *to >= time)
+                .any(|[from, to]| age_ms > with_jitter(to - from))
+        };
+        age_ms > MAX_HOLE_MS
+            && (between(&self.all[replica].values, start, end).len() < 2
+                || self.all.iter().any(has_shorter_step))
     }
 }

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// How far two clocks differ if each is 90 s wrong, which is as much as Treering allows for.
-const MAX_SKEW_MS: i64 = 180_000;
+pub const MAX_SKEW_MS: i64 = 180_000;
 
 /// A sample that follows one of another replica.
 pub struct Switch {

@@ -6,12 +6,14 @@
 
 mod choose;
 mod counter;
+mod hold;
 
 use std::sync::Arc;
 
 pub use choose::MAX_HOLE_MS;
 use choose::{Run, Timelines};
 use counter::Switch;
+use hold::{Hold, Pick};
 use itertools::Itertools;
 use treering_core::Result;
 use treering_eval::{Column, Grid};
@@ -58,7 +60,10 @@ pub async fn read<'a>(
     let pair = Pair::new(series, &mut buffers, source.totals_only)?;
     match &source.read {
         Read::Windows(windows) => pair.read_windows(source, windows, out, context).await?,
-        Read::Latest(extent) | Read::LatestTime(extent) | Read::InfoTime(extent) => {
+        Read::Latest(extent)
+        | Read::Counter(extent)
+        | Read::LatestTime(extent)
+        | Read::InfoTime(extent) => {
             let picks = pair.read_latest(source, extent, out, context).await?;
             if let (Read::Latest(_), [stage, rest @ ..]) = (&source.read, &scan.stages[..])
                 && let Step::Subquery(grid, windows) = &stage.1
@@ -71,6 +76,11 @@ pub async fn read<'a>(
         }
     }
     Ok(&scan.stages)
+}
+
+/// The windows of a [`Read::Counter`], with the earlier samples that it looks at.
+pub fn with_history(extent: &Extent) -> Extent {
+    Extent { width: extent.width + hold::history_ms(extent.width), ..*extent }
 }
 
 /// What a query for a range selector itself returns.
@@ -116,10 +126,17 @@ impl<'a> Pair<'a> {
         Extent { ends, width, .. }: &Extent,
         out: &mut Values,
         context: &mut Context,
-    ) -> Result<Vec<Option<(usize, i64)>>> {
+    ) -> Result<Vec<Option<Pick>>> {
         let mut picks = Vec::with_capacity(ends.len);
-        for end in ends.times() {
-            picks.push(self.timelines.instant(end - width, end));
+        let is_counter = matches!(source.read, Read::Counter(_)) && ends.step > 0;
+        // Steps before the first count too, so that a step is the same in every range.
+        let earlier = if is_counter { hold::reach_ms(*width) / ends.step } else { 0 };
+        let mut hold = is_counter.then(|| Hold::new(&self.samples, *width));
+        for step in -earlier..ends.len as i64 {
+            let end = ends.start + step * ends.step;
+            let chosen = self.timelines.instant(end - width, end);
+            let shown = chosen.map(|own| hold.as_mut().map_or(own, |hold| hold.show(own)));
+            picks.extend((step >= 0).then_some(shown));
             context.budget.pace(CHOICE_POINTS * self.samples.len()).await?;
         }
         let chosen = picks.iter().flatten().map(|pick| pick.0);
@@ -127,8 +144,12 @@ impl<'a> Pair<'a> {
         for (step, pick) in picks.iter().enumerate() {
             let value = match (*pick, &source.read) {
                 (None, _) => None,
-                (Some((replica, _)), _) if replica == usual => continue,
-                (Some((replica, time)), Read::Latest(_)) => {
+                (Some((replica, _)), _)
+                    if replica == usual && !is_counter && out.get(step).is_some() =>
+                {
+                    continue;
+                }
+                (Some((replica, time)), Read::Latest(_) | Read::Counter(_)) => {
                     self.samples[replica].between(time - 1, time).last().map(|own| own.1)
                 }
                 (Some((_, time)), _) => Some(seconds(time).into()),
@@ -186,7 +207,7 @@ impl<'a> Pair<'a> {
     /// Evaluates again those of a subquery's windows in which its selector switches replicas.
     async fn redo_switches(
         &self,
-        (inner, picks): (&Extent, &[Option<(usize, i64)>]),
+        (inner, picks): (&Extent, &[Option<Pick>]),
         (grid, windows): (Grid, &Windows),
         out: &mut Values,
         context: &mut Context,
