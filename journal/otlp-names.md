@@ -30,7 +30,7 @@ would jump between two counters, and `increase` would be wrong. A hole with a me
 Collisions are found on the finished series, by the hash that the batch has computed anyway. So one look-up covers names, units, types, attributes, scopes, and a gauge that is named like a bucket, for which the table needed special keys.
 A request that has one is decoded again without those streams.
 
-Two streams that a collector always sends in separate exports do share a series, as in Prometheus. A second value for one millisecond is then refused.
+Two streams that a collector always sends in separate exports do share a series, as in Prometheus. A second point for one millisecond is then [refused, even if equal](otlp-variants.md).
 
 ## Sources
 

@@ -9,7 +9,9 @@ use treering_core::{
     internal::{self, Exemplar, Metadata},
 };
 use treering_logs::LogBatchBuilder;
-use treering_metrics::{Histogram, RECORDED_BY, Recorder, SampleBatch, list_replica_labels};
+use treering_metrics::{
+    Histogram, RECORDED_BY, Recorder, SampleBatch, Variant, list_replica_labels,
+};
 
 use crate::{
     counts::Origins,
@@ -55,6 +57,8 @@ pub(crate) struct Samples<'a> {
     listed: String,
     /// The [`length_bit`] of each replica label.
     replica_lengths: u64,
+    /// That of the next series.
+    pub variant: Variant,
 }
 
 impl<'a> Samples<'a> {
@@ -72,6 +76,7 @@ impl<'a> Samples<'a> {
             expanded_bytes: 0,
             refused: None,
             listed: String::new(),
+            variant: Variant::NONE,
             replica_lengths: context
                 .replica_labels
                 .iter()
@@ -119,9 +124,9 @@ impl<'a> Samples<'a> {
                 if lengths & self.replica_lengths != 0
                     && list_replica_labels(labels, names, &mut self.listed)
                 {
-                    self.batch.series(LabelsRef::from_packed(&self.listed));
+                    self.batch.variant(LabelsRef::from_packed(&self.listed), self.variant);
                 } else {
-                    self.batch.series(labels.clone());
+                    self.batch.variant(labels.clone(), self.variant);
                 }
             }
             Err(refused) => self.refused = Some(refused),

@@ -7,7 +7,7 @@ use treering_core::{Batch, Key, LabelsRef, Signal, Tenant, Timestamp};
 
 use crate::{
     Histogram,
-    identity::{Hasher, ShortHash},
+    identity::{Hasher, ShortHash, Variant},
     part::PartWriter,
     table::prefetch::prefetch,
 };
@@ -19,6 +19,8 @@ pub struct SampleBatch {
     hasher: Hasher,
     labels: String,
     series: Vec<Series>,
+    /// That of the last series.
+    key: Key,
     rows: Vec<Row>,
     places: Vec<(Key, Timestamp)>,
     /// Where each histogram lies in `flat_histograms`.
@@ -28,7 +30,7 @@ pub struct SampleBatch {
 
 struct Series {
     hash: ShortHash,
-    key: Key,
+    variant: Variant,
     labels_end: usize,
 }
 
@@ -50,6 +52,7 @@ impl SampleBatch {
             hasher: Hasher::new(tenant.as_str()),
             labels: String::new(),
             series: Vec::new(),
+            key: Key(0),
             rows: Vec::new(),
             places: Vec::new(),
             histograms: Vec::new(),
@@ -68,6 +71,12 @@ impl SampleBatch {
     /// Starts a series. The labels include `__name__`, in name order, unique, with no empty value.
     #[inline]
     pub fn series(&mut self, labels: LabelsRef<'_>) {
+        self.variant(labels, Variant::NONE);
+    }
+
+    /// Starts one variant of a series.
+    #[inline]
+    pub fn variant(&mut self, labels: LabelsRef<'_>, variant: Variant) {
         let identity = self.hasher.identify(labels.packed());
         // SAFETY: the text is not changed.
         let free = unsafe { self.labels.as_mut_vec() }.spare_capacity_mut();
@@ -76,9 +85,10 @@ impl SampleBatch {
         ahead.take(labels.packed().len()).step_by(64).for_each(prefetch);
         self.labels.push_str(labels.packed());
         let labels_end = self.labels.len();
+        self.key = identity.key;
         self.series.push(Series {
-            hash: ShortHash::of(identity.hash),
-            key: identity.key,
+            hash: ShortHash::of(identity.hash, variant),
+            variant,
             labels_end,
         });
     }
@@ -86,7 +96,7 @@ impl SampleBatch {
     /// Returns 64 bits of the hash of the series last started.
     #[inline]
     pub fn last_series_hash(&self) -> Option<u64> {
-        self.series.last().map(|series| series.hash.check)
+        self.series.last().map(|series| series.hash.shared())
     }
 
     /// Adds a sample to the series last started.
@@ -113,9 +123,10 @@ impl SampleBatch {
 
     #[inline]
     fn push(&mut self, time_ms: i64, histogram: u32, value: f64) {
-        let key = self.series.last().expect("a series is started before its samples").key;
-        self.places.push((key, Timestamp::from_millis(time_ms)));
-        self.rows.push(Row { series: self.series.len() as u32 - 1, histogram, value });
+        let series =
+            self.series.len().checked_sub(1).expect("a series is started before its samples");
+        self.places.push((self.key, Timestamp::from_millis(time_ms)));
+        self.rows.push(Row { series: series as u32, histogram, value });
     }
 
     fn labels_of(&self, series: usize) -> &str {
@@ -151,7 +162,7 @@ impl Batch for SampleBatch {
             let wants_labels = complete.first() == Some(&(position as u32));
             if wants_labels {
                 complete = &complete[1..];
-                part.labelled_series(self.labels_of(series));
+                part.labelled_series(self.labels_of(series), self.series[series].variant);
             } else if current != Some(series) {
                 part.series(self.series[series].hash);
             }
@@ -168,7 +179,12 @@ impl Batch for SampleBatch {
     fn introduce(&self, rows: &[u32]) -> Option<Bytes> {
         let labels = || rows.iter().map(|&row| self.labels_of(self.rows[row as usize].series as _));
         let mut part = PartWriter::new(0, labels().map(|text| text.len() + 4).sum());
-        labels().for_each(|packed| part.labelled_series(packed));
+        for (packed, &row) in labels().zip(rows) {
+            part.labelled_series(
+                packed,
+                self.series[self.rows[row as usize].series as usize].variant,
+            );
+        }
         Some(part.finish(&self.tenant))
     }
 }

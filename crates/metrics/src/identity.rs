@@ -33,8 +33,38 @@ pub fn ids_of(keys: &KeySet) -> KeySet {
     keys.ranges().iter().map(|range| whole_families(range.first.0, range.last.0)).collect()
 }
 
-/// The top 96 bits of a series' hash, which is what a writer knows it by. The rest helped to
-/// choose its database, so they tell little there.
+/// A hash of what translation dropped from a series as it was sent. A database gives each variant of
+/// a series an id of its own, which readers join. So it can tell two senders' equal samples from a resend.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Variant(pub(crate) u32);
+
+impl Variant {
+    /// That of a series that was not translated.
+    pub const NONE: Self = Self(0);
+
+    #[inline]
+    pub fn of(hash: u64) -> Self {
+        Self((hash >> 32) as u32 | 1)
+    }
+
+    /// That of a series in stored form.
+    #[inline]
+    pub fn of_stored(stored: &str) -> Self {
+        let name = LabelsRef::from_packed(stored).next().unwrap_or_default().0;
+        Self(u32::from_str_radix(name, 16).unwrap_or(0))
+    }
+
+    /// Adds it to a stored form that has none.
+    #[inline]
+    pub fn mark(self, stored: &mut String) {
+        if self != Self::NONE {
+            stored.replace_range(..1, &format!("\x08{:08x}", self.0));
+        }
+    }
+}
+
+/// The top 95 bits of a series' hash and its variant, which is what a writer knows it by. The other
+/// bits helped to choose its database, so they tell little there.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ShortHash {
     pub prefix: u32,
@@ -43,13 +73,20 @@ pub struct ShortHash {
 
 impl ShortHash {
     #[inline]
-    pub fn of(hash: u128) -> Self {
-        Self { prefix: (hash >> 96) as u32, check: (hash >> 32) as u64 }
+    pub fn of(hash: u128, variant: Variant) -> Self {
+        Self { prefix: (hash >> 96) as u32, check: (hash >> 32) as u64 & !1 ^ u64::from(variant.0) }
     }
 
-    /// With zeros for the bits that it lacks.
-    pub fn widened(self) -> u128 {
-        u128::from(self.prefix) << 96 | u128::from(self.check) << 32
+    /// The bits that all variants of a series share.
+    #[inline]
+    pub fn shared(self) -> u64 {
+        u64::from(self.prefix) << 32 | self.check >> 32
+    }
+
+    /// Tells whether the samples of another id of its series are no repeats of its own, even if equal.
+    #[inline]
+    pub fn conflicts_with(self, other_check: u64) -> bool {
+        self.check != other_check && self.check & other_check & 1 == 1
     }
 }
 
@@ -119,7 +156,8 @@ fn leading_name(packed: &str) -> Option<(&str, &str)> {
     rest.get(1..)?.split_at_checked(length.into())
 }
 
-/// Appends the stored form of a series: its tenant as a nameless first label, then its labels.
+/// Appends the stored form of a series: its tenant as a first label, then its labels. The first
+/// label's name is its [`Variant`], which readers leave out.
 pub fn pack_stored(out: &mut String, tenant: &str, packed: &str) {
     Labels::pack(out, "", tenant);
     out.push_str(packed);

@@ -32,6 +32,7 @@ pub use codec::summary::{Fidelity, Skipped};
 pub use engine::MetricsEngine;
 pub use histogram::{CUSTOM_BUCKETS_SCHEMA, CounterResetHint, Histogram, Span};
 pub use id::{Id, group_of};
+pub use identity::Variant;
 pub use read::{
     Needs, Part, Replica, Series, SeriesReader, Windows, label_names, label_values, select,
     selector_keys, series,

@@ -9,7 +9,7 @@
 //! for each of the parts that were joined, or the only one:
 //!     varint series, varint rows
 //!     for each series: 4 bytes of hash          for each group of series: 8 bytes of checksum
-//!     varint series with labels, and for each: varint position, bytes of packed labels
+//!     varint series with labels, and for each: varint position, varint variant, bytes of packed labels
 //!     for each row: a code, flagged if it starts the next series, and any histogram
 //! 8 zero bytes
 //! ```
@@ -24,7 +24,7 @@ use treering_core::{Bounds, Error, Result, Tenant, Timestamp};
 use crate::{
     codec::cursor::{Cursor, PADDING, Put},
     id::group_of,
-    identity::{Hasher, ShortHash, family_of},
+    identity::{Hasher, ShortHash, Variant, family_of},
     row::{Code, Decoded, Sample, checked_time, put_histogram},
     samples::Millis,
 };
@@ -79,9 +79,10 @@ impl PartWriter {
     }
 
     /// Starts a series with its labels. It adds nothing to the checksum.
-    pub fn labelled_series(&mut self, packed: &str) {
+    pub fn labelled_series(&mut self, packed: &str, variant: Variant) {
         self.labelled += 1;
         self.labels.put_varint(self.prefixes.len() as u64 / 4);
+        self.labels.put_varint(variant.0.into());
         self.labels.put_bytes(packed.as_bytes());
         self.series(ShortHash::default());
     }
@@ -158,6 +159,7 @@ pub struct PartSeries {
 
 pub struct Labelled<'a> {
     pub hash: ShortHash,
+    pub variant: Variant,
     pub family: u32,
     pub group: u32,
     pub packed: &'a str,
@@ -214,13 +216,14 @@ impl<'a> ParsedPart<'a> {
     fn take_labels(&mut self, cursor: &mut Cursor<'a>, first: usize, bounds: Bounds) -> Result<()> {
         let mut hasher = None;
         for _ in 0..cursor.count()? {
-            let (position, packed) = (cursor.varint()? as usize, cursor.text()?);
+            let (position, variant) = (cursor.varint()? as usize, Variant(cursor.varint()? as u32));
+            let packed = cursor.text()?;
             let found = hasher.get_or_insert_with(|| Hasher::new(self.tenant)).identify(packed);
             Bounds { keys: bounds.keys, ..Bounds::ALL }.check(found.key, Timestamp(0))?;
             let series = self.series[first..].get_mut(position).ok_or_else(malformed)?;
-            let (hash, family) = (ShortHash::of(found.hash), family_of(found.key.0));
+            let (hash, family) = (ShortHash::of(found.hash, variant), family_of(found.key.0));
             (series.prefix, series.labelled) = (hash.prefix, Some(self.labelled.len() as u32));
-            self.labelled.push(Labelled { hash, family, group: group_of(packed), packed });
+            self.labelled.push(Labelled { hash, variant, family, group: group_of(packed), packed });
         }
         Ok(())
     }

@@ -7,7 +7,7 @@
 //! a point ends in the same place however often and with whatever neighbours it is sent. A database
 //! refuses claims at times from which it has deleted samples.
 //!
-//! Replicas that have one resource, and export on the same whole seconds, send equal deltas that are
+//! Replicas that have one resource, and export at the same times, send equal deltas that are
 //! no retries. Nothing can tell those from a resend, so such deltas are refused.
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -28,6 +28,7 @@ use crate::{
     samples::Refused,
 };
 
+const MILLISECOND: u64 = 1_000_000;
 /// How far back each attempt may move a point. Each costs a round trip to the bucket.
 const REACHES_MS: [u64; 8] = [0, 16, 128, 1024, 1024, 1024, 1024, 1024];
 
@@ -83,9 +84,23 @@ pub(super) struct Delta<'a> {
 pub(crate) fn no_sender_cause(service: &str) -> String {
     format!(
         "set the resource attribute service.instance.id to a value of each replica's own, or \
-         single_senders for the tenant in --tenant-limits: the service {service:?} sends deltas on \
-         whole seconds and names no sender, so equal ones from two replicas would count once"
+         single_senders for the tenant in --tenant-limits: the service {service:?} sends deltas at \
+         aligned times and names no sender, so equal ones from two replicas would count once"
     )
+}
+
+/// Tells whether an interval comes from a schedule or a coarse clock, which replicas can share.
+fn is_aligned(start: u64, end: u64) -> bool {
+    // Some senders keep intervals apart by a nanosecond.
+    let is_whole = |nanos: u64| nanos.wrapping_add(1) % MILLISECOND <= 2;
+    let length = end.saturating_sub(start);
+    match start {
+        0 => end.is_multiple_of(MILLISECOND),
+        _ => {
+            is_whole(start) && is_whole(end)
+                || length >= MILLISECOND && start.is_multiple_of(length)
+        }
+    }
 }
 
 impl Deltas {
@@ -106,8 +121,7 @@ impl Deltas {
         delta: &Delta<'_>,
     ) -> Result<Result<i64, Refused>> {
         let [start, end] = [delta.point.number(2)?, delta.point.number(3)?];
-        let is_aligned = [start, end].iter().all(|nanos| nanos % 1_000_000_000 == 0);
-        if is_aligned && !source.names_sender && !context.has_single_senders {
+        if is_aligned(start, end) && !source.names_sender && !context.has_single_senders {
             let service = excerpt(&source.job);
             *self.unnamed.entry(service.to_owned()).or_default() += 1;
             return Ok(Err((Reason::NoSender, no_sender_cause(service))));
@@ -117,7 +131,7 @@ impl Deltas {
         let fingerprint = delta.fingerprint(start, end)?;
         // Equal points of one metric are streams whose attributes a collector has dropped. Elsewhere
         // in a request they are a resend, unless they are events that a coarse clock has dated.
-        let is_event = (start == 0 || start == end) && end % 1_000_000 == 0;
+        let is_event = (start == 0 || start == end) && end.is_multiple_of(MILLISECOND);
         let among = if is_event { 0 } else { self.metric };
         let copies = self.copies.entry((series, fingerprint, among)).or_default();
         let fingerprint = fingerprint.wrapping_add(std::mem::replace(copies, *copies + 1));

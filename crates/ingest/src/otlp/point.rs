@@ -7,7 +7,7 @@ use treering_core::{
     Labels, LabelsRef, METRIC_NAME, Reason, Result,
     proto::{Fields, Malformed, Value},
 };
-use treering_metrics::STALE_NAN;
+use treering_metrics::{STALE_NAN, Variant};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -17,7 +17,7 @@ use super::{
     isolated,
     marks::{Labelled, STREAM_ID, mark},
     source::{Rules, Source},
-    value::{push_attribute, push_id, push_identifying, timestamp},
+    value::{push_attribute, push_id, push_identifying, spelling_hash, timestamp},
 };
 use crate::{
     decoded::{Context, excerpt},
@@ -104,6 +104,8 @@ pub(super) struct Points<'a> {
     attributes: LabelSet,
     /// The hash of the point's metric, scope and attributes as they were sent.
     stream: u64,
+    /// The same without the attributes' values.
+    spelling: u64,
     /// The packed labels that all of the point's series have, and at most how many they are.
     common: String,
     common_count: usize,
@@ -132,6 +134,7 @@ impl<'a> Points<'a> {
             times: Vec::new(),
             attributes: LabelSet::default(),
             stream: 0,
+            spelling: 0,
             common: String::new(),
             common_count: 0,
             named: String::new(),
@@ -200,6 +203,7 @@ impl<'a> Points<'a> {
     /// Writes `target_info` at each time that the resource has a point, so that it does not depend
     /// on how the points were batched.
     pub fn push_target_info(&mut self) -> Result<()> {
+        self.samples.variant = Variant::NONE;
         self.times.sort_unstable();
         self.times.dedup();
         self.times.retain(|&millis| millis != 0);
@@ -261,7 +265,7 @@ impl<'a> Points<'a> {
 
     fn read(&mut self, instrument: &Instrument, point: Fields<'_>) -> Result<()> {
         let ((attributes, flags, exemplars), mut sent) = (instrument.shape.fields(), 0u64);
-        (self.millis, self.stale) = (0, false);
+        (self.millis, self.stale, self.spelling) = (0, false, 0);
         self.attributes.clear();
         self.exemplars.clear();
         for field in point {
@@ -272,6 +276,7 @@ impl<'a> Points<'a> {
                 }
                 (n, Value::Bytes(pair)) if n == attributes => {
                     sent = sent.wrapping_add(push_identifying(&mut self.attributes, "", pair)?);
+                    self.spelling = self.spelling.wrapping_add(spelling_hash(pair)?);
                 }
                 (n, Value::Bytes(message)) if n == exemplars => {
                     self.samples.expand(size_of::<LabelSet>())?;
@@ -288,6 +293,7 @@ impl<'a> Points<'a> {
         }
         self.stream = sent ^ instrument.sent_hash ^ self.source.scope_hash.rotate_left(1);
         self.stream ^= u64::from(instrument.is_sum);
+        self.spelling ^= self.stream ^ sent;
         Ok(())
     }
 
@@ -297,7 +303,13 @@ impl<'a> Points<'a> {
         let (attributes, reserved) =
             (self.attributes.pack(Clash::Join), instrument.shape.series().1);
         self.common_count += self.source.label(rules, &attributes, reserved, &mut self.common);
-        if rules == Rules::Format2 {
+        if rules == Rules::Current {
+            // Values are left out where the labels have them whole, so that few variants are stored.
+            let is_lossy = self.attributes.has_clash() || !self.common.is_ascii();
+            let sent = if is_lossy { self.stream } else { self.spelling };
+            self.samples.variant = Variant::of(sent ^ self.source.describing_hash.rotate_left(2));
+        } else {
+            self.samples.variant = Variant::NONE;
             let (labels, is_joined) = (&self.common, self.attributes.has_clash());
             let labelled = Labelled { point, labels, stream: self.stream, is_joined };
             self.samples.expand(labels.len())?;

@@ -72,6 +72,8 @@ pub(super) struct Source {
     /// The hash of the attributes in `job` and `instance` that were not strings, unless format 2's
     /// id covers them.
     pub typed_hash: u64,
+    /// The hash of the attributes that only describe the resource.
+    pub describing_hash: u64,
 }
 
 #[derive(Default)]
@@ -135,6 +137,7 @@ impl Source {
             [_, host] if has_any(&["host_id"]) => host,
             _ => (0, 0),
         };
+        self.describing_hash = describing_hash;
         let is_unclear = [&namespace, &service, &instance]
             .iter()
             .any(|part| part.contains(['/', char::REPLACEMENT_CHARACTER]));

@@ -3,6 +3,7 @@
 mod deltas;
 mod format2;
 mod names;
+mod twins;
 
 use std::{collections::BTreeMap, sync::Arc};
 

@@ -15,6 +15,7 @@ use treering_core::{FileMeta, Files, KeySet, Labels, Result, budget::spawn};
 use crate::{
     codec::dictionary::Dictionary,
     id::Id,
+    identity::ShortHash,
     life::{Marks, holds_living},
     segment::Segment,
 };
@@ -44,10 +45,10 @@ impl Living {
     }
 
     /// Each series' id, tenant, hash and first time.
-    pub fn rows(&self) -> impl ExactSizeIterator<Item = (Id, &str, u128, i64)> {
-        let (block, hashes) = (&self.dictionary, self.dictionary.hashes());
+    pub fn rows(&self) -> impl ExactSizeIterator<Item = (Id, &str, ShortHash, i64)> {
+        let block = &self.dictionary;
         self.rows.iter().map(move |&(row, first_ms)| {
-            (block.ids[row], block.label(block.row(row)[0]).1, hashes[row], first_ms)
+            (block.ids[row], block.label(block.row(row)[0]).1, block.short_hash(row), first_ms)
         })
     }
 
@@ -56,6 +57,7 @@ impl Living {
         let stored = |&(row, _): &(usize, i64)| {
             let mut stored = String::new();
             self.dictionary.stored(row, &mut stored);
+            self.dictionary.variant(row).mark(&mut stored);
             stored
         };
         self.rows.iter().filter(|own| is_wanted(self.dictionary.ids[own.0])).map(stored).collect()

@@ -108,15 +108,15 @@ pub async fn matching(
     Ok(found)
 }
 
-/// For each family and series hash, in rising order of family, the ids under which that series may
-/// have samples in a window. Only a hash's [`ShortHash`] is compared. Also returns the files that
+/// For each family and series hash, in rising order of family, the ids under which any variant of that
+/// series may have samples in a window, each with its [`ShortHash::check`]. Also returns the files that
 /// could not be read.
 pub async fn ids_by_hash(
     files: &Files,
     list: &[FileMeta],
-    series: &[(u32, u128)],
+    series: &[(u32, ShortHash)],
     window: Millis,
-) -> Result<(Vec<Vec<Id>>, Vec<Loss>)> {
+) -> Result<(Vec<Vec<(Id, u64)>>, Vec<Loss>)> {
     let window = lives_for(list, window);
     let prefixes = series.iter().map(|&(family, _)| Id { family, ..Id::MIN }.prefix());
     let prefixes: KeySet = prefixes.map(|prefix| whole_families(prefix, prefix)).collect();
@@ -130,7 +130,7 @@ pub async fn ids_by_hash(
                     let start = series.partition_point(|own| own.0 < *index.families.start());
                     let end = series.partition_point(|own| own.0 <= *index.families.end());
                     for (at, &(_, hash)) in (start..).zip(&series[start..end]) {
-                        found.extend(index.ids(ShortHash::of(hash)).map(|id| (at, id)));
+                        found.extend(index.ids(hash).map(|id| (at, id)));
                     }
                     treering_core::budget::give_way().await;
                 }
@@ -165,15 +165,19 @@ impl Weigh for HashIndex {
 impl HashIndex {
     fn decode(block: &[u8], format: Format) -> Result<Self> {
         let dictionary = Dictionary::decode(block, format)?;
-        let (ids, hashes) = (&dictionary.ids, dictionary.hashes().iter());
-        let mut sorted: Vec<_> = hashes.map(|&hash| ShortHash::of(hash)).zip(ids.clone()).collect();
+        let ids = &dictionary.ids;
+        let mut sorted: Vec<_> =
+            (0..ids.len()).map(|row| dictionary.short_hash(row)).zip(ids.clone()).collect();
         sorted.sort_unstable();
         let family = |id: Option<&Id>| id.map_or(0, |id| id.family);
         Ok(Self { families: family(ids.first())..=family(ids.last()), sorted })
     }
 
-    fn ids(&self, hash: ShortHash) -> impl Iterator<Item = Id> {
-        let from = &self.sorted[self.sorted.partition_point(|entry| entry.0 < hash)..];
-        from.iter().take_while(move |entry| entry.0 == hash).map(|entry| entry.1)
+    fn ids(&self, hash: ShortHash) -> impl Iterator<Item = (Id, u64)> {
+        let from =
+            &self.sorted[self.sorted.partition_point(|entry| entry.0.shared() < hash.shared())..];
+        from.iter()
+            .take_while(move |entry| entry.0.shared() == hash.shared())
+            .map(|entry| (entry.1, entry.0.check))
     }
 }

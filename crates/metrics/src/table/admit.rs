@@ -5,7 +5,7 @@ use treering_core::{Error, Labels, Reason, Refusals};
 
 use super::{
     Staged, State, WARM_AT_ONCE,
-    findings::Findings,
+    findings::{Findings, Verdict},
     generation::Generations,
     limit::{Claim, Claims, Life, Room},
     record::{Name, RecordWriter},
@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     id::Id,
-    identity::pack_stored,
+    identity::{ShortHash, pack_stored},
     life::Tick,
     part::{Labelled, ParsedPart, Row},
     row::Sample,
@@ -36,21 +36,28 @@ pub struct Admission {
 }
 
 /// A row that is no later than its series' newest, and in no file.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Late {
     slot: u32,
     time_ms: i64,
     row: u32,
 }
 
-#[cold]
-fn refuse_conflict(refusals: &mut Refusals, row: u32, time_ms: i64, sample: &Sample) {
-    refusals.add_row(Reason::Conflict, row, || {
-        let value = match sample {
-            Sample::Float(value) => format!("the value {value}"),
-            Sample::Histogram(_) => "a histogram".into(),
-        };
-        format!("{value} at {time_ms} ms differs from its series' stored sample")
+/// Refuses a row unless it is a repeat.
+#[inline]
+fn judge(verdict: Verdict, row: u32, Row { time_ms, sample, .. }: &Row, refusals: &mut Refusals) {
+    let cause = match verdict {
+        Verdict::Repeat => return,
+        Verdict::OtherValue => "differs from its series' stored sample",
+        Verdict::OtherVariant => {
+            "meets a stored sample of its series that was sent with another spelling, type or \
+             description of its resource: give each sender a service.instance.id of its own, or \
+             rename one of two metrics. If it is a resend whose pod was relabelled, it counts once"
+        }
+    };
+    refusals.add_row(Reason::Conflict, row, || match sample {
+        Sample::Float(value) => format!("the value {value} at {time_ms} ms {cause}"),
+        Sample::Histogram(_) => format!("a histogram at {time_ms} ms {cause}"),
     });
 }
 
@@ -124,11 +131,9 @@ impl State {
                 continue;
             }
             if !findings.stored.is_empty()
-                && let Some(&is_same) = findings.stored.get(&row)
+                && let Some(&verdict) = findings.stored.get(&row)
             {
-                if !is_same {
-                    refuse_conflict(&mut out.refusals, row, time_ms, sample);
-                }
+                judge(verdict, row, &part.rows[row as usize], &mut out.refusals);
                 continue;
             }
             if !findings.unsure.is_empty()
@@ -144,13 +149,27 @@ impl State {
             else {
                 continue;
             };
-            if time_ms > self.series.hot(slot).newest_ms() {
+            if self.series.hot(slot).has(Hot::HAS_VARIANTS) {
+                self.admit_variant(
+                    part,
+                    Late { slot, time_ms, row },
+                    findings,
+                    generations,
+                    &mut out,
+                );
+            } else if time_ms > self.series.hot(slot).newest_ms() {
                 if let Err(room) = self.advance(part.tenant, slot, time_ms, sample, &mut out) {
                     refuse_series(part, row, Some(room), &mut out.refusals);
                 }
             } else {
                 late.push(Late { slot, time_ms, row });
             }
+        }
+        // A later row may have given the series its first other variant.
+        for own in Vec::from_iter(
+            late.extract_if(.., |own| self.series.hot(own.slot).has(Hot::HAS_VARIANTS)),
+        ) {
+            self.admit_variant(part, own, findings, generations, &mut out);
         }
         late.sort_unstable();
         for series in late.chunk_by(|a, b| a.slot == b.slot) {
@@ -161,6 +180,39 @@ impl State {
         }
         self.tenants.tell(part.tenant);
         out
+    }
+
+    /// Judges a row at once, so that the rows of its series' other variants find it.
+    #[cold]
+    fn admit_variant(
+        &mut self,
+        part: &ParsedPart<'_>,
+        late: Late,
+        findings: &Findings,
+        all: &Generations,
+        out: &mut Admission,
+    ) {
+        let (Late { slot, time_ms, row }, set) = (late, &self.series);
+        let sent = &part.rows[row as usize];
+        let hash = ShortHash {
+            prefix: part.series[sent.series as usize].prefix,
+            check: set.hot(slot).check,
+        };
+        let verdict = set
+            .variants(hash)
+            .filter(|&own| time_ms <= set.hot(own).newest_ms())
+            .find_map(|other| {
+                let (_, held) = self.held(&[Late { slot: other, ..late }], all).pop()?;
+                Some(Verdict::of(&held, &sent.sample, hash.conflicts_with(set.hot(other).check)))
+            });
+        if let Some(verdict) = verdict {
+            out.met_unflushed = true;
+            judge(verdict, row, sent, &mut out.refusals);
+        } else if time_ms <= set.hot(slot).newest_ms() {
+            self.settle(&[late], (&part.rows, findings), all, out);
+        } else if let Err(room) = self.advance(part.tenant, slot, time_ms, &sent.sample, out) {
+            refuse_series(part, row, Some(room), &mut out.refusals);
+        }
     }
 
     #[inline]
@@ -279,7 +331,11 @@ impl State {
     ) -> Result<u32, Option<Room>> {
         let (tenant, is_awaited) = (part.tenant, claim.is_none());
         let next = self.next_ordinal.checked_add(1).ok_or(None)?;
-        out.claims.make(&mut self.tenants, tenant, claim)?;
+        // A series that is respelled or relabelled goes on, even at the limit.
+        match self.series.variants(new.hash).count() {
+            1 => out.claims.note(true),
+            _ => out.claims.make(&mut self.tenants, tenant, claim)?,
+        }
         let ordinal = std::mem::replace(&mut self.next_ordinal, next);
         let id = Id { family: new.family, group: new.group, ordinal };
         let slot = self.series.push(new.hash, id, first_ms, self.tenants.number(tenant));
@@ -299,6 +355,7 @@ impl State {
     ) {
         out.stored.clear();
         pack_stored(&mut out.stored, tenant, new.packed);
+        new.variant.mark(&mut out.stored);
         out.record.series(id, first_ms, &out.stored);
         self.active.postings.add(id, first_ms, &out.stored);
     }
@@ -333,9 +390,8 @@ impl State {
             let mut first = found.ok().map(|index| &held[index].1);
             for &Late { row, .. } in rivals {
                 let sample = &rows[row as usize].sample;
-                match first.map(|first| first.same(sample)) {
-                    Some(true) => {}
-                    Some(false) => refuse_conflict(&mut out.refusals, row, time_ms, sample),
+                match first.map(|first| Verdict::of(first, sample, false)) {
+                    Some(verdict) => judge(verdict, row, &rows[row as usize], &mut out.refusals),
                     None if findings.unsure.contains_key(&row) => {
                         defer_unsure(&mut out.refusals, row, time_ms, &findings.unsure[&row]);
                     }

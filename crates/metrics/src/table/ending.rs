@@ -116,7 +116,9 @@ impl State {
             self.ending.sweeps += 1;
             self.tenants.tell_all();
         }
-        self.pasts.retain(|hash| self.series.find(hash).is_some());
+        // A past lacks the other variants of its series that may just have ended.
+        let is_whole = |slot| !self.series.hot(slot).has(Hot::HAS_VARIANTS);
+        self.pasts.retain(|hash| self.series.find(hash).is_some_and(is_whole));
     }
 
     /// Notes a sample that is not its series' newest. If it is before the first time, that moves

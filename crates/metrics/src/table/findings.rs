@@ -22,6 +22,26 @@ pub struct Doubt {
     pub id: Id,
     pub time_ms: i64,
     pub row: u32,
+    /// The id is another variant's, so no sample of it can be the row's first copy.
+    pub is_foreign: bool,
+}
+
+/// How a row compares with the sample that its series has at its time.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    Repeat,
+    OtherValue,
+    OtherVariant,
+}
+
+impl Verdict {
+    pub fn of(stored: &Sample, sent: &Sample, is_foreign: bool) -> Self {
+        match is_foreign {
+            true => Self::OtherVariant,
+            false if stored.same(sent) => Self::Repeat,
+            false => Self::OtherValue,
+        }
+    }
 }
 
 /// Each of these files has been searched for each of these doubts.
@@ -42,8 +62,8 @@ pub struct Lookup {
 pub struct Findings {
     /// By [`Reach`].
     searches: [Search; 2],
-    /// By row: whether the stored sample has the same value.
-    pub stored: HashMap<u32, bool>,
+    /// The rows at whose times a sample is stored.
+    pub stored: HashMap<u32, Verdict>,
     /// Pasts that were found while these files of labels were lost, and so serve no other write.
     pub partial: Pasts,
     pub lost_labels: Vec<Loss>,
@@ -106,8 +126,9 @@ impl Findings {
         let mut note = |at: usize, stored: Sample| {
             let doubt = &doubts[at];
             if reach == Reach::Id {
-                let is_same = || stored.same(&rows[doubt.row as usize].sample);
-                self.stored.entry(doubt.row).or_insert_with(is_same);
+                let verdict =
+                    || Verdict::of(&stored, &rows[doubt.row as usize].sample, doubt.is_foreign);
+                self.stored.entry(doubt.row).or_insert_with(verdict);
             } else {
                 let loss = self.lost_labels_of(doubt).unwrap_or(&self.lost_labels[0]);
                 self.unsure.insert(doubt.row, loss.error.clone());

@@ -41,6 +41,7 @@ pub async fn write(
     for (at, &(id, place)) in new.iter().enumerate() {
         Postings::look_ahead(&new[at..], |own| (postings, own.1));
         postings.stored(postings.row(place), &mut stored);
+        postings.row(place).variant().mark(&mut stored);
         flush.labels(id, postings.row(place).first_ms(), &stored);
         pause(&mut flush, stored.len()).await?;
     }

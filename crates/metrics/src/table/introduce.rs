@@ -125,6 +125,7 @@ impl SampleTable {
             places.into_iter().map(move |place| {
                 let mut stored = String::new();
                 postings.stored(postings.row(place), &mut stored);
+                postings.row(place).variant().mark(&mut stored);
                 Result::<_>::Ok(stored)
             })
         };
@@ -145,11 +146,19 @@ impl SampleTable {
 fn by_tenant(all: &[String]) -> Vec<Result<Box<dyn Batch>>> {
     let batch = |(tenant, series): (&str, Vec<&str>)| {
         let mut batch = SampleBatch::new(&Tenant::from_stored(tenant));
-        for packed in series {
-            batch.series(LabelsRef::from_packed(packed));
+        for stored in series {
+            batch.variant(
+                LabelsRef::from_packed(unpack_stored(stored).1),
+                crate::Variant::of_stored(stored),
+            );
             batch.float(0, 0.0);
         }
         Ok(Box::new(batch) as Box<dyn Batch>)
     };
-    all.iter().map(|stored| unpack_stored(stored)).into_group_map().into_iter().map(batch).collect()
+    all.iter()
+        .map(|stored| (unpack_stored(stored).0, &**stored))
+        .into_group_map()
+        .into_iter()
+        .map(batch)
+        .collect()
 }

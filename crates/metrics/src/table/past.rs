@@ -16,9 +16,9 @@ use crate::{
 const LEAST_MARGIN_MS: i64 = 3_600_000;
 
 struct Past {
-    /// Every id that the series has ended with a sample in this time is in `ids`.
+    /// Every id that the series has ended with a sample in this time is in `ids`, with its check.
     searched: Millis,
-    ids: Box<[Id]>,
+    ids: Box<[(Id, u64)]>,
 }
 
 #[derive(Default)]
@@ -27,7 +27,7 @@ pub struct Pasts(HashMap<ShortHash, Past>);
 impl Pasts {
     /// The earlier ids that may have a sample at this time, if they are known.
     #[inline]
-    pub fn ids(&self, hash: ShortHash, time_ms: i64) -> Option<&[Id]> {
+    pub fn ids(&self, hash: ShortHash, time_ms: i64) -> Option<&[(Id, u64)]> {
         let past = self.0.get(&hash).filter(|past| past.searched.contains(time_ms))?;
         Some(&past.ids)
     }
@@ -69,13 +69,13 @@ pub async fn search(
         Millis { first: time.first.saturating_sub(margin), last: time.last.saturating_add(margin) };
     questions.sort_unstable();
     questions.dedup();
-    let series: Vec<_> = questions.iter().map(|own| (own.family, own.hash.widened())).collect();
+    let series: Vec<_> = questions.iter().map(|own| (own.family, own.hash)).collect();
     let (found, losses) = stored::ids_by_hash(files, list, &series, searched).await?;
     let has_orphans = list.iter().any(holds_orphans);
-    let past = |(question, mut ids): (&Question, Vec<Id>)| {
-        ids.retain(|&id| Some(id) != question.id);
+    let past = |(question, mut ids): (&Question, Vec<(Id, u64)>)| {
+        ids.retain(|&(id, _)| Some(id) != question.id);
         if has_orphans {
-            ids.extend(ids.clone().into_iter().map(Id::orphaned));
+            ids.extend(ids.clone().into_iter().map(|(id, check)| (id.orphaned(), check)));
         }
         (question.hash, Past { searched, ids: ids.into() })
     };

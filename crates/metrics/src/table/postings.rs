@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     id::Id,
-    identity::{series_id, unpack_stored},
+    identity::{Variant, pack_stored, series_id, unpack_stored},
     life::Tick,
 };
 
@@ -62,13 +62,13 @@ impl Pair {
     }
 }
 
-/// A series' row: its id, its first [`Tick`] and its number of labels. Then each of its pairs, with
-/// the row before it that has that pair.
+/// A series' row: its id, its first [`Tick`], its number of labels and its variant. Then each of its
+/// pairs, with the row before it that has that pair.
 #[derive(Clone, Copy)]
 pub struct Row<'a>(&'a [AtomicU32]);
 
 impl<'a> Row<'a> {
-    const HEAD_WORDS: usize = 5;
+    const HEAD_WORDS: usize = 6;
 
     #[inline]
     fn word(self, at: usize) -> u32 {
@@ -78,6 +78,10 @@ impl<'a> Row<'a> {
     #[inline]
     pub fn id(self) -> Id {
         Id { family: self.word(0), group: self.word(1), ordinal: self.word(2) }
+    }
+
+    pub fn variant(self) -> Variant {
+        Variant(self.word(5))
     }
 
     /// No sample is earlier.
@@ -172,7 +176,7 @@ impl Postings {
         }
     }
 
-    /// Replaces `out` with a series' stored form.
+    /// Replaces `out` with a series' stored form, without its variant.
     #[inline]
     pub fn stored(&self, row: Row<'_>, out: &mut String) {
         out.clear();
@@ -338,6 +342,7 @@ pub struct PostingsWriter {
     index: IndexWriter,
     /// The pairs of the last series, most of which the next one has too.
     recent: Vec<u32>,
+    unmarked: String,
     next_place: u32,
     free_words: usize,
 }
@@ -345,6 +350,19 @@ pub struct PostingsWriter {
 impl PostingsWriter {
     /// Adds a series in stored form.
     pub fn add(&mut self, id: Id, first_ms: i64, stored: &str) {
+        let variant = Variant::of_stored(stored);
+        if variant == Variant::NONE {
+            return self.add_unmarked(id, first_ms, stored, variant);
+        }
+        let (mut unmarked, (tenant, packed)) =
+            (std::mem::take(&mut self.unmarked), unpack_stored(stored));
+        unmarked.clear();
+        pack_stored(&mut unmarked, tenant, packed);
+        self.add_unmarked(id, first_ms, &unmarked, variant);
+        self.unmarked = unmarked;
+    }
+
+    fn add_unmarked(&mut self, id: Id, first_ms: i64, stored: &str, variant: Variant) {
         let (mut rest, mut count) = (LabelsRef::from_packed(stored), 0);
         while let (before, Some((name, _))) = (rest.packed(), rest.next()) {
             let packed = &before[..before.len() - rest.packed().len()];
@@ -362,7 +380,8 @@ impl PostingsWriter {
         }
         let place = self.new_row(Row::HEAD_WORDS + 2 * count);
         let (postings, pairs) = (&*self.postings, &self.recent[..count]);
-        let head = [id.family, id.group, id.ordinal, Tick::of(first_ms).0 as u32, count as u32];
+        let head =
+            [id.family, id.group, id.ordinal, Tick::of(first_ms).0 as u32, count as u32, variant.0];
         let (head_words, label_words) = postings.row(place).0.split_at(Row::HEAD_WORDS);
         head_words.iter().zip(head).for_each(|(word, own)| word.store(own, Ordering::Relaxed));
         for ([own, previous], &pair) in label_words.as_chunks().0.iter().zip(pairs) {

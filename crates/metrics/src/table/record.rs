@@ -14,7 +14,7 @@ use crate::{
         damaged,
     },
     id::Id,
-    identity::{ShortHash, stored_hash},
+    identity::{ShortHash, Variant, stored_hash},
     row::{Code, Decoded, Sample, checked_time, put_histogram},
 };
 
@@ -129,7 +129,8 @@ impl LoggedSeries {
     /// Takes what follows its id.
     pub fn take(id: Id, cursor: &mut Cursor<'_>) -> Result<Self> {
         let (first_ms, stored) = (cursor.signed()?, cursor.text()?);
-        Ok(Self { id, first_ms, stored: stored.into(), hash: ShortHash::of(stored_hash(stored)) })
+        let hash = ShortHash::of(stored_hash(stored), Variant::of_stored(stored));
+        Ok(Self { id, first_ms, stored: stored.into(), hash })
     }
 }
 

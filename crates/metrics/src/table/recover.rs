@@ -169,7 +169,7 @@ impl State {
         while let Some(block) = blocks.try_next().await? {
             known.extend(block.rows().map(|(id, tenant, hash, first_ms)| {
                 let tenant = self.tenants.number(tenant);
-                Known { id, tenant, hash: ShortHash::of(hash), first_ms }
+                Known { id, tenant, hash, first_ms }
             }));
         }
         let mut order: Vec<_> =

@@ -59,6 +59,8 @@ impl Hot {
     pub const AWAITED: u16 = 1 << 8;
     /// It has had a sample since it was introduced, or under an earlier owner.
     pub const SENIOR: u16 = 1 << 9;
+    /// The set has had another variant of it.
+    pub const HAS_VARIANTS: u16 = 1 << 10;
 
     #[inline]
     pub fn newest_ms(&self) -> i64 {
@@ -293,6 +295,13 @@ impl SeriesSet {
         self.candidates(hash.prefix).find(|&slot| self.hot(slot).check == hash.check)
     }
 
+    /// The slots of a series' other variants.
+    #[inline]
+    pub fn variants(&self, hash: ShortHash) -> impl Iterator<Item = u32> {
+        let difference = move |slot| self.hot(slot).check ^ hash.check;
+        self.candidates(hash.prefix).filter(move |&slot| (1..1 << 32).contains(&difference(slot)))
+    }
+
     /// Adds a series that has had no sample, and returns its slot.
     #[inline]
     pub fn push(&mut self, hash: ShortHash, id: Id, first_ms: i64, tenant: u32) -> u32 {
@@ -328,6 +337,10 @@ impl SeriesSet {
         *self.cold_mut(slot) = Cold { family, group, first, since: first, tenant };
         *self.hot_mut(slot) = Hot { check: hash.check, ordinal, ..Hot::default() };
         self.hot_mut(slot).set_newest_ms(Hot::NO_TIME);
+        for other in Vec::from_iter(self.variants(hash)) {
+            self.hot_mut(other).set(Hot::HAS_VARIANTS, true);
+            self.hot_mut(slot).set(Hot::HAS_VARIANTS, true);
+        }
     }
 
     /// Drops the series that `keep` rejects, and closes the gaps. If there were any, returns each
@@ -389,7 +402,7 @@ mod tests {
         // Every eighth shares its prefix with the one before.
         let hash = |n: u32| ShortHash {
             prefix: (n - u32::from(n % 8 == 7)).wrapping_mul(0x9e37_79b9),
-            check: n.into(),
+            check: u64::from(n) << 32,
         };
         let mut set = SeriesSet::with_room(0);
         for ordinal in 0..100_000 {

@@ -70,8 +70,10 @@ impl State {
         }
         let forgotten_ms = self.ending.forgotten_ms;
         for (row, &Row { series, time_ms, ref sample }) in (0..).zip(&part.rows) {
+            let mut may_vary = true;
             if let Some(slot) = out.slots[series as usize] {
                 let hot = self.series.hot_mut(slot);
+                may_vary = hot.has(Hot::HAS_VARIANTS);
                 hot.set(Hot::TOUCHED, true);
                 if hot.has(Hot::NEEDS_LABELS) && part.labels_of(series as usize).is_none() {
                     out.incomplete.push(part.series[series as usize].first_row);
@@ -81,8 +83,16 @@ impl State {
                         out.repeats.push(row);
                         continue;
                     }
-                    out.doubts.push(Doubt { id: self.series.id(slot), time_ms, row });
+                    out.doubts.push(Doubt {
+                        id: self.series.id(slot),
+                        time_ms,
+                        row,
+                        is_foreign: false,
+                    });
                 }
+            }
+            if may_vary {
+                self.doubt_variants(part, row, &mut out);
             }
             if time_ms <= forgotten_ms {
                 self.doubt_past(part, row, partial, &mut out);
@@ -163,6 +173,18 @@ impl State {
         }
     }
 
+    /// Notes that another variant of a row's series may have a sample at its time.
+    fn doubt_variants(&self, part: &ParsedPart<'_>, row: u32, out: &mut Survey) {
+        let Row { series, time_ms, .. } = part.rows[row as usize];
+        let hash = self.hash_of(part, series as usize, out);
+        for slot in
+            self.series.variants(hash).filter(|&own| time_ms <= self.series.hot(own).newest_ms())
+        {
+            let is_foreign = hash.conflicts_with(self.series.hot(slot).check);
+            out.doubts.push(Doubt { id: self.series.id(slot), time_ms, row, is_foreign });
+        }
+    }
+
     /// Notes that a row may be stored under an id that its series had before.
     fn doubt_past(&self, part: &ParsedPart<'_>, row: u32, partial: &Pasts, out: &mut Survey) {
         let Row { series, time_ms, .. } = part.rows[row as usize];
@@ -175,12 +197,17 @@ impl State {
         let Some(ids) = whole.or_else(|| partial.ids(question.hash, time_ms)) else {
             return out.questions.push(question);
         };
-        out.doubts.extend(ids.iter().map(|&id| Doubt { id, time_ms, row }));
+        out.doubts.extend(ids.iter().map(|&(id, check)| Doubt {
+            id,
+            time_ms,
+            row,
+            is_foreign: hash.conflicts_with(check),
+        }));
         if whole.is_none() {
             let group = new.map(|new| new.group);
             let group = group.or(question.id.map(|id| id.group)).unwrap_or_default();
             let id = Id { family: question.family, group, ordinal: 0 };
-            out.blind.push(Doubt { id, time_ms, row });
+            out.blind.push(Doubt { id, time_ms, row, is_foreign: false });
         }
     }
 }

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     id::Id,
-    identity::stored_hash,
+    identity::{ShortHash, Variant, stored_hash},
     life::Tick,
     samples::{Millis, Pieces, Run},
 };
@@ -88,6 +88,7 @@ impl Opened<Labels> for Dictionary {
         if out.times.is_empty() {
             let mut stored = String::with_capacity(512);
             self.stored(row, &mut stored);
+            self.variant(row).mark(&mut stored);
             let (labels, life) = (Labels::from_packed(&stored), self.life(row));
             out.times.push(life.first);
             if life.last < i64::MAX {
@@ -126,13 +127,16 @@ pub struct Dictionary {
     column_rows: Vec<u32>,
     /// Each row's first tick, and its last if it has ended.
     lives: Vec<(Tick, Tick)>,
+    /// Each row's, or nothing if no row has one.
+    variants: Vec<Variant>,
     hashes: OnceLock<Vec<u128>>,
 }
 
 impl Weigh for Dictionary {
     fn weight_bytes(&self) -> usize {
         // An id, a life, a hash and a start for each row, and a start and rows for each pair.
-        let rows = 40 * self.ids.capacity() + 4 * self.pairs.capacity();
+        let rows =
+            40 * self.ids.capacity() + 4 * (self.pairs.capacity() + self.variants.capacity());
         rows + 12 * self.pair_starts.capacity() + self.text.capacity() + 64 * self.columns.len()
     }
 }
@@ -215,7 +219,25 @@ impl Dictionary {
                 cursor.varint()?.checked_sub(1).map(|n| first.saturating_add_unsigned(n as u32));
             this.lives.push((Tick(first), last.map_or(NO_END, Tick)));
         }
+        if !cursor.0.is_empty() {
+            let (distinct, mut number) = (cursor.bytes()?.as_chunks().0, 0i64);
+            for _ in 0..rows {
+                number = number.wrapping_add(cursor.signed()?);
+                let bytes = distinct.get(number as usize).ok_or_else(bad)?;
+                this.variants.push(Variant(u32::from_le_bytes(*bytes)));
+            }
+        }
         Ok(this)
+    }
+
+    #[inline]
+    pub fn variant(&self, row: usize) -> Variant {
+        self.variants.get(row).copied().unwrap_or_default()
+    }
+
+    #[inline]
+    pub fn short_hash(&self, row: usize) -> ShortHash {
+        ShortHash::of(self.hashes()[row], self.variant(row))
     }
 
     /// A living series' first time may have been lowered since, by a mark.

@@ -10,7 +10,7 @@ use crate::{
         ids,
     },
     id::Id,
-    identity::label_hash,
+    identity::{Variant, label_hash},
     life::Tick,
 };
 
@@ -55,13 +55,16 @@ pub struct Writer<'a> {
     rows: Vec<u8>,
     last_first: i32,
     lives: Vec<u8>,
+    variants: Vec<Variant>,
 }
 
 impl<'a> Writer<'a> {
     pub fn push(&mut self, id: Id, labels: LabelsRef<'a>, times: &[i64]) {
+        self.variants.push(Variant::of_stored(labels.packed()));
         let mut width = 0;
         let mut changed = self.shape_numbers.is_empty();
         for (name, value) in labels {
+            let name = if width == TENANT_COLUMN { "" } else { name };
             if self.shape.get(width).is_none_or(|&column| self.columns[column].name != name) {
                 let fresh = self.columns.len();
                 let column = match width {
@@ -126,6 +129,23 @@ impl<'a> Writer<'a> {
         plain.put_varint(self.count);
         plain.extend(self.rows);
         plain.extend(self.lives);
+        if self.variants.iter().any(|&own| own != Variant::NONE) {
+            put_variants(&self.variants, &mut plain);
+        }
         plain
     }
+}
+
+fn put_variants(variants: &[Variant], out: &mut Vec<u8>) {
+    let (mut numbers, mut distinct, mut steps, mut last) =
+        (HashMap::new(), Vec::new(), Vec::new(), 0);
+    for variant in variants {
+        let number = *numbers.entry(variant).or_insert_with(|| {
+            distinct.push(variant.0.to_le_bytes());
+            distinct.len() as i64 - 1
+        });
+        steps.put_signed(number - std::mem::replace(&mut last, number));
+    }
+    out.put_bytes(distinct.as_flattened());
+    out.extend(steps);
 }
