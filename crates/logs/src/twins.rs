@@ -10,6 +10,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::try_join_all;
 use hashbrown::HashMap;
+use itertools::Itertools;
 use treering_core::{FileMeta, Files, Labels, Reason, Refusals, Result, Timestamp};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -28,7 +29,7 @@ const EXAMPLE_CHARS: usize = 120;
 /// So much of each stream outlasts a flush in memory, for retries to need no file.
 const KEPT_NANOS: i64 = 30_000_000_000;
 const KEPT_LINES: usize = 16 << 10;
-/// The line had its section's first or last time.
+/// The line had its section's first or last time, and was not all of it.
 const AT_EDGE: u32 = 1;
 const UNFROZEN: u32 = 2;
 const BLOCKS_AT_ONCE: usize = 32;
@@ -90,8 +91,9 @@ fn mark(section: &Section<'_>, body: Body<'_>, marks: &mut Vec<Mark>) {
     marks.extend(body.flatten().map(|entry| Mark::of(&entry)));
     let texts = marks[start..].iter().map(|own| own.text);
     let hash = texts.fold(0, |all: u32, own| all.wrapping_mul(31).wrapping_add(own));
+    let is_alone = marks.len() == start + 1;
     for own in &mut marks[start..] {
-        let is_at_edge = [section.first.0, section.last.0].contains(&own.time);
+        let is_at_edge = !is_alone && [section.first.0, section.last.0].contains(&own.time);
         own.section = hash << 2 | UNFROZEN | if is_at_edge { AT_EDGE } else { 0 };
     }
 }
@@ -142,10 +144,13 @@ impl RecentLines {
             let copies = marks
                 .iter()
                 .map(|own| own.copy_in(&stream.lines).filter(|first| !first.shares_section(own)));
+            let edges = copies.clone().map(|own| {
+                own.filter(|own| own.section & AT_EDGE != 0).map(|own| own.section | UNFROZEN)
+            });
             suspects.push(Suspect {
-                is_all_edges: copies
-                    .clone()
-                    .all(|own| own.is_some_and(|own| own.section & AT_EDGE != 0)),
+                edge_sections: edges
+                    .collect::<Option<Vec<_>>>()
+                    .map(|all| all.iter().unique().count()),
                 is_repeat: copies.map(|copy| copy.is_some()).collect(),
                 may_be_in_files: section.first < stream.floor,
                 section,
@@ -219,8 +224,8 @@ pub(crate) struct Suspect<'a> {
     first_row: u32,
     marks: Vec<Mark>,
     is_repeat: Vec<bool>,
-    /// Whether each of its lines began or ended another section.
-    is_all_edges: bool,
+    /// If each of its lines began or ended another section, how many those are.
+    edge_sections: Option<usize>,
     may_be_in_files: bool,
 }
 
@@ -229,7 +234,7 @@ impl Suspect<'_> {
         let lines = Vec::from_iter(self.body.clone().flatten().zip(&self.is_repeat).zip(0..));
         let instants = Vec::from_iter(lines.chunk_by(|a, b| a.0.0.time == b.0.0.time));
         let is_old = Vec::from_iter(instants.iter().map(|own| own.iter().all(|line| *line.0.1)));
-        let is_between_edges = self.is_all_edges && instants.len() <= 2;
+        let is_between_edges = instants.len() <= 2 && self.edge_sections == Some(instants.len());
         for (at, instant) in instants.iter().enumerate() {
             // A batch's edge parts one instant. Several in a row, or a whole section, were sent before.
             let has_old_neighbour =
