@@ -136,8 +136,11 @@ One of 240 random pairs with scrapes of 2 minutes showed a false reset, and its 
 
 It then passed 2,000 seeds.
 
-## What cannot be fixed
+## What is left
 
 Under a skew of over a minute, a label change shows both series for as long as the skew. With right clocks, a replica whose service discovery is 90 s ahead of the other's
 sends the same samples. There each series has 90 s in which only one replica has it, and no hole may pass a minute, so both must show.
 `replicas_that_date_a_change_over_a_minute_apart_each_show_what_they_scraped` builds the two histories.
+
+A second reader found that this is forced only past 120 s. Below that, each series could give up half of the overlap and leave no hole of over a minute. So there it is a choice, and stays a known issue.
+The promise that a raw listing never steps back under skew is withdrawn.
