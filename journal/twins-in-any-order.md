@@ -10,14 +10,23 @@ overtaken, began with an older line, or came after a takeover or two flushes. A 
 | --- | --- | --- | --- |
 | `[a, x]` and `[x, b]`, in either order | The log is `a x x b` | The log is `a x b`, and the agent restarts at the offset after `a` | Counts once, and is named |
 | `[x]` and `[x]` | The log is `x x` | The first reply was lost | Counts once, in silence |
-| `[a, x]` and `[x]` | The log is `a x x` | A collector retries a part of its batch | Counts once. Named while the writer remembers the first request |
+| `[a, x]` and `[x]` | The log is `a x x` | A collector retries a part of its batch | Counts once, and is named |
 
 No server can count the first row rightly in both histories: see [what happened when both were kept](bug-identical-lines-merged.md). But it can always *name* it. A stream's lines in a
 request reach a database together, so if some are stored and others are not, the request is no unchanged resend. That needs only the stored lines.
 
 The second row cannot be named without naming every retry. The third differs from a retry of `[x]` after `[a]`, `[x]` only in where the earlier requests were cut.
-Files could keep that, at about a bit a line, or 0.5% of their bytes. It would promise nothing more, since the same twins fall into the second row whenever `a` comes a moment sooner.
-So the manual's rule is that a request which adds nothing to a stream is a resend.
+At first only the writer's memory kept that, on the argument that the same twins fall into the second row whenever `a` comes a moment sooner. That was wrong: the reply
+then depended on a flush or a takeover. So files now keep each line's *edge*: whether it had its request's first or last time.
+
+| Option | Verdict |
+| --- | --- |
+| Always name a request of one or two instants that adds nothing | After a handoff, every retry from a quiet stream would get a 400 |
+| Put the edge in the ordinal | Lines with a request's hash or with gaps have no bits left, and the log would carry it too |
+| One bit a line | `[x, z]` after `[x, y, z]` in one instant would pass for unchanged |
+| **A list beside the times, with 14 bits of hash where an edge's instant has several lines** | Chosen. It is set when lines are packed, so the wire and the log are as before |
+
+A first request on a connection that had only such lines got a plain 204, which hid the notice. It now gets 200 with the notice.
 
 Stored lines that come again over several instants in a row are taken for a resend too. One log in time order cannot make them by twins, and an agent's restart always does.
 
@@ -45,5 +54,5 @@ unless a line is alone in its stream both times. That case has the bytes of two 
 **Wrong guess.** A sum of its lines' hashes would tell a section from another. `[x, y]` and `[y, x]` in one instant share it, as seed 137 of the agents' model showed.
 And a section whose lines had all been at an edge seemed worth naming. But a collector that joins two retries of one line each makes such a section, and got a 400.
 
-**Tests.** `a_twin_at_an_edge_is_named_in_any_order_of_requests_and_by_any_owner`, `a_resend_or_a_log_that_is_read_again_is_named_by_no_owner` and
+**Tests.** `a_request_of_nothing_but_twins_is_named_by_any_owner_and_so_is_its_retry`, `a_twin_at_an_edge_is_named_in_any_order_of_requests_and_by_any_owner`, `a_resend_or_a_log_that_is_read_again_is_named_by_no_owner` and
 `lines_with_an_offset_count_once_when_they_are_read_again_and_observed_anew`.

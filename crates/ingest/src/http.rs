@@ -108,13 +108,8 @@ async fn loki_push(
     let has_reconnected = !sender.has_sent_before;
     match receive(ingest, sender, Signal::Logs, format, encodings, body).await {
         // This is how an agent resumes after a restart, and on a 400 it would report its batch as lost.
-        Ok(Stored { refusals, kept, .. })
-            if has_reconnected && refusals.only_repeats().is_some() =>
-        {
-            match kept {
-                0 => StatusCode::NO_CONTENT.into_response(),
-                _ => format!("{refusals}\n").into_response(),
-            }
+        Ok(Stored { refusals, .. }) if has_reconnected && refusals.only_repeats().is_some() => {
+            format!("{refusals}\n").into_response()
         }
         stored => plain_reply(stored),
     }

@@ -116,8 +116,6 @@ pub(crate) enum Format {
 pub(crate) struct Stored {
     pub refusals: Refusals,
     pub counts: Counts,
-    /// How many of its records were not refused.
-    pub kept: u64,
     /// How many points of each service were refused for want of a sender.
     unnamed: BTreeMap<String, u64>,
 }
@@ -218,7 +216,7 @@ impl Ingest {
         duration.record(started.elapsed());
         let bytes = expanded_bytes as u64 * kept / (rows as u64).max(1);
         self.config.ledger.note_stored(&tenant, signal, kept, bytes);
-        Ok(Stored { refusals, counts, kept, unnamed })
+        Ok(Stored { refusals, counts, unnamed })
     }
 
     /// Decodes a body, and again if it needs format 2's spellings or a delta has had to move.

@@ -120,7 +120,7 @@ impl Draft {
         while !is_full(self)
             && let Some(entry) = entries.split_off_first()
         {
-            self.times.push(entry.time, entry.ordinal);
+            self.times.push(entry);
             self.texts.push(entry.text);
             let length = line_of(entry.text).len();
             self.levels.push(&entry.text[length..]);
@@ -147,7 +147,7 @@ impl Draft {
         each_cell(runs, &self.times, &self.levels, length, |cell| sizes.push(cell.sum.into()));
         encoder.integers(&sizes, &mut columns[LEVELS]);
         encoder.integers(&self.steps(|nanos| nanos), &mut columns[TIMES]);
-        self.times.encode_ordinals(&mut encoder, &mut columns[TIMES]);
+        self.times.encode_ordinals_and_edges(&mut encoder, &mut columns[TIMES]);
         let sieve = encoder.text(&self.texts, &self.times.nanos, &mut columns[TEXT]);
         columns.iter_mut().zip(sieve.lanes).for_each(|(column, lane)| *column = lane);
         let (longest_id, escapes) = (sieve.longest_id, escapes_in(self.texts.as_bytes()));

@@ -196,6 +196,7 @@ impl DecodedRun<'_> {
             time: times.nanos[row],
             ordinal: times.ordinal(row),
             text: texts.get(row),
+            edge: times.edge(row),
         })
     }
 

@@ -8,6 +8,7 @@ use treering_core::{LINE, LabelsRef};
 
 use crate::{
     batch::Line,
+    edge::Edge,
     ordinal::Seen,
     origin::{OBSERVED, OFFSET, POSITIONS},
 };
@@ -21,6 +22,8 @@ pub(crate) struct Entry<'a> {
     /// Tells it from identical entries: see [`crate::ordinal`].
     pub ordinal: u64,
     pub text: &'a [u8],
+    /// No part of its identity. A part's entries have none until they are packed.
+    pub edge: Edge,
 }
 
 pub(crate) fn put_text(line: &str, metadata: LabelsRef<'_>, out: &mut Vec<u8>) {

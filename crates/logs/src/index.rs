@@ -342,6 +342,7 @@ mod tests {
             let entries = (0..).zip(&texts[pod..]).map(|(n, text)| Entry {
                 time: n * n,
                 ordinal: 0,
+                edge: Default::default(),
                 text: text.as_bytes(),
             });
             draft.fill(&stream, &mut &entries.collect::<Vec<_>>()[..], Room::MOST);

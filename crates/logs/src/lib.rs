@@ -17,6 +17,7 @@ mod catalog;
 mod chunk;
 mod compact;
 mod crowd;
+mod edge;
 mod engine;
 mod entry;
 mod erasure;

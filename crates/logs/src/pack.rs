@@ -10,6 +10,7 @@ use treering_core::{Labels, Result, Tenant, budget::give_way};
 
 use crate::{
     block::{Draft, Finished, Room},
+    edge::Edge,
     entry::sort_and_deduplicate,
     index::IndexBuilder,
     part::{Body, Section, Service},
@@ -74,7 +75,9 @@ impl<'a> Gathered<'a> {
                     (Stream { id, tenant: tenant.clone(), labels }, &mut streams.entries);
                 let start = entries.len();
                 for (.., body) in sections {
+                    let first = entries.len();
                     body.clone().try_for_each(|entry| entry.map(|entry| entries.push(entry)))?;
+                    Edge::set(&mut entries[first..]);
                 }
                 packer.packed.repeats += sort_and_deduplicate(entries, start) as u64;
                 streams.streams.push((stream, entries.len()));

@@ -33,6 +33,7 @@ impl Page {
             // A copy, because the frame's buffer is as large as its input.
             text = frame.expect("a page is small").as_slice().into();
             times.nanos.shrink_to_fit();
+            times.edges.shrink_to_fit();
             ends.shrink_to_fit();
         }
         let (was_searched, sieve) = Default::default();

@@ -178,7 +178,8 @@ impl<'a> Body<'a> {
     fn entry(&mut self) -> Result<Entry<'a>> {
         self.time = self.time.wrapping_add(take_signed(&mut self.rest)?);
         let ordinal = take_varint(&mut self.rest)?;
-        Ok(Entry { time: self.time, ordinal, text: take_bytes(&mut self.rest)? })
+        let text = take_bytes(&mut self.rest)?;
+        Ok(Entry { time: self.time, ordinal, text, edge: Default::default() })
     }
 }
 

@@ -11,6 +11,8 @@ use treering_columns::{Encoder, Strings, Text, cursor::damaged, decode_integers}
 use treering_core::{Result, TimeRange, Timestamp, Weigh};
 
 use crate::{
+    edge::Edge,
+    entry::Entry,
     index::RunEntry,
     levels::Levels,
     ordinal::{COUNT_BITS, SECOND_NANOS},
@@ -45,16 +47,24 @@ pub(crate) struct Times {
     pub nanos: Vec<i64>,
     /// Those past its end are zero.
     pub ordinals: Vec<u64>,
+    /// Empty before format 3.
+    pub edges: Vec<Edge>,
 }
 
 impl Times {
     #[inline]
-    pub fn push(&mut self, nanos: i64, ordinal: u64) {
+    pub fn push(&mut self, &Entry { time, ordinal, edge, .. }: &Entry<'_>) {
         if ordinal != 0 {
             self.ordinals.resize(self.nanos.len(), 0);
             self.ordinals.push(ordinal);
         }
-        self.nanos.push(nanos);
+        self.nanos.push(time);
+        self.edges.push(edge);
+    }
+
+    #[inline]
+    pub fn edge(&self, row: usize) -> Edge {
+        self.edges.get(row).copied().unwrap_or_default()
     }
 
     #[inline]
@@ -62,13 +72,14 @@ impl Times {
         self.ordinals.get(row).copied().unwrap_or(0)
     }
 
-    pub fn encode_ordinals(&self, encoder: &mut Encoder, out: &mut Vec<u8>) {
+    pub fn encode_ordinals_and_edges(&self, encoder: &mut Encoder, out: &mut Vec<u8>) {
         let halves: [fn(u64) -> u64; 2] = [|own| own % (1 << COUNT_BITS), |own| own >> COUNT_BITS];
         for half in halves {
             let mut values: Vec<_> = self.ordinals.iter().map(|&own| half(own) as i64).collect();
             values.resize(if values.is_empty() { 0 } else { self.nanos.len() }, 0);
             encoder.integers(&values, out);
         }
+        encoder.integers(&Vec::from_iter(self.edges.iter().map(|own| own.0.into())), out);
     }
 
     pub fn decode(mut input: &[u8], runs: &[RunEntry]) -> Result<Self> {
@@ -77,13 +88,18 @@ impl Times {
         let origins = decode_integers(&mut input, nanos.len())?;
         let ordinals =
             counts.iter().zip(origins).map(|(count, origin)| origin << COUNT_BITS | count);
-        Ok(Self::new(nanos, ordinals))
+        let edges = match input {
+            [] => Vec::new(),
+            _ => decode_integers(&mut input, nanos.len())?,
+        };
+        let edges = edges.iter().map(|&own| Edge(own as u16)).collect();
+        Ok(Self { edges, ..Self::new(nanos, ordinals) })
     }
 
     pub fn new(nanos: Vec<i64>, ordinals: impl Iterator<Item = i64> + Clone) -> Self {
         let has_any = ordinals.clone().fold(0, |all, ordinal| all | ordinal) != 0;
         let ordinals = has_any.then(|| ordinals.map(|ordinal| ordinal as u64).collect());
-        Self { nanos, ordinals: ordinals.unwrap_or_default() }
+        Self { nanos, ordinals: ordinals.unwrap_or_default(), edges: Vec::new() }
     }
 
     /// Each row's time is the end of its second, or its run's last time if that is sooner.
@@ -94,7 +110,7 @@ impl Times {
                 *time = time.saturating_mul(SECOND_NANOS).min(run.last.0);
             }
         }
-        Ok(Self { nanos, ordinals: Vec::new() })
+        Ok(Self { nanos, ..Self::default() })
     }
 }
 
@@ -124,7 +140,7 @@ pub(crate) fn sum_steps(
 
 impl Weigh for Times {
     fn weight_bytes(&self) -> usize {
-        8 * (self.nanos.capacity() + self.ordinals.capacity())
+        8 * (self.nanos.capacity() + self.ordinals.capacity()) + 2 * self.edges.capacity()
     }
 }
 

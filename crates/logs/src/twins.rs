@@ -10,11 +10,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::try_join_all;
 use hashbrown::HashMap;
-use itertools::Itertools;
+use itertools::izip;
 use treering_core::{FileMeta, Files, Labels, Reason, Refusals, Result, Timestamp};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
+    edge::Edge,
     entry::{Entry, identity_of, line_of},
     ordinal::{COUNT_BITS, are_copies, is_keyed},
     origin::has_no_twin,
@@ -29,9 +30,10 @@ const EXAMPLE_CHARS: usize = 120;
 /// So much of each stream outlasts a flush in memory, for retries to need no file.
 const KEPT_NANOS: i64 = 30_000_000_000;
 const KEPT_LINES: usize = 16 << 10;
-/// The line had its section's first or last time, and was not all of it.
+/// The line had its section's first or last time.
 const AT_EDGE: u32 = 1;
-const UNFROZEN: u32 = 2;
+const ALONE: u32 = 2;
+const UNFROZEN: u32 = 4;
 const BLOCKS_AT_ONCE: usize = 32;
 
 /// The first copy of each unflushed line, and of some before them.
@@ -60,7 +62,7 @@ struct Mark {
     time: i64,
     text: u32,
     ordinal: u64,
-    /// A hash of its section's lines, above [`AT_EDGE`] and [`UNFROZEN`].
+    /// A hash of its section's lines, above [`AT_EDGE`], [`ALONE`] and [`UNFROZEN`].
     section: u32,
 }
 
@@ -93,10 +95,10 @@ fn mark(section: &Section<'_>, body: Body<'_>, marks: &mut Vec<Mark>) {
     marks.extend(body.flatten().map(|entry| Mark::of(&entry)));
     let texts = marks[start..].iter().map(|own| own.text);
     let hash = texts.fold(0, |all: u32, own| all.wrapping_mul(31).wrapping_add(own));
-    let is_alone = marks.len() == start + 1;
+    let edge = if marks.len() == start + 1 { AT_EDGE | ALONE } else { AT_EDGE };
     for own in &mut marks[start..] {
-        let is_at_edge = !is_alone && [section.first.0, section.last.0].contains(&own.time);
-        own.section = hash << 2 | UNFROZEN | if is_at_edge { AT_EDGE } else { 0 };
+        let is_at_edge = [section.first.0, section.last.0].contains(&own.time);
+        own.section = hash << 3 | UNFROZEN | if is_at_edge { edge } else { 0 };
     }
 }
 
@@ -148,17 +150,19 @@ impl RecentLines {
             };
             let mut marks = Vec::new();
             mark(&section, body.clone(), &mut marks);
-            let copies = marks
-                .iter()
-                .map(|own| own.copy_in(&stream.lines).filter(|first| !first.shares_section(own)));
-            let edges = copies.clone().map(|own| {
-                own.filter(|own| own.section & AT_EDGE != 0).map(|own| own.section | UNFROZEN)
+            let copies = marks.iter().map(|own| match own.copy_in(&stream.lines) {
+                Some(first) if first.shares_section(own) => Stored::Now,
+                Some(first) if first.section & ALONE != 0 => Stored::Alone,
+                Some(first) if first.section & AT_EDGE != 0 => Stored::AtEdge,
+                Some(_) => Stored::Inside,
+                None => Stored::Now,
             });
+            let mut entries = Vec::from_iter(body.clone().flatten());
+            Edge::set(&mut entries);
             suspects.push(Suspect {
-                edge_sections: edges
-                    .collect::<Option<Vec<_>>>()
-                    .map(|all| all.iter().unique().count()),
-                is_repeat: copies.map(|copy| copy.is_some()).collect(),
+                stored: copies.collect(),
+                is_in_file: vec![false; entries.len()],
+                entries,
                 may_be_in_files: section.first < stream.floor,
                 section,
                 body,
@@ -226,33 +230,55 @@ impl RecentStream {
     }
 }
 
+/// How the first copy of a line came.
+#[derive(Clone, Copy, PartialEq)]
+enum Stored {
+    /// In this very section.
+    Now,
+    /// At the same edge of a section, which may be this one.
+    Likewise,
+    Inside,
+    Alone,
+    /// Among the first or last lines of another section.
+    AtEdge,
+}
+
 pub(crate) struct Suspect<'a> {
     section: Section<'a>,
     body: Body<'a>,
     first_row: u32,
+    entries: Vec<Entry<'a>>,
     marks: Vec<Mark>,
-    is_repeat: Vec<bool>,
-    /// If each of its lines began or ended another section, how many those are.
-    edge_sections: Option<usize>,
+    stored: Vec<Stored>,
+    /// The oldest file that has a line has its first copy.
+    is_in_file: Vec<bool>,
     may_be_in_files: bool,
 }
 
 impl Suspect<'_> {
     pub fn name_repeats(&self, refusals: &mut Refusals) {
-        let lines = Vec::from_iter(self.body.clone().flatten().zip(&self.is_repeat).zip(0..));
-        let instants = Vec::from_iter(lines.chunk_by(|a, b| a.0.0.time == b.0.0.time));
-        let is_old = Vec::from_iter(instants.iter().map(|own| own.iter().all(|line| *line.0.1)));
-        let is_between_edges = instants.len() <= 2 && self.edge_sections == Some(instants.len());
+        let lines = Vec::from_iter(izip!(&self.entries, self.stored.iter().copied(), 0..));
+        let instants = Vec::from_iter(lines.chunk_by(|a, b| a.0.time == b.0.time));
+        let is_old = instants.iter().map(|own| own.iter().all(|line| line.1 != Stored::Now));
+        let is_old = Vec::from_iter(is_old);
+        // Such a section fits between others, though it may add no line.
+        let meets_at_edges = self.stored.contains(&Stored::AtEdge)
+            && lines.iter().all(|&(entry, stored, _)| {
+                stored == Stored::Now || (stored == Stored::Inside) == (entry.edge == Edge::INSIDE)
+            });
         for (at, instant) in instants.iter().enumerate() {
             // A batch's edge parts one instant. Several in a row, or a whole section, were sent before.
             let has_old_neighbour =
                 is_old[..at].last() == Some(&true) || is_old.get(at + 1) == Some(&true);
-            if is_old[at] && (has_old_neighbour || instants.len() == 1) && !is_between_edges {
-                continue;
-            }
-            for &((entry, &is_repeat), row) in *instant {
-                if is_repeat && !is_keyed(entry.ordinal) && !has_no_twin(entry.text) {
-                    refusals.add_row(Reason::Repeat, self.first_row + row, || self.example(&entry));
+            let is_resent = is_old[at] && (has_old_neighbour || instants.len() == 1);
+            for &(entry, stored, row) in *instant {
+                let is_named = match stored {
+                    Stored::Now => false,
+                    Stored::AtEdge | Stored::Alone => meets_at_edges || !is_resent,
+                    Stored::Likewise | Stored::Inside => !is_resent,
+                };
+                if is_named && !is_keyed(entry.ordinal) && !has_no_twin(entry.text) {
+                    refusals.add_row(Reason::Repeat, self.first_row + row, || self.example(entry));
                 }
             }
         }
@@ -340,11 +366,21 @@ async fn find_in(suspects: &mut [Suspect<'_>], source: &Arc<Source>) -> Result<(
             for ((&row, tied), text) in tied.iter().zip(texts.iter()) {
                 let (time, ordinal) =
                     (rows.times.nanos[row as usize], rows.times.ordinal(row as usize));
-                let stored = [Mark::of(&Entry { time, ordinal, text })];
+                let edge = rows.times.edge(row as usize);
+                let stored = [Mark::of(&Entry { time, ordinal, text, edge })];
                 for &at in tied {
                     let suspect = &mut suspects[at];
                     for line in suspect.at(time) {
-                        suspect.is_repeat[line] |= suspect.marks[line].copy_in(&stored).is_some();
+                        if suspect.marks[line].copy_in(&stored).is_some()
+                            && !std::mem::replace(&mut suspect.is_in_file[line], true)
+                        {
+                            suspect.stored[line] = match edge {
+                                Edge::INSIDE => Stored::Inside,
+                                _ if edge == suspect.entries[line].edge => Stored::Likewise,
+                                Edge::ALONE => Stored::Alone,
+                                _ => Stored::AtEdge,
+                            };
+                        }
                     }
                 }
             }

@@ -114,7 +114,6 @@ impl Agent {
         let (mut next, mut life, mut named, mut batches) =
             (0, 0, BTreeMap::new(), Vec::<Vec<usize>>::new());
         let (most, mut requests) = (1 << rng.random_range(0..5), Vec::new());
-        let mut has_flushed = false;
         while next < self.log.len() {
             let places = (next..self.log.len()).take(rng.random_range(1..=most)).collect_vec();
             next += places.len();
@@ -147,9 +146,10 @@ impl Agent {
                 0 if rereads => {
                     (next, life) = (next - rng.random_range(0..=next.min(20)), life + 1)
                 }
-                // A writer remembers which lines were at a request's edges through one flush.
-                1 if !is_bare || !self.has_twins || !std::mem::replace(&mut has_flushed, true) => {
+                1 => cluster.local.flush().await.unwrap(),
+                3 => {
                     cluster.local.flush().await.unwrap();
+                    cluster.local.reopen().await.unwrap();
                 }
                 2 => cluster.local.tidy().await.unwrap(),
                 _ => {}

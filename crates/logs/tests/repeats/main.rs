@@ -282,6 +282,9 @@ async fn named(requests: &[&[Line]], flushes: usize, moves: bool) -> Vec<u64> {
             local.write(today(&[(9, 1, 0)])).await.unwrap();
             local.flush().await.unwrap();
         }
+        if flushes > 2 {
+            local.compact(Phase::Closed).await.unwrap();
+        }
         if moves {
             local.reopen().await.unwrap();
         }
@@ -309,6 +312,28 @@ async fn a_twin_at_an_edge_is_named_in_any_order_of_requests_and_by_any_owner() 
             let named: u64 = named(&requests, flushes, moves).await.iter().sum();
             assert!(lost > 0 && named == lost, "{named} of {requests:?}, {flushes} {moves}");
         }
+    }
+}
+
+#[tokio::test]
+async fn a_request_of_nothing_but_twins_is_named_by_any_owner_and_so_is_its_retry() {
+    let (a, x, y, z, b) = ((0, 1, 0), (0, 2, 1), (0, 2, 2), (0, 2, 3), (0, 3, 0));
+    let cases: [(&[&[Line]], u64); 8] = [
+        (&[&[a, x], &[x]], 1),
+        (&[&[x, b], &[x]], 1),
+        (&[&[a, x], &[(0, 99_001, 0)], &[x]], 1),
+        (&[&[x, y, z], &[x, z]], 2),
+        (&[&[a, x], &[y, b], &[x, y]], 2),
+        (&[&[a, x], &[b, (0, 4, 0)], &[x, b]], 2),
+        (&[&[a, x], &[x, b]], 1),
+        (&[&[a, x], &[x, b, (0, 4, 0)]], 1),
+    ];
+    for ((requests, lost), (flushes, moves)) in
+        cases.into_iter().cartesian_product((0..4).cartesian_product([false, true]))
+    {
+        let once = [&vec![0; requests.len() - 1][..], &[lost]].concat();
+        let named = named(&requests.repeat(2), flushes, moves).await;
+        assert_eq!(named, once.repeat(2), "{requests:?}, {flushes} {moves}");
     }
 }
 

@@ -40,7 +40,9 @@ fn a_twin_at_a_batchs_edge_is_named_in_the_reply_or_counts_if_requests_have_keys
     assert_eq!(push(&agent, 0, "resends", first, "").0, 204);
     let tail = json!({"streams": [{"stream": {"app": "resends"}, "values": [[nanos(start + 2), "retrying"]]}]});
     let resend = Client::new().post(format!("{}/loki/api/v1/push", cluster.url(0))).json(&tail);
-    assert_eq!((deliver(resend).0, count("resends")), (204, 2.0));
+    let (status, text) = deliver(resend);
+    assert_eq!((status, count("resends")), (200, 2.0));
+    assert!(text.starts_with("1 refused as a repeat"), "{text}");
 
     for (node, lines, key) in
         [(0, first, "1"), (0, second, "2"), (1, second, "2"), (1, second, "3")]
