@@ -40,22 +40,18 @@ impl Piece {
         let needs_text = runs().any(|(run, holes)| holes.need_text(run.time()));
         let columns = if needs_text { Columns::TEXT } else { Columns::TIMES };
         let rows = source.open(&[self.block], columns).await?.remove(0);
-        for (run, holes) in runs() {
-            let (own, labels) = (
-                run.rows().map(|row| row as u32).collect_vec(),
-                &source.index.stream_of(run).labels,
-            );
-            let texts = needs_text
-                .then(|| rows.texts(&own))
-                .transpose()
-                .map_err(|error| source.blame(error))?;
-            let is_erased = |&(at, row): &(usize, u32)| {
-                let field = |name: &str| {
-                    labels.get(name).or_else(|| field_of(texts.as_ref()?.get(at), name))
-                };
-                holes.have(Timestamp(rows.times.nanos[row as usize]), field)
-            };
-            erased.extend(own.into_iter().enumerate().filter(is_erased).map(|own| own.1));
+        // Each call decodes the whole block's columns, so all runs share one.
+        let all = runs().flat_map(|(run, _)| run.rows()).map(|row| row as u32).collect_vec();
+        let texts =
+            needs_text.then(|| rows.texts(&all)).transpose().map_err(|own| source.blame(own))?;
+        let each = runs().flat_map(|(run, holes)| run.rows().map(move |row| (run, holes, row)));
+        for (at, (run, holes, row)) in each.enumerate() {
+            let labels = &source.index.stream_of(run).labels;
+            let field =
+                |name: &str| labels.get(name).or_else(|| field_of(texts.as_ref()?.get(at), name));
+            if holes.have(Timestamp(rows.times.nanos[row]), field) {
+                erased.push(row as u32);
+            }
         }
         give_way().await;
         Ok(erased)

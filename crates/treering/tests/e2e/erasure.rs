@@ -173,6 +173,38 @@ fn deleted_records_are_hidden_at_once_then_leave_the_bucket_and_are_refused_agai
 }
 
 #[test]
+fn a_deletion_with_a_filter_does_not_multiply_the_cost_of_queries_over_many_streams() {
+    let (cluster, now) = (Cluster::start(1, &BRISK), now_millis());
+    let shop = Team { url: cluster.url(0), name: "shop", now };
+    let stream = |pod: i64| {
+        let words = Vec::from_iter((0..30).map(|at| format!("k{at}={:x}", rand::random::<u64>())));
+        let values = json!([[nanos(now - pod), words.join(" ")]]);
+        json!({"stream": {"app": "a", "pod": pod.to_string()}, "values": values})
+    };
+    assert_eq!(shop.send(loki_push(shop.url, (0..3000).map(stream).collect())).0, 204);
+    await_flushed(shop.url);
+    let cpu_ticks = || {
+        let stat = std::fs::read_to_string(format!("/proc/{}/stat", cluster.nodes[0].pid)).unwrap();
+        stat.split(' ').skip(13).take(2).map(|own| own.parse::<u64>().unwrap()).sum::<u64>()
+    };
+    let cost = |minutes: std::ops::Range<u32>| {
+        let before = cpu_ticks();
+        for range in minutes {
+            let query = format!("sum(count_over_time({{app=`a`}} |= `k1` [{range}m]))");
+            let reply = shop.get("/loki/api/v1/query", &[("query", &query)]);
+            assert_eq!(reply["data"]["result"][0]["value"][1], "3000");
+        }
+        cpu_ticks() - before
+    };
+    let without = cost(10..30);
+    // It matches no line, so no file is rewritten.
+    assert_eq!(shop.post("/loki/api/v1/delete", &[("query", "{app=`a`} |= `s3cr.t`")]).0, 204);
+    let with = cost(30..50);
+    println!("{without} ticks without the deletion, and {with} with it");
+    assert!(with < 3 * without + 20);
+}
+
+#[test]
 fn each_tenant_signal_and_selector_keeps_its_own_time() {
     const LIMITS: &str = "
 limits: {retention_period: 4h, block_retention: 2h}
