@@ -252,6 +252,9 @@ pub trait Table: Send + Sync + 'static {
         Ok(false)
     }
 
+    /// Its series count against their tenants' limits from now on, as they would from its first write.
+    fn count_series(&self, _epoch: u32) {}
+
     /// The memory that the table holds.
     fn memory_bytes(&self) -> usize;
 

@@ -80,7 +80,7 @@ pub enum Request {
     /// Gives `()`.
     Policy(crate::policy::PolicyRequest),
     /// From a writer to the coordinator. Gives a grant for each.
-    Quotas(MemberId, std::collections::BTreeMap<quota::Quota, quota::Use>),
+    Quotas(MemberId, quota::Report),
     /// Gives at most `limit` of [`Sample`].
     Sample { limit: u32 },
     /// Gives `()`.

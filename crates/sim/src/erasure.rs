@@ -139,7 +139,8 @@ async fn delete_under_faults(seed: u64) {
 
 #[test]
 fn a_deletion_holds_from_its_reply_and_is_completed_through_random_faults() {
-    (0..60).for_each(|seed| simulate(delete_under_faults(seed)));
+    let first = super::number_from("TREERING_FIRST_SEED", 0);
+    (first..first + 60).for_each(|seed| simulate(delete_under_faults(seed)));
 }
 
 #[test]

@@ -86,10 +86,10 @@ fn refuse_series(part: &ParsedPart<'_>, row: u32, room: Option<Room>, refusals: 
         Some(Room { own: 0, bound: Bound::Cluster(limit), .. }) => refusals.add_row(reason, row, || {
             format!("tenant {tenant} is at its limit of {limit} active series (max_global_series_per_user), so {} cannot be added", name())
         }),
-        Some(Room { bound: Bound::Runaway, .. }) => refusals.add_row(reason, row, || {
+        Some(Room { bound: Bound::Runaway(limit), .. }) => refusals.add_row(reason, row, || {
             format!(
-                "tenant {tenant} is near its limit of active series, and keeps the rest for smaller metrics and \
-                 services, so {} cannot be added",
+                "tenant {tenant} is at its limit of {limit} active series (max_global_series_per_user), and \
+                 only smaller metrics and services get more, so {} cannot be added",
                 name()
             )
         }),

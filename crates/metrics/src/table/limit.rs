@@ -10,10 +10,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashMap;
 use itertools::Itertools;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use treering_core::{
     Overrides,
-    quota::{Grant, Quota, Use},
+    quota::{Grant, Quota, Use, ceiling},
 };
 
 use super::{ending::ACTIVE_MS, forgotten::Forgotten};
@@ -21,12 +21,14 @@ use crate::life::Tick;
 
 /// What a series costs a writer: about 70 bytes for good, and the rest in unflushed samples.
 const BYTES_PER_SERIES: u64 = 256;
-/// A metric or a service gets no new series once it has this many for each that its tenant has left
-/// in the cluster. So one that runs away leaves a tenth of the room to the others.
-const RUNAWAY_PER_LEFT: usize = 9;
 const LEAST_RUNAWAY: usize = 1000;
 /// A metric's keys lie in so many stretches, and so usually on as many writers.
 const WRITERS_PER_METRIC: usize = 4;
+
+/// With so many series on a writer, a metric or service has about a tenth of the cluster's `limit`.
+fn runaway_from(limit: usize) -> usize {
+    (limit / 10 / WRITERS_PER_METRIC).max(LEAST_RUNAWAY)
+}
 
 /// Stands for a metric, and for a service if the series names one.
 pub type Names = [Option<u32>; 2];
@@ -40,6 +42,8 @@ pub struct SeriesLimit {
     affordable: usize,
     counts: Mutex<HashMap<Pool, Counts>>,
     quotas: Mutex<Quotas>,
+    /// By a tenant's seed. Held from reading its grant until the series that spend it are counted.
+    spending: [Mutex<()>; 32],
 }
 
 #[derive(Debug, Default)]
@@ -47,6 +51,9 @@ struct Quotas {
     grants: BTreeMap<Quota, Grant>,
     /// Those whose share has run out since the last report, and at how many series.
     spent: BTreeMap<Quota, usize>,
+    reported: BTreeMap<Quota, Use>,
+    /// Those of which a table has closed since the last report. Its series' places go with it.
+    void: Vec<Quota>,
 }
 
 /// The series that count together.
@@ -113,8 +120,8 @@ pub struct Room {
     /// How many it has.
     pub series: usize,
     pub bound: Bound,
-    /// What is left of its limit for the whole cluster, and how many writers share that.
-    pub global: Option<(usize, usize)>,
+    /// Its limit for the whole cluster, if it has reached that.
+    pub reached: Option<usize>,
 }
 
 /// What limits a tenant's own room.
@@ -124,7 +131,7 @@ pub enum Bound {
     /// This writer's share of the cluster's limit, which can still grow.
     Share,
     Cluster(usize),
-    Runaway,
+    Runaway(usize),
 }
 
 impl Room {
@@ -222,8 +229,9 @@ impl SeriesLimit {
     pub fn new(memory_bytes: u64, per_tenant: Option<usize>) -> Self {
         let affordable = (memory_bytes / BYTES_PER_SERIES) as usize;
         let per_tenant = per_tenant.unwrap_or(affordable);
-        let (overrides, counts, quotas) = Default::default();
-        Self { per_tenant, overrides, affordable: affordable.max(per_tenant), counts, quotas }
+        let (overrides, counts, quotas, spending) = Default::default();
+        let affordable = affordable.max(per_tenant);
+        Self { per_tenant, overrides, affordable, counts, quotas, spending }
     }
 
     #[must_use]
@@ -240,21 +248,33 @@ impl SeriesLimit {
         tenants.map(|(epoch, (name, census))| (epoch, name.clone(), census.present())).collect()
     }
 
+    /// Keeps the writer's other tables from spending the same grant.
+    pub(super) fn turn_to_spend(&self, tenant: &str) -> Option<MutexGuard<'_, ()>> {
+        let seed = seed_of(tenant);
+        let turn = &self.spending[seed as usize % self.spending.len()];
+        self.overrides.of(seed).global_series.map(|_| turn.lock())
+    }
+
     /// What this writer uses of the tenants' limits for the whole cluster. Seeded series count,
     /// or others would take their places at a cutover.
     pub fn uses(&self) -> BTreeMap<Quota, Use> {
-        let mut uses = BTreeMap::<_, Use>::new();
-        let counts = self.counts.lock();
-        for (pool, Counts { by_tenant, .. }) in
-            counts.iter().filter(|own| own.0.standing != Standing::Silent)
-        {
-            for (tenant, census) in by_tenant {
-                let seed = treering_core::Tenant::from_stored(tenant).seed();
-                let active = counts
-                    .get(&Pool { standing: Standing::Sampled, ..*pool })
-                    .and_then(|own| own.total.newest());
-                let now = active.or(census.newest()).map(|tick| Claim::new(None, tick));
-                uses.entry((pool.epoch, seed)).or_default().used += census.peak(now);
+        // A write may still be spending a grant that has been replaced.
+        self.spending.iter().for_each(|turn| drop(turn.lock()));
+        let (counts, mut uses) = (self.counts.lock(), BTreeMap::<_, Use>::new());
+        for epoch in counts.keys().map(|pool| pool.epoch).unique() {
+            let pools = STANDINGS.map(|standing| counts.get(&Pool { epoch, standing }));
+            let newest = pools.iter().flatten().filter_map(|own| own.total.newest()).max();
+            let now = newest.map(|tick| Claim::new(None, tick));
+            let all = pools.into_iter().flatten().flat_map(|own| &own.by_tenant);
+            for (tenant, censuses) in all.into_group_map() {
+                let seed = seed_of(tenant);
+                let Some(limit) = self.overrides.of(seed).global_series else { continue };
+                let used = censuses.iter().map(|own| own.peak(now)).sum();
+                let names = censuses.iter().flat_map(|own| &own.by_name);
+                let sizes = names.map(|(name, &series)| (name, series)).into_grouping_map().sum();
+                let largest = sizes.into_values().max().map_or(0, |own| own as usize).min(used);
+                let runaway = if largest < runaway_from(limit) { 0 } else { largest };
+                uses.insert((epoch, seed), Use { used, runaway, ..Use::default() });
             }
         }
         let mut quotas = self.quotas.lock();
@@ -266,34 +286,44 @@ impl SeriesLimit {
             own.held = quotas.grants.get(quota).map_or(0, |grant| grant.share);
             self.overrides.of(quota.1).global_series.map(|limit| own.limit = limit).is_some()
         });
+        quotas.void.clear();
+        quotas.reported.clone_from(&uses);
         uses
     }
 
-    pub fn set_grants(&self, grants: BTreeMap<Quota, Grant>) {
-        self.quotas.lock().grants = grants;
+    /// Takes the answer to the last [`Self::uses`].
+    pub fn set_grants(&self, mut grants: BTreeMap<Quota, Grant>) {
+        let mut quotas = self.quotas.lock();
+        quotas.void.iter().for_each(|quota| _ = grants.remove(quota));
+        quotas.grants = grants;
     }
 
-    /// Narrows a room to this writer's grant, of which `expected` series take some too.
-    fn within_grant(&self, room: &mut Room, quota: Quota, limit: usize, expected: usize) {
-        let (mut quotas, used) = (self.quotas.lock(), room.series + expected);
-        let none = Grant { share: 0, reach: limit, writers: 1 };
-        let Grant { share, reach, writers } = quotas.grants.get(&quota).copied().unwrap_or(none);
-        room.global = Some((reach.saturating_sub(used), writers));
-        if share.saturating_sub(used) < room.own {
-            room.own = share.saturating_sub(used);
-            // A share is below the use only if it is from before a takeover.
-            room.bound =
-                if used < reach || used > share { Bound::Share } else { Bound::Cluster(limit) };
-            quotas.spent.extend((room.own == 0).then_some((quota, used)));
+    /// Narrows a room to this writer's grant, of which `seeded` series take some too.
+    fn within_grant(&self, room: &mut Room, quota: Quota, limit: usize, seeded: usize) {
+        let (mut quotas, used) = (self.quotas.lock(), room.series + seeded);
+        let Grant { share, others } = quotas.grants.get(&quota).copied().unwrap_or_default();
+        let reported = quotas.reported.get(&quota).copied().unwrap_or_default();
+        let (mut left, mut bound) = (share.saturating_sub(used), Bound::Share);
+        if let Some(others) = others.filter(|others| used + others.used >= limit) {
+            room.reached = Some(limit);
+            // Series that are yet to be reported may raise the ceiling.
+            let most = ceiling(limit, reported.runaway + others.runaway);
+            if reported.used.min(used) + others.used >= most {
+                (left, bound) = (0, Bound::Cluster(limit));
+            }
+        }
+        if left < room.own {
+            (room.own, room.bound) = (left, bound);
+            quotas.spent.extend((left == 0).then_some((quota, used)));
         }
     }
 
-    fn series_of(&self, pool: Pool, tenant: &str, name: u32) -> usize {
+    fn series_of(&self, epoch: u32, tenant: &str, name: u32) -> usize {
         let counts = self.counts.lock();
-        counts
-            .get(&pool)
-            .and_then(|own| own.by_tenant.get(tenant)?.by_name.get(&name))
-            .map_or(0, |&own| own as usize)
+        let of = |&standing| {
+            counts.get(&Pool { epoch, standing })?.by_tenant.get(tenant)?.by_name.get(&name)
+        };
+        STANDINGS.iter().filter_map(of).sum::<i64>() as usize
     }
 
     /// New series keep all tenants together under 1.5 times what is affordable, and each under twice
@@ -303,13 +333,13 @@ impl SeriesLimit {
         let pool = |standing| counts.get(&Pool { epoch, standing }).unwrap_or(&none);
         let Counts { total, by_tenant } = pool(Standing::Sampled);
         let (own, shared) = (Room::UNBOUNDED, Room::UNBOUNDED);
-        let mut room = Room { own, shared, series: 0, bound: Bound::Writer, global: None };
+        let mut room = Room { own, shared, series: 0, bound: Bound::Writer, reached: None };
         let census = by_tenant.get(tenant).unwrap_or(&no_series);
         if !census.is_raised_by(claim) {
             return room;
         }
         room.series = census.peak(claim);
-        let seed = treering_core::Tenant::from_stored(tenant).seed();
+        let seed = seed_of(tenant);
         let limits = self.overrides.of(seed);
         let limit = limits.series.unwrap_or(self.per_tenant).min(self.affordable);
         room.own = limit.saturating_sub(room.series);
@@ -317,11 +347,12 @@ impl SeriesLimit {
             // It is in memory already, and must not end for what another tenant began meanwhile.
             return room;
         }
-        let expected =
-            pool(Standing::Expected).by_tenant.get(tenant).map_or(0, |own| own.peak(claim));
+        let seeded =
+            |standing| pool(standing).by_tenant.get(tenant).map_or(0, |own| own.peak(claim));
+        let expected = seeded(Standing::Expected);
         room.own = room.own.saturating_sub(expected.saturating_sub(limit));
         if let Some(limit) = limits.global_series.filter(|_| claim.is_some()) {
-            self.within_grant(&mut room, (epoch, seed), limit, expected);
+            self.within_grant(&mut room, (epoch, seed), limit, expected + seeded(Standing::Silent));
         }
         let beside =
             |all: usize| self.affordable.saturating_sub((2 * all + room.series).div_ceil(3));
@@ -354,6 +385,10 @@ impl SeriesLimit {
             by_tenant.remove(tenant);
         }
     }
+}
+
+fn seed_of(tenant: &str) -> u64 {
+    treering_core::Tenant::from_stored(tenant).seed()
 }
 
 /// Its counts are by [`Standing`].
@@ -463,8 +498,15 @@ impl Drop for Tenants {
     fn drop(&mut self) {
         let Some(epoch) = self.epoch else { return };
         for Tenant { name, told, .. } in &self.all {
+            let (quota, turn) = ((epoch, seed_of(name)), self.limit.turn_to_spend(name));
             for (standing, told) in STANDINGS.into_iter().zip(told) {
                 self.limit.add(Pool { epoch, standing }, name, told, -1);
+            }
+            if turn.is_some() {
+                let mut quotas = self.limit.quotas.lock();
+                quotas.grants.remove(&quota);
+                quotas.spent.remove(&quota);
+                quotas.void.push(quota);
             }
         }
     }
@@ -477,7 +519,6 @@ pub struct Claims {
     /// Each with what had been granted by then.
     rooms: HashMap<Claim, (Room, Granted)>,
     granted: Granted,
-    runaways: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -501,46 +542,27 @@ impl Claims {
             Room::UNBOUNDED => now.starts == then.starts,
             left => now.all - then.all < left,
         };
-        let (room, then) = self.rooms.get(&claim).filter(holds).copied().unwrap_or_else(|| {
+        let room = self.rooms.get(&claim).filter(holds).map(|own| own.0).unwrap_or_else(|| {
             let room = tenants.room(tenant, Some(claim));
             self.rooms.insert(claim, (room, now));
-            (room, now)
+            room
         });
+        if let Some(limit) = room.reached {
+            tenants.tell(tenant);
+            let size =
+                |name| tenants.limit.series_of(tenants.epoch.unwrap_or_default(), tenant, name);
+            if names.into_iter().flatten().any(|name| size(name) >= runaway_from(limit)) {
+                return Err(Room { own: 0, bound: Bound::Runaway(limit), ..room });
+            }
+        }
         if room.left() == 0 {
             return Err(room);
         }
         if !claim.goes_on {
-            if self.is_runaway((tenants, tenant), names, room, now.all - then.all) {
-                return Err(Room { own: 0, bound: Bound::Runaway, ..room });
-            }
             tenants.recall(tenant, claim.first);
         }
         self.note(!claim.goes_on);
         Ok(())
-    }
-
-    /// So many series have been `granted` since the `room` was known.
-    fn is_runaway(
-        &mut self,
-        (tenants, tenant): (&mut Tenants, &str),
-        names: Names,
-        room: Room,
-        granted: usize,
-    ) -> bool {
-        let Some((left, writers)) = room.global else { return false };
-        let left = left.saturating_sub(granted) / writers.min(WRITERS_PER_METRIC);
-        let most = left.saturating_mul(RUNAWAY_PER_LEFT).max(LEAST_RUNAWAY);
-        let pool = Pool { epoch: tenants.epoch.unwrap_or_default(), standing: Standing::Sampled };
-        room.series + granted >= most
-            && names.into_iter().flatten().any(|name| {
-                if !self.runaways.contains(&name) {
-                    tenants.tell(tenant);
-                    self.runaways.extend(
-                        (tenants.limit.series_of(pool, tenant, name) >= most).then_some(name),
-                    );
-                }
-                self.runaways.contains(&name)
-            })
     }
 
     /// Notes a series that counts at more ticks than it did.

@@ -101,6 +101,7 @@ struct State {
 
 pub struct SampleTable {
     files: Files,
+    limit: Arc<SeriesLimit>,
     /// Held by a write until its record has its place in the log, so that the log has records in
     /// the order they were staged. `state` cannot do this, because a log may call `freeze` under a
     /// lock that `append` takes.
@@ -139,12 +140,13 @@ impl SampleTable {
         limit: Arc<SeriesLimit>,
         fetch_budget: FetchBudget,
     ) -> Result<Self> {
-        let state = recover::state(&files.passing(), &list, limit).await?;
+        let state = recover::state(&files.passing(), &list, limit.clone()).await?;
         let generations = Generations { frozen: None, active: state.active.shared(), list };
         let (appending, staged, hidden, series_bytes) = Default::default();
         let (state, generations) = (Mutex::new(state), ArcSwap::from_pointee(generations));
         let table = Self {
             files,
+            limit,
             appending,
             state,
             staged,
@@ -173,15 +175,15 @@ impl SampleTable {
         log: &dyn Log,
     ) -> Result<Progress> {
         let _appending = self.appending.lock();
+        let may_add = part.labelled.len() > part.seeds.len();
+        let _spending = may_add.then(|| self.limit.turn_to_spend(part.tenant));
         let (mut state, generations) = (self.state.lock(), self.generations.load_full());
         if state.active.chunks.is_full() {
             return Err(Error::Unavailable("flushes of metrics are behind".into()));
         }
         state.names = None;
-        if state.tenants.epoch.is_none() {
-            state.enter_epoch(log.epoch());
-        }
-        if part.labelled.len() > part.seeds.len() {
+        state.enter_epoch(log.epoch());
+        if may_add {
             state.make_room(part, generations.frozen.is_some(), &self.staged);
         }
         findings.follow(&generations.list);
@@ -417,6 +419,10 @@ impl Table for SampleTable {
     fn memory_bytes(&self) -> usize {
         let unflushed: usize = self.generations.load().iter().map(|own| own.memory_bytes()).sum();
         self.series_bytes() + unflushed
+    }
+
+    fn count_series(&self, epoch: u32) {
+        self.state.lock().enter_epoch(epoch);
     }
 
     fn series_bytes(&self) -> usize {

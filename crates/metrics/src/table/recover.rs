@@ -198,9 +198,12 @@ impl State {
         Ok(names)
     }
 
-    /// Ends recovery. A series of which it met no sample may only have been seeded. The files do
+    /// Ends recovery, once. A series of which it met no sample may only have been seeded. The files do
     /// not say when a series was idle, so each counts from its newest sample.
     pub fn enter_epoch(&mut self, epoch: u32) {
+        if self.tenants.epoch.is_some() {
+            return;
+        }
         self.tenants.epoch = Some(epoch);
         for slot in 0..self.series.count() as u32 {
             let hot = self.series.hot_mut(slot);

@@ -312,7 +312,7 @@ pub async fn keep_following(node: Node, overrides: Overrides, samples: MetricsEn
             if policy.version > overrides.policy().version {
                 overrides.set_policy(policy);
             }
-            if has_quotas && let Ok(grants) = node.ask_for_quotas(samples.limit().uses()).await {
+            if has_quotas && let Ok(grants) = node.ask_for_quotas(|| samples.limit().uses()).await {
                 samples.limit().set_grants(grants);
             }
         }

@@ -164,37 +164,70 @@ fn load_limits(cluster: &Cluster, text: &str) {
     ]);
 }
 
+/// Sends `count` series, spread over so many metrics and jobs.
+fn send_spread(url: &str, name: &str, spread: (usize, usize), count: usize) -> (u16, String) {
+    let one = |at: usize| {
+        let [name, job] = [spread.0, spread.1].map(|all| format!("{name}{}", at % all));
+        let labels = [("__name__", &*name), ("job", &job), ("user", &at.to_string())];
+        series(&labels, &[(now_millis(), 1.0)])
+    };
+    deliver(remote_write(url, (0..count).map(one).collect()))
+}
+
+fn count_spread(url: &str) -> usize {
+    only_value(&promql(url, "count({user!=''})", now_millis())) as usize
+}
+
+/// Gives the time of the cutover.
+fn scale(url: &str, ranges: &str) -> i64 {
+    treering(&["scale", ranges, "--url", url]);
+    let status: Value =
+        serde_json::from_str(&treering(&["status", "--json", "--url", url])).unwrap();
+    status["epochs"].as_array().unwrap().last().unwrap()["start"].as_i64().unwrap() / 1_000_000
+}
+
 #[test]
 fn a_limit_on_series_holds_for_three_writers_and_through_a_cutover_and_contains_a_runaway() {
     let cluster = Cluster::start(3, &[("TREERING_MAX_FUTURE", "10s")]);
     load_limits(&cluster, "limits: {max_global_series_per_user: 20000}");
     let url = cluster.url(1);
-    let send = |name: &str, (metrics, jobs): (usize, usize), count: usize| {
-        let one = |at: usize| {
-            let [name, job] = [metrics, jobs].map(|all| format!("{name}{}", at % all));
-            series(
-                &[("__name__", &name), ("job", &job), ("user", &at.to_string())],
-                &[(now_millis(), 1.0)],
-            )
-        };
-        deliver(remote_write(url, (0..count).map(one).collect()))
-    };
-    let count = || only_value(&promql(url, "count({user!=''})", now_millis())) as usize;
+    let send = |name, spread, count| send_spread(url, name, spread, count);
     // All of it fits, although it lies on few writers.
-    assert_eq!(send("bad", (1, 1), 15_000), (204, String::new()));
-    assert!(send("bad", (1, 1), 40_000).1.contains("keeps the rest for smaller metrics"));
-    assert!((17_000..19_700).contains(&count()), "{}", count());
+    assert_eq!(send("bad", (1, 1), 19_900), (204, String::new()));
+    assert!(send("bad", (1, 1), 40_000).1.contains("only smaller metrics"));
+    assert_eq!(count_spread(url), 20_000);
     assert_eq!(send("up", (1, 100), 100), (204, String::new()));
+    assert_eq!((send("bad", (1, 1), 40_000).0, count_spread(url)), (400, 20_100));
     assert!(send("wide", (500, 499), 9000).1.contains("max_global_series_per_user"));
-    assert_eq!(count(), 20_000);
-    treering(&["scale", "5", "--url", url]);
-    let status: Value =
-        serde_json::from_str(&treering(&["status", "--json", "--url", url])).unwrap();
-    let cutover = status["epochs"].as_array().unwrap().last().unwrap()["start"].as_i64().unwrap();
-    while now_millis() < cutover / 1_000_000 + 3000 {
+    assert_eq!(count_spread(url), 22_000);
+    let cutover = scale(url, "5");
+    while now_millis() < cutover + 3000 {
         assert_eq!(send("wide", (500, 499), 9000).0, 400);
     }
-    assert_eq!((send("up", (1, 100), 100).0, count()), (204, 20_000));
+    assert_eq!((send("up", (1, 100), 100).0, count_spread(url)), (204, 22_000));
+}
+
+#[test]
+fn a_limit_on_series_holds_through_a_kill_a_handoff_and_a_cutover() {
+    let cluster = Cluster::start(4, &[("TREERING_MAX_FUTURE", "10s")]);
+    load_limits(&cluster, "limits: {max_global_series_per_user: 6000}");
+    let url = cluster.url(3);
+    assert_eq!((send_spread(url, "old", (500, 499), 9000).0, count_spread(url)), (400, 6000));
+    let press_until = |millis: i64| {
+        while now_millis() < millis {
+            // One metric, so that most databases get no write.
+            assert_eq!(send_spread(url, "new", (1, 499), 500).0, 400);
+        }
+        assert_eq!(count_spread(url), 6000);
+    };
+    for (node, fault) in [(0, Signal::KILL), (1, Signal::TERM)] {
+        signal(cluster.nodes[node].pid, fault);
+        press_until(now_millis() + 8000);
+    }
+    let cutover = scale(url, "5");
+    press_until(cutover + 1000);
+    signal(cluster.nodes[2].pid, Signal::KILL);
+    press_until(cutover + 8000);
 }
 
 #[test]
