@@ -19,6 +19,8 @@ const HAND_OVER_WITHIN: Duration = Duration::from_secs(16);
 const AWAIT_HANDOFFS_FOR: Duration = Duration::from_secs(80);
 const FLUSH_WITHIN: Duration = Duration::from_secs(5);
 const LEAVE_WITHIN: Duration = Duration::from_secs(3);
+/// A slow node leaves its load balancer if so many others share its requests.
+const WELL_PER_SLOW: usize = 5;
 
 impl Node {
     /// Whether this node can take writes and reads now, or else why not.
@@ -46,6 +48,8 @@ impl Node {
             "it cannot read the map from the object store"
         } else if cordon == Some(Cordon::Store) && others_serve(&map, cx.config.roles) {
             "the object store fails its requests, or is slow for them, and not for other nodes"
+        } else if cordon == Some(Cordon::Slow) && can_be_spared(&map, cx.config.roles) {
+            "it is much slower than the other nodes"
         } else if !map.members.contains_key(&cx.id) {
             "no coordinator has admitted it yet"
         } else if !cx.links.are_all_proven(&map) {
@@ -93,6 +97,13 @@ impl Node {
         let has_left = |map: &Map| !map.members.contains_key(&cx.id);
         let _ = timeout(LEAVE_WITHIN, cx.view.until(has_left)).await;
     }
+}
+
+/// Whether the members that are well can carry the requests of all that are cordoned, even at a peak.
+fn can_be_spared(map: &Map, own: Roles) -> bool {
+    let alike = || map.members.values().filter(|member| member.roles == own);
+    let cordoned = alike().filter(|member| member.cordon.is_some()).count();
+    own.gateway && alike().filter(|member| !member.leaving).count() >= cordoned * WELL_PER_SLOW
 }
 
 /// Whether members that are well take the requests that a node of these roles would.

@@ -100,7 +100,8 @@ fn half_of_twelve_writers_own_evenly_and_so_do_half_of_48_within_20_s() {
                 join_all(world.hosts()[12..].iter().map(leave).collect::<Vec<_>>()).await;
                 world.hosts()[12..].iter().for_each(|host| host.kill());
                 sleep(seconds(30)).await;
-                assert!(matches!(cluster.spread(), (6..=12, ..1.2)), "{:?}", cluster.spread());
+                assert!(matches!(cluster.spread(), (6, ..1.2)), "{:?}", cluster.spread());
+                assert_eq!(cluster.total(|own| own.handoffs) - moved, 36, "nor on the way back");
             };
             cluster.under_skewed_load(story).await;
             let longest = clients.history.lock().waits.iter().copied().max().unwrap();

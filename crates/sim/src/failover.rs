@@ -298,7 +298,7 @@ fn a_cordon_for_the_store_is_lifted_within_26_s_however_long_each_good_probe_tak
         slow_by(5000..8000);
         cluster.longest_wait(until_cordoned_is(true)).await;
         assert!(is_cordoned(), "seed {seed}");
-        slow_by(200..300);
+        slow_by(300..400);
         until_cordoned_is(false).await
     };
     assert!(worst_of("a store cordon is lifted", scenario) <= seconds(26));

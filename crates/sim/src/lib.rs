@@ -40,6 +40,7 @@ mod promotion;
 mod recovery;
 mod retention;
 mod scale;
+mod seeds;
 mod settings;
 mod slow_nodes;
 mod store;

@@ -75,6 +75,37 @@ fn a_writer_whose_store_is_600_ms_slower_is_relieved() {
 }
 
 #[test]
+fn so_is_one_with_a_third_of_its_time_and_a_store_that_is_300_ms_slower() {
+    let late_for = time_to_relief("a crowded host", async |cluster, victim| {
+        cluster.world.store.faults.lock().slow.insert(victim.machine, (300..301, true));
+        loop {
+            victim.pause();
+            sleep(Duration::from_millis(60)).await;
+            victim.resume();
+            sleep(Duration::from_millis(30)).await;
+        }
+    });
+    assert!(late_for <= seconds(2));
+}
+
+#[test]
+fn a_mildly_slow_one_is_found_too_and_is_given_nothing_until_it_is_well() {
+    for seed in 0..6 {
+        simulate(async {
+            let cluster = Cluster::usual(seed, 5).await;
+            let (faults, victim) = (&cluster.world.store.faults, cluster.other_than_coordinator());
+            cluster.clients.avoided.lock().insert(victim.machine);
+            faults.lock().slow.insert(victim.machine, (200..201, true));
+            assert!(cluster.last_late_write(seconds(40)).await < seconds(5), "seed {seed}");
+            assert_eq!(cluster.cordons(), [(victim.machine, Cordon::Slow)]);
+            faults.lock().slow.clear();
+            sleep(seconds(35)).await;
+            assert_eq!(cluster.owners().len(), 5);
+        });
+    }
+}
+
+#[test]
 fn so_is_one_that_stops_for_a_second_in_three() {
     let late_for = time_to_relief("a stutter", async |_, victim| {
         loop {

@@ -317,6 +317,10 @@ impl Table for ToyTable {
         Ok(())
     }
 
+    fn seeds(&self, since: u32) -> (treering_core::Seeds, u32) {
+        super::seeds::read(since)
+    }
+
     fn freeze(&self) {
         let mut head = self.0.lock();
         assert!(head.frozen.is_empty(), "the last flush is committed before the next freeze");

@@ -6,9 +6,11 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{TryStreamExt, future::try_join_all};
-use tokio::time::Instant;
-use treering_context::within;
-use treering_core::{Batch, DatabaseId, Result, Timestamp, nanos};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep_until, timeout_at},
+};
+use treering_core::{Batch, DatabaseId, Result, Seeds, Timestamp, nanos};
 use treering_log::Packed;
 use treering_map::{Epoch, Map, message::Target, timers::WRITE_DEADLINE};
 
@@ -16,8 +18,13 @@ use super::{Gateway, Part, route::Split};
 
 /// A database that could not be seeded in time is still tried for so long after the cutover.
 const LAST_UNTIL: Duration = Duration::from_secs(60);
-/// Each takes a slot of the log, so this paces a node to about 100,000 series a second.
-const BATCHES_AT_ONCE: usize = 16;
+/// A batch is answered a tick and a PUT later, so this holds a node to about 100,000 series a second.
+const MOST_IN_FLIGHT: u32 = 32 << 10;
+/// Seeds compete with writes for the takers' ticks, so they are spread over half of the time that is
+/// left. But they go no slower than this.
+const LONGEST_PER_SERIES: Duration = Duration::from_micros(100);
+/// Timers are coarser than a small batch's time, so this much of a delay is made up for.
+const CATCH_UP: Duration = Duration::from_millis(100);
 
 /// One old range's rows go to a few new ones.
 fn parts(next: &Epoch, batch: &dyn Batch) -> Vec<Part> {
@@ -45,31 +52,67 @@ impl Gateway {
         loop {
             let map = self.cx.view.map();
             sent.retain(|target: &Target, _| map.grants(target.database, target.token));
-            let open = self.writer.open_databases().into_iter();
-            for (target, database) in
-                Vec::from_iter(open.map(|own| (own.0, Arc::downgrade(&own.1))))
-            {
-                let Some(next) = seeded_epoch(&map, target.database) else { continue };
+            let seeded = |(target, database): (Target, _)| {
+                Some((target, Arc::downgrade(&database), seeded_epoch(&map, target.database)?))
+            };
+            let mut left =
+                Vec::from_iter(self.writer.open_databases().into_iter().filter_map(seeded));
+            while let Some((target, database, next)) = left.pop() {
                 let since = sent.entry(target).or_default();
                 let Some((seeds, until)) = database.upgrade().map(|own| own.seeds(*since)) else {
                     continue;
                 };
-                let send = async |batch: Box<dyn Batch>| self.deliver_all(next, &*batch).await;
-                match seeds.try_for_each_concurrent(BATCHES_AT_ONCE, send).await {
-                    Ok(()) => *since = until,
-                    Err(error) => {
-                        tracing::warn!(database = %target.database, %error, "seeding the next epoch failed");
-                    }
+                let notice = next.start.0.saturating_sub(self.cx.view.map().time.0).max(0) as u64;
+                let turn = Duration::from_nanos(notice / 2 / (left.len() as u64 + 1));
+                let pace = LONGEST_PER_SERIES.min(turn / until.saturating_sub(*since).max(1));
+                // The next owner of a database that has moved starts over.
+                let is_needless = |map: &Map| {
+                    !map.grants(target.database, target.token)
+                        || seeded_epoch(map, target.database).is_none()
+                };
+                tokio::select! {
+                    biased;
+                    _ = self.cx.view.until(is_needless) => {}
+                    outcome = self.send_seeds(next, seeds, pace) => match outcome {
+                        Ok(()) => *since = until,
+                        Err(error) => {
+                            tracing::warn!(database = %target.database, %error, "seeding the next epoch failed");
+                        }
+                    },
                 }
             }
             self.cx.view.until(|newer| newer.generation > map.generation).await;
         }
     }
 
-    async fn deliver_all(&self, next: &Epoch, batch: &dyn Batch) -> Result<()> {
-        let parts = parts(next, batch);
-        let until = Instant::now() + WRITE_DEADLINE;
-        let all = try_join_all(parts.iter().map(|part| self.deliver(batch, part, None, until)));
-        within(WRITE_DEADLINE, "the next epoch's owners", all).await?.map(drop)
+    /// Takes `pace` for each series.
+    async fn send_seeds(&self, next: &Epoch, seeds: Seeds, pace: Duration) -> Result<()> {
+        let (room, mut due_at) = (&Semaphore::new(MOST_IN_FLIGHT as usize), Instant::now());
+        let paced = seeds.and_then(|batch| {
+            let series = MOST_IN_FLIGHT.min(batch.places().len() as u32);
+            let leaves_at = due_at.max(Instant::now() - CATCH_UP);
+            due_at = leaves_at + pace * series;
+            async move {
+                sleep_until(leaves_at).await;
+                Ok((batch, room.acquire_many(series).await))
+            }
+        });
+        let send = async |(batch, _room): (Box<dyn Batch>, _)| {
+            let parts = parts(next, &*batch);
+            try_join_all(parts.iter().map(|part| self.deliver_seeds(&*batch, part))).await.map(drop)
+        };
+        paced.try_for_each_concurrent(None, send).await
+    }
+
+    /// Sends a part again for as long as its owner is busy or changing.
+    async fn deliver_seeds(&self, batch: &dyn Batch, part: &Part) -> Result<()> {
+        loop {
+            let deadline = Instant::now() + WRITE_DEADLINE;
+            match timeout_at(deadline, self.deliver(batch, part, None, deadline)).await {
+                Ok(Err(error)) if error.is_transient() => sleep_until(deadline).await,
+                Ok(outcome) => return outcome.map(drop),
+                Err(_) => {}
+            }
+        }
     }
 }

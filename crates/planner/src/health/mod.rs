@@ -15,6 +15,8 @@ use treering_map::{Cordon, Map, MemberId, health::Probe};
 /// A member's longest delay counts against its being a control for one to two of these. So the last
 /// to recover from an outage is not compared with the first.
 const MEMORY: Duration = Duration::from_secs(8);
+/// A writer's usual delay is its average over about this long.
+const USUAL_OVER: Duration = Duration::from_secs(4);
 /// A writer is a control only if it has answered this recently.
 const MEANWHILE: Duration = Duration::from_millis(600);
 /// The probation of a member that was an outlier this recently doubles, up to so many times.
@@ -35,7 +37,7 @@ enum Work {
 }
 
 struct Rule {
-    /// A shorter delay is never late. With a tick, 400 ms is already past the target for a write.
+    /// A shorter delay is never late. With a tick, 240 ms is already past the target for a write.
     harmless: Duration,
     /// How much late time makes an outlier.
     tolerated: Duration,
@@ -50,10 +52,10 @@ struct Rule {
 impl Work {
     fn rule(self) -> Rule {
         let (harmless, tolerated, probation, varies_with_load, cordon) = match self {
-            Self::Writes => (400, 600, 20_000, true, Cordon::Slow),
+            Self::Writes => (240, 600, 20_000, true, Cordon::Slow),
             Self::Running => (400, 1100, 20_000, true, Cordon::Slow),
             Self::Pings => (400, 1900, 3000, false, Cordon::Unreachable),
-            Self::Probe(Probe::Write) => (500, 1800, 20_000, false, Cordon::Store),
+            Self::Probe(Probe::Write) => (610, 1800, 20_000, false, Cordon::Store),
             Self::Probe(Probe::Listing) => (2400, 6000, 20_000, false, Cordon::Store),
         };
         let [harmless, tolerated, probation] =
@@ -80,6 +82,9 @@ struct Record {
     late_for: Duration,
     /// The longest delays of this period of [`MEMORY`] and of the one before.
     longest: [Duration; 2],
+    /// A moving average, and the last delay.
+    usual: Duration,
+    last: Duration,
     read_at: Duration,
     /// When the last reading was taken, if it was late.
     late_at: Option<Duration>,
@@ -93,6 +98,8 @@ impl Record {
     /// Returns the longest recent delay.
     fn note(&mut self, delay: Duration, now: Duration) -> Duration {
         let period = |time: Duration| time.as_secs() / MEMORY.as_secs();
+        let kept = (-(now - self.read_at).div_duration_f64(USUAL_OVER)).exp();
+        (self.usual, self.last) = (self.usual.mul_f64(kept) + delay.mul_f64(1.0 - kept), delay);
         let [current, previous] = self.longest;
         self.longest = match period(now) - period(std::mem::replace(&mut self.read_at, now)) {
             0 => [current.max(delay), previous],
@@ -106,9 +113,27 @@ impl Record {
 struct Outlier {
     work: Work,
     since: Duration,
+    /// A cordon lasts for a probation from then.
     late_at: Duration,
+    /// It is given nothing for as long after a probe has shown that it would make writes late.
+    unfit_at: Duration,
     doublings: u32,
     is_cordoned: bool,
+}
+
+impl Outlier {
+    fn new(work: Work, doublings: u32, now: Duration) -> Self {
+        Self { work, since: now, late_at: now, unfit_at: now, doublings, is_cordoned: false }
+    }
+
+    fn probation(&self) -> Duration {
+        self.work.rule().probation * (1 << self.doublings)
+    }
+
+    /// Whether it has yet to pass the test that it failed.
+    fn needs_cordon(&self, now: Duration) -> bool {
+        self.work == Work::Writes || now < self.late_at + self.probation()
+    }
 }
 
 #[derive(Default)]
@@ -134,10 +159,7 @@ impl Health {
             Some(Cordon::Slow) => Work::Writes,
             None => return,
         };
-        self.outliers.insert(
-            id,
-            Outlier { work, since: now, late_at: now, doublings: 0, is_cordoned: true },
-        );
+        self.outliers.insert(id, Outlier { is_cordoned: true, ..Outlier::new(work, 0, now) });
     }
 
     pub fn is_outlier(&self, id: MemberId) -> bool {
@@ -165,37 +187,45 @@ impl Health {
             .records
             .iter()
             .filter(|&(&(_, own), record)| own == work && record.read_at >= since);
-        let mut longest = Vec::from_iter(peers.map(|(&(id, _), record)| {
-            // A member that has lately stopped is no control, though no work may have met that.
-            let stall = (work == Work::Writes).then(|| self.record(id, Work::Running).longest(now));
-            record.longest(now).max(stall.unwrap_or_default())
+        let mut controls = Vec::from_iter(peers.map(|(&(id, _), record)| {
+            match work {
+                // A member that has lately stopped is no control, though no write may have met that.
+                Work::Writes => record
+                    .usual
+                    .max(record.last * 5 / 8)
+                    .max(self.record(id, Work::Running).longest(now)),
+                _ => record.longest(now),
+            }
         }));
-        if longest.len() < 2 {
+        if controls.len() < 2 {
             return;
         }
         let control =
-            if rule.varies_with_load { median(&mut longest) } else { longest.into_iter().min() };
-        let limit = rule.harmless.max(control.unwrap_or_default() * 2);
+            if rule.varies_with_load { median(&mut controls) } else { controls.into_iter().min() };
+        let control = control.unwrap_or_default();
+        let limit = rule.harmless.max(control * 2);
         for &Reading { member, delay, span, is_excused } in readings {
             let Record { late_for, late_at, .. } = self.records.entry((member, work)).or_default();
             // A writer that is far behind replies seldom, and has been late in between too.
             let between =
                 late_at.take().map_or(Duration::ZERO, |at| (now - at).min(rule.tolerated));
             tracing::trace!(?work, %member, ?delay, ?limit, is_excused, ?late_for, "a reading");
-            // Writes that are only a little late must be so more often.
-            let is_nearly_late = work == Work::Writes && delay > limit * 5 / 8;
-            if delay <= limit && !is_nearly_late || is_excused {
+            if work == Work::Probe(Probe::Write)
+                && delay > Work::Writes.rule().harmless.max(control * 3 / 2)
+            {
+                self.outliers.entry(member).and_modify(|own| own.unfit_at = now);
+            }
+            if delay <= limit || is_excused {
                 let forgiven = if rule.varies_with_load { span / 8 } else { Duration::MAX };
                 *late_for = late_for.saturating_sub(forgiven);
                 continue;
             }
+            // A slot that is a little late makes only the first writes of its tick late.
             let span = match work {
-                _ if delay <= limit => span / 2,
-                Work::Writes => span.max(between),
+                Work::Writes => span.max(between).min((delay - limit) * 2),
                 _ => span,
             };
-            (*late_for, *late_at) =
-                (rule.tolerated.min(*late_for + span), (delay > limit).then_some(now));
+            (*late_for, *late_at) = (rule.tolerated.min(*late_for + span), Some(now));
             if let Some(outlier) = self.outliers.get_mut(&member) {
                 outlier.late_at = now;
                 // Late writes have many causes, and any other test tells more.
@@ -205,9 +235,7 @@ impl Health {
             } else if *late_for == rule.tolerated {
                 let before = self.recovered.remove(&member);
                 let doublings = before.map_or(0, |(_, times)| MOST_DOUBLINGS.min(times + 1));
-                let (since, late_at, is_cordoned) = (now, now, false);
-                self.outliers
-                    .insert(member, Outlier { work, since, late_at, doublings, is_cordoned });
+                self.outliers.insert(member, Outlier::new(work, doublings, now));
             }
         }
     }
@@ -220,7 +248,8 @@ impl Health {
         });
         self.recovered.retain(|_, (at, _)| now < *at + RELAPSE_WITHIN);
         self.outliers.retain(|&id, own| {
-            let is_well = now >= own.late_at + own.work.rule().probation * (1 << own.doublings);
+            let is_well = now >= own.late_at.max(own.unfit_at) + own.probation();
+            own.is_cordoned &= own.needs_cordon(now);
             if is_well {
                 tracing::info!(address = map.address(id), "a slow member is well again");
                 self.recovered.insert(id, (now, own.doublings));
@@ -232,7 +261,8 @@ impl Health {
 
         let cordoned = self.outliers.values().filter(|own| own.is_cordoned).count();
         let mut room = (map.members.len() / CORDON_ONE_IN).max(1).saturating_sub(cordoned);
-        let mut waiting = Vec::from_iter(self.outliers.iter_mut().filter(|own| !own.1.is_cordoned));
+        let is_waiting = |own: &Outlier| !own.is_cordoned && own.needs_cordon(now);
+        let mut waiting = Vec::from_iter(self.outliers.iter_mut().filter(|own| is_waiting(own.1)));
         waiting.sort_by_key(|(_, own)| own.since);
         let mut newly = Vec::new();
         for (&id, own) in waiting {

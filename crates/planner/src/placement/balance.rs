@@ -10,7 +10,7 @@ use std::{
 
 use treering_map::{Holding, Lease, Map, MemberId, Placement, Token};
 
-use super::{SETTLE_IN, Writers, is_warm, loads::Loads, moves::Moves};
+use super::{SETTLE_IN, Writers, loads::Loads, moves::Moves, successor};
 use crate::{Roster, leases::may_follow};
 
 /// An owner's databases, counting those that are on their way to it but not those leaving it.
@@ -90,12 +90,9 @@ impl<'a> Balancer<'a> {
             && weights.iter().all(|&weight| weight == weights[0]);
         let first_owners = is_new.then(|| self.first_owners(map, index));
         needy.sort_by_key(|database| Reverse(weights[database.id.range as usize]));
-        for Placement { id, holding, .. } in needy {
+        for database @ Placement { id, holding, .. } in needy {
             let range = id.range as usize;
-            let can_take = |&member: &MemberId| {
-                self.roster.stays(map, member) && is_warm(map, self.roster, id, member)
-            };
-            let standby = holding.standby().map(|lease| lease.member).filter(can_take);
+            let standby = successor(map, self.roster, &database);
             let first = first_owners.as_ref().map(|owners| owners[range]);
             let Some(member) = standby.or(first).or_else(|| self.lightest(|_| true)) else {
                 return;

@@ -24,7 +24,7 @@ pub(crate) use owners::usual_owners;
 use replicas::Replicas;
 use standbys::Standbys;
 use treering_core::DatabaseId;
-use treering_map::{Holding, Map, MemberId, message::Progress};
+use treering_map::{Holding, Map, MemberId, Placement, message::Progress};
 
 use crate::Roster;
 
@@ -110,7 +110,8 @@ impl Placer {
         let wait = if is_opening || !self.moves.is_empty() { UNEVEN_FOR } else { JOINING_FOR };
         let has_changed = self.changed_at.take_if(|at| now >= *at + wait).is_some();
 
-        let present = databases().filter_map(|database| self.moves.destination(&database));
+        let present = databases()
+            .filter_map(|own| successor(map, roster, &own).or(self.moves.destination(&own)));
         let present = BTreeSet::from_iter(present.filter(|id| self.staying.contains(id)));
         let (count, is_resized) = self.owners.count(map, roster, &present, &self.staying, now);
         let owners =
@@ -125,6 +126,13 @@ impl Placer {
             self.uneven.take_if_lasted(is_uneven, UNEVEN_FOR, now) || has_changed || is_resized;
         live.into_iter().for_each(|index| balancer.rebalance(map, index, evens));
     }
+}
+
+/// The standby to which an owner that is leaving can hand a database at once.
+fn successor(map: &Map, roster: &Roster, database: &Placement) -> Option<MemberId> {
+    let (owner, standby) = (database.holding.owner()?, database.holding.standby()?.member);
+    let is_ready = roster.stays(map, standby) && is_warm(map, roster, database.id, standby);
+    (map.members.get(&owner)?.leaving && is_ready).then_some(standby)
 }
 
 /// Whether a member could take a database over, or answer its reads, without loading it.

@@ -55,7 +55,7 @@ impl Standbys {
             let is_standby = logs[id] > usize::from(next_owners.contains(id));
             *unpaired.entry(&map.members[id].zone).or_default() += i32::from(!is_standby);
         }
-        for owner in next_owners {
+        for &owner in &next_owners {
             let zone = &map.members[&owner].zone;
             let present = self.by_owner.get(&owner).copied();
             present.into_iter().for_each(|id| *logs.entry(id).or_default() -= 1);
@@ -65,7 +65,8 @@ impl Standbys {
                     && present.is_none_or(|old| steady_for >= SETTLE_IN && rank(id) < rank(old))
             });
             let best = others.min_by_key(|&(&id, steady_for)| {
-                (rank(id), Reverse((unpaired.get(&map.members[&id].zone), steady_for)))
+                let unpaired = unpaired.get(&map.members[&id].zone);
+                (rank(id), next_owners.contains(&id), Reverse((unpaired, steady_for)))
             });
             if let Some(standby) = best.map(|(&id, _)| id).or(present) {
                 self.by_owner.insert(owner, standby);
