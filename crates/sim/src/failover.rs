@@ -191,29 +191,42 @@ fn no_write_waits_over_7_s_when_a_node_is_cut_off_one_way() {
 }
 
 #[test]
-fn no_write_waits_over_7_s_on_the_side_of_a_split_that_keeps_the_bucket() {
-    for (kept, others_keep_bucket) in [(1, false), (3, false), (4, false), (6, false), (6, true)] {
-        let scenario = async |seed| {
-            let cluster = Cluster::usual(seed, 8).await;
-            let (world, first) = (&cluster.world, cluster.victim(seed).machine);
-            let lost: Vec<_> = (0..8 - kept).map(|offset| (first + offset) % 8).collect();
-            let split = || {
-                for &a in &lost {
-                    let others = (0..8).filter(|b| !lost.contains(b));
-                    world.cuts.lock().extend(others.flat_map(|b| [(a, b), (b, a)]));
-                    let clients =
-                        [(a, true), (a, false)].into_iter().filter(|_| !others_keep_bucket);
-                    world.store.faults.lock().cut_off.extend(clients);
-                }
-            };
-            let wait = cluster.wait_through(&lost, split).await;
-            let leases = cluster.leases();
-            sleep(seconds(20)).await;
-            assert_eq!(leases, cluster.leases(), "seed {seed}: the sides take turns");
-            wait
+fn no_write_waits_over_7_s_on_the_smaller_side_of_a_split_if_it_keeps_the_bucket() {
+    split_eight(1, false);
+    split_eight(3, false);
+}
+
+#[test]
+fn nor_on_the_half_that_keeps_it() {
+    split_eight(4, false);
+}
+
+#[test]
+fn nor_on_the_larger_side_whether_or_not_the_other_keeps_it_too() {
+    split_eight(6, false);
+    split_eight(6, true);
+}
+
+fn split_eight(kept: usize, others_keep_bucket: bool) {
+    let scenario = async |seed| {
+        let cluster = Cluster::usual(seed, 8).await;
+        let (world, first) = (&cluster.world, cluster.victim(seed).machine);
+        let lost: Vec<_> = (0..8 - kept).map(|offset| (first + offset) % 8).collect();
+        let split = || {
+            for &a in &lost {
+                let others = (0..8).filter(|b| !lost.contains(b));
+                world.cuts.lock().extend(others.flat_map(|b| [(a, b), (b, a)]));
+                let clients = [(a, true), (a, false)].into_iter().filter(|_| !others_keep_bucket);
+                world.store.faults.lock().cut_off.extend(clients);
+            }
         };
-        assert!(worst_of(&format!("{kept} of 8 are left"), scenario) <= seconds(7));
-    }
+        let wait = cluster.wait_through(&lost, split).await;
+        let leases = cluster.leases();
+        sleep(seconds(20)).await;
+        assert_eq!(leases, cluster.leases(), "seed {seed}: the sides take turns");
+        wait
+    };
+    assert!(worst_of(&format!("{kept} of 8 are left"), scenario) <= seconds(7));
 }
 
 #[test]
@@ -266,16 +279,21 @@ async fn slow_store(seed: u64, millis: Range<u64>, reads_too: bool) -> Duration 
 }
 
 #[test]
-fn a_node_whose_puts_fail_or_are_slow_loses_its_leases_within_15_s() {
-    let faults = [
-        ("no PUT ends", 600_000..600_001, false),
-        ("PUTs take 5 to 8 s", 5000..8000, false),
-        ("requests take 1 to 2 s longer", 1000..2000, true),
-    ];
-    for (name, millis, reads_too) in faults {
-        let scenario = async |seed| slow_store(seed, millis.clone(), reads_too).await;
-        assert!(worst_of(name, scenario) <= seconds(13));
-    }
+fn a_node_whose_puts_never_end_loses_its_leases_within_13_s() {
+    let scenario = async |seed| slow_store(seed, 600_000..600_001, false).await;
+    assert!(worst_of("no PUT ends", scenario) <= seconds(13));
+}
+
+#[test]
+fn so_does_one_whose_puts_take_5_to_8_s() {
+    let scenario = async |seed| slow_store(seed, 5000..8000, false).await;
+    assert!(worst_of("PUTs take 5 to 8 s", scenario) <= seconds(13));
+}
+
+#[test]
+fn and_one_whose_requests_all_take_1_to_2_s_longer() {
+    let scenario = async |seed| slow_store(seed, 1000..2000, true).await;
+    assert!(worst_of("requests take 1 to 2 s longer", scenario) <= seconds(13));
 }
 
 /// The last late probe, the probation, and a write of the map.
