@@ -132,7 +132,7 @@ impl Database {
     }
 
     /// Flushes all that has been applied so far.
-    pub(super) async fn flush_all(&self) {
+    pub async fn flush_all(&self) {
         let goals = self.state.update(|state| {
             state.tables.iter_mut().for_each(TableState::flush_now);
             state.tables.each_ref().map(|table| table.applied_bytes)

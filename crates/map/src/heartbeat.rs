@@ -28,6 +28,9 @@ pub struct Heartbeat {
     pub member: Member,
     /// It holds nothing any more, and wants to be taken off the map.
     pub gone: bool,
+    /// It is leaving, but first flushes what its successors would have to replay.
+    #[serde(default)]
+    pub is_flushing: bool,
     pub wall: Timestamp,
     /// How long ago the bucket last answered it.
     pub map_age: Duration,

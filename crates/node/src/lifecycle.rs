@@ -2,7 +2,8 @@
 
 use std::{sync::atomic::Ordering, time::Duration};
 
-use tokio::time::timeout;
+use futures::future::join_all;
+use tokio::time::{Instant, timeout, timeout_at};
 use treering_coordinator::Candidate;
 use treering_core::{Error, Result};
 use treering_map::{
@@ -19,6 +20,8 @@ const HAND_OVER_WITHIN: Duration = Duration::from_secs(16);
 const AWAIT_HANDOFFS_FOR: Duration = Duration::from_secs(80);
 const FLUSH_WITHIN: Duration = Duration::from_secs(5);
 const LEAVE_WITHIN: Duration = Duration::from_secs(3);
+/// A stopping node first flushes the databases that have this much unflushed.
+const SLOW_TO_REPLAY_BYTES: u64 = 8 << 20;
 /// A slow node leaves its load balancer if so many others share its requests.
 const WELL_PER_SLOW: usize = 5;
 
@@ -70,7 +73,14 @@ impl Node {
     /// The node can still route writes and reads afterwards, so that its last requests finish.
     pub async fn shutdown(&self) {
         let Parts { cx, writer, membership, .. } = &*self.0;
-        membership.start_leaving();
+        // This node's cores are free from now on, while those that stay have ever more to do.
+        let mut large = writer.open_databases();
+        large.retain(|(_, database)| database.usage().unflushed_bytes >= SLOW_TO_REPLAY_BYTES);
+        let deadline = Instant::now() + HAND_OVER_WITHIN;
+        membership.set_leaving(!large.is_empty());
+        let flushes = large.into_iter().map(async |(_, database)| database.flush_all().await);
+        let _ = timeout(HAND_OVER_WITHIN / 2, join_all(Vec::from_iter(flushes))).await;
+        membership.set_leaving(false);
         let has_handed_over = |map: &Map| {
             let mut leases = map.databases().flat_map(|database| database.holding.leases());
             let mut members = map.members.values();
@@ -79,7 +89,7 @@ impl Node {
                 && (leases.all(|lease| lease.member != cx.id)
                     || members.all(|member| member.leaving || !member.roles.writer))
         };
-        let _ = timeout(HAND_OVER_WITHIN, cx.view.until(has_handed_over)).await;
+        let _ = timeout_at(deadline, cx.view.until(has_handed_over)).await;
         // A standby that went away after its claim would cost the owner its lease too.
         let is_moving = |holding: Holding| {
             holding.is_moving() && holding.leases().any(|lease| lease.member == cx.id)

@@ -30,6 +30,7 @@ const CPU_MEMORIES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs
 #[derive(Default)]
 struct State {
     is_leaving: bool,
+    is_flushing: bool,
     is_gone: bool,
     wake: BTreeSet<DatabaseId>,
     waiting_record: Option<Timestamp>,
@@ -99,8 +100,10 @@ impl Membership {
         is_new
     }
 
-    pub fn start_leaving(&self) {
-        self.state.lock().is_leaving = true;
+    /// Its databases are handed over once it no longer `is_flushing`.
+    pub fn set_leaving(&self, is_flushing: bool) {
+        let mut state = self.state.lock();
+        (state.is_leaving, state.is_flushing) = (true, is_flushing);
         self.writer.news.notify_one();
     }
 
@@ -209,6 +212,7 @@ impl Candidate for Membership {
     fn describe(&self) -> Heartbeat {
         let (cx, config) = (&self.cx, &self.cx.config);
         let (leaving, address) = (self.is_leaving(), config.address.clone());
+        let is_flushing = self.state.lock().is_flushing;
         let [busy, lately_busy] = self.busy_shares();
         let held = self.writer.shared.budget.counted_bytes();
         let memory = held as f64 / config.memory_bytes.max(1) as f64;
@@ -225,6 +229,7 @@ impl Candidate for Membership {
                 ..Member::new(address, config.roles)
             },
             gone: self.is_gone(),
+            is_flushing,
             wall: cx.env.clock.wall(),
             map_age: cx.view.age(),
             delays: Delays {

@@ -259,6 +259,11 @@ impl Roster {
         map.members.get(&id).is_some_and(|member| !member.leaving) && !self.health.is_outlier(id)
     }
 
+    /// Whether a member that is leaving is still making its databases cheap to load.
+    pub(super) fn is_flushing(&self, id: MemberId) -> bool {
+        self.peers.get(&id).is_some_and(|peer| peer.last.is_flushing)
+    }
+
     /// The cores that each database's queries use, on all members together.
     pub(super) fn query_cores(&self) -> BTreeMap<DatabaseId, f32> {
         let mut sums = BTreeMap::new();

@@ -10,7 +10,7 @@ use std::{
 
 use treering_map::{Holding, Lease, Map, MemberId, Placement, Token};
 
-use super::{SETTLE_IN, Writers, loads::Loads, moves::Moves, successor};
+use super::{JOINING_FOR, SETTLE_IN, Writers, loads::Loads, moves::Moves, successor};
 use crate::{Roster, leases::may_follow};
 
 /// An owner's databases, counting those that are on their way to it but not those leaving it.
@@ -78,7 +78,9 @@ impl<'a> Balancer<'a> {
     /// Finds an owner for each vacant database of an epoch, and hands each leaver's over.
     pub fn fill(&mut self, map: &mut Map, index: usize) {
         let needs_one = |holding: Holding| match holding {
-            Holding::Owned { lease, is_moving: false, .. } => map.members[&lease.member].leaving,
+            Holding::Owned { lease, is_moving: false, .. } => {
+                map.members[&lease.member].leaving && !self.roster.is_flushing(lease.member)
+            }
             other => other == Holding::Vacant,
         };
         let mut needy: Vec<_> = map.databases_of(index).filter(|d| needs_one(d.holding)).collect();
@@ -161,8 +163,10 @@ impl<'a> Balancer<'a> {
         let weights = self.weigh(map, index);
         let weight = |database: &Placement| weights[database.id.range as usize];
         let mean = weights.iter().sum::<u64>() / self.owners.len().max(1) as u64;
-        let may_take =
-            |own: &Share| own.steady_for.0 >= SETTLE_IN && (evens || own.weight_in_epoch == 0);
+        let may_take = |own: &Share| match evens {
+            true => own.steady_for.0 >= SETTLE_IN,
+            false => own.steady_for.0 >= JOINING_FOR && own.weight_in_epoch == 0,
+        };
         if self.lightest(may_take).is_none() {
             return;
         }

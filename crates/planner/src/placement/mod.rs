@@ -23,16 +23,18 @@ use owners::Owners;
 pub(crate) use owners::usual_owners;
 use replicas::Replicas;
 use standbys::Standbys;
-use treering_core::DatabaseId;
-use treering_map::{Holding, Map, MemberId, Placement, message::Progress};
+use treering_core::{DatabaseId, nanos};
+use treering_map::{Holding, Map, MemberId, Placement, message::Progress, timers::MAP_WRITE_GAP};
 
 use crate::Roster;
 
 /// A member takes work from others only once it has been steady for this long.
 const SETTLE_IN: Duration = Duration::from_secs(2);
-/// Owners are evened once no writer has come or gone for this long. Until then a new one takes one
-/// database, or the first to join would have to pass most of its own on again.
+/// Owners are evened once all new writers have settled in. If more keep coming for this long, a new owner
+/// takes one database. With more, it would have to pass most of them on again.
 const JOINING_FOR: Duration = Duration::from_secs(4);
+/// An epoch that ends this soon would be over before a move had paid.
+const ENDS_SOON: Duration = Duration::from_secs(15);
 /// A move costs its taker a loading, so otherwise only an imbalance that lasts is evened.
 const UNEVEN_FOR: Duration = Duration::from_secs(30);
 /// And only while the median writer's demand is below this, with a third of its cores to spare.
@@ -67,13 +69,18 @@ pub(crate) struct Placer {
     /// The writers that stay, and when they last changed, unless owners have been evened since.
     staying: BTreeSet<MemberId>,
     changed_at: Option<Duration>,
+    /// How many owners there were when they were last evened. A standby that takes its owner's place
+    /// changes nobody's share.
+    evened_among: Option<usize>,
     uneven: Streak,
 }
 
 impl Placer {
     pub fn new(map: &Map, usual_load: u64, now: Duration) -> Self {
         let (standbys, replicas) = (Standbys::on(map), Replicas::on(map, now));
-        Self { loads: Loads::new(usual_load), standbys, replicas, ..Self::default() }
+        let owners = BTreeSet::from_iter(map.awake().filter_map(|own| own.holding.owner()));
+        let evened_among = Some(owners.len());
+        Self { loads: Loads::new(usual_load), evened_among, standbys, replicas, ..Self::default() }
     }
 
     /// `map` already has its new members, and the holdings that their reports call for.
@@ -105,17 +112,26 @@ impl Placer {
         // One that never opens must not stop the others from being evened.
         let is_opening = databases().any(|own| {
             own.holding.is_moving()
+                || own.holding.owner().is_some_and(|owner| map.members[&owner].leaving)
                 || !own.holding.lease().is_some_and(|lease| is_served(own.id, lease))
         });
-        let wait = if is_opening || !self.moves.is_empty() { UNEVEN_FOR } else { JOINING_FOR };
+        let has_settled = |id| writers.get(id).is_some_and(|&steady_for| steady_for >= SETTLE_IN);
+        let wait = match self.staying.iter().all(has_settled) {
+            _ if is_opening || !self.moves.is_empty() => UNEVEN_FOR,
+            true => MAP_WRITE_GAP,
+            false => JOINING_FOR,
+        };
         let has_changed = self.changed_at.take_if(|at| now >= *at + wait).is_some();
 
         let present = databases()
             .filter_map(|own| successor(map, roster, &own).or(self.moves.destination(&own)));
         let present = BTreeSet::from_iter(present.filter(|id| self.staying.contains(id)));
         let (count, is_resized) = self.owners.count(map, roster, &present, &self.staying, now);
+        let may_retire = has_changed || is_resized;
         let owners =
-            owners::choose(map, writers, present, count, &self.standbys, has_changed || is_resized);
+            owners::choose(map, writers, present.clone(), count, &self.standbys, may_retire);
+        self.evened_among.take_if(|count| *count != present.len() || owners != present);
+        let has_changed = has_changed && self.evened_among.replace(owners.len()).is_none();
 
         let mut balancer =
             Balancer::new(map, roster, &self.loads, &mut self.moves, writers, &owners);
@@ -124,7 +140,9 @@ impl Placer {
             && roster.median_demand(map) < CALM_DEMAND;
         let evens =
             self.uneven.take_if_lasted(is_uneven, UNEVEN_FOR, now) || has_changed || is_resized;
-        live.into_iter().for_each(|index| balancer.rebalance(map, index, evens));
+        let soon = map.time.plus_nanos(nanos(ENDS_SOON));
+        let lasting = live.into_iter().filter(|&index| map.epoch_time(index).end > soon);
+        lasting.for_each(|index| balancer.rebalance(map, index, evens));
     }
 }
 

@@ -73,7 +73,10 @@ pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys:
         let cold = holding.standby().filter(|lease| !is_warm(map, roster, id, lease.member));
         cold.into_iter().for_each(|lease| *loading.entry(lease.member).or_default() += 1);
     }
-    let owned = Vec::from_iter(map.awake().filter(|own| own.holding.owner().is_some()));
+    // A follower that began before a leaver's flush had ended would replay what that is to spare it.
+    let may_change =
+        |own: &Placement| own.holding.owner().is_some_and(|id| !roster.is_flushing(id));
+    let owned = Vec::from_iter(map.awake().filter(may_change));
     // The newest epochs take the writes, so they come first.
     for database @ Placement { id, holding, .. } in owned.into_iter().rev() {
         let taker = moves.0.get(&id).filter(|own| own.started_at.is_some()).map(|own| own.to);

@@ -38,8 +38,8 @@ impl Standbys {
     /// Gives each owner the writer with the fewest logs, in another zone if there is one. A standby
     /// is replaced only by a better one.
     pub fn pair(&mut self, map: &Map, roster: &Roster, writers: &Writers, moves: &Moves) {
-        let next_owners =
-            BTreeSet::from_iter(map.awake().filter_map(|own| moves.destination(&own)));
+        let next_owners = map.awake().filter_map(|own| moves.destination(&own));
+        let next_owners = BTreeSet::from_iter(next_owners.filter(|&id| !roster.is_flushing(id)));
         let mut owners = next_owners.clone();
         owners.extend(map.awake().filter_map(|own| own.holding.owner()));
         self.by_owner

@@ -97,6 +97,7 @@ impl Bench {
             unanswered_for: Duration::ZERO,
             member: Member::new(address, roles),
             gone: false,
+            is_flushing: false,
             wall: self.wall(),
             map_age: Duration::ZERO,
             delays: Default::default(),

@@ -67,6 +67,65 @@ fn half_of_the_writers_own_and_each_other_one_stands_by_for_one_log() {
 }
 
 #[test]
+fn writers_that_join_together_get_their_whole_shares_in_one_step() {
+    let mut bench = Bench::with_members(3);
+    bench.run(seconds(10));
+    let first = bench.stored.len();
+    bench.join(3..12);
+    bench.run(seconds(7));
+    bench.assert_half_own();
+    assert_eq!(bench.moves_since(first).iter().max(), Some(&6));
+}
+
+#[test]
+fn a_promotion_moves_nothing_else_and_no_owner_becomes_the_next_standby() {
+    let mut bench = Bench::with_members(12);
+    bench.run(seconds(20));
+    let [lost, _] = bench.pairs().pop_last().unwrap();
+    bench.adjust = Box::new(|_, beat| {
+        let load = if beat.from.0 == 0 { 3 << 19 } else { 1 << 20 };
+        beat.leases.iter_mut().for_each(|report| report.load_bytes_per_second = load);
+    });
+    bench.run(seconds(20));
+    let first = bench.stored.len();
+    bench.running.remove(&MemberId(lost));
+    bench.run(seconds(15));
+    assert_eq!(bench.moves_since(first).iter().sum::<usize>(), 8);
+    let pairs = bench.pairs();
+    assert!(pairs.iter().all(|[_, standby]| pairs.iter().all(|[owner, _]| owner != standby)));
+}
+
+#[test]
+fn nothing_loads_a_leavers_databases_until_it_has_flushed_and_each_then_moves_once() {
+    let mut bench = Bench::with_members(12);
+    bench.join(12..48);
+    bench.run(seconds(20));
+    let (first, before) = (bench.stored.len(), bench.pairs());
+    for is_flushing in [true, false] {
+        assert_eq!((bench.pairs(), bench.map().replicas.len()), (before.clone(), 0));
+        bench.adjust = Box::new(move |_, beat| {
+            beat.member.leaving = beat.from.0 >= 12;
+            beat.is_flushing = beat.member.leaving && is_flushing;
+        });
+        bench.run(seconds(8));
+    }
+    bench.running.retain(|id, _| id.0 < 12);
+    bench.run(seconds(20));
+    bench.assert_half_own();
+    assert_eq!(bench.moves_since(first).iter().sum::<usize>(), 36);
+}
+
+#[test]
+fn an_owner_that_stops_is_replaced_by_its_standby_alone() {
+    let mut bench = Bench::with_members(12);
+    bench.run(seconds(10));
+    let ([leaver, _], first) = (bench.pairs().pop_last().unwrap(), bench.stored.len());
+    bench.adjust = Box::new(move |_, beat| beat.member.leaving = beat.from.0 == leaver);
+    bench.run(seconds(20));
+    assert_eq!((bench.pairs().len(), bench.moves_since(first).iter().sum::<usize>()), (6, 8));
+}
+
+#[test]
 fn a_new_holder_has_loaded_a_database_before_its_standby_is_dismissed() {
     let mut bench = Bench::with_members(3);
     bench.join(3..12);
