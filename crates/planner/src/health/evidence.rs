@@ -47,8 +47,11 @@ impl Roster {
             heard.iter().filter(|last| has_store_trouble(last)).count() * 2 > heard.len();
         for last in heard.iter().filter(|last| are_most_slow || last.delays.is_throttled) {
             for work in [Work::Writes, Work::Probe(Probe::Write)] {
-                let record = self.health.records.entry((last.from, work)).or_default();
-                record.usual = record.note(Probe::Write.timeout(), now);
+                self.health
+                    .records
+                    .entry((last.from, work))
+                    .or_default()
+                    .note(Probe::Write.timeout(), now);
             }
             self.health.unsettled_at.insert(last.from, now);
         }

@@ -15,10 +15,10 @@ use treering_map::{Cordon, Map, MemberId, health::Probe};
 /// A member's longest delay counts against its being a control for one to two of these. So the last
 /// to recover from an outage is not compared with the first.
 const MEMORY: Duration = Duration::from_secs(8);
-/// A writer's usual delay is its average over about this long.
-const USUAL_OVER: Duration = Duration::from_secs(4);
 /// A writer is a control only if it has answered this recently.
 const MEANWHILE: Duration = Duration::from_millis(600);
+/// With a tick, a PUT that takes longer makes some writes late.
+const FIT_WITHIN: Duration = Duration::from_millis(250);
 /// The probation of a member that was an outlier this recently doubles, up to so many times.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
 const MOST_DOUBLINGS: u32 = 4;
@@ -37,7 +37,7 @@ enum Work {
 }
 
 struct Rule {
-    /// A shorter delay is never late. With a tick, 240 ms is already past the target for a write.
+    /// A shorter delay is never late. With a tick, 400 ms is already past the target for a write.
     harmless: Duration,
     /// How much late time makes an outlier.
     tolerated: Duration,
@@ -52,7 +52,7 @@ struct Rule {
 impl Work {
     fn rule(self) -> Rule {
         let (harmless, tolerated, probation, varies_with_load, cordon) = match self {
-            Self::Writes => (240, 600, 20_000, true, Cordon::Slow),
+            Self::Writes => (400, 600, 20_000, true, Cordon::Slow),
             Self::Running => (400, 1100, 20_000, true, Cordon::Slow),
             Self::Pings => (400, 1900, 3000, false, Cordon::Unreachable),
             Self::Probe(Probe::Write) => (610, 1800, 20_000, false, Cordon::Store),
@@ -82,9 +82,6 @@ struct Record {
     late_for: Duration,
     /// The longest delays of this period of [`MEMORY`] and of the one before.
     longest: [Duration; 2],
-    /// A moving average, and the last delay.
-    usual: Duration,
-    last: Duration,
     read_at: Duration,
     /// When the last reading was taken, if it was late.
     late_at: Option<Duration>,
@@ -98,8 +95,6 @@ impl Record {
     /// Returns the longest recent delay.
     fn note(&mut self, delay: Duration, now: Duration) -> Duration {
         let period = |time: Duration| time.as_secs() / MEMORY.as_secs();
-        let kept = (-(now - self.read_at).div_duration_f64(USUAL_OVER)).exp();
-        (self.usual, self.last) = (self.usual.mul_f64(kept) + delay.mul_f64(1.0 - kept), delay);
         let [current, previous] = self.longest;
         self.longest = match period(now) - period(std::mem::replace(&mut self.read_at, now)) {
             0 => [current.max(delay), previous],
@@ -187,21 +182,16 @@ impl Health {
             .records
             .iter()
             .filter(|&(&(_, own), record)| own == work && record.read_at >= since);
-        let mut controls = Vec::from_iter(peers.map(|(&(id, _), record)| {
-            match work {
-                // A member that has lately stopped is no control, though no write may have met that.
-                Work::Writes => record
-                    .usual
-                    .max(record.last * 5 / 8)
-                    .max(self.record(id, Work::Running).longest(now)),
-                _ => record.longest(now),
-            }
+        let mut longest = Vec::from_iter(peers.map(|(&(id, _), record)| {
+            // A member that has lately stopped is no control, though no work may have met that.
+            let stall = (work == Work::Writes).then(|| self.record(id, Work::Running).longest(now));
+            record.longest(now).max(stall.unwrap_or_default())
         }));
-        if controls.len() < 2 {
+        if longest.len() < 2 {
             return;
         }
         let control =
-            if rule.varies_with_load { median(&mut controls) } else { controls.into_iter().min() };
+            if rule.varies_with_load { median(&mut longest) } else { longest.into_iter().min() };
         let control = control.unwrap_or_default();
         let limit = rule.harmless.max(control * 2);
         for &Reading { member, delay, span, is_excused } in readings {
@@ -210,22 +200,23 @@ impl Health {
             let between =
                 late_at.take().map_or(Duration::ZERO, |at| (now - at).min(rule.tolerated));
             tracing::trace!(?work, %member, ?delay, ?limit, is_excused, ?late_for, "a reading");
-            if work == Work::Probe(Probe::Write)
-                && delay > Work::Writes.rule().harmless.max(control * 3 / 2)
-            {
+            if work == Work::Probe(Probe::Write) && delay > FIT_WITHIN.max(control * 3 / 2) {
                 self.outliers.entry(member).and_modify(|own| own.unfit_at = now);
             }
-            if delay <= limit || is_excused {
+            // Writes that are only a little late must be so more often.
+            let is_nearly_late = work == Work::Writes && delay > limit * 5 / 8;
+            if delay <= limit && !is_nearly_late || is_excused {
                 let forgiven = if rule.varies_with_load { span / 8 } else { Duration::MAX };
                 *late_for = late_for.saturating_sub(forgiven);
                 continue;
             }
-            // A slot that is a little late makes only the first writes of its tick late.
             let span = match work {
-                Work::Writes => span.max(between).min((delay - limit) * 2),
+                _ if delay <= limit => span / 2,
+                Work::Writes => span.max(between),
                 _ => span,
             };
-            (*late_for, *late_at) = (rule.tolerated.min(*late_for + span), Some(now));
+            (*late_for, *late_at) =
+                (rule.tolerated.min(*late_for + span), (delay > limit).then_some(now));
             if let Some(outlier) = self.outliers.get_mut(&member) {
                 outlier.late_at = now;
                 // Late writes have many causes, and any other test tells more.

@@ -1,6 +1,9 @@
 //! Planned changes of owner and of standby, a bounded number at a time.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use treering_core::DatabaseId;
 use treering_map::{Holding, Map, MemberId, Placement};
@@ -69,10 +72,16 @@ impl Moves {
 /// Takes each database one step towards the owner and standby that it should have.
 pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys: &Standbys) {
     let mut loading = BTreeMap::<MemberId, usize>::new();
+    // A leaver cannot wait long, so those that load its databases load nothing else meanwhile.
+    let mut awaited = BTreeSet::new();
     for Placement { id, holding, .. } in map.awake() {
         let cold = holding.standby().filter(|lease| !is_warm(map, roster, id, lease.member));
         cold.into_iter().for_each(|lease| *loading.entry(lease.member).or_default() += 1);
+        let is_leavers = holding.owner().is_some_and(|owner| !roster.stays(map, owner));
+        awaited.extend(cold.filter(|_| is_leavers && holding.is_moving()).map(|own| own.member));
     }
+    let may_load =
+        |map: &Map, id, member| !awaited.contains(&member) || is_warm(map, roster, id, member);
     // A follower that began before a leaver's flush had ended would replay what that is to spare it.
     let may_change =
         |own: &Placement| own.holding.owner().is_some_and(|id| !roster.is_flushing(id));
@@ -81,13 +90,15 @@ pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys:
     for database @ Placement { id, holding, .. } in owned.into_iter().rev() {
         let taker = moves.0.get(&id).filter(|own| own.started_at.is_some()).map(|own| own.to);
         let next_owner = holding.next_owner().filter(|_| holding.is_moving()).or(taker);
-        if let Some(next_standby) = next_owner.and_then(|own| standbys.of(own)) {
+        if let Some(next_standby) = next_owner.and_then(|own| standbys.of(own))
+            && may_load(map, id, next_standby)
+        {
             map.replicas.entry(id).or_default().insert(next_standby);
         }
         let wanted = taker.or(holding.owner().and_then(|owner| standbys.of(owner)));
         let is_free = !holding.is_moving() && may_follow(map, roster, &database);
         let present = holding.standby().map(|lease| lease.member);
-        let Some(wanted) = wanted.filter(|_| is_free) else {
+        let Some(wanted) = wanted.filter(|&own| is_free && may_load(map, id, own)) else {
             // A member that is shutting down waits for this.
             if !holding.is_moving() && present.is_some_and(|own| !roster.stays(map, own)) {
                 map.dismiss(id);
