@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::time::sleep;
 use treering_context::Config;
-use treering_core::{KeySet, Signal, TimeRange};
+use treering_core::{Databases, KeySet, Query, Signal, TimeRange};
 use treering_map::{
     Map, MemberId, Roles,
     message::{self, Request},
@@ -13,7 +13,7 @@ use treering_map::{
 };
 
 use super::{
-    clients::Clients,
+    clients::{Clients, selection},
     cluster::{Cluster, SEEDS, seconds, worst_of},
     freshness::needs,
     simulate,
@@ -154,6 +154,29 @@ fn a_standby_that_is_lost_or_cannot_reach_its_owner_delays_no_write() {
         wait
     };
     assert!(worst_of("a standby is lost", scenario) <= Duration::from_millis(500));
+}
+
+/// As a task does that asks what has changed, and then reads three selectors.
+#[test]
+fn and_four_reads_in_a_row_wait_for_no_tick() {
+    let scenario = async |seed| {
+        let cluster = trio(seed).await;
+        let (world, node) = (&cluster.world, cluster.node(OWNER));
+        sleep(seconds(2) + world.millis(0..275)).await;
+        // As when the standby was also the coordinator.
+        world.store.faults.lock().unwritable = Some("map");
+        world.hosts()[STANDBY].kill();
+        let (began, query) = (world.elapsed(), Query::default());
+        let reads = async move {
+            for _ in 0..4 {
+                let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
+                node.snapshots(&query, all).await.unwrap();
+            }
+        };
+        world.hosts()[OWNER].run(reads).await;
+        world.elapsed() - began
+    };
+    assert!(worst_of("reads with no standby", scenario) <= Duration::from_millis(1050));
 }
 
 /// With no zones to go by, an owner may be lost together with its standby.

@@ -23,7 +23,7 @@ use super::{Writer, tenure::Tenure};
 
 /// The least time between two questions to a standby, and how much longer one waits for the last.
 const QUESTION_PACE: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(20));
-/// After this a slot is tried too, which costs an idle log a PUT.
+/// After this a slot is tried too, which costs a PUT.
 const WORD_WITHIN: Duration = Duration::from_millis(50);
 /// And after this the manifest, which costs two GETs for each database, at this pace.
 const SLOT_WITHIN: Duration = Duration::from_millis(500);
@@ -114,6 +114,8 @@ impl Writer {
         let slot = async {
             sleep(WORD_WITHIN).await;
             tracing::debug!(database = %tenure.target.database, "a read waits for a slot");
+            // A query may read several times in a row, and must not wait for a tick each time.
+            database.hurry();
             database.barrier().await
         };
         let manifest = async {
