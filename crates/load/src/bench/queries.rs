@@ -41,6 +41,9 @@ pub struct Verdicts {
     pub retried: u64,
     #[serde(default)]
     moved_on: u64,
+    /// The longest, but for those.
+    #[serde(default)]
+    pub healthy_max_ms: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     first_failed: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -51,6 +54,9 @@ impl From<(Duration, Verdict)> for Verdicts {
     fn from((latency, verdict): (Duration, Verdict)) -> Self {
         let mut verdicts = Self::default();
         verdicts.latencies.record(latency);
+        if !matches!(verdict, Verdict::Right { moved_on: true }) {
+            verdicts.healthy_max_ms = latency.as_millis() as u64;
+        }
         match verdict {
             Verdict::Right { moved_on } => verdicts.moved_on = moved_on.into(),
             Verdict::Failed(problem) => {
@@ -71,6 +77,7 @@ impl Verdicts {
         self.unchecked += other.unchecked;
         self.retried += other.retried;
         self.moved_on += other.moved_on;
+        self.healthy_max_ms = self.healthy_max_ms.max(other.healthy_max_ms);
         self.first_failed = self.first_failed.take().or_else(|| other.first_failed.clone());
         self.first_wrong = self.first_wrong.take().or_else(|| other.first_wrong.clone());
     }

@@ -7,7 +7,7 @@ use super::summary::{LATE_WRITE, STALLED_WRITE};
 use crate::data::{SECOND_NS, Signal};
 
 /// Those that need no other second.
-fn columns(second: &Second) -> [(&'static str, f64); 27] {
+fn columns(second: &Second) -> [(&'static str, f64); 29] {
     let (flow, nodes, stores) = (second.flow(), second.nodes_use(), second.stores_use());
     let acknowledged =
         |signal| second.flows.get(&signal).map_or(0, |flow| flow.acknowledged) as f64;
@@ -44,6 +44,8 @@ fn columns(second: &Second) -> [(&'static str, f64); 27] {
         ),
         ("store_delay_p99_ms", stores.own_delays.percentile_ms(99)),
         ("store_upload_p99_ms", stores.uploads.percentile_ms(99)),
+        ("healthy_write_max_ms", flow.healthy_max_ms as f64),
+        ("healthy_query_max_ms", dashboards.healthy_max_ms as f64),
     ]
 }
 

@@ -41,11 +41,16 @@ impl Sender {
         due_ns: i64,
     ) {
         let (mut backoff, pool) = (FIRST_BACKOFF, &self.plan.pool);
+        let (began_ns, mut is_healthy) = (self.clock.now_ns(), true);
         let (lost, problem) = loop {
             let member = pool.next();
             self.count(self.clock.now_ns(), |flow| flow.sent_bytes += body.len() as u64);
             let attempt = self.attempt(&member.url, tenant, body.clone(), records);
-            let (problem, failed_over) = match member.unless_silent(attempt).await {
+            let outcome = member.unless_silent(attempt).await;
+            is_healthy &= outcome
+                .as_ref()
+                .is_some_and(|own| own.as_ref().err().is_none_or(reqwest::Error::is_timeout));
+            let (problem, failed_over) = match outcome {
                 Some(Ok(Outcome::Stored)) => break (0, None),
                 Some(Ok(Outcome::Refused(count, problem))) => {
                     break (count.min(records), Some(format!("refused: {problem}")));
@@ -67,7 +72,13 @@ impl Sender {
                 backoff = LONGEST_BACKOFF.min(backoff * 2);
             }
         };
-        self.count(due_ns, |flow| flow.latencies.record(self.clock.since(due_ns)));
+        self.count(due_ns, |flow| {
+            flow.latencies.record(self.clock.since(due_ns));
+            if is_healthy {
+                flow.healthy_max_ms =
+                    flow.healthy_max_ms.max(self.clock.since(began_ns).as_millis() as u64);
+            }
+        });
         self.count(self.clock.now_ns(), |flow| {
             flow.acknowledged += records - lost;
             flow.dropped += lost;

@@ -73,6 +73,9 @@ pub struct Flow {
     pub latencies: Latencies,
     /// How long batches waited for the generator itself, once they were due and their agent was free.
     pub own_delays: Latencies,
+    /// The longest that a request took from its first attempt, unless a node died or fell silent with it.
+    #[serde(default)]
+    pub healthy_max_ms: u64,
 }
 
 impl Flow {
@@ -83,6 +86,7 @@ impl Flow {
         self.sent_bytes += other.sent_bytes;
         self.latencies.add(&other.latencies);
         self.own_delays.add(&other.own_delays);
+        self.healthy_max_ms = self.healthy_max_ms.max(other.healthy_max_ms);
     }
 }
 
