@@ -198,15 +198,22 @@ impl Tenure {
     pub async fn hand_over(&self) -> Result<Release> {
         let database = self.serving().await?;
         database.confirmed().await?;
+        // Also if the standby hangs up, since the log then takes no more of the database.
+        let _on_any_end = scopeguard::guard((), |()| self.give_up());
         let release = tokio::select! {
             biased;
             release = self.stop.run_until_cancelled(database.hand_over()) => release,
             error = database.failure() => return Err(error),
         };
-        let release = release.ok_or_else(|| self.target.moved())?;
+        release.ok_or_else(|| self.target.moved())
+    }
+
+    /// Stops for a successor. That may be lost before the map names it, so the coordinator must be told.
+    pub fn give_up(&self) {
         self.revoke();
-        self.report(Progress::HandedOver);
-        Ok(release)
+        if self.progress() == Progress::Opening {
+            self.report(Progress::HandedOver);
+        }
     }
 
     /// Stops and flushes, so that the database needs no owner.
