@@ -191,6 +191,16 @@ pub trait Table: Send + Sync + 'static {
     /// Makes a durable log record visible, live or in replay.
     fn apply(&self, record: Bytes) -> Result<()>;
 
+    /// Lets writes find what they repeat of a durable record, which will be applied later.
+    fn remember(&self, _record: &Bytes) -> Result<()> {
+        Ok(())
+    }
+
+    /// Applies the records that a follower's table has kept as the log has them. It comes before a freeze.
+    async fn unpack(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Applies an earlier owner's record in two steps. This one is taken for many records at once,
     /// on any thread. The steps that it returns are taken in log order, before any write.
     fn prepare_replay(self: Arc<Self>, record: Bytes) -> Result<Replay> {

@@ -44,6 +44,8 @@ pub struct Announcement {
     /// Each slot from `listed_from` on that has records of the database.
     pub(super) slots: Vec<u64>,
     pub(super) listed_from: u64,
+    /// By signal, the slot after the last that has any.
+    pub(super) records_below: [u64; 3],
     /// The last slot has released the database, so the log has no more of it.
     pub(super) is_last: bool,
     /// By signal, the last freeze, unless the follower has heard of it.
@@ -76,6 +78,13 @@ pub(super) struct Handed {
     pub weighted_load: u64,
 }
 
+/// A stretch of a log that an idle database's standby need not search.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Quiet {
+    pub(super) from: Position,
+    pub(super) until: u64,
+}
+
 /// What a follower says when it asks for the next announcement.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Heard {
@@ -100,6 +109,7 @@ pub struct Release {
 pub(super) struct Applied {
     slots: VecDeque<u64>,
     listed_from: u64,
+    records_below: [u64; 3],
     is_released: bool,
     sections: VecDeque<Sections>,
 }
@@ -117,6 +127,8 @@ impl Applied {
             self.sections.pop_front();
         }
         self.slots.push_back(*slot);
+        let ends = self.records_below.iter_mut().zip(records).filter(|own| !own.1.is_empty());
+        ends.for_each(|(end, _)| *end = slot + 1);
         let records = records.each_ref().map(|all| all.iter().map(|own| own.record()).collect());
         self.sections.push_back((*slot, records));
     }
@@ -141,6 +153,12 @@ impl Database {
                 > (known.position, known.manifest_version, known.backup_version)
         };
         self.state.until(is_further).await;
+    }
+
+    /// The slots after those that a follower has `heard` of, if they have only other databases' records.
+    pub fn quiet_since(&self, heard: &Heard) -> Option<Quiet> {
+        let from = Some(heard.watermark.position).filter(|own| own.token == self.target.token)?;
+        Some(Quiet { from, until: self.stream.quiet_from(from.slot)? })
     }
 
     /// Only a database that is [confirmed](Self::confirmed) may give this.
@@ -168,6 +186,7 @@ impl Database {
             watermark,
             slots: applied.slots.iter().copied().collect(),
             listed_from: applied.listed_from,
+            records_below: applied.records_below,
             is_last: applied.is_released,
             freezes,
             bytes: usage.map_or(0, |own| own.bytes.iter().sum::<u64>() + own.unflushed_bytes),

@@ -11,7 +11,7 @@ use object_store::{ObjectMeta, path::Path};
 use tokio::time::{sleep, timeout};
 use treering_context::Context;
 use treering_core::{Error, Result, Timestamp, nanos};
-use treering_log::{LogId, Scanner, is_seal, owners_in};
+use treering_log::{LogId, Scanner, is_seal, mark_collected, owners_in};
 use treering_map::{Holding, Map, layout, message::Target};
 
 use super::{
@@ -189,6 +189,7 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
     };
     for (log, garbage) in sealed.into_iter().filter(|(log, _)| !needed.contains(log)) {
         if owners_in(&cx.data, log).await.is_ok_and(|all| !all.into_iter().any(may_be_needed)) {
+            mark_collected(&cx.data, log).await?;
             cx.delete(garbage).await;
         }
     }

@@ -11,6 +11,7 @@ use treering_log::{Record, Slot};
 
 use super::{
     announce::Freeze,
+    deferred::Deferred,
     manifest::{Gap, Manifest, Position},
     repair::Closed,
     showing::{Entry, Reached, Showing, Shown},
@@ -57,6 +58,8 @@ type Steps = Vec<(Replay, u64, TimeRange)>;
 
 pub(super) struct Replayed {
     pub table: Arc<dyn Table>,
+    /// The same table, if it defers its records.
+    pub deferred: Option<Deferred>,
     pub bytes: u64,
     pub times: Vec<(Position, TimeRange)>,
     /// Where it is frozen, if it is, and how many of its `bytes`.
@@ -76,6 +79,7 @@ impl Replayed {
         let (bytes, times, frozen, next_freeze, gaps, lost, damage) = Default::default();
         Self {
             table,
+            deferred: None,
             bytes,
             times,
             frozen,
@@ -141,6 +145,8 @@ pub(super) struct Fill {
     pub manifest: Arc<Manifest>,
     /// How many tables of this signal the replay has opened before.
     pub opening: u64,
+    /// An owner has applied the records before, so none need be checked at once.
+    pub is_follower: bool,
     pub showing: Arc<Showing>,
     /// Cancelled if a file stays unreadable, which is then tried on.
     pub stuck: CancellationToken,
@@ -174,6 +180,11 @@ impl Fill {
                 Err(error @ (Error::Corrupt(_) | Error::Stale(_))) => {
                     return Ok(Replayed::closed(error, self.cx.now()));
                 }
+                Ok(table) if self.is_follower && !is_sequential(self.signal) => {
+                    let deferred = Deferred::new(self.cx.clone(), table);
+                    let replayed = Replayed::new(Arc::new(deferred.clone()), self.cx.now());
+                    return Ok(Replayed { deferred: Some(deferred), ..replayed });
+                }
                 opened => return Ok(Replayed::new(opened?, self.cx.now())),
             }
         }
@@ -181,14 +192,14 @@ impl Fill {
 
     pub async fn run(self, mut feeds: UnboundedReceiver<Feed>) -> Result<Replayed> {
         let (mut replayed, cx, signal) = (self.open().await?, self.cx.clone(), self.signal);
-        let table = replayed.table.clone();
+        let (table, deferred) = (replayed.table.clone(), replayed.deferred.clone());
         let shown = Shown::new(table.clone(), self.manifest.clone());
-        let prepare = |feed: Feed| match feed {
-            Feed::Records(..) => {
+        let prepare = |feed: Feed| match (&feed, &deferred) {
+            (Feed::Records(..), None) => {
                 let table = table.clone();
-                cx.run(Lane::Takeover, async move { Ok(prepare(&table, feed)) }).boxed()
+                cx.run(Lane::Takeover, async move { Ok(prepare(&table, None, feed)) }).boxed()
             }
-            _ => std::future::ready(Ok(prepare(&table, feed))).boxed(),
+            _ => std::future::ready(Ok(prepare(&table, deferred.as_ref(), feed))).boxed(),
         };
         let first = match replayed.damage {
             None => self.manifest.table(signal).replay_from,
@@ -272,11 +283,17 @@ impl Fill {
 }
 
 /// Does the work on a section that needs no order.
-fn prepare(table: &Arc<dyn Table>, feed: Feed) -> Feed<Result<Steps>> {
-    let step = |Record { packed, time }| {
-        let record = packed.open()?;
-        let bytes = weight(&record);
-        Ok((table.clone().prepare_replay(record)?, bytes, time))
+fn prepare(table: &Arc<dyn Table>, deferred: Option<&Deferred>, feed: Feed) -> Feed<Result<Steps>> {
+    let step = |record: Record| {
+        let (bytes, time) = (weight(record.packed.plain_length()), record.time);
+        let step: Replay = match deferred.cloned() {
+            Some(deferred) => Box::new(move || {
+                deferred.defer(record);
+                Ok(())
+            }),
+            None => table.clone().prepare_replay(record.packed.open()?)?,
+        };
+        Ok((step, bytes, time))
     };
     match feed {
         Feed::Records(slot, records) => {

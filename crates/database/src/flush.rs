@@ -144,6 +144,7 @@ impl Database {
     /// The commit that moves the replay point also lists the `gaps` that it moves past.
     pub(super) async fn flush_with_gaps(&self, signal: Signal, mut gaps: Vec<Gap>) -> Result<()> {
         let index = signal as usize;
+        self.tables[index].unpack().await?;
         let Frozen { position, sequence, has_records, caught_up } = self.freeze(index);
         // A resend must outlast the loss of these files.
         self.stream.forget_records_below(signal, position.slot);

@@ -5,8 +5,9 @@
 
 use std::{sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use tokio::{
-    sync::OwnedSemaphorePermit,
+    sync::{Notify, OwnedSemaphorePermit},
     time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
@@ -18,7 +19,7 @@ use treering_map::{
 };
 
 use super::{
-    Announcement, Heard, Replay, Shared,
+    Announcement, Heard, Quiet, Replay, Shared,
     announce::Watermark,
     manifest::Stored,
     showing::{Reached, Showing, Shown},
@@ -30,6 +31,8 @@ const WARM_WITHIN: u64 = 8;
 const REACH_WITHIN: Duration = Duration::from_millis(400);
 const TIDY_EVERY: Duration = Duration::from_millis(250);
 const RESTART_AFTER: Duration = Duration::from_secs(1);
+/// Loading is dear, and a flush or a new node takes about this long to make room.
+const SHED_FOR: Duration = Duration::from_secs(30);
 
 pub struct Follower {
     shared: Arc<Shared>,
@@ -44,17 +47,29 @@ pub struct Follower {
     is_queued: Watched<bool>,
     /// By signal, held by the task that tidies its table.
     tidying: [Arc<tokio::sync::Mutex<()>>; 3],
+    pub quiet: Mutex<Option<Quiet>>,
+    shed: Notify,
     stop: CancellationToken,
 }
 
 impl Follower {
     /// It loads nothing until it hears from an owner, and runs until [`Self::stop`].
     pub fn start(shared: Arc<Shared>, id: DatabaseId) -> Arc<Self> {
-        let (cx, (latest, showing, replay, is_queued, tidying)) =
+        let (cx, (latest, showing, replay, is_queued, tidying, quiet, shed)) =
             (shared.cx.clone(), Default::default());
         let stop = cx.stop.child_token();
-        let follower =
-            Arc::new(Self { shared, id, latest, showing, replay, is_queued, tidying, stop });
+        let follower = Arc::new(Self {
+            shared,
+            id,
+            latest,
+            showing,
+            replay,
+            is_queued,
+            tidying,
+            quiet,
+            shed,
+            stop,
+        });
         cx.spawn_until(&follower.stop, Lane::Takeover, follower.clone().keep_following());
         follower
     }
@@ -141,7 +156,7 @@ impl Follower {
     }
 
     pub fn memory_bytes(&self) -> u64 {
-        self.showing().tables().iter().map(|(_, table)| table.memory_bytes() as u64).sum()
+        self.showing().tables().iter().map(|table| table.memory_bytes() as u64).sum()
     }
 
     /// Runs `look` on a table that has all that the owner had at an announcement. Gives `None` if the
@@ -155,18 +170,34 @@ impl Follower {
         let showing = self.showing();
         let shown = self.stop.run_until_cancelled(showing.table(signal, count));
         let shown = timeout(REACH_WITHIN, shown).await.ok()???;
+        shown.table.unpack().await.ok()?;
         self.tidy(signal, shown.table.clone());
         let seen = look(shown).await;
         // A promotion adds slots that no owner has announced.
         (!self.is_stopped()).then_some(seen)
     }
 
-    /// Packs its tables, to free memory.
-    pub fn tidy_all(&self) {
-        self.showing().tables().into_iter().for_each(|(signal, table)| self.tidy(signal, table));
+    /// Ahead of a promotion, so that no read waits for it afterwards.
+    pub async fn unpack(&self) -> Result<()> {
+        let tables = self.showing().tables();
+        futures::future::try_join_all(tables.iter().map(|table| table.unpack())).await.map(drop)
     }
 
-    /// Packing is much of a flush's work, so it waits until a table is read or memory is short.
+    /// Drops its tables, and loads them again after a while.
+    pub fn shed(&self) {
+        self.shed.notify_waiters();
+    }
+
+    /// Whether `map` has the database on its way to this node.
+    pub fn is_coming(&self, map: &Map) -> bool {
+        map.holding(self.id).is_some_and(|holding| self.is_for_this_node(holding))
+    }
+
+    fn is_for_this_node(&self, holding: Holding) -> bool {
+        holding.is_moving() && holding.next_owner() == Some(self.shared.cx.id)
+    }
+
+    /// Packing is much of a flush's work, so it waits until a table is read.
     fn tidy(&self, signal: Signal, table: Arc<dyn Table>) {
         let Ok(turn) = self.tidying[signal as usize].clone().try_lock_owned() else { return };
         self.shared.cx.spawn_until(&self.stop, Lane::Flush, async move {
@@ -180,10 +211,20 @@ impl Follower {
     async fn keep_following(self: Arc<Self>) {
         let mut replay = self.replay.lock().await;
         loop {
-            let Err(error) = self.follow(&mut replay).await;
-            tracing::info!(database = %self.id, %error, "a follower starts over");
+            let pause = tokio::select! {
+                biased;
+                () = self.shed.notified() => {
+                    tracing::warn!(database = %self.id, "too little memory to follow a database, so its failover would take seconds: add nodes or memory");
+                    SHED_FOR
+                }
+                Err(error) = self.follow(&mut replay) => {
+                    tracing::info!(database = %self.id, %error, "a follower starts over");
+                    Duration::ZERO
+                }
+            };
             *replay = None;
             sleep(RESTART_AFTER).await;
+            let _ = timeout(pause, self.shared.cx.view.until(|map| self.is_coming(map))).await;
         }
     }
 
@@ -200,11 +241,8 @@ impl Follower {
     /// Databases that are being handed to this node go first, since their owners may be about to stop.
     async fn take_turn(&self, bytes: u64) -> OwnedSemaphorePermit {
         let cx = &self.shared.cx;
-        let is_coming =
-            |holding: Holding| holding.is_moving() && holding.next_owner() == Some(cx.id);
         let may_load = |map: &Map| {
-            map.holding(self.id).is_some_and(is_coming)
-                || !map.databases().any(|other| is_coming(other.holding))
+            self.is_coming(map) || !map.awake().any(|other| self.is_for_this_node(other.holding))
         };
         loop {
             cx.view.until(may_load).await;
@@ -223,7 +261,7 @@ impl Follower {
         self.is_queued.update(|is_queued| *is_queued = false);
         let (mut count, mut news) = self.after(0).await;
         let stored = self.load_manifest(&news).await?;
-        let replay = replay.insert(Replay::over(&self.shared, self.id, stored, None));
+        let replay = replay.insert(Replay::of_follower(&self.shared, self.id, stored));
         replay.showing.hold_while_loading(turn);
         self.showing.update(|showing| *showing = replay.showing.clone());
         let (mut before, mut least_version) = (news.watermark, 0);

@@ -19,6 +19,9 @@ impl Opening {
         // A new replay learns from the footers what a lost slot held, and so leaves a smaller gap.
         let replay = follower.take_replay().await.filter(|replay| replay.showing.is_sound());
         self.replay = self.replay.take().or(replay);
+        if let (Some(replay), Some(quiet)) = (&mut self.replay, *follower.quiet.lock()) {
+            replay.pass_over(quiet);
+        }
         self.follower = Some(follower.clone());
     }
 

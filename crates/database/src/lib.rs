@@ -11,6 +11,7 @@ mod collect;
 mod commit;
 mod compaction;
 mod copy;
+mod deferred;
 mod erasure;
 mod expiry;
 mod fill;
@@ -31,7 +32,7 @@ mod write;
 
 use std::{sync::Arc, time::Duration};
 
-pub use announce::{Announcement, Heard, Release};
+pub use announce::{Announcement, Heard, Quiet, Release};
 pub use backups::add_missing_backups;
 pub use bootstrap::init;
 pub use collect::{keep_collecting_logs, keep_unpinning, seal_abandoned_logs, seal_dropped_logs};
@@ -205,6 +206,12 @@ impl Database {
     pub fn resident_bytes(&self) -> u64 {
         self.state
             .read(|state| state.tables.iter().map(|own| own.resident_bytes).max().unwrap_or(0))
+    }
+
+    /// By signal, what is in the log and in no flush that has begun.
+    pub fn unfrozen_bytes(&self) -> [u64; 3] {
+        self.state
+            .read(|state| state.tables.each_ref().map(|own| own.applied_bytes - own.frozen_bytes))
     }
 
     pub fn usage(&self) -> Usage {

@@ -150,13 +150,16 @@ impl Budget {
 
     /// Whether tables should flush early, before anything has to be refused.
     pub fn is_tight(&self) -> bool {
-        self.is_tight_beside(0)
+        let total = self.counted_bytes();
+        total >= self.present_limit(total) / 8 * 5
     }
 
-    /// The same, if the tables that this node follows count too.
-    pub fn is_tight_beside(&self, followed_bytes: u64) -> bool {
-        let total = self.counted_bytes() + followed_bytes;
-        total >= self.present_limit(total) / 8 * 5
+    /// Followed tables get what the node's own leave of the shares for records and for series, and none
+    /// of the process's last memory, for want of which writes would be refused.
+    pub fn has_room_to_follow(&self, followed_bytes: u64) -> bool {
+        let own_bytes = self.held_bytes().iter().sum::<u64>();
+        own_bytes + followed_bytes <= 2 * self.limit_bytes
+            && self.headroom.bytes() >= self.limit_bytes / 8
     }
 }
 

@@ -15,6 +15,7 @@ use treering_map::{
 
 use super::{
     Database, Follower, Replay, Seal, Shared,
+    deferred::Deferred,
     fill::Replayed,
     manifest::{Backup, Stored},
     repair::{is_damage, restore_claims_before},
@@ -24,6 +25,9 @@ use super::{
 
 /// Long enough for the writes that waited out a failover to arrive, and for their second trips.
 const HURRY_FOR: Duration = Duration::from_millis(400);
+/// A promoted follower begins to flush after this share of the flush interval.
+const FIRST_FLUSH_SHARE: u32 = 10;
+const MOST_UNFLUSHED_LOGS: usize = 4;
 
 /// A database on its way to being open. Any step may be cancelled, and its work is then kept.
 pub struct Opening {
@@ -58,13 +62,17 @@ impl Opening {
             let (known, least_version) =
                 (replay.stored.clone(), cx.view.map().least_version(database));
             let source = self.stream.get_or_insert_with(|| self.shared.wal.attach(target)).0.source;
-            let sealing =
-                async { if let Some(how) = seal { replay.seal(how).await } else { Ok(()) } };
+            let sealing = async {
+                if let Some(how) = seal { replay.begin_seal(how).await } else { Ok(None) }
+            };
             let claim = async {
                 let known = restore_claims_before(cx, target, known).await?;
                 known.claim(&cx.data, (target, source), least_version).await
             };
-            let (claimed, ()) = futures::try_join!(claim, sealing)?;
+            let (claimed, last_slots) = futures::try_join!(claim, sealing)?;
+            if let Some(last_slots) = last_slots {
+                replay.end_with(last_slots, &claimed.manifest);
+            }
             // An owner that still serves may have frozen a table, and flushed it, before the claim.
             let news =
                 self.follower.as_ref().and_then(|own| own.latest()).filter(|_| seal.is_none());
@@ -120,6 +128,7 @@ impl Opening {
                     other => return Err(other),
                 }
             }
+            replayed.deferred.iter().for_each(Deferred::inherit);
             let gaps = stored.manifest.tables[index].gaps.iter().chain(&replayed.gaps);
             gaps.for_each(|gap| replayed.table.skip_ids(gap.bytes));
             let mut times = std::mem::take(&mut replayed.times);
@@ -139,7 +148,17 @@ impl Opening {
         let [load, weighted_load] = loads.unwrap_or_default().map(|own| Rate::of(own, cx.now()));
         // A copy of the prefix that is put back repeats tokens, and the files that were made after it may remain.
         let next_stem = cx.view.map().time.millis().unsigned_abs();
-        let state = State { next_stem, ..State::new(stored.manifest.clone(), &tables, cx.now()) };
+        // A follower's flushes take turns, after the writes and queries that have waited. Otherwise they are
+        // due at once, or a run of crashes would leave ever more logs to replay.
+        let may_wait = tables.iter().any(|own| own.deferred.is_some())
+            && stored.manifest.logs.len() <= MOST_UNFLUSHED_LOGS;
+        let flush_at = if may_wait {
+            cx.now() + cx.config.flush_interval / FIRST_FLUSH_SHARE
+        } else {
+            Duration::ZERO
+        };
+        let state =
+            State { next_stem, ..State::new(stored.manifest.clone(), &tables, cx.now(), flush_at) };
         let database = Arc::new(Database {
             passes: Default::default(),
             tables: tables.iter().map(|replayed| replayed.table.clone()).collect(),
@@ -188,6 +207,13 @@ impl Opening {
 }
 
 impl Database {
+    /// Ahead of the readers, but not of the writes that have waited.
+    async fn unpack(self: Arc<Self>) -> Result<()> {
+        futures::future::try_join_all(self.tables.iter().map(|table| table.unpack()))
+            .await
+            .map(drop)
+    }
+
     async fn start_once_confirmed(
         self: Arc<Self>,
         confirm: impl Future<Output = Result<Backup>>,
@@ -196,6 +222,7 @@ impl Database {
         let backed_up = backup.manifest.clone();
         *self.backup.lock().await = backup;
         self.state.update(|state| (state.is_confirmed, state.backup) = (true, backed_up));
+        self.spawn(Lane::Takeover, self.clone().unpack());
         self.spawn(Lane::Flush, self.clone().keep_freeing_slots());
         self.spawn(Lane::Flush, self.clone().keep_sweeping());
         self.spawn(Lane::Flush, self.clone().keep_erasing());

@@ -19,10 +19,11 @@ use treering_log::{Scanner, Slot, Tail};
 use treering_map::{
     MemberId, Token,
     message::{Request, Target},
+    safeguard::{self, Safeguard},
 };
 
 use super::{
-    Announcement, Release, Shared,
+    Announcement, Quiet, Release, Shared,
     announce::{Freeze, Handed, Sections},
     at_work::while_at_work,
     fill::{Feed, Fill, Replayed, is_sequential},
@@ -74,6 +75,8 @@ pub(crate) struct Replay {
     freezes: [Option<Freeze>; 3],
     /// Every record before this has been found, unless a listing has passed over it.
     announced: Position,
+    /// By signal, the slot after the last of that log which has records.
+    records_below: [u64; 3],
     /// A log has been listed since the manifest was read, so trimmed slots may be in neither.
     may_have_skipped: bool,
     pub showing: Arc<Showing>,
@@ -91,12 +94,35 @@ impl Replay {
 
     /// Leaves out the log of `own`.
     pub fn over(shared: &Arc<Shared>, id: DatabaseId, stored: Stored, own: Option<Token>) -> Self {
+        Self::new(shared, id, stored, own, false)
+    }
+
+    pub fn of_follower(shared: &Arc<Shared>, id: DatabaseId, stored: Stored) -> Self {
+        Self::new(shared, id, stored, None, true)
+    }
+
+    fn new(
+        shared: &Arc<Shared>,
+        id: DatabaseId,
+        stored: Stored,
+        own: Option<Token>,
+        is_follower: bool,
+    ) -> Self {
         let (cx, manifest) = (shared.cx.clone(), stored.manifest.clone());
         let (showing, stuck) = (Arc::new(Showing::live()), CancellationToken::new());
         let mut refills = Signal::ALL.map(|signal| {
             let (cx, manifest) = (cx.clone(), manifest.clone());
             let (showing, stuck) = (showing.clone(), stuck.clone());
-            Refill::start(Fill { cx, id, signal, manifest, opening: 0, showing, stuck })
+            Refill::start(Fill {
+                cx,
+                id,
+                signal,
+                manifest,
+                opening: 0,
+                is_follower,
+                showing,
+                stuck,
+            })
         });
         let (planned, mut plan) = unbounded_channel();
         let ends = guard(showing.clone(), |showing| showing.end());
@@ -118,6 +144,7 @@ impl Replay {
             kept_from: Position::END,
             freezes: Default::default(),
             announced: Position::default(),
+            records_below: [0; 3],
             may_have_skipped: false,
             showing,
             handed: None,
@@ -280,10 +307,13 @@ impl Replay {
             }
             scanner.skip_to(end);
             scanner.has_ended |= news.is_last;
+            if !safeguard::holds(Safeguard::ApplyAnnounced) {
+                plan(&self.planned, scanner.read_on().await?);
+            }
         }
         // Or what the listings brought would be kept for as long as the database is followed.
         self.logs.iter().flat_map(|own| &own.scanner.replayer).for_each(|own| own.forget());
-        self.announced = news.watermark.position;
+        (self.announced, self.records_below) = (news.watermark.position, news.records_below);
         Ok(has_listed)
     }
 
@@ -291,6 +321,48 @@ impl Replay {
     pub async fn read_to_release(&mut self, Release { last, sections }: Release) -> Result<bool> {
         self.read_announced(&last, sections).await?;
         Ok(!self.may_have_skipped && self.logs.iter().all(|own| own.scanner.has_ended))
+    }
+
+    pub fn pass_over(&mut self, Quiet { from, until }: Quiet) {
+        if let Some(Reading { log, scanner, .. }) = self.logs.last_mut()
+            && (log.token, self.announced) == (from.token, from)
+            && scanner.is_at_announced_tail()
+        {
+            scanner.skip_to(until);
+        }
+    }
+
+    /// Whether `manifest` leaves an announced record in the log. No later slot has then been trimmed.
+    fn is_pinned_by(&self, manifest: &Manifest) -> bool {
+        let first_needed = manifest.first_needed(self.announced.token);
+        first_needed.into_iter().zip(self.records_below).any(|(first, end)| first < end)
+    }
+
+    /// The part of [`Self::seal`] that can go beside the claim. It may give a followed log's last slots, for
+    /// [`Self::end_with`].
+    pub async fn begin_seal(&mut self, how: Seal) -> Result<Option<Vec<Slot>>> {
+        if how == Seal::AtOnce
+            && self.is_pinned_by(&self.stored.manifest)
+            && let Some(Reading { log, scanner, tail: Some(tail) }) = self.logs.last_mut()
+            && log.token == self.announced.token
+            && scanner.is_at_announced_tail()
+        {
+            if let last @ Some(_) = scanner.seal_tail(tail).await? {
+                return Ok(last);
+            }
+            plan(&self.planned, scanner.read_on().await?);
+        }
+        self.seal(how).await.map(|()| None)
+    }
+
+    /// Takes the seal for the log's end, unless its place may have been free for having been trimmed.
+    pub fn end_with(&mut self, last: Vec<Slot>, claimed: &Manifest) {
+        if self.is_pinned_by(claimed)
+            && let Some(Reading { scanner, .. }) = self.logs.last_mut()
+        {
+            plan(&self.planned, last);
+            scanner.has_ended = true;
+        }
     }
 
     /// Finds the end of each log, and starts to replay what is left.

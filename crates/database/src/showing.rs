@@ -147,10 +147,7 @@ impl Showing {
         self.0.read(|tables| tables.entries.each_ref().map(|own| of(own).unwrap_or_default()))
     }
 
-    pub fn tables(&self) -> Vec<(Signal, Arc<dyn Table>)> {
-        let of = |(signal, entry): (Signal, &Option<Entry>)| {
-            Some((signal, entry.as_ref()?.shown.table.clone()))
-        };
-        self.0.read(|all| Signal::ALL.into_iter().zip(&all.entries).filter_map(of).collect())
+    pub fn tables(&self) -> Vec<Arc<dyn Table>> {
+        self.0.read(|all| all.entries.iter().flatten().map(|own| own.shown.table.clone()).collect())
     }
 }

@@ -75,7 +75,13 @@ pub(super) struct TableState {
 }
 
 impl State {
-    pub fn new(manifest: Arc<Manifest>, replayed: &[Replayed], now: Duration) -> Self {
+    /// What was `replayed` is due at `flush_at`.
+    pub fn new(
+        manifest: Arc<Manifest>,
+        replayed: &[Replayed],
+        now: Duration,
+        flush_at: Duration,
+    ) -> Self {
         let mut tables = std::array::from_fn(|index| {
             let Replayed { bytes, frozen, damage, gaps, .. } = &replayed[index];
             let (frozen_at, frozen_bytes) = frozen.unwrap_or_default();
@@ -84,8 +90,7 @@ impl State {
                 frozen_bytes,
                 has_inherited_freeze: frozen.is_some(),
                 applied_bytes: *bytes,
-                // At once, or a run of crashes would make each replay longer than the last.
-                flush_at: (*bytes > 0).then_some(Duration::ZERO),
+                flush_at: (*bytes > 0).then_some(flush_at),
                 last_write: now,
                 is_damaged: damage.is_some() || !gaps.is_empty(),
                 closed_by: damage.clone(),

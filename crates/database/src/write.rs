@@ -63,8 +63,8 @@ impl Log for Appender<'_> {
 }
 
 /// A record's size as flushes count it. Never zero, so that a count of bytes shows any record.
-pub(super) fn weight(record: &Bytes) -> u64 {
-    record.len() as u64 + 4
+pub(super) fn weight(length: usize) -> u64 {
+    length as u64 + 4
 }
 
 /// Marks ranges that overlap together, but a late record's apart from the live ones'.
@@ -176,7 +176,7 @@ impl Database {
         applied.note(landing);
         let now = self.cx.now();
         let weights =
-            records.each_ref().map(|own| own.iter().map(|r| weight(&r.plain)).sum::<u64>());
+            records.each_ref().map(|own| own.iter().map(|r| weight(r.plain.len())).sum::<u64>());
         self.state.update(|state| {
             state.applied_below = slot + 1;
             for (table, bytes) in state.tables.iter_mut().zip(weights).filter(|pair| pair.1 > 0) {

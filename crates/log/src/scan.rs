@@ -20,7 +20,7 @@ use treering_map::{
 };
 
 use super::{
-    LogId, Source,
+    LogId, Source, Tail,
     end::{self, End},
     format1,
     log::MAX_SLOTS_IN_FLIGHT,
@@ -39,7 +39,9 @@ const REQUEST_BYTES: u64 = 8 << 10;
 /// A live writer may fill a slot before its seal arrives, so each round tries more, up to this.
 const MOST_SEALS: u64 = 64;
 /// A writer that has just fallen silent has seldom stored more slots than this since it was heard.
-const UNANNOUNCED_SLOTS: u64 = 2;
+pub(super) const UNANNOUNCED_SLOTS: u64 = 2;
+/// A seal here says that the log was deleted on purpose.
+const COLLECTED: u64 = 999_999_999_999;
 
 /// A slot that has, or may have, records of the database.
 #[derive(Clone, Debug)]
@@ -115,6 +117,12 @@ pub async fn close_log(bucket: &Bucket, log: LogId) -> Result<Timestamp> {
         Index { newest: None, .. } if sealer.next == 0 => Timestamp::MIN,
         _ => Timestamp::MAX,
     })
+}
+
+/// Comes before a log's slots are deleted. Its writer may yet wake, note the log's end again, and list the
+/// log in a claim, after which it would seem to have lost those slots.
+pub async fn mark_collected(bucket: &Bucket, log: LogId) -> Result<()> {
+    bucket.put_if_absent(&layout::slot(&log.folder(), COLLECTED), slot::seal()).await
 }
 
 /// Reads on from where it last stopped. If a call is cancelled, nothing is skipped.
@@ -193,9 +201,31 @@ impl Scanner {
         Self::new(bucket, Source::Shared { log, from }, Target::NOBODY, from)
     }
 
+    pub fn is_at_announced_tail(&self) -> bool {
+        self.is_at_tail && !self.has_listed && !self.has_ended && safeguard::holds(Safeguard::Seal)
+    }
+
+    /// Seals the log there, and gives the database's slots before the seal, unless it takes a listing to
+    /// find them. The seal may lie where a slot was trimmed, so this does not move on.
+    pub async fn seal_tail(&self, tail: &Tail) -> Result<Option<Vec<Slot>>> {
+        let Some(log) = self.source.log() else { return Ok(None) };
+        let describe = |(number, whole): (u64, Bytes)| {
+            let directory = Footer::of_whole(&whole, log, number).ok()?.directories.pop()?;
+            let (size, spans) = (whole.len() as u64, Some(directory.spans(self.owner)));
+            Some(Slot {
+                size,
+                spans,
+                whole: Some(whole),
+                ..Slot::at(self.source, self.owner, number)
+            })
+        };
+        let slots = tail.seal(&self.bucket, log, self.next).await?;
+        Ok(slots.and_then(|slots| (self.next..).zip(slots).map(describe).collect()))
+    }
+
     /// Seals the log, unless the database's part of it has ended, and returns the rest of that part.
     pub async fn seal(&mut self) -> Result<Vec<Slot>> {
-        let was_told = self.is_at_tail && !self.has_listed;
+        let was_told = self.is_at_announced_tail();
         let (mut slots, mut seals) = (Vec::new(), if was_told { UNANNOUNCED_SLOTS + 1 } else { 1 });
         while !self.has_ended {
             if self.is_at_tail && !safeguard::holds(Safeguard::Seal) {
@@ -287,7 +317,9 @@ impl Scanner {
             let Some(log) = self.source.log() else { return Ok(None) };
             end::read(&self.bucket, log).await
         };
-        let (listed, end) = futures::try_join!(self.list_from(self.next), end)?;
+        // Its writer's last slot is probably the announced one, which then needs no second listing.
+        let first = self.next.saturating_sub(self.is_at_announced_tail().into());
+        let (listed, end) = futures::try_join!(self.list_from(first), end)?;
         let mut index = Index::default();
         for object in &listed {
             match layout::parse_slot(&object.location) {
@@ -296,17 +328,21 @@ impl Scanner {
                 None => {}
             }
         }
+        let has_announced = first < self.next && index.sizes.remove(&first).is_some();
         if let Some((last, _)) = index.sizes.last_key_value() {
             index.stored_below = last.saturating_sub(MAX_SLOTS_IN_FLIGHT as u64 - 1);
         }
-        if let Some(End { footer: last, is_idle }) = end {
+        if let Some(End { footer: last, is_idle }) =
+            end.filter(|_| !index.seals.contains(&COLLECTED))
+        {
             index.add(&last);
             index.stored_below = index.stored_below.max(last.slot + 1);
             // A writer never trims its last slot. An earlier call has looked for it already.
             let is_cut = !is_idle
                 && !self.has_listed
                 && index.sizes.range(last.slot..).next().is_none()
-                && (last.slot >= self.next || self.list_from(last.slot).await?.iter().all(is_seal));
+                && (last.slot >= self.next
+                    || !has_announced && self.list_from(last.slot).await?.iter().all(is_seal));
             index.cut_at = is_cut.then_some(last.slot);
         }
         match self.source {

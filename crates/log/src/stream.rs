@@ -87,6 +87,14 @@ impl Stream {
         Box::pin(async move { applied.await.map_err(|_| target.moved()) })
     }
 
+    /// How far the log is stored, if it has nothing of the database from `slot` on.
+    pub fn quiet_from(&self, slot: u64) -> Option<u64> {
+        self.log.queue.read(|queue| {
+            let is_quiet = queue.takes_records(self.target) && queue.end_of(self.target) <= slot;
+            is_quiet.then_some(queue.stored_below).filter(|&end| end > slot)
+        })
+    }
+
     /// Notes parts whose records have all been applied, in whatever form they were logged.
     pub fn remember(&self, signal: Signal, digests: impl Iterator<Item = u128>) {
         self.with_recent(signal, |recent, now| digests.for_each(|own| _ = recent.note(own, now)));

@@ -1,5 +1,5 @@
-//! The newest slots of the logs that a node follows. Each is fetched once, whole, however many of the
-//! log's databases the node follows.
+//! The newest slots of the logs that a node follows. Each is fetched once, whole, and a log is sealed
+//! once, however many of its databases the node follows.
 
 use std::{
     collections::BTreeMap,
@@ -7,20 +7,34 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::{TryStreamExt, stream::FuturesOrdered};
+use object_store::path::Path;
 use parking_lot::Mutex;
-use treering_bucket::Bucket;
+use treering_bucket::{Bucket, Swap};
 use treering_core::{Joint, Result};
+use treering_map::layout;
 
-use super::{LogId, Slot};
+use super::{
+    LogId, Slot, end, is_seal,
+    scan::UNANNOUNCED_SLOTS,
+    slot::{self, SEAL_BYTES},
+};
 
 /// A log's databases are told of a slot together, so few need be kept for one that lags.
 const KEPT_SLOTS: usize = 4;
+
+/// The whole slots from some number up to a seal. `None` if only a scan can tell where the log ends.
+type Sealed = Result<Option<Vec<Bytes>>>;
 
 #[derive(Default)]
 pub struct Tails(Mutex<BTreeMap<LogId, Weak<Tail>>>);
 
 #[derive(Default)]
-pub struct Tail(Mutex<BTreeMap<u64, Joint<Result<Bytes>>>>);
+pub struct Tail {
+    slots: Mutex<BTreeMap<u64, Joint<Result<Bytes>>>>,
+    /// By the first slot that had not been announced.
+    seals: Mutex<BTreeMap<u64, Joint<Sealed>>>,
+}
 
 impl Tails {
     pub fn of(&self, log: LogId) -> Arc<Tail> {
@@ -36,7 +50,7 @@ impl Tail {
     /// Gives `slot` its bytes. If they cannot be had, [`fetch`](super::fetch) asks again and says why.
     pub async fn load(&self, bucket: &Bucket, slot: &mut Slot) {
         let download = {
-            let (mut slots, bucket, path) = (self.0.lock(), bucket.clone(), slot.path());
+            let (mut slots, bucket, path) = (self.slots.lock(), bucket.clone(), slot.path());
             let start = || Joint::new(async move { bucket.download(&path, None).await });
             let download = slots.entry(slot.number).or_insert_with(start).clone();
             if slots.len() > KEPT_SLOTS {
@@ -46,4 +60,52 @@ impl Tail {
         };
         slot.whole = download.wait().await.ok();
     }
+
+    /// Seals a log whose writer has announced the slot before `next`, usually in one round trip.
+    pub(super) async fn seal(&self, bucket: &Bucket, log: LogId, next: u64) -> Sealed {
+        let start = || Joint::new(seal(bucket.clone(), log, next));
+        let sealed = self.seals.lock().entry(next).or_insert_with(start).clone();
+        sealed.wait().await
+    }
+}
+
+async fn seal(bucket: Bucket, log: LogId, next: u64) -> Sealed {
+    let folder = log.folder();
+    let unannounced = async {
+        let paths = (next..=next + UNANNOUNCED_SLOTS).map(|slot| layout::slot(&folder, slot));
+        let mut places = FuturesOrdered::from_iter(paths.map(|path| fill(&bucket, path)));
+        let mut slots = Vec::new();
+        while let Some(place) = places.try_next().await? {
+            let Some(slot) = place else { return Ok(Some(slots)) };
+            slots.push(slot);
+        }
+        Ok(None)
+    };
+    // These two only notice a bucket that has lost slots, so they need not follow the seal.
+    let after = next.checked_sub(2).map(|slot| layout::slot(&folder, slot));
+    let (slots, listed, noted) = futures::try_join!(
+        unannounced,
+        bucket.list_after(&folder, after.as_ref()),
+        end::read(&bucket, log)
+    )?;
+    let last = listed.iter().rfind(|object| !is_seal(object));
+    let last = last.and_then(|object| layout::parse_slot(&object.location));
+    Ok(slots.filter(|slots| {
+        let seal = next + slots.len() as u64;
+        last.is_some_and(|last| last < seal) && noted.is_none_or(|own| own.footer.slot < seal)
+    }))
+}
+
+/// Puts a seal in a place, or else gives the slot that is there.
+async fn fill(bucket: &Bucket, path: Path) -> Result<Option<Bytes>> {
+    let found = tokio::select! {
+        biased;
+        swap = bucket.swap(&path, None, slot::seal()) => match swap? {
+            Swap::Done(_) => return Ok(None),
+            Swap::Lost(found) => found,
+        },
+        // A refused PUT is read back too, but only in a second round trip.
+        Ok(Some(found)) = bucket.get(&path) => found,
+    };
+    Ok(Some(found.bytes).filter(|bytes| bytes.len() as u64 != SEAL_BYTES))
 }

@@ -96,9 +96,13 @@ impl Table for LogTable {
     }
 
     fn apply(&self, record: Bytes) -> Result<()> {
-        self.stored.lock().0.note(Part::parse(&record)?)?;
+        self.remember(&record)?;
         self.head.lock().push(record);
         Ok(())
+    }
+
+    fn remember(&self, record: &Bytes) -> Result<()> {
+        self.stored.lock().0.note(Part::parse(record)?)
     }
 
     fn freeze(&self) {

@@ -7,10 +7,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use treering_context::{Context, Lane, rounds::Rounds, view::Seen, watched::Watched, within};
 use treering_core::{DatabaseId, Error, Result, Signal, wire};
-use treering_database::{Announcement, Follower, Shared, Shown};
+use treering_database::{Announcement, Follower, Quiet, Shared, Shown};
 use treering_map::{
     Map, MemberId, Token,
     message::{Request, Target},
@@ -21,6 +22,17 @@ use treering_map::{
 pub(crate) const LONG_POLL: Duration = Duration::from_secs(1);
 /// The least time between two calls for a database's position, and how long one waits for the last.
 const POSITION_GAPS: (Duration, Duration) = (Duration::ZERO, Duration::from_millis(20));
+/// Long enough for freed memory to show in the process's headroom.
+const SHED_EVERY: Duration = Duration::from_millis(500);
+/// A follower with less than this share of the memory for records is not worth shedding.
+const SMALL_SHARE: u64 = 256;
+
+/// An owner's reply to a long poll.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct News {
+    pub announcements: Vec<(DatabaseId, Announcement)>,
+    pub quiet: Vec<(DatabaseId, Quiet)>,
+}
 
 struct Followed {
     follower: Arc<Follower>,
@@ -68,9 +80,22 @@ impl Followers {
         all.iter().map(|follower| follower.memory_bytes()).sum()
     }
 
-    pub fn relieve_memory(&self) {
-        if self.shared.budget.is_tight_beside(self.memory_bytes()) {
-            self.followed.lock().values().for_each(|own| own.follower.tidy_all());
+    /// Sheds a follower at a time while memory is short: replicas first, and the largest first.
+    pub async fn keep_within_memory(self: Arc<Self>) {
+        let Shared { cx, budget, .. } = &*self.shared;
+        loop {
+            sleep(SHED_EVERY).await;
+            if budget.has_room_to_follow(self.memory_bytes()) {
+                continue;
+            }
+            let parts = |own: &Followed| (own.token.is_none(), own.follower.clone());
+            let (all, map) =
+                (Vec::from_iter(self.followed.lock().values().map(parts)), cx.view.map());
+            let sized = all.iter().map(|(is_replica, own)| (*is_replica, own.memory_bytes(), own));
+            let worthwhile = sized.filter(|&(_, bytes, own)| {
+                bytes >= cx.config.memory_bytes / SMALL_SHARE && !own.is_coming(&map)
+            });
+            worthwhile.max_by_key(|own| (own.0, own.1)).inspect(|own| own.2.shed());
         }
     }
 
@@ -161,8 +186,12 @@ impl Followers {
         let heard = wire::encode(&Vec::from_iter(targets.iter().filter_map(heard)));
         let call = cx.exchange::<()>(map.address(owner)?, &Request::Follow, Some(heard));
         let ((), news) = timeout(LONG_POLL + CALL_TIMEOUT, call).await.ok()?.ok()?;
-        for (id, news) in wire::decode::<Vec<(DatabaseId, Announcement)>>(&news).ok()? {
+        let News { announcements, quiet } = wire::decode(&news).ok()?;
+        for (id, news) in announcements {
             self.get(id).map(|follower| follower.hear(news));
+        }
+        for (id, quiet) in quiet {
+            self.get(id).map(|follower| follower.quiet.lock().replace(quiet));
         }
         Some(())
     }

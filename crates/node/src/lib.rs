@@ -136,6 +136,7 @@ impl Node {
         cx.spawn(Lane::Control, commands::keep_warning_of_ignored_flags(cx.clone()));
         cx.spawn(Lane::Control, writer.clone().keep_following_map());
         cx.spawn(Lane::Ingest, writer.followers.clone().keep_listening());
+        cx.spawn(Lane::Ingest, writer.followers.clone().keep_within_memory());
         cx.spawn(Lane::Flush, gateway.keep_seeding());
         cx.spawn(Lane::Flush, keep_unpinning(writer.shared.clone()));
         cx.spawn(Lane::Control, writer.keep_relieving_memory());

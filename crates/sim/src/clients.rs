@@ -12,8 +12,9 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use treering_core::{
     Databases, Error, Key, KeySet, Query, Reason, Refusals, Result, Selection, Signal, Sink,
-    Tenant, TimeRange, Timestamp, nanos,
+    Snapshot, Tenant, TimeRange, Timestamp, nanos,
 };
+use treering_node::Node;
 
 use super::{
     toy::{self, Record, ToyBatch},
@@ -60,6 +61,21 @@ pub fn selection(signal: Signal, keys: KeySet, time: TimeRange) -> Selection {
 /// The floor may lag the retention, as after a stop.
 fn owed_from(map: &treering_map::Map) -> Timestamp {
     map.floor.max(map.time.plus_nanos(-nanos(map.retention)))
+}
+
+/// From followers where they keep up, if it `spares_owners`.
+pub async fn snapshots(
+    node: &Node,
+    query: &Query,
+    selection: &Selection,
+    spares_owners: bool,
+) -> Result<Vec<Snapshot>> {
+    let read = |basis| async move {
+        let mut reading = node.reading(basis).await?;
+        reading.spares_owners = spares_owners;
+        reading.snapshots(query, selection.clone()).await
+    };
+    node.read(query, read).await
 }
 
 impl Clients {
@@ -244,13 +260,7 @@ impl Clients {
         let node = host.node().ok_or_else(gone)?;
         let spares_owners = self.world.chance(*self.share_from_followers.lock());
         let query = async move {
-            let (node, query, wanted) = (&node, &Query::default(), &selection);
-            let read = |basis| async move {
-                let mut reading = node.reading(basis).await?;
-                reading.spares_owners = spares_owners;
-                reading.snapshots(query, wanted.clone()).await
-            };
-            let snapshots = node.read(query, read).await?;
+            let snapshots = snapshots(&node, &Query::default(), &selection, spares_owners).await?;
             let reads = snapshots.iter().map(|snapshot| toy::read(snapshot, &selection));
             Ok(try_join_all(reads).await?.concat())
         };

@@ -13,12 +13,15 @@ use treering_core::{
     policy::{Deletion, Expiry, Policy},
 };
 use treering_database::fsck;
-use treering_map::{Holding, Scaling};
+use treering_map::{
+    Holding, Scaling,
+    safeguard::{REMOVED, Safeguard},
+};
 use treering_node::{Draft, Node};
 
 use super::{
     chaos::{hurried, strike},
-    clients::selection,
+    clients::{selection, snapshots},
     cluster::{Cluster, DAY, seconds},
     simulate,
     store::Client,
@@ -219,4 +222,51 @@ fn a_signals_retention_empties_dormant_databases_which_then_sleep_for_good() {
         assert_eq!(write().await.by_row().filter(|own| own.1 == Reason::TooOld).count(), 50);
         assert_eq!(cluster.audit(0).await, 50);
     });
+}
+
+/// The follower cannot read the manifest, and so keeps its spans after readers have stopped hiding them.
+fn spans_at_a_lagging_follower(seed: u64) -> usize {
+    simulate(async {
+        let config = Config { flush_interval: DAY, quiet_after: DAY, ..hurried(DAY) };
+        let (cluster, follower) = Cluster::with_querier(seed, config).await;
+        let (world, node) = (&cluster.world, cluster.node(0));
+        cluster.call_for_replicas().await;
+        let mut records = cluster.clients.records(20, 64, world.now());
+        records.retain(|own| DELETED.contains(own.key));
+        node.write(ToyBatch::new(Signal::Traces, records.clone())).await.unwrap();
+        sleep(seconds(1)).await;
+        let count = async || {
+            let node = follower.node().unwrap();
+            let read = async move {
+                let all = selection(Signal::Traces, KeySet::all(), TimeRange::ALL);
+                let mut found = Vec::new();
+                for snapshot in snapshots(&node, &Query::default(), &all, true).await.unwrap() {
+                    found.extend(toy::read(&snapshot, &all).await.unwrap());
+                    found.retain(|own| !own.is_erased(&snapshot.erased));
+                }
+                found.len()
+            };
+            follower.run(read).await.unwrap()
+        };
+        assert_eq!((count().await, cluster.total(|own| own.follower_reads)), (records.len(), 1));
+
+        world.store.faults.lock().unreadable = Some("manifest".into());
+        let change = |draft: Draft<'_>| {
+            delete(draft);
+            Ok(())
+        };
+        node.change_policy(change).await.unwrap();
+        while !world.store.map().unwrap().policy.is_done(1) {
+            assert!(world.elapsed() < seconds(200), "it is never done");
+            sleep(seconds(1)).await;
+        }
+        count().await
+    })
+}
+
+#[test]
+fn a_follower_that_lags_shows_no_deleted_record() {
+    assert_eq!([0, 1, 2, 3].map(spans_at_a_lagging_follower), [0; 4]);
+    REMOVED.set(Some(Safeguard::ReachPosition));
+    assert_ne!([0, 1, 2, 3].map(spans_at_a_lagging_follower), [0; 4]);
 }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::{task::JoinSet, time::sleep};
 use treering_context::Config;
-use treering_core::{Databases, KeySet, Query, Signal, TimeRange};
+use treering_core::{KeySet, Query, Signal, TimeRange};
 use treering_map::{
     Map, Roles, Scaling,
     safeguard::{REMOVED, Safeguard},
@@ -12,8 +12,9 @@ use treering_map::{
 
 use super::{
     chaos::hurried,
-    clients::selection,
+    clients::{selection, snapshots},
     cluster::{Cluster, DAY, seconds},
+    freshness::needs,
     simulate, toy,
     world::{Host, World},
 };
@@ -34,15 +35,16 @@ impl World {
 
 impl Cluster {
     /// One writer, and a query-only node.
-    async fn with_querier(seed: u64, config: Config) -> (Self, Arc<Host>) {
+    pub async fn with_querier(seed: u64, config: Config) -> (Self, Arc<Host>) {
         let cluster = Self::start(seed, 1, config.clone()).await;
         let roles = Roles { writer: false, coordinator: false, compactor: false, ..Roles::ALL };
         let querier = cluster.world.boot_with(1, Config { roles, ..config });
+        *cluster.clients.share_from_followers.lock() = 1.0;
         sleep(seconds(3)).await;
         (cluster, querier)
     }
 
-    async fn call_for_replicas(&self) {
+    pub async fn call_for_replicas(&self) {
         let world = self.world.clone();
         tokio::spawn(async move {
             loop {
@@ -133,11 +135,8 @@ fn most_reads_at_a_follower_wait_for_no_get_and_none_for_two() {
                 let query = Query::default();
                 query.confirmed_generation().set(0).unwrap();
                 let all = selection(Signal::Metrics, KeySet::all(), TimeRange::ALL);
-                follower
-                    .run(async move { node.snapshots(&query, all).await })
-                    .await
-                    .unwrap()
-                    .unwrap();
+                let read = async move { snapshots(&node, &query, &all, true).await };
+                follower.run(read).await.unwrap().unwrap();
                 waits.push(cluster.world.elapsed() - began);
                 sleep(cluster.world.millis(0..550)).await;
             }
@@ -146,6 +145,7 @@ fn most_reads_at_a_follower_wait_for_no_get_and_none_for_two() {
         waits.sort_unstable();
         let [p50, p90, p99] = [500, 900, 990].map(|rank| waits[rank].as_millis());
         println!("reads at a follower: p50 {p50} ms, p90 {p90} ms, p99 {p99} ms");
+        assert!(cluster.total(|own| own.follower_reads) >= 1000);
         assert!(p50 <= 20 && p99 <= 210);
     });
 }
@@ -191,4 +191,49 @@ fn a_follower_passes_over_trimmed_slots_only_with_the_files_that_have_them() {
     let is_loss = |violation: &String| violation.contains("lacks the acknowledged");
     (0..4)
         .for_each(|seed| assert!(violations_after_a_trim(seed).iter().any(is_loss), "seed {seed}"));
+}
+
+#[test]
+fn a_follower_shows_no_slot_before_its_owner_knows_it_to_be_stored() {
+    needs(Safeguard::ApplyAnnounced, async |seed| {
+        let (cluster, _) = Cluster::with_querier(seed, Config::new("")).await;
+        cluster.call_for_replicas().await;
+        cluster.world.store.faults.lock().late_replies.insert(0);
+        let hosts = cluster.world.hosts();
+        let reads = cluster.keep_reading(&hosts, KeySet::all(), TimeRange::ALL);
+        cluster.under_load(Duration::from_millis(97), 1, reads).await;
+        assert!(cluster.total(|own| own.follower_reads) > 50);
+        cluster
+    });
+}
+
+#[test]
+fn a_follower_gives_its_memory_to_its_nodes_writes_and_comes_back() {
+    toy::RECORD_BYTES.set(1000);
+    simulate(async {
+        let cluster = Cluster::start(1, 1, Config::new("")).await;
+        let config = Config { memory_bytes: 1 << 20, ..Config::new("") };
+        let headroom = config.headroom.clone();
+        cluster.world.boot_with(1, config);
+        cluster.node(0).scale(Scaling::Fixed(2)).await.unwrap();
+        sleep(seconds(200)).await;
+        let (clients, followed) = (&cluster.clients, || cluster.node(1).counters().followed_bytes);
+        clients.send(Signal::Metrics, clients.records(400, 1024, cluster.world.now())).await;
+        sleep(seconds(1)).await;
+        let before = followed();
+        assert!(before > 100_000, "{before}");
+
+        // As the process would measure it.
+        for _ in 0..20 {
+            headroom.set(before - followed());
+            sleep(Duration::from_millis(100)).await;
+        }
+        assert_eq!(followed(), 0);
+        clients.send(Signal::Metrics, clients.records(40, 1024, cluster.world.now())).await;
+        assert_eq!(cluster.client_errors(), 0);
+        headroom.set(u64::MAX);
+        sleep(seconds(35)).await;
+        assert!(followed() > before);
+        cluster.audit(0).await;
+    });
 }

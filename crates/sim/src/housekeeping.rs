@@ -59,8 +59,8 @@ fn logs_and_expired_epochs_are_deleted_though_no_coordinator_lasts_a_minute() {
             cluster.world.boot(0);
             sleep(seconds(50)).await;
         }
-        // Each writer leaves a seal.
-        let slots = cluster.objects_with("/log/") - 12;
+        // Each writer leaves a seal, and another once its log is deleted.
+        let slots = cluster.objects_with("/log/0") - 12;
         let expired = cluster.objects_with("db/0-0/");
         assert!(slots <= 2 && expired == 0, "{slots} slots and {expired} expired objects are left");
     });

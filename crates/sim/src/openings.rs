@@ -64,11 +64,12 @@ fn the_new_owners_of_many_databases_read_each_slot_together() {
     }
 }
 
-/// Two writers join three whose PUTs take 4 to 5 s. Gives the takeovers that this causes, and
+/// Two writers join others, and the PUTs of the first three machines take 4 to 5 s.
+/// Gives the takeovers that this causes, and
 /// the databases that fail.
-fn join_on_a_slow_store(seed: u64, load_seconds: u64) -> (u64, u64) {
+fn join_on_a_slow_store(seed: u64, others: usize, load_seconds: u64) -> (u64, u64) {
     simulate(async {
-        let cluster = Cluster::usual(seed, 3).await;
+        let cluster = Cluster::usual(seed, others).await;
         cluster.node(0).scale(Scaling::Fixed(12)).await.unwrap();
         sleep(seconds(400)).await;
         let (world, takeovers) = (&cluster.world, || cluster.total(|own| own.takeovers));
@@ -83,25 +84,36 @@ fn join_on_a_slow_store(seed: u64, load_seconds: u64) -> (u64, u64) {
             toy::LOAD_SECONDS.set(0);
             // It loads several at once, over one link.
             let deadline = world.elapsed() + seconds(8 * load_seconds);
-            while cluster.node(4).counters().databases_owned == 0 && world.elapsed() < deadline {
+            while cluster.node(others + 1).counters().databases_owned == 0
+                && world.elapsed() < deadline
+            {
                 sleep(seconds(1)).await;
             }
         };
         cluster.under_load(seconds(1), 30, join).await;
         cluster.audit(0).await;
-        assert!(cluster.node(4).counters().databases_owned > 0, "seed {seed}");
+        assert!(cluster.node(others + 1).counters().databases_owned > 0, "seed {seed}");
         (takeovers() - before, cluster.total(|own| own.databases_failed))
     })
 }
 
 #[test]
 fn on_a_slow_store_no_handoff_is_forced() {
-    (0..4).for_each(|seed| assert_eq!(join_on_a_slow_store(seed, 0), (0, 0), "seed {seed}"));
+    (0..4).for_each(|seed| assert_eq!(join_on_a_slow_store(seed, 3, 0), (0, 0), "seed {seed}"));
 }
 
 #[test]
 fn nor_is_one_whose_taker_is_slow_to_load() {
-    (0..4).for_each(|seed| assert_eq!(join_on_a_slow_store(seed, 50), (0, 0), "seed {seed}"));
+    (0..4).for_each(|seed| assert_eq!(join_on_a_slow_store(seed, 3, 50), (0, 0), "seed {seed}"));
+}
+
+/// A lone writer has no warm standby to keep, so its takers begin their handoffs unloaded.
+#[test]
+fn and_one_that_is_forced_for_its_loading_seals_no_living_writers_log() {
+    for seed in 0..4 {
+        let (takeovers, failed) = join_on_a_slow_store(seed, 1, 50);
+        assert!(takeovers > 0 && failed == 0, "seed {seed}: {takeovers}, {failed}");
+    }
 }
 
 #[test]

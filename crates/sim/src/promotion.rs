@@ -3,20 +3,22 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use treering_context::Config;
 use treering_core::{Databases, KeySet, Query, Signal, TimeRange};
 use treering_map::{
-    Map, MemberId, Roles,
-    message::{self, Request},
+    Map, MemberId, Roles, Scaling,
+    message::{self, Request, Target},
     safeguard::Safeguard,
 };
 
 use super::{
+    chaos::hurried,
     clients::{Clients, selection},
-    cluster::{Cluster, SEEDS, seconds, worst_of},
+    cluster::{Cluster, DAY, SEEDS, seconds, worst_of},
+    cpu::SAMPLES_PER_RECORD,
     freshness::needs,
-    simulate,
+    simulate, toy,
     world::{Host, World},
 };
 
@@ -179,6 +181,57 @@ fn and_four_reads_in_a_row_wait_for_no_tick() {
     assert!(worst_of("reads with no standby", scenario) <= Duration::from_millis(1050));
 }
 
+#[test]
+fn a_database_whose_successor_vanishes_after_asking_for_it_opens_again() {
+    for request in [Request::Release, Request::HandOver] {
+        simulate(async {
+            let cluster = Cluster::usual(1, 1).await;
+            let (clients, node) = (&cluster.clients, cluster.node(0));
+            let database = node.map().awake().next().unwrap();
+            let target =
+                Target { database: database.id, token: database.holding.lease().unwrap().token };
+            let call = node.handle(message::head(&request(target)));
+            let _ = timeout(Duration::from_millis(5), call).await;
+            sleep(seconds(1)).await;
+            let write = clients.send(Signal::Logs, clients.records(9, 64, cluster.world.now()));
+            timeout(seconds(4), write).await.expect("it has an owner again");
+        });
+    }
+}
+
+#[test]
+fn a_standby_that_wakes_and_claims_with_a_log_that_has_been_deleted_makes_no_gap() {
+    for seed in 0..4 {
+        simulate(async {
+            let cluster = Cluster::start(seed, 3, hurried(DAY)).await;
+            let world = &cluster.world;
+            world.until_map(has_standbys).await;
+            let victim = cluster.other_than_coordinator();
+            let end = format!("ends/{}", victim.node().unwrap().id());
+            cluster.clients.avoided.lock().insert(victim.machine);
+            let fault = async {
+                sleep(seconds(5)).await;
+                world.store.faults.lock().is_read_only = true;
+                victim.raise_false_alarm().await;
+                sleep(Duration::from_millis(10)).await;
+                victim.pause();
+                world.store.faults.lock().is_read_only = false;
+                let (path, bytes) = world.store.find(&end).remove(0);
+                sleep(seconds(40)).await;
+                assert!(world.store.find(&end).is_empty());
+                // Its last PUT of that lands only now.
+                world.store.tamper(&path, Some(bytes));
+                world.store.faults.lock().cut_off.insert((victim.machine, true));
+                world.isolate(victim.machine);
+                victim.resume();
+                sleep(seconds(10)).await;
+            };
+            cluster.longest_wait(fault).await;
+            cluster.audit(world.coordinator().unwrap().machine).await;
+        });
+    }
+}
+
 /// With no zones to go by, an owner may be lost together with its standby.
 #[test]
 fn an_owner_its_standby_and_the_coordinator_are_replaced_by_one_map() {
@@ -305,5 +358,32 @@ fn a_standby_that_promotes_itself_after_its_dismissal_acknowledges_nothing() {
         sleep(seconds(1)).await;
         cluster.promote_unnoticed().await;
         cluster.read_through_coordinator().await
+    });
+}
+
+#[test]
+fn a_standby_unpacks_no_lines_and_its_first_writes_do_not_wait_until_it_has() {
+    // Applying all that is sent then takes 3.4 s.
+    SAMPLES_PER_RECORD.set(1000);
+    simulate(async {
+        let cluster = trio(1).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        let standby = world.hosts()[STANDBY].clone();
+        clients.avoided.lock().extend([OWNER, STANDBY]);
+        cluster.node(COORDINATOR).scale(Scaling::Fixed(1)).await.unwrap();
+        standby.cpu.limit(1.0);
+        let mut last = Vec::new();
+        for _ in 0..200 {
+            last = clients.records(100, 64, world.now());
+            clients.send(Signal::Logs, last.clone()).await;
+        }
+        assert!(standby.cpu.used() < Duration::from_millis(500), "{:?}", standby.cpu.used());
+
+        world.hosts()[OWNER].kill();
+        let (began, known) = (world.elapsed(), toy::KNOWN_REPEATS.get());
+        clients.send(Signal::Logs, last).await;
+        assert!(world.elapsed() < began + seconds(1), "{:?}", world.elapsed() - began);
+        assert_eq!(toy::KNOWN_REPEATS.get(), known + 1, "the resend is known for one");
+        assert_eq!(cluster.audit(COORDINATOR).await, 20_000);
     });
 }

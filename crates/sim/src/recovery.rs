@@ -5,7 +5,6 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
 use treering_context::Config;
 use treering_core::{Databases, KeySet, Query, Signal, TimeRange};
-use treering_map::Roles;
 
 use super::{chaos::hurried, clients::selection, simulate, toy, world::Host};
 
@@ -128,8 +127,9 @@ async fn leave_together(seed: u64, leaving: usize, load_seconds: u64) -> Duratio
     };
     let wait = cluster.longest_wait(action).await;
     assert_eq!(cluster.client_errors(), 0, "seed {seed}");
+    let handoffs = cluster.total(|counters| counters.handoffs);
     // One that goes to its warm standby first may be moved again, for balance.
-    assert!(cluster.total(|counters| counters.handoffs) >= leaving as u64, "seed {seed}");
+    assert!((leaving..=leaving + 1).contains(&(handoffs as usize)), "seed {seed}: {handoffs}");
     assert_eq!(cluster.total(|counters| counters.takeovers), first_openings, "seed {seed}");
     cluster.audit(0).await;
     wait
@@ -170,10 +170,8 @@ fn reads_do_not_wait_for_a_planned_handoff() {
         let cluster = Cluster::start(seed, 4, Config::new("")).await;
         let leaver = cluster.other_than_coordinator();
         cluster.clients.avoided.lock().insert(leaver.machine);
-        // A follower's read may wait for a slot's GET, handoff or not.
-        let roles = Roles { writer: false, coordinator: false, ..Roles::ALL };
-        let reader = cluster.world.boot_with(4, Config { roles, ..Config::new("") });
-        sleep(seconds(5)).await;
+        let others = Vec::from_iter((0..4).filter(|&machine| machine != leaver.machine));
+        let reader = cluster.world.hosts()[others[seed as usize % 3]].clone();
         let mut longest = Duration::ZERO;
         let keep_reading = async {
             loop {

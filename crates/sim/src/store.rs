@@ -52,6 +52,8 @@ pub struct Faults {
     pub unreadable: Option<String>,
     /// The map takes one write a second, as on GCS and R2.
     pub paces_the_map: bool,
+    /// What these machines write takes effect in the usual time, and they hear so a second later.
+    pub late_replies: BTreeSet<usize>,
     pub clock_skew_nanos: i64,
     /// Their folders are listed, as by MinIO with versioning.
     pub delete_markers: Vec<Path>,
@@ -318,7 +320,9 @@ impl Client {
             sleep(lands_after).await;
             action(&world)
         });
-        sleep(latency).await;
+        let is_late =
+            |at| changes.is_some() && self.world.store.faults.lock().late_replies.contains(&at);
+        sleep(latency + Duration::from_secs(machine.is_some_and(is_late).into())).await;
         match fault {
             Some(_) => Err(failure()),
             None => effect.await.expect("the store does not panic"),

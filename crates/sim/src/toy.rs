@@ -42,6 +42,8 @@ thread_local! {
     pub static SKIPS_REPEATS: Cell<bool> = const { Cell::new(false) };
     /// Whether a table, like that of real metrics, looks now and then for the files that it lists.
     pub static AUDITS: Cell<bool> = const { Cell::new(false) };
+    /// How many parts a table has known for repeats as it logged them, as that of real lines must.
+    pub static KNOWN_REPEATS: Cell<u64> = const { Cell::new(0) };
     /// Whether parts of metrics are joined too. Each must then have one record.
     pub static JOINS_METRICS: Cell<bool> = const { Cell::new(false) };
 }
@@ -296,8 +298,10 @@ impl Table for ToyTable {
         let is_applied = || rows.iter().all(|row| self.0.lock().applied.contains(row));
         let is_repeat = SKIPS_REPEATS.get() && is_applied();
         if incomplete.is_empty() && !is_repeat {
-            log.append(part.clone(), TimeRange::around(rows.iter().map(|(record, _)| record.time)))
-                .await?;
+            let time = TimeRange::around(rows.iter().map(|(record, _)| record.time));
+            let applied = log.append(part.clone(), time);
+            KNOWN_REPEATS.set(KNOWN_REPEATS.get() + u64::from(is_applied()));
+            applied.await?;
             assert!(is_applied(), "a write waits for its own apply");
         }
         let rest = rows.iter().zip(0..).filter(|(_, at)| !incomplete.contains(at));
@@ -314,6 +318,11 @@ impl Table for ToyTable {
             head.known.insert(record.key);
             head.open.push(record);
         }
+        Ok(())
+    }
+
+    fn remember(&self, record: &Bytes) -> Result<()> {
+        self.0.lock().applied.extend(wire::decode::<Vec<(Record, bool)>>(record)?);
         Ok(())
     }
 

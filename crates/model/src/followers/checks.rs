@@ -83,6 +83,11 @@ fn a_dismissed_standby_that_wakes_hides_no_record() {
 }
 
 #[test]
+fn nor_does_one_that_is_handed_the_database_and_reads_no_map() {
+    prove("late handoff", Followers { scripts: &[&[Section, Release], &[Section]], ..DORMANCY });
+}
+
+#[test]
 fn a_replica_is_exact_while_logs_are_trimmed() {
     prove("trims", TRIMS);
 }

@@ -60,7 +60,17 @@ impl Followers {
                 node.has_met_end = is_end && self.holds(Safeguard::ManifestAfterEnd);
             }
             (Step::Fetch, Role::Promoting { .. }) if !is_at_end => {
+                let at = node.wanted()?;
+                let (slot, writer) = (*bucket.slot(at), state.nodes[usize::from(at.0)].role);
                 self.fetch(bucket, &mut node)?;
+                // An owner that says it has released the database can neither answer for it nor put it to sleep.
+                if matches!(slot, Slot::Data { content: Content::Release, .. })
+                    && writer == Role::Gone
+                    && node.has_read_logs_before(token)
+                    && let Role::Promoting { is_claimed: true, is_named, .. } = &mut node.role
+                {
+                    *is_named = true;
+                }
             }
             (Step::Promote, Role::Following) => {
                 let (is_claimed, has_backup) = (false, false);

@@ -72,6 +72,7 @@ fn each_safeguard_of_a_shared_log_is_needed() {
     for (safeguard, scripts, promise) in [
         (Safeguard::Seal, BUSY, SURVIVES),
         (Safeguard::SealChecked, IDLE, SURVIVES),
+        (Safeguard::PinClaimed, BUSY, SURVIVES),
         (Safeguard::SealKept, BUSY, SURVIVES),
         (Safeguard::ManifestToken, BUSY, SURVIVES),
         (Safeguard::StoredPrefix, BUSY, SURVIVES),

@@ -16,6 +16,8 @@ enum Safeguard {
     Seal,
     /// After sealing, a new owner looks again, in case that slot was free for having been trimmed.
     SealChecked,
+    /// It need not if its manifest needs an earlier slot, but only once it has claimed that manifest.
+    PinClaimed,
     SealKept,
     ManifestToken,
     StoredPrefix,
@@ -62,6 +64,8 @@ enum Stage {
     /// With the slots that were listed.
     Reading(Position, Slots),
     Sealing(Position),
+    /// It has found a seal there, and will look again unless its manifest needs an earlier slot.
+    Sealed(Position),
     Scanned,
     /// It has found a gap.
     Stopped,
@@ -131,6 +135,11 @@ impl Owner {
     fn go_to_log(&mut self, log: u8, own: u8) {
         let next = self.newest().first_needed(log).filter(|at| at.0 < own);
         self.stage = next.map_or(Stage::Scanned, Stage::Scanning);
+    }
+
+    /// `Replay::is_pinned_by`: it has replayed a record of that log which its manifest has in no file.
+    fn pins(&self, log: u8) -> bool {
+        self.visible & !self.newest().flushed & (record_at((log, 0)) * ((1 << SLOTS) - 1)) != 0
     }
 
     fn has_applied(&self, wanted: Content) -> bool {
@@ -221,6 +230,24 @@ impl SharedLog {
                 let is_sealed = bucket.put_if_absent(at, Slot::Seal) == Slot::Seal;
                 if is_sealed && !self.holds(Safeguard::SealChecked) {
                     owner.go_to_log(at.0 + 1, token);
+                } else if is_sealed && owner.pins(at.0) {
+                    owner.stage = Stage::Sealed(at);
+                }
+            }
+            (Step::Scan, Stage::Sealed(at)) => {
+                // `Stored::claim` reads a manifest that has changed, and the replay goes on.
+                if !owner.is_claimed {
+                    let (old, new) = (owner.newest(), bucket.newest());
+                    let is_known = |log| !new.lists(log) || old.lists(log) || Some(log) > old.token;
+                    // `Replay::adopt`.
+                    (!state.are_both_missing && new >= old && (0..token).all(is_known))
+                        .then_some(())?;
+                    (owner.manifest, owner.backup) = (bucket.manifest, bucket.backup);
+                    owner.visible |= owner.newest().flushed;
+                } else if owner.pins(at.0) || !self.holds(Safeguard::PinClaimed) {
+                    owner.go_to_log(at.0 + 1, token);
+                } else {
+                    owner.go_to_log(at.0, token);
                 }
             }
             (Step::WriteBackup, _) if is_open => {

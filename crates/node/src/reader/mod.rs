@@ -249,7 +249,8 @@ impl Reader {
             return self.writer.read(target, selection, query).await;
         }
         let (id, signal) = (target.database, selection.signal);
-        if let Some(contents) = self.read_as_follower(id, selection, query).await {
+        // A follower's read may wait for a slot, and has its lines or spans unpacked a second time.
+        if spares_owner && let Some(contents) = self.read_as_follower(id, selection, query).await {
             return contents;
         }
         let (known_version, known) = self.with_list(id, signal, |list| list.clone()).unzip();

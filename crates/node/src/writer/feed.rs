@@ -13,7 +13,7 @@ use treering_database::{Database, Heard};
 use treering_map::message::Target;
 
 use super::Writer;
-use crate::followers::LONG_POLL;
+use crate::followers::{LONG_POLL, News};
 
 /// A log's databases apply a slot one after another, and most then share one reply.
 const GATHER_FOR: Duration = Duration::from_millis(2);
@@ -24,7 +24,7 @@ impl Writer {
         let (writer, heard) = (self.clone(), wire::decode::<Vec<(Target, Heard)>>(&heard)?);
         let news = async move {
             let with_news = |(target, heard)| writer.with_news(target, heard);
-            let mut waiting = FuturesUnordered::from_iter(heard.into_iter().map(with_news));
+            let mut waiting = FuturesUnordered::from_iter(heard.iter().copied().map(with_news));
             let mut found = Vec::new();
             if let Ok(Some(first)) = timeout(LONG_POLL, waiting.next()).await {
                 found = waiting.take_until(sleep(GATHER_FOR)).collect().await;
@@ -32,7 +32,11 @@ impl Writer {
             }
             let news =
                 found.iter().map(|(target, own, heard)| (target.database, own.announce(heard)));
-            Ok(wire::encode(&Vec::from_iter(news)))
+            let quiet = heard.iter().filter_map(|(target, heard)| {
+                let database = writer.tenures.lock().by_target.get(target)?.database()?;
+                Some((target.database, database.quiet_since(heard)?))
+            });
+            Ok(wire::encode(&News { announcements: news.collect(), quiet: quiet.collect() }))
         };
         self.cx.run(Lane::Ingest, news).await
     }

@@ -201,7 +201,18 @@ impl Writer {
                 }
             }
             was_tight = is_tight;
-            self.followers.relieve_memory();
+            self.bound_the_log();
+        }
+    }
+
+    /// Tables pack their lines and spans, but the next owner must first hold them all unpacked.
+    fn bound_the_log(&self) {
+        let databases = self.open_databases();
+        let sizes = Vec::from_iter(databases.iter().flat_map(|own| own.1.unfrozen_bytes()));
+        if sizes.iter().sum::<u64>() >= self.cx.config.memory_bytes / 8 * 5
+            && let Some(&largest) = sizes.iter().max()
+        {
+            databases.iter().for_each(|own| own.1.flush_larger_than(largest));
         }
     }
 

@@ -45,6 +45,7 @@ impl Writer {
     ) -> Result<Contents> {
         let read = |database: Arc<Database>| async move {
             let table = database.table(selection.signal);
+            table.unpack().await?;
             Contents::of(&self.cx, (table, || database.manifest()), selection, query).await
         };
         self.look(target, read).await
@@ -85,9 +86,9 @@ impl Writer {
         self.tenures.lock().by_target.get(&target).is_some_and(|own| own.database().is_some())
     }
 
-    /// Gives up a database that the map has taken away, so that its new owner need not seal the log.
+    /// Gives up a database, so that its successor need not seal the log.
     pub async fn release(&self, target: Target) {
-        self.tenures.lock().by_target.get(&target).inspect(|tenure| tenure.revoke());
+        self.tenures.lock().by_target.get(&target).inspect(|tenure| tenure.give_up());
         self.shared.wal.until_released(target).await;
     }
 

@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::OptionFuture;
 use treering_core::Result;
 use treering_database::{Database, Opening, Seal, rest_after_restore};
 use treering_map::{Dormant, Holding, Lease, Map, message::Target, timers::HANDOFF_STEP};
@@ -36,14 +37,23 @@ impl Tenure {
         if let Some(dormant) = rest_after_restore(cx, target).await {
             return Ok(Opened::AtRest(dormant));
         }
-        self.give_way(writer).await;
-        if let Some(follower) = writer.followers.get(target.database) {
-            opening.resume(&follower).await;
+        let follower = writer.followers.get(target.database);
+        if !follower.as_ref().is_some_and(|own| own.is_warm()) {
+            self.give_way(writer).await;
+        }
+        if let Some(follower) = &follower {
+            opening.resume(follower).await;
         }
         if let Some(dormant) = opening.load_or_rest().await? {
             return Ok(Opened::AtRest(dormant));
         }
-        opening.take_over(how).await?;
+        // The cores are idle during the claim. The writes that have waited need them next.
+        let unpack = OptionFuture::from(follower.as_ref().map(|own| own.unpack()));
+        tokio::select! {
+            biased;
+            taken = opening.take_over(how) => taken?,
+            Some(Err(error)) = unpack => return Err(error),
+        }
         let database = opening.finish(self.stop.child_token()).await?;
         cx.count(|counters| counters.takeovers += 1);
         Ok(Opened::Database(database))
@@ -86,6 +96,7 @@ impl Tenure {
         let address = map.address(owner.member).ok_or_else(|| self.target.moved())?;
         let follower = writer.followers.get(database).ok_or_else(|| self.target.moved())?;
         follower.warm_within(HANDOFF_STEP).await?;
+        follower.unpack().await?;
         self.begin_receiving();
         opening.resume(&follower).await;
         opening.take_from(address, Target { database, token: owner.token }).await

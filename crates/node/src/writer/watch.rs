@@ -137,7 +137,8 @@ impl Writer {
         let (cx, map, tenures) = (&self.cx, self.cx.view.map(), self.followed(owner));
         let is_fit = cx.view.age() < FRESH_FOR
             && map.members.get(&cx.id).is_some_and(|own| !own.leaving)
-            && tenures.iter().all(|tenure| tenure.is_warm());
+            // A false alarm must not cost a loading, but a refused connection is no false alarm.
+            && (late_by.is_none() || tenures.iter().all(|tenure| tenure.is_warm()));
         let Some(address) = map.address(owner).filter(|_| is_fit && !tenures.is_empty()) else {
             return false;
         };

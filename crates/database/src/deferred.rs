@@ -1,0 +1,193 @@
+//! A follower's table of lines or spans, which keeps records as the log has them until they are needed.
+//!
+//! Compressed, they take a fifth of the memory and no CPU, and most are flushed before anyone reads
+//! them here. After a promotion, writes go on while the backlog is unpacked. Only reads and flushes wait.
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use treering_context::{Context, Lane};
+use treering_core::{
+    Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Query, Result, Selection, Table,
+    TimeRange, View,
+};
+use treering_log::{Packed, Record};
+
+#[derive(Clone)]
+pub(super) struct Deferred(Arc<Inner>);
+
+struct Inner {
+    cx: Arc<Context>,
+    table: Arc<dyn Table>,
+    /// In log order. It is held while its first record is applied. One that the table
+    /// [remembers](Table::remember) has an empty time.
+    backlog: Mutex<VecDeque<Record>>,
+    backlog_bytes: AtomicUsize,
+    /// By how much the deferred records grow when they are unpacked.
+    growth_bytes: AtomicUsize,
+    /// See [`Deferred::inherit`].
+    uncounted_bytes: AtomicUsize,
+    unpacking: tokio::sync::Mutex<()>,
+}
+
+impl Deferred {
+    pub fn new(cx: Arc<Context>, table: Arc<dyn Table>) -> Self {
+        let (backlog, backlog_bytes, growth_bytes, uncounted_bytes, unpacking) = Default::default();
+        Self(Arc::new(Inner {
+            cx,
+            table,
+            backlog,
+            backlog_bytes,
+            growth_bytes,
+            uncounted_bytes,
+            unpacking,
+        }))
+    }
+
+    pub fn defer(&self, record: Record) {
+        let growth = record.packed.plain_length().saturating_sub(record.packed.bytes.len());
+        self.0.growth_bytes.fetch_add(growth, Relaxed);
+        self.0.push(&mut self.0.backlog.lock(), record);
+    }
+
+    /// Its node has become the owner. Until the next flush the deferred records count at their size in the
+    /// log, or unpacking them would use up the room for new writes.
+    pub fn inherit(&self) {
+        self.0.uncounted_bytes.store(self.0.growth_bytes.load(Relaxed), Relaxed);
+    }
+}
+
+fn size_of_kept(record: &Record) -> usize {
+    record.packed.bytes.len() + size_of::<Record>()
+}
+
+impl Inner {
+    fn push(&self, backlog: &mut VecDeque<Record>, record: Record) {
+        self.backlog_bytes.fetch_add(size_of_kept(&record), Relaxed);
+        backlog.push_back(record);
+    }
+
+    fn is_unpacked(&self) -> bool {
+        self.backlog.lock().is_empty()
+    }
+
+    /// Returns whether there was a record.
+    fn unpack_first(&self) -> Result<bool> {
+        let mut backlog = self.backlog.lock();
+        let Some(first) = backlog.front() else { return Ok(false) };
+        self.table.apply(first.packed.open()?)?;
+        self.backlog_bytes.fetch_sub(size_of_kept(first), Relaxed);
+        backlog.pop_front();
+        if backlog.is_empty() {
+            backlog.shrink_to_fit();
+        }
+        Ok(true)
+    }
+
+    /// Shows the table the backlog's records that one of these times could repeat.
+    fn remember(&self, time: TimeRange) -> Result<()> {
+        for record in self.backlog.lock().iter_mut() {
+            if !record.time.is_empty() && record.time.overlaps(time) {
+                self.table.remember(&record.packed.open()?)?;
+                record.time = TimeRange::EMPTY;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Only a table can tell a part's times, which it does as it appends.
+struct Remembering<'a>(&'a Inner, &'a dyn Log);
+
+impl Log for Remembering<'_> {
+    fn append(&self, record: Bytes, time: TimeRange) -> BoxFuture<'static, Result<()>> {
+        match self.0.remember(time) {
+            Ok(()) => self.1.append(record, time),
+            Err(error) => Box::pin(std::future::ready(Err(error))),
+        }
+    }
+}
+
+#[async_trait]
+impl Table for Deferred {
+    async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
+        match self.0.is_unpacked() {
+            true => self.0.table.write(part, bounds, log).await,
+            false => self.0.table.write(part, bounds, &Remembering(&self.0, log)).await,
+        }
+    }
+
+    fn apply(&self, record: Bytes) -> Result<()> {
+        let mut backlog = self.0.backlog.lock();
+        if backlog.is_empty() {
+            drop(backlog);
+            return self.0.table.apply(record);
+        }
+        self.0.table.remember(&record)?;
+        self.0.push(&mut backlog, Record { packed: Packed::plain(record), time: TimeRange::EMPTY });
+        Ok(())
+    }
+
+    async fn unpack(&self) -> Result<()> {
+        if self.0.is_unpacked() {
+            return Ok(());
+        }
+        let inner = self.0.clone();
+        // Not on a reader's account, whose query would become a heavy one while others wait for it.
+        let unpack = async move {
+            let _turn = inner.unpacking.lock().await;
+            while inner.unpack_first()? {
+                tokio::task::yield_now().await;
+            }
+            Ok(())
+        };
+        self.0.cx.run(Lane::Takeover, unpack).await
+    }
+
+    fn freeze(&self) {
+        assert!(self.0.is_unpacked(), "a flush unpacks its table first");
+        self.0.table.freeze();
+    }
+
+    async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
+        self.0.table.flush(sequence, out).await
+    }
+
+    fn committed(&self, list: FileList, flushed: bool) {
+        self.0.table.committed(list, flushed);
+        if flushed {
+            self.0.uncounted_bytes.store(0, Relaxed);
+        }
+    }
+
+    async fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes> {
+        self.unpack().await?;
+        self.0.table.unflushed(selection, query).await
+    }
+
+    fn view(&self) -> Option<View> {
+        self.0.is_unpacked().then(|| self.0.table.view())?
+    }
+
+    async fn tidy(&self) -> Result<()> {
+        self.0.table.tidy().await
+    }
+
+    async fn audit(&self) -> Result<bool> {
+        self.0.table.audit().await
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let held = self.0.table.memory_bytes() + self.0.backlog_bytes.load(Relaxed);
+        held.saturating_sub(self.0.uncounted_bytes.load(Relaxed))
+    }
+}
