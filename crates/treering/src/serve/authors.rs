@@ -42,15 +42,22 @@ impl Members {
         let cx = self.cx.upgrade()?;
         let map = cx.view.map();
         let (&id, member) = map.members.range(MemberId(u64::from(author) << 32)..).next()?;
-        let mut passed_over = self.passed_over_until.lock();
-        passed_over.retain(|_, until| Instant::now() < *until);
         let is_near = mark_of(id) == author
             && id != self.own
             && member.zone == map.members.get(&self.own)?.zone
-            && cx.links.is_direct(&member.address)
-            && !passed_over.contains_key(&id);
+            && cx.links.is_direct(&member.address);
         is_near.then(|| (id, member.address.clone()))
     }
+
+    fn is_passed_over(&self, member: MemberId) -> bool {
+        let mut passed_over = self.passed_over_until.lock();
+        passed_over.retain(|_, until| Instant::now() < *until);
+        passed_over.contains_key(&member)
+    }
+}
+
+fn count(outcome: &'static str) {
+    metrics::counter!("treering_peer_file_reads_total", "outcome" => outcome).increment(1);
 }
 
 fn mark_of(member: MemberId) -> u32 {
@@ -65,6 +72,10 @@ impl Authors for Members {
 
     async fn read(&self, author: u32, file: u128, range: Range<u64>) -> Option<Bytes> {
         let ((id, address), length) = (self.near(author)?, range.end - range.start);
+        if self.is_passed_over(id) {
+            count("slow");
+            return None;
+        }
         let request = message::addressed_head(&Request::ReadFile { file, range }, Some(id));
         let ask = async {
             let reply =
@@ -80,7 +91,7 @@ impl Authors for Members {
                 ("slow", None)
             }
         };
-        metrics::counter!("treering_peer_file_reads_total", "outcome" => outcome).increment(1);
+        count(outcome);
         found
     }
 }
