@@ -24,8 +24,10 @@ A file of labels has each distinct variant once in a block. Attributes' values a
 
 A sample with no variant is compared by value alone. That keeps a resend across the upgrade, an import, and a sample that comes by both protocols, at once.
 
-**Cost.** A resend that a collector has relabelled on its way is now answered as a conflict, though it counts once. It has the bytes of a second pod's point, and a refusal is true in both histories.
-A relabelled pod's series are registered again, as in 0.4.0. Two series whose hashes share 64 bits would refuse each other's samples of one millisecond: among 10M in one database, the chance that any do is 3 in a million.
+**A wrong turn.** A pod's labels were at first always part of the variant. So a sender's unchanged resend was refused if a collector gave it the pod's new labels. But a collector that adds those
+also names the pod, and then they cannot be another pod's. They are now compared only where the resource names no pod or container. What stays a rule: pods of one name in two clusters need an attribute that names the cluster.
+
+**Cost.** Two series whose hashes share 64 bits would refuse each other's samples of one millisecond: among 10M in one database, the chance that any do is 3 in a million.
 
 ## What stays a rule
 
@@ -36,4 +38,4 @@ A relabelled pod's series are registered again, as in 0.4.0. Two series whose ha
 ## Tests
 
 `ingest/tests/otlp/twins.rs` sends each pair in both orders, with the first point in the same request, in memory, in a file, replayed, and under an id that has ended. All four tests failed before.
-The model of deltas relabels pods at random, so it now allows a refusal for a point of such a pod that is sent more than once. Its totals must still be exact.
+The model of deltas relabels pods at random, and allows no refusal of their resends.

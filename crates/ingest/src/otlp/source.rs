@@ -73,7 +73,7 @@ pub(super) struct Source {
     /// The hash of the attributes in `job` and `instance` that were not strings, unless format 2's
     /// id covers them.
     pub typed_hash: u64,
-    /// The hash of the attributes that only describe the resource.
+    /// The hash of the attributes that only describe the resource, unless it names the pod that they are of.
     pub describing_hash: u64,
 }
 
@@ -138,7 +138,8 @@ impl Source {
             [_, host] if has_any(&["host_id"]) => host,
             _ => (0, 0),
         };
-        self.describing_hash = describing_hash;
+        // A collector adds a pod's labels as they are when a request passes, so a resend may get others.
+        self.describing_hash = if has_any(&SENDERS) { 0 } else { describing_hash };
         let is_unclear = [&namespace, &service, &instance]
             .iter()
             .any(|part| part.contains(['/', char::REPLACEMENT_CHARACTER]));

@@ -21,8 +21,6 @@ struct Sender {
     service: usize,
     resource: Value,
     is_refused: bool,
-    /// A collector adds a pod's labels as they are when the request passes.
-    is_relabelled: bool,
 }
 
 impl Point {
@@ -56,7 +54,7 @@ fn world(random: &mut StdRng, has_single_senders: bool) -> (Vec<Sender>, Vec<Poi
             };
             resource["service.name"] = format!("{service}").into();
             let (sender, is_refused) = (senders.len(), is_aligned && !is_named && !is_single);
-            senders.push(Sender { service, resource, is_refused, is_relabelled: naming == 1 });
+            senders.push(Sender { service, resource, is_refused });
             // The fine clocks of replicas share their milliseconds, and so may all of one's exports.
             let first = START.0 + if is_aligned { 0 } else { 1000 + replica };
             let step = if clock == 3 { 10_000 } else { 60 * SECOND };
@@ -97,7 +95,8 @@ fn request(random: &mut StdRng, senders: &[Sender], groups: &[&[Point]]) -> Vec<
         };
         let (metrics, mut own) =
             (messages.into_iter().map(message).collect(), senders[sender].resource.clone());
-        if senders[sender].is_relabelled {
+        // A collector adds a pod's labels as they are when the request passes.
+        if own.get("k8s.pod.name").is_some() {
             own["k8s.pod.label.role"] = random.random_range(0..2).into();
         }
         resources.push(resource(&own, metrics));
@@ -115,7 +114,7 @@ async fn check(seed: u64) {
     }
     let (senders, points) = world(random, has_single_senders);
     let all = Vec::from_iter(points.chunk_by(|a, b| a == b));
-    let (mut waiting, mut sendings) = (all.clone(), BTreeMap::<Point, u32>::new());
+    let mut waiting = all.clone();
     while !waiting.is_empty() {
         waiting.shuffle(random);
         let mut requests = Vec::new();
@@ -130,7 +129,6 @@ async fn check(seed: u64) {
                     groups.push(&group[..random.random_range(1..=group.len())]);
                 }
             }
-            groups.iter().for_each(|group| *sendings.entry(group[0]).or_default() += 1);
             requests.push((request(random, &senders, &groups), groups));
         }
         let replies = requests.iter().map(|(resources, _)| gateway.export(resources));
@@ -145,13 +143,7 @@ async fn check(seed: u64) {
                 continue;
             };
             let refused = groups.concat().into_iter().filter(|own| senders[own.sender].is_refused);
-            // A resend with other labels looks like a second pod's point. It counts once, and is told so.
-            let relabelled = groups
-                .concat()
-                .into_iter()
-                .filter(|own| senders[own.sender].is_relabelled && sendings[own] > 1);
-            let (least, more) = (refused.count(), relabelled.count());
-            assert!((least..=least + more).contains(&rejected), "seed {seed}: {cause}");
+            assert_eq!(rejected, refused.count(), "seed {seed}: {cause}");
             assert_eq!(rejected > 0, cause.contains("service.instance.id"), "seed {seed}: {cause}");
         }
     }
