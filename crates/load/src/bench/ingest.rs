@@ -8,7 +8,9 @@ use tokio::sync::Notify;
 
 use super::Bench;
 use super::meeting::Meeting;
-use super::meter::{ProcessMeter, StoreMeter, read_stores, read_writing_nodes, stored_bytes};
+use super::meter::{
+    ProcessMeter, StoreMeter, read_bytes_per_record, read_stores, read_writing_nodes, stored_bytes,
+};
 use super::record::{Entry, Generator, Second, Stored};
 use super::summary::LATE_WRITE;
 use crate::data::{SECOND_NS, Signal};
@@ -116,7 +118,13 @@ impl Bench {
         if self.measures_cluster() && !(args.store_url.is_empty() && args.data_dir.is_empty()) {
             let bytes = stored_bytes(args, &self.client).await? - bytes_before;
             let log = read_stores(&args.store_url, LOG_KEY_PART, &self.client).await?;
-            self.record.lock().add(Entry::Stored(Stored { bytes, log_bytes: log.bytes_stored }))?;
+            let url = &self.pool(args.signals[0]).next().url;
+            let bytes_per_record = match args.product {
+                Product::Treering => read_bytes_per_record(url, &self.client).await,
+                _ => Default::default(),
+            };
+            let stored = Stored { bytes, log_bytes: log.bytes_stored, bytes_per_record };
+            self.record.lock().add(Entry::Stored(stored))?;
         }
         Ok(())
     }

@@ -171,11 +171,28 @@ async fn scrape(client: &reqwest::Client, url: &str) -> reqwest::Result<Option<R
     }))
 }
 
+async fn read_status(url: &str, client: &reqwest::Client) -> Option<serde_json::Value> {
+    let request = client.get(format!("{url}/admin/status")).timeout(STATUS_TIMEOUT);
+    request.send().await.ok()?.json().await.ok()
+}
+
+/// What a record of each signal takes in the files that a Treering cluster's manifests list, indexes included.
+pub async fn read_bytes_per_record(url: &str, client: &reqwest::Client) -> [Option<f64>; 3] {
+    let status = read_status(url, client).await.unwrap_or_default();
+    let epochs = status["epochs"].as_array().into_iter().flatten();
+    let databases = epochs.flat_map(|epoch| epoch["databases"].as_array()).flatten();
+    std::array::from_fn(|signal| {
+        let [bytes, records] = ["bytes", "records"].map(|name| {
+            databases.clone().filter_map(|own| own["usage"][name][signal].as_f64()).sum::<f64>()
+        });
+        (records > 0.0).then(|| bytes / records)
+    })
+}
+
 /// How many nodes take records in the epoch that is in force, by a Treering node's status. A node's log is no sign of
 /// that, because it also grows while the next epoch is seeded.
 pub async fn read_writing_nodes(url: &str, client: &reqwest::Client) -> Option<usize> {
-    let request = client.get(format!("{url}/admin/status")).timeout(STATUS_TIMEOUT);
-    let status: serde_json::Value = request.send().await.ok()?.json().await.ok()?;
+    let status = read_status(url, client).await?;
     let now_ns = status["time"].as_i64()?;
     let has_begun = |epoch: &&serde_json::Value| epoch["start"].as_i64() <= Some(now_ns);
     let databases =
@@ -189,6 +206,9 @@ pub async fn read_writing_nodes(url: &str, client: &reqwest::Client) -> Option<u
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct StoreUse {
     pub counts: StoreCounts,
+    /// The PUTs and LISTs, and the GETs and HEADs, of each kind of object that had any.
+    #[serde(default)]
+    pub kinds: BTreeMap<String, [f64; 2]>,
     pub process: ProcessUse,
     pub cores_available: usize,
     /// The least and the most that it adds to a request on purpose.
@@ -207,12 +227,21 @@ pub struct StoreUse {
 impl StoreUse {
     pub fn add(&mut self, other: &Self) {
         self.counts = self.counts.plus(1.0, other.counts);
+        self.add_kinds(1.0, other);
         self.process.add(&other.process);
         (self.cores_available, self.latency_ms) = (other.cores_available, other.latency_ms);
         self.is_like_s3 = other.is_like_s3;
         self.own_delays.add(&other.own_delays);
         self.uploads.add(&other.uploads);
         self.refused_when_full += other.refused_when_full;
+    }
+
+    fn add_kinds(&mut self, factor: f64, other: &Self) {
+        for (kind, [puts, gets]) in &other.kinds {
+            let own = self.kinds.entry(kind.clone()).or_default();
+            *own = [own[0] + factor * puts, own[1] + factor * gets];
+        }
+        self.kinds.retain(|_, requests| *requests != [0.0; 2]);
     }
 }
 
@@ -228,6 +257,7 @@ struct StoreEffort {
     own_delay_micros: Latencies,
     upload_micros: Latencies,
     refused_when_full: u64,
+    kinds: BTreeMap<String, StoreCounts>,
 }
 
 pub struct StoreMeter {
@@ -249,7 +279,11 @@ impl StoreMeter {
         let stats: serde_json::Value = read_stats(url, "", timeout, &self.client).await?;
         let effort: StoreEffort = serde_json::from_value(stats.clone())?;
         let StoreEffort { cpu_ms, memory_bytes, .. } = effort;
+        let kinds = effort.kinds.into_iter();
         Ok(StoreUse {
+            kinds: kinds
+                .map(|(kind, own)| (kind, [own.put + own.list, own.get + own.head]))
+                .collect(),
             counts: serde_json::from_value(stats)?,
             process: ProcessUse { cpu_ms, memory_bytes, ..ProcessUse::default() },
             cores_available: effort.cores,
@@ -270,7 +304,7 @@ impl StoreMeter {
             let restarted =
                 now.counts.get + now.counts.put < earlier.counts.get + earlier.counts.put;
             let earlier = if restarted { StoreUse::default() } else { earlier };
-            let used = StoreUse {
+            let mut used = StoreUse {
                 counts: now.counts.plus(-1.0, earlier.counts),
                 process: now.process.since(earlier.process),
                 own_delays: now.own_delays.since(&earlier.own_delays),
@@ -278,6 +312,7 @@ impl StoreMeter {
                 refused_when_full: now.refused_when_full.saturating_sub(earlier.refused_when_full),
                 ..now
             };
+            used.add_kinds(-1.0, &earlier);
             Some((url.clone(), used))
         });
         changes.collect()

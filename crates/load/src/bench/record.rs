@@ -143,6 +143,9 @@ pub struct Audit {
 pub struct Stored {
     pub bytes: f64,
     pub log_bytes: f64,
+    /// In Treering's files, by signal.
+    #[serde(default)]
+    pub bytes_per_record: [Option<f64>; 3],
 }
 
 /// One line of a `--record` file.

@@ -1,5 +1,6 @@
 //! The figures of a run or of one phase of it, from its record, and whether the run counts.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::str::FromStr;
 use std::time::Duration;
@@ -377,19 +378,33 @@ impl Stretch<'_> {
             record.stored.filter(|stored| stored.log_bytes <= SETTLED_LOG_SHARE * stored.bytes);
         let larkspur_s = larkspur_seconds(&self.all, &run.signals);
         let share = larkspur_s / larkspur_seconds(&record.sum(0..i64::MAX), &run.signals);
-        let stored_bytes = settled.map(|stored| stored.bytes * share);
+        let in_files = |signal: Signal| record.stored?.bytes_per_record[signal as usize];
+        let flows = self.all.flows.iter();
+        let once_flushed =
+            flows.map(|(own, flow)| Some(in_files(*own)? * flow.acknowledged as f64));
+        let stored_bytes = settled.map(|stored| stored.bytes * share).or(once_flushed.sum());
         let per_second =
             |count: f64| (!self.all.stores.is_empty()).then_some(count / self.sending_s);
-        let (of_run, unsettled) = (record.stored.filter(|_| self.is_whole()), settled.is_none());
+        let (of_run, unsettled) =
+            (record.stored.filter(|_| self.is_whole()), stored_bytes.is_none());
         let figures = json!({
             "bytes": of_run.map(|stored| stored.bytes),
             "log_bytes": of_run.filter(|_| unsettled).map(|stored| stored.log_bytes),
-            "note": (unsettled && self.is_whole()).then_some("no total bill until the log has been flushed and deleted: try --settle 8m"),
+            "note": (unsettled && self.is_whole()).then_some("no total bill until each signal has been flushed: try --settle 5m"),
             "bytes_per_record": alone.zip(stored_bytes).map(|(count, bytes)| bytes / count),
+            "bytes_in_files": of_run.map(|_| BTreeMap::from_iter(run.signals.iter().map(|&own| (own.records(), in_files(own))))),
             "puts_per_second": per_second(store.put + store.list),
             "gets_per_second": per_second(store.get + store.head),
         });
         self.add(report, "stored", figures);
+        let kinds = self.sending.stores_use().kinds;
+        for (column, name) in ["PUTs and LISTs a second", "GETs a second"].into_iter().enumerate() {
+            let rates = kinds.iter().map(|(kind, own)| (kind, own[column] / self.sending_s));
+            let rates = BTreeMap::from_iter(rates.filter(|own| own.1 > 0.0));
+            if !rates.is_empty() {
+                self.add(report, name, json!(rates));
+            }
+        }
         if processes > 0 && !run.thinned {
             let measured = Measured {
                 cpu_s,
