@@ -1,6 +1,6 @@
 //! CPU time and bytes of each stage of storing and searching Larkspur's logs, in one database.
 //!
-//! `cargo run --release -p treering-logs --example log_stages -- [FLUSHES] [SHARE OF LARKSPUR]`
+//! `cargo run --release -p treering-logs --example log_stages -- [FLUSHES] [SHARE OF THE KEYS]`
 //!
 //! With `WRITES_ONLY` set, it asks no query.
 
@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use cpu_time::ProcessTime;
 use treering_core::{
-    Labels, LabelsRef, Matcher, Phase, Query, Result, SERVICE_NAME, Sink, Tenant, TimeRange,
+    Batch, Labels, LabelsRef, Matcher, Phase, Query, Result, SERVICE_NAME, Sink, Tenant, TimeRange,
     Timestamp, local::Local,
 };
 use treering_load::data::{Line, Pod, SECOND_NS, Spec, World};
@@ -18,15 +18,27 @@ use treering_logs::{LogBatchBuilder, LogEngine, Order, Prefilter, Select, scan};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const START_NS: i64 = 1_799_151_747 * SECOND_NS;
-const FLUSH_SECONDS: i64 = 20;
+const FLUSH_SECONDS: i64 = 75;
 const REQUEST_LINES: usize = 1000;
 
 type Request = Vec<(Labels, Vec<Line>)>;
 
-fn requests(world: &World, second: i64) -> Vec<Request> {
+/// The slots whose streams have keys in the lowest `share` of them.
+fn slots_of(world: &World, share: f64) -> Vec<usize> {
+    let is_own = |&slot: &usize| {
+        let (mut pod, mut builder) = (Pod::default(), LogBatchBuilder::new(&Tenant::default()));
+        world.pod(slot, START_NS, &mut pod);
+        builder.stream(Labels::from_sorted(world.stream_labels(&pod)).iter());
+        builder.push(Timestamp(START_NS), "", LabelsRef::default());
+        (builder.finish().places()[0].0.0 as f64) < share * u64::MAX as f64
+    };
+    (0..world.slot_count()).filter(is_own).collect()
+}
+
+fn requests(world: &World, slots: &[usize], second: i64) -> Vec<Request> {
     let window = START_NS + second * SECOND_NS..START_NS + (second + 1) * SECOND_NS;
     let (mut requests, mut room, mut pod) = (Vec::new(), 0, Pod::default());
-    for slot in 0..world.slot_count() {
+    for &slot in slots {
         let lines = world.lines(slot).within(&window).map(|number| {
             let mut line = Line::default();
             world.line(slot, number, &mut line);
@@ -119,22 +131,29 @@ async fn report_queries(local: &Local, service: &str, needles: &[(&str, String)]
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut arguments = std::env::args().skip(1);
-    let flushes: i64 = arguments.next().map_or(Ok(16), |text| text.parse())?;
-    let share = arguments.next().map_or(Ok(1.0 / 12.0), |text| text.parse())?;
-    let world = World::new(Spec::larkspur(share, START_NS));
+    let flushes: i64 = arguments.next().map_or(Ok(8), |text| text.parse())?;
+    let share = arguments.next().map_or(Ok(1.0 / 48.0), |text| text.parse())?;
+    let world = World::new(Spec::larkspur(1.0, START_NS));
+    let slots = slots_of(&world, share);
     let local = Local::new(Arc::new(LogEngine::default())).await?;
 
     let [mut build, mut write, mut pack, mut flush, mut compact, mut close] = [Duration::ZERO; 6];
     let (mut lines, mut line_bytes, mut trace_id, mut word) = (0.0, 0.0, None, None);
     for second in 0..flushes * FLUSH_SECONDS {
-        for request in requests(&world, second) {
+        for request in requests(&world, &slots, second) {
             let building = async {
                 let mut builder = LogBatchBuilder::new(&Tenant::default());
                 builder.reserve(REQUEST_LINES * 256);
                 for (labels, lines) in &request {
                     builder.stream(labels.iter());
                     for line in lines {
-                        builder.push(Timestamp(line.time_ns), &line.text, LabelsRef::default());
+                        builder.push_line(&treering_logs::Line {
+                            time: Timestamp(line.time_ns),
+                            text: &line.text,
+                            metadata: LabelsRef::default(),
+                            derived: Some(("detected_level", line.level)),
+                            dropped: 0,
+                        });
                     }
                 }
                 Arc::new(builder.finish())
@@ -159,7 +178,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         ("16-digit id", word.unwrap_or_default()),
     ];
     let service = &world.services[world.services.len() / 2].name;
-    println!("{lines} lines of {:.0} bytes in {} pods", line_bytes / lines, world.slot_count());
+    println!("{lines} lines of {:.0} bytes in {} pods", line_bytes / lines, slots.len());
     println!(
         "\nlive: {:.2} bytes a line in {} files",
         stored_bytes(&local) / lines,

@@ -15,8 +15,11 @@ use treering_load::{
 };
 use treering_traces::{Field, Filter, Place, Reader, Search, SpanBatch, SpanEngine, Test};
 
-/// One writer's share of Larkspur.
-const SPANS_PER_SECOND: f64 = 400_000.0 / 12.0;
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// One database's share of Larkspur.
+const SPANS_PER_SECOND: f64 = 400_000.0 / 48.0;
 const START_NS: i64 = 1_800_000_000 * SECOND_NS;
 
 /// Adds the CPU time that `work` takes to `total`.
@@ -35,7 +38,7 @@ fn argument<T: std::str::FromStr>(position: usize, default: T) -> T {
 async fn main() -> Result<()> {
     let spec = Spec::larkspur(argument(1, 1.0), START_NS);
     let world = World::new(Spec { spans_per_second: SPANS_PER_SECOND, ..spec });
-    let (flushes, flush_seconds) = (argument(2, 16), argument(3, 9));
+    let (flushes, flush_seconds) = (argument(2, 10), argument(3, 66));
     let local = Local::new(Arc::new(SpanEngine::default())).await?;
     let [mut decode, mut write, mut pack, mut flush, mut compact] = [Duration::ZERO; 5];
     let (mut spans, mut sent_bytes, mut part_bytes) = (0, 0, 0);
