@@ -1,8 +1,9 @@
 //! The backup map, which can be copied over a map that is lost.
 //!
-//! A backup has no leases, so every database is claimed anew, and its tokens are above any that the
-//! lost map can have granted. It is written after the map that it stands for. So a new epoch, a
-//! lower floor and a far horizon take effect only once a backup allows for them.
+//! A backup has no leases, so every database outside the archive is claimed anew, and its tokens are
+//! above any that the lost map can have granted. It is written after the map that it stands for. So a
+//! new epoch, one that leaves the archive, a lower floor and a far horizon take effect only once a
+//! backup allows for them.
 
 use object_store::path::Path;
 use treering_bucket::Bucket;
@@ -18,7 +19,8 @@ fn of(map: &Map) -> Map {
     backup.floor = map.lowest_floor();
     backup.unheard.clear();
     backup.members.clear();
-    for epoch in &mut backup.epochs {
+    for epoch in backup.epochs.iter_mut().filter(|epoch| !epoch.is_archived()) {
+        let epoch = &mut **epoch;
         for (holding, version) in epoch.holdings.iter_mut().zip(&mut epoch.woken_from) {
             if let Holding::Dormant(dormant) = std::mem::replace(holding, Holding::Vacant) {
                 *version = dormant.manifest_version.max(*version);
@@ -37,7 +39,7 @@ pub async fn write(bucket: &Bucket, map: &Map) -> Result<Path> {
 }
 
 pub struct Backups {
-    /// The newest, unless that is damaged or has just been replaced.
+    /// The newest, unless that is damaged or has just been replaced. It lacks its archived epochs.
     pub last: Option<Map>,
     /// An earlier one that was stored after it, as one from a copy of the prefix is, and the paths of all that follow that.
     put_back: Option<(Map, Vec<Path>)>,
@@ -50,7 +52,7 @@ impl Backups {
         let Some(last) = all.last() else { return Ok(Self { last: None, put_back: None }) };
         let get = async |path| {
             let object = bucket.get(path).await?;
-            Result::<_>::Ok(object.and_then(|object| Map::decode(&object.bytes).ok()))
+            Result::<_>::Ok(object.and_then(|object| Map::unframe(&object.bytes).ok()))
         };
         let mut put_back = None;
         if let Some(at) = all.iter().rposition(|own| own.last_modified > last.last_modified) {
@@ -117,5 +119,8 @@ pub fn is_like_a_backup(map: &Map) -> bool {
     map.generation > GENERATION_LEAP
         && map.changed == map.generation
         && map.members.is_empty()
-        && map.databases().all(|database| database.holding == Holding::Vacant)
+        && map
+            .listed_epochs()
+            .flat_map(|index| map.databases_of(index))
+            .all(|own| own.holding == Holding::Vacant)
 }

@@ -36,6 +36,8 @@ pub struct Config {
     /// How long a table goes without writes before it is compacted as if closed. A database of
     /// an ended epoch is closed once all its tables have.
     pub quiet_after: Duration,
+    /// The newest ended epochs stay in the map, up to so many databases. Older ones are archived.
+    pub listed_dormant_databases: usize,
     /// The usual load for one writer, in bytes of parts. Far smaller loads are not balanced.
     pub writer_bytes_per_second: u64,
 }
@@ -69,6 +71,7 @@ impl Config {
             compactions: 2,
             delete_after: Duration::from_secs(150),
             quiet_after: Duration::from_secs(120),
+            listed_dormant_databases: 512,
             writer_bytes_per_second: 16 << 20,
         }
     }

@@ -4,6 +4,7 @@
 //! randomness, network and storage come in through [`Env`]. No code here or in the crates above
 //! depends on hash order or on an unbiased `select!`, so that the simulation replays from a seed.
 
+pub mod archive;
 pub mod backup;
 mod config;
 mod delays;

@@ -12,7 +12,7 @@ use treering_map::{
     timers::{CALL_TIMEOUT, WRITE_DEADLINE},
 };
 
-use crate::{Context, within};
+use crate::{Context, archive::read_either, within};
 
 #[derive(Default)]
 pub(crate) struct Known {
@@ -26,15 +26,7 @@ pub async fn fetch(bucket: &Bucket, id: PolicyId) -> Result<Policy> {
     if id.version == 0 {
         return Ok(Policy::default());
     }
-    let read = async |path| match bucket.get(&path).await? {
-        Some(object) => decode(&object.bytes).map_err(|error| error.in_object(path)),
-        None => Err(Error::Corrupt(format!("object {path} is missing: restore it"))),
-    };
-    let [first, second] = id.paths();
-    match read(first).await {
-        Err(Error::Corrupt(_)) => read(second).await,
-        found => found,
-    }
+    read_either(bucket, id.paths(), decode).await
 }
 
 impl Context {

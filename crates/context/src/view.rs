@@ -11,12 +11,12 @@ use tokio::{
 use treering_bucket::{Bucket, Object, is_same};
 use treering_core::{DatabaseId, Error, Result, TimeRange};
 use treering_map::{
-    Lease, Map, MemberId, layout,
+    Lease, Map, MemberId, StoredMap, layout,
     message::{Hint, Target},
     timers::{FRESH_FOR, POLL_EVERY, POLL_GAP, STALL},
 };
 
-use crate::{Clock, backup, store_clock::StoreClock, watched::Watched};
+use crate::{Clock, archive::decode_map, backup, store_clock::StoreClock, watched::Watched};
 
 /// An idle poll reads the head of a larger map first, and the rest only if that has changed.
 const SMALL_MAP_BYTES: usize = 2 << 10;
@@ -65,10 +65,10 @@ impl View {
     pub fn new(
         clock: Arc<dyn Clock>,
         store_clock: StoreClock,
-        object: &Object,
+        (object, map): (Object, Map),
         sent_at: Duration,
-    ) -> Result<Self> {
-        let (map, now) = (Arc::new(Map::decode(&object.bytes)?), clock.monotonic());
+    ) -> Self {
+        let (map, now) = (Arc::new(map), clock.monotonic());
         // So that a cluster that has long been down elects at once. Timestamps are whole seconds.
         let age = store_clock.at(now).start.0.saturating_sub(object.modified.0) - 1_000_000_000;
         let seen = Watched::new(Seen {
@@ -80,7 +80,7 @@ impl View {
             promoted: Arc::default(),
         });
         let (store_clock, poll_wanted) = (store_clock.into(), Notify::new());
-        Ok(Self { clock, seen, last_read: object.clone().into(), store_clock, poll_wanted })
+        Self { clock, seen, last_read: object.into(), store_clock, poll_wanted }
     }
 
     pub fn seen(&self) -> Seen {
@@ -181,8 +181,14 @@ impl View {
     }
 
     /// Takes in the answer to a request that was sent when generation `known` had been seen.
-    pub fn install_object(&self, object: Object, sent_at: Duration, known: u64) -> Result<()> {
-        let map = self.decode(&object, known)?;
+    pub async fn install_object(
+        &self,
+        bucket: &Bucket,
+        object: Object,
+        sent_at: Duration,
+        known: u64,
+    ) -> Result<()> {
+        let map = self.decode(bucket, &object, known).await?;
         // A poll takes in a restored backup, once it has found that to be the last.
         if !backup::is_leap(known, map.generation) {
             self.install_decoded(map, object, sent_at);
@@ -196,10 +202,14 @@ impl View {
     }
 
     /// Fails with [`Error::Invalid`] if the map is another cluster's, which nothing can cure.
-    fn decode(&self, object: &Object, known: u64) -> Result<Arc<Map>> {
+    async fn decode(&self, bucket: &Bucket, object: &Object, known: u64) -> Result<Arc<Map>> {
         let Seen { map, version, .. } = self.seen();
         let is_known = is_same(&version, &object.version);
-        let map = if is_known { map } else { Arc::new(Map::decode(&object.bytes)?) };
+        let map = if is_known {
+            map
+        } else {
+            Arc::new(decode_map(bucket, &object.bytes, Some(&map)).await?)
+        };
         if map.secret != self.map().secret {
             let cause = "another cluster has replaced this node's in the bucket: restart the node";
             return Err(Error::Invalid(cause.into()));
@@ -219,8 +229,12 @@ impl View {
         if hint.generation <= self.map().generation {
             return;
         }
+        let map = StoredMap::decode(enclosed).and_then(|mut stored| {
+            stored.fill(&self.map().epochs);
+            stored.into_map()
+        });
         // One that does not list this process may come from another copy of the bucket.
-        match Map::decode(enclosed).ok().filter(|map| map.members.contains_key(&own)) {
+        match map.ok().filter(|map| map.members.contains_key(&own)) {
             Some(map) => {
                 let version = UpdateVersion { e_tag: hint.e_tag, version: hint.version };
                 self.install(Arc::new(map), version, Duration::ZERO);
@@ -260,7 +274,7 @@ impl View {
         let last_read = self.last_read.lock().clone();
         let object = read_again(bucket, &last_read, is_idle).await?.ok_or_else(missing)?;
         *self.last_read.lock() = object.clone();
-        let map = self.decode(&object, known)?;
+        let map = self.decode(bucket, &object, known).await?;
         if backup::is_leap(known, map.generation) {
             backup::check_map(&map, backup::Backups::read(bucket).await?.last.as_ref())?;
         }

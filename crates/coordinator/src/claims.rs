@@ -17,7 +17,7 @@ const IN_OFFICE: Duration = Duration::from_secs(60);
 const AT_ONCE: usize = 32;
 
 fn unreported(map: &Map) -> impl Iterator<Item = (DatabaseId, Lease)> {
-    let last = map.databases().filter_map(|own| Some((own.id, own.holding.leases().last()?)));
+    let last = map.awake().filter_map(|own| Some((own.id, own.holding.leases().last()?)));
     last.filter(|&(id, lease)| map.is_unreported(id, lease.token))
 }
 

@@ -44,7 +44,7 @@ impl Coordinator {
                     peer.last.leases.first().is_some_and(|own| own.target.database.epoch < epoch)
                 })
             };
-            map.databases().flat_map(|database| database.holding.leases()).any(may_hold)
+            map.awake().flat_map(|database| database.holding.leases()).any(may_hold)
         })
     }
 }

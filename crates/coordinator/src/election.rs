@@ -226,7 +226,7 @@ impl Coordinator {
         if !base.map.members.contains_key(&self.cx.id) {
             self.check_all_claims(&base.map).await;
         } else {
-            roster.is_failover = base.map.databases().any(|own| own.holding.owner().is_some());
+            roster.is_failover = base.map.awake().any(|own| own.holding.owner().is_some());
         }
         let usual_load = self.cx.config.writer_bytes_per_second;
         *self.office.lock() =

@@ -4,6 +4,7 @@
 //! An election is only a compare-and-swap of the map. Two nodes that both believe they hold the
 //! office can do no harm, because each version is built on the one that it replaces.
 
+mod archive;
 mod backup;
 mod claims;
 mod drops;

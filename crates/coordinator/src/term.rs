@@ -16,7 +16,7 @@ use treering_map::{
 };
 use treering_planner::{Facts, Step, concerns_members};
 
-use super::{Coordinator, backup::BackedUp, janitor};
+use super::{Coordinator, archive, backup::BackedUp, janitor};
 
 /// What gathering samples may take, since a failover may be waiting for the same write.
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(600);
@@ -58,6 +58,9 @@ impl Coordinator {
             keep_collecting_logs(cx.clone(), chores_after),
         );
         cx.spawn_until(&in_office, Lane::Compaction, self.clone().keep_sealing_after_drops());
+        let first_after = cx.config.quiet_after.min(CHORES_AFTER);
+        let archiving = archive::keep_archiving(self.clone(), term.backed_up.clone(), first_after);
+        cx.spawn_until(&in_office, Lane::Compaction, archiving);
         cx.spawn_until(&in_office, Lane::Compaction, add_missing_backups(cx.clone()));
         cx.spawn_until(&in_office, Lane::Control, term.backed_up.clone().keep_renewing(cx.clone()));
         let writes = async {
@@ -98,7 +101,9 @@ impl Coordinator {
                 Ok(term.base.map.coordinator.is_some())
             }
             Swap::Lost(found) => {
-                cx.view.install_object(found, sent_at, term.base.map.generation)?;
+                cx.view
+                    .install_object(&cx.control, found, sent_at, term.base.map.generation)
+                    .await?;
                 Ok(false)
             }
         }
@@ -135,7 +140,7 @@ impl Coordinator {
         if !concerns_members(old, new) {
             return;
         }
-        let granted = new.databases().flat_map(|database| database.holding.leases());
+        let granted = new.awake().flat_map(|database| database.holding.leases());
         let granted: Vec<_> = granted.filter(|lease| lease.token.0 == new.generation).collect();
         let departed = old.members.iter().filter(|(id, _)| !new.members.contains_key(id));
         let mut members: Vec<_> = new.members.iter().chain(departed).collect();

@@ -129,6 +129,17 @@ pub trait Engine: Send + Sync + 'static {
         self.verify(files, list, bounds).await
     }
 
+    /// Hashes of all that a selection can ask of the records in `list`, such as their labels, if those
+    /// can be listed.
+    async fn terms(&self, _files: &Files, _list: &[FileMeta]) -> Result<Option<Vec<u64>>> {
+        Ok(None)
+    }
+
+    /// Lists of such terms. Files that have a record of the selection have a term from each list.
+    fn wanted_terms(&self, _selection: &Selection) -> Vec<Vec<u64>> {
+        Vec::new()
+    }
+
     /// Whether each file can be verified alone, and the counts added up.
     fn verifies_apart(&self) -> bool {
         false

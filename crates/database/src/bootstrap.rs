@@ -7,7 +7,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStore, UpdateVersion, path::Path};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_bucket::{Bucket, Object, REFUSES_OWN_TAG, Swap, is_same};
-use treering_context::backup::{self, Backups};
+use treering_context::{
+    archive::decode_map,
+    backup::{self, Backups},
+};
 use treering_core::{Error, Result, Timestamp, nanos};
 use treering_map::{Epoch, Map, Token, check_ranges, layout};
 
@@ -101,7 +104,11 @@ async fn newest_token(bucket: &Bucket) -> Result<Token> {
 }
 
 /// Reads the map, after creating it if the prefix is empty, or upgrading it if it is an old version's.
-pub async fn load_map(bucket: &Bucket, node: Newcomer, random: &mut StdRng) -> Result<Object> {
+pub async fn load_map(
+    bucket: &Bucket,
+    node: Newcomer,
+    random: &mut StdRng,
+) -> Result<(Object, Map)> {
     let evidence = Evidence::gather(bucket).await?;
     let mut has_backup = evidence.backups.is_last_upgraded();
     loop {
@@ -109,7 +116,7 @@ pub async fn load_map(bucket: &Bucket, node: Newcomer, random: &mut StdRng) -> R
             create_map(bucket, &[], random).await?;
             continue;
         };
-        let map = Map::decode(&object.bytes)?;
+        let map = decode_map(bucket, &object.bytes, None).await?;
         // Or one of them would be taken for the cure, should this map be lost.
         bucket.delete(evidence.check(&map)?).await;
         if !map.is_upgraded() {
@@ -119,7 +126,7 @@ pub async fn load_map(bucket: &Bucket, node: Newcomer, random: &mut StdRng) -> R
             backup::write(bucket, &map).await?;
             has_backup = true;
         } else {
-            return Ok(object);
+            return Ok((object, map));
         }
     }
 }
@@ -139,12 +146,12 @@ async fn create_map(
     }
     let epochs = history.iter().zip(0..).map(|(&(start, ranges), id)| {
         let start = if id == 0 { Timestamp::MIN } else { start };
-        Epoch::new(id, start, Epoch::even_firsts(ranges))
+        Epoch::new(id, start, Epoch::even_firsts(ranges)).into()
     });
     let map = Map { epochs: epochs.collect(), ..Map::empty(random.random(), random.random()) };
     Ok(match bucket.swap(&layout::map(), None, map.encode().into()).await? {
         Swap::Done(_) => true,
-        Swap::Lost(found) => Map::decode(&found.bytes)?.secret == map.secret,
+        Swap::Lost(found) => decode_map(bucket, &found.bytes, None).await?.secret == map.secret,
     })
 }
 

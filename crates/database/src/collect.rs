@@ -97,7 +97,7 @@ async fn seal_logs(
     ended.extend(ends.iter().filter_map(|end| LogId::parse(&end.location)));
     let logs = &stored | &ended;
     let map = cx.view.refreshed().await;
-    let holdings = || map.databases().map(|database| database.holding);
+    let holdings = || map.awake().map(|database| database.holding);
     let owners = BTreeSet::from_iter(holdings().filter_map(Holding::owner));
     let standbys = BTreeSet::from_iter(holdings().filter_map(|own| Some(own.standby()?.member)));
     let is_last =

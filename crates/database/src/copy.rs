@@ -12,7 +12,7 @@ use object_store::{ObjectStore, UpdateVersion, path::Path};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use treering_bucket::{Bucket, Swap};
-use treering_context::backup;
+use treering_context::{archive::decode_map, backup};
 use treering_core::{DatabaseId, Error, Result};
 use treering_map::{Dormant, Holding, Map, Secret, layout};
 
@@ -46,7 +46,7 @@ pub async fn copy_cluster(
     let first = read_map(&from).await?;
     evidence.check(&first)?;
     let (earlier, mut version) = match to.get(&layout::map()).await? {
-        Some(object) => (Some(Map::decode(&object.bytes)?), Some(object.version)),
+        Some(object) => (Some(decode_map(&to, &object.bytes, None).await?), Some(object.version)),
         None => (None, None),
     };
     let present = BTreeSet::from_iter(paths(&to, "").await?);
@@ -180,14 +180,15 @@ async fn paths(bucket: &Bucket, folder: &str) -> Result<Vec<Path>> {
 
 async fn read_map(bucket: &Bucket) -> Result<Map> {
     let none = || Error::Invalid("the source has no map: check the bucket and prefix".into());
-    let map = Map::decode(&bucket.get(&layout::map()).await?.ok_or_else(none)?.bytes)?;
+    let object = bucket.get(&layout::map()).await?.ok_or_else(none)?;
+    let map = decode_map(bucket, &object.bytes, None).await?;
     let old = || Error::Invalid("the source is from before 0.5.0: upgrade it first".into());
     map.is_upgraded().then_some(map).ok_or_else(old)
 }
 
-/// The map with no members, and with these holdings or else empty databases.
+/// The map with no members and no archive, and with these holdings or else empty databases.
 fn at_rest(mut map: Map, holding: impl Fn(DatabaseId) -> Option<Holding>) -> Map {
-    for epoch in &mut map.epochs {
+    for epoch in map.epochs.iter_mut().map(|epoch| &mut **epoch) {
         for (range, own) in (0..).zip(&mut epoch.holdings) {
             let id = DatabaseId { epoch: epoch.id, range };
             *own = holding(id).unwrap_or(Holding::Dormant(Dormant::default()));

@@ -204,7 +204,7 @@ impl Follower {
             |holding: Holding| holding.is_moving() && holding.next_owner() == Some(cx.id);
         let may_load = |map: &Map| {
             map.holding(self.id).is_some_and(is_coming)
-                || !map.databases().any(|other| is_coming(other.holding))
+                || !map.awake().any(|other| is_coming(other.holding))
         };
         loop {
             cx.view.until(may_load).await;

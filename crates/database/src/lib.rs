@@ -25,6 +25,7 @@ pub mod repair;
 mod replay;
 mod showing;
 mod state;
+pub mod summary;
 mod sweep;
 mod upgrade;
 mod write;

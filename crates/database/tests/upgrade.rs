@@ -43,7 +43,7 @@ impl Old {
     /// Starts a node a day after the bucket was left.
     async fn start(&self, seed: u64, roles: Roles) -> Result<Map> {
         let node = Newcomer { roles, started_at: self.map.time.plus_nanos(nanos(DAY)) };
-        Map::decode(&load_map(&self.bucket, node, &mut StdRng::seed_from_u64(seed)).await?.bytes)
+        Ok(load_map(&self.bucket, node, &mut StdRng::seed_from_u64(seed)).await?.1)
     }
 
     async fn put_map(&self, bytes: Bytes) {

@@ -6,11 +6,17 @@
 //! A reader skips fields that it does not know, so a new one needs only `#[serde(default)]`. An older
 //! coordinator would drop it, so it is set only under a cluster version that has it.
 
+use std::collections::BTreeSet;
+
 use bytes::{Buf, BufMut, Bytes};
 use treering_core::{Error, Key, Result, Timestamp, wire};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Epoch, Map, format1, format2, layout, version};
+use crate::{
+    Map,
+    archive::{SharedEpoch, VolumeId},
+    format1, format2, layout, version,
+};
 
 const MAGIC: &layout::Magic = b"TRMAP\0\x03\x00";
 const ZSTD_LEVEL: i32 = 1;
@@ -26,7 +32,9 @@ impl Map {
 
     pub fn encode(&self) -> Bytes {
         let Self { generation, nonce, wanted_writers, time, horizon, floor, .. } = *self;
-        let rest = wire::encode_tagged(&self.clone().with_head(&[0; Self::HEAD_BYTES]));
+        let epochs = self.epochs.iter().map(SharedEpoch::as_stored).collect();
+        let rest =
+            wire::encode_tagged(&Self { epochs, ..self.clone() }.with_head(&[0; Self::HEAD_BYTES]));
         let rest =
             zstd::bulk::compress(&rest, ZSTD_LEVEL).expect("compressing in memory cannot fail");
         let mut head = Vec::new();
@@ -56,7 +64,7 @@ impl Map {
         bytes.starts_with(format1::MAGIC) || bytes.starts_with(format2::MAGIC)
     }
 
-    /// Reads any format, and checks only the checksum and the version.
+    /// Reads any format, and checks only the checksum and the version. Archived epochs have no ranges.
     pub fn unframe(bytes: &[u8]) -> Result<Self> {
         if bytes.starts_with(format1::MAGIC) {
             return layout::unframe(format1::MAGIC, bytes).and_then(format1::decode);
@@ -75,19 +83,51 @@ impl Map {
         }
     }
 
+    /// Fails for a map with archived epochs, which takes a [`StoredMap`].
     pub fn decode(bytes: &[u8]) -> Result<Self> {
-        let map = Self::unframe(bytes).map_err(|error| match error {
+        StoredMap::decode(bytes)?.into_map()
+    }
+}
+
+/// A map that may lack some of its archived epochs yet.
+pub struct StoredMap(Map);
+
+impl StoredMap {
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        Map::unframe(bytes).map(Self).map_err(|error| match error {
             // Copying a backup over a sound map is no cure.
             Error::Newer(_) => error.in_object(layout::map()),
             _ => layout::damaged_map(error),
-        })?;
-        let covers_keys = |epoch: &Epoch| {
+        })
+    }
+
+    /// Takes those of some epochs that are from the volumes which it names.
+    pub fn fill<'a>(&mut self, epochs: impl IntoIterator<Item = &'a SharedEpoch>) {
+        for epoch in epochs.into_iter().filter(|epoch| epoch.is_archived()) {
+            let own = self.0.index_of(epoch.id).map(|index| &mut self.0.epochs[index]);
+            own.filter(|own| own.volume == epoch.volume)
+                .into_iter()
+                .for_each(|own| *own = epoch.clone());
+        }
+    }
+
+    pub fn missing_volumes(&self) -> BTreeSet<VolumeId> {
+        let missing = self.0.epochs.iter().filter(|epoch| epoch.firsts.is_empty());
+        missing.filter_map(|epoch| epoch.volume).collect()
+    }
+
+    /// Fails while any volume is missing.
+    pub fn into_map(self) -> Result<Map> {
+        let Self(map) = self;
+        let covers_keys = |epoch: &SharedEpoch| {
             epoch.firsts.first() == Some(&Key(0))
                 && epoch.firsts.is_sorted_by(|a, b| a < b)
                 && epoch.firsts.len() == epoch.holdings.len()
                 && epoch.firsts.len() == epoch.woken_from.len()
         };
-        let follows = |a: &Epoch, b: &Epoch| a.start < b.start && a.id.checked_add(1) == Some(b.id);
+        let follows = |a: &SharedEpoch, b: &SharedEpoch| {
+            a.start < b.start && a.id.checked_add(1) == Some(b.id)
+        };
         let covers_floor = map.epochs.first().is_none_or(|first| first.start <= map.floor);
         if covers_floor && map.epochs.iter().all(covers_keys) && map.epochs.is_sorted_by(follows) {
             return Ok(map);

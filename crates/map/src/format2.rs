@@ -131,7 +131,7 @@ impl From<Member> for crate::Member {
     }
 }
 
-impl From<Epoch> for crate::Epoch {
+impl From<Epoch> for crate::archive::SharedEpoch {
     fn from(Epoch { id, start, announced, firsts, holdings, woken_from }: Epoch) -> Self {
         let holding = |old| match old {
             Holding::Dormant { manifest_version, expires } => {
@@ -146,6 +146,7 @@ impl From<Epoch> for crate::Epoch {
             },
         };
         let holdings = holdings.into_iter().map(holding).collect();
-        Self { id, start, announced, firsts, holdings, woken_from }
+        crate::Epoch { announced, holdings, woken_from, ..crate::Epoch::new(id, start, firsts) }
+            .into()
     }
 }

@@ -45,6 +45,15 @@ impl Holding {
         Self::Owned { lease, standby: None, is_moving: false, dismissed: None }
     }
 
+    pub fn dormant(self) -> Option<Dormant> {
+        if let Self::Dormant(dormant) = self { Some(dormant) } else { None }
+    }
+
+    /// Or is about to be.
+    pub fn has_been_opened(self) -> bool {
+        self != Self::Dormant(Dormant::default())
+    }
+
     pub fn lease(self) -> Option<Lease> {
         if let Self::Owned { lease, .. } = self { Some(lease) } else { None }
     }
@@ -79,8 +88,8 @@ impl Holding {
 impl Map {
     /// The databases that are not dormant, oldest epoch first. With a long history they are very few of all.
     pub fn awake(&self) -> impl Iterator<Item = Placement> + '_ {
-        self.epochs.iter().enumerate().flat_map(move |(index, epoch)| {
-            let awake = epoch
+        self.listed_epochs().flat_map(move |index| {
+            let awake = self.epochs[index]
                 .holdings
                 .iter()
                 .enumerate()

@@ -41,6 +41,16 @@ pub fn backup(generation: u64) -> Path {
     backups().join(format!("map-3-{generation:020}"))
 }
 
+/// Holds the volumes of the epochs that the map only names.
+pub fn archive() -> Path {
+    Path::from("archive")
+}
+
+/// Holds those epochs' filters.
+pub fn summaries() -> Path {
+    Path::from("summaries")
+}
+
 /// Holds probes of the store, which nothing needs for long.
 pub fn scratch() -> Path {
     Path::from("scratch")
@@ -146,6 +156,17 @@ pub fn unframe<'a>(magic: &Magic, framed: &'a [u8]) -> Result<&'a [u8]> {
 
 pub fn encode<T: Serialize>(magic: &Magic, value: &T) -> Bytes {
     frame(magic, &wire::encode(value))
+}
+
+/// MessagePack with named fields, compressed.
+pub fn encode_named<T: Serialize>(magic: &Magic, value: &T) -> Bytes {
+    let body = zstd::bulk::compress(&wire::encode_tagged(value), 1);
+    frame(magic, &body.expect("compressing in memory cannot fail"))
+}
+
+pub fn decode_named<T: DeserializeOwned>(magic: &Magic, framed: &[u8]) -> Result<T> {
+    let body = zstd::decode_all(unframe(magic, framed)?);
+    wire::decode_tagged(&body.map_err(|error| Error::Corrupt(error.to_string()))?)
 }
 
 pub fn decode<T: DeserializeOwned>(magic: &Magic, framed: &[u8], at: &Path) -> Result<T> {

@@ -3,6 +3,7 @@
 //!
 //! This crate does no I/O, and routing reads no clock ([`Map`]).
 
+pub mod archive;
 mod encoding;
 mod format1;
 mod format2;
@@ -19,11 +20,13 @@ mod settings;
 pub mod timers;
 pub mod version;
 
+pub use encoding::StoredMap;
 pub use health::Cordon;
 pub use holding::{Dormant, Holding, Lease};
 pub use map::{Epoch, Map, Member, MemberId, Placement, Roles, Scaling, Secret, Token};
 pub use report::{
-    Counters, DatabaseState, DatabaseStatus, EpochStatus, MemberStatus, Status, Usage,
+    ArchivedStatus, Counters, DatabaseState, DatabaseStatus, EpochStatus, MemberStatus, Status,
+    Usage,
 };
 pub use settings::{
     DEFAULT_RANGES_PER_WRITER, MAX_RANGES, Settings, SettingsChange, check_ranges, ranges_for,

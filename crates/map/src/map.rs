@@ -13,6 +13,7 @@ use treering_core::{Bounds, DatabaseId, Key, KeyRange, KeySet, TimeRange, Timest
 
 use crate::{
     Cordon, Dormant, Holding, Lease,
+    archive::{SharedEpoch, Summary, VolumeId},
     safeguard::{self, Safeguard},
     settings::{DEFAULT_MAX_FUTURE, DEFAULT_RANGES_PER_WRITER, DEFAULT_RETENTION},
     version,
@@ -113,13 +114,34 @@ pub struct Epoch {
     /// For each range, a version that its manifest had reached when it was last woken, or that its
     /// owners have since reported.
     pub woken_from: Vec<u64>,
+    /// Where it is stored, while it is archived.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub volume: Option<VolumeId>,
+    /// Of the manifest versions in `holdings`, while it is archived.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub summary: Option<Summary>,
+    /// The generation on which it was last summarized for the archive, or zero.
+    #[serde(default)]
+    pub archived_at: u64,
 }
 
 impl Epoch {
     /// An epoch of new, empty databases.
     pub fn new(id: u32, start: Timestamp, firsts: Vec<Key>) -> Self {
         let holdings = vec![Holding::Dormant(Dormant::default()); firsts.len()];
-        Self { id, start, announced: start, woken_from: vec![0; firsts.len()], firsts, holdings }
+        let (woken_from, (volume, summary, archived_at)) =
+            (vec![0; firsts.len()], Default::default());
+        Self {
+            id,
+            start,
+            announced: start,
+            woken_from,
+            firsts,
+            holdings,
+            volume,
+            summary,
+            archived_at,
+        }
     }
 
     /// The first keys of ranges of equal width.
@@ -129,9 +151,10 @@ impl Epoch {
 
     /// Whether they differ in no more than versions of manifests, for which no node is waiting.
     pub fn is_held_like(&self, other: &Self) -> bool {
-        let Self { id, start, announced, firsts, holdings, woken_from: _ } = self;
-        (id, start, announced, firsts, holdings)
-            == (&other.id, &other.start, &other.announced, &other.firsts, &other.holdings)
+        let head = |own: &Self| (own.id, own.start, own.announced, own.volume);
+        head(self) == head(other)
+            && (self.is_archived()
+                || self.firsts == other.firsts && self.holdings == other.holdings)
     }
 
     pub fn keys(&self, range: usize) -> KeyRange {
@@ -208,7 +231,7 @@ pub struct Map {
     /// The members that the coordinator has not heard, which may use another copy of the bucket.
     pub unheard: BTreeSet<MemberId>,
     /// Oldest first, with consecutive ids. Empty only until the first coordinator has met its peers.
-    pub epochs: Vec<Epoch>,
+    pub epochs: Vec<SharedEpoch>,
     /// The members that follow a database only to answer reads. They have no token.
     #[serde(default)]
     pub replicas: BTreeMap<DatabaseId, BTreeSet<MemberId>>,
@@ -314,7 +337,7 @@ impl Map {
 
     /// An epoch, unless it is yet to be planned or retention has dropped it.
     pub fn epoch(&self, id: u32) -> Option<&Epoch> {
-        self.index_of(id).map(|index| &self.epochs[index])
+        self.index_of(id).map(|index| &*self.epochs[index])
     }
 
     pub fn database(&self, id: DatabaseId) -> Option<Placement> {
@@ -338,11 +361,23 @@ impl Map {
         keys: &'a KeySet,
         time: TimeRange,
     ) -> impl Iterator<Item = Placement> + 'a {
+        self.epochs_within(time).flat_map(|index| self.databases_with(index, keys))
+    }
+
+    /// The indexes of the epochs that can hold records of these times.
+    pub fn epochs_within(&self, time: TimeRange) -> impl Iterator<Item = usize> + '_ {
         let time = time.intersect(TimeRange::new(self.floor, Timestamp::MAX));
-        (0..self.epochs.len())
+        (self.epoch_at(time.start).unwrap_or(0)..self.epochs.len())
             .filter(move |&index| self.epoch_time(index).overlaps(time))
-            .flat_map(|index| self.databases_of(index))
-            .filter(|database| keys.overlaps(database.bounds.keys))
+    }
+
+    /// The databases of the epoch at `index` that have some of these keys.
+    pub fn databases_with<'a>(
+        &'a self,
+        index: usize,
+        keys: &'a KeySet,
+    ) -> impl Iterator<Item = Placement> + 'a {
+        self.databases_of(index).filter(|database| keys.overlaps(database.bounds.keys))
     }
 
     pub fn queriers(&self) -> impl Iterator<Item = (MemberId, &Member)> {

@@ -8,9 +8,9 @@ use std::{
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-use treering_core::{DatabaseId, Error, Result, TimeRange, Timestamp, nanos, policy::Policy, wire};
+use treering_core::{DatabaseId, Result, TimeRange, Timestamp, nanos, policy::Policy};
 
-use crate::{Dormant, Holding, Map, Placement, layout, message::Target};
+use crate::{Epoch, Map, Placement, layout, message::Target};
 
 pub const FOLDER: &str = "policy";
 const MAGIC: &layout::Magic = b"TRPOLI\x03\x00";
@@ -19,6 +19,8 @@ const PURGES_PER_PERIOD: u32 = 30;
 const LEAST_PURGE_GAP: Duration = Duration::from_secs(300);
 /// A gateway with an old map may let in records that have been expired for this long.
 const LATE_NANOS: i64 = 300_000_000_000;
+/// In [`PolicyState::purged`], stands for the databases of an epoch that have no entry of their own.
+const EVERY_RANGE: u32 = u32::MAX;
 
 /// Names one immutable policy. Version 0 is the empty one, which is not stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,13 +38,11 @@ impl PolicyId {
 }
 
 pub fn encode(policy: &Policy) -> Bytes {
-    let body = zstd::bulk::compress(&wire::encode_tagged(policy), 1);
-    layout::frame(MAGIC, &body.expect("compressing in memory cannot fail"))
+    layout::encode_named(MAGIC, policy)
 }
 
 pub fn decode(bytes: &[u8]) -> Result<Policy> {
-    let body = zstd::decode_all(layout::unframe(MAGIC, bytes)?);
-    wire::decode_tagged(&body.map_err(|error| Error::Corrupt(error.to_string()))?)
+    layout::decode_named(MAGIC, bytes)
 }
 
 /// No object of a database has a record that this version erased when the map had `aged` so far.
@@ -97,7 +97,18 @@ impl PolicyState {
     }
 
     pub fn purged(&self, database: DatabaseId) -> Purged {
-        self.purged.get(&database).copied().unwrap_or_default()
+        let of_epoch = || self.purged.get(&DatabaseId { range: EVERY_RANGE, ..database });
+        self.purged.get(&database).or_else(of_epoch).copied().unwrap_or_default()
+    }
+
+    /// Keeps one entry for all of an epoch's databases: that of the opened one which is furthest behind.
+    pub(crate) fn merge_epoch(&mut self, epoch: &Epoch) {
+        let id = |range| DatabaseId { epoch: epoch.id, range };
+        let opened = (0..).zip(&epoch.holdings).filter(|own| own.1.has_been_opened());
+        let least = opened.map(|(range, _)| self.purged(id(range))).min();
+        self.purged.extract_if(id(0)..=id(EVERY_RANGE), |_, _| true).for_each(drop);
+        let least = least.filter(|&least| least != Purged::default());
+        self.purged.extend(least.map(|least| (id(EVERY_RANGE), least)));
     }
 
     /// Whether the bucket is rid of what a version erased at once.
@@ -140,7 +151,7 @@ impl PolicyState {
 }
 
 fn may_have(database: &Placement, time: TimeRange) -> bool {
-    database.bounds.time.overlaps(time) && database.holding != Holding::Dormant(Dormant::default())
+    database.bounds.time.overlaps(time) && database.holding.has_been_opened()
 }
 
 impl Map {

@@ -50,7 +50,17 @@ pub struct EpochStatus {
     /// `None` for the first, which reaches back for ever.
     pub start: Option<Timestamp>,
     pub end: Option<Timestamp>,
+    /// Empty if it is archived.
     pub databases: Vec<DatabaseStatus>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archived: Option<ArchivedStatus>,
+}
+
+/// The totals of an archived epoch, whose databases are all dormant.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ArchivedStatus {
+    pub ranges: usize,
+    pub usage: Usage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +103,18 @@ pub struct Usage {
     pub last_flush: Option<Timestamp>,
     /// The errors that queries get for its gaps, and for tables that cannot be loaded.
     pub damage: Vec<String>,
+}
+
+impl Usage {
+    /// Adds another database's files.
+    pub fn add(&mut self, other: &Self) {
+        for signal in 0..3 {
+            self.bytes[signal] += other.bytes[signal];
+            self.records[signal] += other.records[signal];
+            self.files[signal] += other.files[signal];
+        }
+        self.last_flush = self.last_flush.max(other.last_flush);
+    }
 }
 
 /// One node's totals since it started, then its gauges.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{
     Bounds, Engine, ErasedOf, FileList, FileMeta, FileWriter, Files, Job, Labels, Phase, Result,
-    Signal, Table, TimeRange, Timestamp, tiers::Tiers, wire,
+    Selection, Signal, Table, TimeRange, Timestamp, tiers::Tiers, wire,
 };
 
 use crate::{
@@ -19,6 +19,7 @@ use crate::{
     retire,
     stored::{FetchBudget, holds_samples},
     table::{GapTable, SampleTable, SeriesLimit},
+    terms,
     verify::verify,
 };
 
@@ -183,6 +184,15 @@ impl Engine for MetricsEngine {
         } else {
             retire::run(inputs, files, out, inline_bytes).await
         }
+    }
+
+    async fn terms(&self, files: &Files, list: &[FileMeta]) -> Result<Option<Vec<u64>>> {
+        files.check_kinds(list, KINDS)?;
+        terms::stored(files, list).await
+    }
+
+    fn wanted_terms(&self, selection: &Selection) -> Vec<Vec<u64>> {
+        terms::wanted(selection)
     }
 
     fn is_dictionary(&self, file: &FileMeta) -> bool {

@@ -16,6 +16,7 @@ mod retire;
 mod row;
 mod stored;
 mod table;
+mod terms;
 mod verify;
 
 pub use batch::SampleBatch;

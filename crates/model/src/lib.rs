@@ -6,6 +6,7 @@
 
 #![cfg(test)]
 
+mod archive;
 mod backup_map;
 mod erasure;
 mod files;

@@ -87,7 +87,7 @@ impl Followers {
             (token.is_some() || is_named(id)) && !is_spent
         });
         self.changes.update(|changes| *changes += (before - followed.len()) as u64);
-        for id in map.databases().map(|database| database.id).filter(|&id| is_named(id)) {
+        for id in map.awake().map(|database| database.id).filter(|&id| is_named(id)) {
             followed.entry(id).or_insert_with(|| self.start(id, token_in(id)));
         }
     }

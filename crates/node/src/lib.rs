@@ -81,7 +81,7 @@ impl Node {
         let newcomer = Newcomer { roles: config.roles, started_at: store_time };
         let map = bootstrap::load_map(&limited, newcomer, &mut random).await?;
         let store_clock = StoreClock::new(store_time, probed_at, sent_at);
-        let view = View::new(env.clock.clone(), store_clock, &map, sent_at)?;
+        let view = View::new(env.clock.clone(), store_clock, map, sent_at);
 
         let in_force = view.map();
         let data = Bucket::data(env.store.clone()).seeded(random.random());

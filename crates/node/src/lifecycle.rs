@@ -68,7 +68,7 @@ impl Node {
         let Parts { cx, writer, membership, .. } = &*self.0;
         membership.start_leaving();
         let has_handed_over = |map: &Map| {
-            let mut leases = map.databases().flat_map(|database| database.holding.leases());
+            let mut leases = map.awake().flat_map(|database| database.holding.leases());
             let mut members = map.members.values();
             let is_marked = map.members.get(&cx.id).is_none_or(|member| member.leaving);
             is_marked
@@ -81,7 +81,7 @@ impl Node {
             holding.is_moving() && holding.leases().any(|lease| lease.member == cx.id)
         };
         let is_awaited =
-            |map: &Map| !has_handed_over(map) && map.databases().any(|d| is_moving(d.holding));
+            |map: &Map| !has_handed_over(map) && map.awake().any(|d| is_moving(d.holding));
         let handoffs = async {
             while cx.view.age() < STORE_LEASE && is_awaited(&cx.view.map()) {
                 let _ = timeout(POLL_EVERY, cx.view.until(|map| !is_awaited(map))).await;

@@ -7,15 +7,15 @@ use tokio::time::timeout;
 use treering_context::Context;
 use treering_core::Timestamp;
 use treering_map::{
-    DatabaseState, DatabaseStatus, EpochStatus, Holding, Map, MemberId, MemberStatus, Placement,
-    Status,
+    ArchivedStatus, DatabaseState, DatabaseStatus, EpochStatus, Holding, Map, MemberId,
+    MemberStatus, Placement, Status,
     message::{NodeReport, Request, Target},
     timers::CALL_TIMEOUT,
 };
 
 use crate::reader::Reader;
 
-const PARALLEL_MANIFESTS: usize = 64;
+const PARALLEL_MANIFESTS: usize = 256;
 
 type Reports = BTreeMap<MemberId, NodeReport>;
 
@@ -24,7 +24,8 @@ pub(crate) async fn gather(cx: &Context, reader: &Reader, map: &Map) -> Status {
     let replies = join_all(map.members.values().map(|member| ask(&member.address))).await;
     let reports: Reports = replies.into_iter().flatten().map(|r| (r.member, r)).collect();
 
-    let placements: Vec<_> = map.databases().collect();
+    let placements: Vec<_> =
+        map.listed_epochs().flat_map(|index| map.databases_of(index)).collect();
     let databases = stream::iter(placements).map(|found| describe(reader, map, &reports, found));
     let mut databases =
         databases.buffered(PARALLEL_MANIFESTS).collect::<Vec<_>>().await.into_iter();
@@ -32,7 +33,12 @@ pub(crate) async fn gather(cx: &Context, reader: &Reader, map: &Map) -> Status {
         id: epoch.id,
         start: Some(epoch.start).filter(|&start| start > Timestamp::MIN),
         end: map.epochs.get(index + 1).map(|next| next.start),
-        databases: databases.by_ref().take(epoch.firsts.len()).collect(),
+        databases: match epoch.is_archived() {
+            true => Vec::new(),
+            false => databases.by_ref().take(epoch.firsts.len()).collect(),
+        },
+        archived: (epoch.summary.as_ref())
+            .map(|own| ArchivedStatus { ranges: epoch.firsts.len(), usage: own.usage.clone() }),
     });
     let members = map.members.iter().map(|(id, member)| MemberStatus {
         id: id.to_string(),

@@ -12,7 +12,7 @@ const MOST_ENDED: usize = 16;
 /// Adds the unreported leases that `map` ends, and drops those that a later report has overtaken.
 pub(super) fn list_ended_leases(map: &mut Map, base: &Map, roster: &Roster) {
     let mut ended = std::mem::take(&mut map.ended);
-    for database in base.databases() {
+    for database in base.awake() {
         for lease in database.holding.leases().filter(|own| !map.grants(database.id, own.token)) {
             let leases = ended.entry(database.id).or_default();
             leases.retain(|earlier| earlier.member != lease.member);

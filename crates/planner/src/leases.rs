@@ -23,7 +23,7 @@ pub(super) fn update(map: &mut Map, roster: &mut Roster, now: Duration) {
 /// The databases that can hold records from before `floor`. One that was never opened holds none.
 pub(super) fn straddling(map: &Map, floor: Timestamp) -> impl Iterator<Item = DatabaseId> {
     let older = map.databases().take_while(move |database| database.bounds.time.start < floor);
-    let opened = older.filter(|database| database.holding != Holding::Dormant(Dormant::default()));
+    let opened = older.filter(|database| database.holding.has_been_opened());
     opened.map(|database| database.id)
 }
 
@@ -35,7 +35,8 @@ pub(super) fn straddling(map: &Map, floor: Timestamp) -> impl Iterator<Item = Da
 pub(super) fn renew_tokens(map: &mut Map, floor: Timestamp) {
     let token = Token(map.generation);
     let older = map.epochs.iter_mut().take_while(|epoch| epoch.start < floor);
-    for holding in older.flat_map(|epoch| &mut epoch.holdings) {
+    for holding in older.filter(|epoch| !epoch.is_archived()).flat_map(|epoch| &mut epoch.holdings)
+    {
         if let Holding::Owned { lease, .. } = *holding {
             *holding = Holding::owned(Lease { token, ..lease });
         }
@@ -66,6 +67,9 @@ fn settle_all(map: &mut Map, roster: &Roster) {
     let expired_below = map.floor.plus_nanos(-nanos(map.retention / EXPIRY_SLACK_SHARE));
     let mut wanted = Vec::new();
     for index in 0..map.epochs.len() {
+        if stays_archived(map, roster, index, expired_below) {
+            continue;
+        }
         let time = map.epoch_time(index);
         let is_live =
             time.end > map.time && roster.unbacked_from.is_none_or(|from| time.start < from);
@@ -78,9 +82,11 @@ fn settle_all(map: &mut Map, roster: &Roster) {
             let database = map.placement(index, range);
             let reports =
                 database.holding.leases().filter_map(|own| roster.report(database.id, own));
-            let reached = &mut map.epochs[index].woken_from[range];
             let found = roster.found_backups.get(&database.id).copied();
-            *reached = reports.map(|own| own.backup_version).chain(found).fold(*reached, u64::max);
+            let reached = reports.map(|own| own.backup_version).chain(found).fold(0, u64::max);
+            if reached > map.epochs[index].woken_from[range] {
+                map.epochs[index].woken_from[range] = reached;
+            }
             let has_erased = map.policy.is_due(&database);
             // Records go first, since retention can wait.
             let is_wanted = |dormant: Dormant| match roster.requests.wake.is_empty() {
@@ -110,6 +116,18 @@ fn settle_all(map: &mut Map, roster: &Roster) {
             wake(map, index, range, dormant);
         }
     }
+}
+
+/// Whether an epoch is archived, and nothing could wake any of its databases now.
+fn stays_archived(map: &Map, roster: &Roster, index: usize, expired_below: Timestamp) -> bool {
+    let epoch = &map.epochs[index];
+    let Some(summary) = &epoch.summary else { return false };
+    // Its databases have the same times, and are equally far with erasures.
+    let opened = || map.databases_of(index).find(|own| own.holding.has_been_opened());
+    summary.expires.is_none_or(|expires| expires > expired_below)
+        && !roster.sleepers.is_asked_for(epoch.id)
+        && roster.requests.cut.is_empty()
+        && (map.policy.id.version == 0 || !opened().is_some_and(|own| map.policy.is_due(&own)))
 }
 
 fn wake(map: &mut Map, index: usize, range: usize, dormant: Dormant) {

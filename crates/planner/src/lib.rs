@@ -122,7 +122,8 @@ impl Planner {
             (is_commanded, delete_before) = self.obey_commands(&mut map, base);
             self.advance_time(&mut map, facts, delete_before);
             map.advance_policy(self.roster.requests.policy.clone());
-            self.deal(&mut map, base, is_gathered, now);
+            self.deal(&mut map, base, is_gathered, facts);
+            self.roster.requests.archive.iter().for_each(|offer| map.archive(offer));
         }
         leases::prune_replicas(&mut map);
         claims::list_ended_leases(&mut map, base, &self.roster);
@@ -144,6 +145,7 @@ impl Planner {
             return Step::Idle;
         }
         self.roster.requests.policy.clear();
+        self.roster.requests.archive.clear();
         (self.decided_at, self.held_since) = (now, None);
         Step::Store(map.into())
     }
@@ -221,13 +223,17 @@ impl Planner {
     }
 
     /// Brings the leases up to date with the members, and with a floor that has jumped.
-    fn deal(&mut self, map: &mut Map, base: &Map, is_gathered: bool, now: Duration) {
+    fn deal(&mut self, map: &mut Map, base: &Map, is_gathered: bool, facts: Facts<'_>) {
+        let Facts { now, backed_up, .. } = facts;
         let (roster, is_cut) = (&mut self.roster, time::is_cut(base, map));
         if is_cut {
             roster.requests.cut.extend(leases::straddling(map, map.floor));
         }
         self.placer.loads.update(map, roster, now);
         leases::update(map, roster, now);
+        let listed = map.listed_epochs().map(|index| &map.epochs[index]);
+        let leaving = listed.filter(|epoch| epoch.may_return_to_archive(backed_up));
+        roster.leaving_archive = leaving.map(|epoch| epoch.id).collect();
         if is_gathered {
             self.placer.place(map, roster, now);
         }

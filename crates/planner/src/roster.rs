@@ -61,6 +61,8 @@ pub struct Requests {
     pub wake: BTreeSet<DatabaseId>,
     /// Those that a cut of the retention goes through, which are asked for only once.
     pub cut: BTreeSet<DatabaseId>,
+    /// They stand until the next map is decided.
+    pub archive: Vec<treering_map::archive::Offer>,
     /// The latest time of a record that waits for the horizon.
     waiting_record: Option<Timestamp>,
     pub scale: Option<ScaleRequest>,
@@ -90,6 +92,8 @@ pub struct Roster {
     pub requests: Requests,
     /// Epochs that start then or later are not in the backup map yet, and so get no owners.
     pub(super) unbacked_from: Option<Timestamp>,
+    /// The epochs whose vacant databases get no owners, until a backup has them outside the archive.
+    pub(super) leaving_archive: BTreeSet<u32>,
     /// No writer can acknowledge a record for an epoch with a lower id.
     pub sealed_below: u32,
     /// How far ahead of the cluster a record has been, and when.

@@ -146,7 +146,7 @@ pub(super) fn open_epoch(map: &mut Map, firsts: Vec<Key>) {
     };
     tracing::info!(epoch = id, ranges = firsts.len(), "opening an epoch");
     let announced = map.time.max(start.plus_nanos(-nanos(USUAL_LEAD)));
-    map.epochs.push(Epoch { announced, ..Epoch::new(id, start, firsts) });
+    map.epochs.push(Epoch { announced, ..Epoch::new(id, start, firsts) }.into());
 }
 
 /// The first keys of `ranges` ranges of equal weight, or of equal width if too few keys are known.

@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use treering_core::{Timestamp, nanos};
-use treering_map::{Epoch, Map, timers::HORIZON_STEP};
+use treering_map::{Map, archive::SharedEpoch, timers::HORIZON_STEP};
 
 /// The store's clock is followed while it stays this close to what elapsed time predicts.
 pub const TRUSTED_DRIFT: Duration = Duration::from_secs(60);
@@ -62,7 +62,7 @@ fn step_after(time: Timestamp) -> Timestamp {
 
 /// The start of the first epoch that the horizon has yet to pass, and that the backup lacks.
 pub(super) fn unbacked_from(map: &Map, backed_up: Option<&Map>) -> Option<Timestamp> {
-    let is_unbacked = |epoch: &&Epoch| {
+    let is_unbacked = |epoch: &&SharedEpoch| {
         epoch.start >= map.horizon
             && backed_up.is_none_or(|backed_up| backed_up.epoch(epoch.id).is_none())
     };

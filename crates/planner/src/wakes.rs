@@ -13,7 +13,7 @@ use std::{
 };
 
 use treering_core::{DatabaseId, Signal};
-use treering_map::{Dormant, Holding, Map, Usage, message::Progress};
+use treering_map::{Holding, Map, Usage, message::Progress};
 
 use super::roster::Roster;
 
@@ -57,7 +57,9 @@ impl Sleepers {
     pub fn update(&mut self, map: &Map, roster: &Roster, now: Duration) {
         let unready_since = std::mem::take(&mut self.unready_since);
         self.updated_at = now;
-        for database in map.databases() {
+        let listed = map.listed_epochs().flat_map(|index| map.databases_of(index));
+        for database in listed.chain(roster.requests.wake.iter().filter_map(|&id| map.database(id)))
+        {
             let lease = database.holding.leases().next();
             let report = lease.and_then(|lease| roster.report(database.id, lease));
             if lease.is_some() && report.is_none_or(|own| own.progress != Progress::Serving) {
@@ -67,7 +69,7 @@ impl Sleepers {
             // One that is loading or has closed reports nothing.
             if let Some(report) = report.filter(|own| own.resident_share > 0.0) {
                 self.shares.insert(database.id, report.resident_share);
-            } else if database.holding == Holding::Dormant(Dormant::default()) {
+            } else if !database.holding.has_been_opened() {
                 self.shares.insert(database.id, 0.0);
             } else if report.is_some_and(|own| {
                 !own.is_loading && !matches!(own.progress, Progress::Released(_))
@@ -75,14 +77,18 @@ impl Sleepers {
                 self.shares.entry(database.id).or_default();
             }
         }
-        self.shares.retain(|&id, _| map.holding(id).is_some());
-        self.sized_up.retain(|&id| map.holding(id).is_some());
         for &id in &roster.requests.wake {
             self.asked_at.entry(id).or_insert((now, now)).1 = now;
         }
         self.asked_at.retain(|&id, (_, last)| {
             matches!(map.holding(id), Some(Holding::Dormant(_))) && now < *last + KEEP_PLACE_FOR
         });
+        let matters = |id: &DatabaseId| {
+            self.asked_at.contains_key(id)
+                || map.epoch(id.epoch).is_some_and(|own| !own.is_archived())
+        };
+        self.shares.retain(|id, _| matters(id));
+        self.sized_up.retain(matters);
     }
 
     /// Whether the manifest of a database that is asked for should be read, for [`Self::hear_usage`].
@@ -109,6 +115,11 @@ impl Sleepers {
 
     fn is_stalled(&self, id: DatabaseId) -> bool {
         self.unready_since.get(&id).is_some_and(|&since| self.updated_at >= since + STALLED_AFTER)
+    }
+
+    pub fn is_asked_for(&self, epoch: u32) -> bool {
+        let mut from_epoch = self.asked_at.range(DatabaseId { epoch, range: 0 }..);
+        from_epoch.next().is_some_and(|(id, _)| id.epoch == epoch)
     }
 
     /// Since when records have waited for a database, if they have.
@@ -169,7 +180,7 @@ impl<'a> Room<'a> {
         };
         let (mut held, mut largest) = (0.0, f32::MIN_POSITIVE);
         let (mut open, mut ended_sums, mut in_turn) = (0.0, Vec::new(), Vec::new());
-        for index in 0..map.epochs.len() {
+        for index in map.listed_epochs() {
             let (mut shares, has_ended) = (Vec::new(), map.epoch_time(index).end <= map.time);
             for database in map.databases_of(index) {
                 room.has_stalled |= has_ended && sleepers.is_stalled(database.id);

@@ -54,7 +54,7 @@ pub struct Reply {
 /// file, and gets no new tasks.
 fn is_put_aside(map: &Map, worker: MemberId) -> bool {
     map.members.get(&worker).is_some_and(|member| member.cordon.is_some())
-        && map.databases().all(|database| database.holding.owner() != Some(worker))
+        && map.awake().all(|database| database.holding.owner() != Some(worker))
 }
 
 impl Assignment {

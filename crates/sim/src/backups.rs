@@ -23,7 +23,7 @@ impl Cluster {
         self.world.store.find("spare/").pop().expect("there is a backup").1
     }
 
-    async fn lose_and_restore_map(&self) {
+    pub async fn lose_and_restore_map(&self) {
         let backup = self.last_backup();
         self.world.store.tamper(&layout::map(), None);
         sleep(seconds(3)).await;

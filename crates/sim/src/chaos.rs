@@ -53,8 +53,9 @@ pub async fn run(seed: u64) -> Run {
     let retention = Duration::from_secs(if seed.is_multiple_of(3) { 40 } else { 86_400 });
     let latency_millis = if seed.is_multiple_of(2) { 20..200 } else { 1..10 };
     let ranges_per_writer = Some(if seed.is_multiple_of(5) { 3 } else { 1 });
-    let world =
-        World::new(seed, Config { ranges_per_writer, ..hurried(retention) }, latency_millis);
+    let listed_dormant_databases = if seed % 7 < 4 { 0 } else { usize::MAX };
+    let config = Config { ranges_per_writer, listed_dormant_databases, ..hurried(retention) };
+    let world = World::new(seed, config, latency_millis);
     world.add_machines(world.pick(2..6) as usize);
     let clients = Clients::new(&world);
 

@@ -28,7 +28,7 @@ use super::{
 const DELETED: KeyRange = KeyRange { first: Key(0), last: Key(u64::MAX / 2) };
 
 /// What a query shows, or else all that is stored.
-async fn spans(node: Node, hides: bool) -> Result<Vec<Record>> {
+pub async fn spans(node: Node, hides: bool) -> Result<Vec<Record>> {
     let (mut all, mut found) =
         (selection(Signal::Traces, KeySet::all(), TimeRange::ALL), Vec::new());
     if !hides {
@@ -46,7 +46,7 @@ async fn spans(node: Node, hides: bool) -> Result<Vec<Record>> {
     Ok(found)
 }
 
-fn delete(Draft { policy, erases, .. }: Draft<'_>) {
+pub fn delete(Draft { policy, erases, .. }: Draft<'_>) {
     delete_within(policy, erases, TimeRange::ALL);
 }
 

@@ -6,6 +6,7 @@
 
 #![cfg(test)]
 
+mod archive;
 mod audits;
 mod backups;
 mod balance;

@@ -127,7 +127,7 @@ impl Store {
             objects.insert(path.clone(), (bytes.clone(), describe(path, &bytes, 0)));
         }
         if *path == layout::map() {
-            let map = objects.get(path).and_then(|(bytes, _)| Map::decode(bytes).ok());
+            let map = objects.get(path).and_then(|(bytes, _)| decode_map(&objects, bytes, None));
             *self.map.lock() = map.map(Arc::new);
         }
     }
@@ -166,7 +166,10 @@ impl Store {
                 return Err(Error::Generic { store: "simulated", source: "429".into() });
             }
             traffic.map_written_at = world.elapsed();
-            let new = Arc::new(Map::decode(&bytes).expect("a map that was written can be read"));
+            let new = Arc::new(
+                decode_map(&objects, &bytes, self.map())
+                    .expect("a map that was written can be read"),
+            );
             if let Some(old) = self.map.lock().replace(new.clone()) {
                 check_succession(world, &old, &new);
             }
@@ -207,6 +210,21 @@ impl Store {
             .map(|(_, found)| found.1.clone())
             .collect()
     }
+}
+
+/// Takes archived epochs from the `known` map if it has them.
+fn decode_map(
+    objects: &BTreeMap<Path, (Bytes, ObjectMeta)>,
+    bytes: &[u8],
+    known: Option<Arc<Map>>,
+) -> Option<Map> {
+    let mut stored = treering_map::StoredMap::decode(bytes).ok()?;
+    stored.fill(known.iter().flat_map(|map| &map.epochs));
+    for volume in stored.missing_volumes() {
+        let (bytes, _) = volume.paths().iter().find_map(|path| objects.get(path))?;
+        stored.fill(&treering_map::archive::decode(bytes).ok()?);
+    }
+    stored.into_map().ok()
 }
 
 /// As on S3, the tag depends on the content alone, and times are whole seconds.

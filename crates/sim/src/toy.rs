@@ -60,8 +60,14 @@ impl Record {
     }
 
     pub fn is_in(&self, selection: &Selection) -> bool {
-        selection.keys.contains(self.key) && selection.time.contains(self.time)
+        wanted_number(selection).is_none_or(|number| number == self.number)
+            && selection.keys.contains(self.key)
+            && selection.time.contains(self.time)
     }
+}
+
+fn wanted_number(selection: &Selection) -> Option<u64> {
+    (!selection.filter.is_empty()).then(|| wire::decode(&selection.filter).unwrap())
 }
 
 pub fn engines() -> Engines {
@@ -260,6 +266,16 @@ impl Engine for ToyEngine {
             }
         }
         Ok(count)
+    }
+
+    /// A record's one term is its number. Lines have none that can be listed.
+    async fn terms(&self, files: &Files, list: &[FileMeta]) -> Result<Option<Vec<u64>>> {
+        let numbers = read_files(files, list).await?.into_iter().map(|record| record.number);
+        Ok((self.0 != Signal::Logs).then(|| numbers.collect()))
+    }
+
+    fn wanted_terms(&self, selection: &Selection) -> Vec<Vec<u64>> {
+        Vec::from_iter(wanted_number(selection).map(|number| vec![number]))
     }
 
     fn verifies_apart(&self) -> bool {

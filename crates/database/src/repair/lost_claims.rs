@@ -39,7 +39,7 @@ pub async fn keep_noting_leases(cx: Arc<Context>) {
     loop {
         {
             let mut all = cx.unreported.lock();
-            for database in map.databases() {
+            for database in map.awake() {
                 let leases = database.holding.leases();
                 let leases = leases.filter(|lease| map.is_unreported(database.id, lease.token));
                 all.extend(leases.map(|lease| ((database.id, lease.token), lease.member)));

@@ -61,6 +61,7 @@ use past::Pasts;
 use recover::Names;
 use series::SeriesSet;
 use survey::Survey;
+pub(crate) use unflushed::Request;
 pub use unflushed::{Detail, NewSeries, Reader, Unflushed};
 
 /// Few enough that what is asked for is still in the first-level cache when it is used.

@@ -1,5 +1,6 @@
 //! The querier's side of a read: a snapshot of each database, from its owner or from the bucket.
 
+mod archived;
 mod contents;
 mod ownerless;
 mod probes;
@@ -27,7 +28,7 @@ use treering_map::{
 
 use crate::{membership::Membership, owners::Attempts, writer::Writer};
 
-const PARALLEL_DATABASES: usize = 128;
+const PARALLEL_DATABASES: usize = 512;
 const CUT_CHECK: Duration = Duration::from_millis(500);
 
 /// Each signal's last file list from a database's owner, with its version.
@@ -63,7 +64,7 @@ impl Reader {
         // An owner may send only some of the records that match, and none of those may be expired.
         selection.time = selection.time.intersect(retained);
         self.forget_unowned(&map);
-        let databases: Vec<_> = map.overlapping(&selection.keys, selection.time).collect();
+        let databases = archived::unpruned(&self.cx, query, &map, &selection).await;
         query.record(|stats| stats.databases.extend(databases.iter().map(|found| found.id)));
         let snapshots: Vec<Snapshot> = stream::iter(databases)
             .map(|database| {
@@ -130,9 +131,9 @@ impl Reader {
             ))
         };
         let map = self.cx.fresh_map().await?;
-        let ids = Vec::from_iter(map.overlapping(&scope.keys, scope.time).map(|found| found.id));
-        let databases =
-            stream::iter(ids).map(of).buffered(PARALLEL_DATABASES).try_collect().await?;
+        let (ids, mut databases) = archived::split(&map, scope);
+        let looks = stream::iter(ids).map(of).buffered(PARALLEL_DATABASES);
+        databases.extend(looks.try_collect::<Vec<_>>().await?);
         let first_epoch = map.epochs.first().map_or(0, |epoch| epoch.id);
         let policy = self.cx.policy(&map).await?;
         let Erased { floor, erasures } =

@@ -113,7 +113,7 @@ impl Writer {
         self.followers.follow(map);
         let mut old = std::mem::take(&mut tenures.by_target);
         let (mut standbys, mut owners) = (BTreeSet::new(), BTreeSet::new());
-        for database in map.databases() {
+        for database in map.awake() {
             for lease in database.holding.leases().filter(|lease| lease.member == self.cx.id) {
                 let target = Target { database: database.id, token: lease.token };
                 let is_standby = database.holding.standby() == Some(lease);

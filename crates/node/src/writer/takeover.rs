@@ -62,7 +62,7 @@ impl Tenure {
             biased;
             how = self.until_promoting() => how,
             map = view.until(|map| owner_on(map).is_some_and(|own| own.token == token)) => {
-                let owns_more = map.databases().any(|own| own.holding.owner() == Some(owner.member));
+                let owns_more = map.awake().any(|own| own.holding.owner() == Some(owner.member));
                 if owns_more { Seal::UnlessReleased } else { Seal::AtOnce }
             }
             received = self.receive(writer, owner, opening) => {

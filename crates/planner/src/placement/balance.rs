@@ -77,6 +77,10 @@ impl<'a> Balancer<'a> {
 
     /// Finds an owner for each vacant database of an epoch, and hands each leaver's over.
     pub fn fill(&mut self, map: &mut Map, index: usize) {
+        let epoch = &map.epochs[index];
+        if epoch.is_archived() || self.roster.leaving_archive.contains(&epoch.id) {
+            return;
+        }
         let needs_one = |holding: Holding| match holding {
             Holding::Owned { lease, is_moving: false, .. } => map.members[&lease.member].leaving,
             other => other == Holding::Vacant,

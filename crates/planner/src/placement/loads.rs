@@ -82,7 +82,7 @@ impl Loads {
         }
 
         self.by_epoch.retain(|&id, _| map.epoch(id).is_some());
-        for (index, epoch) in map.epochs.iter().enumerate() {
+        for (index, epoch) in map.listed_epochs().map(|index| (index, &map.epochs[index])) {
             // Until it begins, its load is only seeds.
             if epoch.start > map.time {
                 break;

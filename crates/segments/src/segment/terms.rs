@@ -116,7 +116,7 @@ impl BlockSet {
 
 /// The hashes of the labels that a selector names: a match has one from each list.
 #[derive(Default)]
-pub struct Wanted(Vec<Vec<u64>>);
+pub struct Wanted(pub Vec<Vec<u64>>);
 
 impl Wanted {
     pub fn new(tenant: &Tenant, matchers: &[Matcher]) -> Self {

@@ -51,9 +51,14 @@ pub async fn run(Args { json, target }: Args) -> Result<()> {
 fn describe_epoch(epoch: &EpochStatus) -> String {
     let start = epoch.start.map_or("the beginning".into(), show_time);
     let usages = epoch.databases.iter().filter_map(|database| database.usage.as_ref());
+    let usages = usages.chain(epoch.archived.as_ref().map(|own| &own.usage));
     let stored = ByteSize(usages.flat_map(|usage| usage.bytes).sum());
-    let (id, ranges) = (epoch.id, epoch.databases.len());
+    let (id, ranges) =
+        (epoch.id, epoch.archived.as_ref().map_or(epoch.databases.len(), |own| own.ranges));
     let title = format!("\nepoch {id}, from {start}: {ranges} ranges, {stored} in files");
+    if epoch.archived.is_some() {
+        return title + ", archived";
+    }
     if epoch.databases.iter().all(|database| database.state == DatabaseState::Dormant) {
         return title + ", all dormant";
     }

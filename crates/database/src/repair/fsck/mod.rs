@@ -11,9 +11,9 @@ use object_store::{ObjectStore, path::Path};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use treering_bucket::{Bucket, FileStore};
-use treering_context::Engines;
+use treering_context::{Engines, archive::decode_map};
 use treering_core::{Cache, DatabaseId, Error, Files, Result, Signal, Tenant, policy::Policy};
-use treering_map::{Holding, Map, Placement, layout, policy};
+use treering_map::{Holding, Map, Placement, archive, layout, policy};
 
 use self::files::Passed;
 use crate::{
@@ -107,7 +107,8 @@ pub async fn fsck(
     let evidence = Evidence::gather(&bucket).await?;
     let object = bucket.get(&layout::map()).await?.ok_or_else(no_cluster)?;
     let mut report = FsckReport::default();
-    let Some(map) = report.note(Map::decode(&object.bytes))? else { return Ok(report) };
+    let map = decode_map(&bucket, &object.bytes, None).await;
+    let Some(map) = report.note(map)? else { return Ok(report) };
     report.generation = map.generation;
     report.note(evidence.check(&map))?;
     report.check_backup_map(&bucket, &map).await?;
@@ -121,8 +122,12 @@ pub async fn fsck(
     report
         .check_each(&bucket, &policy::FOLDER.into(), |bytes| policy::decode(bytes).map(drop))
         .await?;
-    for path in id.paths() {
-        if id.version > 0 && bucket.get(&path).await?.is_none() {
+    report
+        .check_each(&bucket, &layout::archive(), |bytes| archive::decode(bytes).map(drop))
+        .await?;
+    let volumes = map.volumes().into_iter().map(archive::VolumeId::paths);
+    for path in Vec::from_iter(volumes.chain((id.version > 0).then(|| id.paths())).flatten()) {
+        if bucket.get(&path).await?.is_none() {
             report.problems.push(format!("object {path} is missing: copy its twin there"));
         }
     }
