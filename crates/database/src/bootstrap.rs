@@ -1,9 +1,13 @@
 //! A node's first requests: proving the store's conditional writes, and creating the map.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{Either, select},
+    stream,
+};
 use object_store::{ObjectStore, UpdateVersion, path::Path};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_bucket::{Bucket, Object, REFUSES_OWN_TAG, Swap, is_same};
@@ -11,7 +15,7 @@ use treering_context::{
     archive::decode_map,
     backup::{self, Backups},
 };
-use treering_core::{Error, Result, Timestamp, nanos};
+use treering_core::{DatabaseId, Error, Result, Timestamp, nanos};
 use treering_map::{Epoch, Map, Token, check_ranges, layout};
 
 use crate::{Newcomer, manifest::Stored, upgrade};
@@ -57,18 +61,17 @@ pub struct Evidence {
 
 impl Evidence {
     pub async fn gather(bucket: &Bucket) -> Result<Self> {
-        let newest_epoch = async {
-            let mut folders = bucket.subfolders(&layout::databases()).await?;
-            folders.retain(|folder| layout::parse_database(folder).is_some());
-            folders.sort_by_key(layout::leading_number);
-            while let Some(folder) = folders.pop() {
-                if bucket.has_objects(&folder).await? {
-                    return Ok(layout::leading_number(&folder));
+        let (backups, listing) = (pin!(Backups::read(bucket)), pin!(newest_epoch(bucket)));
+        let (newest_epoch, backups) = match select(backups, listing).await {
+            Either::Left((backups, listing)) => {
+                let backups = backups?;
+                match backups.last.as_ref().filter(|last| !last.volumes().is_empty()) {
+                    Some(last) => (newest_epoch_after(bucket, last).await?, backups),
+                    None => (listing.await?, backups),
                 }
             }
-            Ok(None)
+            Either::Right((newest_epoch, backups)) => (newest_epoch?, backups.await?),
         };
-        let (newest_epoch, backups) = futures::try_join!(newest_epoch, Backups::read(bucket))?;
         let newest_token =
             if backups.has_one_put_back() { newest_token(bucket).await? } else { Token::default() };
         Ok(Self { newest_epoch, backups, newest_token })
@@ -90,6 +93,30 @@ impl Evidence {
         }
         Ok(later_backups)
     }
+}
+
+async fn newest_epoch(bucket: &Bucket) -> Result<Option<u64>> {
+    let mut folders = bucket.subfolders(&layout::databases()).await?;
+    folders.retain(|folder| layout::parse_database(folder).is_some());
+    folders.sort_by_key(layout::leading_number);
+    while let Some(folder) = folders.pop() {
+        if bucket.has_objects(&folder).await? {
+            return Ok(layout::leading_number(&folder));
+        }
+    }
+    Ok(None)
+}
+
+/// Looks only past a backup's epochs, since listing a long history would take a hundred requests in turn.
+async fn newest_epoch_after(bucket: &Bucket, backup: &Map) -> Result<Option<u64>> {
+    let mut newest = None;
+    for epoch in backup.epochs.last().map_or(0, |last| last.id + 1).. {
+        if !bucket.has_objects(&layout::database(DatabaseId { epoch, range: 0 })).await? {
+            break;
+        }
+        newest = Some(epoch.into());
+    }
+    Ok(newest)
 }
 
 async fn newest_token(bucket: &Bucket) -> Result<Token> {

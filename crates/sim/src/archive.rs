@@ -4,7 +4,7 @@ use tokio::time::sleep;
 use treering_context::Config;
 use treering_core::{KeySet, Selection, Signal, TimeRange, Timestamp, nanos, wire};
 use treering_database::{bootstrap, fsck};
-use treering_map::layout;
+use treering_map::{Scaling, layout};
 use treering_node::{Draft, Node};
 
 use super::{
@@ -173,10 +173,31 @@ fn no_node_starts_without_a_volume() {
     simulate(async {
         let cluster = with_history(5, 2, 0).await;
         let (world, store) = (&cluster.world, &cluster.world.store);
+        // The coordinator looks for lost copies after each change, and then hourly.
+        sleep(seconds(60)).await;
         store.find("archive/").iter().for_each(|(path, _)| store.tamper(path, None));
         let start = Node::start(Config::new("9"), world.env(&world.any_host())).await;
         let error = start.err().expect("the map is refused").to_string();
         assert!(error.contains(layout::archive().as_ref()) && error.contains("missing"), "{error}");
+    });
+}
+
+#[test]
+fn nor_on_a_map_and_backup_that_lack_the_newest_epoch() {
+    simulate(async {
+        let cluster = with_history(5, 2, 0).await;
+        let (world, store) = (&cluster.world, &cluster.world.store);
+        let copy = store.find("map");
+        cluster.node(0).scale(Scaling::Fixed(5)).await.unwrap();
+        sleep(seconds(10)).await;
+        world.hosts().iter().for_each(|host| host.node().unwrap().context().stop.cancel());
+        sleep(seconds(1)).await;
+        store.find("map").iter().for_each(|(path, _)| store.tamper(path, None));
+        copy.into_iter().for_each(|(path, bytes)| store.tamper(&path, Some(bytes)));
+        // Either of two looks may end first.
+        for _ in 0..10 {
+            cluster.assert_no_node_starts().await;
+        }
     });
 }
 

@@ -45,7 +45,7 @@ impl Cluster {
         self.clients.send(Signal::Logs, self.clients.records(10, 64, time)).await;
     }
 
-    async fn assert_no_node_starts(&self) {
+    pub async fn assert_no_node_starts(&self) {
         let start = Node::start(Config::new("9"), self.world.env(&self.world.any_host())).await;
         let error = start.err().expect("the map is refused").to_string();
         assert!(error.contains("older than") && error.contains("spare/"), "{error}");
