@@ -76,7 +76,8 @@ impl Archiver {
         let is_swept = |(at, filters): &(Duration, _)| {
             *filters == filters_of(&map) && now < *at + TRY_AGAIN_AFTER
         };
-        if due.is_empty() && self.swept.as_ref().is_some_and(is_swept) {
+        let is_unused = map.first_epoch() == 0 && map.epochs.iter().all(|own| own.archived_at == 0);
+        if due.is_empty() && self.swept.as_ref().map_or(is_unused, is_swept) {
             return Ok(());
         }
         let summaries = self.summarize(&map, due).await?;

@@ -15,7 +15,10 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use treering_core::{FileMeta, Result, Timestamp};
 
-use crate::{Epoch, Holding, Map, Usage, layout};
+use crate::{
+    Epoch, Holding, Map, Usage, layout,
+    safeguard::{self, Safeguard},
+};
 
 const MAGIC: &layout::Magic = b"TRARCH\x03\x00";
 const EPOCHS_PER_VOLUME: u32 = 32;
@@ -107,7 +110,9 @@ impl Epoch {
     /// No later map than `backed_up` is known to have one.
     pub fn may_return_to_archive(&self, backed_up: Option<&Map>) -> bool {
         let is_out = |own: &Self| !own.is_archived() && own.archived_at == self.archived_at;
-        self.archived_at > 0 && !backed_up.and_then(|map| map.epoch(self.id)).is_some_and(is_out)
+        self.archived_at > 0
+            && safeguard::holds(Safeguard::OwnerAwaitsBackup)
+            && !backed_up.and_then(|map| map.epoch(self.id)).is_some_and(is_out)
     }
 }
 

@@ -29,6 +29,8 @@ pub enum Safeguard {
     ReachPosition,
     /// A follower passes over trimmed slots only by taking a manifest that covers them.
     NoSkip,
+    /// An epoch that leaves the archive gets owners only once a backup has that.
+    OwnerAwaitsBackup,
     /// Readers drop repeats. It belongs to the engines, so only the test engine asks.
     #[cfg(feature = "removable-safeguards")]
     Deduplication,

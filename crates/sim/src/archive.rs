@@ -4,7 +4,10 @@ use tokio::time::sleep;
 use treering_context::Config;
 use treering_core::{KeySet, Selection, Signal, TimeRange, Timestamp, nanos, wire};
 use treering_database::{bootstrap, fsck};
-use treering_map::{Scaling, layout};
+use treering_map::{
+    Scaling, layout,
+    safeguard::{REMOVED, Safeguard},
+};
 use treering_node::{Draft, Node};
 
 use super::{
@@ -26,7 +29,8 @@ async fn with_history(days: u32, ranges: u32, listed_dormant_databases: usize) -
     let history = Vec::from_iter((0..=2 * days).rev().map(epoch));
     bootstrap::init(Client::new(&world, None, true), &history, [0; 32]).await.unwrap();
     world.add_machines(3);
-    sleep(seconds(30)).await;
+    sleep(seconds(40)).await;
+    assert!(world.store.map().unwrap().epochs[1].is_archived());
     Cluster { clients: Clients::new(&world), world }
 }
 
@@ -113,8 +117,8 @@ fn a_late_record_shows_at_once_and_after_its_epoch_is_archived_again() {
     });
 }
 
-#[test]
-fn none_is_acknowledged_while_the_backup_has_its_epoch_archived() {
+/// Returns how many records show after the cure of a map that was lost while one was on its way.
+fn send_late_while_backups_fail() -> usize {
     simulate(async {
         let cluster = with_history(5, 2, 0).await;
         cluster.world.store.faults.lock().unwritable = Some("spare/");
@@ -123,10 +127,17 @@ fn none_is_acknowledged_while_the_backup_has_its_epoch_archived() {
             cluster.lose_and_restore_map().await;
         };
         futures::join!(cluster.send_late(2.7), restore);
-        assert_eq!(cluster.audit(0).await, 1);
         // The cure has claimed no other archived database.
         assert_eq!(cluster.objects_with("db/1-"), 0);
-    });
+        cluster.clients.audit(&cluster.world.hosts()[0]).await
+    })
+}
+
+#[test]
+fn none_is_acknowledged_while_the_backup_has_its_epoch_archived() {
+    assert_eq!(send_late_while_backups_fail(), 1);
+    REMOVED.set(Some(Safeguard::OwnerAwaitsBackup));
+    assert_eq!(send_late_while_backups_fail(), 0);
 }
 
 #[test]

@@ -38,6 +38,7 @@ mod mistakes;
 mod openings;
 mod overload;
 mod promotion;
+mod rate_limits;
 mod recovery;
 mod retention;
 mod scale;

@@ -1,6 +1,6 @@
 //! Latency, request counts and the coordinator's load, from Larkspur's size to the design limit.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use tokio::time::sleep;
 use treering_context::Config;
@@ -125,5 +125,69 @@ fn the_coordinator_and_map_hold_480_writers() {
             waits[waits.len() / 2],
             waits[waits.len() - 1]
         );
+    });
+}
+
+#[test]
+#[ignore = "it takes minutes: journal/480-writers.md"]
+fn writers_grow_to_480_lose_a_third_and_shrink() {
+    simulate(async {
+        let config = |machine: usize| Config {
+            ranges_per_writer: Some(4),
+            max_future: Some(seconds(30)),
+            zone: Some((machine % 3).to_string()),
+            ..Config::new("")
+        };
+        let cluster = Cluster::start(0, 0, config(0)).await;
+        let world = &cluster.world;
+        let boot = |machine| drop(world.boot_with(machine, config(machine)));
+        let settle = async |what: &str, nodes: usize| {
+            let is_settled = || {
+                let map = world.store.map().unwrap();
+                let live = Vec::from_iter(map.databases_of(map.epochs.len() - 1));
+                let owners = BTreeSet::from_iter(live.iter().map(|own| own.holding.owner()));
+                map.members.len() == nodes
+                    && owners.len() >= nodes / 2
+                    && live[0].bounds.time.start < map.time
+                    && live
+                        .iter()
+                        .all(|own| own.holding.standby().is_some() && !own.holding.is_moving())
+            };
+            let began = world.elapsed();
+            let wait = async {
+                while !is_settled() {
+                    assert!(world.elapsed() < began + seconds(120), "{what}: it does not settle");
+                    sleep(seconds(1)).await;
+                }
+            };
+            let longest =
+                cluster.under_load(Duration::from_millis(700), 2000, wait).await.pop().unwrap();
+            let (took, errors) = (world.elapsed() - began, cluster.client_errors());
+            println!("{what}: settled in {took:.0?}, longest write {longest:.2?}, {errors} errors");
+            longest
+        };
+        (0..120).for_each(boot);
+        sleep(seconds(15)).await;
+        cluster.clients.avoided.lock().extend(12..480);
+        (120..480).for_each(boot);
+        let grown = settle("grown", 480).await;
+        cluster.node(0).scale(Scaling::Fixed(1920)).await.unwrap();
+        let cut_over = settle("cut over", 480).await;
+
+        let zone = world.coordinator().unwrap().machine % 3;
+        let (lost, left): (Vec<_>, Vec<_>) =
+            world.hosts().into_iter().partition(|host| host.machine % 3 == zone);
+        cluster.clients.avoided.lock().extend(lost.iter().map(|host| host.machine));
+        lost.iter().for_each(|host| host.kill());
+        let failed_over = settle("a zone lost", 320).await;
+
+        for host in &left[120..] {
+            let node = host.node().unwrap();
+            drop(host.run(async move { node.shutdown().await }));
+        }
+        let shrunk = settle("shrunk", 120).await;
+        cluster.audit(left[0].machine).await;
+        assert!(grown.max(cut_over).max(shrunk) < Duration::from_millis(1500));
+        assert!(failed_over < seconds(3) && cluster.client_errors() == 0);
     });
 }

@@ -52,6 +52,8 @@ pub struct Faults {
     pub unreadable: Option<String>,
     /// The map takes one write a second, as on GCS and R2.
     pub paces_the_map: bool,
+    /// So does every object. It has when each was last written, and how many writes came too soon.
+    pub paced: Option<BTreeMap<Path, (Duration, u64)>>,
     pub clock_skew_nanos: i64,
     /// Their folders are listed, as by MinIO with versioning.
     pub delete_markers: Vec<Path>,
@@ -140,7 +142,7 @@ impl Store {
     }
 
     fn put(&self, world: &World, path: Path, bytes: Bytes, mode: PutMode) -> Result<PutResult> {
-        let (mut objects, faults) = (self.objects.lock(), self.faults.lock());
+        let (mut objects, mut faults) = (self.objects.lock(), self.faults.lock());
         let current = objects.get(&path).map(|(_, meta)| &meta.e_tag);
         let (name, source) = (path.to_string(), "the condition does not hold".into());
         match mode {
@@ -156,6 +158,14 @@ impl Store {
                 return Err(Error::Precondition { path: name, source });
             }
             _ => {}
+        }
+        if let Some(paced) = &mut faults.paced {
+            let (written_at, refused) = paced.entry(path.clone()).or_default();
+            if world.elapsed() < *written_at + Duration::from_secs(1) {
+                *refused += 1;
+                return Err(Error::Generic { store: "simulated", source: "429 SlowDown".into() });
+            }
+            *written_at = world.elapsed();
         }
         if path == layout::map() {
             let mut traffic = self.traffic.lock();

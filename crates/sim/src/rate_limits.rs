@@ -1,0 +1,66 @@
+//! A store that takes one write a second to each object, as GCS and R2 do.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tokio::time::sleep;
+use treering_context::Config;
+use treering_map::Scaling;
+
+use super::{
+    cluster::{Cluster, seconds},
+    simulate,
+};
+
+/// Three nodes become twelve, cut over, lose an owner, and become three. Returns the 99th percentile of
+/// acknowledgment, the longest, and the refused writes by kind of object.
+fn incident(seed: u64, is_paced: bool) -> (Duration, Duration, BTreeMap<String, u64>) {
+    simulate(async {
+        let config = Config {
+            ranges_per_writer: Some(4),
+            flush_interval: seconds(30),
+            max_future: Some(seconds(6)),
+            ..Config::new("")
+        };
+        let cluster = Cluster::start(seed, 3, config).await;
+        let world = &cluster.world;
+        world.store.faults.lock().paced = is_paced.then(BTreeMap::new);
+        cluster.clients.avoided.lock().extend(3..12);
+        let incident = async {
+            sleep(seconds(40)).await;
+            world.add_machines(9);
+            sleep(seconds(30)).await;
+            cluster.node(0).scale(Scaling::Fixed(48)).await.unwrap();
+            sleep(seconds(70)).await;
+            let owner = (3..12).find(|&own| cluster.node(own).counters().databases_owned > 0);
+            world.hosts()[owner.expect("a newcomer owns")].kill();
+            sleep(seconds(30)).await;
+            for host in &world.hosts()[3..] {
+                let node = host.node();
+                drop(node.map(|node| host.run(async move { node.shutdown().await })));
+            }
+            sleep(seconds(30)).await;
+        };
+        let waits = cluster.under_load(Duration::from_millis(197), 100, incident).await;
+        cluster.audit(0).await;
+        assert_eq!(cluster.client_errors(), 0);
+        let mut refused = BTreeMap::new();
+        for (path, (_, count)) in world.store.faults.lock().paced.iter().flatten() {
+            let kind = if path.as_ref().starts_with("db/") {
+                path.parts().nth(2)
+            } else {
+                path.parts().next()
+            };
+            *refused.entry(kind.unwrap().as_ref().to_owned()).or_default() += count;
+        }
+        refused.retain(|_, count| *count > 0);
+        (waits[waits.len() * 99 / 100], waits[waits.len() - 1], refused)
+    })
+}
+
+#[test]
+fn an_incident_keeps_its_pace_at_one_write_a_second_to_each_object() {
+    for seed in 0..3 {
+        println!("{:?}", incident(seed, false));
+        println!("{:?}", incident(seed, true));
+    }
+}
