@@ -123,7 +123,7 @@ def main():
     few, everyone = args.nodes // 4, list(range(args.nodes))
 
     def flags(node):
-        return f"--memory 512MiB --cores 1 --zone {'abc'[node % 3]}".split()
+        return f"--memory 512MiB --cores 1 --max-future 30s --zone {'abc'[node % 3]}".split()
 
     with Cluster(args, stores=1 + args.nodes // 64) as cluster:
         live = everyone[:few]
