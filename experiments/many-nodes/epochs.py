@@ -39,7 +39,7 @@ def measure(cluster, what, action):
 def main():
     parser = arguments(__doc__)
     parser.add_argument("--days", type=int, default=400)
-    parser.add_argument("--settle", type=int, default=240, help="the longest wait for the archive")
+    parser.add_argument("--settle", type=int, default=400, help="the longest wait for the archive")
     args = parser.parse_args()
     end = int(time.time()) - 3600
     starts = range(end - 2 * args.days * EPOCH, end, EPOCH)

@@ -141,7 +141,7 @@ def main():
         settle(cluster, load, live, f"cut over to {4 * len(live)} ranges")
         watch(cluster, load, live, args.watch)
 
-        coordinator = int(cluster.status(0)["coordinator"].split(":")[1]) - cluster.port(0)
+        coordinator = int(cluster.status(0)["coordinator"].split(":")[-1]) - cluster.port(0)
         live = [node for node in everyone if node % 3 != coordinator % 3]
         load.gateways = live[:GATEWAYS]
         time.sleep(2)

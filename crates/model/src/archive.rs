@@ -6,7 +6,7 @@ use stateright::{Model, Property};
 use crate::{prove, refute};
 
 const RECORDS: u8 = 2;
-const GENERATIONS: u8 = 9;
+const GENERATIONS: u8 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Safeguard {

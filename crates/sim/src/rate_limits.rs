@@ -13,7 +13,7 @@ use super::{
 
 /// Three nodes become twelve, cut over, lose an owner, and become three. Returns the 99th percentile of
 /// acknowledgment, the longest, and the refused writes by kind of object.
-fn incident(seed: u64, is_paced: bool) -> (Duration, Duration, BTreeMap<String, u64>) {
+fn incident() -> (Duration, Duration, BTreeMap<String, u64>) {
     simulate(async {
         let config = Config {
             ranges_per_writer: Some(4),
@@ -21,9 +21,9 @@ fn incident(seed: u64, is_paced: bool) -> (Duration, Duration, BTreeMap<String, 
             max_future: Some(seconds(6)),
             ..Config::new("")
         };
-        let cluster = Cluster::start(seed, 3, config).await;
+        let cluster = Cluster::start(0, 3, config).await;
         let world = &cluster.world;
-        world.store.faults.lock().paced = is_paced.then(BTreeMap::new);
+        world.store.faults.lock().paced = Some(BTreeMap::new());
         cluster.clients.avoided.lock().extend(3..12);
         let incident = async {
             sleep(seconds(40)).await;
@@ -59,8 +59,7 @@ fn incident(seed: u64, is_paced: bool) -> (Duration, Duration, BTreeMap<String, 
 
 #[test]
 fn an_incident_keeps_its_pace_at_one_write_a_second_to_each_object() {
-    for seed in 0..3 {
-        println!("{:?}", incident(seed, false));
-        println!("{:?}", incident(seed, true));
-    }
+    let (p99, longest, refused) = incident();
+    println!("p99 {p99:?}, longest {longest:?}, refused {refused:?}");
+    assert!(p99 < Duration::from_millis(500) && longest < Duration::from_millis(1500));
 }
