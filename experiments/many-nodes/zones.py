@@ -19,7 +19,7 @@ FRAME = b"\x28\xb5\x2f\xfd"
 
 def crossed(cluster):
     metrics = call(cluster.port(OWNERS), "GET", "/metrics")[1].decode()
-    return float(re.findall(r"^treering_cross_zone_bytes_total (\S+)", metrics, re.M)[0])
+    return float(re.findall(r"^treering_cross_zone_bytes_total (\S+)", metrics, re.MULTILINE)[0])
 
 
 def logged_parts(cluster, known):
@@ -65,8 +65,8 @@ def main():
     parser.set_defaults(latency="1ms")
     with Cluster(parser.parse_args()) as cluster:
         cluster.init([(time.time() - 3600, 48)])
-        cluster.start(range(OWNERS), lambda _: "--memory 3GiB --cores 1 --zone a".split())
-        cluster.start([OWNERS], lambda _: "--memory 3GiB --roles gateway --zone b".split())
+        cluster.start(range(OWNERS), lambda _: ["--memory", "3GiB", "--cores", "1", "--zone", "a"])
+        cluster.start([OWNERS], lambda _: ["--memory", "3GiB", "--roles", "gateway", "--zone", "b"])
         known = set()
         for signal, rate in RATES.items():
             start = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 8))
