@@ -23,7 +23,7 @@ impl Cluster {
         self.world.store.find("spare/").pop().expect("there is a backup").1
     }
 
-    async fn lose_and_restore_map(&self) {
+    pub async fn lose_and_restore_map(&self) {
         let backup = self.last_backup();
         self.world.store.tamper(&layout::map(), None);
         sleep(seconds(3)).await;
@@ -45,7 +45,7 @@ impl Cluster {
         self.clients.send(Signal::Logs, self.clients.records(10, 64, time)).await;
     }
 
-    async fn assert_no_node_starts(&self) {
+    pub async fn assert_no_node_starts(&self) {
         let start = Node::start(Config::new("9"), self.world.env(&self.world.any_host())).await;
         let error = start.err().expect("the map is refused").to_string();
         assert!(error.contains("older than") && error.contains("spare/"), "{error}");
