@@ -4,6 +4,7 @@
 //! lost map can have granted. It is written after the map that it stands for. So a new epoch, a
 //! lower floor and a far horizon take effect only once a backup allows for them.
 
+use bytes::Bytes;
 use object_store::path::Path;
 use treering_bucket::Bucket;
 use treering_core::Result;
@@ -28,11 +29,15 @@ fn of(map: &Map) -> Map {
     backup
 }
 
+pub fn encode(map: &Map) -> (Path, Bytes) {
+    let backup = of(map);
+    (layout::backup(backup.generation), backup.encode())
+}
+
 /// Stores the backup of a map that has been committed. Any node may.
 pub async fn write(bucket: &Bucket, map: &Map) -> Result<Path> {
-    let backup = of(map);
-    let path = layout::backup(backup.generation);
-    bucket.swap(&path, None, backup.encode().into()).await?;
+    let (path, bytes) = encode(map);
+    bucket.swap(&path, None, bytes.into()).await?;
     Ok(path)
 }
 

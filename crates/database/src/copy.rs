@@ -94,13 +94,14 @@ pub async fn copy_cluster(
     };
     kept.extend(each(&manifests, store).await?.into_iter().flatten());
     let map = at_rest(last, |id| Some(Holding::Dormant(manifests.get(&id)?.dormant())));
+    // The spare that is there may have the same name. It goes first, so that no map is without one.
+    let (spare, bytes) = backup::encode(&map);
+    replace(to, &spare, bytes).await?;
+    kept.insert(spare);
     commit(to, &map, version).await?;
-    // The spare that is there may have the new one's name.
-    let mut left = to.delete(paths(to, layout::backups().as_ref()).await?).await;
-    kept.insert(backup::write(to, &map).await?);
 
     let unneeded = copier.present.lock().difference(&kept).cloned().collect();
-    left.extend(to.delete(unneeded).await);
+    let left = to.delete(unneeded).await;
     if let Some(path) = left.first() {
         return Err(Error::Unavailable(format!("all is copied, but {path} cannot be deleted")));
     }

@@ -1,13 +1,20 @@
 //! A map that is lost, rolled back or stored anew, and its cure from the backup.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use object_store::{ObjectStoreExt, path::Path};
-use tokio::time::sleep;
+use object_store::{
+    ObjectStore, ObjectStoreExt,
+    memory::InMemory,
+    path::Path,
+    throttle::{ThrottleConfig, ThrottledStore},
+};
+use tokio::time::{sleep, timeout};
 use treering_bucket::Bucket;
 use treering_context::Config;
 use treering_core::{DatabaseId, Signal, nanos};
-use treering_database::fsck;
-use treering_map::{Scaling, Settings, SettingsChange, layout};
+use treering_database::{copy_cluster, fsck};
+use treering_map::{Scaling, Secret, Settings, SettingsChange, layout};
 use treering_node::Node;
 
 use super::{
@@ -343,5 +350,37 @@ fn fsck_names_either_copy_of_a_base_that_is_lost() {
             (cluster.objects_with("segments/base"), cluster.problems().await),
             (2, String::new())
         );
+    });
+}
+
+#[test]
+fn a_copy_that_is_killed_after_any_write_leaves_no_map_or_a_sound_cluster() {
+    simulate(async {
+        let cluster = Cluster::start(1, 2, hurried(DAY)).await;
+        let (wait_put_per_call, wait_delete_per_call) = (seconds(2), seconds(2));
+        let slow = ThrottleConfig { wait_put_per_call, wait_delete_per_call, ..Default::default() };
+        let mut earlier = InMemory::new();
+        for _ in 0..2 {
+            cluster.send_ahead(0).await;
+            sleep(seconds(30)).await;
+            for kill_after in 1.. {
+                let to = Arc::new(earlier.fork());
+                let stores: [Arc<dyn ObjectStore>; 2] = [
+                    Client::new(&cluster.world, None, false),
+                    Arc::new(ThrottledStore::new(to.clone() as Arc<dyn ObjectStore>, slow)),
+                ];
+                let copy = copy_cluster(stores, &[], Secret(Default::default()));
+                let ended = timeout(seconds(kill_after), copy).await;
+                if ended.is_ok() || to.head(&layout::map()).await.is_ok() {
+                    let report = fsck(to.clone(), &toy::engines(), &[], u64::MAX).await.unwrap();
+                    assert_eq!(report.problems, [""; 0], "killed after {kill_after} s");
+                }
+                if let Ok(copied) = ended {
+                    assert!(copied.unwrap().new_files > 0);
+                    earlier = to.fork();
+                    break;
+                }
+            }
+        }
     });
 }
