@@ -30,6 +30,7 @@ const ASSETS: &[(&str, &str)] = &assets![
     "src/map.js",
     "src/meter.js",
     "src/nodes.js",
+    "src/queries.js",
     "src/tenants.js",
     "src/tiles.js",
     "src/traces.js",

@@ -105,6 +105,16 @@ fn the_page_shows_what_was_asked_for_and_to_whom() {
     output(browser.arg(cluster.url(0)));
 }
 
+#[test]
+fn in_an_incident_a_phone_shows_growth_failing_queries_and_a_dead_node() {
+    let Some(mut browser) = browser("incident.js") else { return };
+    let dir = tempfile::tempdir().unwrap();
+    let file = write_file(dir.path(), "limits.toml", "tenant.small.query_memory = '100KiB'");
+    let cluster = Cluster::start_in(dir, 2, &[("TREERING_TENANT_LIMITS", &file)]);
+    browser.args([cluster.url(0), cluster.url(1), &cluster.nodes[1].pid.to_string()]);
+    output(browser.args(std::env::var("TREERING_PICTURES")));
+}
+
 fn browser(script: &str) -> Option<Command> {
     let web = Path::new(env!("CARGO_MANIFEST_DIR")).join("web");
     let (chromium, mut node) = (client("chromium")?, Command::new(client("node")?));

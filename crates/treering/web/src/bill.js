@@ -2,7 +2,7 @@
 
 /** @import { Meter } from "./meter.js" */
 /** @import { Status } from "./types.js" */
-import { byId, element, table } from "./dom.js";
+import { byId, element, redraw, table } from "./dom.js";
 import { bytes, count, dollars, sum } from "./format.js";
 import { sizeOf } from "./map.js";
 
@@ -37,7 +37,8 @@ export function drawBill(status, meter) {
     dollars(cost),
   ]);
   const total = sum(items.map((item) => item[3]));
-  byId("bill").replaceChildren(
+  redraw(
+    byId("bill"),
     element("div.big", dollars(total)),
     table(["", "Measured", "Price", "30 days"], rows, 1),
     element(

@@ -39,6 +39,18 @@ export function styled(target, properties) {
 /** @param {string} id */
 export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
+/**
+ * Replaces a pane's contents, unless someone has selected text in it.
+ * @param {HTMLElement} pane
+ * @param {Child[]} children
+ */
+export function redraw(pane, ...children) {
+  const selection = getSelection();
+  const isHeld = selection?.isCollapsed === false && selection.containsNode(pane, true);
+  pane.classList.toggle("is-held", isHeld);
+  if (!isHeld) pane.replaceChildren(...children);
+}
+
 /** @param {string} id */
 export const field = (id) => /** @type {HTMLInputElement} */ (byId(id));
 

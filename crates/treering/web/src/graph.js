@@ -16,7 +16,7 @@ let chart;
  * @param {(start: number, end: number) => void} zoom Is given the time that is dragged over.
  */
 export function graph(all, { start, end, step }, zoom) {
-  const series = all.slice(0, MAX_SERIES);
+  const series = all.length > MAX_SERIES ? largestFirst(all).slice(0, MAX_SERIES) : all;
   const times = series.flatMap(({ points }) => points.map(([time]) => time));
   const first = times.reduce((least, time) => Math.min(least, time));
   const last = times.reduce((most, time) => Math.max(most, time));
@@ -81,7 +81,7 @@ export function graph(all, { start, end, step }, zoom) {
   });
   sizer.observe(holder);
   if (all.length > MAX_SERIES)
-    holder.append(element("p.warning", `Only the first ${MAX_SERIES} of ${all.length} series.`));
+    holder.append(element("p.warning", `Only the largest ${MAX_SERIES} of ${all.length} series.`));
   const odd = series.flatMap(({ points }) => points.filter(([, value]) => !Number.isFinite(value)));
   if (odd.length > 0) {
     const kinds = [...new Set(odd.map(([, value]) => value))].join(" or ");
@@ -92,6 +92,19 @@ export function graph(all, { start, end, step }, zoom) {
   drawn.over.addEventListener("mouseleave", () => setTimeout(showLast));
   drawn.hooks.draw = [showLast];
   return holder;
+}
+
+/**
+ * By how far each gets from zero.
+ * @param {Series[]} all
+ */
+function largestFirst(all) {
+  /** @param {Series} series */
+  const peak = ({ points }) =>
+    points.reduce((most, [, value]) => Math.max(most, Math.abs(value) || 0), 0);
+  return all
+    .map((series) => ({ ...series, peak: peak(series) }))
+    .sort((a, b) => b.peak - a.peak || 0);
 }
 
 /**

@@ -2,7 +2,7 @@
 
 /** @import { Meter } from "./meter.js" */
 /** @import { Status } from "./types.js" */
-import { byId, element } from "./dom.js";
+import { byId, element, redraw } from "./dom.js";
 import { count, host } from "./format.js";
 import { stateOf } from "./map.js";
 
@@ -40,15 +40,14 @@ export function drawHealth(meter, status, failures) {
     card.id = `health-${title.toLowerCase()}`;
     return card;
   });
-  byId("health").replaceChildren(...cards);
+  redraw(byId("health"), ...cards);
 }
 
 /** @type {(level: Verdict["level"], word: string, detail: string) => Verdict} */
 const verdict = (level, word, detail) => ({ level, word, detail });
 
 /** @type {(meter: Meter, series: string | RegExp, members?: string[]) => number} */
-const recent = (meter, series, members = meter.members) =>
-  meter.rate(series, members, WINDOW_SECONDS);
+const recent = (meter, series, members = undefined) => meter.rate(series, members, WINDOW_SECONDS);
 
 /** @param {string[]} names */
 function listed(names) {
@@ -87,7 +86,7 @@ function writes(meter) {
  * @param {string | undefined} statusFailure
  */
 function queries(meter, statusFailure) {
-  const failed = recent(meter, /^treering_query_duration_seconds_count.*status="(5|499)/);
+  const failed = recent(meter, /^treering_query_duration_seconds_count.*status="(5|499|422|429)/);
   const all = recent(meter, "treering_query_duration_seconds_count");
   if (
     !(failed > 0) &&

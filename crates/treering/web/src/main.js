@@ -10,6 +10,7 @@ import { applyIdentity, credentials, startIdentity } from "./identity.js";
 import { drawMap } from "./map.js";
 import { Meter } from "./meter.js";
 import { drawNodes, drawRefusals } from "./nodes.js";
+import { drawQueries } from "./queries.js";
 import { drawTenants } from "./tenants.js";
 import { clearTiles, drawTiles } from "./tiles.js";
 
@@ -22,6 +23,7 @@ const PRIVILEGED = [
   "map",
   "database",
   "tenants",
+  "queries",
   "bill",
   "nodes",
   "refusals",
@@ -34,12 +36,12 @@ let denied;
 let bill = Number.NaN;
 /** @type {Status | undefined} */
 let status;
-/** @type {{ usage?: string, status?: string, tenants?: string }} */
+/** @type {{ usage?: string, status?: string, tenants?: string, queries?: string }} */
 let failures = {};
 
 /**
  * Each is polled apart, because the status needs the store and the members' figures do not.
- * @param {"usage" | "status" | "tenants"} name
+ * @param {"usage" | "status" | "tenants" | "queries"} name
  * @param {(body: any, seconds: number) => void} take
  */
 async function poll(name, take) {
@@ -81,6 +83,7 @@ function draw() {
   byId("trouble").textContent = failure ? `${effect}: ${failure}` : "";
   byId("map").classList.toggle("is-stale", "status" in failures);
   byId("tenants").classList.toggle("is-stale", "tenants" in failures);
+  byId("queries").classList.toggle("is-stale", "queries" in failures);
   byId("tiles").classList.toggle("is-stale", "usage" in failures);
   drawHealth(meter, status, failures);
   drawRefusals(meter);
@@ -105,5 +108,6 @@ poll("status", (/** @type {Status} */ fresh) => {
   status = fresh;
   drawMap(status);
 });
-poll("tenants", (/** @type {Tenants} */ report) => drawTenants(report, bill));
+poll("tenants", (/** @type {Tenants} */ report, seconds) => drawTenants(report, bill, seconds));
+poll("queries", drawQueries);
 startExplorer();

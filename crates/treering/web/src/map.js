@@ -1,7 +1,7 @@
 // The map: a column for each epoch, cut into its databases by key.
 
 /** @import { Database, Epoch, Stats, Status } from "./types.js" */
-import { byId, colour, element, nodeColour, styled } from "./dom.js";
+import { byId, colour, element, nodeColour, redraw, styled } from "./dom.js";
 import { bytes, count, host, sum, time } from "./format.js";
 
 const KEY_SPACE = 2 ** 64;
@@ -17,7 +17,7 @@ let chosen = "";
 export const sizeOf = ({ usage }) => (usage ? sum(usage.bytes) + usage.unflushed_bytes : 0);
 
 /** @param {Database} database */
-const loadOf = ({ usage }) => usage?.load_bytes_per_second ?? 0;
+export const loadOf = ({ usage }) => usage?.load_bytes_per_second ?? 0;
 
 /**
  * Marks the databases that these queries touched, and returns how many there are.
@@ -116,7 +116,7 @@ function cell(database, owner, heat) {
 /** @param {Database | undefined} database */
 function describe(database) {
   chosen = database?.id ?? "";
-  byId("database").textContent = database ? facts(database).join(" · ") : HINT;
+  redraw(byId("database"), database ? facts(database).join(" · ") : HINT);
 }
 
 /** @param {Database} database */

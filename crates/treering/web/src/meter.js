@@ -44,21 +44,22 @@ export class Meter {
   }
 
   /**
-   * Their growth in a second, or NaN before the second reading. A restarted process is a new
-   * member, so no member's counter ever falls.
+   * Their growth in a second, or NaN before the second reading. Each member counts for the time in
+   * which it answered. A restarted process is a new member, so no member's counter ever falls.
    * @param {string | RegExp} prefix
+   * @param {string[]} [members] By default all, and those that have gone.
    */
-  rate(prefix, members = this.members, seconds = WINDOW_SECONDS) {
-    const last = this.#readings.at(-1);
-    const rates = members.flatMap((member) => {
-      const first = this.#readings.find(
-        (reading) => member in reading.usage && reading.seconds >= (last?.seconds ?? 0) - seconds,
-      );
-      if (!first || !last || first === last) return [];
-      const growth = add(last.usage[member], prefix) - add(first.usage[member], prefix);
-      return [growth / (last.seconds - first.seconds)];
-    });
-    return rates.length > 0 ? sum(rates) : Number.NaN;
+  rate(prefix, members = undefined, seconds = WINDOW_SECONDS) {
+    const end = this.#readings.at(-1)?.seconds ?? 0;
+    const readings = this.#readings.filter((reading) => reading.seconds >= end - seconds);
+    let [growth, start] = [0, end];
+    for (const member of members ?? new Set(readings.flatMap(({ usage }) => Object.keys(usage)))) {
+      const own = readings.filter(({ usage }) => member in usage);
+      if (own.length < 2) continue;
+      growth += add(own[own.length - 1].usage[member], prefix) - add(own[0].usage[member], prefix);
+      start = Math.min(start, own[0].seconds);
+    }
+    return growth / (end - start);
   }
 
   /**

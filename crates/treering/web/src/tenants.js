@@ -1,17 +1,33 @@
 // Who sends what, and which senders are refused.
 
 /** @import { Tenants } from "./types.js" */
-import { byId, element, table } from "./dom.js";
+import { byId, element, redraw, table } from "./dom.js";
 import { bytes, count, dollars, sum, time } from "./format.js";
 
 const MAX_TENANTS = 100;
 const MAX_REFUSALS = 20;
+const GROWTH_SECONDS = 300;
+/** A rate that has changed by less than this share is only unsteady. */
+const LEAST_CHANGE = 0.2;
+
+/** @type {{ seconds: number, tenants: Tenants["tenants"] }[]} Whole reports, oldest first. */
+let history = [];
+
+/** @type {(now: number, then: number, show: (value: number) => string, least: number) => HTMLElement} */
+function withGrowth(now, then, show, least) {
+  const growth = now - then > least * then ? ` +${show(now - then)}` : "";
+  return element("span", show(now), element("span.warning", growth));
+}
 
 /**
  * @param {Tenants} report
  * @param {number} bill The whole cluster's, for a month.
+ * @param {number} seconds
  */
-export function drawTenants({ tenants, unanswered }, bill) {
+export function drawTenants({ tenants, unanswered }, bill, seconds) {
+  history = history.filter((past) => seconds - past.seconds <= GROWTH_SECONDS);
+  if (unanswered.length === 0) history.push({ seconds, tenants });
+  const earlier = new Map(Object.entries(history[0]?.tenants ?? tenants));
   const all = Object.entries(tenants).map(([name, usage]) => ({
     name,
     ...usage,
@@ -24,8 +40,13 @@ export function drawTenants({ tenants, unanswered }, bill) {
     .map((tenant) => [
       tenant.name,
       ...tenant.records_per_second.map(count),
-      count(tenant.active_series),
-      bytes(tenant.load),
+      withGrowth(tenant.active_series, earlier.get(tenant.name)?.active_series ?? 0, count, 0),
+      withGrowth(
+        tenant.load,
+        sum(earlier.get(tenant.name)?.bytes_per_second ?? []),
+        bytes,
+        LEAST_CHANGE,
+      ),
       dollars((bill * tenant.load) / load),
     ]);
   const headings = ["Tenant", "Samples/s", "Lines/s", "Spans/s", "Series", "Bytes/s", "30 days"];
@@ -33,7 +54,8 @@ export function drawTenants({ tenants, unanswered }, bill) {
     all.length > MAX_TENANTS ? `Only the largest ${MAX_TENANTS} of ${all.length}.` : "",
     unanswered.length > 0 ? `Without ${unanswered.length} nodes, which did not answer.` : "",
   ];
-  byId("tenants").replaceChildren(
+  redraw(
+    byId("tenants"),
     rows.length > 0 ? table(headings, rows, 1) : element("div.quiet", "None has written yet."),
     element("p.warning", gaps.join(" ").trim()),
   );
@@ -50,5 +72,5 @@ export function drawTenants({ tenants, unanswered }, bill) {
       element("div.note", one.example),
     );
   });
-  byId("refused").replaceChildren(...entries);
+  redraw(byId("refused"), ...entries);
 }

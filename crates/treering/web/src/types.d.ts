@@ -63,6 +63,22 @@ export interface Tenants {
   unanswered: string[];
 }
 
+export interface Queries {
+  queries: {
+    id: string;
+    tenant: string;
+    path: string;
+    text: string;
+    sender: string;
+    /** Null while it runs. */
+    status: number | null;
+    seconds: number;
+    cpu_seconds: number;
+    bytes_fetched: number;
+  }[];
+  unanswered: string[];
+}
+
 export interface Refused {
   signal: string;
   reason: string;

@@ -1,0 +1,48 @@
+// The queries that are running, and those that have failed or cost the most.
+
+/** @import { Queries } from "./types.js" */
+import { byId, element, redraw, table } from "./dom.js";
+import { bytes, duration } from "./format.js";
+
+/** Of each kind. */
+const MAX_ROWS = 5;
+
+/** @param {Queries["queries"][0]} query */
+const hasFailed = ({ status }) => status === 422 || (status ?? 0) >= 500;
+
+/** @param {Queries} report */
+export function drawQueries({ queries, unanswered }) {
+  const running = queries.filter(({ status }) => status === null);
+  const failed = queries.filter(hasFailed);
+  const answered = queries.filter((query) => query.status !== null && !hasFailed(query));
+  const rows = [running, failed, answered]
+    .flatMap((all) => all.slice(0, MAX_ROWS))
+    .map((query) => {
+      const tag = hasFailed(query) ? "span.tag.bad" : "span.tag";
+      return [
+        element(
+          "div",
+          element("code", query.text || query.path),
+          element(
+            "div.note",
+            element(tag, `${query.status ?? `running as ${query.id}`}`),
+            ` ${query.tenant}, from ${query.sender}`,
+          ),
+        ),
+        duration(query.seconds),
+        duration(query.cpu_seconds),
+        bytes(query.bytes_fetched),
+      ];
+    });
+  const gaps = [
+    running.length > MAX_ROWS ? `Only the oldest ${MAX_ROWS} of ${running.length} running.` : "",
+    unanswered.length > 0 ? `Without ${unanswered.length} nodes, which did not answer.` : "",
+  ];
+  redraw(
+    byId("queries"),
+    rows.length > 0
+      ? table(["Query", "Time", "CPU", "Read"], rows, 1)
+      : element("div.quiet", "None yet."),
+    element("p.warning", gaps.join(" ").trim()),
+  );
+}
