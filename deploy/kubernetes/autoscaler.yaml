@@ -14,7 +14,12 @@ spec:
       metadata:
         # KEDA asks from its own namespace, so name your Prometheus in full.
         serverAddress: http://prometheus-operated.monitoring.svc.cluster.local:9090
-        query: max(treering_wanted_writers{job="treering"})
+        # Kubernetes ignores a change of a tenth or less, so a cluster that is short asks for more than that.
+        query: >-
+          clamp_min(
+            max(treering_wanted_writers{job="treering"}) > count(treering_wanted_writers{job="treering"}),
+            1.11 * scalar(count(treering_wanted_writers{job="treering"}))
+          ) or max(treering_wanted_writers{job="treering"})
         threshold: "1"
         # With no figure, keep the present number.
         ignoreNullValues: "false"

@@ -6,7 +6,7 @@ metadata:
   name: treering
   labels: {app.kubernetes.io/name: treering}
 spec:
-  replicas: 3
+  # No replicas: `kubectl scale` or the autoscaler owns the number, and no apply may change it.
   selector:
     matchLabels: {app.kubernetes.io/name: treering}
   minReadySeconds: 5

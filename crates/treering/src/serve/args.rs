@@ -150,7 +150,7 @@ pub struct Args {
     /// as many [default: 131,072 for each GiB of --memory].
     #[arg(long, env = "TREERING_TENANT_STREAMS", help_heading = "Limits")]
     pub tenant_streams: Option<usize>,
-    /// A TOML file of limits that single tenants have instead. SIGHUP reads it again.
+    /// A TOML file of limits that single tenants have instead. It is read again when it changes.
     #[arg(long, env = "TREERING_TENANT_LIMITS", help_heading = "Limits")]
     pub tenant_limits: Option<PathBuf>,
     /// The longest that a query may run.

@@ -95,7 +95,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     let access = Access::load(args.credentials.as_deref())?;
     let (overrides, ledger) = (Overrides::default(), Ledger::default());
     args.tenant_limits.iter().try_for_each(|path| tenants::load_limits(path, &overrides))?;
-    reload::on_hangup(args, &access, port.certificate, &overrides)?;
+    reload::on_change(args, &access, port.certificate, &overrides)?;
     let samples = MetricsEngine::new(args.series_limit().with_overrides(overrides.clone()));
     let lines = LogEngine::with_overrides(args.tenant_streams(), overrides.clone());
     let engines = signals::engines(samples.clone(), lines);

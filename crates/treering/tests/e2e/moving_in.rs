@@ -242,7 +242,7 @@ fn native_histograms_are_imported_from_a_prometheus_that_sends_them_only_in_chun
 }
 
 #[test]
-fn sighup_reloads_credentials_and_the_certificate_and_survives_bad_ones() {
+fn a_change_or_sighup_reloads_credentials_and_the_certificate_and_survives_bad_ones() {
     let cluster = Cluster::start(1, &[]);
     let (dir, address) = (cluster.dir.path(), format!("127.0.0.1:{}", free_ports(1)));
     let renew = |token: &str| {
@@ -290,6 +290,10 @@ fn sighup_reloads_credentials_and_the_certificate_and_survives_bad_ones() {
         (failed.count() == 2).then_some(())
     });
     assert_eq!(status(&new, "new"), Some(200));
+    let unsignalled = renew("third");
+    eventually("files that only changed", || {
+        status(&unsignalled, "third").filter(|&own| own == 200)
+    });
     // Without either file, the signal does no harm.
     signal(cluster.nodes[0].pid, Signal::HUP);
     std::thread::sleep(std::time::Duration::from_millis(200));

@@ -1,0 +1,3 @@
+{{- define "treering.labels" -}}
+{{ dict "app.kubernetes.io/name" "treering" "app.kubernetes.io/instance" .Release.Name | toJson }}
+{{- end }}
