@@ -12,4 +12,7 @@ The target gets a map in which all databases are dormant. So there is no backup 
 
 The map is read after the manifests, so that it has their tokens and a horizon past their records. Its policy is from before them, so that it calls no file purged that is not.
 
-A restore of a running demo gave the same 9,001 series, 3,001 lines and rule group. Not tested: a run that is killed between its two maps, or a file that vanishes during a run. Not measured: its speed.
+A restore of a running demo gave the same 9,001 series, 3,001 lines and rule group. Not tested: a file that vanishes during a run. Not measured: its speed.
+
+An outside check killed runs, and found a target with no spare map: the old spare was deleted before the new one was written. Now the spare is replaced first, and the map after it.
+The simulation kills a first and a second run after each write, and checks the target each time.

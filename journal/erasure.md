@@ -35,3 +35,8 @@ The model (`crates/model/src/erasure.rs`) fails without each of seven rules. One
 
 **Labels of series stay.** A table and its followers write a series' labels once. Removing them from a file would orphan the series' next samples, unless every copy of the table forgot it at the same point in the log.
 That wants a log record that ends a series, and then a rewrite of the ended series that have no samples.
+
+## A filter once stalled all queries of lines
+
+A block's lines were decoded once for each of its streams. On 3,000 streams of one line, 20 queries took 57.6 s of CPU with a filtered deletion, and 0.42 s without.
+Decoded once for the block, they take 0.83 s. One run each, of a test build.

@@ -115,7 +115,7 @@ async fn govern(
     let started = Instant::now();
     let api = match request.uri().path() {
         path if path.starts_with("/loki/") => "loki",
-        path if path.starts_with("/api/v1/") => "prometheus",
+        path if path.starts_with("/api/v1/") || path == "/federate" => "prometheus",
         path if path.starts_with("/jaeger/") => "jaeger",
         _ => "tempo",
     };

@@ -61,8 +61,10 @@ enum Command {
     Queries(client::queries::Args),
     /// Load, list or delete alerting and recording rules.
     Rules(client::rules::Args),
-    /// Copy the history of a Prometheus, or of Mimir.
-    Import(client::import::Args),
+    /// Copy the history of a Prometheus, Mimir, Loki, Tempo or another Treering.
+    Import(treering_transfer::import::Args),
+    /// Write a tenant's samples, lines or spans as Parquet files.
+    Export(treering_transfer::export::Args),
     /// Show or change the cluster's retention, max-future and ranges for each writer.
     Settings(client::settings::Args),
     /// Check every object in the bucket against the promises.
@@ -94,7 +96,8 @@ fn main() -> ExitCode {
         Command::Limits(args) => block_on(client::limits::run(args)),
         Command::Queries(args) => block_on(client::queries::run(args)),
         Command::Rules(args) => block_on(client::rules::run(args)),
-        Command::Import(args) => block_on(client::import::run(args)),
+        Command::Import(args) => block_on(treering_transfer::import::run(args)),
+        Command::Export(args) => block_on(treering_transfer::export::run(args)),
         Command::Settings(args) => block_on(client::settings::run(args)),
         Command::Fsck(args) => block_on(client::fsck::run(args)),
         Command::Backup(args) => block_on(backup::run(args)),

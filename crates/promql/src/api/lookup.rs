@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Each selector is a separate search of the index.
-const MAX_SELECTORS: usize = 256;
+pub(super) const MAX_SELECTORS: usize = 256;
 
 pub(super) async fn series(call: Call) -> Result<Reply, Failure> {
     if call.params.all("match[]").next().is_none() {

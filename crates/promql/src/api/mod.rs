@@ -1,8 +1,10 @@
 //! The Prometheus query API.
 
+mod federate;
 mod internal;
 mod lookup;
 mod query;
+mod remote_read;
 mod reply;
 mod tsdb;
 
@@ -12,7 +14,7 @@ use axum::{
     Extension, Router,
     extract::{FromRequest, FromRequestParts, Request},
     response::{IntoResponse, Response},
-    routing::get,
+    routing::{get, post},
 };
 use serde_json::json;
 use treering_core::{Backend, Error, Query, Result, TimeRange, Timestamp};
@@ -48,6 +50,8 @@ pub fn router(backend: Arc<dyn Backend>) -> Router {
         .route("/api/v1/series", get(lookup::series).post(lookup::series))
         .route("/api/v1/labels", get(lookup::names).post(lookup::names))
         .route("/api/v1/label/{name}/values", get(lookup::values).post(lookup::values))
+        .route("/api/v1/read", post(remote_read::read))
+        .route("/federate", get(federate::federate))
         .route("/api/v1/metadata", get(internal::metadata))
         .route("/api/v1/query_exemplars", get(internal::exemplars).post(internal::exemplars))
         .route("/api/v1/status/tsdb", get(tsdb::status))

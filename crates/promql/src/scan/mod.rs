@@ -5,6 +5,7 @@ mod cardinality;
 mod job;
 pub mod keep;
 mod ranked;
+mod raw;
 mod reduce;
 mod replicas;
 mod reuse;
@@ -20,6 +21,7 @@ use futures::{FutureExt, TryStreamExt, future::BoxFuture, future::try_join_all};
 use itertools::Itertools;
 pub use keep::{Keep, Top};
 pub use ranked::{Counted, Focus, Ranked};
+pub use raw::RawSeries;
 pub use reduce::{Fold, Reduce, series_bytes};
 pub use reuse::work;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -46,6 +48,8 @@ pub enum Task {
     Labels(Option<String>, Lookup),
     /// Replies with a [`Cardinality`].
     Cardinality(Lookup),
+    /// Replies with each [`RawSeries`] in one window.
+    Raw(Vec<Matcher>, Extent),
 }
 
 /// A selector, and what is done to each of its series in turn.
@@ -101,7 +105,9 @@ impl Task {
         let keys = |matchers: &Vec<Matcher>| metrics::selector_keys(query.tenant(), matchers);
         let (keys, time) = match self {
             Self::Columns(scan, _) => (keys(&scan.source.matchers), scan.source.time()),
-            Self::Samples(matchers, extent) => (keys(matchers), extent.time()),
+            Self::Samples(matchers, extent) | Self::Raw(matchers, extent) => {
+                (keys(matchers), extent.time())
+            }
             Self::Series(lookup) | Self::Labels(_, lookup) | Self::Cardinality(lookup) => {
                 let each = lookup.selectors.iter().map(keys);
                 (each.fold(KeySet::default(), |all, keys| all.union(&keys)), lookup.time)
@@ -126,7 +132,9 @@ impl Task {
 pub fn asked_by(task: &[u8]) -> Result<(Vec<Vec<Matcher>>, Option<metrics::Windows>)> {
     Ok(match wire::decode(task)? {
         Task::Columns(scan, _) => (vec![scan.source.matchers.clone()], Some(scan.source.windows())),
-        Task::Samples(matchers, extent) => (vec![matchers], Some(extent.stored(None))),
+        Task::Samples(matchers, extent) | Task::Raw(matchers, extent) => {
+            (vec![matchers], Some(extent.stored(None)))
+        }
         Task::Series(own) | Task::Labels(_, own) | Task::Cardinality(own) => (own.selectors, None),
     })
 }
@@ -138,6 +146,9 @@ fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
             Task::Columns(scan, reduce) => columns(shard, *scan, *reduce).await?,
             Task::Samples(matchers, extent) => {
                 wire::encode(&samples(shard, &matchers, extent).await?)
+            }
+            Task::Raw(matchers, extent) => {
+                wire::encode(&raw::read(shard, &matchers, extent).await?)
             }
             Task::Cardinality(lookup) => wire::encode(&cardinality::count(shard, &lookup).await?),
             Task::Series(Lookup { selectors, time, limit }) => {

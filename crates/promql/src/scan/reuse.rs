@@ -26,7 +26,9 @@ pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
                 }
                 columns.time()
             }
-            Task::Samples(..) | Task::Cardinality(_) => return compute(shard, task).await,
+            Task::Samples(..) | Task::Raw(..) | Task::Cardinality(_) => {
+                return compute(shard, task).await;
+            }
             Task::Series(lookup) | Task::Labels(_, lookup) => lookup.time,
         };
         shard.reusing(Whole { signal: Signal::Metrics, time, task, compute }).await

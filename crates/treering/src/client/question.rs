@@ -6,8 +6,9 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use humantime::parse_duration;
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
+use treering_client::parse_time;
 use treering_core::{QueryLimits, Tenant, Timestamp};
-use treering_eval::{http::now, text};
+use treering_eval::http::now;
 
 use super::{Target, success};
 
@@ -64,10 +65,6 @@ pub struct Question {
     tenant: Option<Tenant>,
     #[command(flatten)]
     target: Target,
-}
-
-pub fn parse_time(text: &str) -> Result<Timestamp> {
-    text::parse_time(text).context("expected RFC 3339, such as 2027-01-05T12:00:00Z, or seconds")
 }
 
 impl Question {

@@ -17,6 +17,7 @@ mod lifecycle;
 mod lost_deltas;
 mod lost_objects;
 mod moving_in;
+mod moving_out;
 mod otlp_metrics;
 mod otlp_sources;
 mod otlp_transports;

@@ -32,13 +32,21 @@ struct Chunk {
 }
 
 #[derive(Message)]
-struct Series {
+pub struct Label {
+    #[prost(string, tag = "1")]
+    pub name: String,
+    #[prost(string, tag = "2")]
+    pub value: String,
+}
+
+#[derive(Message)]
+pub struct Series {
     #[prost(bytes = "bytes", repeated, tag = "1")]
-    labels: Vec<Bytes>,
+    pub labels: Vec<Bytes>,
     #[prost(message, repeated, tag = "2")]
-    samples: Vec<Sample>,
+    pub samples: Vec<Sample>,
     #[prost(message, repeated, tag = "4")]
-    histograms: Vec<Histogram>,
+    pub histograms: Vec<Histogram>,
 }
 
 /// The encoded series of a reply, with their samples of these times.

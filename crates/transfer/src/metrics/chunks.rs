@@ -3,8 +3,11 @@
 use anyhow::{Result, ensure};
 use bitstream_io::{BigEndian, BitRead, BitReader};
 use prost::Message;
+use serde_json::{Value, json};
 use treering_core::varint::unzigzag;
-use treering_metrics::is_stale;
+use treering_segments::is_stale;
+
+use crate::rows::number;
 
 /// The bits of a number, by the count of ones before it: in a float's time, and in histograms.
 const TIME_WIDTHS: [u32; 5] = [0, 14, 17, 20, 64];
@@ -17,7 +20,7 @@ const MAX_BUCKETS: u64 = 1 << 20;
 pub struct Sample {
     // Otherwise -0 would be left out, as the default.
     #[prost(double, required, tag = "1")]
-    value: f64,
+    pub value: f64,
     #[prost(int64, tag = "2")]
     pub millis: i64,
 }
@@ -29,7 +32,7 @@ pub struct Histogram {
     #[prost(double, optional, tag = "2")]
     float_count: Option<f64>,
     #[prost(double, optional, tag = "3")]
-    sum: Option<f64>,
+    pub sum: Option<f64>,
     #[prost(sint32, tag = "4")]
     schema: i32,
     #[prost(double, tag = "5")]
@@ -54,6 +57,34 @@ pub struct Histogram {
     hint: i32,
     #[prost(int64, tag = "15")]
     pub millis: i64,
+    #[prost(double, repeated, tag = "16")]
+    custom_values: Vec<f64>,
+}
+
+impl Histogram {
+    /// For one with float counts, as all of Treering's are. Each bucket is its index and its own count.
+    pub fn float_json(&self) -> Value {
+        let buckets = |spans: &[Span], counts: &[f64]| {
+            let mut end = 0;
+            let indexes = spans.iter().flat_map(move |span| {
+                let first = end + i64::from(span.offset);
+                end = first + i64::from(span.length);
+                first..end
+            });
+            Value::from_iter(indexes.zip(counts).map(|(at, &own)| json!([at, number(own)])))
+        };
+        json!({
+            "count": self.float_count.map(number),
+            "sum": self.sum.map(number),
+            "schema": self.schema,
+            "is_gauge": self.hint == i32::from(GAUGE),
+            "zero_threshold": number(self.zero_threshold),
+            "zero_count": self.float_zero_count.map(number),
+            "positive": buckets(&self.positive_spans, &self.positive_counts),
+            "negative": buckets(&self.negative_spans, &self.negative_counts),
+            "custom_values": Value::from_iter(self.custom_values.iter().copied().map(number)),
+        })
+    }
 }
 
 #[derive(Clone, Message)]

@@ -1,0 +1,219 @@
+//! Prometheus's remote read, with replies of samples.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use axum::{Extension, extract::State, http::header, response::IntoResponse};
+use bytes::Bytes;
+use prost::Message;
+use treering_core::{Backend, Error, MatchOp, Matcher, Query, Result, Timestamp, re2::Tally};
+use treering_eval::{Grid, Pacer};
+
+use super::{lookup::MAX_SELECTORS, reply::Failure};
+use crate::{
+    scan::{Extent, RawSeries, Task},
+    syntax::Edges,
+};
+
+const SAMPLES_REPLY: i32 = 0;
+const OPERATORS: [MatchOp; 4] =
+    [MatchOp::Equal, MatchOp::NotEqual, MatchOp::Regex, MatchOp::NotRegex];
+
+#[derive(Message)]
+struct ReadRequest {
+    #[prost(message, repeated, tag = "1")]
+    queries: Vec<ReadQuery>,
+    #[prost(int32, repeated, tag = "2")]
+    reply_types: Vec<i32>,
+}
+
+#[derive(Message)]
+struct ReadQuery {
+    #[prost(int64, tag = "1")]
+    first_ms: i64,
+    #[prost(int64, tag = "2")]
+    last_ms: i64,
+    #[prost(message, repeated, tag = "3")]
+    matchers: Vec<LabelMatcher>,
+}
+
+#[derive(Message)]
+struct LabelMatcher {
+    #[prost(uint32, tag = "1")]
+    operator: u32,
+    #[prost(string, tag = "2")]
+    name: String,
+    #[prost(string, tag = "3")]
+    value: String,
+}
+
+/// A `ReadResponse` of encoded results, or a `QueryResult` of encoded series.
+#[derive(Message)]
+struct List {
+    #[prost(bytes = "vec", repeated, tag = "1")]
+    items: Vec<Vec<u8>>,
+}
+
+#[derive(Message)]
+struct Series {
+    #[prost(message, repeated, tag = "1")]
+    labels: Vec<Label>,
+    #[prost(message, repeated, tag = "2")]
+    samples: Vec<Sample>,
+    #[prost(message, repeated, tag = "4")]
+    histograms: Vec<Histogram>,
+}
+
+#[derive(Message)]
+struct Label {
+    #[prost(string, tag = "1")]
+    name: String,
+    #[prost(string, tag = "2")]
+    value: String,
+}
+
+#[derive(Message)]
+struct Sample {
+    // Otherwise -0 would be left out, as the default.
+    #[prost(double, required, tag = "1")]
+    value: f64,
+    #[prost(int64, tag = "2")]
+    millis: i64,
+}
+
+#[derive(Message)]
+struct Histogram {
+    #[prost(double, required, tag = "2")]
+    count: f64,
+    #[prost(double, required, tag = "3")]
+    sum: f64,
+    #[prost(sint32, tag = "4")]
+    schema: i32,
+    #[prost(double, tag = "5")]
+    zero_threshold: f64,
+    #[prost(double, required, tag = "7")]
+    zero_count: f64,
+    #[prost(message, repeated, tag = "8")]
+    negative_spans: Vec<Span>,
+    #[prost(double, repeated, tag = "10")]
+    negative_counts: Vec<f64>,
+    #[prost(message, repeated, tag = "11")]
+    positive_spans: Vec<Span>,
+    #[prost(double, repeated, tag = "13")]
+    positive_counts: Vec<f64>,
+    #[prost(int32, tag = "14")]
+    hint: i32,
+    #[prost(int64, tag = "15")]
+    millis: i64,
+    #[prost(double, repeated, tag = "16")]
+    custom_values: Vec<f64>,
+}
+
+#[derive(Message)]
+struct Span {
+    #[prost(sint32, tag = "1")]
+    offset: i32,
+    #[prost(uint32, tag = "2")]
+    length: u32,
+}
+
+pub(super) async fn read(
+    State(backend): State<Arc<dyn Backend>>,
+    Extension(query): Extension<Query>,
+    body: Bytes,
+) -> Result<impl IntoResponse, Failure> {
+    let (mut results, mut patterns, mut pacer) =
+        (List::default(), Tally::default(), Pacer::default());
+    for ReadQuery { first_ms, last_ms, matchers } in decode(&body, &query)? {
+        let compile = |LabelMatcher { operator, name, value }| {
+            let operator =
+                OPERATORS.get(operator as usize).ok_or_else(|| malformed("unknown matcher"))?;
+            let matcher = Matcher::new(name, *operator, value)?;
+            matcher.count_in(&mut patterns).map_err(Error::Invalid)?;
+            Ok(matcher)
+        };
+        let matchers = matchers.into_iter().map(compile).collect::<Result<_>>()?;
+        let mut all = select(&*backend, &query, matchers, first_ms..=last_ms).await?;
+        all.sort_unstable_by(|a, b| a.labels.iter().cmp(b.labels.iter()));
+        let mut result = List::default();
+        for series in all {
+            // Its encoded form is there twice, at each step to the reply.
+            query.charge(series.memory_bytes() * 3 / 2)?;
+            pacer.series(series.floats.len() + series.histograms.len()).await;
+            result.items.push(encode(series));
+        }
+        results.items.push(result.encode_to_vec());
+    }
+    let plain = results.encode_to_vec();
+    drop(results);
+    let too_large = |_| Error::Limit("the reply would have over 4 GiB: ask for less".into());
+    let headers =
+        [(header::CONTENT_TYPE, "application/x-protobuf"), (header::CONTENT_ENCODING, "snappy")];
+    Ok((headers, snap::raw::Encoder::new().compress_vec(&plain).map_err(too_large)?))
+}
+
+pub(super) async fn select(
+    backend: &dyn Backend,
+    query: &Query,
+    matchers: Vec<Matcher>,
+    millis: RangeInclusive<i64>,
+) -> Result<Vec<RawSeries>> {
+    if millis.is_empty() {
+        return Ok(Vec::new());
+    }
+    let [first, last] = [*millis.start(), *millis.end()]
+        .map(|own| own.clamp(Timestamp::MIN.millis() + 1, Timestamp::MAX.millis() - 1));
+    let ends = Grid { start: last, step: 1, len: 1 };
+    let extent = Extent { ends, width: last - first + 1, edges: Edges::Plain, lookback: 0 };
+    let weigh = |all: &mut Vec<RawSeries>| all.iter().map(RawSeries::memory_bytes).sum();
+    let lists = Task::Raw(matchers, extent).scatter(backend, query, weigh).await?;
+    Ok(lists.into_iter().flatten().collect())
+}
+
+fn malformed(cause: impl std::fmt::Display) -> Error {
+    Error::Invalid(format!("the body is not a remote read in protobuf and Snappy: {cause}"))
+}
+
+fn decode(body: &[u8], query: &Query) -> Result<Vec<ReadQuery>> {
+    let (length, limit) =
+        (snap::raw::decompress_len(body).map_err(malformed)?, query.limits().length_bytes);
+    if length > limit {
+        return Err(Error::Invalid(format!(
+            "the read has {length} bytes, and the limit is {limit}"
+        )));
+    }
+    let plain = snap::raw::Decoder::new().decompress_vec(body).map_err(malformed)?;
+    let ReadRequest { queries, reply_types } = ReadRequest::decode(&*plain).map_err(malformed)?;
+    if !reply_types.is_empty() && !reply_types.contains(&SAMPLES_REPLY) {
+        return Err(Error::Invalid("only the response type SAMPLES is served".into()));
+    } else if queries.len() > MAX_SELECTORS {
+        return Err(Error::Invalid(format!("a read may have {MAX_SELECTORS} queries")));
+    }
+    Ok(queries)
+}
+
+fn encode(RawSeries { labels, floats, histograms }: RawSeries) -> Vec<u8> {
+    let spans = |all: Vec<treering_metrics::Span>| {
+        all.into_iter().map(|own| Span { offset: own.offset, length: own.length }).collect()
+    };
+    let histogram = |(millis, own): (i64, treering_metrics::Histogram)| Histogram {
+        count: own.count,
+        sum: own.sum,
+        schema: own.schema,
+        zero_threshold: own.zero_threshold,
+        zero_count: own.zero_count,
+        negative_spans: spans(own.negative_spans),
+        negative_counts: own.negative_buckets,
+        positive_spans: spans(own.positive_spans),
+        positive_counts: own.positive_buckets,
+        hint: own.counter_reset_hint as i32,
+        millis,
+        custom_values: own.custom_values,
+    };
+    let label = |(name, value): (&str, &str)| Label { name: name.into(), value: value.into() };
+    let series = Series {
+        labels: labels.iter().map(label).collect(),
+        samples: floats.into_iter().map(|(millis, value)| Sample { value, millis }).collect(),
+        histograms: histograms.into_iter().map(histogram).collect(),
+    };
+    series.encode_to_vec()
+}

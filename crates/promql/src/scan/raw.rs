@@ -1,0 +1,67 @@
+//! A selector's samples as they were sent, with their stale markers.
+
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use treering_core::{Labels, Matcher, Result, Shard};
+use treering_metrics::{self as metrics, Histogram, Needs};
+
+use super::{Extent, replicas};
+use crate::{Value, values::label_bytes};
+
+#[derive(Serialize, Deserialize)]
+pub struct RawSeries {
+    pub labels: Labels,
+    pub floats: Vec<(i64, f64)>,
+    pub histograms: Vec<(i64, Histogram)>,
+}
+
+impl RawSeries {
+    pub fn memory_bytes(&self) -> usize {
+        let of_histogram = |(_, own): &(i64, Histogram)| {
+            let spans = own.positive_spans.len() + own.negative_spans.len();
+            8 * (spans
+                + own.positive_buckets.len()
+                + own.negative_buckets.len()
+                + own.custom_values.len())
+        };
+        let lists = size_of_val(&*self.floats) + size_of_val(&*self.histograms);
+        let buckets: usize = self.histograms.iter().map(of_histogram).sum();
+        size_of::<Self>() + label_bytes(&self.labels) + lists + buckets
+    }
+}
+
+/// An HA pair gives what a query for the same window would.
+pub async fn read(shard: &Shard, matchers: &[Matcher], extent: Extent) -> Result<Vec<RawSeries>> {
+    let mut parts = metrics::select(shard, matchers, extent.time(), Needs::default()).await?;
+    let (millis, mut all) = (extent.ends.start - extent.width + 1..=extent.ends.start, Vec::new());
+    while let Some(part) = parts.try_next().await? {
+        let mut reader = part.read();
+        while let Some(series) = reader.next().await? {
+            let (mut floats, mut histograms) = (Vec::new(), Vec::new());
+            if series.others.is_empty() {
+                let own = series.times.iter().copied().zip(series.values.iter().copied());
+                floats.extend(own.filter(|own| millis.contains(&own.0)));
+                let own =
+                    series.histogram_times.iter().copied().zip(series.histograms.iter().cloned());
+                histograms.extend(own.filter(|own| millis.contains(&own.0)));
+            } else {
+                for (time, value) in replicas::points(&series, &extent)? {
+                    match value {
+                        Value::Float(own) => floats.push((time, own)),
+                        Value::Histogram(own) => histograms.push((time, own.to_stored())),
+                    }
+                }
+            }
+            if !(floats.is_empty() && histograms.is_empty()) {
+                let raw = RawSeries {
+                    labels: Labels::from_packed(series.labels.packed()),
+                    floats,
+                    histograms,
+                };
+                shard.query.charge(raw.memory_bytes())?;
+                all.push(raw);
+            }
+        }
+    }
+    Ok(all)
+}

@@ -1,0 +1,117 @@
+//! `treering import`: sends a source's history to a node, as an agent would.
+
+use std::{cell::Cell, pin::pin, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceResponse;
+use prost::Message;
+use reqwest::{Client, Method, RequestBuilder, StatusCode};
+use treering_client::{Target, parse_url, print, stored, success};
+use url::Url;
+
+use super::{
+    Batch, Scope, Signal, Source, logs, metrics, show_millis,
+    source::{Reader, TIMEOUT},
+};
+
+const WRITE_ATTEMPTS: usize = 300;
+const PROTOBUF: &str = "application/x-protobuf";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A Prometheus, Mimir's /prometheus, a Loki, a Tempo or another Treering. It may hold a user and password.
+    #[arg(value_parser = parse_url)]
+    source: Url,
+    /// A bearer token for the source.
+    #[arg(long, env = "TREERING_SOURCE_TOKEN", hide_env_values = true)]
+    source_token: Option<String>,
+    #[command(flatten)]
+    scope: Scope,
+    #[command(flatten)]
+    target: Target,
+}
+
+pub async fn run(Args { source, source_token, scope, target }: Args) -> Result<()> {
+    let (windows, signal) = (scope.windows()?, scope.signal);
+    let post = |path| target.request(Method::POST, path);
+    let write = match signal {
+        Signal::Metrics => metrics::protobuf(post("/api/v1/write")?),
+        Signal::Logs => post("/loki/api/v1/push")?.header("content-type", "application/json"),
+        Signal::Traces => post("/v1/traces")?.header("content-type", PROTOBUF),
+    };
+    let write = scope.as_tenant(write).timeout(TIMEOUT);
+    let root = Client::builder().build()?.get(source);
+    let source = Source::new(source_token.iter().fold(root, RequestBuilder::bearer_auth), &scope);
+    let reader = Reader::new(&source, signal).await?;
+    let copy = async |window| {
+        let (count, refused) = (Cell::new(0), Cell::new(0));
+        let take = async |batch: Batch| {
+            count.update(|own| own + batch.count());
+            if let Some(refusal) = send(&target, &write, batch).await? {
+                eprintln!("{}", refusal.trim());
+                refused.update(|own| own + 1);
+            }
+            Ok(())
+        };
+        let failed = reader.read(window, take).await;
+        (window, failed, count.get(), refused.get())
+    };
+
+    let (total, mut done) = (windows.clone().count(), 0);
+    let mut copies = pin!(stream::iter(windows).map(copy).buffered(scope.windows_at_once()));
+    let (mut failed_reads, mut refused_requests, mut again) = (0, 0, String::new());
+    while let Some((window, failed, count, refused)) = copies.next().await {
+        let from = show_millis(window.first_ms);
+        if failed_reads + refused_requests == 0 {
+            again.clone_from(&from);
+        }
+        failed_reads +=
+            failed.with_context(|| format!("stopped: to go on, give --start {again}"))?;
+        (refused_requests, done) = (refused_requests + refused, done + 1);
+        print(format!("{from}: {count} {} ({done} of {total})", signal.unit()))?;
+    }
+    ensure!(
+        failed_reads == 0,
+        "{failed_reads} reads failed, as shown above; the other metrics are copied"
+    );
+    let records = if signal == Signal::Metrics { "samples" } else { signal.unit() };
+    ensure!(
+        refused_requests == 0,
+        "{refused_requests} requests had {records} refused, as shown above; the rest are stored"
+    );
+    print(format!("All {records} are stored."))
+}
+
+/// Returns the node's words if it refuses any record.
+async fn send(target: &Target, write: &RequestBuilder, batch: Batch) -> Result<Option<String>> {
+    let is_otlp = matches!(batch, Batch::Spans(_));
+    let body: Bytes = match batch {
+        Batch::Series(series) => metrics::write_body(series)?.into(),
+        Batch::Lines(streams) => logs::push_body(&streams).into(),
+        Batch::Spans(spans) => spans.encode_to_vec().into(),
+    };
+    let mut attempts = 0;
+    let reply = loop {
+        let reply = target
+            .reach(write.try_clone().context("--token is not valid")?.body(body.clone()))
+            .await?;
+        attempts += 1;
+        if reply.status() != StatusCode::SERVICE_UNAVAILABLE || attempts == WRITE_ATTEMPTS {
+            break reply;
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    };
+    if reply.status() == StatusCode::BAD_REQUEST {
+        Ok(Some(reply.text().await?))
+    } else if is_otlp {
+        let reply = success(reply).await?;
+        let is_from_node = reply.headers().get("content-type").is_some_and(|own| own == PROTOBUF);
+        ensure!(is_from_node, "--url gives {}, but not a node's answer", reply.status());
+        let partial = ExportTraceServiceResponse::decode(reply.bytes().await?)?.partial_success;
+        Ok(partial.filter(|own| own.rejected_spans > 0).map(|own| own.error_message))
+    } else {
+        stored(reply, StatusCode::NO_CONTENT).await.map(|()| None)
+    }
+}

@@ -1,0 +1,148 @@
+//! Reads lines through Loki's API, a page at a time.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use reqwest::Method;
+use serde::Deserialize;
+use serde_json::json;
+use treering_core::SERVICE_NAME;
+
+use super::{BATCH_BYTES, Batch, Source, Window, source::ask_json};
+
+/// The most that Loki gives by default.
+const PAGE_LINES: usize = 5000;
+
+type Labels = BTreeMap<String, String>;
+
+#[derive(Deserialize)]
+struct Reply<T> {
+    data: Option<T>,
+    #[serde(default)]
+    warnings: Vec<String>,
+}
+
+#[derive(Deserialize)]
+struct Page {
+    result: Vec<Stream>,
+}
+
+#[derive(Deserialize)]
+pub struct Stream {
+    pub stream: Labels,
+    pub values: Vec<Line>,
+}
+
+#[derive(Deserialize)]
+pub struct Line {
+    #[serde(deserialize_with = "quoted")]
+    pub nanos: i64,
+    pub text: String,
+    #[serde(default)]
+    pub labels: Categories,
+}
+
+#[derive(Default, Deserialize)]
+pub struct Categories {
+    #[serde(default, rename = "structuredMetadata")]
+    pub metadata: Labels,
+}
+
+fn quoted<'de, D: serde::Deserializer<'de>>(from: D) -> Result<i64, D::Error> {
+    String::deserialize(from)?.parse().map_err(serde::de::Error::custom)
+}
+
+pub async fn read(
+    source: &Source,
+    window: Window,
+    take: impl AsyncFn(Batch) -> Result<()>,
+) -> Result<()> {
+    let time = window.nanos();
+    let get = |path, start: i64| {
+        let request = source.request(Method::GET, path)?;
+        // Fewer digits would be read as seconds.
+        let times =
+            [("start", start), ("end", time.end)].map(|(name, at)| (name, format!("{at:011}")));
+        anyhow::Ok(
+            request.query(&times).header("x-loki-response-encoding-flags", "categorize-labels"),
+        )
+    };
+    let names: Reply<_> = ask_json(get("/loki/api/v1/labels", time.start)?, "Loki").await?;
+    for selector in selectors(names.data.unwrap_or_default()) {
+        let (mut start, mut limit) = (time.start, PAGE_LINES);
+        loop {
+            let request = get("/loki/api/v1/query_range", start)?.query(&[("limit", limit)]);
+            let request = request.query(&[("query", &*selector), ("direction", "forward")]);
+            let Reply { data, warnings } = ask_json(request, "Loki").await.with_context(|| match limit {
+                PAGE_LINES => format!("cannot read {selector}"),
+                _ => format!("{} lines or more have the time {start}: raise Loki's max_entries_limit_per_query", limit / 2),
+            })?;
+            ensure!(
+                warnings.is_empty(),
+                "the source may have left out lines: {}",
+                warnings.join("; ")
+            );
+            let Page { result: mut streams } =
+                data.context("the source does not answer as Loki does")?;
+            let times = || streams.iter().flat_map(|own| &own.values).map(|line| line.nanos);
+            // A full page may end among the lines of one time, so the next begins with all of those.
+            let next = times().max().filter(|_| times().count() >= limit);
+            for stream in &mut streams {
+                stream.values.retain(|line| Some(line.nanos) != next && time.contains(&line.nanos));
+            }
+            for batch in batches(streams) {
+                take(Batch::Lines(batch)).await?;
+            }
+            let Some(next) = next else { break };
+            ensure!(
+                next >= start,
+                "the source gives lines from before the time that was asked for"
+            );
+            (start, limit) = (next, if next == start { 2 * limit } else { PAGE_LINES });
+        }
+    }
+    Ok(())
+}
+
+/// No one selector matches all streams. Each stream matches one of these: that of the first name it has.
+fn selectors(mut names: Vec<String>) -> Vec<String> {
+    names.sort_by_key(|name| (name != SERVICE_NAME, name.clone()));
+    let selector = |at: usize| {
+        let absent = String::from_iter(names[..at].iter().map(|name| format!(r#", {name}="""#)));
+        format!(r#"{{{}=~".+"{absent}}}"#, names[at])
+    };
+    (0..names.len()).map(selector).collect()
+}
+
+/// A stream's lines of one time stay together, since identical lines all count only within one request.
+fn batches(mut streams: Vec<Stream>) -> Vec<Vec<Stream>> {
+    let size = |labels: &Labels| labels.iter().map(|own| own.0.len() + own.1.len()).sum::<usize>();
+    streams.sort_by(|a, b| a.stream.cmp(&b.stream));
+    let (mut all, mut batch, mut bytes) = (Vec::new(), Vec::new(), 0);
+    for Stream { stream, values } in streams {
+        let mut lines = values.into_iter().peekable();
+        while lines.peek().is_some() {
+            let mut values = Vec::<Line>::new();
+            while let Some(line) = lines.next_if(|next| {
+                bytes < BATCH_BYTES || values.last().is_some_and(|last| last.nanos == next.nanos)
+            }) {
+                bytes += line.text.len() + size(&line.labels.metadata);
+                values.push(line);
+            }
+            bytes += size(&stream);
+            batch.push(Stream { stream: stream.clone(), values });
+            if bytes >= BATCH_BYTES {
+                all.push(std::mem::take(&mut batch));
+                bytes = 0;
+            }
+        }
+    }
+    all.extend((!batch.is_empty()).then_some(batch));
+    all
+}
+
+pub fn push_body(streams: &[Stream]) -> String {
+    let line = |own: &Line| json!([own.nanos.to_string(), own.text, own.labels.metadata]);
+    let stream = |own: &Stream| json!({"stream": own.stream, "values": Vec::from_iter(own.values.iter().map(line))});
+    json!({"streams": Vec::from_iter(streams.iter().map(stream))}).to_string()
+}

@@ -1,0 +1,190 @@
+//! Reads samples by remote read, as the series of a remote write.
+//!
+//! A series has the same bytes in both protocols, so values, stale markers and native histograms
+//! pass through untouched. Prometheus 2.40 to 2.43 ends a series at its first native histogram in
+//! such a reply, so those releases are asked for their chunks instead.
+
+mod chunks;
+mod streamed;
+
+use std::{cell::Cell, collections::BTreeSet};
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryFutureExt, stream};
+use prost::Message;
+use reqwest::{Method, RequestBuilder, StatusCode};
+use serde::Deserialize;
+use serde_json::Value;
+pub use streamed::{Label, Series};
+use treering_core::METRIC_NAME;
+
+use super::{
+    Batch, HOUR_MS, Source, Window, show_millis,
+    source::{ask, body, excerpt, in_batches, reach},
+};
+
+/// As long as one of Prometheus's smallest blocks.
+pub const BLOCK_MS: i64 = 2 * HOUR_MS;
+/// A read that fails is cut in two, as for the source's limit on samples, down to this.
+const LEAST_READ_MS: i64 = 60_000;
+const READS_AT_ONCE: usize = 4;
+const CHUNKS_REPLY: i32 = 1;
+const READ_BY_CHUNKS: [&str; 4] = ["2.40.", "2.41.", "2.42.", "2.43."];
+const NOT_PROMETHEUS: &str = "the source does not answer as Prometheus does";
+
+#[derive(Message)]
+struct ReadRequest {
+    #[prost(message, repeated, tag = "1")]
+    queries: Vec<ReadQuery>,
+    /// Without one, the reply is of samples.
+    #[prost(int32, repeated, tag = "2")]
+    reply_types: Vec<i32>,
+}
+
+#[derive(Message)]
+struct ReadQuery {
+    #[prost(int64, tag = "1")]
+    first_ms: i64,
+    #[prost(int64, tag = "2")]
+    last_ms: i64,
+    #[prost(message, repeated, tag = "3")]
+    equals: Vec<Equal>,
+}
+
+#[derive(Message)]
+struct Equal {
+    #[prost(string, tag = "2")]
+    name: String,
+    #[prost(string, tag = "3")]
+    value: String,
+}
+
+/// A `ReadResponse` of results, and a `QueryResult` or `WriteRequest` of series.
+#[derive(Message)]
+struct List {
+    #[prost(bytes = "bytes", repeated, tag = "1")]
+    items: Vec<Bytes>,
+}
+
+pub struct Prometheus<'a> {
+    source: &'a Source,
+    reads_chunks: bool,
+    /// In a range, Prometheus does not list a name that it has only out of order.
+    all_names: BTreeSet<String>,
+    failed_reads: Cell<u64>,
+}
+
+pub fn protobuf(request: RequestBuilder) -> RequestBuilder {
+    request.header("content-type", "application/x-protobuf").header("content-encoding", "snappy")
+}
+
+fn compressed(message: &impl Message) -> Result<Vec<u8>> {
+    Ok(snap::raw::Encoder::new().compress_vec(&message.encode_to_vec())?)
+}
+
+pub fn write_body(series: Vec<Bytes>) -> Result<Vec<u8>> {
+    compressed(&List { items: series })
+}
+
+impl<'a> Prometheus<'a> {
+    pub async fn new(source: &'a Source) -> Result<Self> {
+        let (reads_chunks, all_names, failed_reads) = Default::default();
+        let mut own = Self { source, reads_chunks, all_names, failed_reads };
+        let version = own.version().await.context("cannot learn the source's version")?;
+        own.reads_chunks = READ_BY_CHUNKS.iter().any(|release| version.starts_with(release));
+        own.all_names = own.names(&[]).await?;
+        Ok(own)
+    }
+
+    /// Empty for a source that does not give one as Prometheus does.
+    async fn version(&self) -> Result<String> {
+        let reply = reach(self.source.request(Method::GET, "/api/v1/status/buildinfo")?).await?;
+        if reply.status() == StatusCode::NOT_FOUND {
+            return Ok(String::new());
+        }
+        let info: Value = serde_json::from_slice(&body(reply).await?).context(NOT_PROMETHEUS)?;
+        Ok(info["data"]["version"].as_str().unwrap_or_default().into())
+    }
+
+    async fn names(&self, range: &[(&str, i64)]) -> Result<BTreeSet<String>> {
+        #[derive(Deserialize)]
+        struct Names {
+            data: BTreeSet<String>,
+            #[serde(default)]
+            warnings: Vec<String>,
+        }
+        let names = self.source.request(Method::GET, "/api/v1/label/__name__/values")?.query(range);
+        let Names { data, warnings } =
+            serde_json::from_slice(&ask(names).await?).context(NOT_PROMETHEUS)?;
+        ensure!(warnings.is_empty(), "the source may have left out names: {}", warnings.join("; "));
+        Ok(data)
+    }
+
+    /// Returns how many reads failed.
+    pub async fn read(
+        &self,
+        window: Window,
+        take: impl AsyncFn(Batch) -> Result<()>,
+    ) -> Result<u64> {
+        let (Window { first_ms, last_ms }, mut names) = (window, self.all_names.clone());
+        names.extend(self.names(&[("start", first_ms / 1000), ("end", last_ms / 1000 + 1)]).await?);
+        let reads = stream::iter(names).map(|name| self.read_metric(name, first_ms, last_ms));
+        let take = async |series| take(Batch::Series(series)).await;
+        in_batches(reads.buffer_unordered(READS_AT_ONCE), Bytes::len, take).await?;
+        Ok(self.failed_reads.take())
+    }
+
+    async fn read_metric(&self, name: String, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {
+        if self.reads_chunks {
+            return self.read_chunks(&name, first_ms, last_ms).await;
+        }
+        let (mut series, mut pending) = (Vec::new(), vec![(first_ms, last_ms)]);
+        while let Some((first_ms, last_ms)) = pending.pop() {
+            match self.ask_for(&name, first_ms, last_ms).await {
+                Ok(reply) => {
+                    let reply = Bytes::from(snap::raw::Decoder::new().decompress_vec(&reply)?);
+                    for result in List::decode(reply)?.items {
+                        series.extend(List::decode(result)?.items);
+                    }
+                }
+                Err(_) if last_ms - first_ms > LEAST_READ_MS => {
+                    let middle = first_ms.midpoint(last_ms);
+                    pending.extend([(middle + 1, last_ms), (first_ms, middle)]);
+                }
+                Err(error) => return Err(error.context(format!("cannot read {name}"))),
+            }
+        }
+        Ok(series)
+    }
+
+    async fn ask_for(&self, name: &str, first_ms: i64, last_ms: i64) -> Result<Bytes> {
+        let equals = vec![Equal { name: METRIC_NAME.into(), value: name.into() }];
+        let query = ReadRequest {
+            queries: vec![ReadQuery { first_ms, last_ms, equals }],
+            reply_types: self.reads_chunks.then_some(CHUNKS_REPLY).into_iter().collect(),
+        };
+        let request =
+            protobuf(self.source.request(Method::POST, "/api/v1/read")?).body(compressed(&query)?);
+        ask(request.header("x-prometheus-remote-read-version", "0.1.0")).await
+    }
+
+    /// These releases cannot send part of a gauge histogram's chunk, or one that is still open. No
+    /// chunk crosses a block's border.
+    async fn read_chunks(&self, name: &str, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {
+        let read = async |from, to| {
+            streamed::series(self.ask_for(name, from, to).await?, first_ms..=last_ms)
+        };
+        let [from, to] = [first_ms, last_ms + BLOCK_MS].map(|ms| ms - ms.rem_euclid(BLOCK_MS));
+        match read(first_ms, last_ms).or_else(|_| read(from, to - 1)).await {
+            // The source answered, so the other metrics may well be read.
+            Err(error) if !error.is::<reqwest::Error>() => {
+                let [from, to] = [first_ms, last_ms].map(show_millis);
+                eprintln!("cannot read {name} from {from} to {to}: {error:#}");
+                self.failed_reads.update(|own| own + 1);
+                Ok(Vec::new())
+            }
+            outcome => outcome.with_context(|| format!("cannot read {name}")),
+        }
+    }
+}

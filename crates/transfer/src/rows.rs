@@ -1,0 +1,161 @@
+//! Each signal's records as rows. `docs/exporting.md` describes the columns.
+
+use anyhow::Result;
+use base64::{Engine, prelude::BASE64_STANDARD};
+use bytes::Bytes;
+use opentelemetry_proto::tonic::{
+    common::v1::{AnyValue, KeyValue, any_value},
+    trace::v1::{ResourceSpans, span},
+};
+use prost::Message;
+use serde_json::{Map, Value, json};
+use treering_core::METRIC_NAME;
+use treering_segments::is_stale;
+
+use super::{
+    Batch, Signal,
+    logs::Stream,
+    metrics::{Label, Series},
+    parquet_file::{Cell, ParquetFile},
+};
+
+pub fn schema(signal: Signal) -> &'static str {
+    match signal {
+        Signal::Metrics => {
+            "message sample {
+                optional int64 time (TIMESTAMP(MILLIS, false));
+                optional binary name (STRING);
+                optional binary labels (JSON);
+                optional double value;
+                optional binary histogram (JSON);
+            }"
+        }
+        Signal::Logs => {
+            "message line {
+                optional int64 time (TIMESTAMP(NANOS, false));
+                optional binary labels (JSON);
+                optional binary line (STRING);
+                optional binary metadata (JSON);
+            }"
+        }
+        Signal::Traces => {
+            "message span {
+                optional int64 time (TIMESTAMP(NANOS, false));
+                optional int64 duration_ns;
+                optional binary trace_id (STRING);
+                optional binary span_id (STRING);
+                optional binary parent_span_id (STRING);
+                optional binary name (STRING);
+                optional int64 kind;
+                optional int64 status_code;
+                optional binary status_message (STRING);
+                optional binary trace_state (STRING);
+                optional int64 flags;
+                optional binary attributes (JSON);
+                optional binary resource (JSON);
+                optional binary scope (JSON);
+                optional binary events (JSON);
+                optional binary links (JSON);
+            }"
+        }
+    }
+}
+
+pub fn write(batch: Batch, file: &mut ParquetFile) -> Result<()> {
+    match batch {
+        Batch::Series(all) => all.into_iter().try_for_each(|own| samples(own, file)),
+        Batch::Lines(all) => all.into_iter().try_for_each(|own| lines(own, file)),
+        Batch::Spans(all) => all.resource_spans.into_iter().try_for_each(|own| spans(own, file)),
+    }
+}
+
+/// Stale markers are left out, since a sum over them would be NaN.
+fn samples(series: Bytes, file: &mut ParquetFile) -> Result<()> {
+    let Series { labels, samples, histograms } = Series::decode(series)?;
+    let pair = |bytes| Label::decode(bytes).map(|own| (own.name, own.value.into()));
+    let mut labels = labels.into_iter().map(pair).collect::<Result<Map<_, _>, _>>()?;
+    let name = labels.remove(METRIC_NAME).unwrap_or_default();
+    let (name, labels) = (Cell::text(name.as_str().unwrap_or_default()), Cell::text(json!(labels)));
+    let mut push = |millis, value, histogram| {
+        file.push([Cell::Integer(millis), name.clone(), labels.clone(), value, histogram])
+    };
+    for own in samples.iter().filter(|own| !is_stale(own.value)) {
+        push(own.millis, Cell::Float(own.value), Cell::Null)?;
+    }
+    for own in histograms.iter().filter(|own| !own.sum.is_some_and(is_stale)) {
+        push(own.millis, Cell::Null, Cell::text(own.float_json()))?;
+    }
+    Ok(())
+}
+
+fn lines(Stream { stream, values }: Stream, file: &mut ParquetFile) -> Result<()> {
+    let labels = Cell::text(json!(stream));
+    values.into_iter().try_for_each(|line| {
+        let metadata = Cell::text(json!(line.labels.metadata));
+        file.push([Cell::Integer(line.nanos), labels.clone(), Cell::text(line.text), metadata])
+    })
+}
+
+fn spans(all: ResourceSpans, file: &mut ParquetFile) -> Result<()> {
+    let resource = Cell::text(object(all.resource.unwrap_or_default().attributes));
+    let id =
+        |bytes: &[u8]| if bytes.is_empty() { Cell::Null } else { Cell::text(hex::encode(bytes)) };
+    let event = |own: span::Event| json!({"time_ns": own.time_unix_nano, "name": own.name, "attributes": object(own.attributes)});
+    let link = |own: span::Link| {
+        let [trace, span] = [own.trace_id, own.span_id].map(hex::encode);
+        json!({"trace_id": trace, "span_id": span, "attributes": object(own.attributes)})
+    };
+    for scoped in all.scope_spans {
+        let scope = scoped.scope.unwrap_or_default();
+        let attributes = object(scope.attributes);
+        let scope = Cell::text(
+            json!({"name": scope.name, "version": scope.version, "attributes": attributes}),
+        );
+        for span in scoped.spans {
+            let (start, status) = (span.start_time_unix_nano, span.status.unwrap_or_default());
+            file.push([
+                Cell::Integer(start as i64),
+                Cell::Integer(span.end_time_unix_nano.wrapping_sub(start) as i64),
+                id(&span.trace_id),
+                id(&span.span_id),
+                id(&span.parent_span_id),
+                Cell::text(span.name),
+                Cell::Integer(span.kind.into()),
+                Cell::Integer(status.code.into()),
+                Cell::text(status.message),
+                Cell::text(span.trace_state),
+                Cell::Integer(span.flags.into()),
+                Cell::text(object(span.attributes)),
+                resource.clone(),
+                scope.clone(),
+                Cell::text(Value::from_iter(span.events.into_iter().map(event))),
+                Cell::text(Value::from_iter(span.links.into_iter().map(link))),
+            ])?;
+        }
+    }
+    Ok(())
+}
+
+/// JSON has no NaN or infinity, so those become text.
+pub fn number(own: f64) -> Value {
+    if own.is_finite() { own.into() } else { own.to_string().into() }
+}
+
+/// Of a key that stands twice the first value counts, as in TraceQL.
+fn object(pairs: Vec<KeyValue>) -> Value {
+    pairs.into_iter().rev().map(|own| (own.key, value(own.value.unwrap_or_default()))).collect()
+}
+
+fn value(any: AnyValue) -> Value {
+    use any_value::Value::*;
+    match any.value {
+        Some(StringValue(own)) => own.into(),
+        Some(BoolValue(own)) => own.into(),
+        Some(IntValue(own)) => own.into(),
+        Some(DoubleValue(own)) => number(own),
+        Some(BytesValue(own)) => BASE64_STANDARD.encode(own).into(),
+        Some(ArrayValue(own)) => own.values.into_iter().map(value).collect(),
+        Some(KvlistValue(own)) => object(own.values),
+        _ => Value::Null,
+    }
+}

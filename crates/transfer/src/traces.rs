@@ -1,0 +1,83 @@
+//! Reads spans through Tempo's API, which lists traces and then gives one at a time.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, stream};
+use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, TracesData};
+use prost::Message;
+use reqwest::Method;
+use serde::Deserialize;
+
+use super::{
+    Batch, Source, Window,
+    source::{ask, ask_json, in_batches},
+};
+
+const PAGE_TRACES: usize = 5000;
+const TRACES_AT_ONCE: usize = 32;
+
+#[derive(Deserialize)]
+struct Found {
+    #[serde(default)]
+    traces: Vec<Hit>,
+}
+
+#[derive(Deserialize)]
+struct Hit {
+    #[serde(rename = "traceID")]
+    id: String,
+}
+
+pub async fn read(
+    source: &Source,
+    window: Window,
+    take: impl AsyncFn(Batch) -> Result<()>,
+) -> Result<()> {
+    let fetch = async |id| {
+        spans(source, id, window).await.with_context(|| format!("cannot read trace {id:032x}"))
+    };
+    let traces = stream::iter(ids(source, window).await?).map(fetch).buffered(TRACES_AT_ONCE);
+    let take = async |resource_spans| take(Batch::Spans(TracesData { resource_spans })).await;
+    in_batches(traces, ResourceSpans::encoded_len, take).await
+}
+
+/// A search has no next page, so one that is full is cut in two.
+async fn ids(source: &Source, window: Window) -> Result<BTreeSet<u128>> {
+    let mut pending = vec![(window.first_ms / 1000, window.last_ms / 1000 + 1, PAGE_TRACES)];
+    let mut ids = BTreeSet::new();
+    while let Some((start, end, limit)) = pending.pop() {
+        let request = source.request(Method::GET, "/api/search")?.query(&[("q", "{}")]);
+        let numbers = [("start", start), ("end", end), ("limit", limit as i64), ("spss", 1)];
+        let Found { traces } = ask_json(request.query(&numbers), "Tempo").await?;
+        let middle = start.midpoint(end);
+        if traces.len() < limit {
+            for Hit { id } in traces {
+                ids.insert(
+                    u128::from_str_radix(&id, 16)
+                        .with_context(|| format!("{id:?} is no trace id"))?,
+                );
+            }
+        } else if middle > start {
+            pending.extend([(start, middle, limit), (middle, end, limit)]);
+        } else {
+            pending.push((start, end, 2 * limit));
+        }
+    }
+    Ok(ids)
+}
+
+/// Those of a trace's spans that start in the window.
+async fn spans(source: &Source, id: u128, window: Window) -> Result<Vec<ResourceSpans>> {
+    let request = source.request(Method::GET, &format!("/api/traces/{id:032x}"))?;
+    let reply = ask(request.header("accept", "application/protobuf")).await?;
+    let mut resources = TracesData::decode(reply)?.resource_spans;
+    resources.retain_mut(|resource| {
+        resource.scope_spans.retain_mut(|scope| {
+            scope.spans.retain(|span| window.nanos().contains(&(span.start_time_unix_nano as i64)));
+            !scope.spans.is_empty()
+        });
+        !resource.scope_spans.is_empty()
+    });
+    Ok(resources)
+}
