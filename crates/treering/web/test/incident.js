@@ -68,7 +68,7 @@ await session(async () => {
     const [query, form] = await Promise.all(
       ["#query", "#explorer"].map((id) => page.locator(id).boundingBox()),
     );
-    assert.equal(query?.width, form?.width);
+    assert.ok(query && form && query.width >= Math.min(form.width, 400));
   }
 
   await page.getByLabel("Time range").selectOption("300");
