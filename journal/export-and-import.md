@@ -24,4 +24,11 @@ The price is a request for each trace, since Tempo's API has nothing else.
 The `parquet` crate is used without Arrow, with Snappy alone, which adds four crates to the build. Labels are JSON text, not Parquet maps: all columns are then flat, and a series' labels are one dictionary entry.
 A file's presence is the only record of progress.
 
-**Not tried:** a real Loki or Tempo as the source.
+The tenant's folder is `tenant=NAME`. A bare name came first, and the tenant `..` wrote outside the folder.
+
+## Checked
+
+The demo's 60,200 samples, 4,999 lines and 7,936 spans were imported into a second cluster, and both were exported. DuckDB found no row that differs.
+Each step took 0.2 to 1.4 s, in one run of a test build on two shared cores.
+
+**Not tried:** a real Loki or Tempo as the source, and any large size. Prometheus 2.42 showed no native histogram from a remote read, so only Treering's own import has read those.

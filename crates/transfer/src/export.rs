@@ -15,7 +15,7 @@ const SETTLED_AFTER_MS: i64 = 600_000;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Files go to FOLDER/SIGNAL, or with --tenant to FOLDER/TENANT/SIGNAL. Whole ones that are there are kept.
+    /// Files go to FOLDER/SIGNAL, or with --tenant to FOLDER/tenant=NAME/SIGNAL. Whole ones that are there are kept.
     folder: PathBuf,
     #[command(flatten)]
     scope: Scope,
@@ -27,7 +27,7 @@ pub async fn run(Args { mut folder, scope, target }: Args) -> Result<()> {
     let (windows, length) = (scope.windows()?, scope.window_ms());
     let source = Source::new(target.request(Method::GET, "")?, &scope);
     let reader = Reader::new(&source, scope.signal).await?;
-    folder.extend(scope.tenant.iter().map(|own| own.as_str()));
+    folder.extend(scope.tenant.iter().map(|own| format!("tenant={own}")));
     folder.push(["metrics", "logs", "traces"][scope.signal as usize]);
     fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
 
