@@ -31,6 +31,8 @@ pub enum Safeguard {
     NoSkip,
     /// A follower applies no slot that its owner has not announced.
     ApplyAnnounced,
+    /// An epoch that leaves the archive gets owners only once a backup has that.
+    OwnerAwaitsBackup,
     /// Readers drop repeats. It belongs to the engines, so only the test engine asks.
     #[cfg(feature = "removable-safeguards")]
     Deduplication,
