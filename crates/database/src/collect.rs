@@ -11,7 +11,7 @@ use object_store::{ObjectMeta, path::Path};
 use tokio::time::{sleep, timeout};
 use treering_context::Context;
 use treering_core::{Error, Result, Timestamp, nanos};
-use treering_log::{LogId, Scanner, is_seal, owners_in};
+use treering_log::{LogId, Scanner, is_seal, mark_collected, owners_in};
 use treering_map::{Holding, Map, layout, message::Target};
 
 use super::{
@@ -97,7 +97,7 @@ async fn seal_logs(
     ended.extend(ends.iter().filter_map(|end| LogId::parse(&end.location)));
     let logs = &stored | &ended;
     let map = cx.view.refreshed().await;
-    let holdings = || map.databases().map(|database| database.holding);
+    let holdings = || map.awake().map(|database| database.holding);
     let owners = BTreeSet::from_iter(holdings().filter_map(Holding::owner));
     let standbys = BTreeSet::from_iter(holdings().filter_map(|own| Some(own.standby()?.member)));
     let is_last =
@@ -189,6 +189,7 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
     };
     for (log, garbage) in sealed.into_iter().filter(|(log, _)| !needed.contains(log)) {
         if owners_in(&cx.data, log).await.is_ok_and(|all| !all.into_iter().any(may_be_needed)) {
+            mark_collected(&cx.data, log).await?;
             cx.delete(garbage).await;
         }
     }

@@ -6,6 +6,7 @@
 
 #![cfg(test)]
 
+mod archive;
 mod audits;
 mod backups;
 mod balance;
@@ -37,6 +38,7 @@ mod mistakes;
 mod openings;
 mod overload;
 mod promotion;
+mod rate_limits;
 mod recovery;
 mod retention;
 mod scale;
