@@ -10,6 +10,7 @@ mod archive;
 mod backup_map;
 mod erasure;
 mod files;
+mod followed_table;
 mod followers;
 mod fresh_reads;
 mod horizon;
