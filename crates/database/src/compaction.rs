@@ -160,7 +160,7 @@ impl Database {
         let situation =
             |state: &State| (state.manifest.tables[index].version, state.tables[index].phase());
         let mut running = FuturesUnordered::new();
-        let (mut taken, mut withheld) = (BTreeSet::new(), Withheld::new());
+        let (mut taken, mut withheld) = (Vec::<Job>::new(), Withheld::new());
         loop {
             let (planned, manifest) =
                 self.state.read(|state| (situation(state), state.manifest.clone()));
@@ -176,9 +176,12 @@ impl Database {
                 state.tables[index].settled_version = is_settled.then_some(version);
             });
             for job in jobs {
-                let is_free = job.inputs.iter().all(|file| !taken.contains(&file.name));
+                let is_input = |file: &FileMeta| job.inputs.iter().any(|own| own.name == file.name);
+                // A job may have no inputs.
+                let is_free =
+                    taken.iter().all(|own| *own != job && !own.inputs.iter().any(is_input));
                 if is_free && running.len() < JOBS_PER_TABLE {
-                    taken.extend(job.inputs.iter().map(|file| file.name.clone()));
+                    taken.push(job.clone());
                     running.push(self.compact(signal, job));
                 }
             }
@@ -186,7 +189,7 @@ impl Database {
                 biased;
                 Some(done) = running.next() => {
                     let (job, damaged) = done?;
-                    job.inputs.iter().for_each(|file| _ = taken.remove(&file.name));
+                    taken.retain(|own| *own != job);
                     for name in damaged {
                         let period = withheld.get(&name).map_or(WITHHOLD_FOR, |last| last.1 * 2);
                         withheld.insert(name, (self.cx.now() + period, period));

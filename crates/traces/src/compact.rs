@@ -12,8 +12,8 @@ use futures::future::{OptionFuture, try_join_all};
 use itertools::Itertools;
 use treering_columns::{Effort, Encoder, cursor::damaged};
 use treering_core::{
-    ErasedByTenant, FileBuilder, FileMeta, FileWriter, Files, KeyRange, KeySet, Result, Tenant,
-    TimeRange, Timestamp,
+    ErasedByTenant, FileBuilder, FileMeta, FileWriter, Files, Key, KeyRange, KeySet, Result,
+    Tenant, TimeRange, Timestamp,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -22,6 +22,7 @@ use crate::{
     Filter,
     flush::LATE_NANOS,
     identity::sort_and_drop_repeats,
+    index::lifetimes::Lifetime,
     names::Names,
     rows::{Header, Row, Rows},
     segment::{
@@ -56,14 +57,14 @@ const MAX_COUNTS_SHARE: usize = 16;
 const FREE_COUNTS_BYTES: usize = 16 << 10;
 
 /// Writes one segment with the spans of `inputs` from `floor` on, unless all are erased.
-/// `next` gives its level and sequence.
+/// `next` gives its level and sequence. Also returns its names, and its traces in order.
 pub(crate) async fn merge_files(
     files: &Files,
     [inputs, neighbours]: [&[FileMeta]; 2],
     (floor, erased): (Timestamp, &ErasedByTenant),
     next: FileMeta,
     out: &FileWriter,
-) -> Result<Option<(FileMeta, Names)>> {
+) -> Result<Option<(FileMeta, Names, Vec<(Key, Lifetime)>)>> {
     let (mut main_start, mut last_sequence) = (Timestamp::MAX, 0);
     for file in inputs {
         let summary = Summary::of(files, file)?;
@@ -82,7 +83,13 @@ pub(crate) async fn merge_files(
     }
 
     let (file, encoder) = (FileBuilder::default(), Encoder::new(Effort::Tight));
-    let mut segment = SegmentWriter { file, encoder, names: Names::default(), dictionary_bytes: 0 };
+    let mut segment = SegmentWriter {
+        file,
+        encoder,
+        names: Names::default(),
+        dictionary_bytes: 0,
+        traces: Vec::new(),
+    };
     let mut directory = Directory::default();
     let (mut copies, mut counted) = (Copies::new(neighbours), Vec::new());
     for (tenant, sections) in tenants {
@@ -121,12 +128,13 @@ pub(crate) async fn merge_files(
     {
         counts = Counts { minutes: counts.minutes, tenants: counts.tenants, ..before };
     }
-    let SegmentWriter { mut file, names, dictionary_bytes, .. } = segment;
+    let SegmentWriter { mut file, names, dictionary_bytes, mut traces, .. } = segment;
+    traces.sort_unstable();
     let (meta, summary) = directory.write(&names, Effort::Tight, &mut file);
     let keys = inputs.iter().map(|file| file.keys).reduce(key_hull).unwrap_or(KeyRange::ALL);
     let meta = FileMeta { kind: SEGMENT, keys, level: next.level, sequence: next.sequence, ..meta };
     let summary = Summary { last_sequence, dictionary_bytes, counts, ..summary };
-    Ok(Some((out.put(file, summary.attach_to(meta)).await?, names)))
+    Ok(Some((out.put(file, summary.attach_to(meta)).await?, names, traces)))
 }
 
 /// An input's block, and whether its spans stay late.

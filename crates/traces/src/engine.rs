@@ -17,12 +17,13 @@ use crate::{
     compact::merge_files,
     erasure, expiry,
     head::Head,
+    hours,
     index::{self, is_spare, with_spares},
     minutes::Minutes,
     names::Names,
     read::count_distinct,
     segment::directory::Directory,
-    summary::{FLUSHED, INDEX, SEGMENT, Summary},
+    summary::{FLUSHED, INDEX, SEGMENT, Summary, has_spans},
     verify::{is_unindexed, verify_file},
 };
 
@@ -40,12 +41,23 @@ const MAX_NEIGHBOURS: usize = 16;
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct JobDetail {
     deletes: Option<(Timestamp, ErasedByTenant)>,
+    /// Segments that it reads, and does not replace.
     neighbours: Vec<FileMeta>,
+    /// The period whose hours it sums.
+    sums: Option<i64>,
 }
 
 impl JobDetail {
     pub fn deleting(floor: Timestamp, erased: ErasedByTenant) -> Self {
-        Self { deletes: Some((floor, erased)), neighbours: Vec::new() }
+        Self { deletes: Some((floor, erased)), ..Self::default() }
+    }
+
+    pub fn dropping(inputs: Vec<FileMeta>) -> Job {
+        Self::deleting(Timestamp::MAX, ErasedByTenant::new()).of(inputs)
+    }
+
+    pub fn summing(period: i64, segments: Vec<FileMeta>) -> Self {
+        Self { deletes: None, neighbours: segments, sums: Some(period) }
     }
 
     pub fn of(&self, inputs: Vec<FileMeta>) -> Job {
@@ -65,7 +77,7 @@ pub struct SpanEngine {
 
 impl Default for SpanEngine {
     fn default() -> Self {
-        // Index files are then about 16 MB, with pages of 250 kB.
+        // Index files are then about 30 MB, with pages of 250 kB.
         Self { settled_bytes: 64 << 20, index_file_entries: 4 << 20 }
     }
 }
@@ -130,6 +142,7 @@ impl Engine for SpanEngine {
         jobs.extend(
             INDEX_TIERS.plan(indexes, phase).into_iter().map(|own| JobDetail::default().of(own)),
         );
+        jobs.extend(hours::plan(list, phase));
         jobs
     }
 
@@ -154,8 +167,11 @@ impl Engine for SpanEngine {
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
         let mut time = job.inputs.iter().fold(TimeRange::EMPTY, |hull, file| hull.hull(file.time));
         let (mut next, entries) = (successor(&job.inputs), self.index_file_entries);
-        let JobDetail { deletes, neighbours } =
+        let JobDetail { deletes, neighbours, sums } =
             if job.detail.is_empty() { JobDetail::default() } else { wire::decode(&job.detail)? };
+        if let Some(period) = sums {
+            return Ok(vec![hours::write(files, &neighbours, period, out).await?]);
+        }
         let is_expiry = deletes.is_some();
         let (floor, erased) = deletes.unwrap_or((Timestamp::MIN, ErasedByTenant::new()));
         if is_expiry {
@@ -179,7 +195,7 @@ impl Engine for SpanEngine {
             return index::merge(files, &inputs, None, names.as_ref(), entries, meta, out).await;
         }
         let inputs = Vec::from_iter(job.inputs.iter().filter(|file| file.kind != INDEX).cloned());
-        let Some((segment, names)) =
+        let Some((segment, names, traces)) =
             merge_files(files, [&inputs, &neighbours], (time.start, &erased), next, out).await?
         else {
             return Ok(Vec::new());
@@ -189,7 +205,7 @@ impl Engine for SpanEngine {
         let sequence = flushed.iter().map(|file| file.sequence).min().unwrap_or_default();
         let meta = FileMeta { level: 1, sequence, time, ..FileMeta::default() };
         let indexes =
-            index::merge(files, &flushed, Some(sequence), Some(&names), entries, meta, out);
+            index::merge(files, &flushed, Some(&traces), Some(&names), entries, meta, out);
         Ok([vec![segment], indexes.await?].concat())
     }
 
@@ -209,7 +225,7 @@ impl Engine for SpanEngine {
         for file in list.iter().sorted_by_key(|file| file.kind != INDEX) {
             let summary = Summary::of(files, file)?;
             if let Some(pages) = &summary.pages {
-                pages.read(files, file, 0..pages.count()).await?;
+                index::lifetimes::read(files, file, 0..pages.count()).await?;
             }
             Names::read(files, file).await?;
             for (_, extents) in &summary.counts.tenants {
@@ -218,7 +234,7 @@ impl Engine for SpanEngine {
             if is_spare(file) {
                 Directory::read(files, file).await?;
             }
-            if file.kind != INDEX {
+            if has_spans(file) {
                 verify_file(files, list, file, bounds, floor).await?;
                 let directory = Directory::read(files, file).await?;
                 tenants.extend(directory.sections.iter().map(|section| section.tenant.clone()));
@@ -233,7 +249,7 @@ impl Engine for SpanEngine {
 
     fn tombstone_of_any(&self, list: &[FileMeta], below: Timestamp) -> Option<FileMeta> {
         let list = &list.iter().filter(|file| file.time.start < below).cloned().collect_vec();
-        let segment = list.iter().rfind(|file| file.kind != INDEX && file.level > 0)?;
+        let segment = list.iter().rfind(|file| has_spans(file) && file.level > 0)?;
         Some(index::tombstone_of_all(list, segment)).filter(|all| !list.contains(all))
     }
 

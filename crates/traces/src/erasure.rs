@@ -12,7 +12,7 @@ use crate::{
     names::Names,
     read::{Detail, Wish, stored_spans},
     segment::directory::Directory,
-    summary::INDEX,
+    summary::{INDEX, has_spans},
 };
 
 pub(crate) async fn plan(
@@ -31,10 +31,10 @@ pub(crate) async fn plan(
             .cloned()
             .collect_vec()
     };
-    let mut jobs = Vec::new();
+    let mut jobs = Vec::from_iter(crate::hours::plan_deletion(list));
     for file in unchecked {
         let mut found = ErasedByTenant::new();
-        if file.kind != INDEX {
+        if has_spans(file) {
             for section in &Directory::read(files, file).await?.sections {
                 let own = erased(&section.tenant);
                 if section.blocks.iter().any(|block| block.time.start < own.floor)
@@ -56,12 +56,12 @@ pub(crate) async fn plan(
             jobs.extend((!found.is_empty()).then(|| job(run_of(file), found)));
         }
     }
-    let has_spans =
-        |time: TimeRange| list.iter().any(|own| own.kind != INDEX && own.time.overlaps(time));
+    let is_used =
+        |time: TimeRange| list.iter().any(|own| has_spans(own) && own.time.overlaps(time));
     let unused =
-        list.iter().filter(is_index).filter(|own| !has_spans(own.time)).cloned().collect_vec();
+        list.iter().filter(is_index).filter(|own| !is_used(own.time)).cloned().collect_vec();
     if jobs.is_empty() && !unused.is_empty() {
-        jobs.push(JobDetail::deleting(Timestamp::MAX, ErasedByTenant::new()).of(unused));
+        jobs.push(JobDetail::dropping(unused));
     }
     Ok(jobs)
 }

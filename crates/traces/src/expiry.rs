@@ -6,19 +6,23 @@ use treering_core::{FileMeta, Job, TimeRange, Timestamp};
 use crate::{
     engine::JobDetail,
     index::{is_spare, last_sequence, tombstone, with_spares},
-    summary::{INDEX, Summary},
+    summary::{INDEX, Summary, has_spans},
 };
 
 /// The jobs that rewrite each file that has both expired spans and others.
 pub(crate) fn plan(list: &[FileMeta], floor: Timestamp) -> Vec<Job> {
     let mixed = list.iter().filter(|file| file.time.start < floor && floor < file.time.end);
-    let (indexes, of_spans): (Vec<_>, Vec<_>) = mixed.partition(|file| file.kind == INDEX);
+    let (indexes, of_spans): (Vec<_>, Vec<_>) = mixed.partition(|file| !has_spans(file));
     let job = |inputs| JobDetail::deleting(floor, Default::default()).of(inputs);
     if !of_spans.is_empty() {
         return of_spans.into_iter().map(|file| job(with_spares(&[file], list))).collect();
     }
+    if let Some(job) = crate::hours::plan_deletion(list) {
+        return vec![job];
+    }
     // Only now, since an index must cover the time of its spans for as long as they are stored.
-    let indexes = indexes.into_iter().filter(|file| file.size > 0 && !is_spare(file));
+    let indexes =
+        indexes.into_iter().filter(|file| file.kind == INDEX && file.size > 0 && !is_spare(file));
     let runs = indexes.sorted_by_key(|file| file.sequence).chunk_by(|file| file.sequence);
     runs.into_iter().map(|(_, run)| job(run.cloned().collect())).collect()
 }
@@ -32,7 +36,7 @@ pub(crate) fn expire(list: &[FileMeta], floor: Timestamp) -> Vec<FileMeta> {
         // It reaches past the next if it was merged before that was made.
         let last = last_sequence(index);
         let has_its_spans = |file: &&FileMeta| {
-            (file.kind != INDEX && file.level > 0 && file.time.overlaps(index.time))
+            (has_spans(file) && file.level > 0 && file.time.overlaps(index.time))
                 && (file.sequence <= last || next.is_none_or(|next| file.sequence < next))
                 && Summary::decode(file).is_ok_and(|own| own.last_sequence >= index.sequence)
         };

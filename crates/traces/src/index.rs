@@ -4,6 +4,8 @@
 //! never rewrites it. Keys are hashes, so pages
 //! of equal key width fill evenly, and the manifest alone tells which page to fetch.
 
+pub(crate) mod lifetimes;
+
 use std::ops::Range;
 
 use futures::future::try_join_all;
@@ -14,6 +16,7 @@ use treering_core::{
     Extent, FileBuilder, FileMeta, FileWriter, Files, Key, KeyRange, Result, Weigh,
 };
 
+use self::lifetimes::{Lifetime, Timed};
 use crate::{
     names::Names,
     segment::directory::Directory,
@@ -62,7 +65,16 @@ pub(crate) struct Pages {
 impl Pages {
     /// Appends entries, which are sorted and at least one.
     pub fn write(entries: &[Entry], effort: Effort, file: &mut FileBuilder) -> Self {
-        let (first_prefix, last) = (entries[0].prefix, entries[entries.len() - 1].prefix);
+        Self::write_as(entries, |own| *own, effort, file)
+    }
+
+    fn write_as<T>(
+        entries: &[T],
+        entry: impl Fn(&T) -> Entry,
+        effort: Effort,
+        file: &mut FileBuilder,
+    ) -> Self {
+        let [first_prefix, last] = [0, entries.len() - 1].map(|at| entry(&entries[at]).prefix);
         let count = entries.len().div_ceil(PAGE_ENTRIES).min(MAX_PAGES) as u64;
         let width = (last - first_prefix) / count + 1;
         let mut pages =
@@ -70,11 +82,13 @@ impl Pages {
         let (mut encoder, mut rest) = (Encoder::new(effort), entries);
         for end in (1..=count).map(|page| first_prefix + page * width) {
             let (page, mut out);
-            ((page, rest), out) = (rest.split_at(rest.partition_point(|e| e.prefix < end)), vec![]);
-            let prefixes = [end - width].into_iter().chain(page.iter().map(|entry| entry.prefix));
+            ((page, rest), out) =
+                (rest.split_at(rest.partition_point(|e| entry(e).prefix < end)), vec![]);
+            let prefixes =
+                [end - width].into_iter().chain(page.iter().map(|own| entry(own).prefix));
             let gaps: Vec<_> = prefixes.tuple_windows().map(|(a, b)| (b - a) as i64).collect();
             put_integers(&mut encoder, &gaps, &mut out);
-            let sequences: Vec<_> = page.iter().map(|entry| entry.sequence as i64).collect();
+            let sequences: Vec<_> = page.iter().map(|own| entry(own).sequence as i64).collect();
             put_integers(&mut encoder, &sequences, &mut out);
             pages.lengths.push(file.push(&out).length);
         }
@@ -83,6 +97,10 @@ impl Pages {
 
     pub fn count(&self) -> usize {
         self.lengths.len()
+    }
+
+    pub fn first_key(&self, page: usize) -> Key {
+        Key(self.first_prefix.wrapping_add(self.width.wrapping_mul(page as u64)) << DROPPED_BITS)
     }
 
     fn page_of(&self, key: Key) -> Option<usize> {
@@ -231,12 +249,12 @@ pub(crate) fn keys_within(keys: &[Key], range: KeyRange) -> &[Key] {
     &keys[..keys.partition_point(|&key| key <= range.last)]
 }
 
-/// Merges indexes into one run of index files. `meta` gives their level, sequence and time. If
-/// `sequence` is given, it replaces each entry's own, as `names` do the inputs'.
+/// Merges indexes into one run of index files. `meta` gives their level, sequence and time. If the inputs
+/// are flushes, `traces` has their traces in order, and entries get that sequence. `names` replace the inputs'.
 pub(crate) async fn merge(
     files: &Files,
     inputs: &[&FileMeta],
-    sequence: Option<u64>,
+    mut traces: Option<&[(Key, Lifetime)]>,
     names: Option<&Names>,
     file_entries: usize,
     meta: FileMeta,
@@ -255,20 +273,27 @@ pub(crate) async fn merge(
     loop {
         try_join_all(runs.iter_mut().map(|run| run.fill(files))).await?;
         // Pages split between prefixes, so up to here no run has an unread entry.
-        let frontier = runs.iter().filter_map(|run| Some(run.entries.last()?.prefix)).min();
+        let frontier = runs.iter().filter_map(|run| Some(prefix(run.entries.last()?.key))).min();
         let Some(frontier) = frontier else { break };
         if merged.len() >= file_entries {
             outputs.push(write_file(&std::mem::take(&mut merged), None, meta.clone(), out).await?);
         }
         let mut taken = Vec::new();
         for Run { entries, .. } in &mut runs {
-            taken.extend(entries.drain(..entries.partition_point(|e| e.prefix <= frontier)));
-        }
-        if let Some(sequence) = sequence {
-            taken.iter_mut().for_each(|entry| entry.sequence = sequence);
+            taken.extend(entries.drain(..entries.partition_point(|e| prefix(e.key) <= frontier)));
         }
         taken.sort();
-        merged.extend(taken.into_iter().dedup());
+        if let Some(rest) = &mut traces {
+            for key in taken.iter().map(|own| own.key).dedup() {
+                *rest = &rest[gallop(rest, |own| own.0 < key)..];
+                let found = &rest[..gallop(rest, |own| prefix(own.0) == prefix(key))];
+                let deleted = [(key, Lifetime::new(meta.time.start.0, meta.time.start.0))];
+                let timed = |&(key, lifetime)| Timed { key, sequence: meta.sequence, lifetime };
+                merged.extend(if found.is_empty() { &deleted } else { found }.iter().map(timed));
+            }
+        } else {
+            merged.extend(taken.into_iter().dedup());
+        }
         tokio::task::yield_now().await;
     }
     if !merged.is_empty() {
@@ -279,27 +304,31 @@ pub(crate) async fn merge(
 }
 
 async fn write_file(
-    entries: &[Entry],
+    entries: &[Timed],
     names: Option<&Names>,
     meta: FileMeta,
     out: &FileWriter,
 ) -> Result<FileMeta> {
     let mut file = FileBuilder::default();
-    let pages = Some(Pages::write(entries, Effort::Tight, &mut file));
+    let pages = Pages::write_as(entries, Timed::entry, Effort::Tight, &mut file);
+    let (lifetimes, pages) = (lifetimes::write(entries, &pages, &mut file), Some(pages));
     let names = names.map(|names| names.write(Effort::Tight, &mut file));
-    let [first, last] = [0, entries.len() - 1].map(|at| entries[at].prefix << DROPPED_BITS);
+    let [first, last] = [0, entries.len() - 1].map(|at| prefix(entries[at].key) << DROPPED_BITS);
     let keys = KeyRange::new(Key(first), Key(last | ((1 << DROPPED_BITS) - 1)));
     let meta = FileMeta { kind: INDEX, keys, records: 0, ..meta };
     let last_sequence = entries.iter().map(|entry| entry.sequence).max().unwrap_or_default();
-    out.put(file, Summary { last_sequence, pages, names, ..Summary::default() }.attach_to(meta))
-        .await
+    out.put(
+        file,
+        Summary { last_sequence, pages, lifetimes, names, ..Summary::default() }.attach_to(meta),
+    )
+    .await
 }
 
 /// Reads the files of one run, which are in key order, a few pages at a time.
 struct Run<'a> {
     files: &'a [&'a FileMeta],
     next_page: usize,
-    entries: Vec<Entry>,
+    entries: Vec<Timed>,
 }
 
 impl Run<'_> {
@@ -308,7 +337,7 @@ impl Run<'_> {
             let pages = Summary::of(files, file)?.pages;
             let pages = pages.ok_or_else(|| files.blame(file, damaged("its trace index")))?;
             let end = pages.count().min(self.next_page + PAGES_PER_FETCH);
-            self.entries = pages.read(files, file, self.next_page..end).await?;
+            self.entries = lifetimes::read(files, file, self.next_page..end).await?;
             (self.files, self.next_page) =
                 if end < pages.count() { (self.files, end) } else { (rest, 0) };
         }

@@ -1,8 +1,15 @@
 //! Sets of minutes. A minute ends with its whole number, as a step of TraceQL does.
 
+use std::ops::RangeInclusive;
+
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use treering_core::{TimeRange, Timestamp};
+
+#[inline]
+pub(crate) fn last_of_hour(minute: i64) -> i64 {
+    minute + (-minute).rem_euclid(60)
+}
 
 /// Stretches in order, each as its first and last minute, with gaps between them.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -14,6 +21,27 @@ impl Minutes {
         Self(Vec::from_iter(
             (!time.is_empty()).then(|| (time.start.minute(), time.end.plus_nanos(-1).minute())),
         ))
+    }
+
+    pub fn from_to(first: i64, last: i64) -> Self {
+        Self(vec![(first, last)])
+    }
+
+    pub fn hull(&self) -> RangeInclusive<i64> {
+        self.0.first().map_or(1, |own| own.0)..=self.0.last().map_or(0, |own| own.1)
+    }
+
+    pub fn without(&self, other: &Self) -> Self {
+        let mut left = Vec::new();
+        for &(mut first, last) in &self.0 {
+            let cuts = &other.0[other.0.partition_point(|cut| cut.1 < first)..];
+            for cut in cuts.iter().take_while(|cut| cut.0 <= last) {
+                left.extend((first < cut.0).then_some((first, cut.0 - 1)));
+                first = cut.1 + 1;
+            }
+            left.extend((first <= last).then_some((first, last)));
+        }
+        Self(left)
     }
 
     pub fn times(&self) -> impl Iterator<Item = TimeRange> {

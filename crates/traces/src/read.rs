@@ -5,6 +5,7 @@ mod counted;
 mod extract;
 mod gather;
 mod hits;
+mod long;
 mod prune;
 mod search;
 mod spans;
@@ -47,11 +48,13 @@ const ASSEMBLED_BYTES: usize = 2 << 20;
 #[derive(Clone)]
 pub struct Reader {
     shard: Shard,
+    /// The traces that it gathers are known to start no span outside this.
+    reach: TimeRange,
 }
 
 impl Reader {
     pub fn new(shard: Shard) -> Self {
-        Self { shard }
+        Self { shard, reach: TimeRange::ALL }
     }
 
     /// Each trace as an encoded `TracesData`, in the order of `ids`. Empty if it is absent or

@@ -10,7 +10,12 @@ pub(crate) const FORMAT_1_SEGMENT: u8 = 1;
 pub(crate) const INDEX: u8 = 2;
 pub(crate) const FLUSHED: u8 = 3;
 pub(crate) const SEGMENT: u8 = 4;
-pub(crate) const KINDS: [u8; 4] = [FORMAT_1_SEGMENT, INDEX, FLUSHED, SEGMENT];
+pub(crate) const HOURS: u8 = 5;
+pub(crate) const KINDS: [u8; 5] = [FORMAT_1_SEGMENT, INDEX, FLUSHED, SEGMENT, HOURS];
+
+pub(crate) fn has_spans(file: &FileMeta) -> bool {
+    !matches!(file.kind, INDEX | HOURS)
+}
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Summary {
@@ -28,6 +33,9 @@ pub(crate) struct Summary {
     /// It is stored after the rest, since format 2 has none.
     #[serde(skip)]
     pub counts: Counts,
+    /// Likewise, in an index file: a page for each of `pages`.
+    #[serde(skip)]
+    pub lifetimes: Option<Pages>,
 }
 
 /// Where a segment's counts are, and when they may be added to others.
@@ -53,6 +61,9 @@ impl Summary {
         match file.kind {
             kind if KINDS.contains(&kind) => match wire::take::<Self>(&file.summary)? {
                 (summary, []) => Ok(summary),
+                (summary, rest) if kind == INDEX => {
+                    Ok(Self { lifetimes: wire::decode(rest)?, ..summary })
+                }
                 (summary, rest) => Ok(Self { counts: wire::decode(rest)?, ..summary }),
             },
             kind => Err(Error::Newer(format!("kind {kind}"))),
@@ -62,6 +73,7 @@ impl Summary {
     pub fn attach_to(&self, meta: FileMeta) -> FileMeta {
         let summary = match self.counts.minutes {
             Some(_) => wire::encode(&(self, &self.counts)),
+            None if self.lifetimes.is_some() => wire::encode(&(self, &self.lifetimes)),
             None => wire::encode(self),
         };
         FileMeta { summary, ..meta }

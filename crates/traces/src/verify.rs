@@ -9,7 +9,7 @@ use crate::{
     index::{is_spare_of, look_up},
     read::{Detail, Extract, Wish, extract_as, locate_blocks, locate_files, name_traces},
     segment::{directory::Section, stored::Stored},
-    summary::{FLUSHED, INDEX},
+    summary::{FLUSHED, INDEX, has_spans},
 };
 
 /// The ids and times of about this many spans are checked at a time.
@@ -23,7 +23,7 @@ pub(crate) async fn is_unindexed(
     list: &[FileMeta],
     file: &FileMeta,
 ) -> Result<bool> {
-    if file.kind == INDEX || file.level == 0 {
+    if !has_spans(file) || file.level == 0 {
         return Ok(false);
     }
     match verify_file(files, list, file, Bounds::ALL, Timestamp::MIN).await {

@@ -46,6 +46,7 @@ pub struct Program {
     pub projection: Projection,
     /// See [`Search::counts`].
     pub counts: Option<Steps>,
+    pub least_trace_nanos: u64,
     prefilter: Filter,
     required: Vec<Filter>,
     /// Passes each span that reaches the first stage to look at several together.
@@ -82,6 +83,7 @@ impl Program {
         Self {
             projection: Projection::default(),
             counts: None,
+            least_trace_nanos: pushdown::least_trace_nanos(pipeline),
             prefilter,
             required: pushdown::required(pipeline),
             needed: pushdown::prefilter(&pipeline[..leading]),

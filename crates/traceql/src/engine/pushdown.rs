@@ -61,6 +61,35 @@ pub fn required(pipeline: &[Stage]) -> Vec<Filter> {
     each.filter(|filter| !matches!(filter, Filter::All)).collect()
 }
 
+/// No trace that the pipeline returns is shorter.
+pub fn least_trace_nanos(pipeline: &[Stage]) -> u64 {
+    fn of_expr(expr: &Expr) -> u64 {
+        use Comparison::{Equal, Greater, GreaterOrEqual};
+        match (expr, field_comparison(expr)) {
+            (Expr::All(list), _) => list.iter().map(of_expr).max().unwrap_or(0),
+            (Expr::Any(list), _) => list.iter().map(of_expr).min().unwrap_or(0),
+            (_, Some((field, Equal | Greater | GreaterOrEqual, literal)))
+                if *field == Intrinsic::TraceDuration.into() =>
+            {
+                literal
+                    .value()
+                    .as_float()
+                    .map_or(0, |own| own.min(i64::MAX as f64).next_down() as u64)
+            }
+            _ => 0,
+        }
+    }
+    let each = pipeline.iter().map(|stage| match stage {
+        Stage::Filter(expr) => of_expr(expr),
+        Stage::Pipeline(stages)
+        | Stage::Join(SetOp::And | SetOp::Structural(_, Yield::Related | Yield::Both), stages) => {
+            least_trace_nanos(stages)
+        }
+        _ => 0,
+    });
+    each.max().unwrap_or(0)
+}
+
 fn of_stage(stage: &Stage) -> Filter {
     match stage {
         Stage::Filter(expr) => of_expr(expr),

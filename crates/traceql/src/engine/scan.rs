@@ -18,6 +18,8 @@ const MEMORY_SHARES: usize = 4;
 /// When the newest spans were not enough, this many times more are read.
 const GROWTH: usize = 8;
 const MAX_NEWEST: usize = 1 << 20;
+/// A search for long traces turns to the trace index if it is not satisfied after so many batches.
+const BATCHES_BEFORE_INDEX: usize = 6;
 const EXPECTED_BATCH_SPANS: usize = 128 << 10;
 /// About what the reader holds for a span, and for each of its columns.
 const READ_SPAN_BYTES: usize = 64;
@@ -98,13 +100,19 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
     let mut width = if newest.is_some() { FIRST_WIDTH } else { MAX_WIDTH };
     // Once a unit was not enough, many are split at once, which takes little memory.
     let mut goes_far = false;
+    let least_nanos = running.program.least_trace_nanos;
+    let mut until_index = (least_nanos > 0).then(|| newest.map_or(0, |_| BATCHES_BEFORE_INDEX));
     while !unplanned.intersect(fold.wanted()).is_empty() {
         let search = running.program.search(unplanned.intersect(fold.wanted()));
-        let (planned_from, units) = match newest {
-            Some(count) => reader.search_newest(search, count).await?,
-            None => (time.start, reader.search(search).await?),
+        let mut long = None;
+        if until_index.take_if(|left| *left == 0).is_some() {
+            long = reader.search_long(search.clone(), least_nanos).await?;
+        }
+        let (mut planned_from, units) = match (long, newest) {
+            (Some(long), _) if newest.is_some() || long.0 <= search.time.start => long,
+            (_, Some(count)) => reader.search_newest(search, count).await?,
+            (_, None) => (time.start, reader.search(search).await?),
         };
-        unplanned.end = planned_from;
         let (mut queue, progress) = (Queue::default(), Progress::new(&shard.query));
         let (share, mut done) = (1.0 / units.len() as f64, 0.0);
         let reads_all = fold.needs_all() && running.program.counts.is_none();
@@ -145,9 +153,18 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
                 // The newest spans of one unit say nothing of the size of another's rest.
                 let least = EXPECTED_BATCH_SPANS / if newest.is_some() { 1 } else { 8 };
                 largest_batch = largest_batch.max(Some(spans.max(least)));
+                if fold.wanted().start == Timestamp::MIN {
+                    until_index = until_index.map(|left| left - 1);
+                }
+            }
+            if until_index == Some(0) {
+                (planned_from, width) = (unplanned.end, FIRST_WIDTH);
+                running.tasks.clear();
+                break;
             }
             goes_far = (goes_far || was_read) && fold.wanted().start == Timestamp::MIN;
         }
+        unplanned.end = planned_from;
         newest = newest.map(|count| count.saturating_mul(GROWTH).min(MAX_NEWEST));
     }
     Ok(())

@@ -5,6 +5,7 @@ use foldhash::HashMap;
 use treering_core::Result;
 
 use super::{
+    counts::Grouped,
     metrics::Steps,
     tally::{Cell, Entry, Exemplar},
 };
@@ -71,6 +72,28 @@ impl Numbers {
 }
 
 impl Grouper {
+    /// Finds the groups of rows that stand for storage's counts, if they do.
+    pub fn group(&self, frame: &Frame, rows: &[Row]) -> Option<Grouped> {
+        let counts = frame.spans.counts.clone()?;
+        let mut numbers = Numbers::new(vec![0; rows.len()]);
+        for &source in &self.by {
+            numbers.refine(Numbers::new(frame.identity_of_each(source, rows)));
+        }
+        numbers.compact();
+        let (ids, mut groups) = (&frame.spans.span_ids, Vec::new());
+        let mut of_series = vec![None; ids.len()];
+        for (&row, number) in rows.iter().zip(numbers.each) {
+            if number as usize == groups.len() {
+                let key = self.by.iter().map(|&by| Datum::from(frame.value(by, frame.at(row))));
+                groups.push((key.collect(), u64::MAX));
+            }
+            let least = &mut groups[number as usize].1;
+            (*least, of_series[row as usize]) =
+                (ids[row as usize].min(*least), Some(number as u32));
+        }
+        Some(Grouped { counts, groups, of_series, by_duration: self.buckets })
+    }
+
     /// `hold` is told the size of the labels as they are copied.
     pub fn tally(
         &self,
@@ -122,7 +145,6 @@ impl Grouper {
                 cell.exemplar =
                     std::cmp::min_by_key(cell.exemplar, exemplar(index), Exemplar::rank);
             }
-            cell.count += spans.weights.get(row as usize).map_or(0, |weight| weight - 1);
         }
         let mut unheld_bytes = 0;
         let entry = |(first, cell): (usize, Cell)| {
@@ -144,7 +166,7 @@ impl Grouper {
 /// The least power of two at or above a number, or 0 if it is not positive. A duration is
 /// rounded in nanoseconds and given in seconds.
 #[inline]
-fn bucket_of(operand: Value) -> f64 {
+pub fn bucket_of(operand: Value) -> f64 {
     match operand {
         Value::Duration(nanos @ 1..) => {
             (nanos as u64).next_power_of_two() as f64 / NANOS_PER_SECOND

@@ -1,16 +1,18 @@
 //! TraceQL metrics: shards tally spans by group and step, and the querier turns the merged tally
 //! into series.
 
-use std::collections::BTreeMap;
-
-use itertools::Itertools;
+use itertools::{Either, Itertools};
 use serde::{Deserialize, Serialize};
-use treering_core::{Charge, Labels, METRIC_NAME, Result, Shard, TimeRange, Timestamp};
+use treering_core::{
+    Charge, Labels, METRIC_NAME, Result, Scope, Shard, Signal, TimeRange, Timestamp,
+    budget::give_way, wire,
+};
 use treering_eval::{ABSENT, Grid, Grouping, Order, is_absent, top_k};
 use treering_traces::TraceId;
 
 use super::{
     Querier, Task, compare,
+    counts::{Counts, Grouped},
     grouper::Grouper,
     tally::{Cells, Entry, Exemplar, Listed, Tally},
 };
@@ -22,6 +24,10 @@ use crate::{
 
 /// A shorter range lies mostly in flushes, and in segments that its ends cut through.
 const LEAST_COUNTED_MINUTES: i64 = 30;
+/// Enough for a reply of any usual part of the steps or series.
+const KEPT_EXEMPLARS: usize = 4096;
+/// What a reply takes once it is decoded, at most.
+const DECODED_PER_REPLY_BYTE: usize = 8;
 
 /// The points of a query. Each counts the spans that start after the one before, up to itself.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -90,6 +96,8 @@ pub struct Measure {
     pub steps: Steps,
     /// Set if storage's counts may stand for spans.
     pub counts: Option<treering_traces::Steps>,
+    /// How many of the spans that those list are kept as exemplars, at least.
+    pub kept_exemplars: usize,
 }
 
 /// A running merge of tallies.
@@ -98,14 +106,27 @@ pub struct Total {
     pub held: Charge,
 }
 
-impl Fold<Vec<Entry>> for Total {
+/// A running merge of tallies and of storage's counts.
+struct Totals {
+    tallied: Total,
+    counts: Counts,
+    held: Charge,
+    wanted: (Steps, usize),
+}
+
+impl Fold<Either<Vec<Entry>, Grouped>> for Totals {
     fn needs_all(&self) -> bool {
         true
     }
 
-    fn add(&mut self, part: Vec<Entry>) -> Result<()> {
-        let groups = part.into_iter().map(|(key, step, cell)| (key, [(step, cell)]));
-        self.tally.merge(groups, &mut self.held)
+    fn add(&mut self, part: Either<Vec<Entry>, Grouped>) -> Result<()> {
+        let Total { tally, held } = &mut self.tallied;
+        match part {
+            Either::Left(own) => {
+                tally.merge(own.into_iter().map(|(key, step, cell)| (key, [(step, cell)])), held)
+            }
+            Either::Right(own) => self.counts.add(own, self.wanted, &mut self.held),
+        }
     }
 }
 
@@ -128,20 +149,21 @@ impl Measure {
             minutes: step / minute,
             by_duration,
         });
-        Self { pipeline, metrics, steps, counts }
+        Self { pipeline, metrics, steps, counts, kept_exemplars: 0 }
     }
 
-    pub async fn run(self, shard: &Shard) -> Result<Tally> {
-        let Self { pipeline, metrics, steps, counts } = self;
+    pub async fn run(self, shard: &Shard) -> Result<(Tally, Counts)> {
+        let Self { pipeline, metrics, steps, counts, kept_exemplars } = self;
         let mut program = Program::matching(&pipeline)?;
         program.counts = counts;
-        let mut total = Total { tally: Tally::default(), held: Charge::new(&shard.query) };
+        let counts = Counts::new(steps.grid.len);
+        let total = Total { tally: Tally::default(), held: Charge::new(&shard.query) };
         if let Function::Compare { selection, window, .. } = &metrics.function {
             let counter = compare::Counter::new(shard, &mut program, selection, *window, steps);
             let (counter, mut total) = (counter.await?, compare::Bounded::new(total));
             let digest = move |frame: &Frame, rows| counter.tally(frame, rows);
             scan(shard, program, steps.time, digest, &mut total).await?;
-            return Ok(total.into_tally());
+            return Ok((total.into_tally(), counts));
         }
         let mut bind = |field, is_summed| {
             let source = program.projection.bind(field);
@@ -153,11 +175,14 @@ impl Measure {
             buckets: matches!(metrics.function, Function::Quantiles(..) | Function::Histogram(_)),
             steps,
         };
-        let digest = move |frame: &Frame, rows: Vec<Row>| {
-            grouper.tally(frame, &rows, |bytes| frame.hold(bytes))
+        let digest = move |frame: &Frame, rows: Vec<Row>| match grouper.group(frame, &rows) {
+            Some(grouped) => Ok(Either::Right(grouped)),
+            None => grouper.tally(frame, &rows, |bytes| frame.hold(bytes)).map(Either::Left),
         };
-        scan(shard, program, steps.time, digest, &mut total).await?;
-        Ok(total.tally)
+        let (held, wanted) = (Charge::new(&shard.query), (steps, kept_exemplars));
+        let mut totals = Totals { tallied: total, counts, held, wanted };
+        scan(shard, program, steps.time, digest, &mut totals).await?;
+        Ok((totals.tallied.tally, totals.counts))
     }
 }
 
@@ -187,33 +212,66 @@ impl Querier {
         steps: Steps,
         exemplars: usize,
     ) -> Result<Vec<Series>> {
-        let task = Measure::new(pipeline, metrics, steps);
-        let (series, held) = self.series_of(task.clone(), exemplars).await?;
-        // Counts list the spans with the least ids, which are too few only if few spans match.
-        let mut shown = series.iter().flat_map(|own| &own.exemplars);
-        if task.counts.is_none() || shown.all(|own| own.trace_id != TraceId::default()) {
-            return Ok(series);
+        let mut task = Measure::new(pipeline, metrics, steps);
+        if task.counts.is_some() && exemplars > 0 {
+            task.kept_exemplars = KEPT_EXEMPLARS;
         }
-        drop(series);
-        self.query.release(held);
-        Ok(self.series_of(Measure { counts: None, ..task }, exemplars).await?.0)
+        loop {
+            let (series, held) = self.series_of(task.clone(), exemplars).await?;
+            // Counts list the spans with the least ids, which are too few only if few spans match.
+            let mut shown = series.iter().flat_map(|own| &own.exemplars);
+            if task.counts.is_none() || shown.all(|own| own.trace_id != TraceId::default()) {
+                return Ok(series);
+            }
+            drop(series);
+            self.query.release(held);
+            if std::mem::replace(&mut task.kept_exemplars, usize::MAX) == usize::MAX {
+                (task.counts, task.kept_exemplars) = (None, 0);
+            }
+        }
     }
 
     /// Also returns how many bytes they count for in the query's memory.
     async fn series_of(&self, task: Measure, exemplars: usize) -> Result<(Vec<Series>, usize)> {
         let keys = trace_keys(self.query.tenant(), &task.pipeline);
         let (metrics, steps) = (task.metrics.clone(), task.steps);
-        let parts: Vec<Listed> = self.scatter(keys, steps.time, Task::Measure(task)).await?;
-        let mut total = Total { tally: Tally::default(), held: Charge::new(&self.query) };
-        for (groups, crowded) in parts {
+        let scope = Scope { signal: Signal::Traces, keys, time: steps.time };
+        let replies = match scope.keys.is_empty() {
+            true => Vec::new(),
+            false => {
+                self.backend.scatter(&self.query, scope, wire::encode(&Task::Measure(task))).await?
+            }
+        };
+        let [held, mut counted, mut decoded] = [(); 3].map(|()| Charge::new(&self.query));
+        let (mut total, mut counts) =
+            (Total { tally: Tally::default(), held }, Counts::new(steps.grid.len));
+        // Each shard has every group, so only one reply is decoded at a time.
+        for reply in replies {
+            decoded.raise_to(DECODED_PER_REPLY_BYTE * reply.len())?;
+            let ((groups, crowded), own): (Listed, _) = wire::decode(&reply)?;
             total.tally.crowded.extend(crowded);
             total.tally.merge(groups, &mut total.held)?;
+            counts.merge(own, 0..steps.grid.len, 0);
+            counted.raise_to(counts.memory_bytes())?;
+            give_way().await;
         }
+        drop(decoded);
         let mut writer =
             SeriesWriter { grid: steps.grid, series: Vec::new(), querier: self, charged_bytes: 0 };
         match &metrics.function {
             Function::Compare { top, .. } => compare::write(&mut writer, total.tally, *top)?,
-            _ => writer.write(&metrics, total.tally)?,
+            Function::OverTime(reducer, _) => {
+                for (key, cells) in total.tally.groups.iter().sorted_unstable_by_key(|own| own.0) {
+                    writer.reduced(labels_of(&metrics, key, None), cells, *reducer)?;
+                }
+            }
+            function => {
+                for (key, cells) in total.tally.groups {
+                    counts.add_tallied(key, cells, function.operand().is_some());
+                    counted.raise_to(counts.memory_bytes())?;
+                }
+                writer.write(&metrics, counts, exemplars)?;
+            }
         }
         let mut series = writer.series;
         series.sort_by(|a, b| a.labels.cmp(&b.labels));
@@ -262,44 +320,67 @@ impl SeriesWriter<'_> {
         Ok(())
     }
 
-    fn write(&mut self, metrics: &Metrics, mut tally: Tally) -> Result<()> {
-        let Metrics { function, by, .. } = metrics;
+    fn write(&mut self, metrics: &Metrics, mut counts: Counts, exemplars: usize) -> Result<()> {
+        let (Metrics { function, by, then }, grid) = (metrics, self.grid);
         if by.is_empty() && function.operand().is_none() {
-            tally.add(Vec::new(), []);
+            counts.group(Vec::new(), u64::MAX);
         }
-        let labels = |key: &[Datum], last: Option<(&str, f64)>| {
-            let named = by.iter().map(ToString::to_string).zip(key.iter().cloned());
-            let last = last.map(|(name, value)| (name.into(), Datum::float(value)));
-            let labels = named.filter(|label| label.1 != Datum::Nil).chain(last).collect_vec();
-            match by.first() {
-                _ if !labels.is_empty() => labels,
-                Some(first) => vec![(first.to_string(), Datum::Nil)],
-                None => vec![(METRIC_NAME.into(), Datum::Text(function.name()))],
+        let is_settled = (then.is_empty() || exemplars == 0) && counts.settle_exemplars(exemplars);
+        let scale =
+            if *function == Function::Rate { NANOS_PER_SECOND / grid.step as f64 } else { 1.0 };
+        let (mut exemplars_of, mut filled) = (counts.exemplars(), Vec::new());
+        for (key, group) in counts.groups.iter().sorted_unstable_by_key(|own| own.0) {
+            let (buckets, first) = (counts.buckets(group), self.series.len());
+            if let Function::Quantiles(_, quantiles) = function {
+                for &quantile in quantiles.iter().unique_by(|quantile| quantile.to_bits()) {
+                    let series = self.push(labels_of(metrics, key, Some(("p", quantile))), 0.0)?;
+                    for (step, value) in series.values.iter_mut().enumerate() {
+                        let all = buckets.iter().map(|(top, count)| (*top, count(step)));
+                        filled.clear();
+                        filled.extend(all.filter(|own| own.1 > 0));
+                        *value = quantile_of(quantile, &filled);
+                    }
+                }
+            } else if buckets.is_empty() {
+                self.push(labels_of(metrics, key, None), 0.0)?;
+            } else {
+                for (top, count) in &buckets {
+                    let bucket = function.operand().map(|_| ("__bucket", *top));
+                    let series = self.push(labels_of(metrics, key, bucket), 0.0)?;
+                    for (step, value) in series.values.iter_mut().enumerate() {
+                        *value = count(step) as f64 * scale;
+                    }
+                }
             }
-        };
-        let bucket = |key: &[Datum]| match key.last() {
-            Some(&Datum::FloatBits(bits)) => f64::from_bits(bits),
-            _ => 0.0,
-        };
-        // The bits of floats that are not negative rise with them, and so do a group's buckets.
-        let groups =
-            tally.groups.into_iter().sorted_unstable_by(|a, b| a.0.cmp(&b.0)).collect_vec();
-        if let Function::Quantiles(_, quantiles) = function {
-            for group in groups.chunk_by(|a, b| a.0[..by.len()] == b.0[..by.len()]) {
-                let buckets = group.iter().map(|(key, cells)| (bucket(key), cells));
-                self.quantiles(quantiles, buckets, |p| labels(&group[0].0, Some(("p", p))))?;
+            let mut exemplars = exemplars_of(group);
+            for &(top, _) in buckets.iter().filter(|_| !is_settled) {
+                // If one of these is shown, the query is run again.
+                exemplars.extend(counts.doubtful_steps(group, top).map(|step| {
+                    let (span_id, time) =
+                        (group.least_unlisted, Timestamp(grid.start + step as i64 * grid.step));
+                    (
+                        top,
+                        step,
+                        Exemplar { span_id, trace_id: TraceId::default(), time, value: top },
+                    )
+                }));
             }
-            return Ok(());
+            for (top, step, exemplar) in exemplars {
+                let own = &mut self.series[first..];
+                let distance = |series: &Series| (series.values[step] - exemplar.value).abs();
+                if !matches!(function, Function::Quantiles(..)) {
+                    let series = &mut own[buckets.partition_point(|bucket| bucket.0 < top)];
+                    series.exemplars.push(Exemplar { value: series.values[step], ..exemplar });
+                } else if exemplar.trace_id == TraceId::default() {
+                    own.iter_mut().for_each(|series| series.exemplars.push(exemplar));
+                } else if let Some(nearest) =
+                    own.iter_mut().min_by(|a, b| distance(a).total_cmp(&distance(b)))
+                {
+                    nearest.exemplars.push(exemplar);
+                }
+            }
         }
-        let per_second = NANOS_PER_SECOND / self.grid.step as f64;
-        groups.iter().try_for_each(|(key, cells)| match function {
-            Function::OverTime(reducer, _) => self.reduced(labels(key, None), cells, *reducer),
-            Function::Histogram(_) => {
-                self.counts(labels(key, Some(("__bucket", bucket(key)))), cells, 1.0)
-            }
-            Function::Rate => self.counts(labels(key, None), cells, per_second),
-            _ => self.counts(labels(key, None), cells, 1.0),
-        })
+        Ok(())
     }
 
     fn reduced(
@@ -320,35 +401,16 @@ impl SeriesWriter<'_> {
         }
         Ok(())
     }
+}
 
-    fn quantiles<'a>(
-        &mut self,
-        quantiles: &[f64],
-        buckets: impl Iterator<Item = (f64, &'a Cells)>,
-        labels: impl Fn(f64) -> Vec<(String, Datum)>,
-    ) -> Result<()> {
-        let (mut by_step, mut exemplars) = (BTreeMap::<usize, Vec<_>>::new(), Vec::new());
-        for (top, cells) in buckets {
-            for (&step, cell) in cells {
-                by_step.entry(step).or_default().push((top, cell.count));
-                exemplars.push((step, cell.exemplar));
-            }
-        }
-        let first = self.series.len();
-        for &quantile in quantiles.iter().unique_by(|quantile| quantile.to_bits()) {
-            let series = self.push(labels(quantile), 0.0)?;
-            for (&step, buckets) in &by_step {
-                series.values[step] = quantile_of(quantile, buckets);
-            }
-        }
-        for (step, exemplar) in exemplars {
-            let distance = |series: &Series| (series.values[step] - exemplar.value).abs();
-            let group = self.series[first..].iter_mut();
-            if let Some(nearest) = group.min_by(|a, b| distance(a).total_cmp(&distance(b))) {
-                nearest.exemplars.push(exemplar);
-            }
-        }
-        Ok(())
+fn labels_of(metrics: &Metrics, key: &[Datum], last: Option<(&str, f64)>) -> Vec<(String, Datum)> {
+    let named = metrics.by.iter().map(ToString::to_string).zip(key.iter().cloned());
+    let last = last.map(|(name, value)| (name.into(), Datum::float(value)));
+    let labels = named.filter(|label| label.1 != Datum::Nil).chain(last).collect_vec();
+    match metrics.by.first() {
+        _ if !labels.is_empty() => labels,
+        Some(first) => vec![(first.to_string(), Datum::Nil)],
+        None => vec![(METRIC_NAME.into(), Datum::Text(metrics.function.name()))],
     }
 }
 

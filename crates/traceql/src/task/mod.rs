@@ -2,6 +2,7 @@
 //! [`Querier`] that asks and merges, and the function that answers beside the data.
 
 mod compare;
+mod counts;
 mod dependencies;
 mod fetch;
 mod grouper;

@@ -12,6 +12,7 @@ use treering_core::{
 
 use super::{
     Steps, Task, compute,
+    counts::Counts,
     metrics::Measure,
     tally::{Listed, Tally},
 };
@@ -24,9 +25,11 @@ pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
         let measure = match wire::decode(&task)? {
             Task::Measure(measure) => measure,
             Task::Find(find) => {
-                let reads_all = Program::matching(&find.pipeline)?.projection.whole_traces;
-                let time = if reads_all { TimeRange::ALL } else { find.time };
-                return shard.reusing(Whole { compute: find_with_help, ..whole(time) }).await;
+                let program = Program::matching(&find.pipeline)?;
+                let time = if program.projection.whole_traces { TimeRange::ALL } else { find.time };
+                // Each helper would join the trace indexes of all times.
+                let compute = if program.least_trace_nanos > 0 { compute } else { find_with_help };
+                return shard.reusing(Whole { compute, ..whole(time) }).await;
             }
             _ => return compute(shard, task).await,
         };
@@ -92,9 +95,11 @@ impl Stepped for Measure {
     }
 
     fn splice(&self, pieces: &[Piece]) -> Result<Option<Bytes>> {
-        let mut all = Tally::default();
+        let (mut all, mut counts) = (Tally::default(), Counts::new(self.steps.grid.len));
         for piece in pieces {
-            for (key, cells) in wire::decode::<Listed>(&piece.reply)?.0 {
+            let ((groups, _), own): (Listed, _) = wire::decode(&piece.reply)?;
+            counts.merge(own, piece.kept.clone(), piece.place);
+            for (key, cells) in groups {
                 let kept =
                     cells.into_iter().filter_map(|(step, cell)| Some((piece.moved(step)?, cell)));
                 let mut kept = kept.peekable();
@@ -103,6 +108,6 @@ impl Stepped for Measure {
                 }
             }
         }
-        Ok(Some(wire::encode(&all)))
+        Ok(Some(wire::encode(&(all, counts))))
     }
 }

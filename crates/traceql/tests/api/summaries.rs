@@ -4,29 +4,29 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use serde_json::{Value, json};
-use treering_core::{Phase, Timestamp, local::Local};
+use treering_core::{Phase, Stats, Timestamp, local::Local};
 use treering_traces::SpanEngine;
 
 use crate::server::{SECOND, Server, Span, T0, items, span};
 
 const MINUTE: u64 = 60 * SECOND;
-const MINUTES: u64 = 90;
+const ROUNDS: u64 = 90;
 
-/// A span that is sent in this minute, and may have begun in the one before.
-fn random_span(rng: &mut StdRng, minute: u64) -> Span {
+/// A span that is sent in this round of `pace` minutes, and may have begun in the one before.
+fn random_span(rng: &mut StdRng, round: u64, pace: u64) -> Span {
     let service = *["cart", "shop", "", "db"].choose(rng).unwrap();
-    let offset = *[0, 1, MINUTE, rng.random_range(0..MINUTE * 5 / 4)].choose(rng).unwrap();
+    let offset = *[0, 1, MINUTE, rng.random_range(0..pace * MINUTE * 5 / 4)].choose(rng).unwrap();
     let id = rng.random::<u64>() >> if rng.random_ratio(1, 8) { 8 } else { 0 };
     let odd = [json!(1), json!(1.0), json!("1"), json!(["1"]), json!(true), json!(null)];
     Span {
         id,
         kind: rng.random_range(1..3),
         status: *[0, 0, 2].choose(rng).unwrap(),
-        start_nanos: T0 * SECOND + (minute + 1) * MINUTE - offset,
+        start_nanos: T0 * SECOND + (round + 1) * pace * MINUTE - offset,
         duration_nanos: *[0, 1 << 20, rng.random_range(1 << 19..1 << 22)].choose(rng).unwrap(),
         attributes: json!({
             "method": (["GET", "PUT"].choose(rng)),
-            "build": minute / 4,
+            "build": round / 4,
             "odd": odd.choose(rng).filter(|_| rng.random_ratio(1, 300)),
             "request": rng.random_range(0..700),
         }),
@@ -35,28 +35,41 @@ fn random_span(rng: &mut StdRng, minute: u64) -> Span {
 }
 
 /// The same spans unflushed, and in segments of three epochs, with resends and late spans.
-async fn servers(rng: &mut StdRng, disorder: f64) -> [Server; 2] {
+async fn servers(rng: &mut StdRng, disorder: f64, pace: u64) -> [Server; 2] {
     let engine = SpanEngine { settled_bytes: rng.random_range(1..40_000), ..SpanEngine::default() };
     let local = Local::new(Arc::new(engine)).await.unwrap().with_worker(treering_traceql::work);
     let (plain, stored) = (Server::new().await, Server { local, ..Server::new().await });
-    for (minute, ranges) in [(50, 2), (70, 3)] {
-        stored.local.scale(Timestamp::from_secs((T0 + 60 * minute) as i64), ranges).await.unwrap();
+    for (round, ranges) in [(50, 2), (70, 3)] {
+        stored
+            .local
+            .scale(Timestamp::from_secs((T0 + 60 * pace * round) as i64), ranges)
+            .await
+            .unwrap();
     }
     let mut sent: Vec<Span> = Vec::new();
-    for minute in 0..MINUTES {
-        let mut spans = Vec::from_iter((0..100).map(|_| random_span(rng, minute)));
+    for round in 0..ROUNDS {
+        let mut spans = Vec::from_iter((0..100).map(|_| random_span(rng, round, pace)));
         if rng.random_bool(disorder) {
-            let (earlier, recent) = (rng.random_range(0..=minute), rng.random_range(1..2000));
-            spans.push(random_span(rng, earlier));
+            let (earlier, recent) = (rng.random_range(0..=round), rng.random_range(1..2000));
+            spans.push(random_span(rng, earlier, pace));
             spans.extend(sent[sent.len().saturating_sub(recent)..].choose(rng).cloned());
+        }
+        if rng.random_bool(2.0 * disorder) {
+            // A long trace is one long span, or has spans that are seconds or epochs apart.
+            let [long, far, near] = &mut spans[..3] else { unreachable!() };
+            long.duration_nanos = SECOND << rng.random_range(0..8);
+            if let Some((any, last)) = sent.choose(rng).zip(sent.last()) {
+                (far.trace, near.trace) = (any.trace, last.trace);
+                near.start_nanos = last.start_nanos + rng.random_range(0..5 * SECOND);
+            }
         }
         plain.write(&spans).await;
         stored.write(&spans).await;
         sent.extend(spans);
-        if minute < MINUTES - 2 {
+        if round < ROUNDS - 2 {
             stored.local.flush().await.unwrap();
         }
-        if minute % 5 == 0 {
+        if round % 5 == 0 {
             stored.local.compact(Phase::Closed).await.unwrap();
         }
     }
@@ -65,9 +78,12 @@ async fn servers(rng: &mut StdRng, disorder: f64) -> [Server; 2] {
 
 #[tokio::test]
 async fn random_queries_are_answered_as_they_are_from_unflushed_spans() {
-    for seed in 0..6 {
-        let rng = &mut StdRng::seed_from_u64(seed);
-        let [plain, stored] = servers(rng, 0.15).await;
+    for seed in 0..10 {
+        let (rng, pace) = (&mut StdRng::seed_from_u64(seed), if seed < 5 { 1 } else { 12 });
+        let [plain, mut stored] = servers(rng, 0.15, pace).await;
+        if seed % 2 == 0 {
+            stored.local = stored.local.reusing_results();
+        }
         for _ in 0..120 {
             let mut pick = |options: &[&str]| options.choose(rng).unwrap().to_string();
             let filter = pick(&[
@@ -76,6 +92,7 @@ async fn random_queries_are_answered_as_they_are_from_unflushed_spans() {
                 r#"{ nestedSetParent < 0 && resource.service.name != "db" }"#,
                 r#"{ kind = server } || { resource.service.name =~ "c.*" }"#,
                 "{ duration > 1ms }",
+                "{ trace:duration >= 2s }",
             ]);
             let function = pick(&[
                 "rate()",
@@ -86,7 +103,8 @@ async fn random_queries_are_answered_as_they_are_from_unflushed_spans() {
             ]);
             let by = pick(&["", "by (resource.service.name)", "by (kind, status)", "by (name)"]);
             let q = format!(
-                "{filter} | {function} {by} with (exemplars={})",
+                "{filter} | {function} {by} {} with (exemplars={})",
+                pick(&["", "", "| topk(1)"]),
                 pick(&["0", "0", "3", "100"])
             );
             let tag = format!(
@@ -99,9 +117,13 @@ async fn random_queries_are_answered_as_they_are_from_unflushed_spans() {
                 "/api/metrics/query",
                 &tag,
             ]);
-            let (step, q) = (pick(&["1m", "7m", "100s"]), if path == tag { "" } else { &q });
+            let (step, q) = (
+                pick(if pace == 1 { &["1m", "7m", "100s"] } else { &["1h", "3h", "90m"] }),
+                if path == tag { "" } else { &q },
+            );
             let [start, end] = [0..35, 45..100].map(|minutes| {
-                (T0 + 60 * rng.random_range(minutes) - *[0, 0, 17].choose(rng).unwrap()).to_string()
+                (T0 + 60 * pace * rng.random_range(minutes) - *[0, 0, 17].choose(rng).unwrap())
+                    .to_string()
             });
             let params = [("q", q), ("start", &start), ("end", &end), ("step", &step)];
             let expected = plain.json(&path, &params).await;
@@ -115,7 +137,7 @@ async fn random_queries_are_answered_as_they_are_from_unflushed_spans() {
 
 #[tokio::test]
 async fn counts_and_lists_of_values_read_no_span_of_a_segment() {
-    let [_, stored] = servers(&mut StdRng::seed_from_u64(1), 0.0).await;
+    let [_, stored] = servers(&mut StdRng::seed_from_u64(1), 0.0, 1).await;
     let (start, end) = ((T0 - 120).to_string(), (T0 + 40 * 60).to_string());
     for (path, q, list) in [
         ("/api/metrics/query_range", "{} | rate() by (status) with (exemplars=5)", "series"),
@@ -127,18 +149,87 @@ async fn counts_and_lists_of_values_read_no_span_of_a_segment() {
         ("/api/v2/search/tag/span.method/values", "", "tagValues"),
     ] {
         let params = [("q", q), ("start", &start), ("end", &end), ("step", "2m")];
-        let query = treering_core::Query::default();
-        let request =
-            axum::http::Request::get(crate::server::target(path, &params)).extension(query.clone());
-        let router = treering_traceql::router(Arc::new(stored.local.cold()));
-        let reply =
-            tower::ServiceExt::oneshot(router, request.body(String::new()).unwrap()).await.unwrap();
-        let body = axum::body::to_bytes(reply.into_body(), usize::MAX).await.unwrap();
-        let reply: Value = serde_json::from_slice(&body).unwrap();
-        assert_eq!(
-            (items(&reply[list]).len(), query.stats().records_scanned),
-            (2, 0),
-            "{path} {q}"
-        );
+        let (reply, Stats { records_scanned: scanned, .. }) =
+            ask_cold(&stored, path, &params).await;
+        assert_eq!((items(&reply[list]).len(), scanned), (2, 0), "{path} {q}");
     }
+}
+
+/// The reply, and what was read for it.
+async fn ask_cold(server: &Server, path: &str, params: &[(&str, &str)]) -> (Value, Stats) {
+    let query = treering_core::Query::default();
+    let request = axum::http::Request::get(crate::server::target(path, params));
+    let request = request.extension(query.clone()).body(String::new()).unwrap();
+    let router = treering_traceql::router(Arc::new(server.local.cold()));
+    let reply = tower::ServiceExt::oneshot(router, request).await.unwrap();
+    let body = axum::body::to_bytes(reply.into_body(), usize::MAX).await.unwrap();
+    (serde_json::from_slice(&body).unwrap(), query.stats())
+}
+
+#[tokio::test]
+async fn long_traces_are_found_through_the_index_as_they_are_by_reading_every_span() {
+    let mut found = 0;
+    for seed in 0..4 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let [_, stored] = servers(rng, 0.15, 1).await;
+        for _ in 0..30 {
+            let mut pick = |options: &[&str]| options.choose(rng).unwrap().to_string();
+            let test = pick(&["> 500ms", ">= 1s", "= 2s", "> 3s", ">= 64s", "> 20m"]);
+            let (more, limit) = (pick(&["", "&& status = error"]), pick(&["1", "5", "100"]));
+            let [start, end] =
+                [0..35, 45..100].map(|own| (T0 + 60 * rng.random_range(own)).to_string());
+            let mut replies = Vec::new();
+            // Arithmetic keeps a search off the index.
+            for field in ["trace:duration", "trace:duration + 0s"] {
+                let q = format!("{{ {field} {test} {more} }}");
+                let params = [("q", &*q), ("start", &start), ("end", &end), ("limit", &limit)];
+                replies.push(stored.json("/api/search", &params).await["traces"].take());
+            }
+            assert!(replies[0] == replies[1], "seed {seed}: {test} {more} {start} {end} {limit}");
+            found += items(&replies[0]).len();
+        }
+    }
+    assert!(found > 500, "{found}");
+}
+
+#[tokio::test]
+async fn long_traces_are_ruled_out_without_reading_a_segment() {
+    let [_, stored] = servers(&mut StdRng::seed_from_u64(1), 0.0, 1).await;
+    let (start, end) = ((T0 - 120).to_string(), (T0 + 100 * 60).to_string());
+    let params =
+        [("q", "{ trace:duration > 1s } | rate() by (name)"), ("start", &start), ("end", &end)];
+    let (reply, Stats { records_scanned: scanned, .. }) =
+        ask_cold(&stored, "/api/metrics/query", &params).await;
+    assert!(items(&reply["series"]).is_empty() && scanned <= 400, "{scanned}");
+}
+
+#[tokio::test]
+async fn sums_by_the_hour_spare_requests_and_may_be_lost_and_leave_with_their_spans() {
+    use futures::TryStreamExt;
+    use object_store::ObjectStoreExt;
+
+    const HOURS: u8 = 5;
+    let [plain, stored] = servers(&mut StdRng::seed_from_u64(2), 0.0, 12).await;
+    let sums = || Vec::from_iter(stored.local.list().into_iter().filter(|own| own.kind == HOURS));
+    let (start, end) = (T0.to_string(), (T0 + 9 * 3600).to_string());
+    let q = "{} | histogram_over_time(duration) by (kind) with (exemplars=5)";
+    let params = [("q", q), ("start", &start), ("end", &end), ("step", "1h")];
+    let expected = plain.json("/api/metrics/query_range", &params).await["series"].take();
+    let (with, few) = ask_cold(&stored, "/api/metrics/query_range", &params).await;
+    let store = stored.local.store();
+    for object in store.list(None).try_collect::<Vec<_>>().await.unwrap() {
+        if sums()
+            .iter()
+            .any(|own| object.location.as_ref().ends_with(&own.name) && own.size == object.size)
+        {
+            store.delete(&object.location).await.unwrap();
+        }
+    }
+    let (without, many) = ask_cold(&stored, "/api/metrics/query_range", &params).await;
+    assert!(with["series"] == expected && without["series"] == expected);
+    assert!(few.requests + 4 <= many.requests, "{few:?} {many:?}");
+
+    let floor = Timestamp::from_secs(T0 as i64 + 2 * 3600);
+    stored.local.expire(floor).await.unwrap();
+    assert!(sums().iter().all(|own| own.time.start >= floor));
 }

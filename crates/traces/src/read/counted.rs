@@ -11,9 +11,10 @@ use treering_core::{Extent, Result, Snapshot, TimeRange, Timestamp};
 
 use super::{Spans, search::Plan};
 use crate::{
+    hours,
     minutes::Minutes,
     segment::counts,
-    summary::{Counts, Summary, is_loss},
+    summary::{Counts, HOURS, Summary, is_loss},
 };
 
 /// What a search for counts tells apart.
@@ -27,23 +28,25 @@ pub struct Steps {
 }
 
 impl Steps {
-    pub(crate) fn last_minute(self, minute: i64) -> i64 {
+    fn last_minute(self, minute: i64) -> i64 {
         minute + (self.end_minute - minute).rem_euclid(self.minutes.max(1))
     }
 }
 
-/// One segment's counts, outside the open minutes.
+/// The counts of some minutes, in a segment or a file of hours.
 #[derive(Clone)]
 pub(super) struct Counted {
     pub snapshot: Arc<Snapshot>,
     pub file: usize,
     extents: [Extent; 3],
-    open: Arc<Minutes>,
+    pub minutes: Minutes,
+    /// The segments' counts that a file of hours stands for.
+    pub parts: Vec<Counted>,
 }
 
 /// Splits some files' spans in `time` into counts, and the times that are left to be read.
 pub(super) fn split(
-    plan: &Plan,
+    (plan, steps): (&Plan, Steps),
     snapshot: &Arc<Snapshot>,
     files: impl Iterator<Item = usize>,
     unflushed: &[i64],
@@ -83,18 +86,49 @@ pub(super) fn split(
         let main = Minutes::of(TimeRange::new(main_start, snapshot.list[position].time.end));
         Minutes::of(scattered.intersect(&main).times().fold(TimeRange::EMPTY, TimeRange::hull))
     });
-    let open = Arc::new(Minutes::from_iter(hulls.chain([scattered.clone()])));
-    let counted = counted.into_iter().map(|(file, extents, ..)| Counted {
+    let open = Minutes::from_iter(hulls.chain([scattered.clone()]));
+    let mut left = Minutes::of(time).without(&open);
+    let part = |file, extents, minutes| Counted {
         snapshot: snapshot.clone(),
         file,
         extents,
-        open: open.clone(),
-    });
-    Ok((counted.collect(), open.times().map(|own| own.intersect(time)).collect()))
+        minutes,
+        parts: Vec::new(),
+    };
+    let counted = counted.iter().map(|own| part(own.0, own.1, own.2.intersect(&left)));
+    let (mut counted, mut sums) = (counted.collect_vec(), Vec::new());
+    for (position, file) in snapshot.list.iter().enumerate() {
+        if file.kind == HOURS
+            && file.time.overlaps(time)
+            && let Some(Counts { minutes: Some(all), tenants, .. }) =
+                hours::current(&snapshot.list, file)
+            && let Some(&(_, extents)) = tenants.iter().find(|own| own.0 == seed)
+        {
+            let hours =
+                all.hull().step_by(60).filter(|&first| steps.last_minute(first) >= first + 59);
+            let hours = hours.map(|first| Minutes::from_to(first, first + 59));
+            let mut sum = part(
+                position,
+                extents,
+                hours.filter(|own| own.without(&left).is_empty()).collect(),
+            );
+            for own in &mut counted {
+                let minutes = own.minutes.intersect(&sum.minutes);
+                if !minutes.is_empty() {
+                    own.minutes = own.minutes.without(&minutes);
+                    sum.parts.push(part(own.file, own.extents, minutes));
+                }
+            }
+            left = left.without(&sum.minutes);
+            sums.extend((!sum.parts.is_empty()).then_some(sum));
+        }
+    }
+    sums.extend(counted.into_iter().filter(|own| !own.minutes.is_empty()));
+    Ok((sums, open.times().map(|own| own.intersect(time)).collect()))
 }
 
 impl Counted {
-    /// `None` if the counts are lost, and the spans must be read in [`Self::times`].
+    /// `None` if the counts are lost.
     pub async fn fetch(&self, steps: Steps) -> Result<Option<Vec<bytes::Bytes>>> {
         let Snapshot { files, list, .. } = &*self.snapshot;
         let extents = [self.extents[0], self.extents[1 + usize::from(steps.by_duration)]];
@@ -104,24 +138,9 @@ impl Counted {
         }
     }
 
-    /// The parts of `time` that are not open.
-    pub fn times(&self, time: TimeRange) -> impl Iterator<Item = TimeRange> {
-        let edges = self.open.times().flat_map(|own| [own.start, own.end]);
-        let gaps = [Timestamp::MIN].into_iter().chain(edges).chain([Timestamp::MAX]).tuples();
-        gaps.map(move |(start, end)| time.intersect(TimeRange::new(start, end)))
-            .filter(|own| !own.is_empty())
-    }
-
-    pub fn decode(&self, plan: &Plan, stored: &[bytes::Bytes], steps: Steps) -> Result<Spans> {
-        let time = plan.search.time.intersect(self.snapshot.bounds.time);
-        let is_wanted =
-            |minute| time.contains(Timestamp::from_minutes(minute)) && !self.open.contains(minute);
-        counts::decode(
-            plan.reader.query(),
-            [&stored[0], &stored[1]],
-            (&plan.search.fields, steps),
-            is_wanted,
-        )
-        .map_err(|error| self.snapshot.files.blame(&self.snapshot.list[self.file], error))
+    pub fn decode(&self, plan: &Plan, stored: &[bytes::Bytes]) -> Result<Spans> {
+        let (query, fields) = (plan.reader.query(), &plan.search.fields);
+        counts::decode(query, [&stored[0], &stored[1]], fields, &self.minutes)
+            .map_err(|error| self.snapshot.files.blame(&self.snapshot.list[self.file], error))
     }
 }

@@ -20,7 +20,7 @@ use crate::{
     rows::Rows,
     segment::{stored::Stored, trace_table::Census},
     source::RowSource,
-    summary::{FLUSHED, FORMAT_1_SEGMENT, INDEX, Summary, is_loss},
+    summary::{FLUSHED, FORMAT_1_SEGMENT, INDEX, Summary, has_spans, is_loss},
 };
 
 impl Reader {
@@ -46,7 +46,7 @@ impl Reader {
     }
 
     async fn gather_wished(&self, mut keys: Vec<Key>, wish: &Wish<'_>) -> Result<Vec<Hits>> {
-        let time = wish.time;
+        let time = wish.time.intersect(self.reach);
         keys.retain(|&key| self.shard.keys.contains(key));
         keys.sort_unstable();
         keys.dedup();
@@ -122,7 +122,7 @@ pub(crate) async fn locate_files<'a>(
     let mut found = Vec::from_iter(answers.into_iter().flatten().flatten());
     found.sort_unstable();
     let first_indexed = first_indexed(list.iter().copied());
-    for file in others.into_iter().filter(|file| file.kind != INDEX) {
+    for file in others.into_iter().filter(|file| has_spans(file)) {
         let from = &found[found.partition_point(|&(sequence, _)| sequence < file.sequence)..];
         // A segment can tell for itself which traces it has. An index only spares asking it.
         if file.level > 0
@@ -202,7 +202,7 @@ pub(crate) async fn stored_spans(
     let pruner = &(*wish.filter != Filter::All).then(|| Pruner::new(wish.filter));
     let list = Vec::from_iter(list);
     let located = locate_files(files, &list, keys, time).await?;
-    let count = list.iter().filter(|file| file.kind != INDEX && file.time.overlaps(time)).count();
+    let count = list.iter().filter(|file| has_spans(file) && file.time.overlaps(time)).count();
     query.record(|stats| {
         stats.files_pruned += (count - located.len()) as u64;
         stats.files_read += located.len() as u64;

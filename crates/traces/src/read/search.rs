@@ -23,7 +23,7 @@ use super::{
 use crate::{
     Field, Filter, Spans,
     head::Wanted,
-    summary::{INDEX, Summary},
+    summary::{Summary, has_spans},
 };
 
 /// Files that a cut between slices passes through are read twice. A slice is this many times
@@ -171,8 +171,7 @@ pub(super) fn units(
         );
         let (head, mut inputs, mut pruned) =
             (Arc::new(Extract::of_spans(query, head, fields)?), Vec::new(), 0);
-        for (position, file) in
-            snapshot.list.iter().enumerate().filter(|(_, file)| file.kind != INDEX)
+        for (position, file) in snapshot.list.iter().enumerate().filter(|(_, file)| has_spans(file))
         {
             if file.time.overlaps(time) && keys.overlaps(file.keys) {
                 let main_start = match plan.allows_repeats {
@@ -206,7 +205,8 @@ pub(super) fn units(
         if let Some(steps) = plan.search.counts {
             let counted;
             let files = inputs.iter().filter_map(|input| input.file);
-            (counted, open) = counted::split(plan, &snapshot, files, &head.frame.starts, time)?;
+            (counted, open) =
+                counted::split((plan, steps), &snapshot, files, &head.frame.starts, time)?;
             units.extend(counted.into_iter().map(|own| Unit {
                 plan: plan.clone(),
                 time: snapshot.list[own.file].time.intersect(time),
@@ -235,7 +235,7 @@ pub(super) fn units(
     Ok(units)
 }
 
-fn few_keys(keys: &KeySet) -> Option<Vec<Key>> {
+pub(super) fn few_keys(keys: &KeySet) -> Option<Vec<Key>> {
     let all = keys.ranges().iter().flat_map(|range| range.first.0..=range.last.0).map(Key);
     Some(all.take(FEW_KEYS as usize + 1).collect::<Vec<_>>())
         .filter(|few| few.len() as u64 <= FEW_KEYS)

@@ -29,9 +29,8 @@ pub struct Spans {
     pub durations_nanos: Vec<u64>,
     /// One for each field that was asked for. Each value stands once in it.
     pub columns: Vec<Column>,
-    /// How many spans each row stands for. Empty if that is one for all.
     #[serde(skip)]
-    pub weights: Vec<u64>,
+    pub counts: Option<std::sync::Arc<crate::SpanCounts>>,
     #[serde(skip)]
     charge: Charge,
 }
@@ -55,7 +54,8 @@ type Traces = Vec<(TraceId, Range<usize>)>;
 impl Spans {
     pub(crate) fn charged(mut self, query: &Query) -> Result<Self> {
         self.charge = Charge::new(query);
-        self.charge.add(ROW_BYTES * self.starts.len()).map(|()| self)
+        let counts = self.counts.as_ref().map_or(0, |own| own.memory_bytes());
+        self.charge.add(ROW_BYTES * self.starts.len() + counts).map(|()| self)
     }
 
     /// The spans of sources that are whole.
@@ -84,7 +84,7 @@ impl Spans {
                 .map(|(f, row)| duration_nanos(f.starts[row], f.ends[row]))
                 .collect(),
             columns: Vec::new(),
-            weights: Vec::new(),
+            counts: None,
             charge,
         };
         if fields.is_empty() {

@@ -19,7 +19,7 @@ use crate::{
     head::{Subject, Wanted},
     index::{first_indexed, is_spare},
     names::Names,
-    summary::{INDEX, is_loss},
+    summary::{INDEX, has_spans, is_loss},
     value::Type,
     values::Interner,
 };
@@ -201,7 +201,10 @@ impl Listing<'_> {
         // A list may have names that only an erased trace has.
         let is_inside = |file: &FileMeta| visible.covers(file.time) && snapshot.erased.is_empty();
         let of_kind = |is_index| {
-            let all = snapshot.list.iter().filter(move |file| (file.kind == INDEX) == is_index);
+            let all = snapshot
+                .list
+                .iter()
+                .filter(move |file| if is_index { file.kind == INDEX } else { has_spans(file) });
             all.filter(|file| file.time.overlaps(visible) && !is_spare(file))
         };
         // Between them, the index files list the names of every compacted segment.

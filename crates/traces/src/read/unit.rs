@@ -115,19 +115,25 @@ impl Unit {
     }
 
     /// Gives a unit of counts its own, or else the units of the spans that they stand for.
-    async fn fetch_counts(mut self) -> Result<Vec<Self>> {
-        let Share::Counts(counted, steps, stored) = &mut self.share else { return Ok(vec![self]) };
-        if let Some(fetched) = counted.fetch(*steps).await? {
-            *stored = fetched;
-            return Ok(vec![self]);
-        }
-        let (snapshot, files, mut units) =
-            (counted.snapshot.clone(), vec![counted.file], Vec::new());
-        let share = Share::Files { snapshot, files, piece: Piece::new(KeySet::all(), None) };
-        for time in counted.times(self.time).collect_vec() {
-            let mut unit = Self { plan: self.plan.clone(), time, share: share.clone() };
-            unit.find_blocks().await?;
-            units.extend(unit.cut());
+    async fn fetch_counts(self) -> Result<Vec<Self>> {
+        let Share::Counts(counted, steps, _) = self.share else { return Ok(vec![self]) };
+        let (mut wanted, mut units) = (vec![counted], Vec::new());
+        let unit = |time, share| Self { plan: self.plan.clone(), time, share };
+        while let Some(mut counted) = wanted.pop() {
+            if let Some(stored) = counted.fetch(steps).await? {
+                units.push(unit(self.time, Share::Counts(counted, steps, stored)));
+            } else if counted.parts.is_empty() {
+                let (snapshot, files) = (counted.snapshot, vec![counted.file]);
+                let share =
+                    Share::Files { snapshot, files, piece: Piece::new(KeySet::all(), None) };
+                for time in counted.minutes.times().collect_vec() {
+                    let mut unit = unit(time, share.clone());
+                    unit.find_blocks().await?;
+                    units.extend(unit.cut());
+                }
+            } else {
+                wanted.append(&mut counted.parts);
+            }
         }
         Ok(units)
     }
@@ -182,8 +188,8 @@ impl Unit {
 
     /// Reads about the newest `count` matching spans, and returns the rest of the unit.
     pub async fn read_newest(mut self, count: usize) -> Result<(Spans, Option<Self>)> {
-        if let Share::Counts(counted, steps, stored) = &self.share {
-            return Ok((counted.decode(&self.plan, stored, *steps)?, None));
+        if let Share::Counts(counted, _, stored) = &self.share {
+            return Ok((counted.decode(&self.plan, stored)?, None));
         }
         let (plan, mut newest) = (self.plan.clone(), Newest::new(count, self.time.start));
         let matches = self.matches(Detail::Fields(plan.scanned_fields()), &mut newest).await?;

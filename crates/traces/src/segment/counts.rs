@@ -2,23 +2,27 @@
 //!
 //! The spans with the least ids are listed and not counted, since a query shows those as exemplars.
 
-use foldhash::HashMap;
-use itertools::Itertools;
+use std::ops::{Range, RangeInclusive};
+
+use foldhash::{HashMap, HashSet};
+use itertools::{Itertools, izip};
+use serde::{Deserialize, Serialize};
 use treering_columns::{Encoder, cursor::damaged};
 use treering_core::{Query, Result, Timestamp, wire};
 
 use crate::{
-    Column, Field, Place, Spans, Steps, TraceId, Values,
+    Column, Field, Place, Spans, TraceId, Values,
     column::NO_VALUE,
-    rows::{STATUS_ERROR, Span},
+    minutes::{Minutes, last_of_hour},
+    rows::{Header, STATUS_ERROR, Span},
     source::duration_nanos,
     value::{Type, put_number_bytes, raw_elements, read_number, take_sized},
-    values::{Interner, Stream, put_integers, take_integers},
+    values::{Interner, put_integers, take_integers},
 };
 
 /// Longer durations have no power of two among the signed numbers.
 const MAX_COUNTED_NANOS: u64 = 1 << 62;
-const MAX_CELLS: usize = 1 << 20;
+const MAX_CELLS: usize = 3 << 20;
 
 /// A span is counted from this id on. Failed ones are rare, so a greater share of them is listed.
 fn least_counted_id(status: i64) -> u64 {
@@ -34,14 +38,28 @@ struct Series {
     is_root: bool,
 }
 
-/// A series, a trace, a span id, a start and a duration.
-type Listed = (u32, TraceId, u64, Timestamp, u64);
+/// A span that is listed, and not counted.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Listed {
+    pub series: u32,
+    pub trace_id: TraceId,
+    pub span_id: u64,
+    pub start: Timestamp,
+    pub nanos: u64,
+}
+
+/// A series, a class of duration and a minute, in one number.
+#[inline]
+fn cell(series: u32, nanos: u64, minute: i64) -> u64 {
+    let class = if nanos == 0 { 0 } else { 1 + nanos.next_power_of_two().ilog2() };
+    u64::from(series << 6 | class) << 32 | u64::from(minute as u32)
+}
 
 #[derive(Default)]
 pub(crate) struct CountsWriter {
     names: Interner,
     series: HashMap<Series, u32>,
-    /// By series, class of duration and minute, in one number. It is emptied at each new service.
+    /// By [`cell`]. It is emptied at each new service.
     open: HashMap<u64, u32>,
     service: u32,
     cells: Vec<(u64, u32)>,
@@ -70,22 +88,54 @@ impl CountsWriter {
         let [_name, kind, status] = [(); 3].map(|()| take_sized(&mut values).unwrap_or_default());
         let [kind, status] = [kind, status].map(|own| read_number(own) as i64);
         let series = Series { service: self.service, kind, status, is_root: header.parent_id == 0 };
-        let next = self.series.len() as u32;
-        let series = *self.series.entry(series).or_insert(next);
-        let nanos = duration_nanos(header.start.0, header.end);
+        let (series, nanos) = (self.number(series), duration_nanos(header.start.0, header.end));
         if header.span_id < least_counted_id(status) || nanos > MAX_COUNTED_NANOS {
-            return self.listed.push((
-                series,
-                header.trace_id,
-                header.span_id,
-                header.start,
-                nanos,
-            ));
+            let Header { trace_id, span_id, start, .. } = header;
+            return self.listed.push(Listed { series, trace_id, span_id, start, nanos });
         }
-        let class = if nanos == 0 { 0 } else { 1 + nanos.next_power_of_two().ilog2() };
-        let minute = header.start.minute() as u32;
-        *self.open.entry(u64::from(series << 6 | class) << 32 | u64::from(minute)).or_default() +=
-            1;
+        *self.open.entry(cell(series, nanos, header.start.minute())).or_default() += 1;
+    }
+
+    #[inline]
+    fn number(&mut self, series: Series) -> u32 {
+        let next = self.series.len() as u32;
+        *self.series.entry(series).or_insert(next)
+    }
+
+    /// Adds a segment's counts of some minutes, each to the last minute of its hour.
+    pub fn add_by_hour(&mut self, stored: [&[u8]; 2], wanted: &Minutes) -> Result<()> {
+        if self.is_full() {
+            return Ok(());
+        }
+        let (names, series, counts) = decode_parts(stored, wanted)?;
+        let numbers = series.into_iter().map(|mut own| {
+            if own.service != NO_VALUE {
+                own.service = self.names.intern(names.kind(own.service), names.bytes(own.service));
+            }
+            self.number(own)
+        });
+        let numbers = numbers.collect_vec();
+        for (series, nanos, cells) in counts.runs() {
+            let hour = |own: &(u32, u32)| last_of_hour(counts.minutes.start() + i64::from(own.0));
+            for cells in cells.chunk_by(|a, b| hour(a) == hour(b)) {
+                *self.open.entry(cell(numbers[series], nanos, hour(&cells[0]))).or_default() +=
+                    cells.iter().map(|own| own.1).sum::<u32>();
+            }
+        }
+        let renumbered = |own: &Listed| Listed { series: numbers[own.series as usize], ..*own };
+        self.listed.extend(counts.listed.iter().map(renumbered));
+        // Only the least id of a cell can be shown.
+        let mut seen = HashSet::default();
+        self.listed.sort_by_key(|own| (own.span_id, own.trace_id, own.start));
+        self.listed.retain(|own| {
+            let cell = || cell(own.series, own.nanos, last_of_hour(own.start.minute()));
+            let stays = own.nanos > MAX_COUNTED_NANOS || seen.insert(cell());
+            if !stays {
+                *self.open.entry(cell()).or_default() += 1;
+            }
+            stays
+        });
+        Ok(())
     }
 
     /// The series and listed spans, then the counts without durations, and with. `None` if there are too many.
@@ -141,74 +191,103 @@ impl Field {
     }
 }
 
-/// The spans of the wanted minutes, with a row for each series, class and step, and for each listed span.
-/// The former has a trace id of zeros, and a span id that none of its spans is below.
-pub(crate) fn decode(
-    query: &Query,
-    [head, mut cells]: [&[u8]; 2],
-    (fields, steps): (&[Field], Steps),
-    is_wanted: impl Fn(i64) -> bool,
-) -> Result<Spans> {
-    let (listed, mut head) = wire::take::<Vec<Listed>>(head)?;
-    let (names, mut spans, mut series) = (Values::decode(&mut head)?, Spans::default(), Vec::new());
-    let mut column = || take_integers(&mut head);
-    let [services, kinds, statuses, roots] = [column()?, column()?, column()?, column()?];
-    let mut column = || Stream::take(&mut cells);
-    let [mut groups, mut lengths, mut firsts, mut gaps, mut counts] =
-        [column()?, column()?, column()?, column()?, column()?];
-    while groups.len() > 0 {
-        let (group, mut minute, mut step_end) = (groups.next()?, firsts.next()?, None);
-        for _ in 0..lengths.next()? {
-            let (gap, count) = (gaps.next()?, counts.next()? as u64);
-            (minute, step_end) = (minute.wrapping_add(gap), step_end.filter(|_| gap >= 0));
-            match spans.weights.last_mut() {
-                _ if !is_wanted(minute) => {}
-                Some(weight) if Some(minute) <= step_end => *weight += count,
-                _ => {
-                    step_end = Some(steps.last_minute(minute));
-                    series.push((group >> 6) as usize);
-                    spans.starts.push(Timestamp::from_minutes(minute));
-                    spans.durations_nanos.push(1 << (group & 63) >> 1);
-                    spans.weights.push(count);
-                }
-            }
-        }
-    }
-    let least_id = |&own: &usize| least_counted_id(statuses.get(own).copied().unwrap_or(0));
-    spans.span_ids.extend(series.iter().map(least_id));
-    spans.traces.extend((!series.is_empty()).then(|| (TraceId::default(), 0..series.len())));
-    for (own, trace, id, start, nanos) in listed.into_iter().filter(|own| is_wanted(own.3.minute()))
-    {
-        spans.traces.push((trace, series.len()..series.len() + 1));
-        series.push(own as usize);
-        spans.span_ids.push(id);
-        spans.starts.push(start);
-        spans.durations_nanos.push(nanos);
-        spans.weights.push(1);
+/// What the rows of some [`Spans`] stand for, where each row is a series. Such a row has no times, and a
+/// span id that none of its counted spans is below, but for those behind a listed one of their cell.
+#[derive(Debug)]
+pub struct SpanCounts {
+    pub minutes: RangeInclusive<i64>,
+    pub listed: Vec<Listed>,
+    /// A series and class of duration, and its place in `cells`.
+    runs: Vec<(u32, Range<u32>)>,
+    cells: Vec<(u32, u32)>,
+}
+
+impl SpanCounts {
+    /// Each series and power of two of duration, with its counts after their places in `minutes`.
+    pub fn runs(&self) -> impl Iterator<Item = (usize, u64, &[(u32, u32)])> {
+        self.runs.iter().map(|(group, own)| {
+            let cells = &self.cells[own.start as usize..own.end as usize];
+            ((group >> 6) as usize, 1 << (group & 63) >> 1, cells)
+        })
     }
 
-    let count = [&services, &kinds, &statuses, &roots].map(Vec::len).into_iter().min();
-    if series.iter().max().copied() >= count
-        || services.iter().any(|&own| !(-1..names.len() as i64).contains(&own))
+    pub(crate) fn memory_bytes(&self) -> usize {
+        size_of_val(&*self.listed) + size_of_val(&*self.runs) + size_of_val(&*self.cells)
+    }
+}
+
+fn decode_parts(
+    [head, mut stored]: [&[u8]; 2],
+    wanted: &Minutes,
+) -> Result<(Values, Vec<Series>, SpanCounts)> {
+    let (mut listed, mut head) = wire::take::<Vec<Listed>>(head)?;
+    listed.retain(|own| wanted.contains(own.start.minute()));
+    let names = Values::decode(&mut head)?;
+    let mut column = || take_integers(&mut head);
+    let series = izip!(column()?, column()?, column()?, column()?);
+    let series = series.map(|(service, kind, status, root)| Series {
+        service: service as u32,
+        kind,
+        status,
+        is_root: root != 0,
+    });
+    let series = series.collect_vec();
+
+    let mut column = || take_integers(&mut stored);
+    let [groups, lengths, firsts, gaps, counts] =
+        [column()?, column()?, column()?, column()?, column()?];
+    let (mut runs, mut cells) = (Vec::with_capacity(groups.len()), Vec::with_capacity(gaps.len()));
+    let (minutes, mut rest) = (wanted.hull(), gaps.into_iter().zip(counts));
+    let is_wanted = minutes.clone().map(|minute| wanted.contains(minute)).collect_vec();
+    for (group, length, first) in izip!(groups, lengths, firsts) {
+        let (start, mut place) = (cells.len() as u32, first.wrapping_sub(*minutes.start()));
+        for (gap, count) in rest.by_ref().take(length as usize) {
+            place = place.wrapping_add(gap);
+            if is_wanted.get(place as usize) == Some(&true) {
+                cells.push((place as u32, count as u32));
+            }
+        }
+        runs.extend(
+            Some((group as u32, start..cells.len() as u32)).filter(|own| !own.1.is_empty()),
+        );
+    }
+    let mut used = runs.iter().map(|own| own.0 >> 6).chain(listed.iter().map(|own| own.series));
+    if used.any(|own| own as usize >= series.len())
+        || series.iter().any(|own| own.service != NO_VALUE && own.service as usize >= names.len())
     {
         return Err(damaged("the counts of spans"));
     }
-    spans.parent_ids = series.iter().map(|&own| u64::from(roots[own] == 0)).collect();
+    Ok((names, series, SpanCounts { minutes, listed, runs, cells }))
+}
+
+/// A row for each series, with the counts of the wanted minutes.
+pub(crate) fn decode(
+    query: &Query,
+    stored: [&[u8]; 2],
+    fields: &[Field],
+    wanted: &Minutes,
+) -> Result<Spans> {
+    let ((names, series, counts), mut spans) = (decode_parts(stored, wanted)?, Spans::default());
+    spans.traces.extend((!series.is_empty()).then(|| (TraceId::default(), 0..series.len())));
+    spans.span_ids = series.iter().map(|own| least_counted_id(own.status)).collect();
+    spans.parent_ids = series.iter().map(|own| u64::from(!own.is_root)).collect();
+    spans.starts = vec![Timestamp::from_minutes(*counts.minutes.start()); series.len()];
+    spans.durations_nanos = vec![0; series.len()];
+    spans.counts = Some(counts.into());
     for field in fields {
         let (codes, values) = match field.place {
-            Place::Kind => numbers(&kinds),
-            Place::StatusCode => numbers(&statuses),
-            _ => (services.iter().map(|&own| own as u32).collect(), names.clone()),
+            Place::Kind => numbers(series.iter().map(|own| own.kind)),
+            Place::StatusCode => numbers(series.iter().map(|own| own.status)),
+            _ => (series.iter().map(|own| own.service).collect(), names.clone()),
         };
-        let codes = series.iter().map(|&own| codes[own]).collect();
         spans.columns.push(Column { codes, values, ..Column::default() });
     }
     spans.charged(query)
 }
 
-fn numbers(all: &[i64]) -> (Vec<u32>, Values) {
+fn numbers(all: impl Iterator<Item = i64>) -> (Vec<u32>, Values) {
     let (mut known, mut bytes) = (Interner::default(), Vec::new());
-    let codes = all.iter().map(|&number| {
+    let codes = all.map(|number| {
         bytes.clear();
         put_number_bytes(&mut bytes, number as u64);
         known.intern(Type::Int, &bytes)

@@ -75,6 +75,11 @@ pub(crate) fn duration_class(nanos: u64) -> u8 {
     ((nanos as f32).to_bits() >> 21).saturating_sub(127 << 2).min(255) as u8
 }
 
+/// No duration of the class is longer.
+pub(crate) fn duration_class_end(class: u8) -> u64 {
+    f32::from_bits((u32::from(class) + 1 + (127 << 2)) << 21) as u64
+}
+
 const MARKS: u128 = u8::MAX as u128;
 
 impl BlockEntry {

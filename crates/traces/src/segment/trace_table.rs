@@ -14,7 +14,8 @@ use treering_core::{Extent, FileBuilder, FileMeta, Files, Key, Result, Weigh};
 use super::postings::{Extents, Postings, entry};
 use crate::{
     TraceId,
-    source::{Frame, distinct},
+    index::lifetimes::Lifetime,
+    source::{Frame, distinct, duration_nanos},
     values::{Stream, put_integers},
 };
 
@@ -156,6 +157,7 @@ fn take_blocks(mut input: &[u8], mut traces: &[usize], out: &mut Vec<u32>) -> Re
 struct Known {
     id: TraceId,
     start: i64,
+    end: i64,
     /// Its stretch of the span ids. Until they are sorted, the end counts them.
     spans: Range<u32>,
 }
@@ -174,13 +176,21 @@ impl Census {
     pub fn add(&mut self, frame: &Frame) {
         for trace in &frame.traces {
             let number = *self.numbers.entry(trace.id).or_insert_with(|| {
-                self.traces.push(Known { id: trace.id, start: i64::MAX, spans: 0..0 });
+                self.traces.push(Known {
+                    id: trace.id,
+                    start: i64::MAX,
+                    end: i64::MIN,
+                    spans: 0..0,
+                });
                 self.traces.len() as u32 - 1
             });
             let (known, length) = (&mut self.traces[number as usize], trace.rows.len() as u32);
             known.spans.end += length;
             for row in trace.rows.clone() {
-                known.start = known.start.min(frame.starts[row as usize]);
+                let start = frame.starts[row as usize];
+                let nanos = duration_nanos(start, frame.ends[row as usize]);
+                known.start = known.start.min(start);
+                known.end = known.end.max(start.saturating_add_unsigned(nanos));
                 self.ids.push(frame.id(row));
             }
             self.runs.push((number, length));
@@ -251,6 +261,11 @@ impl SpanIds {
     pub fn prefetch(&self, numbers: impl Iterator<Item = u32>) {
         let ends = numbers.map(|number| self.of(number)).flat_map(|ids| [ids.first(), ids.last()]);
         std::hint::black_box(ends.flatten().fold(0, |sum, id| sum ^ id));
+    }
+
+    pub fn lifetimes(&self, tenant_seed: u64) -> impl Iterator<Item = (Key, Lifetime)> {
+        let each = self.traces.iter();
+        each.map(move |own| (Key::trace(tenant_seed, &own.id), Lifetime::new(own.start, own.end)))
     }
 
     pub fn span_count(&self) -> usize {

@@ -6,7 +6,7 @@ use treering_columns::{
     Encoder,
     cursor::{put_bytes, put_varint},
 };
-use treering_core::{FileBuilder, Tenant, wire};
+use treering_core::{FileBuilder, Key, Tenant, wire};
 
 use super::{
     MAX_BLOCK_SPANS,
@@ -18,6 +18,7 @@ use super::{
 };
 use crate::{
     Field,
+    index::lifetimes::Lifetime,
     names::Names,
     rows::{Catalog, Span},
     values::{Values, put_integers},
@@ -44,6 +45,7 @@ pub(crate) struct SegmentWriter {
     pub encoder: Encoder,
     pub names: Names,
     pub dictionary_bytes: u64,
+    pub traces: Vec<(Key, Lifetime)>,
 }
 
 /// All spans of one dictionary must be of the same catalog.
@@ -207,6 +209,7 @@ impl<'a> SectionWriter<'a> {
     pub async fn finish(mut self) -> Section {
         self.end_dictionary();
         self.segment.dictionary_bytes += self.index.memory_bytes() as u64;
+        self.segment.traces.extend(self.ids.lifetimes(self.section.tenant.seed()));
         let lists = self.index.take_lists(self.ids.span_count());
         self.segment.names.set_values(&self.section.tenant, lists);
         let (SegmentWriter { file, encoder, .. }, seed) =
