@@ -26,7 +26,7 @@ use crate::{
     names::Names,
     rows::{Header, Row, Rows},
     segment::{
-        counts::CountsWriter,
+        counts::{CountsWriter, counts_key},
         directory::{Directory, Section},
         stored::{Decoded, Fetched, LastDictionary, Stored},
         trace_table::{Census, SpanIds, TraceIds},
@@ -96,7 +96,8 @@ pub(crate) async fn merge_files(
         let blocks = sections.iter().flat_map(|stored| &stored.section().blocks);
         let is_large = COUNTED_TENANTS * blocks.map(|block| u64::from(block.spans)).sum::<u64>()
             >= inputs.iter().map(|file| file.records).sum();
-        let (mut counts, start) = (is_large.then(CountsWriter::default), segment.file.size());
+        let (mut counts, start) =
+            (if is_large { CountsWriter::both() } else { Vec::new() }, segment.file.size());
         let late_before = main_start.plus_nanos(-LATE_NANOS);
         let traces = erased.get(&tenant).map(|own| own.traces()).unwrap_or_default();
         directory.sections.extend(
@@ -110,10 +111,11 @@ pub(crate) async fn merge_files(
             .await?,
         );
         let room = FREE_COUNTS_BYTES.max((segment.file.size() - start) / MAX_COUNTS_SHARE);
-        if let Some(pages) = counts.and_then(|own| own.encode(&mut segment.encoder))
-            && pages.iter().map(Vec::len).sum::<usize>() <= room
-        {
-            counted.push((tenant.seed(), pages.map(|page| segment.file.push(&page))));
+        for own in counts {
+            let key = counts_key(tenant.seed(), own.by_name);
+            let pages = own.encode(&mut segment.encoder);
+            let pages = pages.filter(|own| own.iter().map(Vec::len).sum::<usize>() <= room);
+            counted.extend(pages.map(|pages| (key, pages.map(|page| segment.file.push(&page)))));
         }
     }
     if directory.sections.is_empty() {
@@ -150,7 +152,7 @@ async fn merge_sections(
     (floor, erased): (Timestamp, &KeySet),
     late_before: Timestamp,
     segment: &mut SegmentWriter,
-    (copies, counts): (&mut Copies, &mut Option<CountsWriter>),
+    (copies, counts): (&mut Copies, &mut Vec<CountsWriter>),
 ) -> Result<Option<Section>> {
     let steps = inputs.iter().enumerate().flat_map(|(input, stored)| {
         (0..).zip(&stored.section().blocks).map(move |(block, entry)| Step {
@@ -311,7 +313,7 @@ struct Pool<'a> {
     /// Each after its service and its trace's number.
     waiting: Vec<(u64, Row)>,
     copies: &'a mut Copies,
-    counts: &'a mut Option<CountsWriter>,
+    counts: &'a mut Vec<CountsWriter>,
 }
 
 impl Pool<'_> {
@@ -378,12 +380,14 @@ impl Pool<'_> {
                 for span in &spans {
                     let has_twin = self.ids.twins.contains(&span.header.span_id);
                     self.copies.add(service(piece[0].0), &span.header, has_twin);
-                    let Some(counts) = self.counts else { continue };
                     let name = self.services.name_of(span.shared.resource);
-                    if last_name.replace(name) != Some(name) {
-                        counts.service(self.services.names.values.bytes(name));
+                    let is_new = last_name.replace(name) != Some(name);
+                    for counts in self.counts.iter_mut() {
+                        if is_new {
+                            counts.service(self.services.names.values.bytes(name));
+                        }
+                        counts.add(*span);
                     }
-                    counts.add(*span);
                 }
                 self.out.write(
                     &self.all.catalog,

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     engine::JobDetail,
-    minutes::Minutes,
+    minutes::{Minutes, last_of},
     segment::counts::CountsWriter,
     summary::{Counts, FLUSHED, HOURS, SEGMENT, Summary, is_loss, key_hull},
 };
@@ -26,7 +26,7 @@ const LEAST_SEGMENTS: usize = 4;
 
 /// The last minute of the period that has a time.
 fn period_of(time: Timestamp) -> i64 {
-    time.minute() + (-time.minute()).rem_euclid(PERIOD_MINUTES)
+    last_of(PERIOD_MINUTES, time.minute())
 }
 
 fn minutes_of(period: i64) -> Minutes {
@@ -93,12 +93,12 @@ pub(crate) async fn write(
 ) -> Result<FileMeta> {
     let (minutes, mut by_tenant) = (minutes_of(period), BTreeMap::<_, Vec<_>>::new());
     for file in segments {
-        for (seed, [head, _, by_duration]) in Summary::of(files, file)?.counts.tenants {
-            by_tenant.entry(seed).or_default().push((file, [head, by_duration]));
+        for (key, [head, _, by_duration]) in Summary::of(files, file)?.counts.tenants {
+            by_tenant.entry(key).or_default().push((file, [head, by_duration]));
         }
     }
     let (mut file, mut tenants) = (FileBuilder::default(), Vec::new());
-    for (seed, parts) in by_tenant {
+    for (key, parts) in by_tenant {
         let mut sum = CountsWriter::default();
         let added = async {
             for (file, extents) in parts {
@@ -114,7 +114,7 @@ pub(crate) async fn write(
             added => added?,
         }
         let pages = sum.encode(&mut Encoder::new(Effort::Tight));
-        tenants.extend(pages.map(|pages| (seed, pages.map(|page| file.push(&page)))));
+        tenants.extend(pages.map(|pages| (key, pages.map(|page| file.push(&page)))));
     }
     let time = segments.iter().map(|own| own.time).fold(TimeRange::EMPTY, TimeRange::hull);
     let meta = FileMeta {

@@ -40,6 +40,6 @@ pub use field::{Field, Place, REFERENCE_TYPE, TraceId};
 pub use filter::{Filter, Test};
 pub use otlp::shred::{MAX_SPAN_BYTES, MAX_SPAN_VALUES};
 pub use read::{Reader, Search, Spans, Steps, Unit};
-pub use segment::counts::{Listed, SpanCounts};
+pub use segment::counts::{Listed, NAMED_MINUTES, SpanCounts};
 pub use value::{Elements, MAX_NESTING, Value};
 pub use values::Values;

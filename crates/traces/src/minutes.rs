@@ -6,9 +6,10 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use treering_core::{TimeRange, Timestamp};
 
+/// The last minute of the cell of `length` minutes that has this one.
 #[inline]
-pub(crate) fn last_of_hour(minute: i64) -> i64 {
-    minute + (-minute).rem_euclid(60)
+pub(crate) fn last_of(length: i64, minute: i64) -> i64 {
+    minute + (-minute).rem_euclid(length)
 }
 
 /// Stretches in order, each as its first and last minute, with gaps between them.
@@ -29,6 +30,13 @@ impl Minutes {
 
     pub fn hull(&self) -> RangeInclusive<i64> {
         self.0.first().map_or(1, |own| own.0)..=self.0.last().map_or(0, |own| own.1)
+    }
+
+    /// The cells of `length` minutes that it touches.
+    pub fn widened(&self, length: i64) -> Self {
+        let each =
+            self.0.iter().map(|own| (last_of(length, own.0) - length + 1, last_of(length, own.1)));
+        Self::joining(each.collect(), 1)
     }
 
     pub fn without(&self, other: &Self) -> Self {

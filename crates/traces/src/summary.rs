@@ -43,7 +43,7 @@ pub(crate) struct Summary {
 pub(crate) struct Counts {
     /// They cover its spans, and those of a flush.
     pub minutes: Option<Minutes>,
-    /// By the seed of each tenant that has counts.
+    /// By [`crate::segment::counts::counts_key`].
     pub tenants: Vec<(u64, [Extent; 3])>,
     /// Names the segment, and any that is made of it by deleting spans.
     pub tag: u64,

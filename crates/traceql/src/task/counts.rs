@@ -6,7 +6,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use treering_core::{Charge, Result, Timestamp};
+use treering_core::{Charge, Result};
 use treering_traces::{Listed, SpanCounts};
 
 use super::{
@@ -103,7 +103,7 @@ impl Counts {
         held: &mut Charge,
     ) -> Result<()> {
         let Grouped { counts, mut groups, of_series, by_duration } = part;
-        let step_of = counts.minutes.clone().map(|own| steps.index(Timestamp::from_minutes(own)));
+        let step_of = counts.times().map(|time| steps.index(time));
         let (step_of, mut numbers) = (step_of.collect_vec(), vec![None; groups.len()]);
         // A group with no span in the wanted minutes must not appear.
         let mut place = |all: &mut Self, series: usize, nanos| {

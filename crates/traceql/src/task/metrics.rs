@@ -146,7 +146,7 @@ impl Measure {
             && metrics.by.iter().all(is_counted_field);
         let counts = by_duration.filter(|_| fits).map(|by_duration| treering_traces::Steps {
             end_minute: Timestamp(start).minute(),
-            minutes: step / minute,
+            minutes: step / minute + if len == 1 { 2 } else { 0 },
             by_duration,
         });
         Self { pipeline, metrics, steps, counts, kept_exemplars: 0 }

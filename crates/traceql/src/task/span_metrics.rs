@@ -11,6 +11,7 @@ use treering_core::{
     Backend, Charge, KeySet, Labels, METRIC_NAME, MatchOp, Matcher, Query, Result, Shard,
     TimeRange, Timestamp, budget::give_way, re2::MatchPacer,
 };
+use treering_traces::{NAMED_MINUTES, SpanCounts, Steps};
 
 use super::{
     Querier, Task,
@@ -64,6 +65,10 @@ impl Family {
         (0..count).map(move |doublings| first << doublings)
     }
 
+    fn bucket_of(self, nanos: u64) -> u8 {
+        self.bounds_nanos().take_while(|&bound| bound < nanos).count() as u8
+    }
+
     /// The name and `le` of each of a group's series, and what it reads.
     fn series(self) -> Vec<(String, String, Reading)> {
         let ([counter, histogram], all) = (self.names(), Reading::UpTo(u8::MAX));
@@ -97,6 +102,8 @@ pub struct Derive {
     service: Option<String>,
     /// They rise.
     edges: Vec<Timestamp>,
+    /// Storage does not count those.
+    sums_durations: bool,
 }
 
 struct Total {
@@ -219,9 +226,40 @@ impl Sources {
     }
 }
 
+/// Steps that end at each of the inner edges, if storage's counts are coarse enough for that to help.
+fn steps_between(edges: &[Timestamp]) -> Option<Steps> {
+    let [first, inner @ .., last] = edges else { return None };
+    let fits =
+        |&minutes: &i64| inner.iter().all(|own| own.0 % Timestamp::from_minutes(minutes).0 == 0);
+    let minutes = [60, NAMED_MINUTES].into_iter().find(fits)?;
+    (last.minute() - first.minute() >= 3 * NAMED_MINUTES).then_some(Steps {
+        end_minute: 0,
+        minutes,
+        by_duration: true,
+    })
+}
+
+/// Storage's counts in the order of their rows, each after its edge and bucket.
+fn cells_of(counts: &SpanCounts, edges: &[Timestamp]) -> Vec<(Row, (u32, u8), u64)> {
+    let edge_of = |time| edges.partition_point(|&edge| edge < time) as u32;
+    let (of_minute, mut cells) = (Vec::from_iter(counts.times().map(edge_of)), Vec::new());
+    for (row, nanos, own) in counts.runs() {
+        for own in own.chunk_by(|a, b| of_minute[a.0 as usize] == of_minute[b.0 as usize]) {
+            let cell = (of_minute[own[0].0 as usize], Family::Spans.bucket_of(nanos));
+            cells.push((row as Row, cell, own.iter().map(|own| u64::from(own.1)).sum()));
+        }
+    }
+    let listed = counts.listed.iter();
+    cells.extend(
+        listed.map(|own| (own.series, (edge_of(own.start), Family::Spans.bucket_of(own.nanos)), 1)),
+    );
+    cells.sort_by_key(|own| own.0);
+    cells
+}
+
 impl Derive {
     pub async fn run(self, shard: &Shard) -> Result<BTreeMap<Labels, Cells>> {
-        let Self { family, service, edges } = self;
+        let Self { family, service, edges, sums_durations } = self;
         let is_named =
             |name| Expr::compare(Field::service_name(), Comparison::Equal, Literal::Text(name));
         let mut program =
@@ -230,6 +268,8 @@ impl Derive {
         if family != Family::Spans {
             program.projection.need_tree();
             names = PEERS.map(|key| Field::attribute(AttributeScope::Span, key)).into();
+        } else if !sums_durations {
+            program.counts = steps_between(&edges);
         }
         let mut bind = |field: &Field| program.projection.bind(field);
         let sources = Sources {
@@ -243,7 +283,20 @@ impl Derive {
             let has_failed =
                 |row| matches!(frame.value(sources.status, frame.at(row)), Value::Status(ERROR));
             let mut groups = HashMap::<_, (Counted, Cells)>::default();
+            let counts = frame.spans.counts.as_ref().map(|own| cells_of(own, &edges));
             for row in rows {
+                if let Some(counts) = &counts {
+                    let (counted, from) =
+                        (Counted::Span(row), counts.partition_point(|own| own.0 < row));
+                    let mut own = counts[from..].iter().take_while(|own| own.0 == row).peekable();
+                    if own.peek().is_some() {
+                        let (_, cells) = groups
+                            .entry(sources.key(frame, counted))
+                            .or_insert((counted, Cells::new()));
+                        own.for_each(|&(_, cell, count)| cells.entry(cell).or_default().0 += count);
+                    }
+                    continue;
+                }
                 let counted = if family == Family::Spans {
                     Some(Counted::Span(row))
                 } else {
@@ -263,10 +316,10 @@ impl Derive {
                 };
                 let nanos = frame.spans.durations_nanos[timed as usize];
                 let edge = edges.partition_point(|&edge| edge < frame.spans.starts[row as usize]);
-                let bucket = family.bounds_nanos().take_while(|&bound| bound < nanos).count();
+                let bucket = family.bucket_of(nanos);
                 let (_, cells) =
                     groups.entry(sources.key(frame, counted)).or_insert((counted, Cells::new()));
-                let cell = cells.entry((edge as u32, bucket as u8)).or_default();
+                let cell = cells.entry((edge as u32, bucket)).or_default();
                 *cell = (cell.0 + 1, cell.1 + u128::from(nanos));
             }
             let labelled = groups.into_values().map(|(counted, cells)| {
@@ -320,6 +373,7 @@ pub async fn span_metrics(
             family,
             service: service.filter(|own| is_only_text(own)),
             edges: edges.into(),
+            sums_durations: series.iter().any(|own| matches!(own.2, Reading::Seconds)),
         });
         let mut total = Total { groups: BTreeMap::new(), held: Charge::new(query) };
         let replies =

@@ -23,14 +23,22 @@ fn random_span(rng: &mut StdRng, round: u64, pace: u64) -> Span {
         kind: rng.random_range(1..3),
         status: *[0, 0, 2].choose(rng).unwrap(),
         start_nanos: T0 * SECOND + (round + 1) * pace * MINUTE - offset,
-        duration_nanos: *[0, 1 << 20, rng.random_range(1 << 19..1 << 22)].choose(rng).unwrap(),
+        duration_nanos: *[0, 1 << 20, 2_000_000, 2_000_001, rng.random_range(1 << 19..1 << 22)]
+            .choose(rng)
+            .unwrap(),
         attributes: json!({
             "method": (["GET", "PUT"].choose(rng)),
             "build": round / 4,
             "odd": odd.choose(rng).filter(|_| rng.random_ratio(1, 300)),
             "request": rng.random_range(0..700),
         }),
-        ..span(rng.random(), 0, rng.random_range(0..2), service, "call")
+        ..span(
+            rng.random(),
+            0,
+            rng.random_range(0..2),
+            service,
+            ["call", "cart", ""].choose(rng).unwrap(),
+        )
     }
 }
 
@@ -92,6 +100,7 @@ async fn random_queries_are_answered_as_they_are_from_unflushed_spans() {
                 r#"{ nestedSetParent < 0 && resource.service.name != "db" }"#,
                 r#"{ kind = server } || { resource.service.name =~ "c.*" }"#,
                 "{ duration > 1ms }",
+                r#"{ name = "call" }"#,
                 "{ trace:duration >= 2s }",
             ]);
             let function = pick(&[
@@ -118,7 +127,7 @@ async fn random_queries_are_answered_as_they_are_from_unflushed_spans() {
                 &tag,
             ]);
             let (step, q) = (
-                pick(if pace == 1 { &["1m", "7m", "100s"] } else { &["1h", "3h", "90m"] }),
+                pick(if pace == 1 { &["1m", "7m", "10m", "100s"] } else { &["1h", "3h", "90m"] }),
                 if path == tag { "" } else { &q },
             );
             let [start, end] = [0..35, 45..100].map(|minutes| {
@@ -232,4 +241,44 @@ async fn sums_by_the_hour_spare_requests_and_may_be_lost_and_leave_with_their_sp
     let floor = Timestamp::from_secs(T0 as i64 + 2 * 3600);
     stored.local.expire(floor).await.unwrap();
     assert!(sums().iter().all(|own| own.time.start >= floor));
+}
+
+#[tokio::test]
+async fn span_metrics_come_from_counts_as_they_do_from_unflushed_spans() {
+    use treering_core::{METRIC_NAME, MatchOp, Matcher, Query};
+
+    let mut scanned = [0, 0];
+    for (seed, pace) in [(0, 1), (1, 5), (2, 12), (3, 12)] {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let servers = servers(rng, 0.04, pace).await;
+        for _ in 0..20 {
+            let name = ["calls_total", "latency_bucket"].choose(rng).unwrap();
+            let mut selector = vec![(METRIC_NAME, format!("traces_spanmetrics_{name}"))];
+            selector.extend(rng.random_bool(0.3).then(|| ("service", "cart".into())));
+            let selector =
+                selector.iter().map(|own| Matcher::new(own.0, MatchOp::Equal, &own.1).unwrap());
+            let (selectors, step) =
+                ([selector.collect()], *[600, 3600, 1 << 40].choose(rng).unwrap());
+            let [start, end] = [0..1000, 4000..6000].map(|own| T0 + pace * rng.random_range(own));
+            let edges = (start..=end).filter(|own| own % step == 0 || [start, end].contains(own));
+            let edges = Vec::from_iter(edges.map(|own| Timestamp::from_secs(own as i64)));
+            let mut answers = [Vec::new(), Vec::new()];
+            for (at, server) in servers.iter().enumerate() {
+                let (backend, query) = (Arc::new(server.local.cold()), Query::default());
+                let visit = |labels, values: &[f64]| {
+                    answers[at].push((labels, values.to_vec()));
+                    Ok(())
+                };
+                treering_traceql::span_metrics(backend, &query, &selectors, &edges, visit)
+                    .await
+                    .unwrap();
+                scanned[at] += query.stats().records_scanned;
+            }
+            assert!(
+                !answers[0].is_empty() && answers[0] == answers[1],
+                "seed {seed}: {start} {end} {step}"
+            );
+        }
+    }
+    assert!(2 * scanned[1] < scanned[0], "{scanned:?}");
 }

@@ -11,9 +11,9 @@ use treering_core::{Extent, Result, Snapshot, TimeRange, Timestamp};
 
 use super::{Spans, search::Plan};
 use crate::{
-    hours,
-    minutes::Minutes,
-    segment::counts,
+    Place, hours,
+    minutes::{Minutes, last_of},
+    segment::counts::{self, NAMED_MINUTES, counts_key},
     summary::{Counts, HOURS, Summary, is_loss},
 };
 
@@ -40,6 +40,8 @@ pub(super) struct Counted {
     pub file: usize,
     extents: [Extent; 3],
     pub minutes: Minutes,
+    /// No counted span starts later, though its cell may end later.
+    last: Timestamp,
     /// The segments' counts that a file of hours stands for.
     pub parts: Vec<Counted>,
 }
@@ -52,25 +54,36 @@ pub(super) fn split(
     unflushed: &[i64],
     time: TimeRange,
 ) -> Result<(Vec<Counted>, Vec<TimeRange>)> {
-    let (seed, mut counted) = (plan.reader.query().tenant().seed(), Vec::new());
+    let by_name = plan.search.fields.contains(&Place::Name.into());
+    let (key, mut counted) = (counts_key(plan.reader.query().tenant().seed(), by_name), Vec::new());
+    let (cell_minutes, mut stored) = (if by_name { NAMED_MINUTES } else { 1 }, TimeRange::EMPTY);
     let mut open = vec![Minutes::from_iter(unflushed.iter().map(|&own| Timestamp(own).minute()))];
-    for edge in [time.start, time.end] {
-        let minute = edge.minute();
-        open.extend((edge.plus_nanos(-1).minute() == minute).then(|| Minutes::from_iter([minute])));
-    }
     for position in files {
         let file = &snapshot.list[position];
         let Summary { counts, main_start, .. } = Summary::of(&snapshot.files, file)?;
         let minutes = counts.minutes.clone().unwrap_or_else(|| Minutes::of(file.time));
-        match counts.tenants.iter().find(|own| own.0 == seed && !snapshot.erased.reaches(file.time))
+        match counts.tenants.iter().find(|own| own.0 == key && !snapshot.erased.reaches(file.time))
         {
             None => open.push(minutes),
             Some(&(_, extents)) => {
                 open.push(counts.shared.clone());
+                stored = stored.hull(file.time);
                 counted.push((position, extents, minutes, counts, main_start));
             }
         }
     }
+    // An epoch's edge has no spans beyond it, and so cuts no cell.
+    for edge in
+        [time.start, time.end].into_iter().filter(|&own| stored.start < own && own < stored.end)
+    {
+        let [before, after] =
+            [edge.plus_nanos(-1), edge].map(|own| last_of(cell_minutes, own.minute()));
+        open.extend((before == after).then(|| Minutes::from_iter([edge.minute()])));
+    }
+    let inside = Minutes::of(time.intersect(stored)).hull();
+    let ends =
+        (steps.last_minute(*inside.start())..*inside.end()).step_by(steps.minutes.max(1) as usize);
+    open.extend(by_name.then(|| Minutes::from_iter(ends.filter(|end| end % cell_minutes != 0))));
     let stretches = counted.iter().flat_map(|own| own.2.times().map(move |time| (time, &own.3)));
     let stretches: Vec<(_, &Counts)> = stretches.sorted_by_key(|own| own.0.start).collect();
     for (at, (time, own)) in stretches.iter().enumerate() {
@@ -86,23 +99,25 @@ pub(super) fn split(
         let main = Minutes::of(TimeRange::new(main_start, snapshot.list[position].time.end));
         Minutes::of(scattered.intersect(&main).times().fold(TimeRange::EMPTY, TimeRange::hull))
     });
-    let open = Minutes::from_iter(hulls.chain([scattered.clone()]));
-    let mut left = Minutes::of(time).without(&open);
+    let open = Minutes::from_iter(hulls.chain([scattered.clone()])).widened(cell_minutes);
+    let mut left = Minutes::of(time).widened(cell_minutes).without(&open);
     let part = |file, extents, minutes| Counted {
         snapshot: snapshot.clone(),
         file,
         extents,
         minutes,
+        last: time.intersect(stored).end.plus_nanos(-1),
         parts: Vec::new(),
     };
-    let counted = counted.iter().map(|own| part(own.0, own.1, own.2.intersect(&left)));
+    let counted =
+        counted.iter().map(|own| part(own.0, own.1, own.2.widened(cell_minutes).intersect(&left)));
     let (mut counted, mut sums) = (counted.collect_vec(), Vec::new());
     for (position, file) in snapshot.list.iter().enumerate() {
         if file.kind == HOURS
             && file.time.overlaps(time)
             && let Some(Counts { minutes: Some(all), tenants, .. }) =
                 hours::current(&snapshot.list, file)
-            && let Some(&(_, extents)) = tenants.iter().find(|own| own.0 == seed)
+            && let Some(&(_, extents)) = tenants.iter().find(|own| own.0 == key)
         {
             let hours =
                 all.hull().step_by(60).filter(|&first| steps.last_minute(first) >= first + 59);
@@ -140,7 +155,7 @@ impl Counted {
 
     pub fn decode(&self, plan: &Plan, stored: &[bytes::Bytes]) -> Result<Spans> {
         let (query, fields) = (plan.reader.query(), &plan.search.fields);
-        counts::decode(query, [&stored[0], &stored[1]], fields, &self.minutes)
+        counts::decode(query, [&stored[0], &stored[1]], fields, (&self.minutes, self.last))
             .map_err(|error| self.snapshot.files.blame(&self.snapshot.list[self.file], error))
     }
 }

@@ -1,4 +1,5 @@
 //! A section's spans, counted by service, kind, status, minute and power of two of their duration.
+//! A second set of counts is by name too, and by ten minutes.
 //!
 //! The spans with the least ids are listed and not counted, since a query shows those as exemplars.
 
@@ -13,7 +14,7 @@ use treering_core::{Query, Result, Timestamp, wire};
 use crate::{
     Column, Field, Place, Spans, TraceId, Values,
     column::NO_VALUE,
-    minutes::{Minutes, last_of_hour},
+    minutes::{Minutes, last_of},
     rows::{Header, STATUS_ERROR, Span},
     source::duration_nanos,
     value::{Type, put_number_bytes, raw_elements, read_number, take_sized},
@@ -22,7 +23,23 @@ use crate::{
 
 /// Longer durations have no power of two among the signed numbers.
 const MAX_COUNTED_NANOS: u64 = 1 << 62;
+const MAX_NAME_BYTES: usize = 16 << 20;
 const MAX_CELLS: usize = 3 << 20;
+
+/// The minutes in a cell of the counts by name.
+pub const NAMED_MINUTES: i64 = 10;
+
+/// What a manifest lists a tenant's counts under.
+pub(crate) fn counts_key(tenant_seed: u64, by_name: bool) -> u64 {
+    if by_name { !tenant_seed } else { tenant_seed }
+}
+
+/// The longest duration of a class. Each power of two has two, parted at a bound of Tempo's span metrics.
+#[inline]
+fn class_end(class: u32) -> u64 {
+    let power = 1 << (class / 2) >> 1;
+    if class.is_multiple_of(2) { (power >> 21) * 2_000_000 } else { power }
+}
 
 /// A span is counted from this id on. Failed ones are rare, so a greater share of them is listed.
 fn least_counted_id(status: i64) -> u64 {
@@ -31,8 +48,9 @@ fn least_counted_id(status: i64) -> u64 {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Series {
-    /// A position among the names, or [`NO_VALUE`].
+    /// Both are positions among the names, or [`NO_VALUE`].
     service: u32,
+    name: u32,
     kind: i64,
     status: i64,
     is_root: bool,
@@ -52,11 +70,13 @@ pub struct Listed {
 #[inline]
 fn cell(series: u32, nanos: u64, minute: i64) -> u64 {
     let class = if nanos == 0 { 0 } else { 1 + nanos.next_power_of_two().ilog2() };
-    u64::from(series << 6 | class) << 32 | u64::from(minute as u32)
+    let class = 2 * class + u32::from(nanos > class_end(2 * class));
+    u64::from(series << 7 | class) << 32 | u64::from(minute as u32)
 }
 
 #[derive(Default)]
 pub(crate) struct CountsWriter {
+    pub by_name: bool,
     names: Interner,
     series: HashMap<Series, u32>,
     /// By [`cell`]. It is emptied at each new service.
@@ -67,6 +87,10 @@ pub(crate) struct CountsWriter {
 }
 
 impl CountsWriter {
+    pub fn both() -> Vec<Self> {
+        [false, true].map(|by_name| Self { by_name, ..Self::default() }).into()
+    }
+
     /// Names the service of the next spans, given its resource's values for that.
     pub fn service(&mut self, values: &[u8]) {
         let first = raw_elements(values).next();
@@ -77,7 +101,9 @@ impl CountsWriter {
     }
 
     fn is_full(&self) -> bool {
-        self.cells.len() + self.open.len() + 4 * self.listed.len() >= MAX_CELLS
+        self.cells.len() + self.open.len() + 4 * (self.listed.len() + self.series.len())
+            >= MAX_CELLS
+            || self.names.values.memory_bytes() >= MAX_NAME_BYTES
     }
 
     #[inline]
@@ -85,15 +111,23 @@ impl CountsWriter {
         if self.is_full() {
             return;
         }
-        let [_name, kind, status] = [(); 3].map(|()| take_sized(&mut values).unwrap_or_default());
+        let [name, kind, status] = [(); 3].map(|()| take_sized(&mut values).unwrap_or_default());
         let [kind, status] = [kind, status].map(|own| read_number(own) as i64);
-        let series = Series { service: self.service, kind, status, is_root: header.parent_id == 0 };
+        let name = if self.by_name { self.names.intern(Type::Str, name) } else { NO_VALUE };
+        let series =
+            Series { service: self.service, name, kind, status, is_root: header.parent_id == 0 };
         let (series, nanos) = (self.number(series), duration_nanos(header.start.0, header.end));
         if header.span_id < least_counted_id(status) || nanos > MAX_COUNTED_NANOS {
             let Header { trace_id, span_id, start, .. } = header;
             return self.listed.push(Listed { series, trace_id, span_id, start, nanos });
         }
-        *self.open.entry(cell(series, nanos, header.start.minute())).or_default() += 1;
+        let cell = match (self.by_name, header.start.minute()) {
+            (true, minute) => cell(series, nanos, last_of(NAMED_MINUTES, minute)),
+            (false, minute) => {
+                cell(series, if nanos == 0 { 0 } else { nanos.next_power_of_two() }, minute)
+            }
+        };
+        *self.open.entry(cell).or_default() += 1;
     }
 
     #[inline]
@@ -109,14 +143,16 @@ impl CountsWriter {
         }
         let (names, series, counts) = decode_parts(stored, wanted)?;
         let numbers = series.into_iter().map(|mut own| {
-            if own.service != NO_VALUE {
-                own.service = self.names.intern(names.kind(own.service), names.bytes(own.service));
+            for name in
+                [&mut own.service, &mut own.name].into_iter().filter(|own| **own != NO_VALUE)
+            {
+                *name = self.names.intern(names.kind(*name), names.bytes(*name));
             }
             self.number(own)
         });
         let numbers = numbers.collect_vec();
         for (series, nanos, cells) in counts.runs() {
-            let hour = |own: &(u32, u32)| last_of_hour(counts.minutes.start() + i64::from(own.0));
+            let hour = |own: &(u32, u32)| last_of(60, counts.minutes.start() + i64::from(own.0));
             for cells in cells.chunk_by(|a, b| hour(a) == hour(b)) {
                 *self.open.entry(cell(numbers[series], nanos, hour(&cells[0]))).or_default() +=
                     cells.iter().map(|own| own.1).sum::<u32>();
@@ -128,7 +164,7 @@ impl CountsWriter {
         let mut seen = HashSet::default();
         self.listed.sort_by_key(|own| (own.span_id, own.trace_id, own.start));
         self.listed.retain(|own| {
-            let cell = || cell(own.series, own.nanos, last_of_hour(own.start.minute()));
+            let cell = || cell(own.series, own.nanos, last_of(60, own.start.minute()));
             let stays = own.nanos > MAX_COUNTED_NANOS || seen.insert(cell());
             if !stays {
                 *self.open.entry(cell()).or_default() += 1;
@@ -146,8 +182,9 @@ impl CountsWriter {
         let mut head = wire::encode(&self.listed).to_vec();
         self.names.values.encode(encoder, &mut head);
         let series = self.series.into_iter().sorted_unstable_by_key(|own| own.1).collect_vec();
-        let fields: [fn(&Series) -> i64; 4] = [
+        let fields: [fn(&Series) -> i64; 5] = [
             |own| own.service as i32 as i64,
+            |own| own.name as i32 as i64,
             |own| own.kind,
             |own| own.status,
             |own| own.is_root.into(),
@@ -157,7 +194,7 @@ impl CountsWriter {
         }
         self.cells.extend(self.open);
         let by_duration = encode_cells(&mut self.cells, encoder);
-        self.cells.iter_mut().for_each(|cell| cell.0 &= !(63 << 32));
+        self.cells.iter_mut().for_each(|cell| cell.0 &= !(127 << 32));
         Some([head, encode_cells(&mut self.cells, encoder), by_duration])
     }
 }
@@ -187,7 +224,8 @@ fn encode_cells(cells: &mut [(u64, u32)], encoder: &mut Encoder) -> Vec<u8> {
 impl Field {
     /// Whether spans are counted by it.
     pub fn is_counted(&self) -> bool {
-        self.is_service() || [Place::Kind, Place::StatusCode].map(Self::from).contains(self)
+        self.is_service()
+            || [Place::Name, Place::Kind, Place::StatusCode].map(Self::from).contains(self)
     }
 }
 
@@ -195,7 +233,8 @@ impl Field {
 /// span id that none of its counted spans is below, but for those behind a listed one of their cell.
 #[derive(Debug)]
 pub struct SpanCounts {
-    pub minutes: RangeInclusive<i64>,
+    minutes: RangeInclusive<i64>,
+    last: Timestamp,
     pub listed: Vec<Listed>,
     /// A series and class of duration, and its place in `cells`.
     runs: Vec<(u32, Range<u32>)>,
@@ -203,11 +242,16 @@ pub struct SpanCounts {
 }
 
 impl SpanCounts {
-    /// Each series and power of two of duration, with its counts after their places in `minutes`.
+    /// For each minute, a time in the same step as the spans that are counted there.
+    pub fn times(&self) -> impl Iterator<Item = Timestamp> {
+        self.minutes.clone().map(|minute| Timestamp::from_minutes(minute).min(self.last))
+    }
+
+    /// Each series and longest duration of a class, with its counts after their places in [`Self::times`].
     pub fn runs(&self) -> impl Iterator<Item = (usize, u64, &[(u32, u32)])> {
         self.runs.iter().map(|(group, own)| {
             let cells = &self.cells[own.start as usize..own.end as usize];
-            ((group >> 6) as usize, 1 << (group & 63) >> 1, cells)
+            ((group >> 7) as usize, class_end(group & 127), cells)
         })
     }
 
@@ -224,9 +268,10 @@ fn decode_parts(
     listed.retain(|own| wanted.contains(own.start.minute()));
     let names = Values::decode(&mut head)?;
     let mut column = || take_integers(&mut head);
-    let series = izip!(column()?, column()?, column()?, column()?);
-    let series = series.map(|(service, kind, status, root)| Series {
+    let series = izip!(column()?, column()?, column()?, column()?, column()?);
+    let series = series.map(|(service, name, kind, status, root)| Series {
         service: service as u32,
+        name: name as u32,
         kind,
         status,
         is_root: root != 0,
@@ -251,13 +296,16 @@ fn decode_parts(
             Some((group as u32, start..cells.len() as u32)).filter(|own| !own.1.is_empty()),
         );
     }
-    let mut used = runs.iter().map(|own| own.0 >> 6).chain(listed.iter().map(|own| own.series));
+    let mut used = runs.iter().map(|own| own.0 >> 7).chain(listed.iter().map(|own| own.series));
     if used.any(|own| own as usize >= series.len())
-        || series.iter().any(|own| own.service != NO_VALUE && own.service as usize >= names.len())
+        || series
+            .iter()
+            .flat_map(|own| [own.service, own.name])
+            .any(|own| own != NO_VALUE && own as usize >= names.len())
     {
         return Err(damaged("the counts of spans"));
     }
-    Ok((names, series, SpanCounts { minutes, listed, runs, cells }))
+    Ok((names, series, SpanCounts { minutes, last: Timestamp::MAX, listed, runs, cells }))
 }
 
 /// A row for each series, with the counts of the wanted minutes.
@@ -265,19 +313,20 @@ pub(crate) fn decode(
     query: &Query,
     stored: [&[u8]; 2],
     fields: &[Field],
-    wanted: &Minutes,
+    (wanted, last): (&Minutes, Timestamp),
 ) -> Result<Spans> {
     let ((names, series, counts), mut spans) = (decode_parts(stored, wanted)?, Spans::default());
     spans.traces.extend((!series.is_empty()).then(|| (TraceId::default(), 0..series.len())));
     spans.span_ids = series.iter().map(|own| least_counted_id(own.status)).collect();
     spans.parent_ids = series.iter().map(|own| u64::from(!own.is_root)).collect();
-    spans.starts = vec![Timestamp::from_minutes(*counts.minutes.start()); series.len()];
+    spans.starts = vec![last; series.len()];
     spans.durations_nanos = vec![0; series.len()];
-    spans.counts = Some(counts.into());
+    spans.counts = Some(SpanCounts { last, ..counts }.into());
     for field in fields {
         let (codes, values) = match field.place {
             Place::Kind => numbers(series.iter().map(|own| own.kind)),
             Place::StatusCode => numbers(series.iter().map(|own| own.status)),
+            Place::Name => (series.iter().map(|own| own.name).collect(), names.clone()),
             _ => (series.iter().map(|own| own.service).collect(), names.clone()),
         };
         spans.columns.push(Column { codes, values, ..Column::default() });
