@@ -31,7 +31,10 @@ impl<'a> Digits<'a> {
         let mut text = Vec::new();
         let holds = |&place: &usize| {
             let number = numbers[place] as u64;
-            self.may_be_in(number) && {
+            // Only a clock's fraction is a long run.
+            let run =
+                if matches!(kind, Kind::Clock { .. }) { number % 1_000_000_000 } else { number };
+            self.may_be_in(run) && {
                 text.clear();
                 kind.write(number, &mut text);
                 self.finder.find(&text).is_some()

@@ -162,6 +162,25 @@ impl Ids {
                 .filter(|&index| self.bytes_of(index).eq(binary.iter().copied()))
                 .collect();
         }
+        if sought.len() >= 5 {
+            // Two of its bytes are whole, whether it begins at an even digit or an odd one.
+            let (mut found, mut text) = (Vec::new(), Vec::new());
+            for skipped in 0..2 {
+                let mut pair = Vec::new();
+                push_binary(&sought[skipped..skipped + 4], &mut pair);
+                let places = memchr::memchr_iter(pair[0], &self.planes);
+                let places = places.filter(|at| self.planes.get(at + self.count) == Some(&pair[1]));
+                found.extend(places.map(|at| at % self.count));
+            }
+            found.sort_unstable();
+            found.dedup();
+            found.retain(|&index| {
+                text.clear();
+                self.write(index, &mut text);
+                run.find(&text).is_some()
+            });
+            return found;
+        }
         self.spell_all();
         let (mut found, mut from) = (Vec::new(), 0);
         while let Some(at) = run.find(&self.text[from..]) {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use super::variable::{Kind, POWERS};
+use crate::cursor::put_bytes;
 
 /// See [`crate::Text::classes`].
 #[derive(Default)]
@@ -25,6 +26,14 @@ impl Measures {
         let Some((_, Kind::Number { scale, .. })) = self.places.get(class)? else { return None };
         let digits = Some(self.digits[row]).filter(|&own| own < 1 << f64::MANTISSA_DIGITS)?;
         Some(digits as f64 / POWERS[usize::from(*scale)] as f64)
+    }
+
+    /// Appends what two classes share, in any blocks, just if their texts differ only in the number.
+    pub fn put_likeness(&self, text: &str, class: usize, out: &mut Vec<u8>) {
+        let (place, kind) = self.places.get(class).cloned().flatten().unwrap_or((0..0, Kind::End));
+        out.extend_from_slice(&kind.to_bytes());
+        put_bytes(out, &text.as_bytes()[..place.start]);
+        put_bytes(out, &text.as_bytes()[place.end..]);
     }
 
     /// A class's `text`, or its start, with the row's own number.

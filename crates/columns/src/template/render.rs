@@ -322,8 +322,8 @@ struct Cursor<'a> {
     pool: Vec<Origin>,
     /// For each template that has been passed over, its place in `active`.
     spans: Vec<(u32, u32)>,
-    /// Templates' columns, without those that have no values.
-    active: Vec<u32>,
+    /// Templates' columns and their positions, without those that have no values.
+    active: Vec<(u32, u32)>,
 }
 
 const UNLISTED: (u32, u32) = (u32::MAX, 0);
@@ -375,23 +375,27 @@ impl Cursor<'_> {
         Ok(out)
     }
 
-    /// Passes over a row, and shows `visit` its pooled values.
+    /// The place in `active` of a row's template.
     #[inline]
-    fn skip(&mut self, row: usize, mut visit: impl FnMut(Origin)) -> Option<()> {
+    fn active_of(&mut self, row: usize) -> Range<usize> {
         let (templates, template) = (self.templates, self.templates.rows[row] as usize);
         if self.spans[template] == UNLISTED {
-            let columns = templates
-                .pieces_of(template)
-                .iter()
-                .map(|&piece| templates.piece_columns[piece as usize]);
+            let pieces = templates.pieces_of(template).iter();
+            let columns = pieces.map(|&piece| templates.piece_columns[piece as usize]).zip(0..);
             let start = self.active.len() as u32;
             self.active.extend(
-                columns.filter(|&column| !matches!(self.columns[column as usize], Values::None)),
+                columns.filter(|own| !matches!(self.columns[own.0 as usize], Values::None)),
             );
             self.spans[template] = (start, self.active.len() as u32);
         }
-        let (start, end) = self.spans[template];
-        for &column in &self.active[start as usize..end as usize] {
+        self.spans[template].0 as usize..self.spans[template].1 as usize
+    }
+
+    /// Passes over a row, and shows `visit` its pooled values.
+    #[inline]
+    fn skip(&mut self, row: usize, mut visit: impl FnMut(Origin)) -> Option<()> {
+        let span = self.active_of(row);
+        for &(column, _) in &self.active[span] {
             match &mut self.columns[column as usize] {
                 Values::None => {}
                 Values::Numbers { used, .. } => *used += 1,
@@ -412,9 +416,9 @@ impl Cursor<'_> {
         matters: impl Fn(usize) -> bool,
         mut give: impl FnMut(usize, u64),
     ) -> Option<()> {
-        let templates = self.templates;
-        for (at, &piece) in templates.pieces_of(templates.rows[row] as usize).iter().enumerate() {
-            let column = templates.piece_columns[piece as usize];
+        let span = self.active_of(row);
+        for &(column, at) in &self.active[span] {
+            let at = at as usize;
             match &mut self.columns[column as usize] {
                 Values::None => {}
                 Values::Numbers { kind, time_digits, numbers, used } => {

@@ -21,11 +21,22 @@ impl Partials {
     /// Changes the panes of the group with exactly these labels.
     #[inline]
     pub fn update(&mut self, labels: LabelsRef<'_>, change: impl FnOnce(&mut Panes)) {
-        let held = &mut self.bytes[0];
-        let panes = self.groups.group(&Grouping::Except(Vec::new()), labels.clone(), || {
-            *held += GROUP_OVERHEAD_BYTES + labels.packed().len();
+        let position = self.position_of(labels);
+        self.update_at(position, change);
+    }
+
+    /// Where the group with exactly these labels is from now on.
+    #[inline]
+    pub fn position_of(&mut self, labels: LabelsRef<'_>) -> usize {
+        self.groups.position_of(&Grouping::Except(Vec::new()), labels.clone(), || {
+            self.bytes[0] += GROUP_OVERHEAD_BYTES + labels.packed().len();
             Panes::default()
-        });
+        })
+    }
+
+    #[inline]
+    pub fn update_at(&mut self, position: usize, change: impl FnOnce(&mut Panes)) {
+        let (held, panes) = (&mut self.bytes[0], self.groups.at(position));
         let before = panes.heap_bytes();
         change(panes);
         *held = *held + panes.heap_bytes() - before;

@@ -20,7 +20,7 @@ use treering_logs::{
     Block, Order, Run, Scan, Select, Tally, Totals, Unit, is_level, selector_keys,
 };
 
-use self::measured::Known;
+use self::measured::Outcomes;
 use super::{
     MAX_PARALLEL_UNITS, Source, Task, counter::Counter, each_unit, member::Scans,
     partials::Partials,
@@ -188,8 +188,7 @@ struct Scratch {
     lines_since_turn: usize,
     /// For each kind of metadata in a block, the [`Settled::Open`] number it last had, and its group.
     kinds: Vec<(usize, Option<u32>)>,
-    /// What is known of each kind of an abridged block, where values are unwrapped.
-    outcomes: Vec<Known>,
+    outcomes: Outcomes,
 }
 
 impl Scratch {
@@ -298,7 +297,7 @@ impl Plan {
         for block in unit.read().await? {
             let block = block?;
             scratch.kinds.clear();
-            scratch.outcomes.clear();
+            scratch.outcomes.begin(&block);
             scratch.kinds.resize(block.kind_count(), (usize::MAX, None));
             for run in block.runs() {
                 if block.is_abridged() && self.measure == Measure::Value {
@@ -412,7 +411,11 @@ impl Plan {
                 && let Some(value) = self.sample_row((block, row), &stream, scratch)?
             {
                 if self.measure == Measure::Value {
-                    self.add_value(&scratch.group, (pane, time, value), &mut scratch.partials);
+                    self.add_value(
+                        (&scratch.group, &mut None),
+                        (pane, time, value),
+                        &mut scratch.partials,
+                    );
                     scratch.fit(&self.query)?;
                 } else {
                     let group = counter.group(&scratch.group);
@@ -428,11 +431,13 @@ impl Plan {
     #[inline]
     fn add_value(
         &self,
-        group: &str,
+        (group, position): (&str, &mut Option<usize>),
         (pane, time, value): (Pane, Timestamp, f64),
         to: &mut Partials,
     ) {
-        to.update(LabelsRef::from_packed(group), |panes| match self.op {
+        let position =
+            *position.get_or_insert_with(|| to.position_of(LabelsRef::from_packed(group)));
+        to.update_at(position, |panes| match self.op {
             RangeOp::Values(OverTime::Quantile(_)) => {
                 panes.add_ranked(pane, value, || self.focus_of(group, pane))
             }

@@ -3,6 +3,7 @@
 //! Nothing but `unwrap` reads that number, so rows of a kind pass or fail together, in one group. The
 //! pipeline runs on a kind's rows until it has shown that their value is the number itself.
 
+use foldhash::HashMap;
 use treering_core::Result;
 use treering_logs::{Block, Run};
 
@@ -21,11 +22,52 @@ enum Outcome {
 }
 
 #[derive(Default)]
-pub(super) struct Known {
+struct Known {
     /// The [`Settled::Open`] number of the streams for which the rest holds.
     likeness: usize,
     outcome: Outcome,
     group: String,
+    /// That of the group among the partial results.
+    position: Option<usize>,
+}
+
+/// What is known of each kind of line. A service's blocks have mostly the same kinds.
+#[derive(Default)]
+pub(super) struct Outcomes {
+    known: Vec<Known>,
+    /// Places in `known`: by text, and by the kinds of the present block.
+    places: HashMap<Vec<u8>, u32>,
+    of_kind: Vec<Option<u32>>,
+    text: Vec<u8>,
+    text_bytes: usize,
+}
+
+impl Outcomes {
+    const MAX_TEXT_BYTES: usize = 1 << 20;
+
+    pub fn begin(&mut self, block: &Block) {
+        if self.text_bytes > Self::MAX_TEXT_BYTES {
+            *self = Self::default();
+        }
+        self.of_kind = vec![None; if block.is_abridged() { block.kind_count() } else { 0 }];
+    }
+
+    #[inline]
+    fn of(&mut self, block: &Block, row: usize) -> &mut Known {
+        let kind = block.kinds()[row] as usize;
+        let place = *self.of_kind[kind].get_or_insert_with(|| {
+            self.text.clear();
+            block.measures().put_likeness(block.line(row), kind, &mut self.text);
+            self.text.extend_from_slice(block.metadata(row).packed().as_bytes());
+            self.places.get(&self.text).copied().unwrap_or_else(|| {
+                self.text_bytes += self.text.len();
+                self.places.insert(self.text.clone(), self.known.len() as u32);
+                self.known.push(Known::default());
+                self.known.len() as u32 - 1
+            })
+        });
+        &mut self.known[place as usize]
+    }
 }
 
 impl Plan {
@@ -38,15 +80,15 @@ impl Plan {
         let Settled::Open(likeness) = streams.settled[run.stream] else { return Ok(()) };
         let reads_numbers = self.pipeline.unwraps(Unit::Number);
         let (mut stream, measures, mut slot) = (Vec::new(), block.measures(), 0);
-        scratch.outcomes.resize_with(block.kind_count(), Known::default);
         for row in run.rows.clone() {
             let (time, kind) = (block.times()[row], block.kinds()[row] as usize);
             slot = counter.slot_of(time, slot);
             let Some(pane) = counter.slot(slot).0 else { continue };
-            let (known, number) = (&mut scratch.outcomes[kind], measures.get(kind, row));
+            let (known, number) = (scratch.outcomes.of(block, row), measures.get(kind, row));
             if std::mem::replace(&mut known.likeness, likeness) != likeness {
                 known.outcome = Outcome::Unknown;
             }
+            let mut has_run = false;
             let value = match (known.outcome, number) {
                 (Outcome::Dropped, _) => None,
                 (Outcome::Constant(value), _) | (Outcome::Number, Some(value)) => Some(value),
@@ -75,17 +117,20 @@ impl Plan {
                         }
                         (_, before) => before,
                     };
-                    scratch.take_turn(&self.pipeline).await;
+                    (has_run, known.position) = (true, None);
                     value
                 }
             };
             if let Some(value) = value {
                 self.add_value(
-                    &scratch.outcomes[kind].group,
+                    (&known.group, &mut known.position),
                     (pane, time, value),
                     &mut scratch.partials,
                 );
                 scratch.fit(&self.query)?;
+            }
+            if has_run {
+                scratch.take_turn(&self.pipeline).await;
             }
         }
         Ok(())
