@@ -247,7 +247,7 @@ async fn sums_by_the_hour_spare_requests_and_may_be_lost_and_leave_with_their_sp
 async fn span_metrics_come_from_counts_as_they_do_from_unflushed_spans() {
     use treering_core::{METRIC_NAME, MatchOp, Matcher, Query};
 
-    let mut scanned = [0, 0];
+    let mut scanned = 0;
     for (seed, pace) in [(0, 1), (1, 5), (2, 12), (3, 12)] {
         let rng = &mut StdRng::seed_from_u64(seed);
         let servers = servers(rng, 0.04, pace).await;
@@ -272,7 +272,7 @@ async fn span_metrics_come_from_counts_as_they_do_from_unflushed_spans() {
                 treering_traceql::span_metrics(backend, &query, &selectors, &edges, visit)
                     .await
                     .unwrap();
-                scanned[at] += query.stats().records_scanned;
+                scanned += query.stats().records_scanned;
             }
             assert!(
                 !answers[0].is_empty() && answers[0] == answers[1],
@@ -280,5 +280,5 @@ async fn span_metrics_come_from_counts_as_they_do_from_unflushed_spans() {
             );
         }
     }
-    assert!(2 * scanned[1] < scanned[0], "{scanned:?}");
+    assert!(scanned < 150_000, "{scanned} of about 500,000");
 }
