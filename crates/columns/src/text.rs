@@ -93,6 +93,23 @@ impl Text {
         }
     }
 
+    /// Rules out rows in which `test` fails, given at least so many bytes before and after the needle.
+    /// The other rows are in doubt.
+    pub fn search_near(
+        &self,
+        near: (&Needle, [usize; 2]),
+        times: &[i64],
+        test: impl Fn(&[u8]) -> bool,
+    ) -> Result<Vec<Verdict>> {
+        if let Form::Templates { templates, variables } = &self.0
+            && near.0.run.is_none()
+            && let Some(verdicts) = templates.search_near((variables, times), near, test)?
+        {
+            return Ok(verdicts);
+        }
+        Ok(self.search(near.0, times)?.into_iter().map(|own| own.min(Verdict::Maybe)).collect())
+    }
+
     /// Each template's text between its last `opening` and the next `closing`, or nothing if it has no `opening`.
     /// `None` unless the templates alone can say. `opening` starts and ends outside ASCII.
     pub fn fixed_field(&self, opening: &[u8], closing: u8) -> Option<Dictionary> {

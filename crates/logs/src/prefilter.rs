@@ -3,6 +3,7 @@
 
 use std::ops::Range;
 
+use regex::bytes::Regex;
 use serde::{Deserialize, Serialize};
 use treering_columns::{Case, Needle, Probe, Verdict, long_id_keys};
 use treering_core::{LabelsRef, Result};
@@ -35,6 +36,13 @@ pub enum Prefilter {
     Not(Box<Prefilter>),
     And(Vec<Prefilter>),
     Or(Vec<Prefilter>),
+    /// The line matches `pattern`, which has no anchors. If it does, then also within so many `bytes`
+    /// before and after some place where it has `text`.
+    Matches {
+        pattern: String,
+        text: String,
+        bytes: [usize; 2],
+    },
 }
 
 /// A prefilter as substring searches in entries' texts.
@@ -53,6 +61,7 @@ pub(crate) struct Leaf {
     label: Option<(String, String)>,
     /// The characters of a [`Prefilter::EscapeOf`], as bits.
     escapes: Option<u128>,
+    pattern: Option<(Regex, [usize; 2])>,
 }
 
 impl Leaf {
@@ -74,6 +83,10 @@ impl Leaf {
             return Ok(levels.kinds.iter().map(|&kind| kinds[kind as usize]).collect());
         } else if !self.may_be_in(block) {
             return Ok(vec![Verdict::No; rows.len()]);
+        } else if let Some((regex, bytes)) = &self.pattern {
+            return rows.text()?.search_near((&self.needle, *bytes), &rows.times.nanos, |text| {
+                regex.is_match(text)
+            });
         }
         let mut verdicts = rows.text()?.search(&self.needle, &rows.times.nanos)?;
         if self.escapes.is_some() {
@@ -85,6 +98,7 @@ impl Leaf {
     #[inline]
     fn is_in(&self, text: &[u8]) -> bool {
         match self.escapes {
+            None if let Some((regex, _)) = &self.pattern => regex.is_match(line_of(text)),
             None => self.needle.is_in(text),
             Some(escapes) => escapes & escapes_in(line_of(text)) != 0,
         }
@@ -118,12 +132,21 @@ impl Node {
             Prefilter::Not(inner) => {
                 return Self::Not(Box::new(Self::new(inner, !negated, leaves)));
             }
-            Prefilter::Contains(text) => (text.clone().into_bytes(), Some(END), None),
+            Prefilter::Contains(text) | Prefilter::Matches { text, .. } => {
+                (text.clone().into_bytes(), Some(END), None)
+            }
             Prefilter::ContainsAnyCase(text) => {
                 let needle = Needle::any_case(text.as_bytes(), Some(END));
                 let probes = [None, (!negated).then(|| Probe::new(text.as_bytes(), Case::Any))];
                 let long_id = long_id_keys(text.as_bytes()).pop();
-                leaves.push(Leaf { needle, probes, long_id, label: None, escapes: None });
+                leaves.push(Leaf {
+                    needle,
+                    probes,
+                    long_id,
+                    label: None,
+                    escapes: None,
+                    pattern: None,
+                });
                 return Self::Leaf(leaves.len() - 1);
             }
             Prefilter::EscapeOf(text) => {
@@ -135,6 +158,7 @@ impl Node {
                     long_id: None,
                     label: None,
                     escapes: Some(bits),
+                    pattern: None,
                 });
                 return Self::Leaf(leaves.len() - 1);
             }
@@ -153,6 +177,12 @@ impl Node {
             long_id,
             label,
             escapes: None,
+            pattern: match prefilter {
+                Prefilter::Matches { pattern, bytes, .. } => {
+                    Regex::new(pattern).ok().zip(Some(*bytes))
+                }
+                _ => None,
+            },
         });
         Self::Leaf(leaves.len() - 1)
     }

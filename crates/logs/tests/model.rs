@@ -42,6 +42,9 @@ struct World {
 fn passes(prefilter: &Prefilter, line: &Line) -> bool {
     match prefilter {
         Prefilter::All => true,
+        Prefilter::Matches { pattern, .. } => {
+            regex::Regex::new(pattern).unwrap().is_match(&line.line)
+        }
         Prefilter::Contains(text) => line.line.contains(text),
         Prefilter::ContainsAnyCase(text) => {
             line.line.to_ascii_lowercase().contains(&text.to_ascii_lowercase())

@@ -38,6 +38,7 @@ pub use column::Column;
 pub use engine::SpanEngine;
 pub use field::{Field, Place, REFERENCE_TYPE, TraceId};
 pub use filter::{Filter, Test};
+pub use index::lifetimes::LEAST_LONG_NANOS;
 pub use otlp::shred::{MAX_SPAN_BYTES, MAX_SPAN_VALUES};
 pub use read::{Reader, Search, Spans, Steps, Unit};
 pub use segment::counts::{Listed, NAMED_MINUTES, SpanCounts};

@@ -8,6 +8,7 @@
 mod decode;
 mod digits;
 mod encode;
+mod excerpts;
 mod ids;
 mod measures;
 mod reach;

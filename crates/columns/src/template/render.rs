@@ -14,7 +14,7 @@ use super::{
     variable::{Kind, MAX_CLOCK_SCALE, put_short},
 };
 use crate::{
-    Strings, Verdict,
+    Needle, Strings, Verdict,
     cursor::{damaged, take_bytes, take_count},
     decode_integers,
     references::References,
@@ -97,7 +97,14 @@ impl Templates {
             });
         }
         let spans = vec![UNLISTED; self.of_rows().1];
-        Ok(Cursor { templates: self, columns, pool: Vec::new(), spans, active: Vec::new() })
+        Ok(Cursor {
+            templates: self,
+            columns,
+            pool: Vec::new(),
+            spans,
+            active: Vec::new(),
+            shown: Vec::new(),
+        })
     }
 
     /// Rules out the rows in which no variable contains `run`. `None` if that is all. `words` are the
@@ -286,6 +293,35 @@ impl Templates {
             && pieces.iter().all(|&piece| !self.piece_texts.get(piece as usize).contains(&0xff))
     }
 
+    /// See [`crate::Text::search_near`].
+    pub fn search_near(
+        &self,
+        (variables, times): (&[u8], &[i64]),
+        (needle, bytes): (&Needle, [usize; 2]),
+        test: impl Fn(&[u8]) -> bool,
+    ) -> Result<Option<Vec<Verdict>>> {
+        let Some(near) = self.near(needle, bytes) else { return Ok(None) };
+        let mut is_read = vec![false; self.kinds.len()];
+        for (template, own) in near.iter().enumerate() {
+            for &piece in &self.pieces_of(template)[own.start / 2..own.end / 2] {
+                is_read[self.piece_columns[piece as usize] as usize] = true;
+            }
+        }
+        let reads_pool = is_read.iter().zip(&self.kinds).any(|(&is, kind)| is && kind.is_pooled());
+        let (mut cursor, mut text) =
+            (self.cursor(variables, |at| is_read[at], reads_pool)?, Vec::new());
+        let verdicts = self.rows.iter().enumerate().map(|(row, &template)| {
+            let shown = &near[template as usize];
+            if shown.is_empty() {
+                return cursor.skip(row, |_| ()).map(|()| Verdict::No);
+            }
+            text.clear();
+            cursor.write_part(row, times.get(row).copied().unwrap_or(0), shown, &mut text)?;
+            Some(Verdict::Maybe.min(test(&text).into()))
+        });
+        verdicts.collect::<Option<_>>().map(Some).ok_or_else(|| damaged("a row's variables"))
+    }
+
     /// The text of `rows`, which rise. `times` is what the encoder was given.
     pub fn render(
         &self,
@@ -324,6 +360,8 @@ struct Cursor<'a> {
     spans: Vec<(u32, u32)>,
     /// Templates' columns and their positions, without those that have no values.
     active: Vec<(u32, u32)>,
+    /// A buffer for [`Self::write_part`].
+    shown: Vec<u64>,
 }
 
 const UNLISTED: (u32, u32) = (u32::MAX, 0);
@@ -474,6 +512,36 @@ impl Cursor<'_> {
                 }
             }
         }
+        Some(())
+    }
+
+    /// Passes over a row, and writes some of its [elements](Templates::near).
+    #[inline]
+    fn write_part(
+        &mut self,
+        row: usize,
+        time: i64,
+        shown: &Range<usize>,
+        out: &mut Vec<u8>,
+    ) -> Option<()> {
+        let (templates, mut values) = (self.templates, std::mem::take(&mut self.shown));
+        values.clear();
+        self.values(row, time, |at| shown.contains(&(2 * at + 1)), |_, value| values.push(value))?;
+        let (pieces, mut rest) =
+            (templates.pieces_of(templates.rows[row] as usize), values.iter().copied());
+        for element in shown.clone() {
+            let piece = pieces[element / 2] as usize;
+            match templates.kinds[templates.piece_columns[piece] as usize] {
+                _ if element.is_multiple_of(2) => {
+                    out.extend_from_slice(templates.piece_texts.get(piece))
+                }
+                Kind::Cut | Kind::End => {}
+                kind if kind.is_pooled() => self
+                    .write_pooled(rest.next().map(|own| ((own >> 32) as u32, own as u32))?, out)?,
+                kind => kind.write(rest.next()?, out),
+            }
+        }
+        self.shown = values;
         Some(())
     }
 

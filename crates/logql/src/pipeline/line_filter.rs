@@ -7,7 +7,7 @@ use treering_logs::Prefilter;
 use super::{
     ip::Addresses,
     pattern::Pattern,
-    prefilter::{all_of, any_of, contains, required},
+    prefilter::{all_of, any_of, contains, near_literal, required},
     work::Work,
 };
 use crate::{
@@ -99,6 +99,12 @@ impl LineTest {
             .map(|test| match test {
                 Test::Contains(finder) => (contains(finder.needle()), true),
                 Test::Regex(regex) => match regex_syntax::parse(regex.translated()) {
+                    Ok(hir)
+                        if regex.width() == 1
+                            && let Some(test) = near_literal(regex.translated(), &hir) =>
+                    {
+                        (test, false)
+                    }
                     Ok(hir) => required(&hir),
                     Err(_) => (Prefilter::All, false),
                 },

@@ -9,6 +9,7 @@ use super::{record::CLASH_SUFFIX, step::Step};
 
 /// A shorter part of an expression is in too many lines to be worth a search of its own.
 const MIN_LITERAL_BYTES: usize = 3;
+const MAX_NEAR_BYTES: usize = 64;
 const MAX_ALTERNATIVES: usize = 16;
 
 pub fn contains(text: &[u8]) -> Prefilter {
@@ -66,6 +67,30 @@ pub fn required(expression: &Hir) -> (Prefilter, bool) {
         }
         _ => (Prefilter::All, false),
     }
+}
+
+/// A test that storage can run on a short stretch around a literal, if an expression needs no more.
+pub fn near_literal(pattern: &str, expression: &Hir) -> Option<Prefilter> {
+    let HirKind::Concat(parts) = expression.kind() else { return None };
+    let literals = parts.iter().enumerate().filter_map(|(at, part)| match part.kind() {
+        HirKind::Literal(literal) => Some((at, str::from_utf8(&literal.0).ok()?)),
+        _ => None,
+    });
+    let (at, text) = literals.filter(|own| own.1.len() >= MIN_LITERAL_BYTES).exactly_one().ok()?;
+    let most_bytes = |at: usize| match parts[at].kind() {
+        // At either end, the fewest repeats are a match too.
+        HirKind::Repetition(own) if at == 0 || at + 1 == parts.len() => {
+            own.sub.properties().maximum_len()?.checked_mul(own.min as usize)
+        }
+        _ => parts[at].properties().maximum_len(),
+    };
+    let [before, after] = [0..at, at + 1..parts.len()].map(|side| {
+        side.map(most_bytes).sum::<Option<usize>>().filter(|&bytes| bytes <= MAX_NEAR_BYTES)
+    });
+    let test =
+        Prefilter::Matches { pattern: pattern.into(), text: text.into(), bytes: [before?, after?] };
+    let is_all_it_needs = required(expression).0 == contains(text.as_bytes());
+    (is_all_it_needs && expression.properties().look_set().is_empty()).then_some(test)
 }
 
 /// A stretch is one part, or several that each have a text in [`any_case`].

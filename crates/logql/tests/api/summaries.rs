@@ -216,3 +216,56 @@ async fn numbers_are_unwrapped_from_columns_as_they_are_from_text() {
     }
     assert!(answered > 50, "{answered}");
 }
+
+#[tokio::test]
+async fn patterns_and_parts_of_ids_are_found_in_columns_as_they_are_in_text() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    let lines = (0..4000).map(|at| {
+        let words = (0..3).map(|_| match rng.random_range(0..7) {
+            0 => format!("took={}", rng.random::<u32>() >> rng.random_range(0..32)),
+            1 => format!("{}.{:03}took", rng.random_range(0..200), rng.random_range(0..1000)),
+            2 => format!("took {}", id(at % 900)),
+            3 => format!("12:{:02}:07.{:09} took", at % 60, rng.random_range(0..1_000_000_000)),
+            4 => format!("é tookook:x{}y", at % 7),
+            5 => id(at % 900),
+            _ => "a long stretch with nothing in it".into(),
+        });
+        let text = Vec::from_iter(words).join(" ");
+        (text.clone(), Line::new(r#"app="a""#, START + at * SECOND / 2, &text, r#"took="12345""#))
+    });
+    let (texts, lines): (Vec<_>, Vec<_>) = lines.unzip();
+    let (store, mut found) = (Store::new(Layout::Compacted, &lines).await, 0);
+    let parts = [
+        "",
+        r"\d{3}",
+        r"\d+",
+        ".{1,9}",
+        r"\s",
+        r"=\d{5,}",
+        " [a-f]{2}",
+        "é.",
+        "(1|y) ",
+        r"\b",
+        "[7-9].?",
+    ];
+    for round in 0..400 {
+        let [a, b, c, d] =
+            [(); 4].map(|()| *parts.choose(rng).filter(|_| rng.random()).unwrap_or(&""));
+        let some = texts.choose(rng).unwrap().split(|own: char| !own.is_ascii_hexdigit());
+        let some = some.max_by_key(|own| own.len()).unwrap();
+        let pattern = match round % 4 {
+            0 => some.get(rng.random_range(0..4)..rng.random_range(7..10)).unwrap_or("1234").into(),
+            1 => format!("{a}{b}ook{c}{d}"),
+            _ => format!("{a}{b}took{c}{d}"),
+        };
+        let (regex, time) =
+            (treering_core::re2::compile(&pattern).unwrap(), (START + 59 * MINUTE).to_string());
+        let expected = texts.iter().filter(|text| regex.is_match(text)).count();
+        let query = format!(r#"sum(count_over_time({{app="a"}} |~ `{pattern}` [1h]))"#);
+        let reply = store.call("query", &[("query", &query), ("time", &time)]).await.unwrap();
+        let count = reply["data"]["result"][0]["value"][1].as_str().unwrap_or("0");
+        assert_eq!(count, expected.to_string(), "{pattern}");
+        found += usize::from(expected > 0);
+    }
+    assert!(found > 200, "{found}");
+}

@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use treering_core::{Charge, Progress, Query, Result, Shard, TimeRange, Timestamp, budget};
-use treering_traces::{Reader, Spans, Unit};
+use treering_traces::{LEAST_LONG_NANOS, Reader, Spans, Unit};
 
 use super::{Frame, Program, Row};
 
@@ -18,8 +18,9 @@ const MEMORY_SHARES: usize = 4;
 /// When the newest spans were not enough, this many times more are read.
 const GROWTH: usize = 8;
 const MAX_NEWEST: usize = 1 << 20;
-/// A search for long traces turns to the trace index if it is not satisfied after so many batches.
-const BATCHES_BEFORE_INDEX: usize = 6;
+/// A search for long traces turns to the trace index at once if that is smaller. For each time that
+/// it doubles, the search first reads a batch with no match. Those double too.
+const QUICK_INDEX_BYTES: u64 = 64 << 20;
 const EXPECTED_BATCH_SPANS: usize = 128 << 10;
 /// About what the reader holds for a span, and for each of its columns.
 const READ_SPAN_BYTES: usize = 64;
@@ -101,7 +102,11 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
     // Once a unit was not enough, many are split at once, which takes little memory.
     let mut goes_far = false;
     let least_nanos = running.program.least_trace_nanos;
-    let mut until_index = (least_nanos > 0).then(|| newest.map_or(0, |_| BATCHES_BEFORE_INDEX));
+    let mut until_index = (least_nanos >= LEAST_LONG_NANOS).then_some(0);
+    if until_index.is_some() && newest.is_some() {
+        let bytes = reader.long_search_bytes().await?;
+        (until_index, width) = (Some((1 + bytes / QUICK_INDEX_BYTES).ilog2()), 1);
+    }
     while !unplanned.intersect(fold.wanted()).is_empty() {
         let search = running.program.search(unplanned.intersect(fold.wanted()));
         let mut long = None;
@@ -130,7 +135,9 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
                     Step { unit, ..step }.take(newest, goes_far),
                     move |program, frame, next| {
                         let has_spans = !frame.all_rows().is_empty();
-                        let part = has_spans.then(|| digest(frame, program.rows(frame, time)));
+                        let rows = has_spans.then(|| program.rows(frame, time));
+                        let part =
+                            rows.map(|own| Result::<_>::Ok((own.is_empty(), digest(frame, own)?)));
                         Ok((part.transpose()?, next, step.share))
                     },
                 );
@@ -144,7 +151,7 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
             let was_read = part.is_some() || next.is_empty();
             width = MAX_WIDTH.min(width + usize::from(was_read));
             next.into_iter().for_each(|step| queue.push(step));
-            if let Some(part) = part {
+            if let Some((is_empty, part)) = part {
                 fold.add(part)?;
                 // While the spans that were read are not enough, more are read at a time.
                 if fold.wanted().start == Timestamp::MIN {
@@ -153,7 +160,7 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
                 // The newest spans of one unit say nothing of the size of another's rest.
                 let least = EXPECTED_BATCH_SPANS / if newest.is_some() { 1 } else { 8 };
                 largest_batch = largest_batch.max(Some(spans.max(least)));
-                if fold.wanted().start == Timestamp::MIN {
+                if is_empty && fold.wanted().start == Timestamp::MIN {
                     until_index = until_index.map(|left| left - 1);
                 }
             }

@@ -181,6 +181,12 @@ impl Counts {
         }
     }
 
+    /// The id below which about `spans` of all that were counted lie.
+    pub fn id_of_least(&self, spans: u64) -> u64 {
+        let all: u64 = self.tables.iter().flat_map(|own| &own.cells).map(|cell| cell >> 1).sum();
+        (u64::MAX / all.max(1)).saturating_mul(spans)
+    }
+
     /// Drops all but the `wanted` exemplars with the least ids, if it is certain to have those.
     pub fn settle_exemplars(&mut self, wanted: usize) -> bool {
         let mut ids = self.exemplars.values().map(|own| own.span_id).collect_vec();

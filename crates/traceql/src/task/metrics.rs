@@ -26,6 +26,10 @@ use crate::{
 const LEAST_COUNTED_MINUTES: i64 = 30;
 /// Enough for a reply of any usual part of the steps or series.
 const KEPT_EXEMPLARS: usize = 4096;
+/// A stage such as `topk` may keep only points of few spans, whose exemplars would take reading all
+/// spans. So once so many spans are listed, such a query draws from those alone, however they are stored.
+const DRAWN_SPANS: u64 = 1024;
+const LEAST_UNLISTED_ID: u64 = 1 << 52;
 /// What a reply takes once it is decoded, at most.
 const DECODED_PER_REPLY_BYTE: usize = 8;
 
@@ -326,6 +330,9 @@ impl SeriesWriter<'_> {
             counts.group(Vec::new(), u64::MAX);
         }
         let is_settled = (then.is_empty() || exemplars == 0) && counts.settle_exemplars(exemplars);
+        let drawn = Some(counts.id_of_least(DRAWN_SPANS))
+            .filter(|&own| own < LEAST_UNLISTED_ID && !then.is_empty());
+        let is_drawn = |id| drawn.is_none_or(|end| id < end);
         let scale =
             if *function == Function::Rate { NANOS_PER_SECOND / grid.step as f64 } else { 1.0 };
         let (mut exemplars_of, mut filled) = (counts.exemplars(), Vec::new());
@@ -353,7 +360,10 @@ impl SeriesWriter<'_> {
                 }
             }
             let mut exemplars = exemplars_of(group);
-            for &(top, _) in buckets.iter().filter(|_| !is_settled) {
+            exemplars.retain(|own| is_drawn(own.2.span_id));
+            for &(top, _) in
+                buckets.iter().filter(|_| !is_settled && is_drawn(group.least_unlisted))
+            {
                 // If one of these is shown, the query is run again.
                 exemplars.extend(counts.doubtful_steps(group, top).map(|step| {
                     let (span_id, time) =

@@ -19,7 +19,7 @@ use crate::{
 /// A start is rounded down to about a second.
 const TICK_BITS: u32 = 30;
 /// Shorter traces are not told apart, and so take next to no room.
-pub(crate) const LEAST_NANOS: u64 = 1 << 28;
+pub const LEAST_LONG_NANOS: u64 = 1 << 28;
 
 /// The tick in which some spans first start, above the class of the time from then until all have ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,7 +31,7 @@ impl Lifetime {
 
     pub fn new(start: i64, end: i64) -> Self {
         let nanos = if end == i64::MAX { u64::MAX } else { end.abs_diff(start) };
-        Self(start >> TICK_BITS << 8 | i64::from(duration_class(nanos.max(LEAST_NANOS - 64))))
+        Self(start >> TICK_BITS << 8 | i64::from(duration_class(nanos.max(LEAST_LONG_NANOS - 64))))
     }
 
     #[inline]

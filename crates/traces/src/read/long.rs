@@ -23,7 +23,7 @@ use crate::{
     head::Wanted,
     index::{
         first_indexed, is_spare,
-        lifetimes::{self, LEAST_NANOS, Lifetime, Timed},
+        lifetimes::{self, LEAST_LONG_NANOS, Lifetime, Timed},
     },
     segment::directory::duration_class,
     summary::{INDEX, Summary, has_spans, is_loss},
@@ -51,7 +51,7 @@ impl Reader {
         search: Search,
         least_nanos: u64,
     ) -> Result<Option<(Timestamp, Vec<Unit>)>> {
-        if least_nanos < LEAST_NANOS || few_keys(&self.shard.keys).is_some() {
+        if least_nanos < LEAST_LONG_NANOS || few_keys(&self.shard.keys).is_some() {
             return Ok(None);
         }
         let mut join = Join::new(least_nanos, self.shard.keys.clone(), search.time);
@@ -70,6 +70,15 @@ impl Reader {
             units.extend(Unit { plan, time: reach, share }.within(join.time));
         }
         Ok(Some((join.time.start, units)))
+    }
+
+    /// About how many bytes [`Self::search_long`] would read.
+    pub async fn long_search_bytes(&self) -> Result<u64> {
+        let none =
+            Wanted::Matches { filter: Filter::Or(Vec::new()), fields: Vec::new(), newest: Some(1) };
+        let all = snapshots(&self.shard, TimeRange::ALL, &none).await?;
+        let files = all.iter().flat_map(|own| own.0.list.iter());
+        Ok(files.filter(|file| file.kind == INDEX || file.level == 0).map(|file| file.size).sum())
     }
 
     /// Returns whether the join has seen every span.
