@@ -11,9 +11,10 @@ use treering_core::{Extent, Result, Snapshot, TimeRange, Timestamp};
 
 use super::{Spans, search::Plan};
 use crate::{
-    minutes::Minutes,
-    segment::counts,
-    summary::{Counts, Summary, is_loss},
+    Place, hours,
+    minutes::{Minutes, last_of},
+    segment::counts::{self, NAMED_MINUTES, counts_key},
+    summary::{Counts, HOURS, Summary, is_loss},
 };
 
 /// What a search for counts tells apart.
@@ -27,47 +28,62 @@ pub struct Steps {
 }
 
 impl Steps {
-    pub(crate) fn last_minute(self, minute: i64) -> i64 {
+    fn last_minute(self, minute: i64) -> i64 {
         minute + (self.end_minute - minute).rem_euclid(self.minutes.max(1))
     }
 }
 
-/// One segment's counts, outside the open minutes.
+/// The counts of some minutes, in a segment or a file of hours.
 #[derive(Clone)]
 pub(super) struct Counted {
     pub snapshot: Arc<Snapshot>,
     pub file: usize,
     extents: [Extent; 3],
-    open: Arc<Minutes>,
+    pub minutes: Minutes,
+    /// No counted span starts later, though its cell may end later.
+    last: Timestamp,
+    /// The segments' counts that a file of hours stands for.
+    pub parts: Vec<Counted>,
 }
 
 /// Splits some files' spans in `time` into counts, and the times that are left to be read.
 pub(super) fn split(
-    plan: &Plan,
+    (plan, steps): (&Plan, Steps),
     snapshot: &Arc<Snapshot>,
     files: impl Iterator<Item = usize>,
     unflushed: &[i64],
     time: TimeRange,
 ) -> Result<(Vec<Counted>, Vec<TimeRange>)> {
-    let (seed, mut counted) = (plan.reader.query().tenant().seed(), Vec::new());
+    let by_name = plan.search.fields.contains(&Place::Name.into());
+    let (key, mut counted) = (counts_key(plan.reader.query().tenant().seed(), by_name), Vec::new());
+    let (cell_minutes, mut stored) = (if by_name { NAMED_MINUTES } else { 1 }, TimeRange::EMPTY);
     let mut open = vec![Minutes::from_iter(unflushed.iter().map(|&own| Timestamp(own).minute()))];
-    for edge in [time.start, time.end] {
-        let minute = edge.minute();
-        open.extend((edge.plus_nanos(-1).minute() == minute).then(|| Minutes::from_iter([minute])));
-    }
     for position in files {
         let file = &snapshot.list[position];
         let Summary { counts, main_start, .. } = Summary::of(&snapshot.files, file)?;
         let minutes = counts.minutes.clone().unwrap_or_else(|| Minutes::of(file.time));
-        match counts.tenants.iter().find(|own| own.0 == seed && !snapshot.erased.reaches(file.time))
+        match counts.tenants.iter().find(|own| own.0 == key && !snapshot.erased.reaches(file.time))
         {
             None => open.push(minutes),
             Some(&(_, extents)) => {
                 open.push(counts.shared.clone());
+                stored = stored.hull(file.time);
                 counted.push((position, extents, minutes, counts, main_start));
             }
         }
     }
+    // An epoch's edge has no spans beyond it, and so cuts no cell.
+    for edge in
+        [time.start, time.end].into_iter().filter(|&own| stored.start < own && own < stored.end)
+    {
+        let [before, after] =
+            [edge.plus_nanos(-1), edge].map(|own| last_of(cell_minutes, own.minute()));
+        open.extend((before == after).then(|| Minutes::from_iter([edge.minute()])));
+    }
+    let inside = Minutes::of(time.intersect(stored)).hull();
+    let ends =
+        (steps.last_minute(*inside.start())..*inside.end()).step_by(steps.minutes.max(1) as usize);
+    open.extend(by_name.then(|| Minutes::from_iter(ends.filter(|end| end % cell_minutes != 0))));
     let stretches = counted.iter().flat_map(|own| own.2.times().map(move |time| (time, &own.3)));
     let stretches: Vec<(_, &Counts)> = stretches.sorted_by_key(|own| own.0.start).collect();
     for (at, (time, own)) in stretches.iter().enumerate() {
@@ -83,18 +99,51 @@ pub(super) fn split(
         let main = Minutes::of(TimeRange::new(main_start, snapshot.list[position].time.end));
         Minutes::of(scattered.intersect(&main).times().fold(TimeRange::EMPTY, TimeRange::hull))
     });
-    let open = Arc::new(Minutes::from_iter(hulls.chain([scattered.clone()])));
-    let counted = counted.into_iter().map(|(file, extents, ..)| Counted {
+    let open = Minutes::from_iter(hulls.chain([scattered.clone()])).widened(cell_minutes);
+    let mut left = Minutes::of(time).widened(cell_minutes).without(&open);
+    let part = |file, extents, minutes| Counted {
         snapshot: snapshot.clone(),
         file,
         extents,
-        open: open.clone(),
-    });
-    Ok((counted.collect(), open.times().map(|own| own.intersect(time)).collect()))
+        minutes,
+        last: time.intersect(stored).end.plus_nanos(-1),
+        parts: Vec::new(),
+    };
+    let counted =
+        counted.iter().map(|own| part(own.0, own.1, own.2.widened(cell_minutes).intersect(&left)));
+    let (mut counted, mut sums) = (counted.collect_vec(), Vec::new());
+    for (position, file) in snapshot.list.iter().enumerate() {
+        if file.kind == HOURS
+            && file.time.overlaps(time)
+            && let Some(Counts { minutes: Some(all), tenants, .. }) =
+                hours::current(&snapshot.list, file)
+            && let Some(&(_, extents)) = tenants.iter().find(|own| own.0 == key)
+        {
+            let hours =
+                all.hull().step_by(60).filter(|&first| steps.last_minute(first) >= first + 59);
+            let hours = hours.map(|first| Minutes::from_to(first, first + 59));
+            let mut sum = part(
+                position,
+                extents,
+                hours.filter(|own| own.without(&left).is_empty()).collect(),
+            );
+            for own in &mut counted {
+                let minutes = own.minutes.intersect(&sum.minutes);
+                if !minutes.is_empty() {
+                    own.minutes = own.minutes.without(&minutes);
+                    sum.parts.push(part(own.file, own.extents, minutes));
+                }
+            }
+            left = left.without(&sum.minutes);
+            sums.extend((!sum.parts.is_empty()).then_some(sum));
+        }
+    }
+    sums.extend(counted.into_iter().filter(|own| !own.minutes.is_empty()));
+    Ok((sums, open.times().map(|own| own.intersect(time)).collect()))
 }
 
 impl Counted {
-    /// `None` if the counts are lost, and the spans must be read in [`Self::times`].
+    /// `None` if the counts are lost.
     pub async fn fetch(&self, steps: Steps) -> Result<Option<Vec<bytes::Bytes>>> {
         let Snapshot { files, list, .. } = &*self.snapshot;
         let extents = [self.extents[0], self.extents[1 + usize::from(steps.by_duration)]];
@@ -104,24 +153,9 @@ impl Counted {
         }
     }
 
-    /// The parts of `time` that are not open.
-    pub fn times(&self, time: TimeRange) -> impl Iterator<Item = TimeRange> {
-        let edges = self.open.times().flat_map(|own| [own.start, own.end]);
-        let gaps = [Timestamp::MIN].into_iter().chain(edges).chain([Timestamp::MAX]).tuples();
-        gaps.map(move |(start, end)| time.intersect(TimeRange::new(start, end)))
-            .filter(|own| !own.is_empty())
-    }
-
-    pub fn decode(&self, plan: &Plan, stored: &[bytes::Bytes], steps: Steps) -> Result<Spans> {
-        let time = plan.search.time.intersect(self.snapshot.bounds.time);
-        let is_wanted =
-            |minute| time.contains(Timestamp::from_minutes(minute)) && !self.open.contains(minute);
-        counts::decode(
-            plan.reader.query(),
-            [&stored[0], &stored[1]],
-            (&plan.search.fields, steps),
-            is_wanted,
-        )
-        .map_err(|error| self.snapshot.files.blame(&self.snapshot.list[self.file], error))
+    pub fn decode(&self, plan: &Plan, stored: &[bytes::Bytes]) -> Result<Spans> {
+        let (query, fields) = (plan.reader.query(), &plan.search.fields);
+        counts::decode(query, [&stored[0], &stored[1]], fields, (&self.minutes, self.last))
+            .map_err(|error| self.snapshot.files.blame(&self.snapshot.list[self.file], error))
     }
 }
