@@ -69,14 +69,22 @@ pub async fn read(
     };
     let names: Reply<_> = ask_json(get("/loki/api/v1/labels", time.start)?, "Loki").await?;
     for selector in selectors(names.data.unwrap_or_default()) {
-        let (mut start, mut limit) = (time.start, PAGE_LINES);
+        let (mut start, mut page, mut limit) = (time.start, PAGE_LINES, PAGE_LINES);
         loop {
             let request = get("/loki/api/v1/query_range", start)?.query(&[("limit", limit)]);
             let request = request.query(&[("query", &*selector), ("direction", "forward")]);
-            let Reply { data, warnings } = ask_json(request, "Loki").await.with_context(|| match limit {
-                PAGE_LINES => format!("cannot read {selector}"),
-                _ => format!("{} lines or more have the time {start}: raise Loki's max_entries_limit_per_query", limit / 2),
-            })?;
+            let Reply { data, warnings } = match ask_json(request, "Loki").await {
+                // Long lines may pass the source's limit on a reply's memory.
+                Err(error) if limit == page && page > 1 && !error.is::<reqwest::Error>() => {
+                    page = page.div_ceil(8);
+                    limit = page;
+                    continue;
+                }
+                reply if limit == page => reply.with_context(|| format!("cannot read {selector}"))?,
+                reply => reply.with_context(|| {
+                    format!("{} lines or more have the time {start}: raise the source's limit, such as Loki's max_entries_limit_per_query", limit / 2)
+                })?,
+            };
             ensure!(
                 warnings.is_empty(),
                 "the source may have left out lines: {}",
@@ -98,7 +106,7 @@ pub async fn read(
                 next >= start,
                 "the source gives lines from before the time that was asked for"
             );
-            (start, limit) = (next, if next == start { 2 * limit } else { PAGE_LINES });
+            (start, limit) = (next, if next == start { 2 * limit } else { page });
         }
     }
     Ok(())

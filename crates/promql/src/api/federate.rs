@@ -1,7 +1,9 @@
 //! `/federate`: each matching series' newest sample, in the text that Prometheus scrapes.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use axum::{http::header, response::IntoResponse};
-use treering_core::METRIC_NAME;
+use treering_core::{Labels, METRIC_NAME};
 use treering_eval::{Pacer, http::now, text::push_float};
 use treering_metrics::is_stale;
 
@@ -10,22 +12,31 @@ use crate::{Timing, scan::RawSeries};
 
 pub(super) async fn federate(call: Call) -> Result<impl IntoResponse, Failure> {
     let Timing { start: now_ms, lookback, .. } = Timing::instant(now().millis());
-    let (mut lines, mut pacer) = (Vec::new(), Pacer::default());
+    let (mut all, mut pacer) = (Vec::new(), Pacer::default());
     for matchers in call.lookup()?.selectors.into_iter().filter(|own| !own.is_empty()) {
         let millis = now_ms - lookback + 1..=now_ms;
-        for series in select(&*call.backend, &call.query, matchers, millis).await? {
-            pacer.series(1).await;
-            if let Some(line) = Line::of(&series) {
-                call.query.charge(size_of::<Line>() + 2 * (line.name.len() + line.labels.len()))?;
-                lines.push(line);
-            }
+        all.extend(select(&*call.backend, &call.query, matchers, millis).await?);
+    }
+    let (mut metrics, mut labels) = (BTreeSet::new(), BTreeSet::new());
+    for series in &all {
+        pacer.series(1).await;
+        metrics.extend(series.labels.get(METRIC_NAME));
+        labels.extend(series.labels.iter().map(|own| own.0));
+    }
+    let spellings = Spellings { metrics: spell(metrics, ":"), labels: spell(labels, "") };
+    let mut lines = Vec::new();
+    for series in &all {
+        pacer.series(1).await;
+        if let Some(line) = Line::of(series, &spellings) {
+            call.query.charge(size_of::<Line>() + 2 * (line.name.len() + line.labels.len()))?;
+            lines.push(line);
         }
     }
     lines.sort_unstable_by(|a, b| a.series().cmp(&b.series()));
     lines.dedup_by(|a, b| a.series() == b.series());
     let mut text = String::new();
     for family in lines.chunk_by(|a, b| a.name == b.name) {
-        text.extend(["# TYPE ", &family[0].name, " untyped\n"]);
+        text.extend(["# TYPE ", family[0].name, " untyped\n"]);
         for Line { name, labels, millis, value } in family {
             text.extend([name, "{", labels, "} "]);
             push_float(&mut text, *value);
@@ -35,40 +46,70 @@ pub(super) async fn federate(call: Call) -> Result<impl IntoResponse, Failure> {
     Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
 }
 
-struct Line {
-    name: String,
+struct Line<'a> {
+    name: &'a str,
     labels: String,
     millis: i64,
     value: f64,
 }
 
-impl Line {
+impl<'a> Line<'a> {
     /// This format has no native histograms.
-    fn of(RawSeries { labels, floats, histograms }: &RawSeries) -> Option<Self> {
+    fn of(series: &RawSeries, spellings: &'a Spellings) -> Option<Self> {
+        let RawSeries { labels, floats, histograms } = series;
         let &(millis, value) = floats.last()?;
         if is_stale(value) || histograms.last().is_some_and(|own| own.0 > millis) {
             return None;
         }
-        // Or the scraper would make this node the series' instance.
-        let instance = labels.get("instance").is_none().then_some(("instance", ""));
-        let pairs = labels.iter().filter(|own| own.0 != METRIC_NAME).chain(instance).map(
-            |(name, value)| {
-                let value = value.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
-                format!(r#"{}="{value}""#, classic(name).replace(':', "_"))
-            },
-        );
-        let name = classic(labels.get(METRIC_NAME)?);
-        Some(Self { name, labels: Vec::from_iter(pairs).join(","), millis, value })
+        let name = spellings.metrics.get(labels.get(METRIC_NAME)?)?;
+        Some(Self { name, labels: spellings.pairs(labels), millis, value })
     }
 
     fn series(&self) -> (&str, &str) {
-        (&self.name, &self.labels)
+        (self.name, &self.labels)
     }
 }
 
-/// Prometheus's `underscores` escaping.
-fn classic(name: &str) -> String {
-    let is_allowed =
-        |at, own: char| own.is_ascii_alphabetic() || own == ':' || at > 0 && own.is_ascii_digit();
-    name.char_indices().map(|(at, own)| if is_allowed(at, own) { own } else { '_' }).collect()
+/// How one reply spells each name.
+struct Spellings<'a> {
+    metrics: BTreeMap<&'a str, String>,
+    labels: BTreeMap<&'a str, String>,
+}
+
+impl Spellings<'_> {
+    fn pairs(&self, labels: &Labels) -> String {
+        // Or the scraper would make this node the series' instance.
+        let instance = labels.get("instance").is_none().then(|| r#"instance="""#.to_owned());
+        let pairs = labels.iter().filter(|own| own.0 != METRIC_NAME).map(|(name, value)| {
+            let value = value.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
+            format!(r#"{}="{value}""#, self.labels[name])
+        });
+        Vec::from_iter(pairs.chain(instance)).join(",")
+    }
+}
+
+/// By Prometheus's `underscores` escaping. Where that would lose letters or make two names one, by
+/// its `values` escaping.
+fn spell<'a>(names: BTreeSet<&'a str>, marks: &str) -> BTreeMap<&'a str, String> {
+    let escape = |name: &str, other: fn(char) -> String| {
+        String::from_iter(name.char_indices().map(|(at, own)| {
+            let is_allowed =
+                own.is_ascii_alphabetic() || marks.contains(own) || at > 0 && own.is_ascii_digit();
+            if is_allowed { own.into() } else { other(own) }
+        }))
+    };
+    let code = |own| if own == '_' { "__".into() } else { format!("_{:x}_", own as u32) };
+    let mut alike = BTreeMap::<_, Vec<_>>::new();
+    for name in names {
+        alike.entry(escape(name, |_| "_".into())).or_default().push(name);
+    }
+    let mut spellings = BTreeMap::new();
+    for (plain, names) in alike {
+        for &name in &names {
+            let is_clear = name == plain || names.len() == 1 && name.is_ascii();
+            let own = if is_clear { plain.clone() } else { format!("U__{}", escape(name, code)) };
+            spellings.insert(name, own);
+        }
+    }
+    spellings
 }

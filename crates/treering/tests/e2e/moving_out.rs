@@ -187,3 +187,52 @@ fn a_prometheus_reads_history_remotely_and_scrapes_the_present() {
         (&labels, &json!("0.1"), &Value::Null)
     );
 }
+
+#[test]
+fn federation_keeps_series_apart_whose_names_it_would_spell_alike() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, now) = (cluster.url(0), now_millis());
+    let one = |name, more: &[_]| {
+        series(&[&[("__name__", name), ("instance", "i")], more].concat(), &[(now, 1.0)])
+    };
+    let (dot, line) = (("x.y", "1"), ("x_y", "1"));
+    let all = [
+        one("温", &[]),
+        one("湿", &[]),
+        one("a.b", &[dot]),
+        one("a.b", &[line]),
+        one("c", &[dot, line]),
+    ];
+    assert_eq!(deliver(remote_write(url, all.into())).0, 204);
+    let (_, text) = deliver(HTTP.get(format!("{url}/federate?match[]={{instance='i'}}")));
+    let end = format!(" 1 {now}");
+    assert_eq!(
+        Vec::from_iter(text.lines().filter_map(|own| own.strip_suffix(&end))),
+        [
+            r#"U___6e29_{instance="i"}"#,
+            r#"U___6e7f_{instance="i"}"#,
+            r#"a_b{instance="i",U__x_2e_y="1"}"#,
+            r#"a_b{instance="i",x_y="1"}"#,
+            r#"c{instance="i",U__x_2e_y="1",x_y="1"}"#,
+        ]
+    );
+}
+
+#[test]
+fn an_export_takes_more_long_lines_than_a_query_can_and_keeps_an_earlier_runs_part_of_an_hour() {
+    let cluster = Cluster::start(1, &[("TREERING_QUERY_MEMORY", "64MiB")]);
+    let (url, start) = (cluster.url(0), (now_millis() / HOUR_MS - 3) * HOUR_MS);
+    for minute in 0..20 {
+        let line = |at| json!([nanos(start + minute * 60_000 + at), "x".repeat(100_000)]);
+        let streams =
+            json!([{"stream": {"app": "dump"}, "values": Vec::from_iter((1..=40).map(line))}]);
+        assert_eq!(deliver(loki_push(url, streams)).0, 204);
+    }
+    let folder = cluster.dir.path().join("out");
+    for (minutes, rows) in [([0, 1], 40), ([1, 2], 80), ([0, 1], 80), ([2, 20], 800)] {
+        let times = minutes.map(|own| start + own * 60_000);
+        let said = transfer(&["export", folder.to_str().unwrap()], "logs", times, url);
+        assert!(said.contains(&format!(": {rows} rows")), "{said}");
+        assert_eq!(std::fs::read_dir(folder.join("logs")).unwrap().count(), 1);
+    }
+}
