@@ -61,4 +61,4 @@ pub use table::{
 pub use tenant::{TENANT_LABEL, Tenant};
 pub use time::{TimeRange, Timestamp, nanos};
 pub use treering_budget::{self as budget, Headroom};
-pub use write::{Batch, Fence, Reason, Refusal, Refusals, Sink};
+pub use write::{Batch, DecodingTimes, Fence, Reason, Refusal, Refusals, Sink};

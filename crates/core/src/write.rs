@@ -1,6 +1,6 @@
 //! A decoded write request on its way to the databases, and what the client is told of it.
 
-use std::{collections::BTreeSet, fmt, ops::Range, sync::Arc};
+use std::{collections::BTreeSet, fmt, ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -37,9 +37,8 @@ pub trait Batch: Send + Sync + 'static {
         None
     }
 
-    /// Whether its request had to wait long to be decoded, so that its flow offers more than is taken.
-    fn is_backlog(&self) -> bool {
-        false
+    fn decoding_times(&self) -> DecodingTimes {
+        DecodingTimes::default()
     }
 
     /// Asks for the memory to keep so many more bytes of parts. Each part repeats what its rows
@@ -47,6 +46,14 @@ pub trait Batch: Send + Sync + 'static {
     fn hold(&self, _bytes: usize) -> Result<()> {
         Ok(())
     }
+}
+
+/// What a request had spent by the time it was a batch.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DecodingTimes {
+    /// Waiting for credit, memory and a core.
+    pub queue: Duration,
+    pub decode: Duration,
 }
 
 /// What a batch rests on. An owner refuses it once that has changed.

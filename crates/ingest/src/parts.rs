@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use treering_core::{Batch, Error, Key, Result, Signal, Tenant, Timestamp};
+use treering_core::{Batch, DecodingTimes, Error, Key, Result, Signal, Tenant, Timestamp};
 
 use crate::admission::Permit;
 
@@ -25,7 +25,7 @@ struct Account {
 struct Charged {
     batch: Arc<dyn Batch>,
     memory: Arc<PartsMemory>,
-    is_backlog: bool,
+    times: DecodingTimes,
 }
 
 impl PartsMemory {
@@ -35,8 +35,8 @@ impl PartsMemory {
     }
 
     pub fn charging(self: &Arc<Self>, batch: Arc<dyn Batch>) -> Arc<dyn Batch> {
-        let is_backlog = self.0.lock().permit.is_backlog;
-        Arc::new(Charged { batch, memory: self.clone(), is_backlog })
+        let times = self.0.lock().permit.times();
+        Arc::new(Charged { batch, memory: self.clone(), times })
     }
 
     /// Why a part found no memory, if one did not.
@@ -70,8 +70,8 @@ impl Batch for Charged {
         self.batch.field(row, name)
     }
 
-    fn is_backlog(&self) -> bool {
-        self.is_backlog
+    fn decoding_times(&self) -> DecodingTimes {
+        self.times
     }
 
     fn hold(&self, bytes: usize) -> Result<()> {

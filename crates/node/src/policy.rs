@@ -7,8 +7,8 @@ use futures::future::try_join_all;
 use tokio::time::sleep;
 use treering_context::{backup, within};
 use treering_core::{
-    Batch, Erased, Error, Fence, Holes, Key, LabelsRef, Reason, Refusals, Result, Signal, Tenant,
-    TimeRange, Timestamp, nanos, policy::Policy,
+    Batch, DecodingTimes, Erased, Error, Fence, Holes, Key, LabelsRef, Reason, Refusals, Result,
+    Signal, Tenant, TimeRange, Timestamp, nanos, policy::Policy,
 };
 use treering_map::{
     Map, layout,
@@ -230,8 +230,8 @@ impl Batch for Passed {
         (fence != Fence::default()).then_some(fence)
     }
 
-    fn is_backlog(&self) -> bool {
-        self.batch.is_backlog()
+    fn decoding_times(&self) -> DecodingTimes {
+        self.batch.decoding_times()
     }
 
     fn hold(&self, bytes: usize) -> Result<()> {

@@ -4,7 +4,7 @@
 //! A request that cannot be taken at once waits behind its flow, still compressed. Refusing it would
 //! bring its body over the link again, and a cluster that has fallen behind has no link to spare.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -13,7 +13,7 @@ use tokio::{
     time::{Instant, sleep, timeout, timeout_at},
 };
 use treering_core::{
-    Error, Headroom, Overrides, Result, Signal, Tenant,
+    DecodingTimes, Error, Headroom, Overrides, Result, Signal, Tenant,
     budget::{self, Turns, Work},
 };
 
@@ -98,8 +98,8 @@ pub(crate) struct Permit {
     is_large: bool,
     arrived_at: Instant,
     has_started: bool,
-    /// It waited long for its turn.
-    pub is_backlog: bool,
+    /// From when it asked for its turn until it got it.
+    queued: Range<Instant>,
     is_decoding: bool,
     /// Set if its flow is past its rate, which no wait would cure.
     over_rate: Option<Error>,
@@ -167,7 +167,7 @@ impl Admission {
             is_large: false,
             arrived_at: now,
             has_started: false,
-            is_backlog: false,
+            queued: now..now,
             is_decoding: false,
             over_rate,
         }
@@ -258,6 +258,11 @@ impl Permit {
         self.flow.1
     }
 
+    pub fn times(&self) -> DecodingTimes {
+        let Range { start, end } = self.queued;
+        DecodingTimes { queue: end - start, decode: end.elapsed() }
+    }
+
     /// Takes more of the budget.
     pub fn grow(&mut self, bytes: usize) -> Result<()> {
         self.grow_within(bytes, if self.is_decoding { DECODING_SHARE_OF_FREE } else { 1 })
@@ -327,7 +332,7 @@ impl Permit {
         };
         held.replace(self, self.bytes, 0);
         (self.is_decoding, self.has_started) = (true, true);
-        self.is_backlog = queued_at.elapsed() > LONGEST_TURN;
+        self.queued = queued_at..Instant::now();
         held.replace(self, 0, self.bytes);
         Ok(turn)
     }

@@ -4,6 +4,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use treering_core::{DecodingTimes, Signal};
 use treering_map::message::WriterTimes;
 
 /// The target for the 99th percentile.
@@ -15,7 +16,9 @@ const FORGET_AFTER: Duration = Duration::from_secs(900);
 #[derive(Clone, Debug, Default)]
 pub struct AckTimes {
     /// In the order of [`Self::STAGES`]. They add up to the time of all writers below.
-    pub stages: [Duration; 8],
+    pub stages: [Duration; Self::STAGES.len()],
+    /// The same, of late writes alone.
+    pub late_stages: [Duration; Self::STAGES.len()],
     /// By the address of the owner of each request's last part.
     pub writers: BTreeMap<String, Awaited>,
 }
@@ -39,6 +42,9 @@ pub(super) struct RoundTrip {
 
 /// The moments of one request, on the gateway's clock.
 pub(super) struct Timeline {
+    pub signal: Signal,
+    /// Before `began_at`.
+    pub decoding: DecodingTimes,
     pub began_at: Duration,
     pub posted_at: Duration,
     /// That of the part that ended last, if it was also the last to be answered for the first time.
@@ -48,11 +54,11 @@ pub(super) struct Timeline {
 
 impl AckTimes {
     /// `docs/log.md` says what each covers.
-    pub const STAGES: [&str; 8] =
-        ["route", "hold", "network", "table", "tick", "store", "apply", "retry"];
+    pub const STAGES: [&str; 10] =
+        ["queue", "decode", "route", "hold", "network", "table", "tick", "store", "apply", "retry"];
 
     pub(super) fn add(&mut self, timeline: &Timeline, writer: &str) {
-        let Timeline { began_at, posted_at, trip, ended_at } = *timeline;
+        let Timeline { signal, decoding, began_at, posted_at, trip, ended_at } = *timeline;
         let RoundTrip { sent_at, answered_at, at_writer } = trip.unwrap_or(RoundTrip {
             sent_at: posted_at,
             answered_at: posted_at,
@@ -66,15 +72,22 @@ impl AckTimes {
             ended_at.saturating_sub(answered_at),
         ];
         let network = away.saturating_sub(table + tick + store + apply);
-        let times = [route, hold, network, table, tick, store, apply, retry];
+        let DecodingTimes { queue, decode } = decoding;
+        let times = [queue, decode, route, hold, network, table, tick, store, apply, retry];
         self.stages.iter_mut().zip(times).for_each(|(total, time)| *total += time);
+        let time = queue + decode + ended_at.saturating_sub(began_at);
+        let millis = || Vec::from_iter(Self::STAGES.iter().zip(times.map(|own| own.as_millis())));
+        tracing::trace!("ACK {} {writer} {:?}", signal.as_str(), times.map(|t| t.as_micros())); // TEMP
+        if time > LATE_AFTER {
+            self.late_stages.iter_mut().zip(times).for_each(|(total, time)| *total += time);
+            tracing::debug!(signal = signal.as_str(), writer, millis = ?millis(), "a write was late");
+        }
 
         if !self.writers.contains_key(writer) {
             self.writers.retain(|_, awaited| ended_at < awaited.last_at + FORGET_AFTER);
             self.writers.insert(writer.into(), Awaited::default());
         }
         let awaited = self.writers.get_mut(writer).expect("it has just been added");
-        let time = ended_at.saturating_sub(began_at);
         awaited.requests += 1;
         awaited.late_requests += u64::from(time > LATE_AFTER);
         (awaited.time, awaited.last_at) = (awaited.time + time, ended_at);

@@ -3,7 +3,7 @@
 //! A small part compresses slowly and badly, and repeats its neighbours' labels and layouts. So
 //! the small parts of one flow are joined first, where their signal can do that.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tokio::time::Instant;
@@ -16,6 +16,8 @@ use super::{Part, ack_times::RoundTrip, tally::Tally};
 
 /// A larger part gains little from company.
 const LOOSE_BYTES: usize = 16 << 10;
+/// A flow whose requests wait this long to be decoded offers more than is taken.
+const BACKLOG_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) struct Parcel {
     pub head: PartHead,
@@ -45,7 +47,7 @@ impl Parcel {
             length: encoded.bytes.len() as u64,
             is_compressed: encoded.is_compressed,
             is_internal: batch.tenant().is_internal(),
-            is_backlog: batch.is_backlog(),
+            is_backlog: batch.decoding_times().queue > BACKLOG_AFTER,
             fence: batch.fence(),
         };
         let piece = Piece { rows: rows.len() as u32, digest: *digest };

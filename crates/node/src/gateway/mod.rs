@@ -131,7 +131,10 @@ impl Gateway {
         let note_times = |last: Option<&Part>, trip| {
             let Some(last) = last else { return };
             let owner = map.holding(last.database).and_then(|own| map.address(own.owner()?));
-            let timeline = Timeline { began_at: began, posted_at, trip, ended_at: self.cx.now() };
+            let (signal, decoding, ended_at) =
+                (batch.signal(), batch.decoding_times(), self.cx.now());
+            let timeline =
+                Timeline { signal, decoding, began_at: began, posted_at, trip, ended_at };
             self.ack_times.lock().add(&timeline, owner.unwrap_or("none"));
         };
         let is_dormant = |part: &Part| part.is_dormant(&map);

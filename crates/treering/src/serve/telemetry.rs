@@ -120,9 +120,12 @@ fn write_ack_times(text: &mut String, acks: &AckTimes) {
             _ = writeln!(text, "{name}{{{label}={key:?}}} {value}");
         }
     };
-    let stages = AckTimes::STAGES.into_iter().zip(acks.stages.map(|time| time.as_secs_f64()));
+    let [stages, late_stages] = [acks.stages, acks.late_stages]
+        .map(|times| AckTimes::STAGES.into_iter().zip(times.map(|time| time.as_secs_f64())));
     let help = "The time of acknowledged writes, by the stage that their last part was in.";
     family("treering_ack_stage_seconds_total", help, "stage", stages.collect());
+    let help = "The time of writes that took over 500 ms, by stage.";
+    family("treering_late_ack_stage_seconds_total", help, "stage", late_stages.collect());
     let mut by_writer = |name, help, value: fn(&Awaited) -> f64| {
         let values = acks.writers.iter().map(|(writer, own)| (writer.as_str(), value(own)));
         family(name, help, "writer", values.collect());
