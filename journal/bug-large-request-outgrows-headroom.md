@@ -1,4 +1,4 @@
-# An idle small node answers a large request with 503 for ever (open)
+# An idle small node answers a large request with 503 for ever (fixed)
 
 **Found by** a lead from an outside test of the series limit, and then shown on a real node.
 
@@ -16,6 +16,9 @@ A request between the two fits neither rule.
 | A lower bound for 413 | It drops requests that an emptier node stores today |
 | Take it anyway | The node can pass `--memory` |
 
-The cure is to decode and store a request in pieces. That was not built: a line's identity and a delta's place rest on their whole request.
+Decoding and storing a request in pieces would take it. That was not built: a line's identity and a delta's place rest on their whole request.
 
-**Test.** `admission::tests::known_issue_an_idle_node_takes_a_large_request_or_refuses_it_for_good` is expected to fail. It takes the headroom as given.
+**Fix.** The 503 becomes a 413 once large requests have found too little memory at every attempt for 10 minutes. By then every query and flush that held any has ended. The count starts again if one as large gets its memory,
+or if a small one does not, which shows an overload. So the sender is told the cause, and goes on.
+
+**Test.** `admission::tests::a_large_request_is_refused_for_good_only_once_waiting_has_proved_useless`. It takes the headroom as given.

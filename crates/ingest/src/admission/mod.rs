@@ -28,6 +28,11 @@ const DECODING_SHARE_OF_FREE: usize = 4;
 const LARGE_FRACTION: usize = 8;
 /// No request may hold more than this many budgets.
 const LARGEST_REQUEST_BUDGETS: usize = 3;
+/// By then every query and flush that held memory has ended, so a request that has found too little
+/// all along would never be stored.
+const TOO_LARGE_AFTER: Duration = Duration::from_secs(600);
+/// Senders try again sooner than this.
+const LONGEST_BACKOFF: Duration = Duration::from_secs(330);
 /// A request is refused this long after it began to arrive. With a usual write after it, that is
 /// inside the 5 s after which the least patient sender gives up.
 const MAX_WAIT: Duration = Duration::from_secs(4);
@@ -65,7 +70,16 @@ pub(crate) struct Admission {
 struct Held {
     total: usize,
     has_large: bool,
+    shortage: Option<Shortage>,
     by_flow: HashMap<Flow, Share>,
+}
+
+/// Large requests have found too little headroom at each attempt.
+struct Shortage {
+    /// The least that any of them wanted.
+    bytes: usize,
+    /// From the first attempt to the last.
+    time: Range<Instant>,
 }
 
 /// A flow with requests in flight.
@@ -95,6 +109,8 @@ pub(crate) struct Permit {
     admission: Arc<Admission>,
     flow: Flow,
     bytes: usize,
+    /// The most that it has held, unless it was then refused for its size.
+    granted_bytes: usize,
     is_large: bool,
     arrived_at: Instant,
     has_started: bool,
@@ -164,6 +180,7 @@ impl Admission {
             admission: self.clone(),
             flow,
             bytes: 0,
+            granted_bytes: 0,
             is_large: false,
             arrived_at: now,
             has_started: false,
@@ -206,6 +223,24 @@ impl Held {
         self.by_flow.get_mut(flow).expect("a flow is listed while it has a permit")
     }
 
+    /// A sender drops what gets a 413, so that comes only once waiting has proved useless.
+    fn refuse_large(&mut self, bytes: usize, signal: Signal) -> Error {
+        let (now, signal) = (Instant::now(), signal.as_str());
+        self.shortage.take_if(|shortage| now > shortage.time.end + LONGEST_BACKOFF);
+        let shortage = self.shortage.get_or_insert(Shortage { bytes, time: now..now });
+        (shortage.bytes, shortage.time.end) = (shortage.bytes.min(bytes), now);
+        let cause = format!(
+            "this node's memory for {signal} requests is in use (--memory), and this one needs much \
+             of it"
+        );
+        match now >= shortage.time.start + TOO_LARGE_AFTER {
+            true => Error::Limit(format!("{cause}: send smaller batches")),
+            false => Error::Overloaded(format!(
+                "overloaded: {cause}: if that lasts, send smaller batches"
+            )),
+        }
+    }
+
     /// The count of its flow's bytes to which a permit's belong.
     fn account(&mut self, permit: &Permit) -> &mut usize {
         let share = self.share(&permit.flow);
@@ -237,15 +272,6 @@ fn memory_in_use(signal: Signal) -> Error {
     let signal = signal.as_str();
     Error::Overloaded(format!(
         "overloaded: this node's memory for {signal} requests is in use (--memory)"
-    ))
-}
-
-/// Waiting may never help, but another node may have room, and a sender drops what gets a 413.
-fn too_large_now(signal: Signal) -> Error {
-    let signal = signal.as_str();
-    Error::Overloaded(format!(
-        "overloaded: this node's memory for {signal} requests is in use (--memory), and this one \
-         needs much of it: if that lasts, send smaller batches"
     ))
 }
 
@@ -291,15 +317,18 @@ impl Permit {
         if !self.is_large && *held.account(self) + bytes <= free * times {
             held.replace(self, 0, bytes);
         } else if is_large && bytes as u64 > headroom.bytes() {
-            return Err(too_large_now(self.signal()));
+            self.granted_bytes = 0;
+            return Err(held.refuse_large(wanted, self.signal()));
         } else if bytes as u64 > headroom.bytes() || !(self.is_large || is_large && !held.has_large)
         {
+            // A node that refuses small requests too is overloaded, and that ends.
+            held.shortage.take_if(|_| !is_large);
             return Err(memory_in_use(self.signal()));
         } else if !self.is_large {
             held.replace(self, self.bytes, 0);
             (held.has_large, self.is_large) = (true, true);
         }
-        self.bytes = wanted;
+        (self.bytes, self.granted_bytes) = (wanted, self.granted_bytes.max(wanted));
         Ok(())
     }
 
@@ -410,6 +439,7 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let mut held = self.admission.held.lock();
         held.has_large &= !self.is_large;
+        held.shortage.take_if(|shortage| self.granted_bytes >= shortage.bytes);
         held.replace(self, self.bytes, 0);
         let share = held.share(&self.flow);
         share.requests -= 1;

@@ -57,14 +57,35 @@ fn a_large_request_that_finds_no_headroom_is_told_to_shrink() {
     assert!(!refusal(200).to_string().contains("smaller batches"));
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_an_idle_node_takes_a_large_request_or_refuses_it_for_good() {
+/// The minutes until a request that never finds its memory is refused for good.
+async fn minutes_until_413(between_attempts: impl Fn(&Arc<Admission>)) -> Option<u32> {
     let admission = admission();
-    // The program and its series leave so much, however long a sender waits.
-    admission.headroom.set(15_000);
-    let outcome = permit(&admission, "a", Signal::Metrics).grow(20_000);
-    assert!(!outcome.is_err_and(|error| error.is_transient()), "known issue");
+    for minute in 0..60 {
+        // The program and its series leave so much, however long a sender waits.
+        admission.headroom.set(15_000);
+        let mut large = permit(&admission, "a", Signal::Metrics);
+        large.grow(5000).unwrap();
+        if !large.grow(20_000).unwrap_err().is_transient() {
+            return Some(minute);
+        }
+        drop(large);
+        between_attempts(&admission);
+        sleep(Duration::from_secs(60)).await;
+    }
+    None
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_request_is_refused_for_good_only_once_waiting_has_proved_useless() {
+    let other = |headroom, bytes| {
+        move |admission: &Arc<Admission>| {
+            admission.headroom.set(headroom);
+            _ = permit(admission, "b", Signal::Logs).grow(bytes);
+        }
+    };
+    assert_eq!(minutes_until_413(other(15_000, 5000)).await, Some(10));
+    assert_eq!(minutes_until_413(other(30_000, 25_000)).await, None, "there is room at times");
+    assert_eq!(minutes_until_413(other(0, 100)).await, None, "the node is overloaded");
 }
 
 #[tokio::test(start_paused = true)]
