@@ -52,6 +52,7 @@ Two real nodes on one core, at five times a capacity that was estimated and not 
 ## Wrong guesses
 
 - **That late requests could hold credit if they never lowered it.** 24 senders that waited for one old database took all of it, and their tenant's live writes got 503. They now take none.
+- **That no ended epoch needs credit.** Senders that are over 10 s behind at a cutover then had no bound at all, and in simulation 1,000 of them never caught up. An epoch now counts for as long as its databases cannot have been dormant.
 - **That a sender's leaving says nothing.** Requests that waited almost 4 s were stored just after their senders left. They earned no credit, so the next waited as long, for ever.
   The claim now lives as long as the parts do. A request that has waited 1.5 s also lets newer ones pass.
 - **That fair cores protect a neighbour.** Its median fell from 1,270 to 436 ms, and its p99 stayed at 12 s, while writers refused 1,800 parts. A writer keeps room for tenants that send less than the busiest, and a storm that is held back sends no more than its neighbour.

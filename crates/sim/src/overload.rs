@@ -5,13 +5,17 @@ use std::{cell::Cell, sync::Arc, time::Duration};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use treering_context::Config;
-use treering_core::{Signal, Sink, Tenant};
+use treering_core::{Signal, Sink, Tenant, Timestamp, nanos};
+use treering_database::init;
+use treering_map::Scaling;
 
 use super::{
-    cluster::{Cluster, seconds},
+    clients::Clients,
+    cluster::{Cluster, DAY, seconds},
     simulate,
+    store::Client,
     toy::ToyBatch,
-    world::Host,
+    world::{Host, World},
 };
 
 /// The writers share their cores among all requests in progress, each of which adds this to every wait.
@@ -31,9 +35,9 @@ pub async fn is_admitted(host: &Host, signal: Signal) -> bool {
 
 impl Cluster {
     /// Sends one request until it is acknowledged, and holds a copy of `in_progress` during each try.
-    async fn insist(&self, in_progress: &Arc<()>) {
-        let (signal, now) = (self.clients.any_signal(), self.world.now());
-        let records = self.clients.records(30, 1024, now);
+    async fn insist(&self, in_progress: &Arc<()>, time: Timestamp) {
+        let signal = self.clients.any_signal();
+        let records = self.clients.records(30, 1024, time);
         self.clients.expect(signal, &records);
         loop {
             sleep(self.world.millis(30..130)).await;
@@ -54,14 +58,17 @@ impl Cluster {
             sleep(LOOK_EVERY).await;
         }
     }
-}
 
-fn work_off_backlog(seed: u64, senders: usize, limit: Duration) {
-    simulate(async {
-        let (cluster, in_progress) = (Cluster::start(seed, 8, Config::new("")).await, Arc::new(()));
+    async fn work_off_backlog(
+        &self,
+        senders: usize,
+        time: impl Fn() -> Timestamp,
+        limit: Duration,
+    ) {
+        let in_progress = Arc::new(());
         let sender = async || {
             for _ in 0..4 {
-                cluster.insist(&in_progress).await;
+                self.insist(&in_progress, time()).await;
             }
         };
         tokio::select! {
@@ -69,9 +76,16 @@ fn work_off_backlog(seed: u64, senders: usize, limit: Duration) {
             sent = timeout(limit, join_all((0..senders).map(|_| sender()))) => {
                 assert!(sent.is_ok(), "the overload feeds itself");
             }
-            () = cluster.share_cores(&in_progress) => {}
+            () = self.share_cores(&in_progress) => {}
         }
-        cluster.world.hosts().iter().for_each(|host| *host.write_delay.lock() = Duration::ZERO);
+        self.world.hosts().iter().for_each(|host| *host.write_delay.lock() = Duration::ZERO);
+    }
+}
+
+fn work_off_backlog(seed: u64, senders: usize, limit: Duration) {
+    simulate(async {
+        let cluster = Cluster::start(seed, 8, Config::new("")).await;
+        cluster.work_off_backlog(senders, || cluster.world.now(), limit).await;
         assert_eq!(cluster.audit(0).await, senders * 4 * 30);
     });
 }
@@ -105,13 +119,58 @@ fn requests_that_fail_for_another_cause_hold_up_no_others() {
     });
 }
 
+#[test]
+fn a_backfill_whose_database_does_not_open_holds_up_no_live_write() {
+    simulate(async {
+        let world = World::new(0, Config::new(""), 20..200);
+        let day = |ago: i64| world.now().plus_nanos(-ago * nanos(DAY));
+        init(Client::new(&world, None, false), &[(day(3), 4), (day(1), 4)], [0; 32]).await.unwrap();
+        world.add_machines(1);
+        sleep(seconds(15)).await;
+        world.store.faults.lock().unwritable = Some("db/0-");
+        let cluster = Cluster { clients: Clients::new(&world), world: world.clone() };
+        let send = async |time| {
+            let records = cluster.clients.records(1, 1024, time);
+            cluster.clients.try_send(&world.hosts()[0], Signal::Logs, &records).await
+        };
+        let backfill = async |_| {
+            loop {
+                sleep(world.millis(30..130)).await;
+                assert!(send(day(2)).await.is_err());
+            }
+        };
+        let live = async {
+            for _ in 0..100 {
+                assert_eq!(timeout(seconds(1), send(world.now())).await, Ok(Ok(())));
+            }
+        };
+        tokio::select! { biased; () = live => {}, _ = join_all((0..200).map(backfill)) => {} }
+    });
+}
+
+#[test]
+fn a_backlog_is_worked_off_though_its_epoch_has_just_ended() {
+    simulate(async {
+        let cluster = Cluster::start(0, 8, Config::new("")).await;
+        let before = cluster.world.now();
+        cluster.node(0).scale(Scaling::Fixed(8)).await.unwrap();
+        let map = || cluster.world.store.map().unwrap();
+        while map().placement(0, 0).is_current(&map()) {
+            cluster.clients.send(Signal::Logs, cluster.clients.records(300, 1024, before)).await;
+        }
+        sleep(seconds(5)).await;
+        cluster.work_off_backlog(1000, || before, seconds(300)).await;
+    });
+}
+
 /// How long 200 requests take, `after` the end of a want of cores that `lasts` so long.
 fn time_after_a_want_of_cores(lasts: Duration, after: Duration, is_idle: bool) -> Duration {
     simulate(async {
         let cluster = Cluster::start(0, 3, Config::new("")).await;
         let (hosts, in_progress) = (cluster.world.hosts(), Arc::new(()));
         let delay = |by| hosts.iter().for_each(|host| *host.write_delay.lock() = by);
-        let send = |count| join_all((0..count).map(|_| cluster.insist(&in_progress)));
+        let send =
+            |count| join_all((0..count).map(|_| cluster.insist(&in_progress, cluster.world.now())));
         delay(seconds(1));
         let _ = timeout(lasts, send(9)).await;
         delay(Duration::ZERO);

@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use treering_core::{DecodingTimes, Signal};
+use treering_core::{Batch, DecodingTimes};
 use treering_map::message::WriterTimes;
 
 /// The target for the 99th percentile.
@@ -42,9 +42,6 @@ pub(super) struct RoundTrip {
 
 /// The moments of one request, on the gateway's clock.
 pub(super) struct Timeline {
-    pub signal: Signal,
-    /// Before `began_at`.
-    pub decoding: DecodingTimes,
     pub began_at: Duration,
     pub posted_at: Duration,
     /// That of the part that ended last, if it was also the last to be answered for the first time.
@@ -57,8 +54,8 @@ impl AckTimes {
     pub const STAGES: [&str; 10] =
         ["queue", "decode", "route", "hold", "network", "table", "tick", "store", "apply", "retry"];
 
-    pub(super) fn add(&mut self, timeline: &Timeline, writer: &str) {
-        let Timeline { signal, decoding, began_at, posted_at, trip, ended_at } = *timeline;
+    pub(super) fn add(&mut self, batch: &dyn Batch, timeline: &Timeline, writer: &str) {
+        let Timeline { began_at, posted_at, trip, ended_at } = *timeline;
         let RoundTrip { sent_at, answered_at, at_writer } = trip.unwrap_or(RoundTrip {
             sent_at: posted_at,
             answered_at: posted_at,
@@ -72,15 +69,17 @@ impl AckTimes {
             ended_at.saturating_sub(answered_at),
         ];
         let network = away.saturating_sub(table + tick + store + apply);
-        let DecodingTimes { queue, decode } = decoding;
+        let DecodingTimes { queue, decode } = batch.decoding_times();
         let times = [queue, decode, route, hold, network, table, tick, store, apply, retry];
         self.stages.iter_mut().zip(times).for_each(|(total, time)| *total += time);
         let time = queue + decode + ended_at.saturating_sub(began_at);
-        let millis = || Vec::from_iter(Self::STAGES.iter().zip(times.map(|own| own.as_millis())));
-        tracing::trace!("ACK {} {writer} {:?}", signal.as_str(), times.map(|t| t.as_micros())); // TEMP
+        let (tenant, signal) = (batch.tenant().as_str(), batch.signal().as_str());
+        let stages = || Vec::from_iter(Self::STAGES.iter().zip(times));
         if time > LATE_AFTER {
             self.late_stages.iter_mut().zip(times).for_each(|(total, time)| *total += time);
-            tracing::debug!(signal = signal.as_str(), writer, millis = ?millis(), "a write was late");
+            tracing::debug!(tenant, signal, writer, stages = ?stages(), "acknowledged late");
+        } else {
+            tracing::trace!(tenant, signal, writer, stages = ?stages(), "acknowledged");
         }
 
         if !self.writers.contains_key(writer) {

@@ -34,7 +34,7 @@ use treering_core::{
 use treering_database::repair::is_damage;
 use treering_log::Packed;
 use treering_map::{
-    Holding, Lease, Map,
+    Holding, Lease, Map, Placement,
     message::{Sample, Target, load_of},
     timers::{MAP_WRITE_GAP, WRITE_DEADLINE},
 };
@@ -131,11 +131,8 @@ impl Gateway {
         let note_times = |last: Option<&Part>, trip| {
             let Some(last) = last else { return };
             let owner = map.holding(last.database).and_then(|own| map.address(own.owner()?));
-            let (signal, decoding, ended_at) =
-                (batch.signal(), batch.decoding_times(), self.cx.now());
-            let timeline =
-                Timeline { signal, decoding, began_at: began, posted_at, trip, ended_at };
-            self.ack_times.lock().add(&timeline, owner.unwrap_or("none"));
+            let timeline = Timeline { began_at: began, posted_at, trip, ended_at: self.cx.now() };
+            self.ack_times.lock().add(batch, &timeline, owner.unwrap_or("none"));
         };
         let is_dormant = |part: &Part| part.is_dormant(&map);
         if parts.len() > 1 && parts.iter().any(is_dormant) {
@@ -144,17 +141,19 @@ impl Gateway {
             return refusals.unless_deferred();
         }
 
-        let (flow, ended) = ((batch.tenant().seed(), batch.signal()), |part: &Part| {
-            map.database(part.database).is_none_or(|database| !database.is_current(&map))
-        });
+        let flow = (batch.tenant().seed(), batch.signal());
         let cost =
             parts.iter().map(|part| load_of(flow.1, part.encoded.plain_length()) + PART_COST);
-        // An ended epoch, whose parts come first, may take minutes to open. If such requests held
-        // credit meanwhile, they would stop the live ones. Only memory bounds them.
-        let claim = parts
-            .first()
-            .filter(|first| !ended(first))
-            .map(|_| self.credits.claim(flow, cost.sum()));
+        // A database that has been dormant may take minutes to open. If its requests held credit
+        // meanwhile, they would stop the live ones. Only memory bounds them.
+        let open_since = map.time.plus_nanos(-nanos(self.cx.config.turn()));
+        let has_stayed_open = |oldest: &&Part| {
+            let is_recent =
+                |own: Placement| own.is_current(&map) || own.bounds.time.end > open_since;
+            map.database(oldest.database).is_some_and(is_recent)
+        };
+        let claim =
+            parts.first().filter(has_stayed_open).map(|_| self.credits.claim(flow, cost.sum()));
         let tally = Arc::new(Tally::new(parts.len(), claim));
         let written = self.write_parts(&map, batch, &parts, &tally, deadline).await;
         tally.end(written.as_ref().err());
