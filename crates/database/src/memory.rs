@@ -98,7 +98,10 @@ impl Budget {
         let ceiling =
             if signal == Signal::Metrics || is_internal { 8 * eighth } else { 6 * eighth };
         let extra = (eighth as f64 * leeway) as u64;
-        if counted[signal as usize] >= eighth + extra && total >= ceiling + extra {
+        // Nor may a busier tenant's samples use that up, in the room that only samples have.
+        let reserve = (8 * eighth - ceiling).min(counted[Signal::Metrics as usize]);
+        let ceiling = ceiling + extra + (reserve as f64 * leeway) as u64;
+        if counted[signal as usize] >= eighth + extra && total >= ceiling {
             return Err(Error::Overloaded(format!(
                 "overloaded: a writer has used its {} MiB for unflushed data, {} MiB of it on {} \
                  (--memory): add writers or memory if this lasts",
@@ -200,6 +203,13 @@ mod tests {
         let budget = Arc::new(Budget::new(80_000, Headroom::default()));
         let held = [1, 2, 3].map(|tenant| fill(&budget, Signal::Logs, tenant));
         assert_eq!(held.each_ref().map(Vec::len), [600, 86, 12]);
+    }
+
+    #[test]
+    fn and_for_one_whose_signal_stops_sooner() {
+        let budget = Arc::new(Budget::new(80_000, Headroom::default()));
+        let _storms = [Signal::Logs, Signal::Metrics].map(|signal| fill(&budget, signal, 1));
+        assert!(fill(&budget, Signal::Logs, 2).len() > 60);
     }
 
     #[test]
