@@ -24,6 +24,10 @@ const FLOORS: [u32; 5] = [1, 1, 1, 4, 4];
 const LEAST_FLOORS: [u32; 5] = [1, 1, 4, 8, 8];
 /// So much of a floor can be saved up, since it is looked at only at ticks.
 const FLOOR_CREDIT: Duration = Duration::from_millis(20);
+/// A burst of writes that needs every core stops all other work, floors too, for this long at most,
+/// and for no more than this share of the time.
+const LONGEST_STOP: Duration = Duration::from_millis(200);
+const STOPPED_SHARE: f64 = 0.75;
 /// How often floors are looked at while tasks wait.
 const BUSY_TICK: Duration = Duration::from_millis(10);
 /// Cheap queries get a second thread once they have been busy this long. Most end sooner, and waking
@@ -57,6 +61,10 @@ struct State {
     queued_since: Option<Instant>,
     /// What writes leave, as of the last tick.
     cores_left: f64,
+    /// For how many more seconds writes may stop all other work, as of `stop_checked_at`.
+    stop_credit: f64,
+    stop_checked_at: Instant,
+    is_stopped: bool,
     /// By class.
     running: [usize; 5],
     floor_due: [Instant; 5],
@@ -100,9 +108,27 @@ impl Cores {
             cheap_since: None,
             queued_since: None,
             cores_left: count as f64,
+            stop_credit: LONGEST_STOP.as_secs_f64(),
+            stop_checked_at: Instant::now(),
+            is_stopped: false,
             idle: Vec::new(),
         };
         Self { count, write_threads, has_waiting: false.into(), state: state.into() }
+    }
+
+    /// Whether a burst of writes needs all the cores that have no poll. Sharing those with it would
+    /// stretch each step of an acknowledgment several times, and finish nothing sooner.
+    fn makes_way(&self, state: &mut State, now: Instant) -> bool {
+        let passed = now - std::mem::replace(&mut state.stop_checked_at, now);
+        let gain = if state.is_stopped { -1.0 } else { STOPPED_SHARE / (1.0 - STOPPED_SHARE) };
+        let most = LONGEST_STOP.as_secs_f64();
+        state.stop_credit = (state.stop_credit + gain * passed.as_secs_f64()).clamp(-most, most);
+        let free = self.count.saturating_sub(state.polls.len());
+        let makes_way = !state.queue.is_empty()
+            && state.stop_credit > 0.0
+            && self.write_threads.burst_on(free, now).is_some();
+        state.is_stopped = makes_way && state.polls.is_empty();
+        makes_way
     }
 }
 
@@ -142,6 +168,10 @@ impl Budget {
         }
     }
 
+    pub(crate) fn resume(&self) {
+        self.dispatch(&mut self.0.cores.state.lock());
+    }
+
     /// There are more threads than cores, so that a class need not wait for a lower one's poll.
     pub(crate) fn start_threads(&self) -> io::Result<()> {
         for _ in 0..2 * self.0.cores.count + FLOORS.len() {
@@ -154,10 +184,19 @@ impl Budget {
 
     /// A class may start a poll if its floor is due, or if it and those above it leave a core free.
     fn next(&self, state: &mut State, worker: ThreadId, is_awake: bool) -> Option<Runnable> {
-        let (mut ahead, now) = (0, Instant::now());
-        Class::ALL.into_iter().find_map(|class| {
+        let now = Instant::now();
+        if self.0.cores.makes_way(state, now) {
+            return None;
+        }
+        // Floors go first, the most overdue of them, since writes may leave room for only one poll.
+        let mut classes = Class::ALL;
+        classes.sort_by_key(|&class| match state.running[class as usize] {
+            0 => state.floor_due[class as usize].min(now),
+            _ => now,
+        });
+        classes.into_iter().find_map(|class| {
             let index = class as usize;
-            ahead += state.running[index];
+            let ahead: usize = state.running[..=index].iter().sum();
             let is_due = state.running[index] == 0 && state.floor_due[index] <= now;
             let is_brief = class == Class::Cheap
                 && state.cheap_since.is_some_and(|since| now - since < WIDEN_AFTER);

@@ -136,6 +136,34 @@ async fn heavy_queries_have_only_their_floor_while_writes_use_every_core() {
 }
 
 #[tokio::test]
+async fn a_burst_of_writes_stops_even_a_flush_but_not_for_long() {
+    let (write_threads, mut writes) = (WriteThreads::default(), Builder::new_multi_thread());
+    write_threads.watch(&mut writes, 1);
+    let (writes, budget) = (writes.build(), budget(Config { write_threads, ..Config::default() }));
+    let (writes, polls) = (writes.unwrap(), Arc::new(AtomicUsize::new(0)));
+    let counted = polls.clone();
+    let _flush = budget.background(Class::Flush).spawn(async move {
+        loop {
+            compute(1).await;
+            counted.fetch_add(1, SeqCst);
+        }
+    });
+    sleep(Duration::from_millis(300)).await;
+    // The burst lasts until the flush has stood still, and has then gone on.
+    let burst = writes.spawn(async move {
+        let made_in = |millis| {
+            let before = polls.load(SeqCst);
+            std::thread::sleep(Duration::from_millis(millis));
+            polls.load(SeqCst) - before
+        };
+        (made_in(30), (0..100).any(|_| made_in(100) > 3))
+    });
+    let (at_first, has_gone_on) = burst.await.unwrap();
+    writes.shutdown_background();
+    assert!(at_first <= 3 && has_gone_on, "{at_first} polls in the burst's first 30 ms");
+}
+
+#[tokio::test]
 async fn a_standing_queue_is_shed_from_its_end_while_cheap_queries_go_on() {
     let budget = budget(Config::default());
     let heavy: Vec<_> = (0..10).map(|_| query(&budget, 100_000)).collect();

@@ -142,10 +142,11 @@ fn late_data_in_ten_epochs_of_48_ranges_takes_under_8_puts_a_second_a_writer() {
     });
 }
 
-#[test]
-fn late_writes_add_no_slots() {
+/// A log's slots a second and the 99th percentile, while PUTs take 80 ms longer and then afterwards.
+fn beside_a_slow_store(log_interval: Duration) -> [(f64, Duration); 2] {
     simulate(async {
-        let cluster = Cluster::usual(5, 6).await;
+        let config = Config { log_interval, ranges_per_writer: Some(4), ..Config::new("") };
+        let cluster = Cluster::start(5, 6, config).await;
         let measure = async |extra_millis| {
             let slow = (0..6).map(|machine| (machine, (extra_millis..extra_millis + 1, false)));
             cluster.world.store.faults.lock().slow = slow.collect();
@@ -154,13 +155,27 @@ fn late_writes_add_no_slots() {
             let before = cluster.total(|counters| counters.log_slots);
             let waits = load(20).await;
             let slots = cluster.total(|counters| counters.log_slots) - before;
-            (slots as f64 / 6.0 / 20.0, waits[waits.len() * 99 / 100])
+            let logs = cluster.total(|counters| counters.databases_owned.min(1));
+            (slots as f64 / logs as f64 / 20.0, waits[waits.len() * 99 / 100])
         };
         let (slow, usual) = (measure(80).await, measure(0).await);
         println!("slots a second and p99: {slow:.2?} with PUTs 80 ms slower, then {usual:.2?}");
-        assert!(slow.0.max(usual.0) < 3.8);
-        assert!(usual.1 < 490 * MILLISECOND && slow.1 < 570 * MILLISECOND);
-    });
+        [slow, usual]
+    })
+}
+
+#[test]
+fn late_writes_add_no_slots() {
+    let tick = Config::new("").log_interval;
+    let [slow, usual] = beside_a_slow_store(tick);
+    assert!(slow.0.max(usual.0) < 3.8);
+    assert!(usual.1 < 490 * MILLISECOND && slow.1 < tick + 280 * MILLISECOND);
+}
+
+#[test]
+fn a_shorter_interval_makes_up_for_a_slower_store() {
+    let [slow, usual] = beside_a_slow_store(200 * MILLISECOND);
+    assert!(slow.0.max(usual.0) < 5.2 && slow.1 < 490 * MILLISECOND);
 }
 
 #[test]

@@ -8,11 +8,10 @@ use std::{collections::VecDeque, time::Duration};
 use treering_core::{Timestamp, nanos};
 use treering_map::message::Receipt;
 
-/// Messages leave to arrive this long before a tick. The first has most of the parts, and time for a
-/// hiccup. The second has time for a second trip. The parts of the third have waited so little that
-/// the next tick is still in time for them.
-const LEADS: [Duration; 3] =
-    [Duration::from_millis(60), Duration::from_millis(18), Duration::from_millis(4)];
+/// Messages leave to arrive this many milliseconds before a tick. So a part is held for about half
+/// of its time at most, and keeps the rest for a busy writer or a second trip. The parts of the last
+/// have waited so little that the next tick is still in time for them.
+const LEADS_MILLIS: [u64; 5] = [190, 110, 55, 20, 4];
 /// The parts that one reply sends back leave again together.
 const GATHER_FOR: Duration = Duration::from_millis(1);
 /// Writers that are this nearly as far share a departure, and so one wake-up of this node.
@@ -49,8 +48,11 @@ impl Timetable {
         let grains = self.median_lag_nanos.wrapping_add(GRAIN_NANOS / 2).div_euclid(GRAIN_NANOS);
         let arrival = now.wall.0.wrapping_add(grains.wrapping_mul(GRAIN_NANOS));
         let wait = |lead| arrival.wrapping_add(nanos(lead)).wrapping_neg();
-        let waits = LEADS.map(|lead| wait(lead).rem_euclid(nanos(interval).max(1)) as u64);
-        now.monotonic + Duration::from_nanos(waits.into_iter().min().unwrap_or_default())
+        let leads = LEADS_MILLIS.into_iter().map(Duration::from_millis);
+        // One that follows the tick before so closely would carry little.
+        let leads = leads.filter(|&lead| lead < interval * 4 / 5);
+        let waits = leads.map(|lead| wait(lead).rem_euclid(nanos(interval).max(1)) as u64);
+        now.monotonic + Duration::from_nanos(waits.min().unwrap_or_default())
     }
 
     pub fn is_idle_since(&self, moment: Duration) -> bool {
@@ -99,14 +101,15 @@ mod tests {
     #[test]
     fn a_part_leaves_in_time_for_the_first_tick_that_it_can_make() {
         let timetable = after_lags(&[5]);
-        let left = [1001, 1134, 1135, 1177, 1191].map(|ready| departure(&timetable, ready, false));
-        assert_eq!(left, [1134, 1134, 1176, 1190, 1334]);
+        let left =
+            [1001, 1084, 1085, 1140, 1175, 1191].map(|ready| departure(&timetable, ready, false));
+        assert_eq!(left, [1084, 1084, 1139, 1174, 1190, 1284]);
     }
 
     #[test]
     fn the_writers_clock_counts_however_wrong_and_one_slow_message_does_not() {
-        assert_eq!(departure(&after_lags(&[90_075, 90_075, 93_000]), 1001, false), 1064);
-        assert_eq!(departure(&after_lags(&[-90_025]), 1030, false), 1164);
+        assert_eq!(departure(&after_lags(&[90_075, 90_075, 93_000]), 1001, false), 1014);
+        assert_eq!(departure(&after_lags(&[-90_025]), 1030, false), 1114);
         let wild = Receipt { queued_at: Timestamp::MIN };
         let mut timetable = after_lags(&[]);
         timetable.note_receipt(Timestamp::MAX, wild);

@@ -20,7 +20,7 @@ use tokio::{
 };
 use treering_context::Config;
 use treering_core::{
-    Bounds, DatabaseId, Error, Outcome, Result, Signal,
+    Bounds, DatabaseId, Error, Outcome, Result, Signal, Timestamp,
     budget::{Turns, Work},
 };
 use treering_database::Database;
@@ -35,6 +35,7 @@ const LEAST_TIME: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(25);
 /// Parts that wait for room may hold this fraction of the memory for tables, on top of it.
 const WAITING_FRACTION: u64 = 4;
+const SEEDS: u64 = u64::MAX;
 
 /// Only the part at its front looks for room.
 type Queue = tokio::sync::Mutex<()>;
@@ -202,8 +203,11 @@ impl Writer {
         bounds: Bounds,
         part: &mut Incoming,
     ) -> Result<Outcome> {
-        let PartHead { signal, tenant, .. } = part.head;
-        let turn = self.intake.turns.take(Work { tenant, kind: signal as usize, has_begun: true });
+        let PartHead { signal, tenant, newest, .. } = part.head;
+        // No sender waits for seeds, so they queue apart, as if they were another tenant's requests.
+        let has_begun = newest > Timestamp::MIN;
+        let tenant = if has_begun { tenant } else { SEEDS };
+        let turn = self.intake.turns.take(Work { tenant, kind: signal as usize, has_begun });
         let busy = || Error::Overloaded("overloaded: a writer's cores are busy".into());
         let turn = timeout_at(part.deadline - LEAST_TIME, turn).await.ok();
         let turn = turn.filter(|_| Instant::now() < part.deadline).ok_or_else(busy)?;

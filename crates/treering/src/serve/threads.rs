@@ -34,6 +34,8 @@ impl Threads {
         let (write_threads, mut writes) = (WriteThreads::default(), builder("writes"));
         // Turns take one for each core and at times one more, so logs and sockets always find one.
         write_threads.watch(&mut writes, cores + 2);
+        let mut log = builder("log");
+        write_threads.watch(&mut log, 1);
         let transfers = builder("transfers")
             .worker_threads(cores.div_ceil(CORES_PER_TRANSFER_THREAD))
             .build()?;
@@ -46,7 +48,7 @@ impl Threads {
         };
         Ok(Self {
             control: builder("control").worker_threads(1).build()?,
-            log: builder("log").worker_threads(1).build()?,
+            log: log.build()?,
             rules: builder("rules")
                 .worker_threads(cores.div_ceil(CORES_PER_RULES_THREAD))
                 .build()?,

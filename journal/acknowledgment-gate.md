@@ -1,0 +1,48 @@
+# Holding the acknowledgment's gate on busy cores
+
+**Problem.** With no fault, 3 to 15% of the writes in an incident's ramp took over 500 ms, and 0.2 to 1.4% at its peak. The faults need most of the 1% that the gate allows.
+
+**Roofline.** A write waits for up to a tick of 275 ms, and then for the slowest of six PUTs of 20 to 200. If all else takes 25 + x ms, about x² / 16,500 of the writes are late. So for 99.9%, all else may take 29 ms.
+Its CPU time is about 10 ms. The rest was waiting.
+
+## How it was found
+
+Means could not show it, since late writes were a hundredth of all, and the stages began only after decoding. So `queue` and `decode` became stages, late writes got totals of their own, and
+`RUST_LOG=treering_node::gateway::ack_times=trace` logs each write's stages. Two thirds of the late ones had made a second trip, for the labels of new series. The others had waited 50 to 90 ms to be decoded.
+
+1. **Writes came first only on average.** The budget left them their mean share, and takeovers, flushes and cheap queries each kept a thread whatever else ran. On one core a burst of writes thus got a half to a quarter of it.
+2. **Holding used up the slack.** Four fifths of a tick's parts left 60 ms before it. All their second trips fell into that time, and one that missed it cost a whole tick on top of the hold.
+
+## What each change gains
+
+Two clusters ran side by side, so that the host's noise hit both. In each, two nodes of one core grew to six while the load tripled from 1/24 of Larkspur in 40 s, with the queries, and with no cutover or fault. One run each, of 24,000 writes.
+
+| | Late in the ramp | At the peak | `queue`; `table` p99 in the ramp, ms | Query p99, ms |
+| --- | --- | --- | --- | --- |
+| As it was | 1.86% | 0.38% | 49; 37 | 758 |
+| Five departures | 0.77% | 0.24% | 43; 38 | 624 |
+| Five departures, short slices | 1.39% | 0.40% | 46; 37 | 548 |
+| Making way, short slices | 0.29% | 0.11% | 26; 22 | 579 |
+| **Making way, five departures** | 0.32% | 0.07% | 12; 17 | 269 |
+| All three | 0.20% | 0 | 16; 16 | 295 |
+
+CPU was the same in all, at 1.7 cores.
+
+- **Making way.** No poll starts on a core that a burst of writes needs, once that has lasted 0.5 ms. [Following each burst](one-order.md) had cost too many wake-ups, but nearly all bursts are shorter than that.
+  The work is the same, only in another order, so queries lose nothing. Floors take turns, the most overdue first.
+- **Five departures,** at 190, 110, 55, 20 and 4 ms, in place of 60, 18 and 4. A busy pair exchanges up to five messages a tick and not three, or four at the shorter tick of a large cluster.
+- **Short slices.** From Linux 6.12 on, `sched_setattr` with a `sched_runtime` of 0.5 ms lets a thread take a busy core as it wakes, with no privilege. Its gain was inside the noise, and it needs unsafe code, so it was left out.
+
+## Not built
+
+| Option | Why not |
+| --- | --- |
+| Replying before applying | I expected it to be the largest gain. But `apply` is 2 ms at the median and 6 to 11 at p99 once it has a core. It would change fresh reads, and a request's repeated lines are known only after they are applied |
+| Hashing a slot before its tick | The longest PUTs, as the log sees them, take 201 to 205 ms |
+| A queue and task for each table | The log has its own thread and takes no table's lock. `table` is 7 ms at p99, but for waves of new series, which need the core and not the lock |
+| A slot that leaves when its oldest part must, and never more often than once a tick | It would allow a tick that is about 10 ms longer, for $14 a month, and gateways could not aim at it |
+
+## A store that is 80 ms slower
+
+`late_writes_add_no_slots` once asked for a p99 of 490 ms beside PUTs of 100 to 280 ms, when the tick shortened with lateness. At 3.8 slots a second or fewer the least possible p99 is about 525, so both cannot hold.
+The test now allows a tick and the slowest PUT, and nothing for the rest. A second one shows the 490 ms at `--log-interval 200ms`, with fewer slots than the old one allowed.
