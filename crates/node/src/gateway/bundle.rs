@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tokio::time::Instant;
 use treering_context::Context;
-use treering_core::{Batch, Error, Outcome, Result, Timestamp};
+use treering_core::{Batch, Error, Outcome, Result, Timestamp, nanos};
 use treering_log::Packed;
 use treering_map::message::{PartHead, Piece, Target};
 
@@ -16,6 +16,7 @@ use super::{Part, ack_times::RoundTrip, tally::Tally};
 
 /// A larger part gains little from company.
 const LOOSE_BYTES: usize = 16 << 10;
+const LATE_AFTER: Duration = Duration::from_secs(30);
 /// A flow whose requests wait this long to be decoded offers more than is taken.
 const BACKLOG_AFTER: Duration = Duration::from_millis(500);
 
@@ -75,8 +76,11 @@ pub(super) struct Bundle {
 
 impl Bundle {
     pub fn new(cx: &Context, mut parcels: Vec<Parcel>) -> Self {
+        let now = cx.view.map().time;
         let flow = |Parcel { head, is_loose, .. }: &Parcel| {
-            (head.signal, head.target, head.tenant, head.fence, *is_loose)
+            // A record voids the cached results of all times that it spans, so late parts stay apart.
+            let age = (now.0.saturating_sub(head.newest.0).max(0) / nanos(LATE_AFTER) + 1).ilog2();
+            (head.signal, head.target, head.tenant, head.fence, *is_loose, age)
         };
         parcels.sort_by_key(flow);
         let mut bundle = Self::default();

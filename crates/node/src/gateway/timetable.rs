@@ -8,10 +8,15 @@ use std::{collections::VecDeque, time::Duration};
 use treering_core::{Timestamp, nanos};
 use treering_map::message::Receipt;
 
-/// Messages leave to arrive this many milliseconds before a tick. So a part is held for about half
-/// of its time at most, and keeps the rest for a busy writer or a second trip. The parts of the last
-/// have waited so little that the next tick is still in time for them.
-const LEADS_MILLIS: [u64; 5] = [190, 110, 55, 20, 4];
+/// Messages leave to arrive this long before a tick. The first has most of the parts, and time for a
+/// hiccup. The second has time for a second trip. The parts of the third have waited so little that
+/// the next tick is still in time for them.
+const LEADS: [Duration; 3] =
+    [Duration::from_millis(60), Duration::from_millis(18), Duration::from_millis(4)];
+/// While series are new, most parts make two trips. They need more of the tick than the first of those
+/// leads, so these are added for this long after a writer has asked for labels.
+const EARLY_LEADS: [Duration; 2] = [Duration::from_millis(190), Duration::from_millis(115)];
+const EARLY_FOR: Duration = Duration::from_secs(30);
 /// The parts that one reply sends back leave again together.
 const GATHER_FOR: Duration = Duration::from_millis(1);
 /// Writers that are this nearly as far share a departure, and so one wake-up of this node.
@@ -32,6 +37,7 @@ pub(super) struct Timetable {
     lags_nanos: VecDeque<i64>,
     median_lag_nanos: i64,
     last_sent: Option<Duration>,
+    early_until: Duration,
 }
 
 impl Timetable {
@@ -48,9 +54,10 @@ impl Timetable {
         let grains = self.median_lag_nanos.wrapping_add(GRAIN_NANOS / 2).div_euclid(GRAIN_NANOS);
         let arrival = now.wall.0.wrapping_add(grains.wrapping_mul(GRAIN_NANOS));
         let wait = |lead| arrival.wrapping_add(nanos(lead)).wrapping_neg();
-        let leads = LEADS_MILLIS.into_iter().map(Duration::from_millis);
-        // One that follows the tick before so closely would carry little.
-        let leads = leads.filter(|&lead| lead < interval * 4 / 5);
+        // One that follows the tick before too closely would carry little.
+        let is_useful =
+            |lead: &Duration| now.monotonic < self.early_until && *lead < interval * 4 / 5;
+        let leads = EARLY_LEADS.into_iter().filter(is_useful).chain(LEADS);
         let waits = leads.map(|lead| wait(lead).rem_euclid(nanos(interval).max(1)) as u64);
         now.monotonic + Duration::from_nanos(waits.min().unwrap_or_default())
     }
@@ -61,6 +68,10 @@ impl Timetable {
 
     pub fn note_sent(&mut self, now: Duration) {
         self.last_sent = Some(now);
+    }
+
+    pub fn note_new_series(&mut self, now: Duration) {
+        self.early_until = now + EARLY_FOR;
     }
 
     pub fn note_receipt(&mut self, sent_at: Timestamp, receipt: Receipt) {
@@ -101,15 +112,23 @@ mod tests {
     #[test]
     fn a_part_leaves_in_time_for_the_first_tick_that_it_can_make() {
         let timetable = after_lags(&[5]);
-        let left =
-            [1001, 1084, 1085, 1140, 1175, 1191].map(|ready| departure(&timetable, ready, false));
-        assert_eq!(left, [1084, 1084, 1139, 1174, 1190, 1284]);
+        let left = [1001, 1134, 1135, 1177, 1191].map(|ready| departure(&timetable, ready, false));
+        assert_eq!(left, [1134, 1134, 1176, 1190, 1334]);
+    }
+
+    #[test]
+    fn and_in_time_for_a_second_trip_while_series_are_new() {
+        let mut timetable = after_lags(&[5]);
+        timetable.note_new_series(at(1000).monotonic);
+        assert_eq!([1001, 1080].map(|ready| departure(&timetable, ready, false)), [1079, 1134]);
+        timetable.note_sent(at(31_000).monotonic);
+        assert_eq!(departure(&timetable, 31_001, false), 31_134);
     }
 
     #[test]
     fn the_writers_clock_counts_however_wrong_and_one_slow_message_does_not() {
-        assert_eq!(departure(&after_lags(&[90_075, 90_075, 93_000]), 1001, false), 1014);
-        assert_eq!(departure(&after_lags(&[-90_025]), 1030, false), 1114);
+        assert_eq!(departure(&after_lags(&[90_075, 90_075, 93_000]), 1001, false), 1064);
+        assert_eq!(departure(&after_lags(&[-90_025]), 1030, false), 1164);
         let wild = Receipt { queued_at: Timestamp::MIN };
         let mut timetable = after_lags(&[]);
         timetable.note_receipt(Timestamp::MAX, wild);
