@@ -1,14 +1,21 @@
 //! A node's first requests: proving the store's conditional writes, and creating the map.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{Either, select},
+    stream,
+};
 use object_store::{ObjectStore, UpdateVersion, path::Path};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_bucket::{Bucket, Object, REFUSES_OWN_TAG, Swap, is_same};
-use treering_context::backup::{self, Backups};
-use treering_core::{Error, Result, Timestamp, nanos};
+use treering_context::{
+    archive::decode_map,
+    backup::{self, Backups},
+};
+use treering_core::{DatabaseId, Error, Result, Timestamp, nanos};
 use treering_map::{Epoch, Map, Token, check_ranges, layout};
 
 use crate::{Newcomer, manifest::Stored, upgrade};
@@ -54,18 +61,17 @@ pub struct Evidence {
 
 impl Evidence {
     pub async fn gather(bucket: &Bucket) -> Result<Self> {
-        let newest_epoch = async {
-            let mut folders = bucket.subfolders(&layout::databases()).await?;
-            folders.retain(|folder| layout::parse_database(folder).is_some());
-            folders.sort_by_key(layout::leading_number);
-            while let Some(folder) = folders.pop() {
-                if bucket.has_objects(&folder).await? {
-                    return Ok(layout::leading_number(&folder));
+        let (backups, listing) = (pin!(Backups::read(bucket)), pin!(newest_epoch(bucket)));
+        let (newest_epoch, backups) = match select(backups, listing).await {
+            Either::Left((backups, listing)) => {
+                let backups = backups?;
+                match backups.last.as_ref().filter(|last| !last.volumes().is_empty()) {
+                    Some(last) => (newest_epoch_after(bucket, last).await?, backups),
+                    None => (listing.await?, backups),
                 }
             }
-            Ok(None)
+            Either::Right((newest_epoch, backups)) => (newest_epoch?, backups.await?),
         };
-        let (newest_epoch, backups) = futures::try_join!(newest_epoch, Backups::read(bucket))?;
         let newest_token =
             if backups.has_one_put_back() { newest_token(bucket).await? } else { Token::default() };
         Ok(Self { newest_epoch, backups, newest_token })
@@ -89,6 +95,30 @@ impl Evidence {
     }
 }
 
+async fn newest_epoch(bucket: &Bucket) -> Result<Option<u64>> {
+    let mut folders = bucket.subfolders(&layout::databases()).await?;
+    folders.retain(|folder| layout::parse_database(folder).is_some());
+    folders.sort_by_key(layout::leading_number);
+    while let Some(folder) = folders.pop() {
+        if bucket.has_objects(&folder).await? {
+            return Ok(layout::leading_number(&folder));
+        }
+    }
+    Ok(None)
+}
+
+/// Looks only past a backup's epochs, since listing a long history would take a hundred requests in turn.
+async fn newest_epoch_after(bucket: &Bucket, backup: &Map) -> Result<Option<u64>> {
+    let mut newest = None;
+    for epoch in backup.epochs.last().map_or(0, |last| last.id + 1).. {
+        if !bucket.has_objects(&layout::database(DatabaseId { epoch, range: 0 })).await? {
+            break;
+        }
+        newest = Some(epoch.into());
+    }
+    Ok(newest)
+}
+
 async fn newest_token(bucket: &Bucket) -> Result<Token> {
     let folders = bucket.subfolders(&layout::databases()).await?;
     let token = async |id| match Stored::unresolved(bucket, id).await {
@@ -101,7 +131,11 @@ async fn newest_token(bucket: &Bucket) -> Result<Token> {
 }
 
 /// Reads the map, after creating it if the prefix is empty, or upgrading it if it is an old version's.
-pub async fn load_map(bucket: &Bucket, node: Newcomer, random: &mut StdRng) -> Result<Object> {
+pub async fn load_map(
+    bucket: &Bucket,
+    node: Newcomer,
+    random: &mut StdRng,
+) -> Result<(Object, Map)> {
     let evidence = Evidence::gather(bucket).await?;
     let mut has_backup = evidence.backups.is_last_upgraded();
     loop {
@@ -109,7 +143,7 @@ pub async fn load_map(bucket: &Bucket, node: Newcomer, random: &mut StdRng) -> R
             create_map(bucket, &[], random).await?;
             continue;
         };
-        let map = Map::decode(&object.bytes)?;
+        let map = decode_map(bucket, &object.bytes, None).await?;
         // Or one of them would be taken for the cure, should this map be lost.
         bucket.delete(evidence.check(&map)?).await;
         if !map.is_upgraded() {
@@ -119,7 +153,7 @@ pub async fn load_map(bucket: &Bucket, node: Newcomer, random: &mut StdRng) -> R
             backup::write(bucket, &map).await?;
             has_backup = true;
         } else {
-            return Ok(object);
+            return Ok((object, map));
         }
     }
 }
@@ -139,12 +173,12 @@ async fn create_map(
     }
     let epochs = history.iter().zip(0..).map(|(&(start, ranges), id)| {
         let start = if id == 0 { Timestamp::MIN } else { start };
-        Epoch::new(id, start, Epoch::even_firsts(ranges))
+        Epoch::new(id, start, Epoch::even_firsts(ranges)).into()
     });
     let map = Map { epochs: epochs.collect(), ..Map::empty(random.random(), random.random()) };
     Ok(match bucket.swap(&layout::map(), None, map.encode().into()).await? {
         Swap::Done(_) => true,
-        Swap::Lost(found) => Map::decode(&found.bytes)?.secret == map.secret,
+        Swap::Lost(found) => decode_map(bucket, &found.bytes, None).await?.secret == map.secret,
     })
 }
 

@@ -132,7 +132,7 @@ impl Database {
     }
 
     /// Flushes all that has been applied so far.
-    pub(super) async fn flush_all(&self) {
+    pub async fn flush_all(&self) {
         let goals = self.state.update(|state| {
             state.tables.iter_mut().for_each(TableState::flush_now);
             state.tables.each_ref().map(|table| table.applied_bytes)
@@ -144,6 +144,7 @@ impl Database {
     /// The commit that moves the replay point also lists the `gaps` that it moves past.
     pub(super) async fn flush_with_gaps(&self, signal: Signal, mut gaps: Vec<Gap>) -> Result<()> {
         let index = signal as usize;
+        self.tables[index].unpack().await?;
         let Frozen { position, sequence, has_records, caught_up } = self.freeze(index);
         // A resend must outlast the loss of these files.
         self.stream.forget_records_below(signal, position.slot);

@@ -6,9 +6,11 @@
 
 #![cfg(test)]
 
+mod archive;
 mod backup_map;
 mod erasure;
 mod files;
+mod followed_table;
 mod followers;
 mod fresh_reads;
 mod horizon;

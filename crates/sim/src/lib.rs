@@ -6,6 +6,7 @@
 
 #![cfg(test)]
 
+mod archive;
 mod audits;
 mod backups;
 mod balance;
@@ -37,9 +38,11 @@ mod mistakes;
 mod openings;
 mod overload;
 mod promotion;
+mod rate_limits;
 mod recovery;
 mod retention;
 mod scale;
+mod seeds;
 mod settings;
 mod slow_nodes;
 mod store;

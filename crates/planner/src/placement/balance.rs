@@ -10,7 +10,7 @@ use std::{
 
 use treering_map::{Holding, Lease, Map, MemberId, Placement, Token};
 
-use super::{SETTLE_IN, Writers, is_warm, loads::Loads, moves::Moves};
+use super::{JOINING_FOR, SETTLE_IN, Writers, loads::Loads, moves::Moves, successor};
 use crate::{Roster, leases::may_follow};
 
 /// An owner's databases, counting those that are on their way to it but not those leaving it.
@@ -77,8 +77,14 @@ impl<'a> Balancer<'a> {
 
     /// Finds an owner for each vacant database of an epoch, and hands each leaver's over.
     pub fn fill(&mut self, map: &mut Map, index: usize) {
+        let epoch = &map.epochs[index];
+        if epoch.is_archived() || self.roster.leaving_archive.contains(&epoch.id) {
+            return;
+        }
         let needs_one = |holding: Holding| match holding {
-            Holding::Owned { lease, is_moving: false, .. } => map.members[&lease.member].leaving,
+            Holding::Owned { lease, is_moving: false, .. } => {
+                map.members[&lease.member].leaving && !self.roster.is_flushing(lease.member)
+            }
             other => other == Holding::Vacant,
         };
         let mut needy: Vec<_> = map.databases_of(index).filter(|d| needs_one(d.holding)).collect();
@@ -90,12 +96,9 @@ impl<'a> Balancer<'a> {
             && weights.iter().all(|&weight| weight == weights[0]);
         let first_owners = is_new.then(|| self.first_owners(map, index));
         needy.sort_by_key(|database| Reverse(weights[database.id.range as usize]));
-        for Placement { id, holding, .. } in needy {
+        for database @ Placement { id, holding, .. } in needy {
             let range = id.range as usize;
-            let can_take = |&member: &MemberId| {
-                self.roster.stays(map, member) && is_warm(map, self.roster, id, member)
-            };
-            let standby = holding.standby().map(|lease| lease.member).filter(can_take);
+            let standby = successor(map, self.roster, &database);
             let first = first_owners.as_ref().map(|owners| owners[range]);
             let Some(member) = standby.or(first).or_else(|| self.lightest(|_| true)) else {
                 return;
@@ -164,8 +167,10 @@ impl<'a> Balancer<'a> {
         let weights = self.weigh(map, index);
         let weight = |database: &Placement| weights[database.id.range as usize];
         let mean = weights.iter().sum::<u64>() / self.owners.len().max(1) as u64;
-        let may_take =
-            |own: &Share| own.steady_for.0 >= SETTLE_IN && (evens || own.weight_in_epoch == 0);
+        let may_take = |own: &Share| match evens {
+            true => own.steady_for.0 >= SETTLE_IN,
+            false => own.steady_for.0 >= JOINING_FOR && own.weight_in_epoch == 0,
+        };
         if self.lightest(may_take).is_none() {
             return;
         }
