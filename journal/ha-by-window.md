@@ -136,11 +136,30 @@ One of 240 random pairs with scrapes of 2 minutes showed a false reset, and its 
 
 It then passed 2,000 seeds.
 
-## What is left
+## A label change under a skew cannot be decided
 
-Under a skew of over a minute, a label change shows both series for as long as the skew. With right clocks, a replica whose service discovery is 90 s ahead of the other's
-sends the same samples. There each series has 90 s in which only one replica has it, and no hole may pass a minute, so both must show.
-`replicas_that_date_a_change_over_a_minute_apart_each_show_what_they_scraped` builds the two histories.
+If the replicas' clocks differ by `d`, over a minute, a label change shows both series for `d`. That was listed as a wrong answer. But these two histories send the same samples:
 
-A second reader found that this is forced only past 120 s. Below that, each series could give up half of the overlap and leave no hole of over a minute. So there it is a choice, and stays a known issue.
-The promise that a raw listing never steps back under skew is withdrawn.
+| | A wrong clock | A rolling deploy across a partition |
+| --- | --- | --- |
+| Clocks | b's is `d` behind | Both are right |
+| What runs | The old version until `T`, and then the new | The old until `T`, and the new from `T - d` |
+| Replica a scrapes | All of it | The old. It reaches the new from `T` |
+| Replica b scrapes | All of it | The new. It loses the old at `T - d`, and writes a stale marker |
+| Both send | a: old until `T`, then new. b: old until `T - d`, then new | The same |
+| `count(build)` from `T - d` to `T` is truly | **1** | **2** |
+
+They also arrive at the same times, if b's remote write lags by `d` in the second. So no rule is right for both, whatever it stores or elects.
+`replicas_that_date_a_change_over_a_minute_apart_each_show_what_they_scraped` builds both for 75, 90 and 180 s, compares their samples, and checks every second against the second one's truth.
+
+| Rule | Wrong for |
+| --- | --- |
+| **Believe the timestamps** | The first history, whose sender misdated its samples |
+| Date a series' beginning and end by the first replica, if the other's are within 3 minutes. Or elect one replica | The second, where nobody erred. `up{version="new"}` is absent for up to 3 minutes, though its samples were acknowledged and rightly dated |
+| Give each series half of the overlap | The second, by `d / 2` for each series. An earlier reader proposed it, since it leaves no hole of over a minute while `d` is under 120 s. It still answers 1 for 2 |
+| Measure the skew from other series' values | Heaps and other periodic gauges, as in 0.4.0. A constant such as `build` gives no clue |
+
+Only the first rule is right whenever the input is. It is now the product's stated rule, and no longer a known issue. The promise about clocks that are 90 s wrong is about Treering's nodes, and no node's clock enters this choice.
+The earlier argument used a second history in which one replica merely learned of the change early. That proved nothing, since one version ran at a time there too.
+
+For the same reason, a raw listing of a counter can step back at a switch under skew.

@@ -613,27 +613,42 @@ async fn with_right_clocks_an_instant_selector_never_goes_back_to_an_older_sampl
     }
 }
 
-/// A skew of 90 s gives the same samples as right clocks do if one replica learns of the change 90 s
-/// before the other. Each then has a series that the other lacks, and neither may have a hole.
+/// The series of two versions, from when each replica could scrape each and from its clock.
+fn versions_scraped(replicas: [([Range<i64>; 2], i64); 2]) -> Data {
+    let mut all = Data::new();
+    for (name, (versions, skew_ms)) in ["a", "b"].into_iter().zip(replicas) {
+        for (version, scraped) in ["old", "new"].into_iter().zip(versions) {
+            let sample = |date: i64| match date - skew_ms {
+                time if scraped.contains(&time) => Some((date, Sample::Float(1.0))),
+                time if time == scraped.end => Some((date, Sample::Float(STALE_NAN))),
+                _ => None,
+            };
+            let labels = [("__name__", "build"), ("version", version), ("__replica__", name)];
+            let samples = (0..15 * MINUTE).step_by(15_000).filter_map(sample);
+            all.push((Labels::from_pairs(labels), samples.collect()));
+        }
+    }
+    all
+}
+
+/// Two histories send the same samples, though one version ran at a time in the first and both did
+/// in the second. The answer is that of the one whose clocks are right (`journal/ha-by-window.md`).
 #[tokio::test]
 async fn replicas_that_date_a_change_over_a_minute_apart_each_show_what_they_scraped() {
-    let mut world = skewed(Vec::new(), vec![10 * MINUTE]);
-    let versions = |world: &World, replica: &str| {
-        let of_replica = |own: &Labels| own.get("__replica__") == Some(replica);
-        let all = world.data().into_iter();
-        let all = all.filter(|own| of_replica(&own.0) && own.0.get("version").is_some());
-        let seconds = |(labels, samples): (Labels, Vec<(i64, Sample)>)| {
-            let inside = samples.into_iter().filter(|own| (0..15 * MINUTE).contains(&own.0));
-            (labels, Vec::from_iter(inside.map(|own| own.0 / 1000)))
-        };
-        Vec::from_iter(all.map(seconds))
-    };
-    let (local, under_skew) = (store(&world.data(), Layout::Head).await, versions(&world, "b"));
-    (world.replicas[1].skew_ms, world.deploys[0]) = (0, 10 * MINUTE - 90_000);
-    assert_eq!(versions(&world, "b"), under_skew);
-    for (time, count) in ask(&local, "count(build)", Timing::range(MINUTE, 15 * MINUTE, 7000)).await
-    {
-        let both_scraped = (10 * MINUTE - 83_000..=10 * MINUTE).contains(&time);
-        assert_eq!(count, if both_scraped { 2.0 } else { 1.0 }, "at {time}");
+    for apart_ms in [75_000, 90_000, 180_000] {
+        let (early, late, end) = (10 * MINUTE - apart_ms, 10 * MINUTE, 30 * MINUTE);
+        let changed_once = [0..late, late..end];
+        let wrong_clock = versions_scraped([(changed_once.clone(), 0), (changed_once, -apart_ms)]);
+        // While both versions run, each replica can reach only one of them.
+        let running = [0..late, early..end];
+        let right_clocks =
+            versions_scraped([([0..late, late..end], 0), ([0..early, early..end], 0)]);
+        assert_eq!(format!("{wrong_clock:?}"), format!("{right_clocks:?}"));
+
+        let local = store(&right_clocks, Layout::Head).await;
+        let count = |time| (time, running.iter().filter(|own| own.contains(&time)).count() as f64);
+        let truth = Vec::from_iter((MINUTE..15 * MINUTE).step_by(1000).map(count));
+        let steps = Timing::range(MINUTE, 15 * MINUTE - 1, 1000);
+        assert_eq!(ask(&local, "count(build)", steps).await, truth);
     }
 }
