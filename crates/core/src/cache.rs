@@ -172,6 +172,12 @@ impl Cache {
         self.0.authors.get().map(|authors| &**authors)
     }
 
+    /// An entry of this size fits, whatever written files take.
+    pub fn largest_entry_bytes(&self) -> u64 {
+        let least = self.0.capacity_bytes.load(Ordering::Relaxed) / 100 * (100 - WRITTEN_PERCENT);
+        least / SHARDS as u64 / 10 * 9
+    }
+
     /// Evicts what no longer fits.
     pub fn resize(&self, capacity_bytes: u64) {
         self.0.capacity_bytes.store(capacity_bytes, Ordering::Relaxed);
@@ -253,7 +259,7 @@ impl Cache {
         self.0.memory.get(&Slot::of::<T>(object, extent)).map(Entry::value)
     }
 
-    pub(crate) fn insert<T: Weigh>(&self, object: u128, extent: Extent, value: Arc<T>) {
+    pub fn insert<T: Weigh>(&self, object: u128, extent: Extent, value: Arc<T>) {
         self.0.memory.insert(Slot::of::<T>(object, extent), Entry::new(value));
     }
 

@@ -102,6 +102,10 @@ impl Files {
         FileWriter { files: self.clone(), stem, next: AtomicU64::new(0) }
     }
 
+    pub fn cache(&self) -> &Cache {
+        &self.cache
+    }
+
     pub fn path(&self, file: &FileMeta) -> Path {
         self.folder.clone().join(file.name.as_str())
     }

@@ -188,9 +188,7 @@ static CONTROLS: [Control; 128] = {
     all
 };
 
-/// Appends a chain's floats in `window`. This is the inner loop of every
-/// query about the present, so it keeps the value as an integer, and has no branch that varies
-/// within a series.
+/// Appends a whole chain's floats in `window`.
 #[inline]
 pub fn append_floats(
     codes: &[u8],
@@ -199,50 +197,82 @@ pub fn append_floats(
     times: &mut Vec<i64>,
     values: &mut Vec<f64>,
 ) {
-    let word = |at: usize| codes[at..].first_chunk().map_or(0, |own| u64::from_le_bytes(*own));
-    let (end, start) = (codes.len().saturating_sub(PADDING.len()), times.len());
-    times.reserve(end);
-    values.reserve(end);
-    let mut slots = times.spare_capacity_mut().iter_mut().zip(values.spare_capacity_mut());
-    let (mut at, mut count, mut time_ms, mut step_ms) = (0, 0, 0i64, 0i64);
-    let (mut integer, mut bits) = (0i64, 0u64);
-    while at < end {
-        let (byte, control) = (codes[at], &CONTROLS[usize::from(codes[at] & !FLAG)]);
-        let step = unzigzag(word(at + 1) & control.time_mask);
-        let payload = word(at + 1 + usize::from(control.time_bytes)) & control.value_mask;
-        at += usize::from(control.all_bytes);
-        if byte & FLAG == 0 {
-            step_ms = step_ms.wrapping_add(step);
-            time_ms = time_ms.wrapping_add(step_ms);
-        } else {
-            std::hint::cold_path();
-            (time_ms, step_ms, integer, bits) = (base_ms.wrapping_add(step), 0, 0, 0);
+    Decoder::default().append(codes, base_ms, window, (times, values));
+}
+
+/// The last sample that was read of a chain, from which the next code is measured.
+#[derive(Clone, Copy, Default)]
+pub struct Decoder {
+    time_ms: i64,
+    step_ms: i64,
+    integer: i64,
+    bits: u64,
+}
+
+impl Decoder {
+    /// Appends the floats in `window` of a chain's next codes, and says whether any was a histogram.
+    ///
+    /// This is the inner loop of every query about the present, so it keeps the value as an integer,
+    /// and has no branch that varies within a series.
+    #[inline(always)]
+    pub fn append(
+        &mut self,
+        codes: &[u8],
+        base_ms: i64,
+        window: Millis,
+        (times, values): (&mut Vec<i64>, &mut Vec<f64>),
+    ) -> bool {
+        let word = |at: usize| codes[at..].first_chunk().map_or(0, |own| u64::from_le_bytes(*own));
+        let (end, start) = (codes.len().saturating_sub(PADDING.len()), times.len());
+        times.reserve(end);
+        values.reserve(end);
+        let mut slots = times.spare_capacity_mut().iter_mut().zip(values.spare_capacity_mut());
+        let (mut at, mut count, mut has_histograms) = (0, 0, false);
+        let Self { mut time_ms, mut step_ms, mut integer, mut bits } = *self;
+        while at < end {
+            let (byte, control) = (codes[at], &CONTROLS[usize::from(codes[at] & !FLAG)]);
+            let step = unzigzag(word(at + 1) & control.time_mask);
+            let payload = word(at + 1 + usize::from(control.time_bytes)) & control.value_mask;
+            at += usize::from(control.all_bytes);
+            if byte & FLAG == 0 {
+                step_ms = step_ms.wrapping_add(step);
+                time_ms = time_ms.wrapping_add(step_ms);
+            } else {
+                std::hint::cold_path();
+                (time_ms, step_ms, integer, bits) = (base_ms.wrapping_add(step), 0, 0, 0);
+            }
+            if byte & 31 == HISTOGRAM {
+                std::hint::cold_path();
+                let mut rest = Cursor(&codes[at..]);
+                at = rest.bytes().map_or(end, |_| codes.len() - rest.0.len());
+                has_histograms = true;
+                continue;
+            } else if control.value_mask == u64::MAX {
+                (integer, bits) = (f64::from_bits(payload) as i64, payload);
+            } else {
+                integer = integer.wrapping_add(unzigzag(payload)).wrapping_add(control.rise);
+                bits = std::hint::select_unpredictable(
+                    byte & 31 == 0,
+                    bits,
+                    (integer as f64).to_bits(),
+                );
+            }
+            if window.contains(time_ms)
+                && let Some((time, value)) = slots.next()
+            {
+                time.write(time_ms);
+                value.write(f64::from_bits(bits));
+                count += 1;
+            }
         }
-        if byte & 31 == HISTOGRAM {
-            std::hint::cold_path();
-            let mut rest = Cursor(&codes[at..]);
-            at = rest.bytes().map_or(end, |_| codes.len() - rest.0.len());
-            continue;
-        } else if control.value_mask == u64::MAX {
-            (integer, bits) = (f64::from_bits(payload) as i64, payload);
-        } else {
-            integer = integer.wrapping_add(unzigzag(payload)).wrapping_add(control.rise);
-            bits =
-                std::hint::select_unpredictable(byte & 31 == 0, bits, (integer as f64).to_bits());
+        assert_eq!(values.len(), start);
+        // SAFETY: both lists had `start` items, and the first `count` spare slots of each were written.
+        unsafe {
+            times.set_len(start + count);
+            values.set_len(start + count);
         }
-        if window.contains(time_ms)
-            && let Some((time, value)) = slots.next()
-        {
-            time.write(time_ms);
-            value.write(f64::from_bits(bits));
-            count += 1;
-        }
-    }
-    assert_eq!(values.len(), start);
-    // SAFETY: both lists had `start` items, and the first `count` spare slots of each were written.
-    unsafe {
-        times.set_len(start + count);
-        values.set_len(start + count);
+        *self = Self { time_ms, step_ms, integer, bits };
+        has_histograms
     }
 }
 

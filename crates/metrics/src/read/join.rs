@@ -78,6 +78,8 @@ impl Pass {
 pub struct Joined {
     /// By series, in the order of their ids, and then by replica, recorder, source and age.
     pub hits: Vec<Hit>,
+    /// Each series' hash, by its number, and the position that its first hit had.
+    pub hashes: Vec<([u64; 2], u32)>,
     labels: String,
     /// Where each text of labels ends.
     label_ends: Vec<u32>,
@@ -201,10 +203,11 @@ impl Joined {
 
 impl<'a> Joiner<'a> {
     fn new(plan: &'a Plan, pass: Pass) -> Self {
-        let (hits, labels, label_ends) = Default::default();
+        let (hits, hashes, labels, label_ends) = Default::default();
         let charge = Charge::new(&plan.query);
         let joined = Joined {
             hits,
+            hashes,
             labels,
             label_ends,
             pass,
@@ -428,7 +431,7 @@ impl<'a> Joiner<'a> {
             };
             joined.hits = joined.hits.into_iter().flat_map(with_orphans).collect();
         }
-        joined
+        Joined { hashes: self.hashes, ..joined }
     }
 }
 

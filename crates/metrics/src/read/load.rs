@@ -8,8 +8,8 @@ use futures::future::try_join_all;
 use treering_core::{Charge, Result};
 
 use super::{
-    Part,
     join::{Hit, Joined},
+    part::StoredPart,
     plan::Plan,
     source::Segments,
     windows::Windows,
@@ -152,7 +152,7 @@ impl Load {
         Ok(Arc::new(self))
     }
 
-    pub async fn into_parts(self) -> Result<Vec<Part>> {
+    pub async fn into_parts(self) -> Result<Vec<StoredPart>> {
         let load = self.fetch().await?;
         // Format 1 orders its series otherwise than other databases, so each part opens most blocks.
         let sources = &load.selected.plan.sources;
@@ -160,7 +160,7 @@ impl Load {
         let each = MIN_PART_WEIGHT.max(BLOCKS_PER_PART * load.opened_weight);
         let count = if is_mixed { 1 } else { (load.weight / each).round() as usize };
         let pieces = load.selected.cut(load.hits.clone(), count).into_iter();
-        Ok(pieces.map(|hits| Part::new(load.clone(), hits)).collect())
+        Ok(pieces.map(|hits| StoredPart::new(load.clone(), hits)).collect())
     }
 }
 

@@ -4,6 +4,7 @@
 //! labels are matched and [`Joined`] into series. Their samples are fetched in [`Load`]s, ahead of
 //! need, and each load is shared by the [`Part`]s that decode it, one series at a time.
 
+mod hot;
 mod join;
 mod labels;
 mod load;
@@ -23,12 +24,15 @@ use futures::{
 };
 use treering_core::{KeySet, METRIC_NAME, Matcher, Result, Shard, Tenant, TimeRange, budget};
 
+use hot::{HotPart, HotReader};
 use join::{Joined, Pass};
 pub use labels::{label_names, label_values, series};
 use load::Load;
-pub use part::{Part, Replica, Series, SeriesReader};
-use plan::Plan;
+pub use part::{Replica, Series};
+use part::{StoredPart, StoredReader};
+use plan::{Plan, Selector};
 pub(crate) use presence::stored as find_stored;
+use source::Scope;
 pub use windows::Windows;
 
 use crate::table::Detail;
@@ -63,10 +67,59 @@ pub async fn select(
     time: TimeRange,
     needs: Needs,
 ) -> Result<BoxStream<'static, Result<Part>>> {
-    Ok(parts(Arc::new(Plan::new(shard, matchers, time, Detail::All, needs).await?)))
+    let selector = Selector::new(shard, matchers, time);
+    let snapshots = selector.snapshots(Detail::All).await?;
+    if let Some(parts) = hot::select(&selector, &snapshots, needs.labels.as_deref()).boxed().await {
+        return Ok(stream::iter(parts).map(|own| Ok(Part::Hot(own))).boxed());
+    }
+    let plan = Plan::of(selector, Scope::all_of(snapshots), Detail::All, needs).await?;
+    Ok(parts(Arc::new(plan)).map_ok(Part::Stored).boxed())
 }
 
-fn parts(plan: Arc<Plan>) -> BoxStream<'static, Result<Part>> {
+/// Some whole series.
+pub enum Part {
+    Stored(StoredPart),
+    Hot(HotPart),
+}
+
+/// Gives a part's series, in no order. Each has a sample in the range.
+pub enum SeriesReader<'a> {
+    Stored(Box<StoredReader<'a>>),
+    Hot(HotReader<'a>),
+}
+
+impl Part {
+    /// Whether it is so little work that a task of its own would cost more than it could save.
+    pub fn is_small(&self) -> bool {
+        !matches!(self, Self::Stored(part) if !part.is_small())
+    }
+
+    pub fn read(&self) -> SeriesReader<'_> {
+        match self {
+            Self::Stored(part) => SeriesReader::Stored(part.read().into()),
+            Self::Hot(part) => SeriesReader::Hot(part.read()),
+        }
+    }
+}
+
+impl SeriesReader<'_> {
+    /// It yields now and then, so that its caller need not.
+    #[inline]
+    pub async fn next(&mut self) -> Result<Option<Series<'_>>> {
+        match self {
+            Self::Stored(reader) => reader.next().await,
+            Self::Hot(reader) => {
+                if let Some(series) = reader.next() {
+                    return Ok(Some(series));
+                }
+                budget::give_way().await;
+                Ok(None)
+            }
+        }
+    }
+}
+
+fn parts(plan: Arc<Plan>) -> BoxStream<'static, Result<StoredPart>> {
     let slices = plan.slices();
     let is_alone = slices.len() == 1;
     let slice = move |prefixes| Slice { plan: plan.clone(), prefixes, pass: Pass::ALL };

@@ -30,7 +30,7 @@ const BYTES_PER_WEIGHT: usize = 24;
 const MAX_REPLICAS: usize = 1000;
 
 /// Some series, fetched but not decoded.
-pub struct Part {
+pub struct StoredPart {
     load: Arc<Load>,
     hits: Range<usize>,
 }
@@ -43,12 +43,24 @@ pub struct Series<'a> {
     pub labels_number: u32,
     pub times: &'a [i64],
     pub values: &'a [f64],
+    /// There are several, and none is less than the one before. So none is a stale marker, which is a NaN.
+    pub never_falls: bool,
     /// The floats that summaries stand for, in rising time. Empty unless those were allowed.
     pub skipped: &'a [Skipped],
     pub histogram_times: &'a [i64],
     pub histograms: &'a [Histogram],
     /// The samples above are those of the first replica by name that has any. These are the others'.
     pub others: &'a [Replica],
+}
+
+/// What files have of a series, which may be nothing.
+pub struct InFiles<'a> {
+    pub hits: &'a [Hit],
+    pub hash: [u64; 2],
+    pub labels: LabelsRef<'a>,
+    pub times: &'a [i64],
+    pub values: &'a [f64],
+    pub has_histograms: bool,
 }
 
 /// The samples of one member of an HA pair.
@@ -68,6 +80,7 @@ impl Series<'_> {
             self.others.iter().map(|Replica { times, values, histogram_times, histograms }| Self {
                 times,
                 values,
+                never_falls: never_falls(values),
                 histogram_times,
                 histograms,
                 others: &[],
@@ -77,8 +90,7 @@ impl Series<'_> {
     }
 }
 
-/// Gives whole series, in no order. Each has a sample in the range.
-pub struct SeriesReader<'a> {
+pub struct StoredReader<'a> {
     selected: &'a Selected,
     load: Arc<Load>,
     hits: &'a [Hit],
@@ -133,19 +145,27 @@ struct Buffers {
     histograms: Pieces<Flat>,
 }
 
-impl Part {
+impl StoredPart {
     pub(super) fn new(load: Arc<Load>, hits: Range<usize>) -> Self {
         Self { load, hits }
     }
 
-    /// Whether it is so little work that a task of its own would cost more than it could save.
     pub fn is_small(&self) -> bool {
         self.load.is_small()
     }
 
-    pub fn read(&self) -> SeriesReader<'_> {
+    /// For [`StoredReader::next_in_files`], unless replicas, rules or erasures decide what a series shows.
+    pub fn read_files(&self) -> Option<StoredReader<'_>> {
+        let mut reader = self.read();
+        reader.readers.iter_mut().for_each(|own| own.unflushed = None);
+        let Selected { plan, joined, .. } = reader.selected;
+        let is_plain = reader.hits.iter().all(|hit| hit.replica == 0);
+        (is_plain && !plan.has_revisions && joined.holes.is_empty()).then_some(reader)
+    }
+
+    pub fn read(&self) -> StoredReader<'_> {
         let selected = &*self.load.selected;
-        SeriesReader {
+        StoredReader {
             selected,
             load: self.load.clone(),
             hits: &selected.joined.hits[self.hits.clone()],
@@ -187,8 +207,8 @@ impl<'a> Readers<'a> {
     }
 }
 
-impl<'a> SeriesReader<'a> {
-    /// It yields now and then, so that its caller need not.
+impl<'a> StoredReader<'a> {
+    #[inline]
     pub async fn next(&mut self) -> Result<Option<Series<'_>>> {
         loop {
             if self.turn_weight >= TURN_WEIGHT {
@@ -218,6 +238,24 @@ impl<'a> SeriesReader<'a> {
                 return self.show(first.labels).map(Some);
             }
         }
+    }
+
+    pub fn next_in_files(&mut self) -> Result<Option<InFiles<'_>>> {
+        let Some(hits) = self.hits.chunk_by(|a, b| a.series == b.series).next() else {
+            return Ok(None);
+        };
+        (self.hits, self.longest.weight) = (&self.hits[hits.len()..], 0);
+        self.read_stored(hits)?;
+        let (Buffers { floats, histograms }, joined) = (&mut self.series, &self.selected.joined);
+        floats.sort();
+        Ok(Some(InFiles {
+            hits,
+            hash: joined.hashes[hits[0].series as usize].0,
+            labels: joined.labels(hits[0].labels),
+            times: &floats.times,
+            values: &floats.values,
+            has_histograms: !histograms.times.is_empty(),
+        }))
     }
 
     /// Lets the cache misses of the next series' unflushed samples overlap.
@@ -394,12 +432,18 @@ impl<'a> SeriesReader<'a> {
             labels_number,
             times: &floats.times,
             values: &floats.values,
+            never_falls: never_falls(&floats.values),
             skipped: &floats.skipped,
             histogram_times: &histograms.times,
             histograms: &self.histograms,
             others: &self.others,
         })
     }
+}
+
+#[inline]
+fn never_falls(values: &[f64]) -> bool {
+    values.array_windows().fold(values.len() > 1, |all, [before, now]| all & (before <= now))
 }
 
 fn unflatten(flat: &[f64]) -> Result<Histogram> {

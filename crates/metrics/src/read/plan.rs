@@ -5,11 +5,14 @@ use std::sync::Arc;
 use futures::{future::try_join_all, stream::BoxStream};
 use tokio::sync::OnceCell;
 use treering_core::{
-    Extent, Key, KeyRange, KeySet, Labels, LabelsRef, Matcher, Query, Result, Shard, TimeRange,
-    Weigh, re2::MatchPacer,
+    Extent, Key, KeyRange, KeySet, Labels, LabelsRef, Matcher, Query, Result, Shard, Signal,
+    Snapshot, TimeRange, Weigh, re2::MatchPacer,
 };
 
-use super::{Needs, Part, Windows, join, select, selector_keys, source::Source};
+use super::{
+    Needs, Part, Windows, join, select, selector_keys,
+    source::{Scope, Source},
+};
 use crate::{
     codec::dictionary::Dictionary,
     id::Id,
@@ -18,7 +21,7 @@ use crate::{
     recorded::{MAX_REVISIONS, RECORDED_BY, Recorder},
     replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels},
     samples::Millis,
-    table::Detail,
+    table::{Detail, Unflushed},
 };
 
 /// Large, since each slice makes requests of its own to every file.
@@ -26,6 +29,31 @@ const MAX_SLICE_SERIES: usize = 256 << 10;
 const TYPICAL_LABELS_BYTES: usize = 256;
 const TYPICAL_LABEL_BYTES: usize = 24;
 const NANOS_PER_MILLI: i64 = 1_000_000;
+
+/// What is asked of a shard, in the terms of the store.
+#[derive(Clone)]
+pub struct Selector {
+    pub shard: Shard,
+    pub matchers: Vec<Matcher>,
+    pub time: TimeRange,
+}
+
+impl Selector {
+    pub fn new(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Self {
+        let matchers = shard.query.stored_matchers(matchers);
+        let keys = matchers.as_ref().map(|own| selector_keys(shard.query.tenant(), own));
+        let matchers = matchers.unwrap_or_default().to_vec();
+        Self { shard: shard.within(&keys.unwrap_or_default()), matchers, time }
+    }
+
+    pub async fn snapshots(&self, detail: Detail) -> Result<Vec<Snapshot>> {
+        let Self { shard, matchers, time } = self;
+        if shard.keys.is_empty() || time.is_empty() {
+            return Ok(Vec::new());
+        }
+        shard.snapshots(Signal::Metrics, *time, Unflushed::request(matchers, detail)).await
+    }
+}
 
 pub struct Plan {
     pub query: Query,
@@ -90,15 +118,24 @@ impl Plan {
         detail: Detail,
         needs: Needs,
     ) -> Result<Self> {
-        let matchers = shard.query.stored_matchers(matchers);
-        let keys = matchers.as_ref().map(|own| selector_keys(shard.query.tenant(), own));
-        let (shard, matchers) =
-            (shard.within(&keys.unwrap_or_default()), &matchers.unwrap_or_default());
+        let selector = Selector::new(shard, matchers, time);
+        let snapshots = selector.snapshots(detail).await?;
+        Self::of(selector, Scope::all_of(snapshots), detail, needs).await
+    }
+
+    pub async fn of(
+        selector: Selector,
+        snapshots: Vec<(Snapshot, Scope)>,
+        detail: Detail,
+        needs: Needs,
+    ) -> Result<Self> {
+        let sources = Source::open_all(&selector, snapshots, detail).await?;
+        let Selector { shard, matchers, time } = selector;
         Ok(Self {
-            sources: Source::open_all(&shard, matchers, time, detail).await?,
-            merges_replicas: !ReplicaLabels::default().are_named_in(matchers),
-            is_raw: Recorder::is_named_in(matchers),
-            matchers: matchers.to_vec(),
+            sources,
+            merges_replicas: !ReplicaLabels::default().are_named_in(&matchers),
+            is_raw: Recorder::is_named_in(&matchers),
+            matchers,
             query: shard.query.clone(),
             shown: Millis::within(time),
             has_revisions: false,

@@ -1,14 +1,14 @@
 //! One database as a query sees it: the files that can hold its keys and times.
 
-use std::ops::RangeBounds;
+use std::ops::{Range, RangeBounds};
 
 use futures::future::try_join_all;
 use treering_core::{
-    Charge, Erased, FileList, FileMeta, Files, Key, KeyRange, KeySet, Labels, LabelsRef, Matcher,
-    Result, Shard, Signal, Snapshot, TimeRange,
+    Charge, DatabaseId, Erased, FileList, FileMeta, Files, Key, KeyRange, KeySet, Labels,
+    LabelsRef, Matcher, Result, Shard, Snapshot, TimeRange,
 };
 
-use super::selector_keys;
+use super::{plan::Selector, selector_keys};
 use crate::{
     codec::Value,
     engine::KINDS,
@@ -21,7 +21,23 @@ use crate::{
     table::{Detail, NewSeries, Unflushed},
 };
 
+/// Which of a database's series are looked for.
+#[derive(Clone)]
+pub struct Scope {
+    /// Those whose labels are in files.
+    pub has_stored: bool,
+    /// Of the others, only those at these places of each generation.
+    pub rows: Option<Vec<Range<u32>>>,
+}
+
+impl Scope {
+    pub fn all_of(snapshots: Vec<Snapshot>) -> Vec<(Snapshot, Self)> {
+        snapshots.into_iter().map(|own| (own, Self { has_stored: true, rows: None })).collect()
+    }
+}
+
 pub struct Source {
+    pub database: DatabaseId,
     pub window: Millis,
     pub erased: Erased,
     /// A series that lived at no such time has no sample in the window.
@@ -53,20 +69,14 @@ pub struct Segments {
 impl Source {
     /// Opens the databases that have samples in the range, oldest epoch first.
     pub async fn open_all(
-        shard: &Shard,
-        matchers: &[Matcher],
-        time: TimeRange,
+        Selector { shard, matchers, time }: &Selector,
+        snapshots: Vec<(Snapshot, Scope)>,
         detail: Detail,
     ) -> Result<Vec<Self>> {
-        if shard.keys.is_empty() || time.is_empty() {
-            return Ok(Vec::new());
-        }
-        let snapshots =
-            shard.snapshots(Signal::Metrics, time, Unflushed::request(matchers, detail)).await?;
         let wanted = terms::Wanted::new(shard.query.tenant(), matchers);
         let opens = snapshots
             .into_iter()
-            .map(|own| Self::open(own, shard, matchers, (time, detail), &wanted));
+            .map(|own| Self::open(own, shard, matchers, (*time, detail), &wanted));
         Ok(try_join_all(opens.collect::<Vec<_>>()).await?.into_iter().flatten().collect())
     }
 
@@ -86,7 +96,7 @@ impl Source {
     }
 
     async fn open(
-        snapshot: Snapshot,
+        (snapshot, scope): (Snapshot, Scope),
         Shard { query, keys, .. }: &Shard,
         matchers: &[Matcher],
         (time, detail): (TimeRange, Detail),
@@ -95,7 +105,7 @@ impl Source {
         let shared_families = shared_families(keys, snapshot.bounds.keys);
         let keys = keys.clip(snapshot.bounds.keys);
         let mut unflushed = Unflushed::open(&snapshot, query.tenant(), matchers, &keys)?;
-        let Snapshot { bounds, files, list, mut erased, .. } = snapshot;
+        let Snapshot { database, bounds, files, list, mut erased, .. } = snapshot;
         erased.erasures.retain(|own| {
             !selector_keys(query.tenant(), &own.subject.matchers).intersect(&keys).is_empty()
         });
@@ -110,19 +120,22 @@ impl Source {
                 && !Mark::holds(file)
         };
         let needed = (0..list.len()).filter(|&position| is_needed(&list[position]));
-        let (mut sample_files, label_files): (Vec<_>, Vec<_>) =
+        let (mut sample_files, mut label_files): (Vec<_>, Vec<_>) =
             needed.partition(|&position| holds_samples(&list[position]));
+        label_files.retain(|_| scope.has_stored);
         let read = (sample_files.len() + label_files.len()) as u64;
         query.record(|stats| {
             stats.files_read += read;
             stats.files_pruned += list.len() as u64 - read;
         });
-        if detail != Detail::None && unflushed.is_empty() && sample_files.is_empty() {
+        // A reader that names rows goes on to read what their generations gain.
+        let is_final = scope.rows.as_ref().is_none_or(Vec::is_empty);
+        if detail != Detail::None && is_final && unflushed.is_empty() && sample_files.is_empty() {
             return Ok(None);
         }
         sample_files.sort_by_key(|&position| std::cmp::Reverse(list[position].sequence));
 
-        let new_series = unflushed.new_series().await;
+        let new_series = unflushed.new_series(scope.rows).await;
         let mut charge = Charge::new(query);
         charge.add(unflushed.memory_bytes())?;
         let label_files = label_files.iter().map(|&position| &list[position]);
@@ -131,6 +144,7 @@ impl Source {
             || label_files.iter().any(|file| segment::notes(file).has_ungrouped);
         let labels = Segment::open_labels(&files, label_files, (&prefixes, lives), wanted).await?;
         Ok(Some(Self {
+            database,
             shared_families,
             window,
             erased,

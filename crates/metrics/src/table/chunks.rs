@@ -135,14 +135,26 @@ impl Chunks {
     /// Replaces `out` with a chain's codes up to `tail`, and padding.
     #[inline]
     pub fn copy(&self, tail: Tail, out: &mut Vec<u8>) {
+        self.copy_after(Tail::default(), tail, out);
+    }
+
+    /// The same, without the codes that it had at `read`.
+    #[inline(always)]
+    pub fn copy_after(&self, read: Tail, tail: Tail, out: &mut Vec<u8>) {
         out.clear();
-        let (mut number, mut start) = (tail.first_line, FIRST_OFFSET);
+        let (mut number, mut start) = match read.is_started() {
+            true => (read.end / LINE_BYTES, read.end % LINE_BYTES),
+            false => (tail.first_line, FIRST_OFFSET),
+        };
         while tail.is_started() {
             let words = self.line(number).each_ref().map(|word| word.load(Ordering::Relaxed));
             let (bytes, before) = (words.map(u32::to_le_bytes), out.len());
             match start {
                 0 => out.extend_from_slice(bytes.as_flattened()),
-                _ => out.extend_from_slice(&bytes.as_flattened()[FIRST_OFFSET as usize..]),
+                FIRST_OFFSET => {
+                    out.extend_from_slice(&bytes.as_flattened()[FIRST_OFFSET as usize..])
+                }
+                _ => out.extend_from_slice(&bytes.as_flattened()[start as usize..]),
             }
             let is_last = number == tail.end / LINE_BYTES;
             let end = if is_last { tail.end % LINE_BYTES } else { LINK_OFFSET };
@@ -194,6 +206,16 @@ impl ChunkReader<'_> {
         let line =
             self.entries.candidates(probe(id)).find(|&line| self.chunks.id_at(line) == id)?;
         Some(self.chunks.published(line)).filter(|tail| tail.is_started())
+    }
+
+    /// The same, if it is more than was `read`. It asks for the line where the rest begins.
+    #[inline]
+    pub fn grown(&self, id: Id, read: Tail) -> Option<Tail> {
+        if !read.is_started() {
+            return self.find(id);
+        }
+        let grown = Some(self.chunks.published(read.first_line)).filter(|own| own.end != read.end);
+        grown.inspect(|_| prefetch(self.chunks.line(read.end / LINE_BYTES)))
     }
 
     /// Brings some series' chains into the processor's cache, a step of all of them at a time.

@@ -1,6 +1,6 @@
 //! What arrives between two freezes, and the view of it that readers take.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use treering_core::{FileList, KeySet, Matcher};
 
@@ -50,13 +50,15 @@ impl Generations {
 /// position and the place of its row.
 pub async fn new_series<'a>(
     generations: impl Iterator<Item = &'a Generation>,
-    tenant: &str,
-    matchers: &[Matcher],
-    ids: &KeySet,
+    rows: Option<&[Range<u32>]>,
+    (tenant, matchers, ids): (&str, &[Matcher], &KeySet),
 ) -> Vec<(Id, u32, u32)> {
     let mut found = Vec::new();
     for (number, Generation { postings, .. }) in (0..).zip(generations) {
-        let selected = postings.select(tenant, matchers, ids).await;
+        let selected = match rows.map(|all| all[number as usize].clone()) {
+            Some(rows) => postings.select_among(rows, tenant, matchers, ids).await.0.into(),
+            None => postings.select(tenant, matchers, ids).await,
+        };
         found.extend(selected.iter().map(|&(id, place)| (id, number, place)));
     }
     found.sort_by_key(|(id, ..)| *id);

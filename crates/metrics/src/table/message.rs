@@ -53,7 +53,7 @@ pub async fn encode(
 
     let (mut out, mut plain, mut frame, mut stored) = <(Vec<_>, Vec<_>, Vec<_>, String)>::default();
     let all_postings: Vec<_> = generations.iter().map(|own| &own.postings).collect();
-    let new = new_series(generations.iter(), tenant, &matchers, &families).await;
+    let new = new_series(generations.iter(), None, (tenant, &matchers, &families)).await;
     out.put_varint(new.len().div_ceil(TURN_SERIES) as u64);
     for some in new.chunks(TURN_SERIES) {
         for (id, generation, place) in some {

@@ -26,6 +26,7 @@ mod recover;
 mod seeds;
 mod series;
 mod survey;
+mod tailer;
 mod unflushed;
 
 use std::{
@@ -61,7 +62,8 @@ use past::Pasts;
 use recover::Names;
 use series::SeriesSet;
 use survey::Survey;
-pub use unflushed::{Detail, NewSeries, Reader, Unflushed};
+pub use tailer::Tailer;
+pub use unflushed::{Detail, NewSeries, Reader, Unflushed, generations_of, has_copy};
 
 /// Few enough that what is asked for is still in the first-level cache when it is used.
 const WARM_AT_ONCE: usize = 64;

@@ -145,6 +145,11 @@ impl Postings {
         self.bytes.load(Ordering::Relaxed) + self.index.memory_bytes()
     }
 
+    /// A place after every row so far, and not after any later one.
+    pub fn end(&self) -> u32 {
+        self.end.load(Ordering::Acquire)
+    }
+
     /// Every series, in no order, with the place of its row.
     pub fn all(&self) -> impl Iterator<Item = (Id, u32)> {
         let end = self.end.load(Ordering::Acquire);
@@ -235,7 +240,7 @@ impl Postings {
     }
 
     /// The matches among the rows at some places, in no order, and how many rows were looked at.
-    async fn select_among(
+    pub async fn select_among(
         &self,
         places: std::ops::Range<u32>,
         tenant: &str,

@@ -1,6 +1,8 @@
 //! One database's unflushed data, as a reader sees it: the table's own generations if this process
 //! owns the database, or else a copy of what the reader asked for.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{KeyRange, KeySet, Matcher, Result, Snapshot, Tenant, wire};
@@ -62,6 +64,17 @@ pub struct Unflushed {
     message_bytes: usize,
 }
 
+/// A database's generations, the older first, if this process holds it.
+pub fn generations_of(snapshot: &Snapshot) -> impl Iterator<Item = &Generation> {
+    let own = snapshot.view.as_ref().and_then(|view| view.downcast_ref::<Generations>());
+    own.into_iter().flat_map(Generations::iter)
+}
+
+/// Whether another process has sent unflushed series or samples.
+pub fn has_copy(snapshot: &Snapshot) -> bool {
+    !Message::decode(&snapshot.unflushed).is_ok_and(|own| own.is_empty())
+}
+
 impl Unflushed {
     /// The filter of a selection.
     pub fn request(matchers: &[Matcher], detail: Detail) -> Bytes {
@@ -74,17 +87,15 @@ impl Unflushed {
         matchers: &[Matcher],
         keys: &KeySet,
     ) -> Result<Self> {
-        let own = snapshot.view.as_ref().and_then(|view| view.downcast_ref::<Generations>());
-        let mut generations = Vec::from_iter(own.into_iter().flat_map(Generations::iter).cloned());
+        let generations = Vec::from_iter(generations_of(snapshot).cloned());
         let (message, message_bytes) =
             (Message::decode(&snapshot.unflushed)?, snapshot.unflushed.len());
-        generations.retain(|own| !own.is_empty());
         let (tenant, matchers, ids) = (tenant.clone(), matchers.to_vec(), ids_of(keys));
         Ok(Self { generations, message, tenant, matchers, ids, message_bytes })
     }
 
     pub fn is_empty(&self) -> bool {
-        self.generations.is_empty() && self.message.is_empty()
+        self.generations.iter().all(Generation::is_empty) && self.message.is_empty()
     }
 
     /// What the reader holds for it, and counts against its query.
@@ -97,11 +108,10 @@ impl Unflushed {
             || self.message.generations.iter().any(|copy| copy.has_histograms)
     }
 
-    /// The matching series whose labels may be in no file yet.
-    pub async fn new_series(&mut self) -> Vec<NewSeries> {
-        let found =
-            new_series(self.generations.iter(), self.tenant.as_str(), &self.matchers, &self.ids)
-                .await;
+    /// The matching series whose labels may be in no file yet, among each generation's `rows` if given.
+    pub async fn new_series(&mut self, rows: Option<Vec<Range<u32>>>) -> Vec<NewSeries> {
+        let selector = (self.tenant.as_str(), &self.matchers[..], &self.ids);
+        let found = new_series(self.generations.iter(), rows.as_deref(), selector).await;
         let own = found.chunks(TURN_SERIES).map(|some| NewSeries {
             prefixes: some[0].0.up_to(some[some.len() - 1].0),
             count: some.len(),
@@ -129,7 +139,11 @@ impl Unflushed {
     }
 
     pub fn reader(&self) -> Reader<'_> {
-        let chunks = self.generations.iter().map(|own| (own.chunks.reader(), own.chunks.time()));
+        let chunks = self
+            .generations
+            .iter()
+            .filter(|own| !own.is_empty())
+            .map(|own| (own.chunks.reader(), own.chunks.time()));
         let copies = self.message.generations.iter().map(|copy| (copy, Place::default())).collect();
         Reader { chunks: chunks.collect(), copies, codes: Vec::new() }
     }

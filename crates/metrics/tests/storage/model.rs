@@ -5,12 +5,15 @@ use std::{
     sync::Arc,
 };
 
+use futures::TryStreamExt;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use treering_core::{
     Key, KeyRange, KeySet, Labels, MatchOp, Matcher, Phase, Reason, Sink, Tenant, Timestamp,
     local::Local, wire,
 };
-use treering_metrics::{Histogram, STALE_NAN, label_names, label_values, selector_keys, series};
+use treering_metrics::{
+    Histogram, Needs, Part, STALE_NAN, label_names, label_values, select, selector_keys, series,
+};
 
 use crate::{Answer, Row, Value, batch, float, histogram, labels, local, millis, read, shard};
 
@@ -104,6 +107,39 @@ impl History {
         self.send(tenant, rows).await;
     }
 
+    /// Asks as rules do, so that the selectors turn hot, and returns how many were.
+    async fn check_present(&self) -> usize {
+        let (shard, mut hot_reads) = (shard(&self.local.reusing_results(), &self.tenants[0]), 0);
+        for (name, value) in [("pod", "p[0-4]"), ("__name__", "m1")] {
+            let matchers = [Matcher::new(name, MatchOp::Regex, value).unwrap()];
+            for (age, width) in [(0, 30), (3, 28), (-1, 4)] {
+                let (first, last) =
+                    ((self.tick - age - width) * STEP_MS, (self.tick - age) * STEP_MS);
+                let found = read(&shard, &matchers, millis(first, last)).await.unwrap();
+                assert!(found == self.expected(0, &matchers, first, last), "{name} until {last}");
+            }
+            let time = millis((self.tick - 4) * STEP_MS, self.tick * STEP_MS);
+            let mut parts = select(&shard, &matchers, time, Needs::default()).await.unwrap();
+            if let Some(part @ Part::Hot(_)) = parts.try_next().await.unwrap() {
+                let mut reader = part.read();
+                while let Some(own) = reader.next().await.unwrap() {
+                    assert_eq!(own.never_falls, own.values.len() > 1 && own.values.is_sorted());
+                }
+                hot_reads += 1;
+            }
+        }
+        hot_reads
+    }
+
+    fn expected(&self, tenant: usize, matchers: &[Matcher], first: i64, last: i64) -> Answer {
+        let mut expected = self.models[tenant].clone();
+        expected.retain(|labels, samples| {
+            samples.retain(|time_ms, _| (first..=last).contains(time_ms));
+            !samples.is_empty() && matchers.iter().all(|m| m.matches_labels(&labels.iter()))
+        });
+        expected
+    }
+
     async fn check(&mut self) {
         let choices = [
             ("__name__", MatchOp::Equal, "m1"),
@@ -126,11 +162,8 @@ impl History {
         let last = first + random.random_range(0..=self.tick + 60) * STEP_MS;
         let (tenant, time) = (random.random_range(0..2), millis(first, last));
 
-        let mut expected = self.models[tenant].clone();
-        expected.retain(|labels, samples| {
-            samples.retain(|time_ms, _| (first..=last).contains(time_ms));
-            !samples.is_empty() && matchers.iter().all(|m| m.matches_labels(&labels.iter()))
-        });
+        let expected = self.expected(tenant, &matchers, first, last);
+        let random = &mut self.random;
         let local = if random.random() { self.local.cold() } else { self.local.clone() };
         let whole = shard(&local, &self.tenants[tenant]);
 
@@ -155,7 +188,9 @@ impl History {
     }
 }
 
-async fn run(seed: u64, steps: usize, pods: usize, series: usize, ticks: i64, pause: i64) {
+/// Returns how many reads a hot selector served.
+async fn run(seed: u64, steps: usize, pods: usize, series: usize, ticks: i64, pause: i64) -> usize {
+    let mut hot_reads = 0;
     println!("seed {seed}");
     let mut history = History {
         random: StdRng::seed_from_u64(seed),
@@ -190,6 +225,7 @@ async fn run(seed: u64, steps: usize, pods: usize, series: usize, ticks: i64, pa
             }
             _ => history.check().await,
         }
+        hot_reads += if pods < 100 { history.check_present().await } else { 0 };
     }
     history.local.flush().await.unwrap();
     history.local.compact(Phase::Closed).await.unwrap();
@@ -199,13 +235,16 @@ async fn run(seed: u64, steps: usize, pods: usize, series: usize, ticks: i64, pa
         let all = read(&shard(&history.local, tenant), &[], millis(-1 << 40, 1 << 40)).await;
         assert!(all.unwrap() == *model);
     }
+    hot_reads
 }
 
 #[tokio::test]
 async fn short_histories_match_the_model() {
+    let mut hot_reads = 0;
     for seed in 0..60 {
-        run(seed, 150, 12, 20, 6, 0).await;
+        hot_reads += run(seed, 150, 12, 20, 6, 0).await;
     }
+    assert!(hot_reads > 2000, "{hot_reads}");
 }
 
 #[tokio::test]

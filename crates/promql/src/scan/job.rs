@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use treering_core::{METRIC_NAME, Query, Result, Shard, TimeRange, budget, wire};
 use treering_metrics::{self as metrics, Needs, Part, Series};
 
-use super::{Context, Read, Reduce, Scan, replicas, source::never_falls};
+use super::{Context, Read, Reduce, Scan, replicas};
 use crate::{notes::Notes, values::Values};
 
 /// Enough parts to keep the cores busy.
@@ -84,14 +84,14 @@ impl Job {
         let mut seats: Vec<_> = self.members.iter().map(|member| member.seat(query)).collect();
         let mut reader = part.read();
         while let Some(series) = reader.next().await? {
-            let never_falls = never_falls(series.values);
             for seat in &mut seats {
                 let Seat { member: Member { scan, .. }, values, context, .. } = seat;
                 let mut stages = &scan.stages[..];
                 if !series.others.is_empty() {
                     stages = Box::pin(replicas::read(scan, &series, values, context)).await?;
-                } else if !(never_falls && scan.source.read_rising(&series, values, context)) {
-                    scan.source.read(&series, never_falls, values, context).await?;
+                } else if !(series.never_falls && scan.source.read_rising(&series, values, context))
+                {
+                    scan.source.read(&series, values, context).await?;
                 }
                 for stage in stages {
                     stage.apply(&series.labels, values, context).await?;

@@ -78,7 +78,6 @@ impl Source {
     pub async fn read(
         &self,
         series: &Stored<'_>,
-        never_falls: bool,
         out: &mut Values,
         context: &mut Context,
     ) -> Result<()> {
@@ -93,8 +92,10 @@ impl Source {
             }
             Read::LatestTime(extent) | Read::InfoTime(extent) => (*extent, true),
             Read::Windows(windows) => {
-                let samples =
-                    Samples { never_falls, ..context.buffer.live(series, self.totals_only)? };
+                let samples = Samples {
+                    never_falls: series.never_falls,
+                    ..context.buffer.live(series, self.totals_only)?
+                };
                 return windows
                     .fill(
                         &series.labels,
@@ -142,12 +143,6 @@ impl Source {
         // Steps share a histogram for now, but a stage may give each its own.
         context.budget.check(out.memory_bytes())
     }
-}
-
-/// Whether no value is less than the one before. Then none is a stale marker, which is a NaN.
-#[inline]
-pub fn never_falls(values: &[f64]) -> bool {
-    values.array_windows().fold(values.len() > 1, |all, [before, now]| all & (before <= now))
 }
 
 /// Room for one series' samples, kept from one series to the next.

@@ -440,7 +440,7 @@ async fn stop_slow_matchers(layout: Layout, operator: &str, end: &str) {
     let params = [("query", &*query), ("time", "600")];
     let mut request = pin!(client.post("query", &params));
     // A query is stopped only where it yields, and this thread runs nothing else meanwhile.
-    let mut longest = Duration::ZERO;
+    let (mut longest, began) = (Duration::ZERO, cpu_time::ThreadTime::now());
     loop {
         let started = cpu_time::ThreadTime::now();
         let reply = futures::poll!(&mut request);
@@ -452,7 +452,11 @@ async fn stop_slow_matchers(layout: Layout, operator: &str, end: &str) {
             break;
         }
     }
-    assert!(longest < Duration::from_millis(200), "no yield for {longest:?}");
+    // One value's test cannot be divided, and each of the four series may have its own shard. So a turn
+    // takes up to a 64th of the whole, however fast the machine is.
+    let whole = began.elapsed();
+    println!("{longest:?} of {whole:?}");
+    assert!(longest < whole / 20, "no yield for {longest:?} of {whole:?}");
 }
 
 #[tokio::test]

@@ -115,7 +115,7 @@ impl<'a> Pair<'a> {
         chosen.for_each(|replica| counts[replica] += 1);
         let usual = counts.iter().position_max().unwrap_or_default();
         let series = self.series.replicas().nth(usual).expect("each replica has a count");
-        source.read(&series, false, out, context).await?;
+        source.read(&series, out, context).await?;
         Ok(usual)
     }
 

@@ -1,0 +1,178 @@
+//! Keeps a selector's decoded series equal to what its databases hold, from some time on.
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use treering_core::{DatabaseId, Error, FileList, Snapshot, TimeRange, Timestamp};
+
+use super::decoded::{Decoded, Unfit};
+use crate::{
+    read::{Needs, parts, plan::Plan, plan::Selector, source::Scope},
+    samples::Millis,
+    table::{Detail, Tailer, generations_of},
+};
+
+/// Queries of the present end a little apart, so this much more is kept than the longest has read.
+const SLACK_MS: i64 = 20_000;
+
+pub struct View {
+    pub decoded: Decoded,
+    databases: Vec<Followed>,
+    labels: Option<Vec<String>>,
+    /// The longest time that has been asked for.
+    span_ms: i64,
+    most_bytes: usize,
+}
+
+/// What has been read of one database.
+struct Followed {
+    id: DatabaseId,
+    /// The retention's floor, or the database's start.
+    start: Timestamp,
+    list: FileList,
+    tailers: Vec<Tailer>,
+}
+
+/// The plain read reports the error, if it meets it too.
+impl From<Error> for Unfit {
+    fn from(_: Error) -> Self {
+        Self
+    }
+}
+
+impl Followed {
+    fn is_of(&self, snapshot: &Snapshot) -> bool {
+        let (mut tailers, Snapshot { database, bounds, list, .. }) =
+            (self.tailers.iter(), snapshot);
+        self.id == *database
+            && self.start <= bounds.time.start
+            && (Arc::ptr_eq(&self.list, list) || self.list == *list)
+            && generations_of(snapshot).all(|own| tailers.next().is_some_and(|x| x.is_of(own)))
+            && tailers.next().is_none()
+    }
+}
+
+impl View {
+    pub async fn build(
+        selector: &Selector,
+        snapshots: &[Snapshot],
+        labels: Option<&[String]>,
+        most_bytes: usize,
+    ) -> Result<Self, Unfit> {
+        let follow = |own: &Snapshot| Followed {
+            id: own.database,
+            start: own.bounds.time.start,
+            list: own.list.clone(),
+            tailers: generations_of(own).map(Tailer::new).collect(),
+        };
+        let mut view = Self {
+            decoded: Decoded::default(),
+            databases: snapshots.iter().map(follow).collect(),
+            labels: labels.map(Vec::from),
+            span_ms: 0,
+            most_bytes,
+        };
+        view.read(selector, snapshots, true).await?;
+        Ok(view)
+    }
+
+    /// Whether [`Self::update`] would give it all that the snapshots have at that time.
+    pub fn covers(&self, snapshots: &[Snapshot], time: TimeRange) -> bool {
+        self.decoded.from_ms <= Millis::within(time).first
+            && snapshots.iter().all(|new| self.databases.iter().any(|own| own.is_of(new)))
+    }
+
+    /// If it is cancelled, the next call does the rest.
+    pub async fn update(&mut self, selector: &Selector, all: &[Snapshot]) -> Result<(), Unfit> {
+        self.read(selector, all, false).await
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let tailers = self.databases.iter().flat_map(|own| &own.tailers);
+        self.decoded.memory_bytes() + tailers.map(Tailer::memory_bytes).sum::<usize>()
+    }
+
+    fn position(&self, id: DatabaseId) -> usize {
+        self.databases.iter().position(|own| own.id == id).expect("it covers the snapshots")
+    }
+
+    async fn read(
+        &mut self,
+        selector: &Selector,
+        snapshots: &[Snapshot],
+        is_first: bool,
+    ) -> Result<(), Unfit> {
+        let asked = Millis::within(selector.time);
+        self.span_ms = self.span_ms.max(asked.last - asked.first);
+        self.decoded.from_ms = self.decoded.from_ms.max(asked.last - self.span_ms - SLACK_MS);
+        let time = TimeRange::new(Timestamp::from_millis(self.decoded.from_ms), Timestamp::MAX);
+        self.add_series(Selector { time, ..selector.clone() }, snapshots, is_first).await?;
+        for snapshot in snapshots {
+            let (at, window) =
+                (self.position(snapshot.database), Millis::within(snapshot.bounds.time));
+            let tailers = self.databases[at].tailers.iter_mut();
+            for (tailer, generation) in tailers.zip(Vec::from_iter(generations_of(snapshot))) {
+                let read = tailer.read(generation, window, |gain| {
+                    if gain.has_histograms || self.decoded.memory_bytes() > self.most_bytes {
+                        return Err(Unfit);
+                    }
+                    self.decoded.add_samples(gain.series, gain.times, gain.values)
+                });
+                read.await?;
+            }
+        }
+        self.check_size()
+    }
+
+    /// Adds the series that it has not looked at, with what the files have of them.
+    async fn add_series(
+        &mut self,
+        selector: Selector,
+        snapshots: &[Snapshot],
+        has_stored: bool,
+    ) -> Result<(), Unfit> {
+        let mut scoped = Vec::new();
+        for snapshot in snapshots {
+            let at = self.position(snapshot.database);
+            // What lies below a floor that has risen is no longer read.
+            self.databases[at].start = snapshot.bounds.time.start;
+            let both = self.databases[at].tailers.iter().zip(generations_of(snapshot));
+            let rows = Vec::from_iter(both.map(|(own, new)| own.rows_seen..new.postings.end()));
+            if has_stored || rows.iter().any(|own| !own.is_empty()) {
+                scoped.push((snapshot.clone(), Scope { has_stored, rows: Some(rows) }));
+            }
+        }
+        let needs = Needs { labels: self.labels.clone(), ..Needs::default() };
+        let plan = Arc::new(Plan::of(selector, scoped.clone(), Detail::All, needs).await?);
+        let places = Vec::from_iter(plan.sources.iter().map(|own| self.position(own.database)));
+        let mut parts = parts(plan);
+        while let Some(part) = parts.try_next().await? {
+            let mut reader = part.read_files().ok_or(Unfit)?;
+            while let Some(found) = reader.next_in_files()? {
+                if found.has_histograms {
+                    return Err(Unfit);
+                }
+                let series = self.decoded.series(found.hash, found.labels.packed());
+                self.decoded.add_samples(series, found.times, found.values)?;
+                for hit in found.hits {
+                    let tailers = &mut self.databases[places[hit.source as usize]].tailers;
+                    tailers.iter_mut().for_each(|own| own.add(hit.id, series));
+                }
+                if series.is_multiple_of(64) {
+                    self.check_size()?;
+                    treering_core::budget::give_way().await;
+                }
+            }
+        }
+        for (snapshot, Scope { rows, .. }) in scoped {
+            let at = self.position(snapshot.database);
+            let both = self.databases[at].tailers.iter_mut().zip(rows.into_iter().flatten());
+            both.for_each(|(own, rows)| own.rows_seen = rows.end);
+        }
+        Ok(())
+    }
+
+    fn check_size(&self) -> Result<(), Unfit> {
+        if self.memory_bytes() > self.most_bytes { Err(Unfit) } else { Ok(()) }
+    }
+}

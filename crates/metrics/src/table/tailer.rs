@@ -1,0 +1,96 @@
+//! Reads what some series have gained in one generation since they were last read.
+
+use std::sync::{Arc, Weak};
+
+use super::{
+    chunks::{Chunks, Tail},
+    generation::Generation,
+    postings::Postings,
+};
+use crate::{id::Id, row::Decoder, samples::Millis};
+
+/// So many chains' cache misses overlap.
+const CHAINS_AT_ONCE: usize = 64;
+
+/// It does not keep the generation's memory from being freed.
+pub struct Tailer {
+    chunks: Weak<Chunks>,
+    postings: Weak<Postings>,
+    /// The new series before this place in the postings have been looked at.
+    pub rows_seen: u32,
+    cursors: Vec<Cursor>,
+}
+
+struct Cursor {
+    id: Id,
+    /// The reader's number for the series.
+    series: u32,
+    read: Tail,
+    decoder: Decoder,
+}
+
+/// What a chain has gained. The times rise, unless some samples came late.
+pub struct Gain<'a> {
+    pub series: u32,
+    pub times: &'a [i64],
+    pub values: &'a [f64],
+    pub has_histograms: bool,
+}
+
+impl Tailer {
+    pub fn new(Generation { chunks, postings }: &Generation) -> Self {
+        let (chunks, postings) = (Arc::downgrade(chunks), Arc::downgrade(postings));
+        Self { chunks, postings, rows_seen: 0, cursors: Vec::new() }
+    }
+
+    pub fn is_of(&self, Generation { chunks, postings }: &Generation) -> bool {
+        (self.chunks.as_ptr(), self.postings.as_ptr())
+            == (Arc::as_ptr(chunks), Arc::as_ptr(postings))
+    }
+
+    /// The series need have no chain yet. It is read from its start.
+    pub fn add(&mut self, id: Id, series: u32) {
+        let (read, decoder) = Default::default();
+        self.cursors.push(Cursor { id, series, read, decoder });
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.cursors.capacity() * size_of::<Cursor>()
+    }
+
+    /// Gives `take` the samples within `window` that have been published since the last call. If it is
+    /// cancelled, the next call gives the rest.
+    pub async fn read<E>(
+        &mut self,
+        Generation { chunks, .. }: &Generation,
+        window: Millis,
+        mut take: impl FnMut(Gain<'_>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (reader, mut grown) = (chunks.reader(), Vec::new());
+        let (mut codes, mut times, mut values) = Default::default();
+        for cursors in self.cursors.chunks_mut(CHAINS_AT_ONCE) {
+            let (started, unstarted) = (cursors.iter(), cursors.iter());
+            started.filter(|own| own.read.is_started()).for_each(|own| chunks.warm_start(own.read));
+            reader.warm(unstarted.filter(|own| !own.read.is_started()).map(|own| own.id));
+            grown.extend(cursors.iter_mut().filter_map(|cursor| {
+                reader.grown(cursor.id, cursor.read).map(|published| (cursor, published))
+            }));
+            for (cursor, published) in grown.drain(..) {
+                chunks.copy_after(cursor.read, published, &mut codes);
+                cursor.read = published;
+                let out = (&mut times, &mut values);
+                let has_histograms = cursor.decoder.append(&codes, chunks.base_ms(), window, out);
+                take(Gain {
+                    series: cursor.series,
+                    times: &times,
+                    values: &values,
+                    has_histograms,
+                })?;
+                times.clear();
+                values.clear();
+            }
+            treering_core::budget::give_way().await;
+        }
+        Ok(())
+    }
+}
