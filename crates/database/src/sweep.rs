@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use treering_core::Result;
+use treering_core::{Result, Signal};
 use treering_map::layout;
 
 use super::{Database, State, TableState, expiry::Purge};
@@ -35,6 +35,8 @@ impl Database {
             if std::mem::replace(&mut was_current, is_current) && !is_current {
                 // Its records would only hold memory, and lengthen a failover.
                 self.flush_larger_than(config.flush_bytes / 32);
+                // Rules read its samples for minutes yet, mostly from other nodes, which cache only files.
+                self.state.update(|state| state.tables[Signal::Metrics as usize].flush_now());
             }
             let held_up = self.stream.holds_up();
             if held_up > flushed_for {

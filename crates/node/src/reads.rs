@@ -9,7 +9,7 @@ use treering_context::within;
 use treering_core::{
     DatabaseId, Databases, KeySet, Query, Result, Scope, Selection, Snapshot, Survey,
 };
-use treering_map::{Holding, Map, MemberId, timers::READ_DEADLINE};
+use treering_map::{Holding, Lease, Map, MemberId, timers::READ_DEADLINE};
 
 use super::Node;
 
@@ -43,6 +43,11 @@ impl Node {
         Ok(outcome)
     }
 
+    /// The lease that serves a database, which is its standby's if that is known to have taken over.
+    pub fn owner(&self, database: DatabaseId) -> Option<Lease> {
+        self.0.cx.view.owner(database)
+    }
+
     /// Ends once `member` fails to answer a ping.
     pub async fn until_silent(&self, member: MemberId) {
         self.0.reader.probes.until_silent(&self.0.cx, member).await;
@@ -68,11 +73,8 @@ impl Node {
         let read = read.filter(|own| own.is_current(&map) && keys.overlaps(own.bounds.keys));
         let ids = Vec::from_iter(read.map(|own| own.id));
         self.0.writer.demand.add(&ids, used, self.0.cx.now());
-        let is_held = |&id: &DatabaseId| {
-            let owner = map.holding(id).and_then(Holding::owner);
-            map.followers(id).chain(owner).any(|member| member == self.id())
-        };
-        if was_declined && !ids.iter().any(is_held) {
+        let is_own = |&id: &DatabaseId| map.holding(id).and_then(Holding::owner) == Some(self.id());
+        if was_declined && ids.iter().any(is_own) {
             self.0.writer.spilled.add(&ids, used, self.0.cx.now());
         }
     }

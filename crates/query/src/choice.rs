@@ -1,27 +1,27 @@
 //! Which node is offered a range's task next.
 //!
-//! No node keeps an estimate of another's load. A worker with no idle core declines at once, and says
-//! how long its queue is. Those that hold the range's recent records are asked first, and then any other.
+//! No node keeps an estimate of another's load. A worker with a long queue declines, and says how long
+//! that is. A task costs more away from its usual worker's caches, so it moves only to a much shorter
+//! queue. In a cluster that is evenly busy nothing moves, and no query gets dearer.
 
 use treering_core::Error;
 use treering_map::MemberId;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64;
 
-/// A task asks no more of a range's followers than this.
-const FOLLOWERS_ASKED: usize = 3;
-/// A node that holds nothing of a range must fetch its files, and ask for its recent records. That is
-/// slower than waiting behind fewer queries than this for each core.
-const COLD_BACKLOG: f32 = 4.0;
+/// A task stays with its usual worker behind this many queries for each core.
+const USUAL_BACKLOG: f32 = 3.0;
+/// About how many times as much it costs elsewhere.
+const COST_OF_MOVING: f32 = 3.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Choice {
     pub worker: Option<MemberId>,
-    /// If not, the worker must queue the task.
-    pub is_offer: bool,
+    /// The worker declines if more queries than this wait for each of its cores.
+    pub most_backlog: Option<u32>,
 }
 
 impl Choice {
-    pub const QUERIER: Self = Self { worker: None, is_offer: false };
+    pub const QUERIER: Self = Self { worker: None, most_backlog: None };
 }
 
 /// What has become of one task so far.
@@ -42,54 +42,22 @@ impl Tried {
         Self { seed: xxh3_64(task), ..Self::default() }
     }
 
-    /// The `usual` worker has the files and results in its caches, so it goes first. `ranked` gives every
-    /// worker, in an order on which all queriers agree.
-    pub fn choose(
-        &self,
-        usual: MemberId,
-        mut holders: Vec<MemberId>,
-        ranked: impl FnOnce() -> Vec<MemberId>,
-    ) -> Choice {
-        holders.retain(|&id| id != usual);
-        holders.sort_by_key(|id| xxh3_64_with_seed(&id.0.to_le_bytes(), self.seed));
-        holders.truncate(FOLLOWERS_ASKED);
-        holders.insert(0, usual);
-        let warm = match self.next_of(&holders) {
-            Ok(offer) => return offer,
-            Err(least_busy) => least_busy,
+    /// The `others` that could run it are in an order on which all queriers agree.
+    ///
+    /// It asks the first of them, one of the next two, one of the next four, and so on. So few caches
+    /// fill while few are needed, any may get a share, and a cluster that is all busy is asked little.
+    pub fn choose(&self, usual: MemberId, others: &[MemberId]) -> Choice {
+        let backlog = |id| self.busy.iter().find(|own| own.0 == id).map(|own| own.1);
+        let tiers = (0..).map(|tier| (1 << tier) - 1..others.len().min((2 << tier) - 1));
+        let mut asked = (tiers.take_while(|tier| !tier.is_empty()))
+            .map(|tier| others[tier.start + self.seed as usize % tier.len()]);
+        let (worker, most) = match (asked.find(|&id| backlog(id).is_none()), backlog(usual)) {
+            (None, _) => (usual, None),
+            (Some(_), None) => (usual, Some(USUAL_BACKLOG)),
+            (Some(other), Some(backlog)) => (other, Some(backlog / COST_OF_MOVING)),
         };
-        let cold = match warm.is_some_and(|(_, backlog)| backlog < COLD_BACKLOG) {
-            true => None,
-            false => match self.next_of(&self.stand_ins(ranked(), &holders)) {
-                Ok(offer) => return offer,
-                Err(least_busy) => least_busy.map(|(id, backlog)| (id, backlog + COLD_BACKLOG)),
-            },
-        };
-        Choice { worker: least_busy(warm.into_iter().chain(cold)).unzip().0, is_offer: false }
+        Choice { worker: Some(worker), most_backlog: most.map(|own| own as u32) }
     }
-
-    /// An offer to the first that has had none, or else the least busy.
-    fn next_of(&self, workers: &[MemberId]) -> Result<Choice, Option<(MemberId, f32)>> {
-        match workers.iter().find(|&&id| self.busy.iter().all(|busy| busy.0 != id)) {
-            Some(&id) => Ok(Choice { worker: Some(id), is_offer: true }),
-            None => {
-                Err(least_busy(self.busy.iter().copied().filter(|own| workers.contains(&own.0))))
-            }
-        }
-    }
-
-    /// The first in rank, one of the next two, one of the next four, and so on. So few caches fill while
-    /// few are needed, any node may get a share, and a cluster that is all busy is asked little.
-    fn stand_ins(&self, mut ranked: Vec<MemberId>, holders: &[MemberId]) -> Vec<MemberId> {
-        ranked.retain(|id| !holders.contains(id));
-        let tiers = (0..).map(|tier| (1 << tier) - 1..ranked.len().min((2 << tier) - 1));
-        let tiers = tiers.take_while(|tier| !tier.is_empty());
-        tiers.map(|tier| ranked[tier.start + self.seed as usize % tier.len()]).collect()
-    }
-}
-
-fn least_busy(workers: impl Iterator<Item = (MemberId, f32)>) -> Option<(MemberId, f32)> {
-    workers.min_by(|a, b| a.1.total_cmp(&b.1))
 }
 
 #[cfg(test)]
@@ -98,15 +66,14 @@ mod tests {
 
     use super::*;
 
-    /// Those of 48 nodes that are asked, in turn. Node 0 owns the range, and node 1 follows it.
-    fn asked(task: u8, backlog: impl Fn(u64) -> f32) -> Vec<u64> {
+    /// Those of so many nodes that are asked, in turn. Node 0 is the usual one.
+    fn asked(task: u8, nodes: u64, backlog: impl Fn(u64) -> f32) -> Vec<u64> {
         let (mut tried, mut asked) = (Tried::by(&[task]), Vec::new());
         loop {
-            let ranked = || (0..48).map(MemberId).collect();
-            let Choice { worker, is_offer } = tried.choose(MemberId(0), vec![MemberId(1)], ranked);
-            let worker = worker.unwrap();
+            let choice = tried.choose(MemberId(0), &Vec::from_iter((1..nodes).map(MemberId)));
+            let worker = choice.worker.unwrap();
             asked.push(worker.0);
-            if !is_offer || backlog(worker.0) == 0.0 {
+            if choice.most_backlog.is_none_or(|most| backlog(worker.0) <= most as f32) {
                 return asked;
             }
             tried.busy.push((worker, backlog(worker.0)));
@@ -114,25 +81,27 @@ mod tests {
     }
 
     #[test]
-    fn a_task_stays_with_the_data_while_the_queue_there_is_short() {
-        assert_eq!(asked(0, |_| 0.0), [0]);
-        assert_eq!(asked(0, |node| if node == 0 { 1.0 } else { 0.0 }), [0, 1]);
-        assert_eq!(asked(0, |node| [2.0, 1.0, 0.0][node.min(2) as usize]), [0, 1, 1]);
+    fn a_task_leaves_its_caches_only_for_a_much_shorter_queue() {
+        let with = |backlogs: [f32; 2]| asked(0, 2, |node| backlogs[node as usize]);
+        assert_eq!(with([3.0, 0.0]), [0]);
+        assert_eq!(with([4.0, 0.0]), [0, 1]);
+        assert_eq!(with([12.0, 4.0]), [0, 1]);
+        assert_eq!(with([12.0, 5.0]), [0, 1, 0]);
+        assert_eq!(asked(0, 1, |_| 99.0), [0]);
     }
 
     #[test]
     fn a_long_queue_spills_to_the_same_idle_node_and_then_to_any() {
         let busy_below = |idle| move |node| if node < idle { 9.0 } else { 0.0 };
-        let takers = |idle| {
-            BTreeSet::from_iter((0..=255).map(|task| asked(task, busy_below(idle)).pop().unwrap()))
-        };
-        assert_eq!(takers(2), [2].into());
-        assert_eq!(takers(33), (33..48).collect());
+        let taker = |task, idle| asked(task, 48, busy_below(idle)).pop().unwrap();
+        let takers = |idle| BTreeSet::from_iter((0..=255).map(|task| taker(task, idle)));
+        assert_eq!(takers(1), [1].into());
+        assert_eq!(takers(32), (32..48).collect());
     }
 
     #[test]
     fn a_cluster_that_is_all_busy_is_asked_little() {
-        let asked = asked(0, |_| 9.0);
-        assert_eq!((asked.len(), asked.last()), (9, Some(&0)));
+        let asked = asked(0, 48, |_| 9.0);
+        assert_eq!((asked.len(), asked.last()), (8, Some(&0)));
     }
 }

@@ -3,7 +3,8 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use treering_core::{KeyRange, KeySet, Scope};
-use treering_map::{Map, MemberId, Placement};
+use treering_map::{Holding, MemberId, Placement};
+use treering_node::Node;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::choice::{Choice, Tried};
@@ -12,6 +13,8 @@ use super::choice::{Choice, Tried};
 const HISTORY_DATABASES_PER_SHARD: usize = 2;
 /// A query about no more than this is left to the owners, who have most of its records in memory.
 const RECENT_NANOS: i64 = 20 * 60 * 1_000_000_000;
+/// Records older than this are in files, unless they came late.
+const UNFLUSHED_NANOS: i64 = 6 * 60 * 1_000_000_000;
 
 /// A querier's address, which outlasts its restarts, and its id.
 type Worker<'a> = (&'a str, MemberId);
@@ -30,12 +33,21 @@ impl Share {
 }
 
 /// One for each worker that should be tried next. They follow the scope's newest epoch.
-pub fn shares(map: &Map, scope: &Scope, tried: &Tried) -> Vec<Share> {
+pub fn shares(node: &Node, scope: &Scope, tried: &Tried) -> Vec<Share> {
+    let map = node.map();
     if map.epochs.is_empty() {
         return Vec::new();
     }
     let newest = map.epoch_at(scope.time.end.plus_nanos(-1).min(map.time)).unwrap_or(0);
-    let ranges: Vec<_> = map.databases_of(newest).collect();
+    let mut ranges: Vec<_> = map.databases_of(newest).collect();
+    for range in ranges.iter_mut().filter(|own| scope.keys.overlaps(own.bounds.keys)) {
+        // A standby serves some seconds before the map says so.
+        if let Some(lease) =
+            range.holding.standby().filter(|&own| node.owner(range.id) == Some(own))
+        {
+            range.holding = Holding::owned(lease);
+        }
+    }
     // A leaving owner keeps its shards, or their standbys would fetch its files and unflushed
     // records just when they need their links to take over.
     let owns = |id| ranges.iter().any(|range| range.holding.owner() == Some(id));
@@ -46,16 +58,16 @@ pub fn shares(map: &Map, scope: &Scope, tried: &Tried) -> Vec<Share> {
         .collect();
     workers.sort_unstable();
     let dormant = map.overlapping(&scope.keys, scope.time).filter(|d| d.holding.owner().is_none());
+    let is_in_files = scope.time.end < map.time.plus_nanos(-UNFLUSHED_NANOS);
     let mut by_worker = BTreeMap::<_, Vec<KeyRange>>::new();
     for (range, usual) in place(&scope.keys, &ranges, &workers, dormant) {
-        let is_worker = |id: &MemberId| workers.iter().any(|worker| worker.1 == *id);
-        let followers = map.followers(range.id).filter(is_worker).collect();
-        let ranked = || {
-            let mut ranked = workers.clone();
-            ranked.sort_by_cached_key(|(address, _)| Reverse(score(address, range)));
-            ranked.into_iter().map(|(_, id)| id).collect()
-        };
-        let choice = usual.map(|usual| tried.choose(usual, followers, ranked));
+        let followers = Vec::from_iter(map.followers(range.id));
+        // Copying unflushed records for another node costs their holder more than the task would.
+        let others = workers.iter().filter(|own| is_in_files || followers.contains(&own.1));
+        let mut others = Vec::from_iter(others.filter(|own| Some(own.1) != usual));
+        others.sort_by_cached_key(|(address, _)| Reverse(score(address, range)));
+        let others = Vec::from_iter(others.into_iter().map(|own| own.1));
+        let choice = usual.map(|usual| tried.choose(usual, &others));
         let keys = scope.keys.clip(range.bounds.keys);
         by_worker.entry(choice.unwrap_or(Choice::QUERIER)).or_default().extend(keys.ranges());
     }
@@ -117,7 +129,7 @@ fn score(address: &str, database: &Placement) -> u64 {
 #[cfg(test)]
 mod tests {
     use treering_core::{Bounds, DatabaseId, Key, Tenant};
-    use treering_map::{Holding, Lease, Token};
+    use treering_map::{Lease, Token};
 
     use super::*;
 

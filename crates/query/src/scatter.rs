@@ -43,7 +43,7 @@ impl Job<'_> {
     fn spread(&self, scope: Scope, tried: Tried) -> BoxFuture<'_, Result<Replies>> {
         let shares = match tried.failed.len() {
             MAX_WORKERS_TRIED => vec![Share::new(scope.keys.clone(), Choice::QUERIER)],
-            _ => placement::shares(&self.here.node.map(), &scope, &tried),
+            _ => placement::shares(&self.here.node, &scope, &tried),
         };
         async move {
             if shares.is_empty() && !scope.keys.is_empty() {
@@ -57,9 +57,9 @@ impl Job<'_> {
 
     async fn run(&self, share: Share, scope: &Scope, tried: &Tried) -> Result<Replies> {
         let (Worker { node, peers, .. }, query) = (self.here, self.query);
-        let Choice { worker, is_offer } = share.choice;
+        let Choice { worker, most_backlog } = share.choice;
         // Only an idle core may take a task that was shed, or overload would feed itself.
-        if let Some(refusal) = tried.refusal.as_ref().filter(|_| !is_offer) {
+        if let Some(refusal) = tried.refusal.as_ref().filter(|_| most_backlog.is_none()) {
             return Err(refusal.clone());
         }
         let (scope, mut tried) = (Scope { keys: share.keys, ..scope.clone() }, tried.clone());
@@ -73,7 +73,7 @@ impl Job<'_> {
             may_reuse_results: self.may_reuse_results,
             helpers: share.helpers,
             basis: self.basis,
-            is_offer,
+            most_backlog,
             was_declined: !tried.busy.is_empty(),
             addressee: None,
         };
@@ -103,7 +103,7 @@ impl Job<'_> {
             }
             Ok(Answer::Declined(backlog)) => tried.busy.push((worker, backlog)),
             Err(refusal @ Error::Overloaded(_)) if is_remote && tried.refusal.is_none() => {
-                (tried.busy, tried.refusal) = (vec![(worker, f32::MAX)], Some(refusal));
+                (tried.busy, tried.refusal) = (vec![(worker, 0.0)], Some(refusal));
             }
             Err(Error::Unavailable(_) | Error::Stale(_)) if is_remote => {
                 return self.retry(scope, tried, worker).await;

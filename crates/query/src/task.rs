@@ -26,9 +26,9 @@ pub struct Assignment {
     /// Nodes with which the worker may share the task, if it proves heavy.
     pub helpers: Vec<MemberId>,
     pub basis: Basis,
-    /// Other nodes could run it, so a worker with no idle core should decline.
+    /// The worker declines if more queries than this wait for each of its cores.
     #[serde(default)]
-    pub is_offer: bool,
+    pub most_backlog: Option<u32>,
     /// Some node has declined it.
     #[serde(default)]
     pub was_declined: bool,

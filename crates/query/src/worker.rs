@@ -22,9 +22,6 @@ const MAX_RESTARTS: usize = 3;
 /// A task is shared with helpers once its query has used this much here, in CPU or its worth of
 /// fetches. That work is lost, and the helpers' caches are cold.
 const USE_BEFORE_HELP: Duration = Duration::from_secs(1);
-/// A task costs more on a node whose caches lack its files and results, so it waits behind fewer queries
-/// than this for each core. Moving it sooner fed on itself: see `journal/offering-tasks.md`.
-const LEAST_BACKLOG: f32 = 3.0;
 const USE_CHECK: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
@@ -68,8 +65,10 @@ impl Worker {
     }
 
     pub(super) async fn run(self, query: Query, assignment: Assignment) -> Result<Answer> {
-        let backlog = if assignment.is_offer { self.backlog(&assignment.keys) } else { 0.0 };
-        if backlog > 0.0 {
+        if let Some(most) = assignment.most_backlog
+            && let backlog = self.backlog(&assignment.keys)
+            && backlog > most as f32
+        {
             metrics::counter!("treering_query_tasks_declined_total").increment(1);
             return Ok(Answer::Declined(backlog));
         }
@@ -80,12 +79,9 @@ impl Worker {
         self.compute(&query, assignment).await.map(Answer::Done)
     }
 
-    /// How many queries a task would wait behind, for each core. Anything above zero declines it.
+    /// How many queries a task would wait behind, for each core.
     fn backlog(&self, keys: &KeySet) -> f32 {
-        if self.node.is_catching_up(keys) {
-            return f32::MAX;
-        }
-        Some(self.budget.backlog()).filter(|&own| own >= LEAST_BACKLOG).unwrap_or(0.0)
+        if self.node.is_catching_up(keys) { f32::MAX } else { self.budget.backlog() }
     }
 
     async fn compute(self, query: &Query, assignment: Assignment) -> Result<Bytes> {
@@ -148,7 +144,7 @@ impl Helpers for Surroundings {
             may_reuse_results: false,
             helpers: Vec::new(),
             basis: reading.basis(),
-            is_offer: true,
+            most_backlog: Some(0),
             ..assignment.clone()
         };
         let helper = assignment.helpers[helper];

@@ -74,7 +74,10 @@ impl Replicas {
         let mut queriers = BTreeMap::from_iter(queriers.map(|(id, ..)| {
             let last = &roster.peers[&id].last;
             let replicas = self.0.values().filter(|group| group.members.contains(&id)).count();
-            (id, Querier { cores: last.cores, busy: last.busy, memory: last.memory, replicas })
+            // A node whose cores other programs take has a queue, and does not look busy.
+            let queued: f32 = last.spilled_cores.iter().map(|own| own.1).sum();
+            let busy = if queued / last.cores >= WORTHWHILE { 1.0 } else { last.busy };
+            (id, Querier { cores: last.cores, busy, memory: last.memory, replicas })
         }));
         let mut demands = roster.query_cores();
         self.0.keys().for_each(|&id| _ = demands.entry(id).or_default());
@@ -103,9 +106,7 @@ impl Replicas {
             // Busy nodes shed queries, so the demand may be more than it seems. It is met by doubling.
             let (before, most) = (group.members.len(), group.members.len() * 2 + 2);
             while group.members.len() < most
-                && let Some(replica) = demand
-                    .stand_in(&queriers, &group.members)
-                    .or_else(|| demand.best_replica(&queriers, &group.members))
+                && let Some(replica) = demand.best_replica(&queriers, &group.members)
             {
                 demand.shift(&mut queriers, &group.members, replica);
                 group.members.push(replica);
@@ -152,19 +153,6 @@ impl Demand<'_> {
         let lease = self.map.holding(self.id).and_then(Holding::lease);
         let report = lease.and_then(|lease| self.roster.report(self.id, lease));
         report.map_or(f32::INFINITY, |own| own.resident_share * 2.0)
-    }
-
-    /// A node that runs the database's queries already, from afar. It is no longer idle, and the holders
-    /// may not look busy, if other programs take their cores.
-    fn stand_in(&self, queriers: &Queriers, replicas: &[MemberId]) -> Option<MemberId> {
-        let ((servers, _), memory) = (self.servers(queriers, replicas), self.memory());
-        let is_one = |(id, own): &(&MemberId, &Querier)| {
-            let mut spilled = self.roster.peers[id].last.spilled_cores.iter();
-            spilled.any(|&(database, cores)| database == self.id && cores / own.cores >= WORTHWHILE)
-                && !servers.contains(id)
-                && own.has_room(memory)
-        };
-        queriers.iter().find(is_one).map(|(&id, _)| id)
     }
 
     /// The idlest node, if one more would help. One that reads the owner's log already is cheaper.

@@ -121,11 +121,12 @@ fn a_hot_database_gets_replicas_on_query_nodes_within_seconds_and_loses_them_whe
 }
 
 #[test]
-fn a_node_that_takes_a_databases_spilled_queries_becomes_its_replica_though_no_holder_looks_busy() {
+fn a_database_whose_queries_queue_gets_a_replica_though_no_holder_looks_busy() {
     let mut bench = Bench::with_members(3);
     bench.adjust = Box::new(|_, beat| {
         if beat.from.0 == 3 {
             beat.member.roles.writer = false;
+        } else {
             (beat.query_cores, beat.spilled_cores) = (vec![(HOT, 0.5)], vec![(HOT, 0.5)]);
         }
     });
