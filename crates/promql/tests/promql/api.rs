@@ -455,7 +455,6 @@ async fn stop_slow_matchers(layout: Layout, operator: &str, end: &str) {
     // One value's test cannot be divided, and each of the four series may have its own shard. So a turn
     // takes up to a 64th of the whole, however fast the machine is.
     let whole = began.elapsed();
-    println!("{longest:?} of {whole:?}");
     assert!(longest < whole / 20, "no yield for {longest:?} of {whole:?}");
 }
 

@@ -59,20 +59,20 @@ async fn queries_at_once_share_scans_and_keep_their_own_answers() {
     scrape(&local, 50..80).await;
     let alone = join_all((0..20).map(|number| ask(&local, number, 1 << 30))).await;
 
-    let shared = local.reusing_results();
+    let shared = local.cold().reusing_results();
     let together = join_all((0..20).map(|number| ask(&shared, number, 1 << 30))).await;
     assert!(together.iter().map(|own| &own.0).eq(alone.iter().map(|own| &own.0)));
     let scanned = |all: &[(String, u64)]| all.iter().map(|own| own.1).sum::<u64>();
     assert!(scanned(&together) * 3 < scanned(&alone));
 
     // The query on whose account a scan runs has too little memory, or leaves. Neither fails another.
-    let shared = local.reusing_results();
+    let shared = local.cold().reusing_results();
     let limited =
         join_all((0..20).map(|n| ask(&shared, n, if n == 1 { 1 << 10 } else { 1 << 30 }))).await;
     assert!(limited[1].0.contains("--query-memory"));
     assert!(limited[2..].iter().map(|own| &own.0).eq(alone[2..].iter().map(|own| &own.0)));
 
-    let shared = local.reusing_results();
+    let shared = local.cold().reusing_results();
     let mut asked: Vec<_> = (0..20).map(|number| Box::pin(ask(&shared, number, 1 << 30))).collect();
     for own in &mut asked {
         assert!(futures::poll!(own).is_pending());
