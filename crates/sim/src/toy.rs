@@ -42,6 +42,8 @@ thread_local! {
     pub static SKIPS_REPEATS: Cell<bool> = const { Cell::new(false) };
     /// Whether a table, like that of real metrics, looks now and then for the files that it lists.
     pub static AUDITS: Cell<bool> = const { Cell::new(false) };
+    /// How many parts a table has known for repeats as it logged them, as that of real lines must.
+    pub static KNOWN_REPEATS: Cell<u64> = const { Cell::new(0) };
     /// Whether parts of metrics are joined too. Each must then have one record.
     pub static JOINS_METRICS: Cell<bool> = const { Cell::new(false) };
 }
@@ -60,8 +62,14 @@ impl Record {
     }
 
     pub fn is_in(&self, selection: &Selection) -> bool {
-        selection.keys.contains(self.key) && selection.time.contains(self.time)
+        wanted_number(selection).is_none_or(|number| number == self.number)
+            && selection.keys.contains(self.key)
+            && selection.time.contains(self.time)
     }
+}
+
+fn wanted_number(selection: &Selection) -> Option<u64> {
+    (!selection.filter.is_empty()).then(|| wire::decode(&selection.filter).unwrap())
 }
 
 pub fn engines() -> Engines {
@@ -262,6 +270,16 @@ impl Engine for ToyEngine {
         Ok(count)
     }
 
+    /// A record's one term is its number. Lines have none that can be listed.
+    async fn terms(&self, files: &Files, list: &[FileMeta]) -> Result<Option<Vec<u64>>> {
+        let numbers = read_files(files, list).await?.into_iter().map(|record| record.number);
+        Ok((self.0 != Signal::Logs).then(|| numbers.collect()))
+    }
+
+    fn wanted_terms(&self, selection: &Selection) -> Vec<Vec<u64>> {
+        Vec::from_iter(wanted_number(selection).map(|number| vec![number]))
+    }
+
     fn verifies_apart(&self) -> bool {
         self.0 == Signal::Logs
     }
@@ -296,8 +314,10 @@ impl Table for ToyTable {
         let is_applied = || rows.iter().all(|row| self.0.lock().applied.contains(row));
         let is_repeat = SKIPS_REPEATS.get() && is_applied();
         if incomplete.is_empty() && !is_repeat {
-            log.append(part.clone(), TimeRange::around(rows.iter().map(|(record, _)| record.time)))
-                .await?;
+            let time = TimeRange::around(rows.iter().map(|(record, _)| record.time));
+            let applied = log.append(part.clone(), time);
+            KNOWN_REPEATS.set(KNOWN_REPEATS.get() + u64::from(is_applied()));
+            applied.await?;
             assert!(is_applied(), "a write waits for its own apply");
         }
         let rest = rows.iter().zip(0..).filter(|(_, at)| !incomplete.contains(at));
@@ -314,6 +334,11 @@ impl Table for ToyTable {
             head.known.insert(record.key);
             head.open.push(record);
         }
+        Ok(())
+    }
+
+    fn remember(&self, record: &Bytes) -> Result<()> {
+        self.0.lock().applied.extend(wire::decode::<Vec<(Record, bool)>>(record)?);
         Ok(())
     }
 
