@@ -39,7 +39,7 @@ pub struct Heartbeat {
     pub memory: f32,
     /// The databases that it has loaded as a replica.
     pub warm_replicas: Vec<DatabaseId>,
-    /// The part of `query_cores` for databases that it does not hold, whose holders had no free core.
+    /// The part of `query_cores` for tasks that met a lasting queue.
     #[serde(default)]
     pub spilled_cores: Vec<(DatabaseId, f32)>,
     /// The cores that each database's queries have lately used on this node.

@@ -9,7 +9,7 @@ use treering_context::within;
 use treering_core::{
     DatabaseId, Databases, KeySet, Query, Result, Scope, Selection, Snapshot, Survey,
 };
-use treering_map::{Holding, Lease, Map, MemberId, timers::READ_DEADLINE};
+use treering_map::{Lease, Map, MemberId, timers::READ_DEADLINE};
 
 use super::Node;
 
@@ -66,15 +66,14 @@ impl Node {
         read: &BTreeSet<DatabaseId>,
         keys: &KeySet,
         used: Duration,
-        was_declined: bool,
+        has_queued: bool,
     ) {
         let map = self.map();
         let read = read.iter().filter_map(|&id| map.database(id));
         let read = read.filter(|own| own.is_current(&map) && keys.overlaps(own.bounds.keys));
         let ids = Vec::from_iter(read.map(|own| own.id));
         self.0.writer.demand.add(&ids, used, self.0.cx.now());
-        let is_own = |&id: &DatabaseId| map.holding(id).and_then(Holding::owner) == Some(self.id());
-        if was_declined && ids.iter().any(is_own) {
+        if has_queued {
             self.0.writer.spilled.add(&ids, used, self.0.cx.now());
         }
     }

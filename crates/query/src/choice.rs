@@ -9,7 +9,7 @@ use treering_map::MemberId;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A task stays with its usual worker behind this many queries for each core.
-const USUAL_BACKLOG: f32 = 3.0;
+pub const USUAL_BACKLOG: f32 = 3.0;
 /// About how many times as much it costs elsewhere.
 const COST_OF_MOVING: f32 = 3.0;
 

@@ -15,7 +15,10 @@ use treering_core::{
 use treering_node::{Node, Reading};
 use treering_rpc::Client;
 
-use super::task::{Answer, Assignment, Reply};
+use super::{
+    choice::USUAL_BACKLOG,
+    task::{Answer, Assignment, Reply},
+};
 
 /// How often a task starts over after meeting a deleted file or an outdated map.
 const MAX_RESTARTS: usize = 3;
@@ -74,8 +77,9 @@ impl Worker {
         }
         let (node, keys, before) = (self.node.clone(), assignment.keys.clone(), query.rank().used);
         // A task that is shed or cancelled was demand too.
-        let (used, was_declined) = (|| query.rank().used - before, assignment.was_declined);
-        defer!(node.note_query_cost(&query.stats().databases, &keys, used(), was_declined));
+        let (used, has_queued) =
+            (|| query.rank().used - before, self.budget.backlog() > USUAL_BACKLOG);
+        defer!(node.note_query_cost(&query.stats().databases, &keys, used(), has_queued));
         self.compute(&query, assignment).await.map(Answer::Done)
     }
 
