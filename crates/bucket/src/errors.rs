@@ -21,6 +21,11 @@ pub(super) fn unavailable(error: StoreError) -> Error {
     Error::Unavailable(cause)
 }
 
+/// Whether this is how GCS and R2 refuse a second write of an object within a second.
+pub(super) fn is_too_soon(error: &StoreError) -> bool {
+    error.to_string().contains("429 Too Many Requests")
+}
+
 /// The HTTP reply behind an error.
 fn reply(error: &StoreError) -> Option<&RetryError> {
     let first: &(dyn StdError + 'static) = error;
@@ -113,6 +118,15 @@ mod tests {
         let known = Object { bytes: "known".into(), version, modified: Timestamp(7) };
         assert_eq!(bucket.get_again(&path, &known).await.unwrap().unwrap().bytes, known.bytes);
         assert!(matches!(bucket.get(&path).await, Err(Error::Unavailable(_))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_429_says_that_a_write_came_too_soon() {
+        for status in THROTTLING {
+            let error =
+                bucket(Always(status, "")).store.put(&"a".into(), "b".into()).await.unwrap_err();
+            assert_eq!(is_too_soon(&error), status == 429, "{error}");
+        }
     }
 
     #[tokio::test(start_paused = true)]

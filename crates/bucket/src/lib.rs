@@ -6,6 +6,7 @@ mod hedge;
 mod progress;
 mod retry;
 mod retry_budget;
+mod rewrites;
 #[cfg(test)]
 mod slow_link;
 mod window;
@@ -77,6 +78,7 @@ pub struct Bucket {
     reads: Arc<Class>,
     writes: Arc<Class>,
     retries: Arc<RetryBudget>,
+    rewrites: Arc<rewrites::Rewrites>,
     /// How long an attempt may be silent.
     attempt_timeout: Duration,
     /// How long to keep retrying.
@@ -96,6 +98,7 @@ impl Bucket {
             reads: Class::of_reads(reads),
             writes: Class::of_writes(writes),
             retries: Arc::new(RetryBudget::new(max_retry_cost)),
+            rewrites: Arc::default(),
             attempt_timeout: Duration::from_secs(attempt_seconds),
             timeout: Duration::MAX,
         }
@@ -189,7 +192,12 @@ impl Bucket {
                 Ok(stored) => return Ok(Swap::Done(stored.into())),
                 Err(error @ StoreError::AlreadyExists { .. }) => error,
                 Err(error @ StoreError::Precondition { .. }) => error,
-                Err(error) => return Err(unavailable(error)),
+                Err(error) => {
+                    if errors::is_too_soon(&error) {
+                        self.rewrites.note_refusal();
+                    }
+                    return Err(unavailable(error));
+                }
             };
             let is_mismatch = matches!(refusal, StoreError::Precondition { .. });
             match self.get_once(path, None, None).await? {
@@ -203,7 +211,10 @@ impl Bucket {
                 _ => Err(unavailable(refusal)),
             }
         };
-        self.persist(Transfer::Write(body.content_length() as u64), attempt).await
+        self.rewrites.until_due(path).await;
+        let swap = self.persist(Transfer::Write(body.content_length() as u64), attempt).await;
+        self.rewrites.note_written(path);
+        swap
     }
 
     /// Writes `body` unless the object exists, and does not say which it was. After a conflict

@@ -13,6 +13,8 @@ pub struct Config {
     pub zone: Option<String>,
     /// The zone whose writers should own the databases.
     pub active_zone: Option<String>,
+    /// A gateway with this much for other zones in a tick passes it through the bucket.
+    pub least_staged_bytes: Option<usize>,
     /// This and the next two are the [`Settings`] with which it would found a cluster.
     pub retention: Option<Duration>,
     pub max_future: Option<Duration>,
@@ -59,6 +61,7 @@ impl Config {
             roles: Roles::ALL,
             zone: None,
             active_zone: None,
+            least_staged_bytes: None,
             retention: None,
             max_future: None,
             ranges_per_writer: None,

@@ -165,9 +165,10 @@ impl Context {
             _ => Error::Stale(format!("cannot reach {address}: {error}")),
         };
         let call = match request {
-            Request::Write(..) | Request::Await { .. } | Request::HandOver(_) => {
-                transport.call_writer(address, chunks)
-            }
+            Request::Write(..)
+            | Request::WriteStaged(..)
+            | Request::Await { .. }
+            | Request::HandOver(_) => transport.call_writer(address, chunks),
             _ => transport.call(address, chunks),
         };
         let reply = call.await.map_err(unreachable)?;

@@ -60,6 +60,11 @@ pub fn probe(nonce: u64) -> Path {
     scratch().join(format!("probe-{nonce:016x}"))
 }
 
+/// Parts on their way to other zones.
+pub fn staged(nonce: u64) -> Path {
+    scratch().join(format!("staged-{nonce:016x}"))
+}
+
 /// The address of the last newcomer that a lone coordinator has not answered.
 pub fn newcomer() -> Path {
     scratch().join("newcomer")

@@ -26,6 +26,8 @@ const PREFIX_BYTES: usize = 5;
 pub enum Request {
     /// Parts, and the pieces of each in turn. The parts' bytes follow, in order. Gives [`Written`].
     Write(Vec<PartHead>, Vec<Piece>),
+    /// The same, with the parts in the bucket.
+    WriteStaged(Vec<PartHead>, Vec<Piece>, Staged),
     /// Asks for more of a write's outcomes. Gives [`Written`].
     Await { ticket: u64 },
     /// Gives [`Listed`], and the unflushed records after it. What is `known` to the reader may
@@ -91,6 +93,8 @@ pub enum Request {
     Relay { address: String },
     /// From a standby that is taking these over: send it their writes and reads. Gives `()`.
     Promoted(Vec<Target>),
+    /// Pass that on to these members. Gives `()`, at once.
+    TellPromoted(Vec<Target>, Vec<MemberId>),
     /// From a standby to its owner, with its own leases. Gives a [`Standing`] for each, after a while.
     Watch(Vec<Target>),
     /// From a standby whose owner's sign of life is so late. Gives a [`Testimony`].
@@ -371,6 +375,15 @@ fn cut(message: Bytes) -> Result<(Bytes, Bytes)> {
 fn unreadable() -> Error {
     let cause = "a message from another node is cut short, or from an incompatible version";
     Error::Unavailable(cause.into())
+}
+
+/// Where a gateway has put the parts of one message: see [`crate::layout::staged`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Staged {
+    pub object: u64,
+    pub range: std::ops::Range<u64>,
+    /// XXH3-64.
+    pub checksum: u64,
 }
 
 #[cfg(test)]

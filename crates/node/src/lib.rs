@@ -7,6 +7,7 @@ mod followers;
 mod gateway;
 mod lifecycle;
 mod membership;
+mod news;
 mod owners;
 mod pings;
 mod policy;
@@ -235,6 +236,12 @@ impl Parts {
         }
         match request {
             Request::Write(heads, pieces) => reply(writer.write_all(heads, &pieces, tail).await),
+            Request::WriteStaged(heads, pieces, staged) => {
+                match gateway::fetch_staged(&self.cx, staged).await {
+                    Ok(parts) => reply(writer.write_all(heads, &pieces, parts).await),
+                    Err(error) => reply::<()>(Err(error)),
+                }
+            }
             Request::Await { ticket } => reply(writer.await_ticket(ticket).await),
             Request::Read { target, selection, known_version, .. } => {
                 let read =
@@ -276,6 +283,10 @@ impl Parts {
             }
             Request::Promoted(targets) => {
                 self.cx.view.note_promoted(targets);
+                reply(Ok(()))
+            }
+            Request::TellPromoted(targets, members) => {
+                news::tell(&self.cx, targets, &members);
                 reply(Ok(()))
             }
             Request::ReadFile { file, range } => {

@@ -50,12 +50,16 @@ pub fn hurried(retention: Duration) -> Config {
 }
 
 pub async fn run(seed: u64) -> Run {
+    run_with(seed, |config| config).await
+}
+
+pub async fn run_with(seed: u64, change: impl FnOnce(Config) -> Config) -> Run {
     let retention = Duration::from_secs(if seed.is_multiple_of(3) { 40 } else { 86_400 });
     let latency_millis = if seed.is_multiple_of(2) { 20..200 } else { 1..10 };
     let ranges_per_writer = Some(if seed.is_multiple_of(5) { 3 } else { 1 });
     let listed_dormant_databases = if seed % 7 < 4 { 0 } else { usize::MAX };
     let config = Config { ranges_per_writer, listed_dormant_databases, ..hurried(retention) };
-    let world = World::new(seed, config, latency_millis);
+    let world = World::new(seed, change(config), latency_millis);
     world.add_machines(world.pick(2..6) as usize);
     let clients = Clients::new(&world);
 

@@ -44,6 +44,7 @@ mod retention;
 mod scale;
 mod settings;
 mod slow_nodes;
+mod staging;
 mod store;
 mod tail;
 mod toy;

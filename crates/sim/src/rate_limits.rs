@@ -61,5 +61,8 @@ fn incident() -> (Duration, Duration, BTreeMap<String, u64>) {
 fn an_incident_keeps_its_pace_at_one_write_a_second_to_each_object() {
     let (p99, longest, refused) = incident();
     println!("p99 {p99:?}, longest {longest:?}, refused {refused:?}");
+    assert!(
+        refused.get("manifest").is_none_or(|&count| count < 200) && !refused.contains_key("map")
+    );
     assert!(p99 < Duration::from_millis(500) && longest < Duration::from_millis(1500));
 }

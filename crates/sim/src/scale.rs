@@ -9,6 +9,7 @@ use treering_map::Scaling;
 use super::{
     cluster::{Cluster, seconds},
     simulate,
+    world::ONE_OF_THREE,
 };
 
 /// The median and 99th percentile of acknowledgment, and log PUTs a second for each writer.
@@ -132,15 +133,14 @@ fn the_coordinator_and_map_hold_480_writers() {
 #[ignore = "it takes minutes: journal/480-writers.md"]
 fn writers_grow_to_480_lose_a_third_and_shrink() {
     simulate(async {
-        let config = |machine: usize| Config {
+        let config = Config {
             ranges_per_writer: Some(4),
             max_future: Some(seconds(30)),
-            zone: Some((machine % 3).to_string()),
+            zone: Some(ONE_OF_THREE.into()),
             ..Config::new("")
         };
-        let cluster = Cluster::start(0, 0, config(0)).await;
+        let cluster = Cluster::start(0, 120, config).await;
         let world = &cluster.world;
-        let boot = |machine| drop(world.boot_with(machine, config(machine)));
         let settle = async |what: &str, nodes: usize| {
             let is_settled = || {
                 let map = world.store.map().unwrap();
@@ -166,10 +166,8 @@ fn writers_grow_to_480_lose_a_third_and_shrink() {
             println!("{what}: settled in {took:.0?}, longest write {longest:.2?}, {errors} errors");
             longest
         };
-        (0..120).for_each(boot);
-        sleep(seconds(15)).await;
         cluster.clients.avoided.lock().extend(12..480);
-        (120..480).for_each(boot);
+        world.add_machines(360);
         let grown = settle("grown", 480).await;
         cluster.node(0).scale(Scaling::Fixed(1920)).await.unwrap();
         let cut_over = settle("cut over", 480).await;

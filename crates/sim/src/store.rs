@@ -163,7 +163,10 @@ impl Store {
             let (written_at, refused) = paced.entry(path.clone()).or_default();
             if world.elapsed() < *written_at + Duration::from_secs(1) {
                 *refused += 1;
-                return Err(Error::Generic { store: "simulated", source: "429 SlowDown".into() });
+                return Err(Error::Generic {
+                    store: "simulated",
+                    source: "429 Too Many Requests: SlowDown".into(),
+                });
             }
             *written_at = world.elapsed();
         }

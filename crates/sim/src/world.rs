@@ -33,6 +33,8 @@ use super::{
 };
 
 const START: Timestamp = Timestamp::from_secs(1_800_000_007);
+/// In place of a zone: the machines are dealt over three.
+pub const ONE_OF_THREE: &str = "any";
 
 thread_local! {
     pub static PANICS: Cell<u64> = const { Cell::new(0) };
@@ -59,6 +61,7 @@ pub struct World {
     /// The chance that a message is held up for seconds.
     pub straggler_rate: Mutex<f64>,
     pub write_messages: Mutex<u64>,
+    pub cross_zone_write_bytes: Mutex<usize>,
     /// Of all replies between nodes.
     pub reply_bytes: Mutex<usize>,
     violations: Mutex<Vec<String>>,
@@ -196,6 +199,7 @@ impl World {
             mute,
             straggler_rate,
             write_messages,
+            cross_zone_write_bytes: Mutex::default(),
             reply_bytes: Mutex::default(),
             violations,
         })
@@ -287,6 +291,7 @@ impl World {
         drop(host.run(async move {
             let config = Config {
                 address: machine.to_string(),
+                zone: config.zone.map(|own| own.replace(ONE_OF_THREE, &(machine % 3).to_string())),
                 // Most scenarios follow one database on each node.
                 ranges_per_writer: config.ranges_per_writer.or(Some(1)),
                 ..config
@@ -336,6 +341,10 @@ struct Link {
 impl Transport for Link {
     async fn call_writer(&self, address: &str, request: Vec<Bytes>) -> Result<Bytes> {
         *self.world.write_messages.lock() += 1;
+        if self.world.host_at(address).machine % 3 != self.from % 3 {
+            *self.world.cross_zone_write_bytes.lock() +=
+                request.iter().map(Bytes::len).sum::<usize>();
+        }
         self.exchange(Lane::Ingest, address, request).await
     }
 

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 use treering_context::Context;
 use treering_core::{Batch, Error, Outcome, Result, Timestamp};
 use treering_log::Packed;
-use treering_map::message::{PartHead, Piece, Target};
+use treering_map::message::{PartHead, Piece, Staged, Target};
 
 use super::{Part, ack_times::RoundTrip, tally::Tally};
 
@@ -67,6 +67,8 @@ pub(super) struct Bundle {
     pub heads: Vec<PartHead>,
     pub parts: Vec<Bytes>,
     pub pieces: Vec<Piece>,
+    /// In place of `parts`, once they are in the bucket.
+    pub staged: Option<Staged>,
     /// By piece.
     waiters: Vec<Option<Waiter>>,
 }

@@ -9,6 +9,7 @@ mod receipts;
 mod route;
 mod sampler;
 mod seeds;
+mod staging;
 mod tally;
 mod timetable;
 
@@ -24,6 +25,7 @@ use outbox::Outbox;
 use parking_lot::Mutex;
 use receipts::{Receipt, Receipts};
 use sampler::Sampler;
+pub(crate) use staging::fetch as fetch_staged;
 use tally::Tally;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use treering_context::{Context, within};

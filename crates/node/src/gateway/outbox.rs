@@ -4,6 +4,7 @@
 use std::{collections::BTreeMap, mem::take, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::timeout};
 use treering_context::{Context, Lane, within};
@@ -11,6 +12,7 @@ use treering_core::{Error, Outcome, Result, Timestamp};
 use treering_map::{
     Map, MemberId,
     health::WriteDelay,
+    layout,
     message::{Request, WriterTimes, Written, load_of},
     timers::WRITE_DEADLINE,
 };
@@ -18,6 +20,7 @@ use treering_map::{
 use super::{
     ack_times::RoundTrip,
     bundle::{Bundle, Parcel},
+    staging::{self, Staging},
     timetable::{Moment, Timetable},
 };
 use crate::writer::Writer;
@@ -36,6 +39,7 @@ pub(super) struct Outbox {
     queues: Mutex<Queues>,
     /// Notified when a message is due before `Queues::next_look`.
     sooner: Notify,
+    staging: Staging,
 }
 
 #[derive(Default)]
@@ -71,9 +75,12 @@ impl Queue {
 
 impl Outbox {
     pub fn start(cx: Arc<Context>, own_writer: Arc<Writer>) -> Arc<Self> {
-        let (queues, sooner) = Default::default();
-        let outbox = Arc::new(Self { cx, own_writer, queues, sooner });
+        let (queues, sooner, staging) = Default::default();
+        let outbox = Arc::new(Self { cx, own_writer, queues, sooner, staging });
         outbox.cx.spawn(Lane::Ingest, outbox.clone().keep_sending());
+        if let Some(least_bytes) = outbox.cx.config.least_staged_bytes {
+            outbox.cx.spawn(Lane::Ingest, outbox.clone().keep_staging(least_bytes));
+        }
         outbox
     }
 
@@ -88,7 +95,10 @@ impl Outbox {
         map: &Map,
         parcels: impl IntoIterator<Item = (MemberId, Parcel)>,
     ) {
-        self.queue(map, parcels, false);
+        match self.cx.config.least_staged_bytes {
+            Some(_) => self.queue(map, self.staging.divert((&self.cx, map), parcels), false),
+            None => self.queue(map, parcels, false),
+        }
     }
 
     fn queue(
@@ -142,6 +152,30 @@ impl Outbox {
             let next_look = self.send_due().unwrap_or(self.cx.now() + FORGET_AFTER);
             let _ = timeout(next_look.saturating_sub(self.cx.now()), self.sooner.notified()).await;
         }
+    }
+
+    async fn keep_staging(self: Arc<Self>, least_bytes: usize) {
+        loop {
+            let held = self.staging.depart(&self.cx, least_bytes).await;
+            if !held.is_empty() {
+                self.cx.spawn(Lane::Ingest, self.clone().stage(held));
+            }
+        }
+    }
+
+    async fn stage(self: Arc<Self>, held: BTreeMap<MemberId, Vec<Parcel>>) {
+        let (cx, object) = (&self.cx, self.cx.random());
+        let bundle = |(writer, parcels)| (writer, Bundle::new(cx, parcels));
+        let (writers, mut bundles): (Vec<_>, Vec<_>) = held.into_iter().map(bundle).unzip();
+        staging::store(cx, object, &mut bundles).await;
+        let (map, began_at) = (cx.view.map(), cx.env.clock.wall());
+        let deliveries = writers.into_iter().zip(bundles).map(|(writer, bundle)| {
+            // The call fails if the writer has left the map.
+            let address = map.address(writer).unwrap_or_default().into();
+            self.clone().deliver(Trip { writer, address, began_at }, bundle)
+        });
+        join_all(Vec::from_iter(deliveries)).await;
+        cx.data.delete(vec![layout::staged(object)]).await;
     }
 
     /// Returns when the next message is due.
@@ -206,7 +240,11 @@ impl Outbox {
                 .write_parts(heads.into_iter().zip(parts).collect(), &pieces)
                 .await;
         }
-        self.exchange(trip, Request::Write(heads, pieces), parts).await
+        let request = match bundle.staged.take() {
+            Some(staged) => Request::WriteStaged(heads, pieces, staged),
+            None => Request::Write(heads, pieces),
+        };
+        self.exchange(trip, request, parts).await
     }
 
     async fn exchange(&self, trip: &Trip, request: Request, parts: Vec<Bytes>) -> Result<Written> {
@@ -228,7 +266,15 @@ impl Outbox {
 }
 
 /// About what a parcel adds to its message, weighted by the work that its writer has with it.
-fn weight(Parcel { head, part, piece, is_loose, .. }: &Parcel) -> usize {
-    let will_shrink = *is_loose && treering_log::is_text(part, piece.rows as usize);
-    load_of(head.signal, part.len()) as usize / if will_shrink { TEXT_SHRINKAGE } else { 1 }
+fn weight(parcel: &Parcel) -> usize {
+    load_of(parcel.head.signal, parcel.packed_length()) as usize
+}
+
+impl Parcel {
+    /// A guess, if it is not yet packed.
+    pub fn packed_length(&self) -> usize {
+        let will_shrink =
+            self.is_loose && treering_log::is_text(&self.part, self.piece.rows as usize);
+        self.part.len() / if will_shrink { TEXT_SHRINKAGE } else { 1 }
+    }
 }

@@ -180,14 +180,11 @@ impl Writer {
 
     /// Has every member send these databases' writes and reads here, also those that are under way.
     pub(super) fn announce(&self, targets: Vec<Target>, after: Duration) {
-        let request = Arc::new(Request::Promoted(targets));
-        for member in self.cx.view.map().members.values() {
-            let (cx, address, request) = (self.cx.clone(), member.address.clone(), request.clone());
-            self.cx.spawn(Lane::Control, async move {
-                sleep(after).await;
-                let _ = cx.call::<()>(&address, &request, CALL_TIMEOUT).await;
-            });
-        }
+        let cx = self.cx.clone();
+        self.cx.spawn(Lane::Control, async move {
+            sleep(after).await;
+            crate::news::spread(&cx, targets);
+        });
         self.news.notify_one();
     }
 }

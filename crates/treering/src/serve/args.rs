@@ -19,6 +19,8 @@ const MAX_DEFAULT_CACHE_BYTES: u64 = 2 << 30;
 const MAX_LINK_BYTES: u64 = 128 << 20;
 /// A node runs one compaction at a time for each this much memory.
 const BYTES_PER_COMPACTION: u64 = 2 << 30;
+/// Across zones at $0.02 a GB, these cost as much as a PUT and a few GETs.
+const BYTES_WORTH_A_PUT: usize = 330_000;
 /// Query results get one part in this many of `--cache-size`.
 const RESULTS_SHARE: u64 = 16;
 /// A deleted file must outlive every query that may still name it.
@@ -54,6 +56,11 @@ pub struct Args {
     /// Keep the databases' owners in this zone while it has enough writers. Give it to every node.
     #[arg(long, env = "TREERING_ACTIVE_ZONE", requires = "zone", value_name = "ZONE")]
     pub active_zone: Option<String>,
+    /// Pass writes to other zones through the bucket, where transfer is free. Acknowledgments take twice as long.
+    // It saves about two thirds of what senders in three zones cost. It is off because the 99th percentile
+    // then passes 500 ms. Turn it on where zones' traffic is billed: journal/zone-traffic.md.
+    #[arg(long, env = "TREERING_CROSS_ZONE_VIA_BUCKET", requires = "zone")]
+    pub cross_zone_via_bucket: bool,
 
     /// A TOML file of tokens and passwords, with their tenants and rights.
     #[arg(long, env = "TREERING_CREDENTIALS", help_heading = "Access")]
@@ -256,6 +263,7 @@ impl Args {
             roles: self.roles(),
             zone: self.zone.clone(),
             active_zone: self.active_zone.clone(),
+            least_staged_bytes: self.cross_zone_via_bucket.then_some(BYTES_WORTH_A_PUT),
             retention: self.retention,
             max_future: self.max_future,
             ranges_per_writer: self.ranges_per_writer,
