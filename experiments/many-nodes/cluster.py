@@ -90,7 +90,15 @@ class Cluster:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
         ctypes.CDLL(None).prctl(41, 1, 0, 0, 0)  # No huge pages, so that many nodes fit.
         for port in self.store_ports:
-            flags = ["--memory", "--listen", f"127.0.0.1:{port}", "--latency", self.args.latency]
+            flags = [
+                "--memory",
+                "--memory-limit",
+                "8GiB",
+                "--listen",
+                f"127.0.0.1:{port}",
+                "--latency",
+                self.args.latency,
+            ]
             self.spawn("store", "store", *flags)
         wait_for(
             "the stores", lambda: all(call(p, "GET", "/_stats")[0] for p in self.store_ports), 20

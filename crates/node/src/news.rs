@@ -29,7 +29,8 @@ pub(crate) fn spread(cx: &Arc<Context>, targets: Vec<Target>) {
         // The owner's whole zone may be lost.
         let mut relays = Vec::from_iter(group.iter().map(|id| map.members[id].clone()));
         relays.sort_by_key(|relay| (relay.leaving, relay.zone != cx.config.zone));
-        let (own, request) = (cx.clone(), Request::TellPromoted(targets.clone(), group.to_vec()));
+        let (own, request) =
+            (cx.clone(), Arc::new(Request::TellPromoted(targets.clone(), group.to_vec())));
         cx.spawn(Lane::Control, async move {
             for relay in relays.into_iter().take(RELAYS_TRIED) {
                 let (cx, request) = (own.clone(), request.clone());

@@ -12,7 +12,7 @@ use treering_database::Seal;
 use treering_map::{
     Holding, MemberId,
     message::{Progress, Request, Standing, Target, Testimony},
-    timers::{CALL_TIMEOUT, FRESH_FOR, LONGEST_LEASE, SIGN_OF_LIFE_EVERY, SILENCE, WITNESS_WAIT},
+    timers::{FRESH_FOR, LONGEST_LEASE, SIGN_OF_LIFE_EVERY, SILENCE, WITNESS_WAIT},
 };
 
 use super::{Writer, tenure::Tenure};
