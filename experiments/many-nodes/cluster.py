@@ -149,6 +149,8 @@ class Cluster:
         for node in nodes:
             own = ["--listen", f"127.0.0.1:{self.port(node)}", "--cache-disk-size", "0"]
             self.nodes[node] = self.spawn(f"node-{node}", "serve", *own, *flags(node))
+            # Hundreds of starts at once would take the cores from the nodes that run.
+            time.sleep(1 / len(os.sched_getaffinity(0)))
         waiting = list(nodes)
 
         def are_ready():

@@ -141,3 +141,57 @@ impl Map {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use treering_core::Key;
+    use xxhash_rust::xxh3::xxh3_64;
+
+    use super::*;
+    use crate::{Dormant, StoredMap, Token};
+
+    /// With boundaries that follow a load, and so do not compress.
+    fn written(id: u32) -> SharedEpoch {
+        let draw = |range: u32| xxh3_64(&[id.to_le_bytes(), range.to_le_bytes()].concat());
+        let ranges = 1..[48, 192][id as usize % 2];
+        let firsts = BTreeSet::from_iter(ranges.map(draw).chain([0]).map(Key));
+        let start = Timestamp::from_secs(1_800_000_000 + i64::from(id) * 43_200);
+        let mut epoch = Epoch::new(id, start, firsts.into_iter().collect());
+        for (holding, key) in epoch.holdings.iter_mut().zip(&epoch.firsts) {
+            let manifest_version = Token(u64::from(id) * 14_400).first_version() + key.0 % 2000;
+            let expires = Some(start.plus_nanos((key.0 % (1 << 42)) as i64));
+            *holding = Holding::Dormant(Dormant { manifest_version, expires });
+        }
+        epoch.into()
+    }
+
+    #[test]
+    fn a_map_of_400_days_is_stored_in_under_100_kb_and_needs_every_volume() {
+        let epochs = Vec::from_iter((0..800).map(written));
+        let mut map = Map { floor: epochs[0].start, epochs, ..Map::empty(0, [0; 32]) };
+        let (whole, mut volumes) = (map.encode().len(), Vec::new());
+        for (nonce, found) in
+            (0..).zip(map.clone().epochs[..795].chunks(EPOCHS_PER_VOLUME as usize))
+        {
+            let volume = Some(VolumeId { generation: 1, nonce });
+            let archived = Vec::from_iter(
+                found.iter().map(|own| Epoch { volume, ..Epoch::clone(own) }.into()),
+            );
+            volumes.push(encode(&archived));
+            found
+                .iter()
+                .cloned()
+                .zip(archived)
+                .for_each(|(found, archived)| map.archive(&Offer { found, archived }));
+        }
+        let bytes = map.encode();
+        println!("{whole} bytes become {}, and volumes of {}", bytes.len(), volumes[0].len());
+        assert!(whole > 1_000_000 && bytes.len() < 100_000);
+        let read = |volumes: &[Bytes]| {
+            let mut stored = StoredMap::decode(&bytes).unwrap();
+            volumes.iter().for_each(|volume| stored.fill(&decode(volume).unwrap()));
+            stored.into_map()
+        };
+        assert!(read(&volumes) == Ok(map) && read(&volumes[1..]).is_err());
+    }
+}
