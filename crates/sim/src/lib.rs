@@ -42,6 +42,7 @@ mod rate_limits;
 mod recovery;
 mod retention;
 mod scale;
+mod seeds;
 mod settings;
 mod slow_nodes;
 mod staging;

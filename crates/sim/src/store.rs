@@ -52,6 +52,8 @@ pub struct Faults {
     pub unreadable: Option<String>,
     /// The map takes one write a second, as on GCS and R2.
     pub paces_the_map: bool,
+    /// What these machines write takes effect in the usual time, and they hear so a second later.
+    pub late_replies: BTreeSet<usize>,
     /// So does every object. It has when each was last written, and how many writes came too soon.
     pub paced: Option<BTreeMap<Path, (Duration, u64)>>,
     pub clock_skew_nanos: i64,
@@ -349,7 +351,9 @@ impl Client {
             sleep(lands_after).await;
             action(&world)
         });
-        sleep(latency).await;
+        let is_late =
+            |at| changes.is_some() && self.world.store.faults.lock().late_replies.contains(&at);
+        sleep(latency + Duration::from_secs(machine.is_some_and(is_late).into())).await;
         match fault {
             Some(_) => Err(failure()),
             None => effect.await.expect("the store does not panic"),

@@ -17,6 +17,8 @@ use treering_map::{Cordon, Map, MemberId, health::Probe};
 const MEMORY: Duration = Duration::from_secs(8);
 /// A writer is a control only if it has answered this recently.
 const MEANWHILE: Duration = Duration::from_millis(600);
+/// With a tick, a PUT that takes longer makes some writes late.
+const FIT_WITHIN: Duration = Duration::from_millis(250);
 /// The probation of a member that was an outlier this recently doubles, up to so many times.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
 const MOST_DOUBLINGS: u32 = 4;
@@ -53,7 +55,7 @@ impl Work {
             Self::Writes => (400, 600, 20_000, true, Cordon::Slow),
             Self::Running => (400, 1100, 20_000, true, Cordon::Slow),
             Self::Pings => (400, 1900, 3000, false, Cordon::Unreachable),
-            Self::Probe(Probe::Write) => (500, 1800, 20_000, false, Cordon::Store),
+            Self::Probe(Probe::Write) => (610, 1800, 20_000, false, Cordon::Store),
             Self::Probe(Probe::Listing) => (2400, 6000, 20_000, false, Cordon::Store),
         };
         let [harmless, tolerated, probation] =
@@ -106,9 +108,27 @@ impl Record {
 struct Outlier {
     work: Work,
     since: Duration,
+    /// A cordon lasts for a probation from then.
     late_at: Duration,
+    /// It is given nothing for as long after a probe has shown that it would make writes late.
+    unfit_at: Duration,
     doublings: u32,
     is_cordoned: bool,
+}
+
+impl Outlier {
+    fn new(work: Work, doublings: u32, now: Duration) -> Self {
+        Self { work, since: now, late_at: now, unfit_at: now, doublings, is_cordoned: false }
+    }
+
+    fn probation(&self) -> Duration {
+        self.work.rule().probation * (1 << self.doublings)
+    }
+
+    /// Whether it has yet to pass the test that it failed.
+    fn needs_cordon(&self, now: Duration) -> bool {
+        self.work == Work::Writes || now < self.late_at + self.probation()
+    }
 }
 
 #[derive(Default)]
@@ -134,10 +154,7 @@ impl Health {
             Some(Cordon::Slow) => Work::Writes,
             None => return,
         };
-        self.outliers.insert(
-            id,
-            Outlier { work, since: now, late_at: now, doublings: 0, is_cordoned: true },
-        );
+        self.outliers.insert(id, Outlier { is_cordoned: true, ..Outlier::new(work, 0, now) });
     }
 
     pub fn is_outlier(&self, id: MemberId) -> bool {
@@ -175,13 +192,17 @@ impl Health {
         }
         let control =
             if rule.varies_with_load { median(&mut longest) } else { longest.into_iter().min() };
-        let limit = rule.harmless.max(control.unwrap_or_default() * 2);
+        let control = control.unwrap_or_default();
+        let limit = rule.harmless.max(control * 2);
         for &Reading { member, delay, span, is_excused } in readings {
             let Record { late_for, late_at, .. } = self.records.entry((member, work)).or_default();
             // A writer that is far behind replies seldom, and has been late in between too.
             let between =
                 late_at.take().map_or(Duration::ZERO, |at| (now - at).min(rule.tolerated));
             tracing::trace!(?work, %member, ?delay, ?limit, is_excused, ?late_for, "a reading");
+            if work == Work::Probe(Probe::Write) && delay > FIT_WITHIN.max(control * 3 / 2) {
+                self.outliers.entry(member).and_modify(|own| own.unfit_at = now);
+            }
             // Writes that are only a little late must be so more often.
             let is_nearly_late = work == Work::Writes && delay > limit * 5 / 8;
             if delay <= limit && !is_nearly_late || is_excused {
@@ -205,9 +226,7 @@ impl Health {
             } else if *late_for == rule.tolerated {
                 let before = self.recovered.remove(&member);
                 let doublings = before.map_or(0, |(_, times)| MOST_DOUBLINGS.min(times + 1));
-                let (since, late_at, is_cordoned) = (now, now, false);
-                self.outliers
-                    .insert(member, Outlier { work, since, late_at, doublings, is_cordoned });
+                self.outliers.insert(member, Outlier::new(work, doublings, now));
             }
         }
     }
@@ -220,7 +239,8 @@ impl Health {
         });
         self.recovered.retain(|_, (at, _)| now < *at + RELAPSE_WITHIN);
         self.outliers.retain(|&id, own| {
-            let is_well = now >= own.late_at + own.work.rule().probation * (1 << own.doublings);
+            let is_well = now >= own.late_at.max(own.unfit_at) + own.probation();
+            own.is_cordoned &= own.needs_cordon(now);
             if is_well {
                 tracing::info!(address = map.address(id), "a slow member is well again");
                 self.recovered.insert(id, (now, own.doublings));
@@ -232,7 +252,8 @@ impl Health {
 
         let cordoned = self.outliers.values().filter(|own| own.is_cordoned).count();
         let mut room = (map.members.len() / CORDON_ONE_IN).max(1).saturating_sub(cordoned);
-        let mut waiting = Vec::from_iter(self.outliers.iter_mut().filter(|own| !own.1.is_cordoned));
+        let is_waiting = |own: &Outlier| !own.is_cordoned && own.needs_cordon(now);
+        let mut waiting = Vec::from_iter(self.outliers.iter_mut().filter(|own| is_waiting(own.1)));
         waiting.sort_by_key(|(_, own)| own.since);
         let mut newly = Vec::new();
         for (&id, own) in waiting {
