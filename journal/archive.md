@@ -24,7 +24,7 @@ Each range is of three queries with empty caches, in one run of each version. Ev
 | | Before | After | By |
 | --- | --- | --- | --- |
 | The map, with even boundaries | 36 kB | 20 kB | The volumes |
-| The map, with boundaries that follow a load (a unit test) | @WHOLE@ | @SMALL@ | The volumes |
+| The map, with boundaries that follow a load (a unit test) | 1,859 kB | 15 kB, and 25 volumes of 75 kB | The volumes |
 | An idle coordinator | 156 millicores | 43 | Sharing epochs, and passing archived ones by |
 | `status` | No answer in 30 s | 0.5 to 0.6 s | Totals in the volumes |
 | One pod with no metric name, 400 days | 25 s, 99,500 GETs | 1.4 to 1.5 s, 5,500 GETs | The filters |
