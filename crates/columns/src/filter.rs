@@ -1,15 +1,18 @@
-//! A set of hashes that may claim a stranger, 1 time in 256, but never denies a member.
+//! A set of hashes that may claim a stranger, but never denies a member.
+
+mod ribbon;
 
 use treering_core::Result;
 use xorf::{BinaryFuse8, BinaryFuse8Ref, DmaSerializable, Filter as _, FilterRef, Xor8};
 
-use crate::cursor::{damaged, put_bytes, take, take_byte, take_bytes};
+use self::ribbon::Ribbon;
+use crate::cursor::{damaged, take, take_byte, take_bytes};
 
 const EMPTY: u8 = 0;
+/// This and the next are of formats 1 and 2.
 const XOR: u8 = 1;
 const FUSE: u8 = 2;
-/// A binary fuse filter is the smaller one only for large sets.
-const FUSE_FROM_MEMBERS: usize = 20_000;
+const RIBBON: u8 = 3;
 
 /// The hash by which a token enters a filter. Part of the storage format.
 #[inline]
@@ -17,40 +20,30 @@ pub fn token_hash(token: &[u8], seed: u64) -> u64 {
     xxhash_rust::xxh3::xxh3_64_with_seed(token, seed)
 }
 
-/// An xor or binary fuse filter: 9 to 10 bits a member.
 pub struct Filter<'a>(Members<'a>);
 
 enum Members<'a> {
     None,
     Few(Xor8),
     Many(BinaryFuse8Ref<'a>),
+    Ribbon(Ribbon<'a>),
 }
 
 impl<'a> Filter<'a> {
-    /// Appends the filter of `hashes`, which it sorts and deduplicates.
+    /// Appends the filter of `hashes`, which it sorts and deduplicates. It claims one stranger in 256.
     pub fn encode(hashes: &mut Vec<u64>, out: &mut Vec<u8>) {
         hashes.sort_unstable();
         hashes.dedup();
-        Self::encode_distinct(hashes, out);
+        Self::encode_about(hashes, hashes.len(), 8, out);
     }
 
-    pub(crate) fn encode_distinct(hashes: &[u64], out: &mut Vec<u8>) {
+    /// For hashes of which about `distinct` differ. It claims one stranger in 2^`bits`.
+    pub(crate) fn encode_about(hashes: &[u64], distinct: usize, bits: usize, out: &mut Vec<u8>) {
         if hashes.is_empty() {
             return out.push(EMPTY);
         }
-        let fuse = (hashes.len() >= FUSE_FROM_MEMBERS).then(|| BinaryFuse8::try_from(hashes));
-        if let Some(Ok(filter)) = fuse {
-            let mut descriptor = [0; BinaryFuse8::DESCRIPTOR_LEN];
-            filter.dma_copy_descriptor_to(&mut descriptor);
-            out.push(FUSE);
-            out.extend(descriptor);
-            put_bytes(out, filter.dma_fingerprints());
-        } else {
-            let filter = Xor8::from(hashes);
-            out.push(XOR);
-            out.extend(filter.seed.to_le_bytes());
-            put_bytes(out, &filter.fingerprints);
-        }
+        out.push(RIBBON);
+        Ribbon::encode(hashes, distinct, bits, out);
     }
 
     /// Takes a filter from the front of `input`.
@@ -67,6 +60,7 @@ impl<'a> Filter<'a> {
                     }
                 }
             }
+            RIBBON => Ribbon::decode(input).map(|own| Self(Members::Ribbon(own))),
             FUSE => Self::fuse(take(input, BinaryFuse8::DESCRIPTOR_LEN)?, take_bytes(input)?),
             _ => Err(damaged("a filter")),
         }
@@ -88,6 +82,7 @@ impl<'a> Filter<'a> {
     pub fn may_contain(&self, hash: u64) -> bool {
         match &self.0 {
             Members::None => false,
+            Members::Ribbon(filter) => filter.contains(hash),
             Members::Few(filter) => filter.contains(&hash),
             Members::Many(filter) => filter.contains(&hash),
         }

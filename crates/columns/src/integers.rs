@@ -1,11 +1,11 @@
-//! Integer columns. Pcodec does the entropy coding. Its own search for a transform costs more
-//! than the coding on columns of a few thousand values, so the transform is chosen here.
+//! Integer columns: a choice of transform, and then of a coder. Pcodec is tried where values cluster
+//! in ways that fixed bins miss.
 
 use pco::{ChunkConfig, DeltaSpec, ModeSpec};
 use treering_core::{Result, varint::zigzag};
 
 use crate::{
-    Effort, Encoder, MAX_ROWS,
+    Effort, Encoder, MAX_ROWS, binned,
     cursor::{
         damaged, put_bytes, put_signed, put_varint, take_byte, take_bytes, take_count, take_signed,
         take_varint,
@@ -17,11 +17,14 @@ const CONSTANT: u8 = 0;
 const VARINTS: u8 = 1;
 const PACKED: u8 = 2;
 const DICTIONARY: u8 = 3;
-/// Added to `VARINTS` or `PACKED` when the differences are stored.
+const BINNED: u8 = 4;
+/// Added to `VARINTS`, `PACKED` or `BINNED` when the differences are stored.
 const DELTA: u8 = 0x10;
 
-/// A shorter column cannot repay Pcodec's header.
-const MIN_PACKED_ROWS: usize = 24;
+/// A shorter column cannot repay a coder's header.
+const MIN_PACKED_ROWS: usize = 20;
+/// Pcodec is tried if it may save this many bytes, and a 32nd of the column.
+const PACKED_HEADER_BYTES: usize = 48;
 /// Estimates look at no more values than this.
 const SAMPLE_ROWS: usize = 512;
 /// Values that cost fewer bits than this gain nothing from a dictionary.
@@ -55,15 +58,24 @@ impl Encoder {
         if delta {
             (1..steps.len()).rev().for_each(|i| steps[i] = steps[i].wrapping_sub(steps[i - 1]));
         }
-        let config = ChunkConfig::default()
-            .with_compression_level(if self.effort == Effort::Fast { 3 } else { 6 })
-            .with_mode_spec(ModeSpec::Classic)
-            .with_delta_spec(DeltaSpec::NoOp);
-        let packed = pco::standalone::simple_compress(&steps[1..], &config);
-        out.push(if delta { PACKED | DELTA } else { PACKED });
+        let (tag_at, flag) = (out.len(), if delta { DELTA } else { 0 });
+        out.push(BINNED | flag);
         put_signed(out, first);
         put_varint(out, step as u64);
-        put_bytes(out, &packed.expect("the settings are valid"));
+        let start = out.len();
+        if binned::encode(&steps[1..], out) > PACKED_HEADER_BYTES + (out.len() - start) / 32 {
+            let config = ChunkConfig::default()
+                .with_compression_level(if self.effort == Effort::Fast { 3 } else { 6 })
+                .with_mode_spec(ModeSpec::Classic)
+                .with_delta_spec(DeltaSpec::NoOp);
+            let packed = pco::standalone::simple_compress(&steps[1..], &config);
+            let packed = packed.expect("the settings are valid");
+            if packed.len() < out.len() - start {
+                out[tag_at] = PACKED | flag;
+                out.truncate(start);
+                put_bytes(out, &packed);
+            }
+        }
     }
 
     /// Writes the distinct values and references to them, if that beats `bits` a value.
@@ -171,6 +183,11 @@ pub(crate) fn decode_direct(input: &mut &[u8], count: usize) -> Result<Vec<i64>>
                 *value = take_signed(input)?;
             }
             1
+        }
+        BINNED => {
+            let step = take_varint(input)? as i64;
+            binned::decode(input, rest)?;
+            step
         }
         PACKED => {
             let step = take_varint(input)? as i64;

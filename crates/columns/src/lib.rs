@@ -4,6 +4,8 @@
 //! read back from one cursor. Row counts are the caller's to store. Decoders return
 //! [`treering_core::Error::Corrupt`] on damaged bytes.
 
+mod binned;
+mod bits;
 mod classes;
 mod compress;
 pub mod cursor;

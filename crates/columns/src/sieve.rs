@@ -36,6 +36,8 @@ const RARE_CASES: [&str; 2] = ["\u{17f}", "\u{212a}"];
 /// An id of this length, or one that follows a dash, is also keyed for an index of many blocks.
 const LONG_ID_BYTES: usize = 32;
 const LONG_MINIMIZER_BYTES: usize = 16;
+/// A search reads fewest bytes at this size: those of one lane, and of one block in 128 by mistake.
+const ID_KEY_BITS: usize = 7;
 const RECENT_IDS: usize = 256;
 const GRAM_BYTES: usize = 4;
 /// The word filter is left out if it would have more keys than this, and more than one for
@@ -97,13 +99,9 @@ impl<'a> IdKeys<'a> {
     pub fn finish(self) -> Sieve {
         let mut sieve =
             Sieve { longest_id: self.longest as u32, long_ids: self.long_ids, ..Sieve::default() };
-        let mut seen = HashSet::new();
-        for (mut keys, lane) in self.lanes.into_iter().zip(&mut sieve.lanes) {
-            seen.clear();
-            seen.reserve(keys.len());
-            keys.retain(|&key| seen.insert(key));
+        for (keys, lane) in self.lanes.iter().zip(&mut sieve.lanes) {
             if !keys.is_empty() {
-                Filter::encode_distinct(&keys, lane);
+                Filter::encode_about(keys, count_distinct(keys), ID_KEY_BITS, lane);
             }
         }
         sieve
@@ -139,6 +137,17 @@ impl Sieve {
         }
         Filter::encode(&mut distinct.into_iter().collect(), &mut self.lanes[WORD_LANE]);
     }
+}
+
+/// An estimate, from how many places of a table no key falls in. It is seldom 1% off.
+fn count_distinct(keys: &[u64]) -> usize {
+    let places = (8 * keys.len()).next_power_of_two().max(1 << 15);
+    let mut table = vec![0u64; places / 64];
+    for place in keys.iter().map(|&key| shorten(key) as usize & (places - 1)) {
+        table[place / 64] |= 1 << (place % 64);
+    }
+    let free: u32 = table.iter().map(|word| word.count_zeros()).sum();
+    (places as f64 * (places as f64 / f64::from(free)).ln()) as usize
 }
 
 fn lane_of(key: u64) -> usize {

@@ -284,3 +284,25 @@ fn variables_that_repeat_together_cost_no_more_than_under_zstd() {
     assert!(text.render(&(0..3200).collect::<Vec<_>>(), &times).unwrap().iter().eq(&rows));
     assert!(rows.iter().all(|row| admits(&sieve, row)) && !admits(&sieve, b"removed"));
 }
+
+#[test]
+fn integers_take_little_more_than_their_entropy() {
+    type Draw = fn(&mut StdRng) -> i64;
+    let rng = &mut StdRng::seed_from_u64(5);
+    let sources: [(f64, Draw); 5] = [
+        (0.29, |rng| 200 + 300 * i64::from(rng.random_ratio(1, 20))),
+        (14.8, |rng| rng.random_range(32_768..61_000)),
+        (10.9, |rng| rng.random_range(-1000..1000) - i64::from(rng.random_ratio(1, 500)) * 99_999),
+        (9.0, |rng| rng.random_range(0..256) + rng.random_range(0..2) * 1_234_567_890_123),
+        (64.0, |rng| rng.random()),
+    ];
+    for (bits, draw) in sources {
+        for rows in [500, 100_000] {
+            let (values, mut stored) = (Vec::from_iter((0..rows).map(|_| draw(rng))), Vec::new());
+            Encoder::new(Effort::Fast).integers(&values, &mut stored);
+            assert_eq!(decode_integers(&mut &stored[..], rows).unwrap(), values);
+            let taken = 8.0 * stored.len() as f64;
+            assert!(taken < 1.05 * bits * rows as f64 + 600.0, "{taken} for {rows} of {bits}");
+        }
+    }
+}

@@ -17,6 +17,16 @@ use crate::{
     value::{Type, put_number_bytes, read_number},
 };
 
+/// This plus a scale is the stored type of a double that is stored as its decimal digits.
+const FIRST_DECIMAL: i64 = 16;
+const UNITS: [f64; 10] = [1.0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9];
+
+/// The digits that give these very bits of a double, with `scale` of them after the point.
+fn decimal_digits(bits: u64, scale: usize) -> Option<i64> {
+    let digits = (f64::from_bits(bits) * UNITS[scale]).round() as i64;
+    ((digits as f64 / UNITS[scale]).to_bits() == bits).then_some(digits)
+}
+
 /// A list of values. Two are the same value only if they have the same type and bits.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Values {
@@ -83,14 +93,25 @@ impl Values {
     }
 
     pub(crate) fn encode(&self, encoder: &mut Encoder, out: &mut Vec<u8>) {
-        let (mut numbers, mut strings) = (Vec::new(), Vec::new());
+        let (mut kinds, mut numbers, mut strings) = (Vec::new(), Vec::new(), Vec::new());
+        let scale = self.decimal_scale();
         for code in 0..self.len() as u32 {
-            match self.kind(code).is_number() {
-                true => numbers.push(read_number(self.bytes(code)) as i64),
-                false => strings.push(self.bytes(code)),
+            let (kind, bytes) = (self.kind(code), self.bytes(code));
+            if kind == Type::Double
+                && let Some(scale) = scale
+                && let Some(digits) = decimal_digits(read_number(bytes), scale)
+            {
+                kinds.push(FIRST_DECIMAL + scale as i64);
+                numbers.push(digits);
+                continue;
+            }
+            kinds.push(kind as i64);
+            match kind.is_number() {
+                true => numbers.push(read_number(bytes) as i64),
+                false => strings.push(bytes),
             }
         }
-        put_integers(encoder, &self.kinds.iter().map(|&k| k as i64).collect::<Vec<_>>(), out);
+        put_integers(encoder, &kinds, out);
         if !numbers.is_empty() {
             encoder.integers(&numbers, out);
         }
@@ -99,8 +120,21 @@ impl Values {
         }
     }
 
+    /// How many digits after the point spell the first few doubles.
+    fn decimal_scale(&self) -> Option<usize> {
+        let doubles = (0..self.len() as u32).filter(|&code| self.kind(code) == Type::Double);
+        let sample = Vec::from_iter(doubles.take(16).map(|code| read_number(self.bytes(code))));
+        (0..UNITS.len())
+            .find(|&scale| sample.iter().all(|&own| decimal_digits(own, scale).is_some()))
+    }
+
     pub(crate) fn decode(input: &mut &[u8]) -> Result<Self> {
-        let kinds = take_integers(input)?.into_iter().map(|kind| Type::from_stored(kind as u8));
+        let stored = take_integers(input)?;
+        let unit_of = |kind: i64| UNITS.get(kind.wrapping_sub(FIRST_DECIMAL) as usize);
+        let kinds = stored.iter().map(|&kind| match unit_of(kind) {
+            Some(_) => Some(Type::Double),
+            None => Type::from_stored(kind as u8),
+        });
         let kinds: Vec<_> = kinds.collect::<Option<_>>().ok_or_else(|| damaged("a type"))?;
         let count = kinds.iter().filter(|kind| kind.is_number()).count();
         let numbers = if count > 0 { decode_integers(input, count)? } else { Vec::new() };
@@ -112,10 +146,13 @@ impl Values {
         }
         let mut values = Self::default();
         let (mut numbers, mut strings) = (numbers.into_iter(), strings.iter());
-        for kind in kinds {
-            match kind.is_number() {
-                true => put_number_bytes(&mut values.bytes, numbers.next().unwrap_or(0) as u64),
-                false => values.bytes.extend_from_slice(strings.next().unwrap_or_default()),
+        for (kind, stored) in kinds.into_iter().zip(stored) {
+            if kind.is_number() {
+                let number = numbers.next().unwrap_or(0);
+                let decimal = unit_of(stored).map(|unit| (number as f64 / unit).to_bits());
+                put_number_bytes(&mut values.bytes, decimal.unwrap_or(number as u64));
+            } else {
+                values.bytes.extend_from_slice(strings.next().unwrap_or_default());
             }
             values.end_value(kind);
         }
@@ -228,6 +265,22 @@ mod tests {
     use treering_columns::Effort;
 
     use super::*;
+
+    #[test]
+    fn prices_take_their_digits_and_every_double_keeps_its_bits() {
+        let prices = (0..1000).map(|n| f64::from(n * 7919 % 10_000) / 100.0);
+        let odd = [-0.0, f64::NAN, f64::INFINITY, 1e300, 0.001, 5e-324, 9.3e16];
+        let (mut values, mut stored) = (Values::default(), Vec::new());
+        for number in prices.chain(odd) {
+            put_number_bytes(&mut values.bytes, number.to_bits());
+            values.end_value(Type::Double);
+        }
+        values.push(Type::Int, &[7]);
+        values.encode(&mut Encoder::new(Effort::Tight), &mut stored);
+        assert!(stored.len() < 2000, "{}", stored.len());
+        let Values { kinds, ends, bytes } = Values::decode(&mut &stored[..]).unwrap();
+        assert_eq!((kinds, ends, bytes), (values.kinds, values.ends, values.bytes));
+    }
 
     /// Format 2 has dictionaries with such columns.
     #[test]
