@@ -23,6 +23,8 @@ const EXACT_BITS: u32 = 10;
 const MAX_FINENESS: u32 = 5;
 const MAX_BINS: usize = 64 << MAX_FINENESS;
 const SAMPLE_ROWS: usize = 64;
+/// What a value may lose because the two sides of a base share their bins.
+const SIDES_BITS: f32 = 0.7;
 /// What a bin that is used takes in the table, and a run of those that are not.
 const BIN_BITS: f32 = 4.0;
 const GAP_BITS: f32 = 8.0;
@@ -109,20 +111,22 @@ impl Table {
     }
 }
 
-/// The base, and whether values lie on both sides of it.
-fn base_of(values: &[i64]) -> (i64, bool) {
-    let least = values.iter().copied().min().unwrap_or(0);
-    let mut sample = Vec::from_iter(values.iter().copied().step_by(values.len() / SAMPLE_ROWS + 1));
+/// About how many bits each value of a sample takes, and its median if that is a better base than its least.
+pub(crate) fn survey(mut sample: Vec<i64>) -> (f32, Option<i64>) {
+    let Some(&least) = sample.iter().min() else { return (0.0, None) };
     let middle = sample.len() / 2;
     let median = *sample.select_nth_unstable(middle).1;
     let above = mean_bits(sample.iter().map(|value| value.wrapping_sub(least) as u64));
     let around = mean_bits(sample.iter().map(|value| zigzag(value.wrapping_sub(median))));
-    if around + 0.7 < above { (median, true) } else { (least, false) }
+    if around + SIDES_BITS < above { (around, Some(median)) } else { (above, None) }
 }
 
 /// Appends at least one value. Returns about how many bytes bins that fit the values would save.
 pub(crate) fn encode(values: &[i64], out: &mut Vec<u8>) -> usize {
-    let (base, has_sides) = base_of(values);
+    let least = values.iter().copied().min().unwrap_or(0);
+    let sample = values.iter().copied().step_by(values.len() / SAMPLE_ROWS + 1);
+    let median = survey(sample.chain([least]).collect()).1;
+    let (base, has_sides) = (median.unwrap_or(least), median.is_some());
     let offsets = values.iter().map(|value| value.wrapping_sub(base));
     let distances =
         Vec::from_iter(offsets.map(|own| if has_sides { zigzag(own) } else { own as u64 }));

@@ -127,10 +127,10 @@ fn common_step(values: &[i64]) -> i64 {
 
 /// Whether differences are cheaper than values, and about how many bits each then takes.
 fn cheaper_form(values: &[i64], step: i64) -> (bool, f32) {
-    let pairs = || values.windows(2).step_by(values.len().div_ceil(SAMPLE_ROWS));
-    let least = pairs().map(|pair| pair[1]).min().unwrap_or(0);
+    let pairs = || values.windows(2).step_by(values.len().div_ceil(SAMPLE_ROWS / 2));
     let steps = |distance: i64| if step == 1 { distance } else { distance / step };
-    let plain = mean_bits(pairs().map(|pair| steps(pair[1].wrapping_sub(least)) as u64));
+    let (plain, _) =
+        binned::survey(pairs().map(|pair| steps(pair[1].wrapping_sub(values[0]))).collect());
     let delta = mean_bits(pairs().map(|pair| zigzag(steps(pair[1].wrapping_sub(pair[0])))));
     (delta < plain, delta.min(plain))
 }

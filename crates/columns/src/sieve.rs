@@ -60,7 +60,7 @@ pub(crate) struct IdKeys<'a> {
     longest: usize,
     lanes: [Vec<u64>; ID_LANES],
     /// Neighbouring lines share ids, which need to be keyed only once.
-    recent: [&'a [u8]; RECENT_IDS],
+    recent: [(u64, &'a [u8]); RECENT_IDS],
     ranks: Vec<u64>,
     lower: Vec<u8>,
     long_ids: Vec<u32>,
@@ -69,7 +69,7 @@ pub(crate) struct IdKeys<'a> {
 impl<'a> IdKeys<'a> {
     pub fn new() -> Self {
         let (longest, lanes, ranks, lower, long_ids) = Default::default();
-        Self { longest, lanes, recent: [&[]; RECENT_IDS], ranks, lower, long_ids }
+        Self { longest, lanes, recent: [(0, &[]); RECENT_IDS], ranks, lower, long_ids }
     }
 
     #[inline]
@@ -80,7 +80,9 @@ impl<'a> IdKeys<'a> {
             self.longest = self.longest.max(id.len());
             let (lower, follows_dash) = (&mut self.lower, row[..place.start].ends_with(b"-"));
             lower.clear();
-            lower.extend(id.iter().map(u8::to_ascii_lowercase));
+            lower.extend_from_slice(id);
+            // Digits have this bit too.
+            lower.iter_mut().for_each(|byte| *byte |= 0x20);
             if id.len() < ID_SPAN_BYTES || follows_dash {
                 let key = start_key(lower);
                 add(key);
@@ -88,9 +90,19 @@ impl<'a> IdKeys<'a> {
             }
             let end = id.last_chunk().map_or(0, |end| u64::from_le_bytes(*end));
             let recent = &mut self.recent[(end.wrapping_mul(SPREAD) >> 56) as usize % RECENT_IDS];
-            if std::mem::replace(recent, id) != id {
-                let span = if id.len() > MAX_ID_BYTES { BLOB_SPAN_BYTES } else { ID_SPAN_BYTES };
-                minimizers(lower, span, &mut self.ranks).for_each(&mut add);
+            if std::mem::replace(recent, (end, id)) != (end, id) {
+                // The usual lengths get code of their own, without loops.
+                if let Some(id) = lower.as_array::<ID_SPAN_BYTES>() {
+                    return minimizers(id, ID_SPAN_BYTES, &mut [0; ID_SPAN_BYTES])
+                        .for_each(&mut add);
+                } else if let Some(id) = lower.as_array::<LONG_ID_BYTES>() {
+                    minimizers(id, ID_SPAN_BYTES, &mut [0; LONG_ID_BYTES]).for_each(&mut add);
+                } else {
+                    let span =
+                        if id.len() > MAX_ID_BYTES { BLOB_SPAN_BYTES } else { ID_SPAN_BYTES };
+                    self.ranks.resize(id.len(), 0);
+                    minimizers(lower, span, &mut self.ranks).for_each(&mut add);
+                }
                 self.long_ids.extend(long_minimizers(lower));
             }
         });
@@ -193,25 +205,22 @@ fn long_minimizers(id: &[u8]) -> impl Iterator<Item = u32> {
     })
 }
 
-/// The key of every `span` bytes of `id`, once for each stretch that shares it.
-#[inline]
-fn minimizers(id: &[u8], span: usize, ranks: &mut Vec<u64>) -> impl Iterator<Item = u64> {
-    let (start, rest) = id.split_at(MINIMIZER_BYTES - 1);
-    let shift_in = |recent: u64, &byte: &u8| (recent | u64::from(byte)) << 8;
-    let mut recent = start.iter().fold(0, shift_in);
-    ranks.clear();
-    ranks.extend(rest.iter().map(|byte| {
-        recent = shift_in(recent, byte);
-        recent.wrapping_mul(SPREAD)
-    }));
+/// The key of every `span` bytes of `id`, once for each stretch that shares it. `ranks` is as long as `id`.
+#[inline(always)]
+fn minimizers(id: &[u8], span: usize, ranks: &mut [u64]) -> impl Iterator<Item = u64> {
+    let mut recent = 0;
+    for (rank, &byte) in ranks.iter_mut().zip(id) {
+        recent = (recent | u64::from(byte)) << 8;
+        *rank = recent.wrapping_mul(SPREAD);
+    }
+    let mut ranks = &mut ranks[MINIMIZER_BYTES - 1..];
     // Each becomes the least of twice as many as before, which takes no branch on random bytes.
     let (windows, mut covered) = (span - MINIMIZER_BYTES + 1, 1);
     while covered < windows {
         let reach = covered.min(windows - covered);
-        let (count, all) = (ranks.len().saturating_sub(reach), ranks.as_mut_slice());
-        (0..count).for_each(|at| all[at] = all[at].min(all[at + reach]));
-        ranks.truncate(count);
-        covered += reach;
+        let count = ranks.len().saturating_sub(reach);
+        (0..count).for_each(|at| ranks[at] = ranks[at].min(ranks[at + reach]));
+        (ranks, covered) = (&mut ranks[..count], covered + reach);
     }
     let (mut kept, mut before) = (0, 1);
     for at in 0..ranks.len() {
@@ -255,15 +264,15 @@ pub enum Case {
 pub struct Probe {
     grams: Vec<u64>,
     longest_id: usize,
-    /// A block whose longest id is at most the first has one of the keys, if it has the needle.
+    /// A block whose longest id is at most the first has all keys of one of the sets, if it has the needle.
     /// The most telling come first.
-    id_keys: Vec<(usize, Vec<u64>)>,
+    id_keys: Vec<(usize, Vec<Vec<u64>>)>,
 }
 
 enum Question<'a> {
     /// The block has no id long enough.
     Settled,
-    AnyId(&'a [u64]),
+    AnyId(&'a [Vec<u64>]),
     AllGrams,
 }
 
@@ -277,9 +286,12 @@ impl Probe {
         ids.sort_by_key(|(_, id)| std::cmp::Reverse(id.len()));
         let mut id_keys = Vec::new();
         for &(at, id) in &ids {
-            // An id's start is often a constant or a time.
+            // An id's start is often a constant or a time. Other keys in the last one's lane cost no read.
             let end_key = |span| {
-                minimizers(&id[id.len().saturating_sub(span)..], span, &mut Vec::new()).next()
+                let mut keys = Vec::from_iter(minimizers(id, span, &mut vec![0; id.len()]));
+                let lane = lane_of(*keys.last()?);
+                keys.retain(|&key| lane_of(key) == lane);
+                Some(keys)
             };
             let is_whole = at > 0 && at + id.len() < needle.len();
             let up_to = |longest| if is_whole { usize::MAX } else { longest };
@@ -288,13 +300,13 @@ impl Probe {
                     id_keys.push((usize::MAX, vec![blob]))
                 }
                 (Some(key), blob) => {
-                    id_keys.push((up_to(MAX_ID_BYTES), vec![key]));
+                    id_keys.push((up_to(MAX_ID_BYTES), vec![key.clone()]));
                     id_keys.extend(blob.map(|blob| (usize::MAX, vec![key, blob])));
                 }
-                (None, _) => id_keys.push((up_to(id.len()), vec![start_key(id)])),
+                (None, _) => id_keys.push((up_to(id.len()), vec![vec![start_key(id)]])),
             }
             if needle[..at].ends_with(b"-") {
-                id_keys.push((usize::MAX, vec![start_key(id)]));
+                id_keys.push((usize::MAX, vec![vec![start_key(id)]]));
             }
         }
         let longest_id = ids.first().map_or(0, |(_, id)| id.len());
@@ -319,7 +331,7 @@ impl Probe {
         let mut lanes = [false; LANES];
         match self.question(longest_id) {
             Question::Settled => {}
-            Question::AnyId(keys) => keys.iter().for_each(|&key| lanes[lane_of(key)] = true),
+            Question::AnyId(keys) => keys.iter().for_each(|set| lanes[lane_of(set[0])] = true),
             Question::AllGrams => lanes[WORD_LANE] = !self.grams.is_empty(),
         }
         lanes
@@ -330,8 +342,9 @@ impl Probe {
         match self.question(longest_id) {
             Question::Settled => Ok(false),
             Question::AnyId(keys) => {
-                for &key in keys.iter().filter(|&&key| !lanes[lane_of(key)].is_empty()) {
-                    if Filter::decode(&mut { lanes[lane_of(key)] })?.may_contain(key) {
+                for set in keys.iter().filter(|set| !lanes[lane_of(set[0])].is_empty()) {
+                    let filter = Filter::decode(&mut { lanes[lane_of(set[0])] })?;
+                    if set.iter().all(|&key| filter.may_contain(key)) {
                         return Ok(true);
                     }
                 }

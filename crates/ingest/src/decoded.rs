@@ -12,8 +12,18 @@ use crate::{
     spellings::{Difference, Spelled},
 };
 
-/// The metadata that this gateway stored lately, as hashes.
-pub(crate) type SeenMetadata = quick_cache::sync::Cache<u64, ()>;
+/// The metadata that this gateway stored lately.
+pub(crate) struct SeenMetadata {
+    /// Its own, so that what a thread remembers of one gateway says nothing of another.
+    pub hasher: foldhash::quality::RandomState,
+    pub hashes: quick_cache::sync::Cache<u64, ()>,
+}
+
+impl SeenMetadata {
+    pub fn new(entries: usize) -> Self {
+        Self { hasher: Default::default(), hashes: quick_cache::sync::Cache::new(entries) }
+    }
+}
 
 pub(crate) struct Context<'a> {
     pub tenant: &'a Tenant,

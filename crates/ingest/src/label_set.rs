@@ -9,6 +9,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// may have, and bound the memory that reading one takes.
 const MAX_GIVEN: usize = 1 << 16;
 pub(crate) const MAX_GIVEN_BYTES: usize = 4 << 20;
+/// Room for most label sets. A small request would otherwise spend a tenth of its time growing buffers.
+pub(crate) const USUAL_BYTES: usize = 512;
+const USUAL_COUNT: usize = 16;
 
 #[derive(Clone, Default)]
 pub(crate) struct LabelSet {
@@ -102,6 +105,11 @@ impl LabelSet {
     /// Adds a label whose name and value are each appended to a buffer.
     #[inline]
     pub fn push_with(&mut self, name: impl FnOnce(&mut String), value: impl FnOnce(&mut String)) {
+        if self.pairs.capacity() == 0 {
+            self.pairs.reserve(USUAL_COUNT);
+            self.text.reserve(2 * USUAL_BYTES);
+            self.packed.reserve(USUAL_BYTES);
+        }
         let start = self.text.len();
         name(&mut self.text);
         let middle = self.text.len();

@@ -3,7 +3,7 @@
 
 use std::{hash::BuildHasher, sync::Arc};
 
-use foldhash::{HashSet, fast::FixedState};
+use foldhash::HashSet;
 use treering_core::{
     Batch, Labels, LabelsRef, METRIC_NAME, Reason, Refusals, Result, Timestamp,
     internal::{self, Exemplar, Metadata},
@@ -45,6 +45,8 @@ pub(crate) struct Samples<'a> {
     exemplars: Option<LogBatchBuilder>,
     metadata: Option<LogBatchBuilder>,
     described: HashSet<u64>,
+    /// A hash of the tenant, and of the period in which metadata is stored once.
+    pub metadata_seed: u64,
     new_metadata: Vec<u64>,
     refusals: Refusals,
     origins: Origins,
@@ -63,8 +65,10 @@ pub(crate) struct Samples<'a> {
 
 impl<'a> Samples<'a> {
     pub fn new(context: &'a Context<'a>) -> Self {
+        let period = context.now.millis() / internal::METADATA_PERIOD.as_millis() as i64;
         Self {
             context,
+            metadata_seed: context.seen_metadata.hasher.hash_one((context.tenant, period)),
             batch: SampleBatch::new(context.tenant),
             exemplars: None,
             metadata: None,
@@ -87,6 +91,13 @@ impl<'a> Samples<'a> {
     /// Makes room at once, since growing would copy a batch several times over.
     pub fn reserve(&mut self, series: usize, label_bytes: usize) {
         self.batch.reserve(series, label_bytes);
+    }
+
+    /// Zero in place of some labels' `lengths`, if no search would find anything. Many series may share them.
+    pub fn lengths_that_matter(&self, labels: &LabelsRef<'_>, lengths: u64) -> u64 {
+        let is_sought = |name| name == RECORDED_BY || self.context.replica_labels.contains(&name);
+        let may_be_sought = lengths & (self.replica_lengths | length_bit(RECORDED_BY.len())) != 0;
+        if may_be_sought && labels.clone().any(|(name, _)| is_sought(name)) { lengths } else { 0 }
     }
 
     /// Starts the series that the next samples belong to. It has at most `count` labels.
@@ -278,19 +289,19 @@ impl<'a> Samples<'a> {
         self.context.check_expansion(self.expanded_bytes)
     }
 
-    /// Stores a metric's metadata, unless this gateway did so lately.
-    pub fn describe(&mut self, metadata: Metadata<'_>) -> Result<()> {
+    /// Stores a metric's metadata, unless this gateway did so lately. Returns whether it did.
+    pub fn describe(&mut self, metadata: Metadata<'_>) -> Result<bool> {
         let Context { tenant, now, seen_metadata, .. } = self.context;
         if metadata.help.len().max(metadata.metric.len() + metadata.unit.len()) > MAX_LABELS_BYTES {
             let metric = excerpt(metadata.metric);
             self.refusals.add(Reason::TooLarge, 1, || {
                 format!("the metadata of {metric:?} is over {MAX_LABELS_BYTES} bytes")
             });
-            return Ok(());
+            return Ok(false);
         }
-        let period = now.millis() / internal::METADATA_PERIOD.as_millis() as i64;
-        let hash = FixedState::default().hash_one((tenant, period, metadata));
-        if self.described.insert(hash) && seen_metadata.get(&hash).is_none() {
+        let hash = seen_metadata.hasher.hash_one((self.metadata_seed, metadata));
+        let is_stored = seen_metadata.hashes.get(&hash).is_some();
+        if !is_stored && self.described.insert(hash) {
             let line = metadata.line();
             let lines = self.metadata.get_or_insert_with(|| {
                 let mut lines = LogBatchBuilder::new(&tenant.internal(internal::METADATA));
@@ -301,7 +312,7 @@ impl<'a> Samples<'a> {
             self.new_metadata.push(hash);
             self.expand(line.packed().len() + METADATA_ENTRY_BYTES)?;
         }
-        Ok(())
+        Ok(is_stored)
     }
 
     #[inline]

@@ -204,7 +204,10 @@ impl Ingest {
             tokio::try_join!(write(Some(records)), write(exemplars), write(metadata))
                 .map_err(|error| parts.refusal().unwrap_or(error))?;
         if of_metadata.is_empty() {
-            described.into_iter().flatten().for_each(|hash| self.seen_metadata.insert(hash, ()));
+            described
+                .into_iter()
+                .flatten()
+                .for_each(|hash| self.seen_metadata.hashes.insert(hash, ()));
         }
 
         let refused = of_records.count();

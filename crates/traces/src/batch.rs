@@ -44,10 +44,10 @@ impl SpanBatch {
         let mut refusals = Refusals::default();
         let mut decoder = Decoder {
             seed: tenant.seed(),
-            shredder: Shredder::default(),
+            shredder: Shredder::new(&body),
             rows: Rows::default(),
             places: Vec::new(),
-            buffer: Vec::with_capacity(body.len() / 2),
+            buffer: Vec::with_capacity(body.len() * 5 / 8),
             sound_layouts: Vec::new(),
             origins: Default::default(),
         };

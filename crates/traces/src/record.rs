@@ -89,7 +89,14 @@ impl RecordBuilder {
     /// Adds the slot of a value that the caller appends.
     #[inline(always)]
     pub fn slot(&mut self, place: Place, kind: Type, key: &[u8]) {
-        Slot { place, kind, key }.put(&mut self.layout);
+        self.start_slot(place, kind);
+        if key.is_empty() { self.layout.push(0) } else { put_bytes(&mut self.layout, key) }
+    }
+
+    /// The same, if the caller appends the key too.
+    #[inline(always)]
+    pub fn start_slot(&mut self, place: Place, kind: Type) {
+        self.layout.extend_from_slice(&[place as u8, kind as u8]);
         self.slots += 1;
     }
 

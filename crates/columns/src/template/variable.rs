@@ -99,13 +99,16 @@ impl Kind {
     /// nanosecond's digits left off.
     #[inline]
     pub fn predict(self, nanos: i64, dropped: usize) -> i64 {
-        let ticks = nanos as u64 / POWERS[dropped];
-        match self {
-            Self::Clock { scale, .. } => {
-                (ticks % (DAY_SECONDS * POWERS[usize::from(scale)])) as i64
-            }
-            _ => ticks as i64,
-        }
+        let nanos = match self {
+            Self::Clock { .. } => nanos as u64 % (DAY_SECONDS * POWERS[MAX_CLOCK_SCALE]),
+            _ => nanos as u64,
+        };
+        // A constant divisor takes no division.
+        (match dropped {
+            3 => nanos / POWERS[3],
+            6 => nanos / POWERS[6],
+            _ => nanos / POWERS[dropped],
+        }) as i64
     }
 
     /// Appends some value of this kind, which is no longer than any other.

@@ -18,12 +18,18 @@ pub(super) struct Collisions {
 }
 
 impl Collisions {
+    pub fn reserve(&mut self, series: usize) {
+        self.streams.reserve(series);
+    }
+
     pub fn start_export(&mut self) {
         self.export += 1;
         // Clearing takes as long as the table is large, so it shrinks after a large export.
         let last = self.streams.len();
-        self.streams.clear();
-        self.streams.shrink_to(4 * last);
+        if last > 0 {
+            self.streams.clear();
+            self.streams.shrink_to(4 * last);
+        }
     }
 
     #[inline]

@@ -4,25 +4,24 @@
 //! whole metric without a word when one of its points does not parse, and a tree of
 //! `prost-reflect`'s messages takes forty times the memory of its text.
 
-use std::{collections::BTreeMap, fmt, sync::LazyLock};
+mod schema;
+
+use std::{collections::BTreeMap, fmt};
 
 use base64::{
     Engine, alphabet,
     engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig},
 };
 use prost::encoding::{self as wire, WireType};
-use prost_reflect::{DescriptorPool, FieldDescriptor, Kind, MessageDescriptor};
+use prost_reflect::Kind;
 use serde::de::{
     self, Deserialize, DeserializeSeed, Deserializer, IgnoredAny, Unexpected, Visitor,
 };
 use serde_json::value::RawValue;
 use treering_core::{Error, Result, Signal};
 
+use self::schema::{FieldType, MessageType};
 use crate::{decoded::excerpt, gaps::Repaired, lines::text};
-
-static DESCRIPTORS: LazyLock<DescriptorPool> = LazyLock::new(|| {
-    DescriptorPool::decode(opentelemetry_proto::DESCRIPTORS).expect("the descriptors are valid")
-});
 
 const BASE64: GeneralPurpose = GeneralPurpose::new(
     &alphabet::STANDARD,
@@ -52,19 +51,15 @@ pub(super) struct Transcoded {
 }
 
 pub(super) fn to_protobuf(signal: Signal, json: &[u8]) -> Result<Transcoded> {
-    let name = match signal {
-        Signal::Metrics => "opentelemetry.proto.metrics.v1.MetricsData",
-        Signal::Logs => "opentelemetry.proto.logs.v1.LogsData",
-        Signal::Traces => "opentelemetry.proto.trace.v1.TracesData",
-    };
     if json.is_empty() {
         return Ok(Transcoded::default());
     }
-    let descriptor = &DESCRIPTORS.get_message_by_name(name).expect("OTLP has this message");
+    let descriptor = MessageType::of_request(signal);
     let transcode = |json: &[u8], isolates: Option<&Repaired<'_>>| {
         let json = isolates.map_or(json, |body| body.text.as_bytes());
         let mut reader = serde_json::Deserializer::from_slice(json);
         let mut out = Transcoded { keeps_gaps: signal == Signal::Logs, ..Default::default() };
+        out.protobuf.reserve(json.len() / 2);
         reader.deserialize_map(Message { descriptor, isolates, out: &mut out })?;
         reader.end().map(|()| out)
     };
@@ -96,35 +91,54 @@ struct AnySignal {
     spans: Option<IgnoredAny>,
 }
 
-fn field_named(message: &MessageDescriptor, name: &str) -> Option<FieldDescriptor> {
-    message.get_field_by_json_name(name).or_else(|| message.get_field_by_name(name))
+/// Reads a key as the field that it names, if OTLP has one.
+struct Key(&'static MessageType);
+
+impl<'de> DeserializeSeed<'de> for Key {
+    type Value = Option<&'static FieldType>;
+
+    fn deserialize<D: Deserializer<'de>>(self, reader: D) -> Result<Self::Value, D::Error> {
+        reader.deserialize_bytes(self)
+    }
+}
+
+impl Visitor<'_> for Key {
+    type Value = Option<&'static FieldType>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a key")
+    }
+
+    fn visit_bytes<E>(self, name: &[u8]) -> Result<Self::Value, E> {
+        Ok(self.0.field(name))
+    }
 }
 
 /// The records in a value of `field`, as far as they can be found.
-fn count_records(field: &FieldDescriptor, json: &RawValue) -> u64 {
-    let Kind::Message(message) = field.kind() else { return 0 };
-    if RECORDS.contains(&field.name()) {
+fn count_records(field: &FieldType, json: &RawValue) -> u64 {
+    let Some(message) = field.message() else { return 0 };
+    if RECORDS.contains(&&*field.name) {
         return 1;
     }
     let fields: BTreeMap<String, &RawValue> = serde_json::from_str(json.get()).unwrap_or_default();
     let within = |(name, json): (String, &RawValue)| {
-        let field = field_named(&message, &name)?;
-        let is_data = field.containing_oneof().is_some() && message.name() == "Metric";
-        let items: Vec<&RawValue> = match field.name() {
+        let field = message.field(name.as_bytes())?;
+        let is_data = field.is_in_oneof && message.descriptor.name() == "Metric";
+        let items: Vec<&RawValue> = match &*field.name {
             _ if is_data => vec![json],
             name if RECORDS.contains(&name) || HOLDERS.contains(&name) => {
                 serde_json::from_str(json.get()).ok()?
             }
             _ => return None,
         };
-        Some(items.into_iter().map(|item| count_records(&field, item)).sum::<u64>())
+        Some(items.into_iter().map(|item| count_records(field, item)).sum::<u64>())
     };
     fields.into_iter().filter_map(within).sum()
 }
 
 /// Writes the fields of one JSON object.
 struct Message<'a> {
-    descriptor: &'a MessageDescriptor,
+    descriptor: &'static MessageType,
     /// The body, if a record that cannot be read is left out, instead of failing the whole.
     isolates: Option<&'a Repaired<'a>>,
     out: &'a mut Transcoded,
@@ -139,8 +153,8 @@ impl<'de> Visitor<'de> for Message<'_> {
 
     fn visit_map<A: de::MapAccess<'de>>(self, mut entries: A) -> Result<(), A::Error> {
         let Self { descriptor, isolates, out } = self;
-        while let Some(name) = entries.next_key::<String>()? {
-            match &field_named(descriptor, &name) {
+        while let Some(field) = entries.next_key_seed(Key(descriptor))? {
+            match field {
                 Some(field) => {
                     entries.next_value_seed(Field { field, is_item: false, isolates, out })?
                 }
@@ -153,7 +167,7 @@ impl<'de> Visitor<'de> for Message<'_> {
 
 /// Writes one field's value, or one item of its list.
 struct Field<'a> {
-    field: &'a FieldDescriptor,
+    field: &'a FieldType,
     is_item: bool,
     isolates: Option<&'a Repaired<'a>>,
     out: &'a mut Transcoded,
@@ -161,8 +175,8 @@ struct Field<'a> {
 
 impl Field<'_> {
     fn put_integer(&mut self, number: i128) -> Option<()> {
-        let (tag, out) = (self.field.number(), &mut self.out.protobuf);
-        match self.field.kind() {
+        let (tag, out) = (self.field.number, &mut self.out.protobuf);
+        match &self.field.kind {
             Kind::Double => wire::double::encode(tag, &(number as f64), out),
             Kind::Int32 | Kind::Enum(_) => wire::int32::encode(tag, &number.try_into().ok()?, out),
             Kind::Int64 => wire::int64::encode(tag, &number.try_into().ok()?, out),
@@ -178,25 +192,25 @@ impl Field<'_> {
     }
 
     fn put_float(&mut self, number: f64) -> Option<()> {
-        if self.field.kind() == Kind::Double {
-            wire::double::encode(self.field.number(), &number, &mut self.out.protobuf);
+        if self.field.kind == Kind::Double {
+            wire::double::encode(self.field.number, &number, &mut self.out.protobuf);
             return Some(());
         }
         self.put_integer((number.fract() == 0.0).then_some(number as i128)?)
     }
 
     fn put_bytes(&mut self, bytes: &[u8]) {
-        wire::encode_key(self.field.number(), WireType::LengthDelimited, &mut self.out.protobuf);
+        wire::encode_key(self.field.number, WireType::LengthDelimited, &mut self.out.protobuf);
         wire::encode_varint(bytes.len() as u64, &mut self.out.protobuf);
         self.out.protobuf.extend_from_slice(bytes);
     }
 
     fn put_text(&mut self, text: &str) -> Option<()> {
-        match self.field.kind() {
+        match &self.field.kind {
             Kind::String => self.put_bytes(text.as_bytes()),
             Kind::Bytes => {
                 // OTLP writes ids in hex, where protobuf's JSON has base64 in either alphabet.
-                let id = self.field.name().ends_with("_id").then(|| hex::decode(text).ok());
+                let id = self.field.name.ends_with("_id").then(|| hex::decode(text).ok());
                 let base64 = || BASE64.decode(text.replace('-', "+").replace('_', "/")).ok();
                 self.put_bytes(&id.flatten().or_else(base64)?);
             }
@@ -230,17 +244,17 @@ impl<'de> Visitor<'de> for Field<'_> {
     type Value = ();
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let what = match self.field.kind() {
-            _ if self.field.is_list() && !self.is_item => "a list",
+        let what = match &self.field.kind {
+            _ if self.field.is_list && !self.is_item => "a list",
             Kind::Message(_) => "an object",
             Kind::String => "a string",
-            Kind::Bytes if self.field.name().ends_with("_id") => "hex",
+            Kind::Bytes if self.field.name.ends_with("_id") => "hex",
             Kind::Bytes => "base64",
             Kind::Bool => "true or false",
             Kind::Double => "a number",
             _ => "a whole number in range",
         };
-        write!(f, "{what} for {}", self.field.json_name())
+        write!(f, "{what} for {}", self.field.json_name)
     }
 
     fn visit_none<E>(self) -> Result<(), E> {
@@ -248,8 +262,8 @@ impl<'de> Visitor<'de> for Field<'_> {
     }
 
     fn visit_some<D: Deserializer<'de>>(self, reader: D) -> Result<(), D::Error> {
-        match self.field.kind() {
-            _ if self.field.is_list() && !self.is_item => reader.deserialize_seq(self),
+        match &self.field.kind {
+            _ if self.field.is_list && !self.is_item => reader.deserialize_seq(self),
             Kind::String if let Some(body) = self.isolates => {
                 let sent = body.as_sent(Deserialize::deserialize(reader)?);
                 let mut string = serde_json::Deserializer::from_slice(sent);
@@ -262,11 +276,11 @@ impl<'de> Visitor<'de> for Field<'_> {
     }
 
     fn visit_seq<A: de::SeqAccess<'de>>(self, mut items: A) -> Result<(), A::Error> {
-        if !self.field.is_list() || self.is_item {
+        if !self.field.is_list || self.is_item {
             return Err(self.refuse(Unexpected::Seq));
         }
         let Self { field, isolates, out, .. } = self;
-        if isolates.is_none() || !RECORDS.iter().chain(&HOLDERS).any(|name| *name == field.name()) {
+        if isolates.is_none() || !RECORDS.iter().chain(&HOLDERS).any(|name| *name == field.name) {
             while items.next_element_seed(Field { field, is_item: true, isolates, out })?.is_some()
             {
             }
@@ -284,21 +298,26 @@ impl<'de> Visitor<'de> for Field<'_> {
     }
 
     fn visit_map<A: de::MapAccess<'de>>(self, entries: A) -> Result<(), A::Error> {
-        let Kind::Message(descriptor) = &self.field.kind() else {
+        let Some(descriptor) = self.field.message() else {
             return Err(self.refuse(Unexpected::Map));
         };
-        wire::encode_key(self.field.number(), WireType::LengthDelimited, &mut self.out.protobuf);
+        wire::encode_key(self.field.number, WireType::LengthDelimited, &mut self.out.protobuf);
+        self.out.protobuf.push(0);
         let start = self.out.protobuf.len();
         Message { descriptor, isolates: self.isolates, out: self.out }.visit_map(entries)?;
-        // The length is known only now, so it is appended and then moved to the front.
-        let length = self.out.protobuf.len() - start;
-        wire::encode_varint(length as u64, &mut self.out.protobuf);
-        self.out.protobuf[start..].rotate_left(length);
+        // The length is known only now. One byte was kept for it, which is enough for most.
+        let (length, out) = (self.out.protobuf.len() - start, &mut self.out.protobuf);
+        out[start - 1] = length as u8;
+        if length >= 0x80 {
+            out[start - 1] |= 0x80;
+            wire::encode_varint(length as u64 >> 7, out);
+            out[start..].rotate_left(length);
+        }
         Ok(())
     }
 
     fn visit_bytes<E: de::Error>(mut self, bytes: &[u8]) -> Result<(), E> {
-        if self.out.keeps_gaps && self.field.kind() == Kind::String {
+        if self.field.kind == Kind::String && (self.out.keeps_gaps || bytes.is_ascii()) {
             self.put_bytes(bytes);
             return Ok(());
         }
@@ -310,10 +329,10 @@ impl<'de> Visitor<'de> for Field<'_> {
     }
 
     fn visit_bool<E: de::Error>(self, flag: bool) -> Result<(), E> {
-        if self.field.kind() != Kind::Bool {
+        if self.field.kind != Kind::Bool {
             return Err(self.refuse(Unexpected::Bool(flag)));
         }
-        wire::bool::encode(self.field.number(), &flag, &mut self.out.protobuf);
+        wire::bool::encode(self.field.number, &flag, &mut self.out.protobuf);
         Ok(())
     }
 

@@ -3,16 +3,15 @@
 //! Delta points are stored as they are, for `sum_over_time`. Adding them up on the way in would
 //! count a retry twice.
 
-use std::{cell::RefCell, collections::hash_map::Entry, rc::Rc};
+use std::{cell::RefCell, rc::Rc};
 
-use foldhash::HashMap;
 use quick_cache::unsync::Cache;
 use treering_core::{
     Error, Result,
     internal::Metadata,
     proto::{Fields, Malformed, Value},
 };
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use super::{
     collisions::Collisions,
@@ -29,13 +28,10 @@ const DELTA: u64 = 1;
 /// Histograms make several series of one point, and each repeats the resource's labels.
 const TYPICAL_BODY_BYTES_PER_SERIES: usize = 80;
 const TYPICAL_LABEL_BYTES: usize = 256;
+const TYPICAL_EXPORT_SERIES: usize = 400;
 const MAX_RESERVED_SERIES: usize = 16 << 10;
 /// Twice the limit on labels. Translating takes many times as much.
 const MAX_NAME_BYTES: usize = 64 << 10;
-const INSTRUMENT_BYTES: usize = 400;
-
-/// By name, unit, help, field of data, type and temporality. Most resources of a request repeat the others'.
-type Instruments<'a> = HashMap<([&'a [u8]; 3], u32, &'static str, bool), Rc<Instrument>>;
 
 /// A metric's shape and type, whether it is a delta and a sum, and whether its name gains suffixes.
 type Form = (Shape, &'static str, [bool; 3]);
@@ -65,19 +61,18 @@ fn translate<'a>(
     let mut points = Points::new(context, collisions);
     let series = (body.len() / TYPICAL_BODY_BYTES_PER_SERIES).min(MAX_RESERVED_SERIES);
     points.samples.reserve(series, series * TYPICAL_LABEL_BYTES);
-    let mut instruments = Instruments::default();
+    points.collisions.reserve(series.min(TYPICAL_EXPORT_SERIES));
     for resource_metrics in Fields(body).repeated(1) {
-        let read = push_resource(context, &mut points, &mut instruments, Fields(resource_metrics?));
+        let read = push_resource(context, &mut points, Fields(resource_metrics?));
         points.refuse_malformed(read)?;
     }
     Ok(points)
 }
 
-fn push_resource<'a>(
+fn push_resource(
     context: &Context<'_>,
     points: &mut Points<'_>,
-    instruments: &mut Instruments<'a>,
-    resource_metrics: Fields<'a>,
+    resource_metrics: Fields<'_>,
 ) -> Result<()> {
     let (resource, promote) = (resource_metrics.bytes(1)?, context.otlp_promoted);
     context.memory.scratch(reading_bytes(resource))?;
@@ -92,20 +87,14 @@ fn push_resource<'a>(
         for metric in scope_metrics.repeated(2) {
             let read = metric
                 .map_err(Into::into)
-                .and_then(|metric| push_metric(points, instruments, metric, context.otlp_suffixes));
+                .and_then(|metric| push_metric(points, metric, context.otlp_suffixes));
             points.refuse_malformed(read)?;
         }
     }
     points.push_target_info()
 }
 
-fn push_metric<'a>(
-    points: &mut Points<'_>,
-    instruments: &mut Instruments<'a>,
-    metric: &'a [u8],
-    suffixes: bool,
-) -> Result<()> {
-    // Comparing an empty slice that points nowhere is slow in the C library.
+fn push_metric(points: &mut Points<'_>, metric: &[u8], suffixes: bool) -> Result<()> {
     let [mut name, mut help, mut unit] = [&metric[..0]; 3];
     let mut data = None;
     for field in Fields(metric) {
@@ -133,27 +122,20 @@ fn push_metric<'a>(
         _ => (Shape::Summary, "summary"),
     };
     let (is_delta, is_sum) = (data.number(2)? == DELTA, number == 7);
-    let instrument = match instruments.entry(([name, unit, help], number, kind, is_delta)) {
-        Entry::Occupied(known) => known.into_mut(),
-        Entry::Vacant(new) => {
-            if name.len() + unit.len() > MAX_NAME_BYTES {
-                let cause = format!("a metric's name and unit have over {MAX_NAME_BYTES} bytes");
-                return Err(Error::TooLarge(cause));
-            }
-            points.samples.expand(INSTRUMENT_BYTES + name.len())?;
-            let translated = translation(name, unit, (shape, kind, [is_delta, is_sum, suffixes]));
-            let (Instrument { name: metric, unit, .. }, help) = (&*translated, &text(help));
-            if !metric.is_empty() {
-                points.samples.describe(Metadata {
-                    metric,
-                    kind: shown_kind(kind, is_delta),
-                    help,
-                    unit,
-                })?;
-            }
-            new.insert(translated)
+    if name.len() + unit.len() > MAX_NAME_BYTES {
+        let cause = format!("a metric's name and unit have over {MAX_NAME_BYTES} bytes");
+        return Err(Error::TooLarge(cause));
+    }
+    points.samples.expand(name.len())?;
+    let instrument = &*translation(name, unit, (shape, kind, [is_delta, is_sum, suffixes]));
+    let description = xxh3_64_with_seed(help, points.samples.metadata_seed);
+    if instrument.described.get() != description && !instrument.name.is_empty() {
+        let (Instrument { name: metric, unit, .. }, help) = (instrument, &text(help));
+        let kind = shown_kind(kind, is_delta);
+        if points.samples.describe(Metadata { metric, kind, help, unit })? {
+            instrument.described.set(description);
         }
-    };
+    }
     points.deltas.start_metric();
     for point in data.repeated(1) {
         let read = points.push(instrument, Fields(point?));

@@ -1,8 +1,12 @@
 //! One OTLP data point as the samples of one or more series.
 
-use std::ops::Range;
+use std::{
+    cell::{Cell, RefCell},
+    ops::Range,
+    rc::Rc,
+};
 
-use foldhash::HashMap;
+use quick_cache::unsync::Cache;
 use treering_core::{
     Labels, LabelsRef, METRIC_NAME, Reason, Result,
     proto::{Fields, Malformed, Value},
@@ -21,7 +25,7 @@ use super::{
 };
 use crate::{
     decoded::{Context, excerpt},
-    label_set::{Clash, LabelSet},
+    label_set::{Clash, LabelSet, USUAL_BYTES},
     samples::{Refused, Samples, describe, length_bit},
 };
 
@@ -32,6 +36,25 @@ const DELTA_BYTES: usize = 192;
 const SERIES_BYTES: usize = 48;
 /// PromQL finds a series for this long after its last sample, unless it is ended.
 const LOOKBACK_MS: i64 = 5 * 60_000;
+
+thread_local! {
+    /// The text of recent bounds and ranks, by their bits.
+    static NUMBERS: RefCell<Cache<u64, Rc<str>>> = RefCell::new(Cache::new(1 << 10));
+}
+
+fn text_of(number: f64) -> Rc<str> {
+    NUMBERS.with_borrow_mut(|kept| {
+        kept.get(&number.to_bits()).cloned().unwrap_or_else(|| {
+            let text: Rc<str> = match number {
+                f64::INFINITY => "+Inf".into(),
+                f64::NEG_INFINITY => "-Inf".into(),
+                _ => number.to_string().into(),
+            };
+            kept.insert(number.to_bits(), text.clone());
+            text
+        })
+    })
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Shape {
@@ -78,6 +101,8 @@ pub(super) struct Instrument {
     pub former: Option<Box<Self>>,
     /// As its metadata spells it.
     pub unit: String,
+    /// The hash of the help, tenant and period for which its metadata is known to be stored.
+    pub described: Cell<u64>,
 }
 
 impl Instrument {
@@ -92,6 +117,7 @@ impl Instrument {
             name_hash,
             former: None,
             unit: String::new(),
+            described: Cell::new(0),
         }
     }
 
@@ -127,8 +153,6 @@ pub(super) struct Points<'a> {
     suffix: Option<&'static str>,
     extra_place: Option<Range<usize>>,
     series: String,
-    /// The text of each bound or rank met so far, by its bits.
-    numbers: HashMap<u64, String>,
     millis: i64,
     stale: bool,
     exemplars: Vec<(i64, f64, LabelSet)>,
@@ -148,14 +172,13 @@ impl<'a> Points<'a> {
             attributes: LabelSet::default(),
             stream: 0,
             spelling: 0,
-            common: String::new(),
+            common: String::with_capacity(USUAL_BYTES),
             common_count: 0,
             name_lengths: 0,
-            named: String::new(),
+            named: String::with_capacity(USUAL_BYTES),
             suffix: None,
             extra_place: None,
-            series: String::new(),
-            numbers: HashMap::default(),
+            series: String::with_capacity(USUAL_BYTES),
             millis: 0,
             stale: false,
             exemplars: Vec::new(),
@@ -318,6 +341,8 @@ impl<'a> Points<'a> {
             (self.attributes.pack(Clash::Join), instrument.shape.series().1);
         let (count, lengths) = self.source.label(rules, &attributes, reserved, &mut self.common);
         self.common_count += count;
+        let lengths =
+            self.samples.lengths_that_matter(&LabelsRef::from_packed(&self.common), lengths);
         self.name_lengths = lengths | length_bit(METRIC_NAME.len()) | length_bit(reserved.len());
         if rules == Rules::Current {
             // Values are left out where the labels have them whole, so that few variants are stored.
@@ -428,11 +453,7 @@ impl<'a> Points<'a> {
         }
         let mut series = LabelsRef::from_packed(&self.named);
         if let Some((label, number)) = extra {
-            let text = self.numbers.entry(number.to_bits()).or_insert_with(|| match number {
-                f64::INFINITY => "+Inf".to_owned(),
-                f64::NEG_INFINITY => "-Inf".to_owned(),
-                _ => number.to_string(),
-            });
+            let text = &text_of(number);
             let place = self.extra_place.get_or_insert_with(|| place_of(&self.named, label));
             set_label(&self.named, place.clone(), label, text, &mut self.series);
             series = LabelsRef::from_packed(&self.series);

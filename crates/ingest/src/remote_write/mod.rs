@@ -143,7 +143,9 @@ fn describe_v1(samples: &mut Samples<'_>, metadata: Fields<'_>) -> Result<()> {
         samples.refuse_exemplar(unreadable("a metric's metadata"));
         return Ok(());
     };
-    samples.describe(Metadata { metric: &metric, kind: kind(number), help: &help, unit: &unit })
+    samples
+        .describe(Metadata { metric: &metric, kind: kind(number), help: &help, unit: &unit })
+        .map(drop)
 }
 
 fn describe_v2(
@@ -164,7 +166,7 @@ fn describe_v2(
         .then(|| ["_bucket", "_sum", "_count"].iter().find_map(|suffix| name.strip_suffix(suffix)));
     samples.expand(name.len() + help.len() + unit.len())?;
     let metric = family.flatten().unwrap_or(name);
-    samples.describe(Metadata { metric, kind, help: &help, unit: &unit })
+    samples.describe(Metadata { metric, kind, help: &help, unit: &unit }).map(drop)
 }
 
 fn kind(number: u64) -> &'static str {

@@ -13,6 +13,7 @@ use treering_core::{
     },
 };
 
+use super::body::Body;
 use crate::{
     MAX_NESTING, Place,
     record::RecordBuilder,
@@ -77,11 +78,17 @@ type Shredded<T = ()> = Result<T, Fault>;
 #[derive(Default)]
 pub(crate) struct Shredder<'a> {
     pub out: RecordBuilder,
+    body: Body<'a>,
     /// The field number and bytes of the attributes, events and links of the message in hand.
     later: Vec<(u32, &'a [u8])>,
 }
 
 impl<'a> Shredder<'a> {
+    /// It is quickest on messages that lie within `body`.
+    pub fn new(body: &'a [u8]) -> Self {
+        Self { body: Body(body), ..Self::default() }
+    }
+
     /// Shreds the resource of a `ResourceSpans`.
     pub fn resource(&mut self, message: &'a [u8]) -> Shredded {
         self.begin();
@@ -266,29 +273,30 @@ impl<'a> Shredder<'a> {
     #[inline(always)]
     fn attribute(&mut self, place: Place, pair: &[u8]) -> Shredded {
         let (key, value) = key_and_value(pair)?;
-        if place.in_origin() {
-            check_text(key)?;
+        if place.in_origin() && !self.body.is_text(key) {
+            return Err(Fault::Utf8);
         }
         let kind = match value {
-            // A short string, with its length, is stored as it is spelled.
-            [0x0a, sized @ ..]
-                if let [length @ ..0x80, text @ ..] = sized
-                    && text.len() == usize::from(*length) =>
-            {
-                check_text(text)?;
-                self.out.values.extend_from_slice(sized);
-                Type::Str
+            [0x0a, length @ ..0x80, text @ ..] if text.len() == usize::from(*length) => {
+                self.put_text(text).map(|()| Type::Str)?
             }
             _ => put_value(&mut self.out.values, value, MAX_NESTING)?,
         };
-        self.out.slot(place, kind, key);
+        self.out.start_slot(place, kind);
+        self.body.put_bytes(&mut self.out.layout, key);
         Ok(())
     }
 
     #[inline(always)]
+    fn put_text(&mut self, text: &[u8]) -> Shredded {
+        self.body.put_bytes(&mut self.out.values, text);
+        self.body.is_text(text).then_some(()).ok_or(Fault::Utf8)
+    }
+
+    #[inline(always)]
     fn text(&mut self, place: Place, text: &[u8]) -> Shredded {
-        self.out.push(place, Type::Str, b"", check_text(text)?);
-        Ok(())
+        self.out.slot(place, Type::Str, b"");
+        self.put_text(text)
     }
 
     #[inline(always)]
