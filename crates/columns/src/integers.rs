@@ -65,7 +65,7 @@ impl Encoder {
         let start = out.len();
         if binned::encode(&steps[1..], out) > PACKED_HEADER_BYTES + (out.len() - start) / 32 {
             let config = ChunkConfig::default()
-                .with_compression_level(if self.effort == Effort::Fast { 3 } else { 6 })
+                .with_compression_level(6)
                 .with_mode_spec(ModeSpec::Classic)
                 .with_delta_spec(DeltaSpec::NoOp);
             let packed = pco::standalone::simple_compress(&steps[1..], &config);
