@@ -10,6 +10,7 @@ use std::{
 use treering_core::{DatabaseId, Timestamp, nanos};
 use treering_map::{
     Cordon, Lease, Map, Member, MemberId, SettingsChange, Token,
+    health::WriteDelay,
     heartbeat::{Heartbeat, HeartbeatReply, Lapses},
     message::{LeaseReport, ScaleRequest, Target},
     timers::{FRESH_FOR, HEARTBEAT_EVERY, LEASE, LONGEST_LEASE, SUSPECT_AFTER},
@@ -52,6 +53,8 @@ pub struct Peer {
     pub is_reachable: bool,
     /// The longest stop of its process that it has reported since members were last compared.
     pub(super) unjudged_stall: Duration,
+    /// What it last reported of each writer, and when that was judged.
+    pub(super) judged_writes: BTreeMap<MemberId, (WriteDelay, Duration)>,
 }
 
 /// What members and operators have asked for.
@@ -185,6 +188,7 @@ impl Roster {
             lapses: Lapses::default(),
             is_reachable: false,
             unjudged_stall: Duration::ZERO,
+            judged_writes: BTreeMap::new(),
         });
         peer.unjudged_stall = peer.unjudged_stall.max(heartbeat.delays.stall);
         if peer.last.sent_at <= heartbeat.sent_at {
@@ -323,10 +327,15 @@ impl Roster {
         demands
     }
 
-    /// At 3, half of the writers have no core to spare.
+    /// At 3, half of the owners have no core to spare. So it is if their writes are very late, since
+    /// other programs may be taking their cores.
     pub fn median_demand(&self, map: &Map) -> f32 {
-        let demands = self.demands(map);
-        demands.get(demands.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
+        let owners = BTreeSet::from_iter(map.awake().filter_map(|own| own.holding.owner()));
+        let demands = owners.iter().filter_map(|id| Some(self.peers.get(id)?.last.demand));
+        let mut demands = Vec::from_iter(demands);
+        demands.sort_unstable_by(f32::total_cmp);
+        let median = demands.get(demands.len().saturating_sub(1) / 2).copied().unwrap_or(0.0);
+        if self.health.is_overloaded() { median.max(3.0) } else { median }
     }
 
     /// What the clocks of most members have reached, and of half, if most have been heard.

@@ -30,6 +30,13 @@ impl Cluster {
         self.world.hosts().into_iter().filter(owns).collect()
     }
 
+    fn standby_of(&self, owner: &Host) -> Arc<Host> {
+        let (map, owner) = (self.world.store.map().unwrap(), owner.node().map(|own| own.id()));
+        let database = map.awake().find(|own| own.holding.owner() == owner).unwrap();
+        let address = map.address(database.holding.standby().unwrap().member).unwrap();
+        self.world.hosts()[address.parse::<usize>().unwrap()].clone()
+    }
+
     /// Sends writes that touch every range for `length`. Returns when the last late one was sent.
     async fn last_late_write(&self, length: Duration) -> Duration {
         let (world, began, last) = (&self.world, self.world.elapsed(), Cell::new(Duration::ZERO));
@@ -130,6 +137,19 @@ fn and_one_that_is_left_with_half_of_the_cpu_that_it_needs() {
 }
 
 #[test]
+fn one_that_took_a_slow_writers_databases_and_coped_is_relieved_in_its_turn() {
+    simulate(async {
+        let cluster = Cluster::usual(8, 12).await;
+        let first = cluster.owners().remove(0);
+        for victim in [first.clone(), cluster.standby_of(&first)] {
+            cluster.clients.avoided.lock().insert(victim.machine);
+            cluster.world.store.faults.lock().slow.insert(victim.machine, (300..301, true));
+            assert!(cluster.last_late_write(seconds(20)).await < seconds(2));
+        }
+    });
+}
+
+#[test]
 fn nothing_moves_while_all_are_late_and_databases_that_make_anyone_late_do_not_tour() {
     simulate(async {
         let cluster = Cluster::usual(8, 12).await;
@@ -144,16 +164,12 @@ fn nothing_moves_while_all_are_late_and_databases_that_make_anyone_late_do_not_t
         let others = hosts.iter().filter(|host| host.machine != starved);
         others.for_each(|host| *host.write_delay.lock() = Duration::ZERO);
         cluster.clients.avoided.lock().insert(starved);
-        assert!(cluster.last_late_write(seconds(60)).await < seconds(22));
-        assert_eq!((openings(), cluster.cordons().len()), (before + 8, 1), "it is still starved");
-
-        let map = cluster.world.store.map().unwrap();
-        let moved =
-            map.databases().filter_map(|own| own.holding.lease()).max_by_key(|own| own.token);
-        let taker: usize = map.address(moved.unwrap().member).unwrap().parse().unwrap();
-        *hosts[taker].write_delay.lock() = GATE;
-        cluster.last_late_write(seconds(20)).await;
+        let taker = cluster.standby_of(&first[0]);
+        *taker.write_delay.lock() = GATE;
+        cluster.last_late_write(seconds(22)).await;
         assert_eq!(openings(), before + 8);
+        cluster.last_late_write(seconds(60)).await;
+        assert_eq!((openings(), cluster.cordons().len()), (before + 8, 1), "it is still starved");
 
         hosts.iter().for_each(|host| *host.write_delay.lock() = Duration::ZERO);
         cluster.last_late_write(seconds(25)).await;

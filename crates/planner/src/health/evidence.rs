@@ -14,7 +14,7 @@ use treering_map::{
 };
 
 use super::{Reading, Work, median};
-use crate::Roster;
+use crate::{Peer, Roster};
 
 /// One stop, however long, is the business of standbys and leases. A second one makes an outlier.
 const LONGEST_STALL: Duration = Duration::from_secs(1);
@@ -22,8 +22,13 @@ const LONGEST_STALL: Duration = Duration::from_secs(1);
 const SETTLES_IN: Duration = Duration::from_secs(2);
 /// A member that uses this share of its cores has too much work, so only its wait for the store counts.
 const SATURATED: f32 = 0.8;
-/// Databases that make a second writer late within this time would do so to any.
-const TAKEN_FOR: Duration = Duration::from_secs(300);
+/// So has one that uses this multiple of the median owner's share, if that is more than a little. A
+/// starved machine uses less than its peers.
+const BUSIER: (f32, f32) = (1.2, 0.3);
+/// Databases that made one writer late may do so to any, until one has been on time for this long.
+const TAKEN_FOR: Duration = Duration::from_secs(15);
+/// A writer's two replies to a gateway are in a row if they are reported within this time.
+const IN_A_ROW: Duration = Duration::from_millis(750);
 /// Probes cost money, so members are probed only once a request of theirs has taken this long.
 const WORTH_A_PROBE: Duration = Duration::from_millis(600);
 /// In one round of probes.
@@ -40,8 +45,9 @@ impl Roster {
         let excused = self.excused(map, now);
         // What a silent member last said is stale, and its lease deals with it.
         let heard = self.peers.values().filter(|peer| now < peer.heard_at + HEARTBEAT_EVERY * 2);
+        let writes = writes(map, &Vec::from_iter(heard.clone()), &excused);
         let heard = Vec::from_iter(heard.map(|peer| &peer.last));
-        let (writes, pings) = (writes(map, &heard, &excused), pings(map, &heard, own));
+        let pings = pings(map, &heard, own);
         // Such trouble comes and goes by chance, so a member that has it is no control for a while.
         let are_most_slow =
             heard.iter().filter(|last| has_store_trouble(last)).count() * 2 > heard.len();
@@ -56,18 +62,22 @@ impl Roster {
             self.health.unsettled_at.insert(last.from, now);
         }
         let stalls = Vec::from_iter(self.peers.iter_mut().map(|(&member, peer)| {
-            peer.last.delays.writes = Default::default();
+            let judged = std::mem::take(&mut peer.last.delays.writes).slowest;
+            peer.judged_writes.retain(|_, (_, at)| now < *at + IN_A_ROW);
+            peer.judged_writes.extend(judged.into_iter().map(|own| (own.writer, (own, now))));
             let delay = std::mem::take(&mut peer.unjudged_stall);
-            Reading {
-                member,
-                delay,
-                span: delay.clamp(HEARTBEAT_EVERY, LONGEST_STALL),
-                is_excused: false,
-            }
+            Reading::new(member, delay, delay.clamp(HEARTBEAT_EVERY, LONGEST_STALL))
         }));
 
         let Self { health, peers, .. } = self;
         health.judged_at = now;
+        let late = writes.iter().filter(|own| own.whole > Work::Writes.rule().harmless);
+        let late = BTreeSet::from_iter(late.map(|own| Some(own.member)));
+        for (&id, (_, at)) in &mut health.taken {
+            if map.holding(id).is_some_and(|holding| late.contains(&holding.owner())) {
+                *at = now;
+            }
+        }
         health.compare(Work::Writes, &writes, now);
         health.compare(Work::Pings, &pings, now);
         health.compare(Work::Running, &stalls, now);
@@ -154,7 +164,7 @@ impl Roster {
         now: Duration,
     ) -> bool {
         let (health, work) = (&mut self.health, Work::Probe(probe));
-        let reading = |&(member, delay)| Reading { member, delay, span: delay, is_excused: false };
+        let reading = |&(member, delay)| Reading::new(member, delay, delay);
         health.compare(work, &Vec::from_iter(delays.iter().map(reading)), now);
         let is_undecided =
             |id| !health.record(id, work).late_for.is_zero() && !health.is_outlier(id);
@@ -167,29 +177,36 @@ fn has_store_trouble(last: &Heartbeat) -> bool {
 }
 
 /// Each owner's delay, as the median gateway saw it. So one bad link or gateway blames no writer.
-fn writes(map: &Map, heard: &[&Heartbeat], excused: &BTreeSet<MemberId>) -> Vec<Reading> {
+fn writes(map: &Map, heard: &[&Peer], excused: &BTreeSet<MemberId>) -> Vec<Reading> {
     let owners = BTreeSet::from_iter(map.awake().filter_map(|own| own.holding.owner()));
-    let saturated = heard.iter().filter(|last| last.busy >= SATURATED).map(|last| last.from);
-    let saturated = BTreeSet::from_iter(saturated);
-    let reports = || heard.iter().map(|last| &last.delays.writes);
-    let mut others = Vec::from_iter(reports().filter_map(|report| report.others));
+    let shares = heard.iter().filter(|peer| owners.contains(&peer.last.from));
+    let mut shares = Vec::from_iter(shares.map(|peer| peer.last.busy));
+    shares.sort_unstable_by(f32::total_cmp);
+    let usual = shares.get(shares.len() / 2).unwrap_or(&0.0);
+    let saturated_from = (usual * BUSIER.0).clamp(BUSIER.1, SATURATED);
+    let saturated = heard.iter().filter(|peer| peer.last.busy >= saturated_from);
+    let saturated = BTreeSet::from_iter(saturated.map(|peer| peer.last.from));
+    let counted =
+        |own: &WriteDelay| if saturated.contains(&own.writer) { own.store } else { own.whole };
+    let mut others = Vec::from_iter(heard.iter().filter_map(|peer| peer.last.delays.writes.others));
     let usual = median(&mut others);
     // The delays that name each writer, and how many gateways count it among their others.
     let mut named: BTreeMap<_, (Vec<_>, usize)> = BTreeMap::new();
-    for report in reports() {
-        for &WriteDelay { writer, whole, store } in &report.slowest {
-            let (delays, unnamed) = named.entry(writer).or_insert((Vec::new(), others.len()));
-            delays.push(if saturated.contains(&writer) { store } else { whole });
-            *unnamed -= usize::from(report.others.is_some());
+    for Peer { last, judged_writes, .. } in heard {
+        for own in &last.delays.writes.slowest {
+            let (delays, unnamed) = named.entry(own.writer).or_insert((Vec::new(), others.len()));
+            let before = judged_writes.get(&own.writer).map(|(before, _)| counted(before));
+            delays.push([counted(own), own.whole, counted(own).min(before.unwrap_or_default())]);
+            *unnamed -= usize::from(last.delays.writes.others.is_some());
         }
     }
     let reading = |member| {
-        let delay = named.remove(&member).map_or(usual, |(mut delays, unnamed)| {
-            delays.extend(std::iter::repeat_n(usual, unnamed).flatten());
-            median(&mut delays)
-        })?;
+        let (mut delays, unnamed) = named.remove(&member).unwrap_or((Vec::new(), 1));
+        delays.extend(std::iter::repeat_n(usual.map(|own| [own; 3]), unnamed).flatten());
+        let of = |at: usize| median(&mut Vec::from_iter(delays.iter().map(|own| own[at])));
+        let (delay, whole, twice) = (of(0)?, of(1)?, of(2)?);
         let is_excused = excused.contains(&member);
-        Some(Reading { member, delay, span: HEARTBEAT_EVERY, is_excused })
+        Some(Reading { member, delay, whole, twice, span: HEARTBEAT_EVERY, is_excused })
     };
     owners.into_iter().filter_map(reading).collect()
 }
@@ -210,7 +227,7 @@ fn pings(map: &Map, heard: &[&Heartbeat], own: MemberId) -> Vec<Reading> {
     let reading = |last: &&Heartbeat| {
         let passes = if last.from == own { !is_mute(last) } else { *reached.get(&last.from)? };
         let delay = if passes { Duration::ZERO } else { PING_TIMEOUT };
-        Some(Reading { member: last.from, delay, span: HEARTBEAT_EVERY, is_excused: false })
+        Some(Reading::new(last.from, delay, HEARTBEAT_EVERY))
     };
     heard.iter().filter_map(reading).collect()
 }

@@ -19,6 +19,8 @@ const MEMORY: Duration = Duration::from_secs(8);
 const MEANWHILE: Duration = Duration::from_millis(600);
 /// With a tick, a PUT that takes longer makes some writes late.
 const FIT_WITHIN: Duration = Duration::from_millis(250);
+/// The whole cluster is in trouble if the median member's work has lately taken this long.
+const OVERLOADED_FROM: Duration = Duration::from_millis(750);
 /// The probation of a member that was an outlier this recently doubles, up to so many times.
 const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
 const MOST_DOUBLINGS: u32 = 4;
@@ -69,10 +71,21 @@ impl Work {
 struct Reading {
     member: MemberId,
     delay: Duration,
+    /// The same with what is put down to its load. Others are compared with this.
+    whole: Duration,
+    /// The shorter of this delay and the one before, as the same gateways saw them. One late slot
+    /// shows in two rounds, but to each gateway once.
+    twice: Duration,
     /// The time that it stands for.
     span: Duration,
     /// The delay may be due to the member's databases, and would then move with them.
     is_excused: bool,
+}
+
+impl Reading {
+    fn new(member: MemberId, delay: Duration, span: Duration) -> Self {
+        Self { member, delay, whole: delay, twice: Duration::ZERO, span, is_excused: false }
+    }
 }
 
 /// One member's record at one kind of work.
@@ -139,9 +152,11 @@ pub(crate) struct Health {
     recovered: BTreeMap<MemberId, (Duration, u32)>,
     /// When heartbeats were last compared.
     judged_at: Duration,
+    overloaded_until: Duration,
     /// When each member was last seen opening a database, handing one over, or throttled.
     unsettled_at: BTreeMap<MemberId, Duration>,
-    /// The databases that were taken from a member for its late writes, with that member and when.
+    /// The databases that were taken from a member for its late writes, with that member and
+    /// when their owner was last late.
     taken: BTreeMap<DatabaseId, (MemberId, Duration)>,
 }
 
@@ -155,6 +170,11 @@ impl Health {
             None => return,
         };
         self.outliers.insert(id, Outlier { is_cordoned: true, ..Outlier::new(work, 0, now) });
+    }
+
+    /// Whether most owners' writes have lately been very late, whatever their CPU says.
+    pub fn is_overloaded(&self) -> bool {
+        self.judged_at < self.overloaded_until
     }
 
     pub fn is_outlier(&self, id: MemberId) -> bool {
@@ -173,7 +193,7 @@ impl Health {
     fn compare(&mut self, work: Work, readings: &[Reading], now: Duration) {
         let rule = work.rule();
         for own in readings {
-            self.records.entry((own.member, work)).or_default().note(own.delay, now);
+            self.records.entry((own.member, work)).or_default().note(own.whole, now);
         }
         // Not every writer replies in every round.
         let since =
@@ -194,7 +214,12 @@ impl Health {
             if rule.varies_with_load { median(&mut longest) } else { longest.into_iter().min() };
         let control = control.unwrap_or_default();
         let limit = rule.harmless.max(control * 2);
-        for &Reading { member, delay, span, is_excused } in readings {
+        if work == Work::Writes && control > OVERLOADED_FROM {
+            self.overloaded_until = now + MEMORY;
+        }
+        // Queues then differ by chance, and a failover would only add work.
+        let is_futile = rule.varies_with_load && control > OVERLOADED_FROM;
+        for &Reading { member, delay, twice, span, is_excused, .. } in readings {
             let Record { late_for, late_at, .. } = self.records.entry((member, work)).or_default();
             // A writer that is far behind replies seldom, and has been late in between too.
             let between =
@@ -205,12 +230,16 @@ impl Health {
             }
             // Writes that are only a little late must be so more often.
             let is_nearly_late = work == Work::Writes && delay > limit * 5 / 8;
-            if delay <= limit && !is_nearly_late || is_excused {
+            if delay <= limit && !is_nearly_late || is_excused || is_futile {
                 let forgiven = if rule.varies_with_load { span / 8 } else { Duration::MAX };
                 *late_for = late_for.saturating_sub(forgiven);
                 continue;
             }
+            // Among peers that make no write late, two late slots in a row are no chance.
+            let twice = if control <= FIT_WITHIN { twice } else { Duration::ZERO };
             let span = match work {
+                _ if twice > limit * 3 / 4 => span * 2,
+                _ if twice > limit * 5 / 8 => span,
                 _ if delay <= limit => span / 2,
                 Work::Writes => span.max(between),
                 _ => span,

@@ -102,6 +102,8 @@ impl Placer {
         let staying = BTreeSet::from_iter(staying.map(|(&id, _)| id));
         if staying != self.staying {
             (self.staying, self.changed_at) = (staying, Some(now));
+            // A fault distorts the loads, and its takers have enough to do.
+            self.uneven = Streak::default();
         }
         let live =
             Vec::from_iter((0..map.epochs.len()).filter(|&at| map.epoch_time(at).end > map.time));

@@ -1,5 +1,6 @@
 //! The planner alone, among members that do at once whatever the map says. No cluster runs.
 
+mod overload;
 mod placement;
 
 use std::{collections::BTreeMap, time::Duration};
