@@ -193,6 +193,10 @@ impl Outbox {
     fn note_delay(&self, trip: &Trip, sent_at: Duration, times: WriterTimes) {
         let (cx, planned) = (&self.cx, times.tick.min(self.cx.config.log_interval));
         let whole = cx.now().saturating_sub(sent_at + planned);
+        // A request for labels comes back at once, and would hide the delay of the writer's slots.
+        if times.store.is_zero() && whole < cx.config.log_interval {
+            return;
+        }
         cx.write_delays
             .note(WriteDelay { writer: trip.writer, whole, store: times.store }, cx.now());
     }

@@ -204,7 +204,7 @@ impl Health {
             .filter(|&(&(_, own), record)| own == work && record.read_at >= since);
         let mut longest = Vec::from_iter(peers.map(|(&(id, _), record)| {
             // A member that has lately stopped is no control, though no work may have met that.
-            let stall = (work == Work::Writes).then(|| self.record(id, Work::Running).longest(now));
+            let stall = (work != Work::Pings).then(|| self.record(id, Work::Running).longest(now));
             record.longest(now).max(stall.unwrap_or_default())
         }));
         if longest.len() < 2 {

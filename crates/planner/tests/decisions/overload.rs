@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use treering_map::{Map, MemberId, health::WriteDelay};
+use treering_map::{Epoch, Map, MemberId, health::WriteDelay};
 
 use super::{Bench, seconds};
 
@@ -14,6 +14,8 @@ fn owners(map: &Map) -> Vec<MemberId> {
 /// cores in use, and a delay in milliseconds. Returns the numbers of cordons and of epochs.
 fn after_a_cold_start(first: (f32, u64), others: (f32, u64)) -> (usize, usize) {
     let mut bench = Bench::adjusted(12, |_, beat| beat.demand = 0.1);
+    // As when no gateway has seen a key yet.
+    bench.stored.last_mut().unwrap().1.epochs[0].firsts = Epoch::even_firsts(48);
     let owners = owners(bench.map());
     bench.adjust = Box::new(move |_, beat| {
         let of = |id| if id == owners[0] { first } else { others };
