@@ -10,7 +10,7 @@ use foldhash::{HashMap, HashSet};
 use hashbrown::{HashTable, hash_table::Entry};
 use treering_core::{Charge, Key, KeySet, Labels, LabelsRef, Result, re2::MatchPacer};
 
-use super::plan::{Page, Place, Plan, takes_hashes, waves};
+use super::plan::{Page, Place, Plan, SPECIAL_LABELS, takes_hashes, waves};
 use crate::{
     codec::dictionary::Dictionary,
     id::Id,
@@ -289,7 +289,30 @@ impl<'a> Joiner<'a> {
 
     fn add_new(&mut self, number: u32, page: usize, prefixes: &KeySet) -> Result<()> {
         let (plan, source) = (self.plan, &self.plan.sources[number as usize]);
-        source.unflushed.visit(&source.new_series[page], |id, stored| {
+        let series = &source.new_series[page];
+        let is_plain = source.erased.is_empty() && !plan.query.is_member();
+        if let Some(names) = plan.needs.labels.as_deref().filter(|_| is_plain) {
+            let mut texts: [HashMap<Vec<u32>, u32>; 2] = Default::default();
+            let labels = (names, &SPECIAL_LABELS[..]);
+            let is_done =
+                source.unflushed.visit_picked(series, labels, |(id, hash), generation, picker| {
+                    let (prefix, texts) = (Key(id.prefix()), &mut texts[generation]);
+                    let is_own =
+                        !source.shared_families.contains(prefix) || plan.has_key_of(id, hash);
+                    if is_own && prefixes.contains(prefix) {
+                        self.add(number, id, hash, 0, |joined| {
+                            texts.get(&picker.pairs).copied().unwrap_or_else(|| {
+                                picker.spell(&mut joined.labels);
+                                *texts.entry(picker.pairs.clone()).or_insert(joined.close_text())
+                            })
+                        });
+                    }
+                });
+            if is_done {
+                return Ok(());
+            }
+        }
+        source.unflushed.visit(series, |id, stored| {
             if prefixes.contains(Key(id.prefix())) && plan.is_own(source, id, || stored) {
                 self.add_stored(number, id, stored);
             }

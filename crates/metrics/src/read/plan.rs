@@ -28,6 +28,8 @@ use crate::{
 const MAX_SLICE_SERIES: usize = 256 << 10;
 const TYPICAL_LABELS_BYTES: usize = 256;
 const TYPICAL_LABEL_BYTES: usize = 24;
+/// A series with one of these is joined with others, and not by the hash of all its labels.
+pub const SPECIAL_LABELS: [&str; 3] = [RECORDED_BY, REPLICA_LABEL, REPLICA_LIST_LABEL];
 const NANOS_PER_MILLI: i64 = 1_000_000;
 
 /// What is asked of a shard, in the terms of the store.
@@ -298,9 +300,7 @@ impl Plan {
             rows.retain(|&row| {
                 let id = block.ids[row as usize];
                 if is_hashed && source.shared_families.contains(Key(id.prefix())) {
-                    // A key is the family, and the low end of the hash.
-                    let key = Id { group: block.hashes()[row as usize] as u32, ..id }.prefix();
-                    return self.shard.keys.contains(Key(key));
+                    return self.has_key_of(id, block.hashes()[row as usize]);
                 }
                 self.is_own(source, id, || {
                     block.stored(row as usize, &mut stored);
@@ -309,6 +309,13 @@ impl Plan {
             });
         }
         rows
+    }
+
+    /// [`Self::is_own`] for a series with none of the [`SPECIAL_LABELS`].
+    #[inline]
+    pub fn has_key_of(&self, id: Id, hash: u128) -> bool {
+        // A key is the family, and the low end of the hash.
+        self.shard.keys.contains(Key(Id { group: hash as u32, ..id }.prefix()))
     }
 
     /// Whether a series has one of this shard's keys.
@@ -369,9 +376,7 @@ impl Plan {
 /// does not pay for one pod's few, and does not do for replicas or rules' series.
 pub fn takes_hashes(block: &Dictionary, rows: usize) -> bool {
     (block.is_hashed() || rows * 64 > block.ids.len())
-        && [RECORDED_BY, REPLICA_LABEL, REPLICA_LIST_LABEL]
-            .iter()
-            .all(|name| block.column(name).is_empty())
+        && SPECIAL_LABELS.iter().all(|name| block.column(name).is_empty())
 }
 
 /// Cuts places into runs that decode to at most `most_bytes`, or else have one block.

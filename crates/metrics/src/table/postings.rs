@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     id::Id,
-    identity::{Variant, pack_stored, series_id, unpack_stored},
+    identity::{Variant, pack_stored, series_hash, series_id, unpack_stored},
     life::Tick,
 };
 
@@ -62,13 +62,13 @@ impl Pair {
     }
 }
 
-/// A series' row: its id, its first [`Tick`], its number of labels and its variant. Then each of its
+/// A series' row: its id, its first [`Tick`], its number of labels, its variant and its hash. Then each of its
 /// pairs, with the row before it that has that pair.
 #[derive(Clone, Copy)]
 pub struct Row<'a>(&'a [AtomicU32]);
 
 impl<'a> Row<'a> {
-    const HEAD_WORDS: usize = 6;
+    const HEAD_WORDS: usize = 10;
 
     #[inline]
     fn word(self, at: usize) -> u32 {
@@ -82,6 +82,12 @@ impl<'a> Row<'a> {
 
     pub fn variant(self) -> Variant {
         Variant(self.word(5))
+    }
+
+    /// Its [`series_hash`].
+    #[inline]
+    pub fn hash(self) -> u128 {
+        (6..10).fold(0, |hash, at| hash << 32 | u128::from(self.word(at)))
     }
 
     /// No sample is earlier.
@@ -196,6 +202,11 @@ impl Postings {
     #[inline]
     fn find(&self, entries: &Entries, packed: &str) -> Option<u32> {
         entries.candidates(probe(packed)).find(|&number| *self.pair(number).packed == *packed)
+    }
+
+    /// Whether any series has a label of this name.
+    pub fn has_name(&self, name: &str) -> bool {
+        self.find(&self.index.entries(), &bare_name(name)).is_some()
     }
 
     /// A tenant's series that are in the families of `ids` and pass every matcher.
@@ -336,6 +347,42 @@ impl Postings {
     }
 }
 
+/// Picks the labels with some names out of rows, mostly without looking at their text.
+pub struct Picker<'a> {
+    postings: &'a Postings,
+    names: &'a [String],
+    /// Some pairs that were met lately, and whether each is picked.
+    known: Vec<(u32, bool)>,
+    /// The last row's picks. Equal ones are spelt alike.
+    pub pairs: Vec<u32>,
+}
+
+impl<'a> Picker<'a> {
+    const KNOWN_PAIRS: usize = 512;
+
+    pub fn new(postings: &'a Postings, names: &'a [String]) -> Self {
+        Self { postings, names, known: vec![(NONE, false); Self::KNOWN_PAIRS], pairs: Vec::new() }
+    }
+
+    #[inline]
+    pub fn pick(&mut self, row: Row<'_>) {
+        self.pairs.clear();
+        // The first is the tenant.
+        for [pair, _] in row.labels().skip(1) {
+            let known = &mut self.known[pair as usize % Self::KNOWN_PAIRS];
+            if known.0 != pair {
+                let name = self.postings.pair(pair).label().0;
+                *known = (pair, self.names.iter().any(|own| own == name));
+            }
+            self.pairs.extend(known.1.then_some(pair));
+        }
+    }
+
+    pub fn spell(&self, out: &mut String) {
+        out.extend(self.pairs.iter().map(|&pair| &*self.postings.pair(pair).packed));
+    }
+}
+
 fn chain(last: u32, previous: impl Fn(u32) -> u32) -> impl Iterator<Item = u32> {
     let some = |number| Some(number).filter(|&number| number != NONE);
     std::iter::successors(some(last), move |&number| some(previous(number)))
@@ -355,6 +402,7 @@ impl PostingsWriter {
     /// Adds a series in stored form.
     pub fn add(&mut self, id: Id, first_ms: i64, stored: &str) {
         let (variant, (tenant, mut rest)) = (Variant::of_stored(stored), unpack_stored(stored));
+        let hash = series_hash(tenant, rest);
         if self.recent.first().is_none_or(|&pair| self.postings.pair(pair).label().1 != tenant) {
             let mut packed = String::new();
             pack_stored(&mut packed, tenant, "");
@@ -381,6 +429,7 @@ impl PostingsWriter {
         let head =
             [id.family, id.group, id.ordinal, Tick::of(first_ms).0 as u32, count as u32, variant.0];
         let (head_words, label_words) = postings.row(place).0.split_at(Row::HEAD_WORDS);
+        let head = head.into_iter().chain([96, 64, 32, 0].map(|shift| (hash >> shift) as u32));
         head_words.iter().zip(head).for_each(|(word, own)| word.store(own, Ordering::Relaxed));
         for ([own, previous], &pair) in label_words.as_chunks().0.iter().zip(pairs) {
             own.store(pair, Ordering::Relaxed);

@@ -11,7 +11,7 @@ use super::{
     chunks::{ChunkReader, decode},
     generation::{Generation, Generations, new_series},
     message::{Chains, Message, Place, TURN_SERIES, visit_frame},
-    postings::Postings,
+    postings::{Picker, Postings},
 };
 use crate::{
     codec::{Value, cursor::Cursor},
@@ -136,6 +136,31 @@ impl Unflushed {
             }
             NewLabels::Frame(frame) => visit_frame(frame, visit),
         }
+    }
+
+    /// Like [`Self::visit`], but gives each series' hash, generation, and labels with these `names`, at
+    /// a fraction of the cost. Does nothing and returns false if they are copies, or any series has a
+    /// label with one of the `special` names.
+    pub fn visit_picked(
+        &self,
+        series: &NewSeries,
+        (names, special): (&[String], &[&str]),
+        mut visit: impl FnMut((Id, u128), usize, &Picker<'_>),
+    ) -> bool {
+        let NewLabels::Own(numbers) = &series.labels else { return false };
+        let all = self.generations.iter().map(|own| &*own.postings);
+        if all.clone().any(|own| special.iter().any(|name| own.has_name(name))) {
+            return false;
+        }
+        let mut pickers = Vec::from_iter(all.map(|own| Picker::new(own, names)));
+        let row = |own: &(u32, u32)| (&*self.generations[own.0 as usize].postings, own.1);
+        for (at, own) in numbers.iter().enumerate() {
+            Postings::look_ahead(&numbers[at..], row);
+            let (row, picker) = (row(own).0.row(own.1), &mut pickers[own.0 as usize]);
+            picker.pick(row);
+            visit((row.id(), row.hash()), own.0 as usize, picker);
+        }
+        true
     }
 
     pub fn reader(&self) -> Reader<'_> {
