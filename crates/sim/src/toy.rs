@@ -337,6 +337,10 @@ impl Table for ToyTable {
         Ok(())
     }
 
+    fn seeds(&self, since: u32) -> (treering_core::Seeds, u32) {
+        super::seeds::read(since)
+    }
+
     fn remember(&self, record: &Bytes) -> Result<()> {
         self.0.lock().applied.extend(wire::decode::<Vec<(Record, bool)>>(record)?);
         Ok(())

@@ -12,8 +12,8 @@ use futures::future::{OptionFuture, try_join_all};
 use itertools::Itertools;
 use treering_columns::{Effort, Encoder, cursor::damaged};
 use treering_core::{
-    ErasedByTenant, FileBuilder, FileMeta, FileWriter, Files, KeyRange, KeySet, Result, Tenant,
-    TimeRange, Timestamp,
+    ErasedByTenant, FileBuilder, FileMeta, FileWriter, Files, Key, KeyRange, KeySet, Result,
+    Tenant, TimeRange, Timestamp,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -22,10 +22,11 @@ use crate::{
     Filter,
     flush::LATE_NANOS,
     identity::sort_and_drop_repeats,
+    index::lifetimes::Lifetime,
     names::Names,
     rows::{Header, Row, Rows},
     segment::{
-        counts::CountsWriter,
+        counts::{CountsWriter, counts_key},
         directory::{Directory, Section},
         stored::{Decoded, Fetched, LastDictionary, Stored},
         trace_table::{Census, SpanIds, TraceIds},
@@ -56,14 +57,14 @@ const MAX_COUNTS_SHARE: usize = 16;
 const FREE_COUNTS_BYTES: usize = 16 << 10;
 
 /// Writes one segment with the spans of `inputs` from `floor` on, unless all are erased.
-/// `next` gives its level and sequence.
+/// `next` gives its level and sequence. Also returns its names, and its traces in order.
 pub(crate) async fn merge_files(
     files: &Files,
     [inputs, neighbours]: [&[FileMeta]; 2],
     (floor, erased): (Timestamp, &ErasedByTenant),
     next: FileMeta,
     out: &FileWriter,
-) -> Result<Option<(FileMeta, Names)>> {
+) -> Result<Option<(FileMeta, Names, Vec<(Key, Lifetime)>)>> {
     let (mut main_start, mut last_sequence) = (Timestamp::MAX, 0);
     for file in inputs {
         let summary = Summary::of(files, file)?;
@@ -82,14 +83,21 @@ pub(crate) async fn merge_files(
     }
 
     let (file, encoder) = (FileBuilder::default(), Encoder::new(Effort::Tight));
-    let mut segment = SegmentWriter { file, encoder, names: Names::default(), dictionary_bytes: 0 };
+    let mut segment = SegmentWriter {
+        file,
+        encoder,
+        names: Names::default(),
+        dictionary_bytes: 0,
+        traces: Vec::new(),
+    };
     let mut directory = Directory::default();
     let (mut copies, mut counted) = (Copies::new(neighbours), Vec::new());
     for (tenant, sections) in tenants {
         let blocks = sections.iter().flat_map(|stored| &stored.section().blocks);
         let is_large = COUNTED_TENANTS * blocks.map(|block| u64::from(block.spans)).sum::<u64>()
             >= inputs.iter().map(|file| file.records).sum();
-        let (mut counts, start) = (is_large.then(CountsWriter::default), segment.file.size());
+        let (mut counts, start) =
+            (if is_large { CountsWriter::both() } else { Vec::new() }, segment.file.size());
         let late_before = main_start.plus_nanos(-LATE_NANOS);
         let traces = erased.get(&tenant).map(|own| own.traces()).unwrap_or_default();
         directory.sections.extend(
@@ -103,10 +111,11 @@ pub(crate) async fn merge_files(
             .await?,
         );
         let room = FREE_COUNTS_BYTES.max((segment.file.size() - start) / MAX_COUNTS_SHARE);
-        if let Some(pages) = counts.and_then(|own| own.encode(&mut segment.encoder))
-            && pages.iter().map(Vec::len).sum::<usize>() <= room
-        {
-            counted.push((tenant.seed(), pages.map(|page| segment.file.push(&page))));
+        for own in counts {
+            let key = counts_key(tenant.seed(), own.by_name);
+            let pages = own.encode(&mut segment.encoder);
+            let pages = pages.filter(|own| own.iter().map(Vec::len).sum::<usize>() <= room);
+            counted.extend(pages.map(|pages| (key, pages.map(|page| segment.file.push(&page)))));
         }
     }
     if directory.sections.is_empty() {
@@ -121,12 +130,13 @@ pub(crate) async fn merge_files(
     {
         counts = Counts { minutes: counts.minutes, tenants: counts.tenants, ..before };
     }
-    let SegmentWriter { mut file, names, dictionary_bytes, .. } = segment;
+    let SegmentWriter { mut file, names, dictionary_bytes, mut traces, .. } = segment;
+    traces.sort_unstable();
     let (meta, summary) = directory.write(&names, Effort::Tight, &mut file);
     let keys = inputs.iter().map(|file| file.keys).reduce(key_hull).unwrap_or(KeyRange::ALL);
     let meta = FileMeta { kind: SEGMENT, keys, level: next.level, sequence: next.sequence, ..meta };
     let summary = Summary { last_sequence, dictionary_bytes, counts, ..summary };
-    Ok(Some((out.put(file, summary.attach_to(meta)).await?, names)))
+    Ok(Some((out.put(file, summary.attach_to(meta)).await?, names, traces)))
 }
 
 /// An input's block, and whether its spans stay late.
@@ -142,7 +152,7 @@ async fn merge_sections(
     (floor, erased): (Timestamp, &KeySet),
     late_before: Timestamp,
     segment: &mut SegmentWriter,
-    (copies, counts): (&mut Copies, &mut Option<CountsWriter>),
+    (copies, counts): (&mut Copies, &mut Vec<CountsWriter>),
 ) -> Result<Option<Section>> {
     let steps = inputs.iter().enumerate().flat_map(|(input, stored)| {
         (0..).zip(&stored.section().blocks).map(move |(block, entry)| Step {
@@ -303,7 +313,7 @@ struct Pool<'a> {
     /// Each after its service and its trace's number.
     waiting: Vec<(u64, Row)>,
     copies: &'a mut Copies,
-    counts: &'a mut Option<CountsWriter>,
+    counts: &'a mut Vec<CountsWriter>,
 }
 
 impl Pool<'_> {
@@ -370,12 +380,14 @@ impl Pool<'_> {
                 for span in &spans {
                     let has_twin = self.ids.twins.contains(&span.header.span_id);
                     self.copies.add(service(piece[0].0), &span.header, has_twin);
-                    let Some(counts) = self.counts else { continue };
                     let name = self.services.name_of(span.shared.resource);
-                    if last_name.replace(name) != Some(name) {
-                        counts.service(self.services.names.values.bytes(name));
+                    let is_new = last_name.replace(name) != Some(name);
+                    for counts in self.counts.iter_mut() {
+                        if is_new {
+                            counts.service(self.services.names.values.bytes(name));
+                        }
+                        counts.add(*span);
                     }
-                    counts.add(*span);
                 }
                 self.out.write(
                     &self.all.catalog,

@@ -4,6 +4,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use treering_core::{Batch, DecodingTimes};
 use treering_map::message::WriterTimes;
 
 /// The target for the 99th percentile.
@@ -15,7 +16,9 @@ const FORGET_AFTER: Duration = Duration::from_secs(900);
 #[derive(Clone, Debug, Default)]
 pub struct AckTimes {
     /// In the order of [`Self::STAGES`]. They add up to the time of all writers below.
-    pub stages: [Duration; 8],
+    pub stages: [Duration; Self::STAGES.len()],
+    /// The same, of late writes alone.
+    pub late_stages: [Duration; Self::STAGES.len()],
     /// By the address of the owner of each request's last part.
     pub writers: BTreeMap<String, Awaited>,
 }
@@ -48,10 +51,10 @@ pub(super) struct Timeline {
 
 impl AckTimes {
     /// `docs/log.md` says what each covers.
-    pub const STAGES: [&str; 8] =
-        ["route", "hold", "network", "table", "tick", "store", "apply", "retry"];
+    pub const STAGES: [&str; 10] =
+        ["queue", "decode", "route", "hold", "network", "table", "tick", "store", "apply", "retry"];
 
-    pub(super) fn add(&mut self, timeline: &Timeline, writer: &str) {
+    pub(super) fn add(&mut self, batch: &dyn Batch, timeline: &Timeline, writer: &str) {
         let Timeline { began_at, posted_at, trip, ended_at } = *timeline;
         let RoundTrip { sent_at, answered_at, at_writer } = trip.unwrap_or(RoundTrip {
             sent_at: posted_at,
@@ -66,15 +69,24 @@ impl AckTimes {
             ended_at.saturating_sub(answered_at),
         ];
         let network = away.saturating_sub(table + tick + store + apply);
-        let times = [route, hold, network, table, tick, store, apply, retry];
+        let DecodingTimes { queue, decode } = batch.decoding_times();
+        let times = [queue, decode, route, hold, network, table, tick, store, apply, retry];
         self.stages.iter_mut().zip(times).for_each(|(total, time)| *total += time);
+        let time = queue + decode + ended_at.saturating_sub(began_at);
+        let (tenant, signal) = (batch.tenant().as_str(), batch.signal().as_str());
+        let stages = || Vec::from_iter(Self::STAGES.iter().zip(times));
+        if time > LATE_AFTER {
+            self.late_stages.iter_mut().zip(times).for_each(|(total, time)| *total += time);
+            tracing::debug!(tenant, signal, writer, stages = ?stages(), "acknowledged late");
+        } else {
+            tracing::trace!(tenant, signal, writer, stages = ?stages(), "acknowledged");
+        }
 
         if !self.writers.contains_key(writer) {
             self.writers.retain(|_, awaited| ended_at < awaited.last_at + FORGET_AFTER);
             self.writers.insert(writer.into(), Awaited::default());
         }
         let awaited = self.writers.get_mut(writer).expect("it has just been added");
-        let time = ended_at.saturating_sub(began_at);
         awaited.requests += 1;
         awaited.late_requests += u64::from(time > LATE_AFTER);
         (awaited.time, awaited.last_at) = (awaited.time + time, ended_at);
