@@ -19,8 +19,8 @@ use rustix::time::{ClockId, clock_gettime};
 use crate::{Budget, Class, Refusal, WriteThreads, queue::Queue, task::Runnable};
 
 /// By class: whatever else runs, it may have one thread for one part in this many of the time.
-const FLOORS: [u32; 5] = [1, 1, 1, 4, 4];
-/// The same while writes need every core.
+const FLOORS: [u32; 5] = [1, 3, 1, 4, 4];
+/// The same once writes have used up their share of stops.
 const LEAST_FLOORS: [u32; 5] = [1, 1, 4, 8, 8];
 /// So much of a floor can be saved up, since it is looked at only at ticks.
 const FLOOR_CREDIT: Duration = Duration::from_millis(20);
@@ -196,7 +196,7 @@ impl Budget {
         });
         classes.into_iter().find_map(|class| {
             let index = class as usize;
-            let ahead: usize = state.running[..=index].iter().sum();
+            let ahead = state.ahead_of(class, self.0.cores.count);
             let is_due = state.running[index] == 0 && state.floor_due[index] <= now;
             let is_brief = class == Class::Cheap
                 && state.cheap_since.is_some_and(|since| now - since < WIDEN_AFTER);
@@ -276,7 +276,9 @@ impl Budget {
             let left = *count as f64 - write_threads.cores_needed();
             state.cores_left = left;
             let free = left.max(0.0) + state.carried;
-            state.floors = if left > 0.0 { FLOORS } else { LEAST_FLOORS };
+            // The average alone counts their waits too, and so is high whenever the cores are full.
+            let are_short = left <= 0.0 && state.stop_credit < LONGEST_STOP.as_secs_f64() / 4.0;
+            state.floors = if are_short { LEAST_FLOORS } else { FLOORS };
             (state.free_cores, state.carried) = (free as usize, free.fract());
             state.demote_long_polls(*count);
             if let Some(for_link) = for_link {
@@ -298,6 +300,17 @@ impl Budget {
 }
 
 impl State {
+    /// The polls that go before one more of this class. Nobody waits for a flush, so only a quarter of
+    /// the cores are flushes' before they are cheap queries'.
+    fn ahead_of(&self, class: Class, cores: usize) -> usize {
+        let [takeovers, flushes, cheap, ..] = self.running;
+        match class {
+            Class::Flush if flushes >= cores / 4 => takeovers + flushes + cheap,
+            Class::Cheap => takeovers + flushes.min(cores / 4) + cheap,
+            _ => self.running[..=class as usize].iter().sum(),
+        }
+    }
+
     fn end_poll(&mut self, worker: ThreadId, used: Duration) {
         let Some(at) = self.polls.iter().position(|poll| poll.worker == worker) else { return };
         let Poll { class, started, is_of_oldest, .. } = self.polls.swap_remove(at);

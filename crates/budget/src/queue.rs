@@ -21,7 +21,7 @@ use crate::{
 const BURST: Duration = Duration::from_secs(4);
 /// A cheap and a heavy query that have then waited this long are refused. In a standing queue, those
 /// that are answered have waited nearly as long.
-const PATIENCE: [Duration; 2] = [Duration::from_millis(300), Duration::from_secs(1)];
+const PATIENCE: [Duration; 2] = [Duration::from_millis(800), Duration::from_secs(1)];
 
 /// A query that has paused this long for memory is refused, even at the front. The one that it waits
 /// for may be waiting for it, through work that they share or on another node.

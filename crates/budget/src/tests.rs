@@ -363,3 +363,29 @@ async fn work_that_counts_nothing_more_is_stopped_when_the_headroom_runs_out() {
     };
     assert_eq!(large.run(work).await, Err(Refusal::Headroom));
 }
+
+#[tokio::test]
+async fn a_flush_leaves_most_of_one_core_to_cheap_queries() {
+    let (budget, polls) = (budget(Config::default()), Arc::new(AtomicUsize::new(0)));
+    // Asleep and not computing, so that the outcome does not depend on the machine's cores.
+    let nap = || async {
+        std::thread::sleep(Duration::from_millis(3));
+        yield_now().await;
+    };
+    let counted = polls.clone();
+    let _flush = budget.background(Class::Flush).spawn(async move {
+        loop {
+            nap().await;
+            counted.fetch_add(1, SeqCst);
+        }
+    });
+    let beside_300 = query(&budget, 0).spawn(async move {
+        let before = polls.load(SeqCst);
+        for _ in 0..300 {
+            nap().await;
+        }
+        polls.load(SeqCst) - before
+    });
+    let flushed = beside_300.await;
+    assert!((10..220).contains(&flushed), "{flushed}");
+}
