@@ -1,8 +1,11 @@
 //! Cuts a query's keys into shards, and picks for each the worker that most likely has its data.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
-use treering_core::{KeyRange, KeySet, Scope};
+use treering_core::{KeyRange, KeySet, Scope, Signal};
 use treering_map::{Holding, MemberId, Placement};
 use treering_node::Node;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -50,7 +53,8 @@ pub fn shares(node: &Node, scope: &Scope, tried: &Tried) -> Vec<Share> {
     }
     // A leaving owner keeps its shards, or their standbys would fetch its files and unflushed
     // records just when they need their links to take over.
-    let owns = |id| ranges.iter().any(|range| range.holding.owner() == Some(id));
+    let owners = BTreeSet::from_iter(ranges.iter().filter_map(|range| range.holding.owner()));
+    let owns = |id| owners.contains(&id);
     let mut workers: Vec<_> = (map.members.iter())
         .filter(|&(&id, member)| member.roles.querier && (!member.leaving || owns(id)))
         .filter(|(id, _)| !tried.failed.contains(id))
@@ -61,7 +65,10 @@ pub fn shares(node: &Node, scope: &Scope, tried: &Tried) -> Vec<Share> {
     let is_in_files = scope.time.end < map.time.plus_nanos(-UNFLUSHED_NANOS);
     let mut by_worker = BTreeMap::<_, Vec<KeyRange>>::new();
     for (range, usual) in place(&scope.keys, &ranges, &workers, dormant) {
-        let followers = Vec::from_iter(map.followers(range.id));
+        let mut followers = Vec::from_iter(map.followers(range.id));
+        // A standby must first unpack lines and spans, for seconds in which its own queries would spill.
+        let standby = range.holding.standby().filter(|_| scope.signal != Signal::Metrics);
+        followers.retain(|&id| standby.is_none_or(|own| own.member != id) || !owns(id));
         // Copying unflushed records for another node costs their holder more than the task would.
         let others = workers.iter().filter(|own| is_in_files || followers.contains(&own.1));
         let mut others = Vec::from_iter(others.filter(|own| Some(own.1) != usual));
