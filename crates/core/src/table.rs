@@ -129,6 +129,17 @@ pub trait Engine: Send + Sync + 'static {
         self.verify(files, list, bounds).await
     }
 
+    /// Hashes of all that a selection can ask of the records in `list`, such as their labels, if those
+    /// can be listed.
+    async fn terms(&self, _files: &Files, _list: &[FileMeta]) -> Result<Option<Vec<u64>>> {
+        Ok(None)
+    }
+
+    /// Lists of such terms. Files that have a record of the selection have a term from each list.
+    fn wanted_terms(&self, _selection: &Selection) -> Vec<Vec<u64>> {
+        Vec::new()
+    }
+
     /// Whether each file can be verified alone, and the counts added up.
     fn verifies_apart(&self) -> bool {
         false
@@ -190,6 +201,16 @@ pub trait Table: Send + Sync + 'static {
 
     /// Makes a durable log record visible, live or in replay.
     fn apply(&self, record: Bytes) -> Result<()>;
+
+    /// Lets writes find what they repeat of a durable record, which will be applied later.
+    fn remember(&self, _record: &Bytes) -> Result<()> {
+        Ok(())
+    }
+
+    /// Applies the records that a follower's table has kept as the log has them. It comes before a freeze.
+    async fn unpack(&self) -> Result<()> {
+        Ok(())
+    }
 
     /// Applies an earlier owner's record in two steps. This one is taken for many records at once,
     /// on any thread. The steps that it returns are taken in log order, before any write.

@@ -81,7 +81,7 @@ impl Node {
         let newcomer = Newcomer { roles: config.roles, started_at: store_time };
         let map = bootstrap::load_map(&limited, newcomer, &mut random).await?;
         let store_clock = StoreClock::new(store_time, probed_at, sent_at);
-        let view = View::new(env.clock.clone(), store_clock, &map, sent_at)?;
+        let view = View::new(env.clock.clone(), store_clock, map, sent_at);
 
         let in_force = view.map();
         let data = Bucket::data(env.store.clone()).seeded(random.random());
@@ -136,6 +136,7 @@ impl Node {
         cx.spawn(Lane::Control, commands::keep_warning_of_ignored_flags(cx.clone()));
         cx.spawn(Lane::Control, writer.clone().keep_following_map());
         cx.spawn(Lane::Ingest, writer.followers.clone().keep_listening());
+        cx.spawn(Lane::Ingest, writer.followers.clone().keep_within_memory());
         cx.spawn(Lane::Flush, gateway.keep_seeding());
         cx.spawn(Lane::Flush, keep_unpinning(writer.shared.clone()));
         cx.spawn(Lane::Control, writer.keep_relieving_memory());

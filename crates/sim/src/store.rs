@@ -52,6 +52,10 @@ pub struct Faults {
     pub unreadable: Option<String>,
     /// The map takes one write a second, as on GCS and R2.
     pub paces_the_map: bool,
+    /// What these machines write takes effect in the usual time, and they hear so a second later.
+    pub late_replies: BTreeSet<usize>,
+    /// So does every object. It has when each was last written, and how many writes came too soon.
+    pub paced: Option<BTreeMap<Path, (Duration, u64)>>,
     pub clock_skew_nanos: i64,
     /// Their folders are listed, as by MinIO with versioning.
     pub delete_markers: Vec<Path>,
@@ -127,7 +131,7 @@ impl Store {
             objects.insert(path.clone(), (bytes.clone(), describe(path, &bytes, 0)));
         }
         if *path == layout::map() {
-            let map = objects.get(path).and_then(|(bytes, _)| Map::decode(bytes).ok());
+            let map = objects.get(path).and_then(|(bytes, _)| decode_map(&objects, bytes, None));
             *self.map.lock() = map.map(Arc::new);
         }
     }
@@ -140,7 +144,7 @@ impl Store {
     }
 
     fn put(&self, world: &World, path: Path, bytes: Bytes, mode: PutMode) -> Result<PutResult> {
-        let (mut objects, faults) = (self.objects.lock(), self.faults.lock());
+        let (mut objects, mut faults) = (self.objects.lock(), self.faults.lock());
         let current = objects.get(&path).map(|(_, meta)| &meta.e_tag);
         let (name, source) = (path.to_string(), "the condition does not hold".into());
         match mode {
@@ -157,6 +161,14 @@ impl Store {
             }
             _ => {}
         }
+        if let Some(paced) = &mut faults.paced {
+            let (written_at, refused) = paced.entry(path.clone()).or_default();
+            if world.elapsed() < *written_at + Duration::from_secs(1) {
+                *refused += 1;
+                return Err(Error::Generic { store: "simulated", source: "429 SlowDown".into() });
+            }
+            *written_at = world.elapsed();
+        }
         if path == layout::map() {
             let mut traffic = self.traffic.lock();
             if faults.paces_the_map
@@ -166,7 +178,10 @@ impl Store {
                 return Err(Error::Generic { store: "simulated", source: "429".into() });
             }
             traffic.map_written_at = world.elapsed();
-            let new = Arc::new(Map::decode(&bytes).expect("a map that was written can be read"));
+            let new = Arc::new(
+                decode_map(&objects, &bytes, self.map())
+                    .expect("a map that was written can be read"),
+            );
             if let Some(old) = self.map.lock().replace(new.clone()) {
                 check_succession(world, &old, &new);
             }
@@ -207,6 +222,21 @@ impl Store {
             .map(|(_, found)| found.1.clone())
             .collect()
     }
+}
+
+/// Takes archived epochs from the `known` map if it has them.
+fn decode_map(
+    objects: &BTreeMap<Path, (Bytes, ObjectMeta)>,
+    bytes: &[u8],
+    known: Option<Arc<Map>>,
+) -> Option<Map> {
+    let mut stored = treering_map::StoredMap::decode(bytes).ok()?;
+    stored.fill(known.iter().flat_map(|map| &map.epochs));
+    for volume in stored.missing_volumes() {
+        let (bytes, _) = volume.paths().iter().find_map(|path| objects.get(path))?;
+        stored.fill(&treering_map::archive::decode(bytes).ok()?);
+    }
+    stored.into_map().ok()
 }
 
 /// As on S3, the tag depends on the content alone, and times are whole seconds.
@@ -318,7 +348,9 @@ impl Client {
             sleep(lands_after).await;
             action(&world)
         });
-        sleep(latency).await;
+        let is_late =
+            |at| changes.is_some() && self.world.store.faults.lock().late_replies.contains(&at);
+        sleep(latency + Duration::from_secs(machine.is_some_and(is_late).into())).await;
         match fault {
             Some(_) => Err(failure()),
             None => effect.await.expect("the store does not panic"),
