@@ -119,11 +119,11 @@ impl Database {
     /// Flushes every table that has at least `bytes` in the log, or has grown as if it had, to free
     /// memory. A series' first sample after a flush takes far more memory than log.
     pub fn flush_larger_than(&self, bytes: u64) {
-        let held = *self.memory_bytes.lock();
+        let held = self.flushable_bytes();
         let is_large = |(table, held): &(&mut TableState, u64)| {
             let logged = table.applied_bytes - table.frozen_bytes;
             let is_flushing = table.frozen_bytes > table.flushed_bytes;
-            let has_grown = *held >= table.emptied_bytes + bytes * MEMORY_PER_LOG_BYTE;
+            let has_grown = *held >= bytes * MEMORY_PER_LOG_BYTE;
             logged >= bytes || (logged > 0 && has_grown && !is_flushing)
         };
         self.state.update(|state| {
@@ -148,7 +148,6 @@ impl Database {
         let Frozen { position, sequence, has_records, caught_up } = self.freeze(index);
         // A resend must outlast the loss of these files.
         self.stream.forget_records_below(signal, position.slot);
-        let held_at_freeze = self.memory_bytes.lock()[index];
         let (stem, files) = match has_records {
             true => self.write_frozen(self.tables[index].clone(), sequence).await?,
             false => Default::default(),
@@ -174,7 +173,6 @@ impl Database {
         };
         self.commit(change, has_records.then_some(signal)).await?;
         self.release_stem(&stem, true);
-        let grown_bytes = self.memory_bytes.lock()[index].saturating_sub(held_at_freeze);
         self.measure_memory();
         let held_bytes = self.memory_bytes.lock()[index];
         self.state.update(|state| {
@@ -183,7 +181,6 @@ impl Database {
             // What arrived during the flush is no bloat, though a storm brings plenty.
             let arrived_bytes = table.unflushed_bytes() * MEMORY_PER_LOG_BYTE;
             table.resident_bytes = held_bytes.saturating_sub(arrived_bytes);
-            table.emptied_bytes = held_bytes.saturating_sub(grown_bytes);
         });
         self.cx.count(|counters| {
             counters.flushes += u64::from(has_records);

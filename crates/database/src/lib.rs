@@ -22,6 +22,7 @@ pub mod manifest;
 mod memory;
 mod open;
 mod refill;
+mod relief;
 pub mod repair;
 mod replay;
 mod showing;
@@ -45,6 +46,7 @@ use manifest::{Backup, Manifest, Position, Stored};
 pub use memory::Budget;
 pub use open::{Opening, explain};
 use parking_lot::Mutex;
+pub use relief::relieve_memory;
 pub use repair::{
     FsckReport, fsck, keep_noting_leases, lacks_a_claim, rest_after_restore, restore_lost_claims,
 };
@@ -207,12 +209,6 @@ impl Database {
     pub fn resident_bytes(&self) -> u64 {
         self.state
             .read(|state| state.tables.iter().map(|own| own.resident_bytes).max().unwrap_or(0))
-    }
-
-    /// By signal, what is in the log and in no flush that has begun.
-    pub fn unfrozen_bytes(&self) -> [u64; 3] {
-        self.state
-            .read(|state| state.tables.each_ref().map(|own| own.applied_bytes - own.frozen_bytes))
     }
 
     pub fn usage(&self) -> Usage {

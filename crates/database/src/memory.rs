@@ -148,10 +148,10 @@ impl Budget {
         held
     }
 
-    /// Whether tables should flush early, before anything has to be refused.
-    pub fn is_tight(&self) -> bool {
+    /// How much tables should flush early, before anything has to be refused.
+    pub fn excess_bytes(&self) -> u64 {
         let total = self.counted_bytes();
-        total >= self.present_limit(total) / 8 * 5
+        total.saturating_sub(self.present_limit(total) / 8 * 5)
     }
 
     /// Followed tables get what the node's own leave of the shares for records and for series, and none
@@ -184,7 +184,7 @@ mod tests {
             let budget = Arc::new(Budget::new(8000, Headroom::default()));
             budget.replace(Signal::Metrics, 0, series);
             budget.replace_series(0, series);
-            assert_eq!(budget.is_tight(), is_tight);
+            assert_eq!(budget.excess_bytes() > 0, is_tight);
             assert_eq!(fill(&budget, Signal::Metrics, 0).len(), parts);
         }
     }
@@ -218,9 +218,9 @@ mod tests {
     fn a_process_that_is_short_of_memory_flushes_and_refuses_sooner() {
         let budget = Arc::new(Budget::new(8000, Headroom::default()));
         budget.replace(Signal::Logs, 0, 4000);
-        assert!(!budget.is_tight());
+        assert_eq!(budget.excess_bytes(), 0);
         budget.headroom.set(1000);
-        assert!(budget.is_tight());
+        assert_eq!(budget.excess_bytes(), 875);
         assert_eq!(fill(&budget, Signal::Logs, 0).len(), 1);
         assert!(!fill(&budget, Signal::Metrics, 0).is_empty());
     }

@@ -62,8 +62,6 @@ pub(super) struct TableState {
     pub backlog_bytes: u64,
     /// What the table still held after its last flush.
     pub resident_bytes: u64,
-    /// The same, less all that it grew during that flush.
-    pub emptied_bytes: u64,
     /// The version of the file list for which no compaction was due, in the closed phase.
     pub settled_version: Option<u64>,
     /// It lacks records that are in no gap of the manifest, so its replay point must stay.

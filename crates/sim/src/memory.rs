@@ -32,6 +32,26 @@ fn records_that_take_far_more_memory_than_log_do_not_wait_for_the_timed_flush() 
     });
 }
 
+/// Each writer's twelve tables may hold 12.5 MB, so tables that take turns flush 2 MB each.
+#[test]
+fn a_writer_that_is_short_of_memory_flushes_only_its_largest_tables() {
+    simulate(async {
+        toy::RECORD_BYTES.set(10_000);
+        let config =
+            Config { memory_bytes: 20_000_000, ranges_per_writer: Some(4), ..Config::new("") };
+        let cluster = Cluster::start(3, 2, config).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        sleep(seconds(300)).await;
+        for _ in 0..100 {
+            let send = |signal| clients.send(signal, clients.records(100, 4096, world.now()));
+            join_all(Signal::ALL.map(send)).await;
+        }
+        let flushes = cluster.total(|own| own.flushes);
+        assert!((100..190).contains(&flushes), "{flushes} flushes for 300 MB");
+        assert_eq!(cluster.audit(0).await, 30_000);
+    });
+}
+
 #[test]
 fn exemplars_share_the_room_that_is_kept_for_samples() {
     simulate(async {

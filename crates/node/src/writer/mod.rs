@@ -184,35 +184,11 @@ impl Writer {
         Ok((database, Bounds { time, ..placement.bounds }))
     }
 
-    /// Flushes the larger tables early while memory is tight.
     pub async fn keep_relieving_memory(self: Arc<Self>) {
-        let config = &self.cx.config;
-        let worthwhile_bytes = (config.flush_bytes / 8).min(config.memory_bytes / 64).max(1);
-        let mut was_tight = false;
         loop {
             tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-            let is_tight = self.shared.budget.is_tight();
-            if is_tight {
-                // Many small tables, as in a backfill, can fill the budget with none large.
-                let tenures = self.all_tenures();
-                let share = if was_tight { tenures.len().max(1) as u64 } else { 1 };
-                for database in tenures.iter().filter_map(|tenure| tenure.database()) {
-                    database.flush_larger_than(worthwhile_bytes / share);
-                }
-            }
-            was_tight = is_tight;
-            self.bound_the_log();
-        }
-    }
-
-    /// Tables pack their lines and spans, but the next owner must first hold them all unpacked.
-    fn bound_the_log(&self) {
-        let databases = self.open_databases();
-        let sizes = Vec::from_iter(databases.iter().flat_map(|own| own.1.unfrozen_bytes()));
-        if sizes.iter().sum::<u64>() >= self.cx.config.memory_bytes / 8 * 5
-            && let Some(&largest) = sizes.iter().max()
-        {
-            databases.iter().for_each(|own| own.1.flush_larger_than(largest));
+            let databases = self.open_databases().into_iter().map(|own| own.1);
+            treering_database::relieve_memory(&self.shared, &Vec::from_iter(databases));
         }
     }
 
