@@ -110,7 +110,10 @@ pub(crate) async fn merge_files(
             )
             .await?,
         );
-        let room = FREE_COUNTS_BYTES.max((segment.file.size() - start) / MAX_COUNTS_SHARE);
+        // A small segment without counts would have its large neighbour read too.
+        let beside = neighbours.iter().map(|file| file.size as usize / 4).max().unwrap_or(0);
+        let room =
+            FREE_COUNTS_BYTES.max(beside.max(segment.file.size() - start) / MAX_COUNTS_SHARE);
         for own in counts {
             let key = counts_key(tenant.seed(), own.by_name);
             let pages = own.encode(&mut segment.encoder);

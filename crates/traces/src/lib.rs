@@ -41,6 +41,6 @@ pub use filter::{Filter, Test};
 pub use index::lifetimes::LEAST_LONG_NANOS;
 pub use otlp::shred::{MAX_SPAN_BYTES, MAX_SPAN_VALUES};
 pub use read::{Reader, Search, Spans, Steps, Unit};
-pub use segment::counts::{Listed, NAMED_MINUTES, SpanCounts};
+pub use segment::counts::{LEAST_COUNTED_ID, Listed, NAMED_MINUTES, SpanCounts};
 pub use value::{Elements, MAX_NESTING, Value};
 pub use values::Values;

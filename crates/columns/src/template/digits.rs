@@ -28,19 +28,17 @@ impl<'a> Digits<'a> {
     }
 
     pub fn places_in(&self, kind: Kind, numbers: &[i64]) -> Vec<usize> {
-        let mut text = Vec::new();
-        let holds = |&place: &usize| {
-            let number = numbers[place] as u64;
+        let (mut text, mut places) = (Vec::new(), Vec::new());
+        let is_clock = matches!(kind, Kind::Clock { .. });
+        for (place, number) in numbers.iter().map(|&own| own as u64).enumerate() {
             // Only a clock's fraction is a long run.
-            let run =
-                if matches!(kind, Kind::Clock { .. }) { number % 1_000_000_000 } else { number };
-            self.may_be_in(run) && {
+            if self.may_be_in(if is_clock { number % 1_000_000_000 } else { number }) {
                 text.clear();
                 kind.write(number, &mut text);
-                self.finder.find(&text).is_some()
+                places.extend(self.finder.find(&text).map(|_| place));
             }
-        };
-        (0..numbers.len()).filter(holds).collect()
+        }
+        places
     }
 
     /// A variable's long runs are its number's own digits, perhaps after zeros.

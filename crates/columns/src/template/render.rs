@@ -116,7 +116,7 @@ impl Templates {
         words: &[u8],
         times: &[i64],
     ) -> Result<Option<Vec<Verdict>>> {
-        let digits = Digits::new(run);
+        let (digits, is_in_words) = (Digits::new(run), run.find(words).is_some());
         let may_hold =
             |column: usize| digits.as_ref().is_some_and(|own| own.fit(self.kinds[column]));
         let mut cursor = self.cursor(variables, may_hold, true)?;
@@ -125,7 +125,9 @@ impl Templates {
         for (number, column) in cursor.columns.iter_mut().enumerate() {
             let places: Vec<_> = match (column, &digits) {
                 (Values::Pooled { fresh: Fresh::Ids(ids), .. }, _) => ids.containing(run, any_case),
-                (&mut Values::Pooled { fresh: Fresh::Words { first, count }, .. }, _) => {
+                (&mut Values::Pooled { fresh: Fresh::Words { first, count }, .. }, _)
+                    if is_in_words =>
+                {
                     let word = |index| &words[self.words.span(first + index)];
                     (0..count).filter(|&index| run.find(word(index)).is_some()).collect()
                 }

@@ -15,6 +15,9 @@ use crate::{
     syntax::{LineFilter, LineOp, Operand},
 };
 
+/// Storage tests a whole block without a pause, so it gets only quick expressions.
+const MAX_STORED_WIDTH: usize = 16;
+
 #[derive(Clone, Debug)]
 enum Test {
     Contains(Box<Finder<'static>>),
@@ -100,7 +103,7 @@ impl LineTest {
                 Test::Contains(finder) => (contains(finder.needle()), true),
                 Test::Regex(regex) => match regex_syntax::parse(regex.translated()) {
                     Ok(hir)
-                        if regex.width() == 1
+                        if regex.width() <= MAX_STORED_WIDTH
                             && let Some(test) = near_literal(regex.translated(), &hir) =>
                     {
                         (test, false)
@@ -118,5 +121,24 @@ impl LineTest {
             (true, true) => (Prefilter::Not(Box::new(any_of(each))), true),
             (true, false) => (Prefilter::All, false),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn storage_is_given_a_short_expression_and_how_far_it_reaches() {
+        let reach = |pattern| {
+            let any = vec![Test::Regex(convert::regex(pattern).unwrap())];
+            match (LineTest { negated: false, any }).prefilter().0 {
+                Prefilter::Matches { bytes, .. } => Some(bytes),
+                _ => None,
+            }
+        };
+        assert_eq!(reach(r"took.{1,2}\d{5}"), Some([0, 13]));
+        assert_eq!(reach(r"\d+ rows"), Some([1, 0]));
+        assert_eq!([r"took.*\d", r"took\d$"].map(reach), [None; 2]);
     }
 }

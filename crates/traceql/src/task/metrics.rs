@@ -8,7 +8,7 @@ use treering_core::{
     budget::give_way, wire,
 };
 use treering_eval::{ABSENT, Grid, Grouping, Order, is_absent, top_k};
-use treering_traces::TraceId;
+use treering_traces::{LEAST_COUNTED_ID, TraceId};
 
 use super::{
     Querier, Task, compare,
@@ -18,18 +18,17 @@ use super::{
 };
 use crate::{
     engine::{Fold, Frame, Program, Row, is_counted, is_counted_field, scan, trace_keys},
-    syntax::{Function, Intrinsic, Metrics, Reducer, SeriesStage, Stage},
+    syntax::{Field, Function, Intrinsic, Metrics, Reducer, SeriesStage, Stage},
     value::{Datum, NANOS_PER_SECOND},
 };
 
-/// A shorter range lies mostly in flushes, and in segments that its ends cut through.
+/// For a shorter range, the spans of a named service are quickly read, and too few are listed.
 const LEAST_COUNTED_MINUTES: i64 = 30;
 /// Enough for a reply of any usual part of the steps or series.
 const KEPT_EXEMPLARS: usize = 4096;
 /// A stage such as `topk` may keep only points of few spans, whose exemplars would take reading all
 /// spans. So once so many spans are listed, such a query draws from those alone, however they are stored.
 const DRAWN_SPANS: u64 = 1024;
-const LEAST_UNLISTED_ID: u64 = 1 << 52;
 /// What a reply takes once it is decoded, at most.
 const DECODED_PER_REPLY_BYTE: usize = 8;
 
@@ -144,8 +143,12 @@ impl Measure {
             Function::OverTime(..) | Function::Compare { .. } => None,
             _ => Some(false),
         };
+        let mut is_narrow = false;
+        let named = [Field::service_name(), Intrinsic::Name.into()];
+        pipeline.iter().for_each(|own| own.fields(&mut |field| is_narrow |= named.contains(field)));
+        let minutes = steps.time.end.minute() - steps.time.start.minute();
         let fits = (len == 1 || start % minute == 0 && step % minute == 0)
-            && steps.time.end.minute() - steps.time.start.minute() >= LEAST_COUNTED_MINUTES
+            && (minutes >= LEAST_COUNTED_MINUTES || !is_narrow)
             && pipeline.iter().all(is_counted)
             && metrics.by.iter().all(is_counted_field);
         let counts = by_duration.filter(|_| fits).map(|by_duration| treering_traces::Steps {
@@ -223,13 +226,16 @@ impl Querier {
         loop {
             let (series, held) = self.series_of(task.clone(), exemplars).await?;
             // Counts list the spans with the least ids, which are too few only if few spans match.
-            let mut shown = series.iter().flat_map(|own| &own.exemplars);
-            if task.counts.is_none() || shown.all(|own| own.trace_id != TraceId::default()) {
+            let shown = series.iter().flat_map(|own| &own.exemplars);
+            let unknown = shown.filter(|own| own.trace_id == TraceId::default());
+            let Some(id) = task.counts.and(unknown.map(|own| own.span_id).min()) else {
                 return Ok(series);
-            }
+            };
             drop(series);
             self.query.release(held);
-            if std::mem::replace(&mut task.kept_exemplars, usize::MAX) == usize::MAX {
+            // Only a lower id says that some of those were dropped.
+            task.kept_exemplars = usize::MAX;
+            if id >= LEAST_COUNTED_ID {
                 (task.counts, task.kept_exemplars) = (None, 0);
             }
         }
@@ -331,7 +337,7 @@ impl SeriesWriter<'_> {
         }
         let is_settled = (then.is_empty() || exemplars == 0) && counts.settle_exemplars(exemplars);
         let drawn = Some(counts.id_of_least(DRAWN_SPANS))
-            .filter(|&own| own < LEAST_UNLISTED_ID && !then.is_empty());
+            .filter(|&own| own < LEAST_COUNTED_ID && !then.is_empty());
         let is_drawn = |id| drawn.is_none_or(|end| id < end);
         let scale =
             if *function == Function::Rate { NANOS_PER_SECOND / grid.step as f64 } else { 1.0 };

@@ -282,3 +282,28 @@ async fn span_metrics_come_from_counts_as_they_do_from_unflushed_spans() {
     }
     assert!(scanned < 150_000, "{scanned} of about 500,000");
 }
+
+#[tokio::test]
+async fn exemplars_are_the_same_when_a_shard_drops_most_of_the_listed_spans() {
+    let (rng, servers) =
+        (&mut StdRng::seed_from_u64(0), [Server::new().await, Server::new().await]);
+    let spans = Vec::from_iter((0..16_000).map(|at| {
+        // Each is listed, which a segment has room for only if its spans are large.
+        let noise = String::from_iter((0..64).map(|_| format!("{:032x}", rng.random::<u128>())));
+        let own = random_span(rng, at / 16, 1);
+        Span { id: 1 + (own.id >> 13), attributes: json!({"noise": noise}), ..own }
+    }));
+    for server in &servers {
+        server.write(&spans).await;
+    }
+    servers[1].local.flush().await.unwrap();
+    servers[1].local.compact(Phase::Closed).await.unwrap();
+    let (start, end) = ((T0 - 120).to_string(), (T0 + 1001 * 60).to_string());
+    for rest in ["", "> 2", "| topk(1)", "with (exemplars=9000)"] {
+        let q = format!("{{}} | histogram_over_time(duration) by (resource.service.name) {rest}");
+        let params = [("q", &*q), ("start", &start), ("end", &end), ("step", "1m")];
+        let (found, stats) = ask_cold(&servers[1], "/api/metrics/query_range", &params).await;
+        let expected = servers[0].json("/api/metrics/query_range", &params).await;
+        assert!(found["series"] == expected["series"] && stats.records_scanned == 0, "{q}");
+    }
+}

@@ -27,6 +27,8 @@ const FETCH_BYTES: usize = 16 << 20;
 pub(crate) struct Copies {
     /// The minutes in which a neighbour has spans.
     theirs: Minutes,
+    /// A minute of a busy range has half of [`MAX_SUSPECTS`], and neighbours share only seconds.
+    their_times: Vec<TimeRange>,
     /// The ids of the new spans of those minutes, each with its minute, and their times by service.
     suspects: HashMap<u64, i32>,
     times: HashMap<u32, TimeRange>,
@@ -37,7 +39,8 @@ pub(crate) struct Copies {
 impl Copies {
     pub fn new(neighbours: &[FileMeta]) -> Self {
         let each = neighbours.iter().filter_map(|file| Summary::decode(file).ok()?.counts.minutes);
-        Self { theirs: each.collect(), ..Self::default() }
+        let their_times = neighbours.iter().map(|file| file.time).collect();
+        Self { theirs: each.collect(), their_times, ..Self::default() }
     }
 
     /// Notes a span that is written. `has_twin` says that the inputs have its id more than once.
@@ -45,7 +48,9 @@ impl Copies {
     pub fn add(&mut self, service: u32, header: &Header, has_twin: bool) {
         let minute = header.start.minute();
         self.own.add(minute);
-        if !has_twin && !self.theirs.contains(minute) {
+        let is_near = self.their_times.iter().any(|own| own.contains(header.start))
+            && self.theirs.contains(minute);
+        if !has_twin && !is_near {
             return;
         }
         let is_full = self.suspects.len() >= MAX_SUSPECTS;

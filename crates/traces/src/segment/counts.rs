@@ -41,9 +41,12 @@ fn class_end(class: u32) -> u64 {
     if class.is_multiple_of(2) { (power >> 21) * 2_000_000 } else { power }
 }
 
+/// Every span with a lower id is listed.
+pub const LEAST_COUNTED_ID: u64 = 1 << 52;
+
 /// A span is counted from this id on. Failed ones are rare, so a greater share of them is listed.
 fn least_counted_id(status: i64) -> u64 {
-    if status == STATUS_ERROR { 1 << 58 } else { 1 << 52 }
+    if status == STATUS_ERROR { 1 << 58 } else { LEAST_COUNTED_ID }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
