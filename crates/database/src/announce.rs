@@ -9,8 +9,8 @@ use treering_log::{Landing, Record};
 
 use super::{Database, State, manifest::Position};
 
-/// A follower that is further behind finds its slots by listing the log.
-const LISTED_SLOTS: usize = 16;
+/// A follower that is further behind finds its slots by listing the log, which costs it far more.
+const LISTED_SLOTS: usize = 64;
 /// So many slots' records are kept for a successor: what is stored during its claim and the release.
 const KEPT_SLOTS: usize = 6;
 /// A follower is sent [`Handed`] once in so many slots, since it takes some kilobytes.
@@ -59,6 +59,15 @@ impl Announcement {
     /// Takes what its owner has left out for having sent it in an `earlier` one.
     pub(super) fn complete(&mut self, earlier: &Self) {
         (self.bytes, self.handed) = (earlier.bytes, self.handed.take().or(earlier.handed.clone()));
+        let (known, from) = (earlier.watermark.position, self.listed_from);
+        if known.token == self.watermark.position.token
+            && (earlier.listed_from..=known.slot).contains(&from)
+        {
+            self.slots.splice(..0, earlier.slots.iter().copied().filter(|&slot| slot < from));
+            let dropped =
+                self.slots.drain(..self.slots.len().saturating_sub(LISTED_SLOTS)).next_back();
+            self.listed_from = dropped.map_or(earlier.listed_from, |slot| slot + 1);
+        }
         for (index, freeze) in self.freezes.iter_mut().enumerate().filter(|own| own.1.is_none()) {
             *freeze = earlier.freezes[index]
                 .clone()
@@ -182,10 +191,12 @@ impl Database {
         let period = |Position { token, slot }| (token, slot / HANDED_EVERY);
         let is_due = period(watermark.position) != period(heard.watermark.position);
         let usage = (heard.watermark == Watermark::default()).then(|| self.usage());
+        let known = Some(heard.watermark.position).filter(|own| own.token == self.target.token);
+        let listed_from = applied.listed_from.max(known.map_or(0, |own| own.slot));
         Announcement {
             watermark,
-            slots: applied.slots.iter().copied().collect(),
-            listed_from: applied.listed_from,
+            slots: applied.slots.iter().copied().filter(|&slot| slot >= listed_from).collect(),
+            listed_from,
             records_below: applied.records_below,
             is_last: applied.is_released,
             freezes,

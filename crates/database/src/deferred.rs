@@ -37,11 +37,13 @@ struct Inner {
     /// See [`Deferred::inherit`].
     uncounted_bytes: AtomicUsize,
     unpacking: tokio::sync::Mutex<()>,
+    tidying: tokio::sync::Mutex<()>,
 }
 
 impl Deferred {
     pub fn new(cx: Arc<Context>, table: Arc<dyn Table>) -> Self {
-        let (backlog, backlog_bytes, growth_bytes, uncounted_bytes, unpacking) = Default::default();
+        let (backlog, backlog_bytes, growth_bytes, uncounted_bytes, unpacking, tidying) =
+            Default::default();
         Self(Arc::new(Inner {
             cx,
             table,
@@ -50,6 +52,7 @@ impl Deferred {
             growth_bytes,
             uncounted_bytes,
             unpacking,
+            tidying,
         }))
     }
 
@@ -165,6 +168,7 @@ impl Table for Deferred {
     fn committed(&self, list: FileList, flushed: bool) {
         self.0.table.committed(list, flushed);
         if flushed {
+            self.0.growth_bytes.store(0, Relaxed);
             self.0.uncounted_bytes.store(0, Relaxed);
         }
     }
@@ -179,7 +183,15 @@ impl Table for Deferred {
     }
 
     async fn tidy(&self) -> Result<()> {
-        self.0.table.tidy().await
+        // Packing a backlog takes three times as long as unpacking it, and no reader waits for that.
+        let has_backlog = self.0.growth_bytes.load(Relaxed) > 0;
+        let (lane, inner) =
+            (if has_backlog { Lane::Compaction } else { Lane::Flush }, self.0.clone());
+        let tidy = async move {
+            let _turn = inner.tidying.lock().await;
+            inner.table.tidy().await
+        };
+        self.0.cx.run(lane, tidy).await
     }
 
     async fn audit(&self) -> Result<bool> {

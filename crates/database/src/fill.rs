@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio_util::sync::CancellationToken;
-use treering_context::{Context, Lane};
+use treering_context::Context;
 use treering_core::{DatabaseId, Error, Replay, Result, Signal, Table, TimeRange};
 use treering_log::{Record, Slot};
 
@@ -197,7 +197,10 @@ impl Fill {
         let prepare = |feed: Feed| match (&feed, &deferred) {
             (Feed::Records(..), None) => {
                 let table = table.clone();
-                cx.run(Lane::Takeover, async move { Ok(prepare(&table, None, feed)) }).boxed()
+                cx.run(self.showing.lane(signal, self.opening), async move {
+                    Ok(prepare(&table, None, feed))
+                })
+                .boxed()
             }
             _ => std::future::ready(Ok(prepare(&table, deferred.as_ref(), feed))).boxed(),
         };

@@ -31,7 +31,7 @@ const WARM_WITHIN: u64 = 8;
 const REACH_WITHIN: Duration = Duration::from_millis(400);
 const TIDY_EVERY: Duration = Duration::from_millis(250);
 const RESTART_AFTER: Duration = Duration::from_secs(1);
-/// Loading is dear, and a flush or a new node takes about this long to make room.
+/// Loading is dear, and a flush or a new node takes about this long to make room. It doubles each time.
 const SHED_FOR: Duration = Duration::from_secs(30);
 
 pub struct Follower {
@@ -93,7 +93,7 @@ impl Follower {
         for tidying in &self.tidying {
             drop(tidying.lock().await);
         }
-        self.replay.lock().await.take()
+        self.replay.lock().await.take().inspect(|replay| replay.showing.hurry())
     }
 
     pub(super) fn latest(&self) -> Option<Arc<Announcement>> {
@@ -209,14 +209,16 @@ impl Follower {
     }
 
     async fn keep_following(self: Arc<Self>) {
-        let mut replay = self.replay.lock().await;
+        let (mut replay, mut shed_for) = (self.replay.lock().await, SHED_FOR);
         loop {
             let pause = tokio::select! {
                 biased;
                 () = self.shed.notified() => {
                     tracing::warn!(database = %self.id, "too little memory to follow a database, so its failover would take seconds: add nodes or memory");
-                    SHED_FOR
+                    let longer = (shed_for * 2).min(SHED_FOR * 8);
+                    std::mem::replace(&mut shed_for, longer)
                 }
+                never = self.keep_hurrying() => never,
                 Err(error) = self.follow(&mut replay) => {
                     tracing::info!(database = %self.id, %error, "a follower starts over");
                     Duration::ZERO
@@ -225,6 +227,20 @@ impl Follower {
             *replay = None;
             sleep(RESTART_AFTER).await;
             let _ = timeout(pause, self.shared.cx.view.until(|map| self.is_coming(map))).await;
+        }
+    }
+
+    /// Loads ahead of queries while a handoff or a shutdown waits. It never returns.
+    async fn keep_hurrying<T>(&self) -> T {
+        let is_awaited = |map: &Map| {
+            let owner = map.holding(self.id).and_then(|own| map.members.get(&own.owner()?));
+            self.is_coming(map) || owner.is_some_and(|own| own.leaving || own.cordon.is_some())
+        };
+        loop {
+            self.shared.cx.view.until(is_awaited).await;
+            let showing = self.showing();
+            showing.hurry();
+            self.showing.until(|now| !Arc::ptr_eq(now, &showing)).await;
         }
     }
 

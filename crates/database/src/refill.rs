@@ -7,7 +7,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
-use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use treering_context::Lane;
 use treering_core::{Error, Result};
 
@@ -53,7 +53,7 @@ impl Running {
             tokio::select! {
                 biased;
                 () = showing.until_replaced(signal, opening) => Err(Error::Stale("it is flushed".into())),
-                outcome = fill.run(feeds) => outcome.inspect_err(|_| showing.end()),
+                outcome = run(fill, feeds) => outcome.inspect_err(|_| showing.end()),
             }
         });
         Self { feed, done: done.boxed() }
@@ -63,6 +63,24 @@ impl Running {
     fn give(&self, feed: Feed) {
         let _ = self.feed.send(feed);
     }
+}
+
+/// Lends the work to the background's lane for as long as it belongs there.
+async fn run(fill: Fill, feeds: UnboundedReceiver<Feed>) -> Result<Replayed> {
+    let (cx, showing) = (fill.cx.clone(), fill.showing.clone());
+    let Fill { signal, opening, .. } = fill;
+    let (mut work, lane) = (fill.run(feeds).boxed(), showing.lane(signal, opening));
+    if lane == Lane::Takeover {
+        return work.await;
+    }
+    let rest = cx.run(lane, async move {
+        tokio::select! {
+            biased;
+            () = showing.until_prompt(signal, opening) => Ok(work),
+            outcome = &mut work => Ok(std::future::ready(outcome).boxed()),
+        }
+    });
+    rest.await?.await
 }
 
 impl Refill {

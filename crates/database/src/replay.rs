@@ -34,6 +34,8 @@ use super::{
 
 /// A full log is over a thousand slots, and a round trip may take 200 ms.
 const SLOTS_AT_ONCE: usize = 512;
+/// Announced slots are read whole, for all of a log's databases. A new follower shares only the last few.
+const FIRST_SLOTS: usize = 16;
 /// A tick and a PUT, with room to spare.
 const RELEASE_WITHIN: Duration = Duration::from_millis(800);
 
@@ -109,7 +111,7 @@ impl Replay {
         is_follower: bool,
     ) -> Self {
         let (cx, manifest) = (shared.cx.clone(), stored.manifest.clone());
-        let (showing, stuck) = (Arc::new(Showing::live()), CancellationToken::new());
+        let (showing, stuck) = (Arc::new(Showing::live(!is_follower)), CancellationToken::new());
         let mut refills = Signal::ALL.map(|signal| {
             let (cx, manifest) = (cx.clone(), manifest.clone());
             let (showing, stuck) = (showing.clone(), stuck.clone());
@@ -287,7 +289,9 @@ impl Replay {
                 }
                 continue;
             }
-            if scanner.next < news.listed_from {
+            let is_first = !scanner.is_at_announced_tail();
+            let far_back = news.slots.iter().nth_back(FIRST_SLOTS).filter(|_| is_first);
+            if scanner.next < far_back.map_or(news.listed_from, |slot| slot + 1) {
                 plan(&self.planned, scanner.read_below(end).await?);
                 (has_listed, self.may_have_skipped) = (true, true);
                 if scanner.next < news.listed_from {
@@ -422,7 +426,7 @@ async fn fetch(cx: &Context, manifest: &Manifest, planned: Planned) -> Result<[S
     let first_needed = manifest.first_needed(slot.owner.token);
     let found =
         treering_log::fetch(&cx.data, &slot, first_needed.map(|first| slot.reaches(first))).await?;
-    let (slot, mut first_needed) = (Arc::new(slot), first_needed.into_iter());
+    let (slot, mut first_needed) = (Arc::new(slot.without_bytes()), first_needed.into_iter());
     Ok(found.map(|records| {
         let first = first_needed.next().unwrap_or_default();
         Step::Feed(match records {

@@ -4,10 +4,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
-use treering_context::watched::Watched;
+use treering_context::{Lane, watched::Watched};
 use treering_core::{Signal, Table};
 
-use super::manifest::{Manifest, Position};
+use super::{
+    fill::is_sequential,
+    manifest::{Manifest, Position},
+};
 
 /// Follows the last record of an announcement on its way to a table.
 #[derive(Clone, Copy)]
@@ -62,9 +65,22 @@ struct Tables {
     turn: Option<OwnedSemaphorePermit>,
     /// The replay has neither failed nor ended.
     is_live: bool,
+    /// A takeover, a handoff or a shutdown waits for the tables.
+    is_awaited: bool,
 }
 
 impl Tables {
+    /// A follower loads its samples on the cores that its node's flushes and queries leave.
+    fn lane(&self, signal: Signal, opening: u64) -> Lane {
+        let is_loading =
+            self.entries[signal as usize].as_ref().is_none_or(|own| own.opening < opening);
+        if is_loading && is_sequential(signal) && !self.is_awaited {
+            Lane::Compaction
+        } else {
+            Lane::Takeover
+        }
+    }
+
     fn has_reached(&self, count: u64) -> bool {
         let has_reached = |own: &Entry| own.count >= count && own.lost_before.is_none();
         self.entries.iter().all(|entry| entry.as_ref().is_some_and(has_reached))
@@ -76,8 +92,20 @@ impl Tables {
 pub(super) struct Showing(Watched<Tables>);
 
 impl Showing {
-    pub fn live() -> Self {
-        Self(Watched::new(Tables { is_live: true, ..Tables::default() }))
+    pub fn live(is_awaited: bool) -> Self {
+        Self(Watched::new(Tables { is_live: true, is_awaited, ..Tables::default() }))
+    }
+
+    pub fn lane(&self, signal: Signal, opening: u64) -> Lane {
+        self.0.read(|tables| tables.lane(signal, opening))
+    }
+
+    pub fn hurry(&self) {
+        self.0.update(|tables| tables.is_awaited = true);
+    }
+
+    pub async fn until_prompt(&self, signal: Signal, opening: u64) {
+        self.0.until(|tables| tables.lane(signal, opening) == Lane::Takeover).await;
     }
 
     pub fn end(&self) {

@@ -78,6 +78,11 @@ impl Slot {
         self.number >= first || self.cut_at.is_some() && first < u64::MAX
     }
 
+    #[must_use]
+    pub fn without_bytes(self) -> Self {
+        Self { whole: None, ..self }
+    }
+
     pub fn is_described(&self) -> bool {
         self.spans.is_some()
     }

@@ -11,7 +11,7 @@ use futures::{TryStreamExt, stream::FuturesOrdered};
 use object_store::path::Path;
 use parking_lot::Mutex;
 use treering_bucket::{Bucket, Swap};
-use treering_core::{Joint, Result};
+use treering_core::{Joint, Result, WeakJoint};
 use treering_map::layout;
 
 use super::{
@@ -20,8 +20,9 @@ use super::{
     slot::{self, SEAL_BYTES},
 };
 
-/// A log's databases are told of a slot together, so few need be kept for one that lags.
-const KEPT_SLOTS: usize = 4;
+/// A database lags behind the others while it reads a manifest. This much is kept for it.
+const KEPT_SLOTS: usize = 16;
+const KEPT_BYTES: usize = 32 << 20;
 
 /// The whole slots from some number up to a seal. `None` if only a scan can tell where the log ends.
 type Sealed = Result<Option<Vec<Bytes>>>;
@@ -31,9 +32,11 @@ pub struct Tails(Mutex<BTreeMap<LogId, Weak<Tail>>>);
 
 #[derive(Default)]
 pub struct Tail {
-    slots: Mutex<BTreeMap<u64, Joint<Result<Bytes>>>>,
+    /// A request that nobody waits for must end, or it would keep its place among the store's.
+    downloads: Mutex<BTreeMap<u64, WeakJoint<Result<Bytes>>>>,
+    finished: Mutex<BTreeMap<u64, Bytes>>,
     /// By the first slot that had not been announced.
-    seals: Mutex<BTreeMap<u64, Joint<Sealed>>>,
+    seals: Mutex<BTreeMap<u64, WeakJoint<Sealed>>>,
 }
 
 impl Tails {
@@ -49,24 +52,42 @@ impl Tails {
 impl Tail {
     /// Gives `slot` its bytes. If they cannot be had, [`fetch`](super::fetch) asks again and says why.
     pub async fn load(&self, bucket: &Bucket, slot: &mut Slot) {
-        let download = {
-            let (mut slots, bucket, path) = (self.slots.lock(), bucket.clone(), slot.path());
-            let start = || Joint::new(async move { bucket.download(&path, None).await });
-            let download = slots.entry(slot.number).or_insert_with(start).clone();
-            if slots.len() > KEPT_SLOTS {
-                slots.pop_first();
-            }
-            download
-        };
-        slot.whole = download.wait().await.ok();
+        slot.whole = self.finished.lock().get(&slot.number).cloned();
+        if slot.whole.is_some() {
+            return;
+        }
+        let (bucket, path) = (bucket.clone(), slot.path());
+        let download =
+            join(&self.downloads, slot.number, async move { bucket.download(&path, None).await });
+        slot.whole = download.clone().wait().await.ok();
+        let mut finished = self.finished.lock();
+        finished.extend(slot.whole.clone().map(|whole| (slot.number, whole)));
+        while finished.len() > KEPT_SLOTS
+            || finished.values().map(Bytes::len).sum::<usize>() > KEPT_BYTES
+        {
+            finished.pop_first();
+        }
     }
 
     /// Seals a log whose writer has announced the slot before `next`, usually in one round trip.
     pub(super) async fn seal(&self, bucket: &Bucket, log: LogId, next: u64) -> Sealed {
-        let start = || Joint::new(seal(bucket.clone(), log, next));
-        let sealed = self.seals.lock().entry(next).or_insert_with(start).clone();
-        sealed.wait().await
+        join(&self.seals, next, seal(bucket.clone(), log, next)).wait().await
     }
+}
+
+/// The work that is under way for a slot, or else this.
+fn join<T: Clone>(
+    under_way: &Mutex<BTreeMap<u64, WeakJoint<T>>>,
+    slot: u64,
+    work: impl Future<Output = T> + Send + 'static,
+) -> Joint<T> {
+    let mut under_way = under_way.lock();
+    under_way.get(&slot).and_then(WeakJoint::upgrade).unwrap_or_else(|| {
+        let work = Joint::new(work);
+        under_way.retain(|_, own| own.upgrade().is_some());
+        under_way.insert(slot, work.downgrade());
+        work
+    })
 }
 
 async fn seal(bucket: Bucket, log: LogId, next: u64) -> Sealed {

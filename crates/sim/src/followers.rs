@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tokio::{task::JoinSet, time::sleep};
-use treering_context::Config;
+use treering_context::{Config, Lane};
 use treering_core::{KeySet, Query, Signal, TimeRange};
 use treering_map::{
     Map, Roles, Scaling,
@@ -14,6 +14,7 @@ use super::{
     chaos::hurried,
     clients::{selection, snapshots},
     cluster::{Cluster, DAY, seconds},
+    cpu::{SAMPLES_PER_RECORD, Work},
     freshness::needs,
     simulate, toy,
     world::{Host, World},
@@ -234,6 +235,57 @@ fn a_follower_gives_its_memory_to_its_nodes_writes_and_comes_back() {
         headroom.set(u64::MAX);
         sleep(seconds(35)).await;
         assert!(followed() > before);
+        cluster.audit(0).await;
+    });
+}
+
+#[test]
+fn a_new_standby_loads_on_the_cores_that_queries_leave() {
+    // Applying all that is sent then takes 3.4 s.
+    SAMPLES_PER_RECORD.set(1000);
+    simulate(async {
+        let cluster = Cluster::start(1, 1, Config::new("")).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
+        for _ in 0..200 {
+            clients.send(Signal::Metrics, clients.records(100, 64, world.now())).await;
+        }
+        let standby = world.boot(1);
+        standby.cpu.limit(1.0);
+        for _ in 0..200 {
+            let began = world.elapsed();
+            standby.run_in(Lane::Queries, async {}).await;
+            let wait = world.elapsed() - began;
+            assert!(wait < Duration::from_millis(100), "{wait:?}");
+            sleep(Duration::from_millis(100)).await;
+        }
+        assert!(standby.cpu.used() > Duration::from_millis(3400), "it has loaded");
+    });
+}
+
+#[test]
+fn a_standby_that_hears_of_slots_seconds_late_still_gets_each_once() {
+    simulate(async {
+        let config = Config { ranges_per_writer: Some(8), ..Config::new("") };
+        let cluster = Cluster::start(1, 2, config).await;
+        let (store, standby) = (&cluster.world.store, cluster.other_than_coordinator());
+        let log = format!("writer/{}", cluster.node(1 - standby.machine).id());
+        cluster.clients.avoided.lock().insert(standby.machine);
+        standby.cpu.limit(1.0);
+        let stall = async {
+            sleep(seconds(10)).await;
+            store.reads.lock().clear();
+            store.faults.lock().unwritable = Some("map");
+            standby.run(async { Work::Admit(30_000_000).charge() }).await;
+            sleep(seconds(8)).await;
+            let mut reads = store.reads.lock().clone();
+            reads.retain(|path, _| path.as_ref().contains(&log));
+            let (slots, gets) = (reads.len() as u64, reads.values().sum::<u64>());
+            // A slow GET is hedged.
+            assert!(slots >= 25 && gets <= slots + slots / 10, "{gets} GETs of {slots} slots");
+            store.faults.lock().unwritable = None;
+        };
+        cluster.longest_wait(stall).await;
         cluster.audit(0).await;
     });
 }

@@ -16,7 +16,7 @@ use treering_map::{
     Holding, Lease, Map, MemberId, Token,
     message::{Request, Target},
     safeguard::{self, Safeguard},
-    timers::PING_TIMEOUT,
+    timers::{PING_TIMEOUT, SILENCE},
 };
 
 use super::{Writer, tenure::Tenure};
@@ -114,8 +114,11 @@ impl Writer {
         let slot = async {
             sleep(WORD_WITHIN).await;
             tracing::debug!(database = %tenure.target.database, "a read waits for a slot");
-            // A query may read several times in a row, and must not wait for a tick each time.
-            database.hurry();
+            // A query may read several times in a row, and must not wait for a tick each time. But a
+            // standby that is only busy must cost no PUTs.
+            if self.cx.now() > *tenure.vouched_at.lock() + SILENCE {
+                database.hurry();
+            }
             database.barrier().await
         };
         let manifest = async {
@@ -153,7 +156,10 @@ impl Writer {
             };
             let later = tokio::select! {
                 biased;
-                true = vouched => return Ok(()),
+                true = vouched => {
+                    *tenure.vouched_at.lock() = self.cx.now();
+                    return Ok(());
+                }
                 later = view.until(|later| later.holding(database) != holding) => later,
             };
             map = later;

@@ -46,6 +46,8 @@ pub(super) struct Tenure {
     pub is_awaited: AtomicBool,
     is_idle: AtomicBool,
     fenced: Watched<Option<Token>>,
+    /// When its standby last gave its word.
+    pub vouched_at: parking_lot::Mutex<Duration>,
     /// Whether the manifest still had this token.
     pub manifest_checks: Rounds<bool>,
     /// It holds its memory until it has closed.
@@ -63,6 +65,7 @@ impl Tenure {
             is_awaited,
             is_idle,
             fenced,
+            vouched_at: Default::default(),
             manifest_checks,
             opened,
         }
