@@ -152,7 +152,11 @@ impl Database {
             (position, state.manifest.version, state.backup.version)
                 > (known.position, known.manifest_version, known.backup_version)
         };
-        self.state.until(is_further).await;
+        tokio::select! {
+            biased;
+            () = self.state.until(is_further) => {}
+            () = self.slots.until(|()| self.state.read(is_further)) => {}
+        }
     }
 
     /// The slots after those that a follower has `heard` of, if they have only other databases' records.

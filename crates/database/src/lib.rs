@@ -107,6 +107,8 @@ pub struct Database {
     /// Held while a gap is looked into, or a loss accepted.
     mending: tokio::sync::Mutex<()>,
     state: Watched<State>,
+    /// Told of each slot that is applied, which those who wait on `state` are not.
+    slots: Watched<()>,
     /// What the budget has been told that each table holds.
     memory_bytes: Mutex<[u64; 3]>,
     series_bytes: Mutex<u64>,

@@ -169,6 +169,7 @@ impl Opening {
             mending: Default::default(),
             applied: Default::default(),
             memory_bytes: Default::default(),
+            slots: Default::default(),
             series_bytes: Default::default(),
             load: load.into(),
             weighted_load: weighted_load.into(),

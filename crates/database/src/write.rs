@@ -21,6 +21,7 @@ use super::{Database, fill::is_sequential};
 
 /// Writes are refused once a table's flushes are this many behind, which bounds a replay.
 const MAX_FLUSHES_BEHIND: f64 = 3.0;
+const WAKES_PER_FLUSH: u64 = 256;
 /// Long enough for the log to notice, and too short for a second slot.
 const HURRY_FOR: Duration = Duration::from_millis(20);
 
@@ -177,14 +178,22 @@ impl Database {
         let now = self.cx.now();
         let weights =
             records.each_ref().map(|own| own.iter().map(|r| weight(r.plain.len())).sum::<u64>());
-        self.state.update(|state| {
+        // A database has about twenty tasks that wait on its state, and few slots matter to any of them.
+        let step = (self.cx.config.flush_bytes / WAKES_PER_FLUSH).max(1);
+        self.state.update_quietly_unless(|state| {
+            let mut matters = false;
             state.applied_below = slot + 1;
             for (table, bytes) in state.tables.iter_mut().zip(weights).filter(|pair| pair.1 > 0) {
+                matters |= table.is_quiet
+                    || table.flush_at.is_none()
+                    || table.applied_bytes % step + bytes >= step;
                 table.applied_bytes += bytes;
                 (table.last_write, table.is_quiet) = (now, false);
                 table.flush_at.get_or_insert(now + self.cx.config.flush_interval);
             }
+            matters
         });
+        self.slots.update(|()| ());
         Ok(())
     }
 }

@@ -17,7 +17,7 @@
 //! A part with no rows seeds its series. In their place it has for each a signed number: twice the
 //! tick of its newest sample, plus 1 if that was in the epoch before.
 
-use std::ops::Range;
+use std::{cell::Cell, ops::Range};
 
 use bytes::Bytes;
 use treering_core::{Bounds, Error, Result, Tenant, Timestamp};
@@ -36,6 +36,13 @@ const GROUP_SERIES: usize = 128;
 const TYPICAL_ROW_BYTES: usize = 6;
 /// A part that carries labels has far fewer rows than its size suggests.
 const MAX_RESERVED_ROWS: usize = 4 << 10;
+
+const MAX_SPARE_BYTES: usize = 64 << 10;
+
+thread_local! {
+    /// The buffers of this thread's last part. A request has hundreds, of a few rows each.
+    static SPARE: Cell<(Vec<u8>, Vec<u64>, Vec<u8>)> = Cell::default();
+}
 
 /// What a series adds to its group's checksum, by its position there. The factor tells two series that changed places.
 #[inline]
@@ -59,12 +66,11 @@ pub struct PartWriter {
 
 impl PartWriter {
     pub fn new(rows: usize, label_bytes: usize) -> Self {
-        Self {
-            prefixes: Vec::with_capacity(4 * rows),
-            labels: Vec::with_capacity(label_bytes),
-            codes: Vec::with_capacity(rows * TYPICAL_ROW_BYTES + 32),
-            ..Self::default()
-        }
+        let (mut prefixes, checksums, mut codes) = SPARE.take();
+        prefixes.reserve(4 * rows);
+        codes.reserve(rows * TYPICAL_ROW_BYTES + 32);
+        let labels = Vec::with_capacity(label_bytes);
+        Self { prefixes, checksums, labels, codes, ..Self::default() }
     }
 
     /// Starts a series that the writer probably knows.
@@ -114,7 +120,7 @@ impl PartWriter {
         (std::mem::take(&mut self.starts_series), step_ms)
     }
 
-    pub fn finish(self, tenant: &Tenant) -> Bytes {
+    pub fn finish(mut self, tenant: &Tenant) -> Bytes {
         let sections = [&self.prefixes, &self.labels, &self.codes].map(Vec::len);
         let others = tenant.as_str().len() + 8 * self.checksums.len() + 32;
         let mut out = Vec::with_capacity(sections.iter().sum::<usize>() + others);
@@ -127,6 +133,12 @@ impl PartWriter {
         out.extend_from_slice(&self.labels);
         out.extend_from_slice(&self.codes);
         out.extend(PADDING);
+        if self.codes.capacity() + self.prefixes.capacity() <= MAX_SPARE_BYTES {
+            self.prefixes.clear();
+            self.checksums.clear();
+            self.codes.clear();
+            SPARE.set((self.prefixes, self.checksums, self.codes));
+        }
         out.into()
     }
 }

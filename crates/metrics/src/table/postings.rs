@@ -27,6 +27,8 @@ use crate::{
     life::Tick,
 };
 
+/// A label of the series before is found again if fewer than this many before it have changed or gone.
+const LOOK_AHEAD: usize = 6;
 const NONE: u32 = u32::MAX;
 const SEGMENT_BITS: u32 = 12;
 /// Rows are asked of memory this many ahead of their use.
@@ -342,6 +344,8 @@ pub struct PostingsWriter {
     index: IndexWriter,
     /// The pairs of the last series, most of which the next one has too.
     recent: Vec<u32>,
+    /// Those of the series before, while one is added.
+    before: Vec<u32>,
     next_place: u32,
     free_words: usize,
 }
@@ -355,22 +359,26 @@ impl PostingsWriter {
             pack_stored(&mut packed, tenant, "");
             self.recent = vec![self.intern("", &packed)];
         }
-        let mut count = 1;
+        std::mem::swap(&mut self.recent, &mut self.before);
+        self.recent.clear();
+        self.recent.push(self.before[0]);
+        let mut next = 1;
         loop {
-            let recent = self.recent.get(count).map(|&pair| &*self.postings.pair(pair).packed);
-            if let Some(after) = recent.and_then(|own| rest.strip_prefix(own)) {
-                (rest, count) = (after, count + 1);
-                continue;
-            }
             let mut labels = LabelsRef::from_packed(rest);
             let Some((name, _)) = labels.next() else { break };
-            let pair = self.intern(name, &rest[..rest.len() - labels.packed().len()]);
-            match self.recent.get_mut(count) {
-                Some(recent) => *recent = pair,
-                None => self.recent.push(pair),
-            }
-            (rest, count) = (labels.packed(), count + 1);
+            let packed;
+            (packed, rest) = rest.split_at(rest.len() - labels.packed().len());
+            let mut likely = self.before[next..].iter().take(LOOK_AHEAD);
+            let pair = match likely.position(|&pair| *self.postings.pair(pair).packed == *packed) {
+                Some(skipped) => {
+                    next += skipped + 1;
+                    self.before[next - 1]
+                }
+                None => self.intern(name, packed),
+            };
+            self.recent.push(pair);
         }
+        let count = self.recent.len();
         let place = self.new_row(Row::HEAD_WORDS + 2 * count);
         let (postings, pairs) = (&*self.postings, &self.recent[..count]);
         let head =

@@ -15,7 +15,11 @@ impl<'a> Split<'a> {
     /// Makes room for `even_rows` rows whose keys are spread evenly.
     pub fn new(epoch: &'a Epoch, even_rows: usize) -> Self {
         let each = even_rows / epoch.firsts.len();
-        let ranges = epoch.firsts.iter().map(|_| Vec::with_capacity(each + each / 4)).collect();
+        let ranges = epoch
+            .firsts
+            .iter()
+            .map(|_| Vec::with_capacity(each + each / 4 + each.min(16)))
+            .collect();
         Self { epoch, ranges }
     }
 
