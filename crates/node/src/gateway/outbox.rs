@@ -220,10 +220,8 @@ impl Outbox {
         if let Some(receipt) = written.receipt {
             timetable.note_receipt(trip.began_at, receipt);
         }
-        let mut unusual = written.outcomes.iter().filter_map(|own| own.1.as_deref()).flatten();
-        if unusual.any(|outcome| !outcome.incomplete.is_empty()) {
-            timetable.note_new_series(self.cx.now());
-        }
+        let unusual = written.outcomes.iter().filter_map(|own| own.1.as_deref()).flatten();
+        timetable.note_new_series(unusual.map(|own| own.incomplete.len()).sum(), self.cx.now());
     }
 
     fn now(&self) -> Moment {

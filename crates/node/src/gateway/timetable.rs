@@ -13,10 +13,11 @@ use treering_map::message::Receipt;
 /// the next tick is still in time for them.
 const LEADS: [Duration; 3] =
     [Duration::from_millis(60), Duration::from_millis(18), Duration::from_millis(4)];
-/// While series are new, most parts make two trips. They need more of the tick than the first of those
-/// leads, so these are added for this long after a writer has asked for labels.
+/// In a wave of new series most parts make two trips, which need more time than the first of those
+/// leads. So these are added for a while after one reply has asked for the labels of so many.
 const EARLY_LEADS: [Duration; 2] = [Duration::from_millis(190), Duration::from_millis(115)];
 const EARLY_FOR: Duration = Duration::from_secs(30);
+const WAVE_SERIES: usize = 128;
 /// The parts that one reply sends back leave again together.
 const GATHER_FOR: Duration = Duration::from_millis(1);
 /// Writers that are this nearly as far share a departure, and so one wake-up of this node.
@@ -70,8 +71,10 @@ impl Timetable {
         self.last_sent = Some(now);
     }
 
-    pub fn note_new_series(&mut self, now: Duration) {
-        self.early_until = now + EARLY_FOR;
+    pub fn note_new_series(&mut self, count: usize, now: Duration) {
+        if count >= WAVE_SERIES {
+            self.early_until = now + EARLY_FOR;
+        }
     }
 
     pub fn note_receipt(&mut self, sent_at: Timestamp, receipt: Receipt) {
@@ -119,7 +122,9 @@ mod tests {
     #[test]
     fn and_in_time_for_a_second_trip_while_series_are_new() {
         let mut timetable = after_lags(&[5]);
-        timetable.note_new_series(at(1000).monotonic);
+        timetable.note_new_series(30, at(1000).monotonic);
+        assert_eq!(departure(&timetable, 1001, false), 1134);
+        timetable.note_new_series(WAVE_SERIES, at(1000).monotonic);
         assert_eq!([1001, 1080].map(|ready| departure(&timetable, ready, false)), [1079, 1134]);
         timetable.note_sent(at(31_000).monotonic);
         assert_eq!(departure(&timetable, 31_001, false), 31_134);
