@@ -64,6 +64,7 @@ struct Parts {
     gateway: Arc<Gateway>,
     reader: Arc<Reader>,
     quotas: Mutex<quota::Quotas>,
+    relay: news::Relay,
     was_ready: AtomicBool,
     _stop_on_drop: DropGuard,
 }
@@ -113,6 +114,7 @@ impl Node {
             gateway: gateway.clone(),
             reader,
             quotas: Mutex::default(),
+            relay: Default::default(),
             was_ready: AtomicBool::new(false),
             _stop_on_drop: cx.stop.clone().drop_guard(),
             cx: cx.clone(),
@@ -287,7 +289,7 @@ impl Parts {
                 reply(Ok(()))
             }
             Request::TellPromoted(targets, members) => {
-                news::tell(&self.cx, targets, &members);
+                self.relay.pass_on(&self.cx, targets, members);
                 reply(Ok(()))
             }
             Request::ReadFile { file, range } => {

@@ -1,11 +1,14 @@
 //! Telling every member that standbys have taken over.
 //!
-//! A large cluster hears it through one member of each group. Otherwise each standby would open a connection
-//! to each member, and just when many take over at once. A member that is missed learns it from the map.
+//! A large cluster hears it through one member of each group, which joins the news of many. Otherwise
+//! each standby would call each member, just when hundreds take over at once. A member that is missed
+//! learns it from the map.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, mem::take, sync::Arc, time::Duration};
 
-use tokio::time::timeout;
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use tokio::time::sleep;
 use treering_context::{Context, Lane};
 use treering_map::{
     MemberId,
@@ -16,42 +19,72 @@ use treering_map::{
 /// The most members that one node tells.
 const GROUP: usize = 64;
 /// The next of a group is asked too if the last has not answered within this.
-const HEDGE_AFTER: Duration = Duration::from_millis(150);
-const RELAYS_TRIED: usize = 3;
+const HEDGE_AFTER: Duration = Duration::from_millis(200);
+const RELAYS_TRIED: u32 = 2;
+/// The least time between two messages of a relay to its group.
+const RELAY_GAP: Duration = Duration::from_millis(200);
 
 pub(crate) fn spread(cx: &Arc<Context>, targets: Vec<Target>) {
     let map = cx.view.map();
     let members = Vec::from_iter(map.members.keys().copied());
     if members.len() <= GROUP {
-        return tell(cx, targets, &members);
+        return tell(cx, targets, members);
     }
     for group in members.chunks(GROUP) {
         // The owner's whole zone may be lost.
-        let mut relays = Vec::from_iter(group.iter().map(|id| map.members[id].clone()));
+        let mut relays = Vec::from_iter(group.iter().map(|id| &map.members[id]));
         relays.sort_by_key(|relay| (relay.leaving, relay.zone != cx.config.zone));
-        let (own, request) =
-            (cx.clone(), Arc::new(Request::TellPromoted(targets.clone(), group.to_vec())));
+        let relays =
+            Vec::from_iter((0..RELAYS_TRIED).zip(relays.iter().map(|own| own.address.clone())));
+        let (own, request) = (cx.clone(), Request::TellPromoted(targets.clone(), group.to_vec()));
         cx.spawn(Lane::Control, async move {
-            for relay in relays.into_iter().take(RELAYS_TRIED) {
-                let (cx, request) = (own.clone(), request.clone());
-                let (done, outcome) = tokio::sync::oneshot::channel();
-                own.spawn(Lane::Control, async move {
-                    _ = done.send(cx.call::<()>(&relay.address, &request, CALL_TIMEOUT).await);
-                });
-                if let Ok(Ok(Ok(()))) = timeout(HEDGE_AFTER, outcome).await {
-                    return;
-                }
-            }
+            let (cx, request) = (&own, &request);
+            let calls = relays.into_iter().map(|(rank, address)| async move {
+                sleep(HEDGE_AFTER * rank).await;
+                cx.call::<()>(&address, request, CALL_TIMEOUT).await.is_ok()
+            });
+            FuturesUnordered::from_iter(calls).any(ready).await;
         });
     }
 }
 
-pub(crate) fn tell(cx: &Arc<Context>, targets: Vec<Target>, members: &[MemberId]) {
+fn tell(cx: &Arc<Context>, targets: Vec<Target>, members: impl IntoIterator<Item = MemberId>) {
     let (map, request) = (cx.view.map(), Arc::new(Request::Promoted(targets)));
-    for address in members.iter().filter_map(|&member| map.address(member)) {
+    for address in members.into_iter().filter_map(|member| map.address(member)) {
         let (own, address, request) = (cx.clone(), address.to_owned(), request.clone());
         cx.spawn(Lane::Control, async move {
             _ = own.call::<()>(&address, &request, CALL_TIMEOUT).await;
         });
+    }
+}
+
+type Untold = (Vec<Target>, BTreeSet<MemberId>);
+
+/// What this node has yet to pass on, and to whom. It is `None` unless a task is doing that.
+#[derive(Clone, Default)]
+pub(crate) struct Relay(Arc<Mutex<Option<Untold>>>);
+
+impl Relay {
+    pub fn pass_on(&self, cx: &Arc<Context>, targets: Vec<Target>, members: Vec<MemberId>) {
+        let mut state = self.0.lock();
+        let (is_idle, untold) = (state.is_none(), state.get_or_insert_default());
+        untold.0.extend(targets);
+        untold.1.extend(members);
+        if is_idle {
+            cx.spawn(Lane::Control, self.clone().keep_telling(cx.clone()));
+        }
+    }
+
+    async fn keep_telling(self, cx: Arc<Context>) {
+        while let Some((targets, members)) = self.next() {
+            tell(&cx, targets, members);
+            sleep(RELAY_GAP).await;
+        }
+    }
+
+    fn next(&self) -> Option<Untold> {
+        let mut state = self.0.lock();
+        state.take_if(|untold| untold.0.is_empty());
+        state.as_mut().map(take)
     }
 }

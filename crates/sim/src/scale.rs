@@ -130,6 +130,22 @@ fn the_coordinator_and_map_hold_480_writers() {
 }
 
 #[test]
+fn a_large_cluster_hears_of_a_takeover_before_its_map_does() {
+    simulate(async {
+        let cluster = Cluster::start(0, 70, Config::new("")).await;
+        let (map, victim) = (cluster.world.store.map().unwrap(), cluster.other_than_coordinator());
+        let owner = victim.node().map(|node| node.id());
+        let lost = map.awake().find(|own| own.holding.owner() == owner).unwrap();
+        victim.kill();
+        sleep(Duration::from_millis(600)).await;
+        for node in cluster.world.hosts().iter().filter_map(|host| host.node()) {
+            assert_eq!(node.map().holding(lost.id), Some(lost.holding));
+            assert_eq!(node.context().view.owner(lost.id), lost.holding.standby());
+        }
+    });
+}
+
+#[test]
 #[ignore = "it takes minutes: journal/480-writers.md"]
 fn writers_grow_to_480_lose_a_third_and_shrink() {
     simulate(async {
