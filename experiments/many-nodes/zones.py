@@ -1,23 +1,24 @@
-"""Twelve nodes in three zones, each with senders of its own: what crosses zones."""
+"""Nodes in three zones, each with senders of its own: what crosses zones."""
 
 import re
 import time
 
 from cluster import Cluster, arguments, call
 
-NODES, SETTLED, END = 12, 25, 55
+SETTLED, END = 25, 55
 MONTH = 30 * 86400
 
 
 def counts(cluster):
-    pages = (call(cluster.port(node), "GET", "/metrics")[1].decode() for node in range(NODES))
+    pages = (call(cluster.port(node), "GET", "/metrics")[1].decode() for node in cluster.nodes)
     crossed = re.findall(r"^treering_cross_zone_bytes_total (\S+)", "".join(pages), re.MULTILINE)
     return {"crossed": sum(map(float, crossed)), **cluster.stats()}
 
 
 def main():
     parser = arguments(__doc__)
-    parser.add_argument("--scale", type=float, default=0.25)
+    parser.add_argument("--nodes", type=int, default=12)
+    parser.add_argument("--scale", type=float, default=0.4)
     parser.add_argument("--node-flag", action="append", default=[])
     args = parser.parse_args()
 
@@ -25,10 +26,10 @@ def main():
         return [*f"--memory 3GiB --cores 2 --zone {'abc'[node % 3]}".split(), *args.node_flag]
 
     with Cluster(args) as cluster:
-        cluster.init([(time.time() - 3600, 4 * NODES)])
-        cluster.start(range(NODES), flags)
+        cluster.init([(time.time() - 3600, 4 * args.nodes)])
+        cluster.start(range(args.nodes), flags)
         start = int(time.time()) + 6
-        urls = ",".join(f"http://127.0.0.1:{cluster.port(node)}" for node in range(NODES))
+        urls = ",".join(f"http://127.0.0.1:{cluster.port(node)}" for node in cluster.nodes)
         words = (
             f"--url {urls} --scale {args.scale} --steps send,audit --duration {END}s --settle 0s"
         )
