@@ -1,6 +1,6 @@
 //! A cluster's life apart from failures: starting, scaling, dormancy, retention and damage.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use tokio::time::sleep;
@@ -350,8 +350,14 @@ fn fsck_finds_no_fault_in_a_cluster_that_is_flushing_and_compacting() {
     });
 }
 
-/// What a slow `fsck` says of a database that keeps taking writes.
-async fn problems_after_a_long_check(signal: Signal) -> String {
+/// What slow runs of `fsck` say of a database that keeps taking writes. Whether one is outrun depends on
+/// where between two compactions it begins.
+fn problems_after_long_checks(signal: Signal) -> BTreeSet<String> {
+    let all = [600, 604, 608].map(|after| simulate(problems_after_a_long_check(signal, after)));
+    all.into_iter().filter(|problems| !problems.is_empty()).collect()
+}
+
+async fn problems_after_a_long_check(signal: Signal, after_seconds: u64) -> String {
     let cluster = Cluster::start(13, 1, hurried(DAY)).await;
     let clients = &cluster.clients;
     clients.send(signal, clients.records(5000, 64, cluster.world.now())).await;
@@ -363,7 +369,7 @@ async fn problems_after_a_long_check(signal: Signal) -> String {
     };
     toy::VERIFY_MILLIS.set(20);
     let check = async {
-        sleep(seconds(600)).await;
+        sleep(seconds(after_seconds)).await;
         cluster.problems().await
     };
     tokio::select! { biased; problems = check => problems, () = trickle => unreachable!() }
@@ -373,17 +379,16 @@ async fn problems_after_a_long_check(signal: Signal) -> String {
 fn nor_does_it_call_a_file_missing_that_was_replaced_during_a_long_check() {
     let outrun = "database 0-0 could not be checked to the end";
     for (signal, said) in [(Signal::Logs, None), (Signal::Traces, Some(outrun))] {
-        simulate(async {
-            let problems = problems_after_a_long_check(signal).await;
-            assert_eq!(problems.split(',').next(), Some(said.unwrap_or_default()));
-        });
+        let problems = problems_after_long_checks(signal);
+        let causes = BTreeSet::from_iter(problems.iter().filter_map(|own| own.split(',').next()));
+        assert_eq!(causes, BTreeSet::from_iter(said));
     }
 }
 
 #[test]
 #[should_panic(expected = "could not be checked to the end")]
 fn known_issue_a_long_check_of_live_spans_ends() {
-    simulate(async { assert_eq!(problems_after_a_long_check(Signal::Traces).await, "") });
+    assert_eq!(problems_after_long_checks(Signal::Traces), BTreeSet::new());
 }
 
 #[test]
