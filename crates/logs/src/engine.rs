@@ -132,10 +132,14 @@ impl Engine for LogEngine {
                 ids.verify(&files, file).await?;
             }
             for page in rollup.totals {
-                let stored =
-                    files.blocks(file, &[page.streams, page.cells[0], page.cells[1]]).await?;
+                let extents = Vec::from_iter(
+                    [page.streams].into_iter().chain(page.cells.into_iter().flatten()),
+                );
+                let stored = files.blocks(file, &extents).await?;
                 decode_page_streams(&stored[0])
-                    .and_then(|streams| Cells::decode(&stored[1], streams.len(), 1, true))
+                    .and_then(|streams| {
+                        Cells::decode(&stored[stored.len() - 1], streams.len(), 1, true)
+                    })
                     .map_err(|error| files.blame(file, error))?;
             }
         }

@@ -61,10 +61,14 @@ impl Scans {
         mut take: impl FnMut(&Labels, &[Totals<'_>]) -> Result<bool>,
     ) -> Result<Self> {
         let minutes = select.time.end.minute() - select.time.start.minute();
+        let edges = [select.time.start, select.time.end];
         let mut scans = Self::new(shard, select, Order::OldestFirst).await?;
         // What the ends cut off is scanned, which is little only beside a long time.
-        let fits =
-            |&own: &i64| fits(own * MINUTE_NANOS) && (own == 1 || minutes >= LEAST_CELLS * own);
+        let fits = |&own: &i64| {
+            let cuts_none = edges.iter().all(|edge| edge.0.rem_euclid(own * MINUTE_NANOS) == 1);
+            fits(own * MINUTE_NANOS)
+                && (own == 1 || cuts_none || own == 10 && minutes >= LEAST_CELLS * own)
+        };
         if let Some(table) = CELL_MINUTES.iter().rposition(fits)
             && scans.survey.search.test.tests_only_labels()
         {

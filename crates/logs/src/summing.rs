@@ -16,7 +16,7 @@ use crate::{
     Totals,
     stream::Stream,
     survey::{Candidate, Place, Survey, unless_lost},
-    totals::{CELL_MINUTES, Cells, cell_of, decode_page_streams},
+    totals::{CELL_MINUTES, Cells, TotalsPage, cell_of, decode_page_streams},
 };
 
 /// Each compaction's totals take up to some megabytes.
@@ -59,7 +59,11 @@ impl Survey {
         let has_erased =
             |own: &FileMeta| own.sequence == file.sequence && snapshot.erased.reaches(own.time);
         let has_erased = !snapshot.erased.is_empty() && snapshot.list.iter().any(has_erased);
-        if has_erased || summary.rollup.files != listed || summary.rollup.totals.is_empty() {
+        let has_table = |page: &TotalsPage| table.is_none_or(|table| page.cells[table].is_some());
+        if has_erased
+            || summary.rollup.files != listed
+            || !summary.rollup.totals.first().is_some_and(has_table)
+        {
             return Ok(None);
         }
         let pages = summary.rollup.totals.iter().filter(|page| {
@@ -70,7 +74,7 @@ impl Survey {
             )
         });
         let extents =
-            pages.flat_map(|page| [Some(page.streams), table.map(|table| page.cells[table])]);
+            pages.flat_map(|page| [Some(page.streams), table.and_then(|table| page.cells[table])]);
         let extents = Vec::from_iter(extents.flatten());
         let stored = self.snapshots[place.database].files.blocks(file, &extents).await;
         Ok(unless_lost(stored)?.map(|stored| (file, stored)))

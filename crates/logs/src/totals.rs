@@ -25,13 +25,13 @@ use crate::{
 };
 
 pub const MINUTE_NANOS: i64 = Timestamp::from_minutes(1).0;
-/// The minutes in a cell of each of a page's two tables.
-pub const CELL_MINUTES: [i64; 2] = [1, 10];
+/// The minutes in a cell of each of a page's tables.
+pub const CELL_MINUTES: [i64; 3] = [1, 10, 60];
 const PAGE_CELLS: usize = 128 << 10;
 /// A compaction holds no more cells than this. Past it, streams are so quiet that a scan is as quick.
 const MAX_CELLS: usize = 3 << 20;
 const CELLS_PER_STREAM: usize = 16;
-/// Totals are left out if they take over this share of the files, and over [`ALWAYS_BYTES`].
+/// The finest tables are left out while all take over this share of the files, and over [`ALWAYS_BYTES`].
 const MAX_SHARE: usize = 25;
 const ALWAYS_BYTES: usize = 16 << 10;
 
@@ -74,7 +74,7 @@ pub(crate) fn each_cell<'a>(
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct TotalsPage {
     pub streams: Extent,
-    pub cells: [Extent; 2],
+    pub cells: [Option<Extent>; 3],
     pub first_service: u32,
     pub last_service: u32,
 }
@@ -132,28 +132,28 @@ impl TotalsWriter {
     pub async fn write(self, file_bytes: usize, file: &mut FileBuilder) -> Vec<TotalsPage> {
         let mut streams = self.streams.into_iter().collect_vec();
         streams.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-        let (mut pages, mut cells, mut room) =
-            (Vec::new(), 0, ALWAYS_BYTES.max(file_bytes / MAX_SHARE));
+        let (mut pages, mut cells) = (Vec::new(), 0);
+        let (room, mut sizes, mut finest) = (ALWAYS_BYTES.max(file_bytes / MAX_SHARE), [0; 4], 0);
         let fills_page = |(_, own): &(Stream, StreamCells)| {
             cells += CELLS_PER_STREAM + own.series.values().map(Vec::len).sum::<usize>();
             cells >= PAGE_CELLS && std::mem::take(&mut cells) > 0
         };
         for streams in streams.split_inclusive_mut(fills_page) {
-            let stored = encode(streams);
-            let Some(left) = room.checked_sub(stored.iter().map(Vec::len).sum()) else {
-                return Vec::new();
-            };
-            room = left;
+            let stored = encode(streams, finest);
+            sizes.iter_mut().zip(&stored).for_each(|(size, own)| *size += own.len());
+            let fits = |table: &usize| sizes[0] + sizes[1 + table..].iter().sum::<usize>() <= room;
+            let Some(table) = (finest..CELL_MINUTES.len()).find(fits) else { return Vec::new() };
+            finest = table;
             pages.push((stored, [0, streams.len() - 1].map(|at| streams[at].0.id.service())));
             give_way().await;
         }
         // A look-up of labels reads only the streams, in one request.
         let streams = pages.iter().map(|(stored, _)| file.push(&stored[0])).collect_vec();
         let page =
-            |((stored, [first_service, last_service]), streams): (([Vec<u8>; 3], [u32; 2]), _)| {
+            |((stored, [first_service, last_service]), streams): (([Vec<u8>; 4], [u32; 2]), _)| {
                 TotalsPage {
                     streams,
-                    cells: [1, 2].map(|at| file.push(&stored[at])),
+                    cells: [0, 1, 2].map(|at| (at >= finest).then(|| file.push(&stored[1 + at]))),
                     first_service,
                     last_service,
                 }
@@ -162,7 +162,7 @@ impl TotalsWriter {
     }
 }
 
-fn encode(streams: &mut [(Stream, StreamCells)]) -> [Vec<u8>; 3] {
+fn encode(streams: &mut [(Stream, StreamCells)], finest: usize) -> [Vec<u8>; 4] {
     let (mut encoder, mut head) = (Encoder::new(Effort::Tight), Vec::new());
     put_varint(&mut head, streams.len() as u64);
     encode_streams(&streams.iter().map(|own| own.0.clone()).collect_vec(), &mut encoder, &mut head);
@@ -170,8 +170,11 @@ fn encode(streams: &mut [(Stream, StreamCells)]) -> [Vec<u8>; 3] {
     encoder.integers(&times().map(|own| own.start.0).collect_vec(), &mut head);
     encoder
         .integers(&times().map(|own| own.end.0.wrapping_sub(own.start.0)).collect_vec(), &mut head);
-    let [fine, coarse] = CELL_MINUTES.map(|minutes| encode_cells(streams, minutes, &mut encoder));
-    [head, fine, coarse]
+    let mut all = [head, Vec::new(), Vec::new(), Vec::new()];
+    for (table, minutes) in all[1..].iter_mut().zip(CELL_MINUTES).skip(finest) {
+        *table = encode_cells(streams, minutes, &mut encoder);
+    }
+    all
 }
 
 /// The number of the cell of so many minutes that has `minute`. It too ends with its number.

@@ -269,3 +269,22 @@ async fn patterns_and_parts_of_ids_are_found_in_columns_as_they_are_in_text() {
     }
     assert!(found > 200, "{found}");
 }
+
+#[tokio::test]
+async fn quiet_streams_keep_their_totals_by_the_hour_although_finer_ones_have_no_room() {
+    let (rng, hour) = (&mut StdRng::seed_from_u64(1), 60 * MINUTE);
+    let lines = Vec::from_iter((0..120_000).map(|at| line(rng, 200, at / 100, at)));
+    let [plain, stored] =
+        [Store::new(Layout::Head, &lines).await, Store::new(Layout::Head, &lines).await];
+    stored.local.flush().await.unwrap();
+    stored.local.compact(Phase::Closed).await.unwrap();
+    let [start, end] = [1, 21].map(|hours| ((START / hour + hours) * hour).to_string());
+    let query = r#"sum by (detected_level) (bytes_over_time({pod=~".+"}[1h]))"#;
+    let params = [("query", query), ("start", &start), ("end", &end), ("step", "3600")];
+    for resent in [0, 500] {
+        stored.write(&lines[7000..][..resent]).await;
+        let (found, stats) = ask(&stored, "query_range", &params).await;
+        assert!(found == ask(&plain, "query_range", &params).await.0);
+        assert!(stats.records_scanned <= resent as u64, "{stats:?}");
+    }
+}
