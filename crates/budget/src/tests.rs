@@ -136,6 +136,34 @@ async fn heavy_queries_have_only_their_floor_while_writes_use_every_core() {
 }
 
 #[tokio::test]
+async fn a_burst_of_writes_stops_even_a_flush_but_not_for_long() {
+    let (write_threads, mut writes) = (WriteThreads::default(), Builder::new_multi_thread());
+    write_threads.watch(&mut writes, 1);
+    let (writes, budget) = (writes.build(), budget(Config { write_threads, ..Config::default() }));
+    let (writes, polls) = (writes.unwrap(), Arc::new(AtomicUsize::new(0)));
+    let counted = polls.clone();
+    let _flush = budget.background(Class::Flush).spawn(async move {
+        loop {
+            compute(1).await;
+            counted.fetch_add(1, SeqCst);
+        }
+    });
+    sleep(Duration::from_millis(300)).await;
+    // The burst lasts until the flush has stood still, and has then gone on.
+    let burst = writes.spawn(async move {
+        let made_in = |millis| {
+            let before = polls.load(SeqCst);
+            std::thread::sleep(Duration::from_millis(millis));
+            polls.load(SeqCst) - before
+        };
+        (made_in(30), (0..100).any(|_| made_in(100) > 3))
+    });
+    let (at_first, has_gone_on) = burst.await.unwrap();
+    writes.shutdown_background();
+    assert!(at_first <= 3 && has_gone_on, "{at_first} polls in the burst's first 30 ms");
+}
+
+#[tokio::test]
 async fn a_standing_queue_is_shed_from_its_end_while_cheap_queries_go_on() {
     let budget = budget(Config::default());
     let heavy: Vec<_> = (0..10).map(|_| query(&budget, 100_000)).collect();
@@ -334,4 +362,30 @@ async fn work_that_counts_nothing_more_is_stopped_when_the_headroom_runs_out() {
         pending::<()>().await
     };
     assert_eq!(large.run(work).await, Err(Refusal::Headroom));
+}
+
+#[tokio::test]
+async fn a_flush_leaves_most_of_one_core_to_cheap_queries() {
+    let (budget, polls) = (budget(Config::default()), Arc::new(AtomicUsize::new(0)));
+    // Asleep and not computing, so that the outcome does not depend on the machine's cores.
+    let nap = || async {
+        std::thread::sleep(Duration::from_millis(3));
+        yield_now().await;
+    };
+    let counted = polls.clone();
+    let _flush = budget.background(Class::Flush).spawn(async move {
+        loop {
+            nap().await;
+            counted.fetch_add(1, SeqCst);
+        }
+    });
+    let beside_300 = query(&budget, 0).spawn(async move {
+        let before = polls.load(SeqCst);
+        for _ in 0..300 {
+            nap().await;
+        }
+        polls.load(SeqCst) - before
+    });
+    let flushed = beside_300.await;
+    assert!((10..220).contains(&flushed), "{flushed}");
 }

@@ -98,7 +98,10 @@ impl Budget {
         let ceiling =
             if signal == Signal::Metrics || is_internal { 8 * eighth } else { 6 * eighth };
         let extra = (eighth as f64 * leeway) as u64;
-        if counted[signal as usize] >= eighth + extra && total >= ceiling + extra {
+        // Nor may a busier tenant's samples use that up, in the room that only samples have.
+        let reserve = (8 * eighth - ceiling).min(counted[Signal::Metrics as usize]);
+        let ceiling = ceiling + extra + (reserve as f64 * leeway) as u64;
+        if counted[signal as usize] >= eighth + extra && total >= ceiling {
             return Err(Error::Overloaded(format!(
                 "overloaded: a writer has used its {} MiB for unflushed data, {} MiB of it on {} \
                  (--memory): add writers or memory if this lasts",
@@ -148,10 +151,10 @@ impl Budget {
         held
     }
 
-    /// Whether tables should flush early, before anything has to be refused.
-    pub fn is_tight(&self) -> bool {
+    /// How much tables should flush early, before anything has to be refused.
+    pub fn excess_bytes(&self) -> u64 {
         let total = self.counted_bytes();
-        total >= self.present_limit(total) / 8 * 5
+        total.saturating_sub(self.present_limit(total) / 8 * 5)
     }
 
     /// Followed tables get what the node's own leave of the shares for records and for series, and none
@@ -184,7 +187,7 @@ mod tests {
             let budget = Arc::new(Budget::new(8000, Headroom::default()));
             budget.replace(Signal::Metrics, 0, series);
             budget.replace_series(0, series);
-            assert_eq!(budget.is_tight(), is_tight);
+            assert_eq!(budget.excess_bytes() > 0, is_tight);
             assert_eq!(fill(&budget, Signal::Metrics, 0).len(), parts);
         }
     }
@@ -206,6 +209,13 @@ mod tests {
     }
 
     #[test]
+    fn and_for_one_whose_signal_stops_sooner() {
+        let budget = Arc::new(Budget::new(80_000, Headroom::default()));
+        let _storms = [Signal::Logs, Signal::Metrics].map(|signal| fill(&budget, signal, 1));
+        assert!(fill(&budget, Signal::Logs, 2).len() > 60);
+    }
+
+    #[test]
     fn so_does_one_that_is_held_to_its_neighbours_rate() {
         let (budget, now) = (Arc::new(Budget::new(80_000, Headroom::default())), Duration::ZERO);
         let admit = |tenant| budget.admit(Signal::Logs, false, tenant, 50, now).ok();
@@ -218,9 +228,9 @@ mod tests {
     fn a_process_that_is_short_of_memory_flushes_and_refuses_sooner() {
         let budget = Arc::new(Budget::new(8000, Headroom::default()));
         budget.replace(Signal::Logs, 0, 4000);
-        assert!(!budget.is_tight());
+        assert_eq!(budget.excess_bytes(), 0);
         budget.headroom.set(1000);
-        assert!(budget.is_tight());
+        assert_eq!(budget.excess_bytes(), 875);
         assert_eq!(fill(&budget, Signal::Logs, 0).len(), 1);
         assert!(!fill(&budget, Signal::Metrics, 0).is_empty());
     }

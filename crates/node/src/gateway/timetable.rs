@@ -13,6 +13,11 @@ use treering_map::message::Receipt;
 /// the next tick is still in time for them.
 const LEADS: [Duration; 3] =
     [Duration::from_millis(60), Duration::from_millis(18), Duration::from_millis(4)];
+/// In a wave of new series most parts make two trips, which need more time than the first of those
+/// leads. So these are added for a while after one reply has asked for the labels of so many.
+const EARLY_LEADS: [Duration; 2] = [Duration::from_millis(190), Duration::from_millis(115)];
+const EARLY_FOR: Duration = Duration::from_secs(30);
+const WAVE_SERIES: usize = 128;
 /// The parts that one reply sends back leave again together.
 const GATHER_FOR: Duration = Duration::from_millis(1);
 /// Writers that are this nearly as far share a departure, and so one wake-up of this node.
@@ -33,6 +38,7 @@ pub(super) struct Timetable {
     lags_nanos: VecDeque<i64>,
     median_lag_nanos: i64,
     last_sent: Option<Duration>,
+    early_until: Duration,
 }
 
 impl Timetable {
@@ -49,8 +55,12 @@ impl Timetable {
         let grains = self.median_lag_nanos.wrapping_add(GRAIN_NANOS / 2).div_euclid(GRAIN_NANOS);
         let arrival = now.wall.0.wrapping_add(grains.wrapping_mul(GRAIN_NANOS));
         let wait = |lead| arrival.wrapping_add(nanos(lead)).wrapping_neg();
-        let waits = LEADS.map(|lead| wait(lead).rem_euclid(nanos(interval).max(1)) as u64);
-        now.monotonic + Duration::from_nanos(waits.into_iter().min().unwrap_or_default())
+        // One that follows the tick before too closely would carry little.
+        let is_useful =
+            |lead: &Duration| now.monotonic < self.early_until && *lead < interval * 4 / 5;
+        let leads = EARLY_LEADS.into_iter().filter(is_useful).chain(LEADS);
+        let waits = leads.map(|lead| wait(lead).rem_euclid(nanos(interval).max(1)) as u64);
+        now.monotonic + Duration::from_nanos(waits.min().unwrap_or_default())
     }
 
     pub fn is_idle_since(&self, moment: Duration) -> bool {
@@ -59,6 +69,12 @@ impl Timetable {
 
     pub fn note_sent(&mut self, now: Duration) {
         self.last_sent = Some(now);
+    }
+
+    pub fn note_new_series(&mut self, count: usize, now: Duration) {
+        if count >= WAVE_SERIES {
+            self.early_until = now + EARLY_FOR;
+        }
     }
 
     pub fn note_receipt(&mut self, sent_at: Timestamp, receipt: Receipt) {
@@ -101,6 +117,17 @@ mod tests {
         let timetable = after_lags(&[5]);
         let left = [1001, 1134, 1135, 1177, 1191].map(|ready| departure(&timetable, ready, false));
         assert_eq!(left, [1134, 1134, 1176, 1190, 1334]);
+    }
+
+    #[test]
+    fn and_in_time_for_a_second_trip_while_series_are_new() {
+        let mut timetable = after_lags(&[5]);
+        timetable.note_new_series(30, at(1000).monotonic);
+        assert_eq!(departure(&timetable, 1001, false), 1134);
+        timetable.note_new_series(WAVE_SERIES, at(1000).monotonic);
+        assert_eq!([1001, 1080].map(|ready| departure(&timetable, ready, false)), [1079, 1134]);
+        timetable.note_sent(at(31_000).monotonic);
+        assert_eq!(departure(&timetable, 31_001, false), 31_134);
     }
 
     #[test]

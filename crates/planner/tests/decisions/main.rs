@@ -1,5 +1,6 @@
 //! The planner alone, among members that do at once whatever the map says. No cluster runs.
 
+mod overload;
 mod placement;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -196,6 +197,18 @@ fn a_command_opens_one_epoch_at_the_horizon_which_is_cut_by_the_gateways_keys() 
         (new.start, &new.firsts[..]),
         (horizon, &[0, 251, 501, 751].map(|key| Key(key * KEY_STEP))[..])
     );
+}
+
+#[test]
+fn memory_that_flushes_leave_opens_an_epoch_only_once_it_has_outlasted_a_cold_start() {
+    let bloat = |_: &Map, beat: &mut Heartbeat| {
+        beat.leases.iter_mut().for_each(|own| own.is_bloated = true)
+    };
+    let mut bench = Bench::adjusted(2, bloat);
+    bench.run(seconds(880));
+    assert_eq!(bench.map().epochs.len(), 1);
+    bench.run(seconds(30));
+    assert_eq!(bench.map().epochs.len(), 2);
 }
 
 /// What must hold from any map to the next, whatever has been reported.
