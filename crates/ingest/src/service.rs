@@ -18,6 +18,7 @@ use treering_core::{
     budget::Turns,
 };
 use treering_logs::FineClocks;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     admission::{Admission, Permit, Turn},
@@ -165,6 +166,7 @@ impl Ingest {
         let turn = Mutex::new(Some(permit.take_turn(writers).await?));
         // This thread may be the one that watches the sockets, and has tasks in line behind this one.
         tokio::task::yield_now().await;
+        permit.digest = Some(xxh3_64(&body));
         let mut is_large = body.len() > LARGE_BODY_BYTES;
         let mut store = pin!(self.store((format, request_key), &encodings, body, permit, &turn));
         // The first poll decodes, routes and encodes. The others only wait for the writers.

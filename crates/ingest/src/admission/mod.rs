@@ -70,13 +70,14 @@ pub(crate) struct Admission {
 struct Held {
     total: usize,
     has_large: bool,
-    shortage: Option<Shortage>,
+    /// By flow and digest.
+    shortages: HashMap<(Flow, u64), Shortage>,
     by_flow: HashMap<Flow, Share>,
 }
 
-/// Large requests have found too little headroom at each attempt.
+/// One large request has found too little headroom at each attempt.
 struct Shortage {
-    /// The least that any of them wanted.
+    /// The least that it wanted.
     bytes: usize,
     /// From the first attempt to the last.
     time: Range<Instant>,
@@ -109,6 +110,8 @@ pub(crate) struct Permit {
     admission: Arc<Admission>,
     flow: Flow,
     bytes: usize,
+    /// Of its body, once that has arrived.
+    pub digest: Option<u64>,
     /// The most that it has held, unless it was then refused for its size.
     granted_bytes: usize,
     is_large: bool,
@@ -180,6 +183,7 @@ impl Admission {
             admission: self.clone(),
             flow,
             bytes: 0,
+            digest: None,
             granted_bytes: 0,
             is_large: false,
             arrived_at: now,
@@ -224,16 +228,20 @@ impl Held {
     }
 
     /// A sender drops what gets a 413, so that comes only once waiting has proved useless.
-    fn refuse_large(&mut self, bytes: usize, signal: Signal) -> Error {
-        let (now, signal) = (Instant::now(), signal.as_str());
-        self.shortage.take_if(|shortage| now > shortage.time.end + LONGEST_BACKOFF);
-        let shortage = self.shortage.get_or_insert(Shortage { bytes, time: now..now });
-        (shortage.bytes, shortage.time.end) = (shortage.bytes.min(bytes), now);
+    fn refuse_large(&mut self, permit: &Permit, bytes: usize) -> Error {
+        let (now, signal) = (Instant::now(), permit.signal().as_str());
+        self.shortages.retain(|_, shortage| now <= shortage.time.end + LONGEST_BACKOFF);
+        let is_hopeless = permit.digest.is_some_and(|digest| {
+            let first = Shortage { bytes, time: now..now };
+            let shortage = self.shortages.entry((permit.flow.clone(), digest)).or_insert(first);
+            (shortage.bytes, shortage.time.end) = (shortage.bytes.min(bytes), now);
+            now >= shortage.time.start + TOO_LARGE_AFTER
+        });
         let cause = format!(
             "this node's memory for {signal} requests is in use (--memory), and this one needs much \
              of it"
         );
-        match now >= shortage.time.start + TOO_LARGE_AFTER {
+        match is_hopeless {
             true => Error::Limit(format!("{cause}: send smaller batches")),
             false => Error::Overloaded(format!(
                 "overloaded: {cause}: if that lasts, send smaller batches"
@@ -318,11 +326,11 @@ impl Permit {
             held.replace(self, 0, bytes);
         } else if is_large && bytes as u64 > headroom.bytes() {
             self.granted_bytes = 0;
-            return Err(held.refuse_large(wanted, self.signal()));
+            return Err(held.refuse_large(self, wanted));
         } else if bytes as u64 > headroom.bytes() || !(self.is_large || is_large && !held.has_large)
         {
             // A node that refuses small requests too is overloaded, and that ends.
-            held.shortage.take_if(|_| !is_large);
+            held.shortages.retain(|_, _| is_large);
             return Err(memory_in_use(self.signal()));
         } else if !self.is_large {
             held.replace(self, self.bytes, 0);
@@ -439,7 +447,7 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let mut held = self.admission.held.lock();
         held.has_large &= !self.is_large;
-        held.shortage.take_if(|shortage| self.granted_bytes >= shortage.bytes);
+        held.shortages.retain(|_, shortage| self.granted_bytes < shortage.bytes);
         held.replace(self, self.bytes, 0);
         let share = held.share(&self.flow);
         share.requests -= 1;

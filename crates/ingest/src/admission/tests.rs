@@ -63,12 +63,16 @@ async fn minutes_until_413(between_attempts: impl Fn(&Arc<Admission>)) -> Option
     for minute in 0..60 {
         // The program and its series leave so much, however long a sender waits.
         admission.headroom.set(15_000);
-        let mut large = permit(&admission, "a", Signal::Metrics);
-        large.grow(5000).unwrap();
-        if !large.grow(20_000).unwrap_err().is_transient() {
+        let may_retry = |tenant, digest| {
+            let mut large = permit(&admission, tenant, Signal::Metrics);
+            large.digest = Some(digest);
+            large.grow(5000).unwrap();
+            large.grow(20_000).unwrap_err().is_transient()
+        };
+        if !may_retry("a", 1) {
+            assert!(may_retry("a", 2) && may_retry("b", 1), "a first attempt was refused for good");
             return Some(minute);
         }
-        drop(large);
         between_attempts(&admission);
         sleep(Duration::from_secs(60)).await;
     }
