@@ -14,12 +14,13 @@ So all of its 24 tables flushed at once, and the small ones again and again, unt
 
 **Tests.** In the simulation, two writers that may hold 12.5 MB in twelve tables each must take 300 MB in under 190 flushes.
 
-Two real nodes of 1 GiB with eight databases each took 5.5% of Larkspur for 150 s on two shared cores, once for each version. The new one also had cheaper standbys.
+Two real nodes of 1 GiB, with eight databases each, took about 6% of Larkspur for 150 s on two shared cores. Each cell is one run. The new version also had cheaper standbys, and the old one's first run had less CPU to itself.
 
-| | Flushes |
-| --- | --- |
-| Before | 2,495 |
-| After | 729 |
+| Flushes | Before | After |
+| --- | --- | --- |
+| Lines and spans | 227 | 71 |
+| With samples, and a cold start of 1M series | 2,495 | 729 |
 
-**Both runs collapsed all the same.** In the run before, one node came to hold all 32 databases of two epochs, and its resident memory reached the limit. The run after was not inspected. With no headroom, everything that a table holds is excess, so flushes
-are as small as they may be: a 128th of a database's share. No rule of flushing cures that.
+**Both runs with samples collapsed all the same.** The new one caught up, after writes had waited up to 42 s, and its audit was exact. The old one had not after five minutes, and its senders gave up: one node held all 32 databases
+of two epochs, and its resident memory stayed at the limit. Of 870 MiB, only 460 to 500 were allocated. The rest was mostly the allocator's partly used pages.
+With no headroom, all that a table holds is excess, so flushes are as small as they may be: a 128th of a database's share. No rule of flushing cures that.

@@ -12,6 +12,21 @@
 | GET map | 175 | 35 to 37 | [Shared confirmations](shared-confirmations.md), at 60 and 750 queries a second |
 | GET files | 60 to 380 | 2.4% of the reads that missed memory | Below. Not measured at full size |
 
+## An hour of one database
+
+One node took a 48th of Larkspur for an hour, with its share of the queries, and with memory to spare. That is one database's load, but from 125 services. Every answer was right. Requests are of the last 50 minutes.
+
+| | Measured | Times 48 |
+| --- | --- | --- |
+| PUTs of files, manifests and backups, a second | 0.07, 0.04 and 0.01 | 5.8 |
+| GETs and HEADs of files, a second | 0.19 | 9 |
+| LISTs of its folder | Under 0.005 a second | |
+| CPU, with no standby and no other node | 0.22 cores | 10.6 |
+| Bytes in files: a sample, a line, a span | 0.77, 25.2, 30.7 | 54 TB. The last flushes of spans were not yet compacted. At 25 bytes it is 48 TB |
+
+So later compactions add few requests, and need no larger reads. [Early flushes](early-flushes.md) added many, and no small run had shown them. With six logs the floor is 25 PUTs a second before any file.
+Each log that goes saves $57 a month, with its ends and its standby's reads. Only that can reach the target.
+
 ## Files
 
 A node kept the files that it wrote only in memory, for a few minutes. Followers and compactors, which are now other nodes, had none of them.
