@@ -159,7 +159,8 @@ They also arrive at the same times, if b's remote write lags by `d` in the secon
 | Give each series half of the overlap | The second, by `d / 2` for each series. An earlier reader proposed it, since it leaves no hole of over a minute while `d` is under 120 s. It still answers 1 for 2 |
 | Measure the skew from other series' values | Heaps and other periodic gauges, as in 0.4.0. A constant such as `build` gives no clue |
 
-Only the first rule is right whenever the input is. It is now the product's stated rule, and no longer a known issue. The promise about clocks that are 90 s wrong is about Treering's nodes, and no node's clock enters this choice.
+The product believes the timestamps once they are over a minute apart. Below that it follows the second rule, since replicas scrape at different phases, and so it misses a true overlap of under a minute.
+That is now a stated rule, and a limit: senders whose clocks differ by more still see 2 for 1. The promise about clocks that are 90 s wrong is about Treering's nodes, and no node's clock enters this choice.
 The earlier argument used a second history in which one replica merely learned of the change early. That proved nothing, since one version ran at a time there too.
 
 For the same reason, a raw listing of a counter can step back at a switch under skew.
