@@ -24,3 +24,5 @@ Two real nodes of 1 GiB, with eight databases each, took about 6% of Larkspur fo
 **Both runs with samples collapsed all the same.** The new one caught up, after writes had waited up to 42 s, and its audit was exact. The old one had not after five minutes, and its senders gave up: one node held all 32 databases
 of two epochs, and its resident memory stayed at the limit. Of 870 MiB, only 460 to 500 were allocated. The rest was mostly the allocator's partly used pages.
 With no headroom, all that a table holds is excess, so flushes are as small as they may be: a 128th of a database's share. No rule of flushing cures that.
+
+**The allocator's settings do not help.** A node of 640 MiB held 357 MiB, with 187 allocated. Committing pages on demand, retaining no full pages, and reclaiming pages across threads each gave 360 to 364, side by side.

@@ -13,7 +13,7 @@ One node took 16 steady seconds of each, once, on a busy machine, before the cha
 | OTLP logs: HTTP, gRPC | 18,900, 19,600 | 13,800, 13,700 |
 | OTLP spans: HTTP, gRPC | 7,680, 8,310 | 5,290, 5,020 |
 
-The benchmark sends neither JSON nor TLS, so `experiments/ways-in/replay.py` records its requests and sends them again. gRPC costs no more than HTTP, and TLS was lost in the noise: 3,770 ns a span with it, and 3,900 without.
+The benchmark sends neither JSON nor TLS, so `experiments/ways-in/replay.py` records its requests and sends them again. gRPC costs no more than HTTP, and TLS adds about 45 µs to a request: 1,350 ns a sample against 1,120 in requests of 200, as means of six runs. For spans it was lost in the noise.
 **OTLP's JSON was the worst,** at five times its protobuf for spans. OTLP metrics came next.
 
 ## What changed
