@@ -77,3 +77,19 @@ numbers have come out as themselves. It takes about 700 ns a line where 100 was 
 By `perf`, splitting lines takes 7% of a node that writes lines and spans. Lines' compaction took 1.4 µs a line with 125 services in a range, and 0.3 µs with 31, since only small services are encoded twice.
 Leaving them as they were flushed would save at most 0.35 cores at Larkspur, or $9 a month. It would cost 2.4% of the lines' bytes, which is also $9, and scatter each small service over every flush.
 The largest pass is another: zstd for the log and its undoing take 17%. Remembering lines [to name twins](twins-in-any-order.md) took 260 ns a line, before a look-up was spared.
+
+## Hours, and totals that did not fit
+
+Totals were all or nothing, so quiet streams, whose minutes take over 4% of their lines, had none. There is now a table of hours, and the finest tables are given up first.
+These are one range's streams at 40 lines a second, in steps of an hour with empty caches, as CPU ms over three runs. The replies were the same.
+
+| Time | Lines by level, before | After | Bytes by service, before | After |
+| --- | --- | --- | --- | --- |
+| 4 hours | 35 to 37 | 7 to 8 | 355 to 443 | 7 |
+| 12 hours | 83 to 93 | 17 to 19 | 1,172 to 1,257 | 16 to 21 |
+
+Over 40 hours there were still no totals, because a compaction holds at most 3M cells. It now gives up its minutes at that point too.
+
+**Extrapolated,** 30 days on 48 cores take 1 to 2 s. Denser streams have few more cells.
+
+**Planted faults.** With every set of ids emptied, and with totals that ignore earlier files, `random_queries_are_answered_as_they_are_from_unflushed_lines` failed on its first seed each time.

@@ -28,7 +28,7 @@ pub const MINUTE_NANOS: i64 = Timestamp::from_minutes(1).0;
 /// The minutes in a cell of each of a page's tables.
 pub const CELL_MINUTES: [i64; 3] = [1, 10, 60];
 const PAGE_CELLS: usize = 128 << 10;
-/// A compaction holds no more cells than this. Past it, streams are so quiet that a scan is as quick.
+/// A compaction holds no more cells than this. At that, it gives up its finest table.
 const MAX_CELLS: usize = 3 << 20;
 const CELLS_PER_STREAM: usize = 16;
 /// The finest tables are left out while all take over this share of the files, and over [`ALWAYS_BYTES`].
@@ -92,6 +92,8 @@ struct StreamCells {
 pub(crate) struct TotalsWriter {
     streams: HashMap<Stream, StreamCells>,
     cells: usize,
+    /// The first of [`CELL_MINUTES`] that it can still make.
+    finest: usize,
 }
 
 impl TotalsWriter {
@@ -125,7 +127,25 @@ impl TotalsWriter {
             }
         }
         self.cells += cells.len();
-        (self.cells + CELLS_PER_STREAM * self.streams.len() <= MAX_CELLS).then_some(self)
+        while self.cells + CELLS_PER_STREAM * self.streams.len() > MAX_CELLS {
+            self = self.coarsened()?;
+        }
+        Some(self)
+    }
+
+    fn coarsened(mut self) -> Option<Self> {
+        (self.finest, self.cells) = (self.finest + 1, 0);
+        let minutes = *CELL_MINUTES.get(self.finest)?;
+        for cells in self.streams.values_mut().flat_map(|own| own.series.values_mut()) {
+            let number = |cell: Cell| cell_of(cell.0.into(), minutes);
+            let join = |a: Cell, b: Cell| match a.1.checked_add(b.1).zip(a.2.checked_add(b.2)) {
+                Some((lines, bytes)) if number(a) == number(b) => Ok((a.0, lines, bytes)),
+                _ => Err((a, b)),
+            };
+            *cells = cells.iter().copied().sorted().coalesce(join).collect();
+            self.cells += cells.len();
+        }
+        Some(self)
     }
 
     /// Appends the pages for files that have `file_bytes` so far, unless they are too large for them.
@@ -133,7 +153,8 @@ impl TotalsWriter {
         let mut streams = self.streams.into_iter().collect_vec();
         streams.sort_unstable_by(|a, b| a.0.cmp(&b.0));
         let (mut pages, mut cells) = (Vec::new(), 0);
-        let (room, mut sizes, mut finest) = (ALWAYS_BYTES.max(file_bytes / MAX_SHARE), [0; 4], 0);
+        let (room, mut sizes, mut finest) =
+            (ALWAYS_BYTES.max(file_bytes / MAX_SHARE), [0; 4], self.finest);
         let fills_page = |(_, own): &(Stream, StreamCells)| {
             cells += CELLS_PER_STREAM + own.series.values().map(Vec::len).sum::<usize>();
             cells >= PAGE_CELLS && std::mem::take(&mut cells) > 0
@@ -298,5 +319,29 @@ impl Cells {
             }
         });
         each.filter(|own| !own.minutes.is_empty()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use treering_core::Tenant;
+
+    use super::*;
+    use crate::stream::StreamId;
+
+    #[test]
+    fn giving_up_a_table_leaves_the_coarser_ones_as_they_were() {
+        let (tenant, labels) = (Tenant::default(), Labels::from_pairs([("pod", "a")]));
+        let stream = Stream { id: StreamId::new(tenant.seed(), &labels.iter()), tenant, labels };
+        let tables = |given_up, finest| {
+            let cells = (0..900).map(|at| (at * 7 % 301, at as u32, (at as u32) << 20));
+            let series = [(String::new(), cells.collect())].into();
+            let mut all = TotalsWriter::default();
+            all.streams.insert(stream.clone(), StreamCells { time: TimeRange::ALL, series });
+            let all = (0..given_up).fold(all, |all, _| all.coarsened().unwrap());
+            assert!(all.cells < 200);
+            encode(&mut all.streams.into_iter().collect_vec(), finest)
+        };
+        assert_eq!([tables(1, 1), tables(2, 2)], [tables(0, 1), tables(0, 2)]);
     }
 }
