@@ -75,3 +75,8 @@ If that core matters, the next step is a second level of gateways, which [all-to
 Write bytes asked for 17 writers under Larkspur and saw no query. Each node now reports its CPU time over a third of its cores, or its
 tables' memory over 70% if that is more. A third is the share at which a tripled load still fits. By the measured 10.6 cores it asks for
 11 nodes of 3 cores, and for 32 to 46 in the incident.
+
+## No cutover for memory in a cold start
+
+An epoch is renewed when flushes leave a table large, which was meant for the series of departed pods. The first epoch has no start, and so counted as old enough at once. With half of the writers owning, a cold start at a third of Larkspur opened
+an epoch 11 s into the load, and every live series was then held twice on nodes that were already behind. A surge could do the same to any epoch of six hours. Now the table must stay large for 15 minutes.

@@ -62,3 +62,25 @@ The hard case is a store that takes a third of the PUTs that four writers want. 
 
 The window for reads could not fall below 4 MiB, because busy cores also delay the pings that cut it. Its floor is now what the fastest body of the last second would carry in 100 ms. A late reply whose body then comes at once says nothing,
 so jitter is ignored. If no body reaches 250 kB/s, the window is halved with no ping at all, for a narrow link that all nodes share. [The incident on such a link](narrow-incident.md) has not been run again.
+
+## Under load
+
+`experiments/many-nodes/zones.py --latency s3-cold` makes the whole bucket one prefix. These are single runs on 16 cores, with dashboards, over the 30 s after a cold start of 25 s. Both audits were exact, and both had a cutover's seeds under way.
+
+| Nodes, and share of Larkspur | Acknowledgment p99 | Query p99 | PUTs and GETs a second, of 3,500 and 5,500 |
+| --- | --- | --- | --- |
+| 12, 40% | **501 ms** | 94 ms | 34, 72 |
+| 48, 30% | **518 ms** | 102 ms | 135, 498 |
+
+So the first gate is just missed. With the cold start the two had 9.4 and 3.9 s. [480 nodes](480-writers.md) at light load make 1,060 PUTs and 1,650 GETs a second, which one S3 prefix takes, and which is just over the 1,000 writes that a new GCS bucket starts with.
+
+## One write a second to an object
+
+GCS and R2 answer a quicker rewrite with 429. The map and the logs' ends kept to that, but a manifest is written once for each signal that flushes. `sim::rate_limits` runs a small incident at such a store.
+
+| | Refused writes of manifests | Acknowledgment p99 |
+| --- | --- | --- |
+| Retried like any other error (three seeds) | 761 to 880 | 465 to 471 ms, against 464 to 468 with no limit |
+| A node that has seen a 429 waits out the second (one seed) | 41 | 458 ms |
+
+So no write was waiting for them, and the gain is in not provoking the store. Pacing at every store would have slowed flushes on S3 for nothing. What is left is each node's first lesson, and claims that follow another node's commit.

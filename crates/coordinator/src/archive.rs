@@ -28,7 +28,9 @@ use super::{Coordinator, backup::BackedUp};
 const EPOCHS_AT_ONCE: usize = 32;
 /// A round begins no more summaries after this, so that a long backlog leaves the map in steps.
 const ROUND: Duration = Duration::from_secs(30);
-/// For an epoch that could not be summarized, and for a look at an archive that has not changed.
+/// Even with no change, since only running nodes can put back a volume that has been deleted.
+const SWEEP_EVERY: Duration = Duration::from_secs(60);
+/// For an epoch that could not be summarized.
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(3600);
 
 struct Archiver {
@@ -73,9 +75,8 @@ impl Archiver {
         self.failed_at
             .retain(|&id, (at, epoch)| now < *at + TRY_AGAIN_AFTER && map.epoch(id) == Some(epoch));
         let due = self.due(&map);
-        let is_swept = |(at, filters): &(Duration, _)| {
-            *filters == filters_of(&map) && now < *at + TRY_AGAIN_AFTER
-        };
+        let is_swept =
+            |(at, filters): &(Duration, _)| *filters == filters_of(&map) && now < *at + SWEEP_EVERY;
         let is_unused = map.first_epoch() == 0 && map.epochs.iter().all(|own| own.archived_at == 0);
         if due.is_empty() && self.swept.as_ref().map_or(is_unused, is_swept) {
             return Ok(());

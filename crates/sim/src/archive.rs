@@ -180,16 +180,21 @@ fn lost_filters_and_copies_of_volumes_change_no_answer_and_are_written_again() {
 }
 
 #[test]
-fn no_node_starts_without_a_volume() {
+fn no_node_starts_without_a_volume_until_a_running_one_has_put_it_back() {
     simulate(async {
         let cluster = with_history(5, 2, 0).await;
         let (world, store) = (&cluster.world, &cluster.world.store);
-        // The coordinator looks for lost copies after each change, and then hourly.
         sleep(seconds(60)).await;
+        store.faults.lock().unwritable = Some("archive/");
         store.find("archive/").iter().for_each(|(path, _)| store.tamper(path, None));
         let start = Node::start(Config::new("9"), world.env(&world.any_host())).await;
         let error = start.err().expect("the map is refused").to_string();
         assert!(error.contains(layout::archive().as_ref()) && error.contains("missing"), "{error}");
+        store.faults.lock().unwritable = None;
+        sleep(seconds(80)).await;
+        (0..3).for_each(|machine| drop(world.boot(machine)));
+        sleep(seconds(15)).await;
+        cluster.audit(0).await;
     });
 }
 

@@ -57,7 +57,7 @@ pub struct Args {
     #[arg(long, env = "TREERING_ACTIVE_ZONE", requires = "zone", value_name = "ZONE")]
     pub active_zone: Option<String>,
     /// Pass writes to other zones through the bucket, where transfer is free. Acknowledgments take twice as long.
-    // It saves about two thirds of what senders in three zones cost. It is off because the 99th percentile
+    // It saves over half of what senders in three zones cost. It is off because the 99th percentile
     // then passes 500 ms. Turn it on where zones' traffic is billed: journal/zone-traffic.md.
     #[arg(long, env = "TREERING_CROSS_ZONE_VIA_BUCKET", requires = "zone")]
     pub cross_zone_via_bucket: bool,
