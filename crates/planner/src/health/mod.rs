@@ -19,6 +19,8 @@ const MEMORY: Duration = Duration::from_secs(8);
 const MEANWHILE: Duration = Duration::from_millis(600);
 /// With a tick, a PUT that takes longer makes some writes late.
 const FIT_WITHIN: Duration = Duration::from_millis(250);
+/// After a fifth of the writers have been late, no verdict is hastened for this long.
+const ERRATIC_FOR: Duration = Duration::from_secs(60);
 /// The whole cluster is in trouble if the median member's work has lately taken this long.
 const OVERLOADED_FROM: Duration = Duration::from_millis(750);
 /// The probation of a member that was an outlier this recently doubles, up to so many times.
@@ -98,6 +100,9 @@ struct Record {
     read_at: Duration,
     /// When the last reading was taken, if it was late.
     late_at: Option<Duration>,
+    /// Until then, it has shown that lateness comes by chance.
+    erratic_until: Duration,
+    was_nearly_late: bool,
 }
 
 impl Record {
@@ -202,6 +207,7 @@ impl Health {
             .records
             .iter()
             .filter(|&(&(_, own), record)| own == work && record.read_at >= since);
+        let erratic = peers.clone().filter(|(_, record)| now < record.erratic_until).count();
         let mut longest = Vec::from_iter(peers.map(|(&(id, _), record)| {
             // A member that has lately stopped is no control, though no work may have met that.
             let stall = (work != Work::Pings).then(|| self.record(id, Work::Running).longest(now));
@@ -210,6 +216,7 @@ impl Health {
         if longest.len() < 2 {
             return;
         }
+        let others = longest.len() - 1;
         let control =
             if rule.varies_with_load { median(&mut longest) } else { longest.into_iter().min() };
         let control = control.unwrap_or_default();
@@ -220,7 +227,8 @@ impl Health {
         // Queues then differ by chance, and a failover would only add work.
         let is_futile = rule.varies_with_load && control > OVERLOADED_FROM;
         for &Reading { member, delay, twice, span, is_excused, .. } in readings {
-            let Record { late_for, late_at, .. } = self.records.entry((member, work)).or_default();
+            let Record { late_for, late_at, erratic_until, was_nearly_late, .. } =
+                self.records.entry((member, work)).or_default();
             // A writer that is far behind replies seldom, and has been late in between too.
             let between =
                 late_at.take().map_or(Duration::ZERO, |at| (now - at).min(rule.tolerated));
@@ -230,13 +238,17 @@ impl Health {
             }
             // Writes that are only a little late must be so more often.
             let is_nearly_late = work == Work::Writes && delay > limit * 5 / 8;
+            let was_late = std::mem::replace(was_nearly_late, is_nearly_late);
             if delay <= limit && !is_nearly_late || is_excused || is_futile {
                 let forgiven = if rule.varies_with_load { span / 8 } else { Duration::MAX };
                 *late_for = late_for.saturating_sub(forgiven);
                 continue;
             }
             // Among peers that make no write late, two late slots in a row are no chance.
-            let twice = if control <= FIT_WITHIN { twice } else { Duration::ZERO };
+            let was_erratic = now < std::mem::replace(erratic_until, now + ERRATIC_FOR);
+            let are_punctual = (erratic - usize::from(was_erratic)) * 5 < others;
+            let is_telling = was_late && are_punctual && control <= FIT_WITHIN;
+            let twice = if is_telling { twice } else { Duration::ZERO };
             let span = match work {
                 _ if twice > limit * 3 / 4 => span * 2,
                 _ if twice > limit * 5 / 8 => span,
