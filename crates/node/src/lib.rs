@@ -7,6 +7,7 @@ mod followers;
 mod gateway;
 mod lifecycle;
 mod membership;
+mod news;
 mod owners;
 mod pings;
 mod policy;
@@ -63,6 +64,7 @@ struct Parts {
     gateway: Arc<Gateway>,
     reader: Arc<Reader>,
     quotas: Mutex<quota::Quotas>,
+    relay: news::Relay,
     was_ready: AtomicBool,
     _stop_on_drop: DropGuard,
 }
@@ -112,6 +114,7 @@ impl Node {
             gateway: gateway.clone(),
             reader,
             quotas: Mutex::default(),
+            relay: Default::default(),
             was_ready: AtomicBool::new(false),
             _stop_on_drop: cx.stop.clone().drop_guard(),
             cx: cx.clone(),
@@ -236,6 +239,12 @@ impl Parts {
         }
         match request {
             Request::Write(heads, pieces) => reply(writer.write_all(heads, &pieces, tail).await),
+            Request::WriteStaged(heads, pieces, staged) => {
+                match gateway::fetch_staged(&self.cx, staged).await {
+                    Ok(parts) => reply(writer.write_all(heads, &pieces, parts).await),
+                    Err(error) => reply::<()>(Err(error)),
+                }
+            }
             Request::Await { ticket } => reply(writer.await_ticket(ticket).await),
             Request::Read { target, selection, known_version, .. } => {
                 let read =
@@ -277,6 +286,10 @@ impl Parts {
             }
             Request::Promoted(targets) => {
                 self.cx.view.note_promoted(targets);
+                reply(Ok(()))
+            }
+            Request::TellPromoted(targets, members) => {
+                self.relay.pass_on(&self.cx, targets, members);
                 reply(Ok(()))
             }
             Request::ReadFile { file, range } => {

@@ -5,11 +5,14 @@ use std::sync::Arc;
 use futures::{future::try_join_all, stream::BoxStream};
 use tokio::sync::OnceCell;
 use treering_core::{
-    Extent, Key, KeyRange, KeySet, Labels, LabelsRef, Matcher, Query, Result, Shard, TimeRange,
-    Weigh, re2::MatchPacer,
+    Extent, Key, KeyRange, KeySet, Labels, LabelsRef, Matcher, Query, Result, Shard, Signal,
+    Snapshot, TimeRange, Weigh, re2::MatchPacer,
 };
 
-use super::{Needs, Part, Windows, join, select, selector_keys, source::Source};
+use super::{
+    Needs, Part, Windows, join, select, selector_keys,
+    source::{Scope, Source},
+};
 use crate::{
     codec::dictionary::Dictionary,
     id::Id,
@@ -18,14 +21,41 @@ use crate::{
     recorded::{MAX_REVISIONS, RECORDED_BY, Recorder},
     replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels},
     samples::Millis,
-    table::Detail,
+    table::{Detail, Unflushed},
 };
 
 /// Large, since each slice makes requests of its own to every file.
 const MAX_SLICE_SERIES: usize = 256 << 10;
 const TYPICAL_LABELS_BYTES: usize = 256;
 const TYPICAL_LABEL_BYTES: usize = 24;
+/// A series with one of these is joined with others, and not by the hash of all its labels.
+pub const SPECIAL_LABELS: [&str; 3] = [RECORDED_BY, REPLICA_LABEL, REPLICA_LIST_LABEL];
 const NANOS_PER_MILLI: i64 = 1_000_000;
+
+/// What is asked of a shard, in the terms of the store.
+#[derive(Clone)]
+pub struct Selector {
+    pub shard: Shard,
+    pub matchers: Vec<Matcher>,
+    pub time: TimeRange,
+}
+
+impl Selector {
+    pub fn new(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Self {
+        let matchers = shard.query.stored_matchers(matchers);
+        let keys = matchers.as_ref().map(|own| selector_keys(shard.query.tenant(), own));
+        let matchers = matchers.unwrap_or_default().to_vec();
+        Self { shard: shard.within(&keys.unwrap_or_default()), matchers, time }
+    }
+
+    pub async fn snapshots(&self, detail: Detail) -> Result<Vec<Snapshot>> {
+        let Self { shard, matchers, time } = self;
+        if shard.keys.is_empty() || time.is_empty() {
+            return Ok(Vec::new());
+        }
+        shard.snapshots(Signal::Metrics, *time, Unflushed::request(matchers, detail)).await
+    }
+}
 
 pub struct Plan {
     pub query: Query,
@@ -90,15 +120,24 @@ impl Plan {
         detail: Detail,
         needs: Needs,
     ) -> Result<Self> {
-        let matchers = shard.query.stored_matchers(matchers);
-        let keys = matchers.as_ref().map(|own| selector_keys(shard.query.tenant(), own));
-        let (shard, matchers) =
-            (shard.within(&keys.unwrap_or_default()), &matchers.unwrap_or_default());
+        let selector = Selector::new(shard, matchers, time);
+        let snapshots = selector.snapshots(detail).await?;
+        Self::of(selector, Scope::all_of(snapshots), detail, needs).await
+    }
+
+    pub async fn of(
+        selector: Selector,
+        snapshots: Vec<(Snapshot, Scope)>,
+        detail: Detail,
+        needs: Needs,
+    ) -> Result<Self> {
+        let sources = Source::open_all(&selector, snapshots, detail).await?;
+        let Selector { shard, matchers, time } = selector;
         Ok(Self {
-            sources: Source::open_all(&shard, matchers, time, detail).await?,
-            merges_replicas: !ReplicaLabels::default().are_named_in(matchers),
-            is_raw: Recorder::is_named_in(matchers),
-            matchers: matchers.to_vec(),
+            sources,
+            merges_replicas: !ReplicaLabels::default().are_named_in(&matchers),
+            is_raw: Recorder::is_named_in(&matchers),
+            matchers,
             query: shard.query.clone(),
             shown: Millis::within(time),
             has_revisions: false,
@@ -261,9 +300,7 @@ impl Plan {
             rows.retain(|&row| {
                 let id = block.ids[row as usize];
                 if is_hashed && source.shared_families.contains(Key(id.prefix())) {
-                    // A key is the family, and the low end of the hash.
-                    let key = Id { group: block.hashes()[row as usize] as u32, ..id }.prefix();
-                    return self.shard.keys.contains(Key(key));
+                    return self.has_key_of(id, block.hashes()[row as usize]);
                 }
                 self.is_own(source, id, || {
                     block.stored(row as usize, &mut stored);
@@ -272,6 +309,13 @@ impl Plan {
             });
         }
         rows
+    }
+
+    /// [`Self::is_own`] for a series with none of the [`SPECIAL_LABELS`].
+    #[inline]
+    pub fn has_key_of(&self, id: Id, hash: u128) -> bool {
+        // A key is the family, and the low end of the hash.
+        self.shard.keys.contains(Key(Id { group: hash as u32, ..id }.prefix()))
     }
 
     /// Whether a series has one of this shard's keys.
@@ -332,9 +376,7 @@ impl Plan {
 /// does not pay for one pod's few, and does not do for replicas or rules' series.
 pub fn takes_hashes(block: &Dictionary, rows: usize) -> bool {
     (block.is_hashed() || rows * 64 > block.ids.len())
-        && [RECORDED_BY, REPLICA_LABEL, REPLICA_LIST_LABEL]
-            .iter()
-            .all(|name| block.column(name).is_empty())
+        && SPECIAL_LABELS.iter().all(|name| block.column(name).is_empty())
 }
 
 /// Cuts places into runs that decode to at most `most_bytes`, or else have one block.
