@@ -37,3 +37,29 @@ shared two full cores, which probably raised the limit. Neither cause was checke
 The old code tried to find out which of two nodes was at fault, which cannot be done. It need not be: if the one that can be called owns the databases, both serve. So a newcomer takes the office from
 a lone coordinator that can call it. It still has to leave its address in the bucket, the only channel that it has. The invitation must follow a whole round trip, or two halves of a cut take turns.
 Calls in both directions over one connection would end the whole family, and were not built.
+
+## Under load
+
+At the incident's peak, on 12 pinned cores, the slow machine made 1.6, 2.3 and 2.5 s of writes late in three runs. A trace of every reading showed four faults that light load had hidden.
+
+| Found | Change |
+| --- | --- |
+| The taker of a slow node's databases was excused for 5 minutes, and so was anyone that got one of them later. Such a node was slow for all 15 s of its fault | The excuse ends after 15 s on time |
+| A request for labels is answered in a millisecond, and overwrote the delay of the slot beside it | It is no reading |
+| A saturated peer was a control by its wait for the store alone. So in a cold start that overloaded all, four sound owners were cordoned in 40 s, and each failover added work | Controls count whole. Nobody is slow while the median owner is 0.75 s late, or for using a fifth more CPU than it |
+| A cordoned node stayed in the load balancer, and made 3% of all writes late | It fails `/ready` if five others can share its requests |
+
+One late slot shows in two rounds, since gateways report at different moments. That is why a verdict needed three readings. But each gateway reports it once, so two late reports from the same gateways are two slots, and two are now enough.
+The simulation's time until the last late write, in 12 seeds:
+
+| Fault | Three readings | Late past 240 ms or twice the peers' mean, weighed by the excess | Two slots in a row |
+| --- | --- | --- | --- |
+| A third of its time, and a store 300 ms slower | 1.2 to 1.9 s | 1.2 to 1.9 s | **0.8 to 1.3 s** |
+| A store 600 ms slower | 1.5 to 2.1 s | 1.5 to 2.1 s | **1.2 to 1.6 s** |
+| Half of the CPU that it needs | 1.2 to 4.2 s | 1.2 to 3.9 s | 1.4 to 4.4 s |
+
+The last column also has a promotion that is one round trip shorter, which accounts for about 0.3 s. The middle one was dropped: it gained nothing, and cordoned sound nodes when a tenth of requests failed.
+So did two slots in a row, about once in an hour of five nodes. I tried twice to infer from the peers' history that the store was erratic, and each try only made that rarer. The writer knows that its PUT failed, and now says so.
+
+**Still missed: a node that loses CPU and keeps up.** With half of its time, one was not cordoned in 15 s, in which about 2 s of writes were late, against 1.5 s in a stretch without that fault. Its readings were mostly normal.
+Probably its parts miss their tick, and the wait for a tick is taken off every reading. Counting from the tick that the gateway aimed at would show that, but would also raise the peers' longest delays. It was not tried.

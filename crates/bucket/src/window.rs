@@ -79,8 +79,11 @@ impl Window {
 
     /// Whether it is throttled, and nothing shows that to be over.
     pub fn is_refusing(&self) -> bool {
-        let is_recent = self.state.lock().refused_at.is_some_and(|at| at.elapsed() < HOLD_FOR);
-        is_recent && self.is_throttled() && !self.has_recovered()
+        self.has_just_refused() && self.is_throttled() && !self.has_recovered()
+    }
+
+    pub fn has_just_refused(&self) -> bool {
+        self.state.lock().refused_at.is_some_and(|at| at.elapsed() < HOLD_FOR)
     }
 
     /// Whether so many have succeeded since the last refusal that a retry is likely to.

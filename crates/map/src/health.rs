@@ -29,6 +29,9 @@ pub struct Delays {
     pub listing: Duration,
     /// The store is refusing its writes, so it has slowed them down.
     pub is_throttled: bool,
+    /// A PUT of its log has just failed, as can happen to any.
+    #[serde(default)]
+    pub has_retried: bool,
     /// Whether its last ping of each of a few other members was answered.
     pub pings: Vec<(MemberId, bool)>,
     pub writes: WriteDelays,

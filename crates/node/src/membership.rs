@@ -236,6 +236,7 @@ impl Candidate for Membership {
                 put: cx.data.latency(),
                 listing: cx.data.list_latency(),
                 is_throttled: cx.data.is_failing(),
+                has_retried: cx.data.has_retried_a_slot(),
                 pings,
                 ..Delays::default()
             },

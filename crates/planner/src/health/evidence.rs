@@ -94,7 +94,8 @@ impl Roster {
 
     /// The members whose late writes say nothing against them. Probes still do.
     fn excused(&mut self, map: &Map, now: Duration) -> BTreeSet<MemberId> {
-        let mut excused = BTreeSet::new();
+        let unlucky = self.peers.iter().filter(|(_, peer)| peer.last.delays.has_retried);
+        let mut excused = BTreeSet::from_iter(unlucky.map(|(&id, _)| id));
         self.health.taken.retain(|_, (_, at)| now < *at + TAKEN_FOR);
         for database in map.awake() {
             let (id, holding) = (database.id, database.holding);

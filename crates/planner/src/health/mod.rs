@@ -19,8 +19,8 @@ const MEMORY: Duration = Duration::from_secs(8);
 const MEANWHILE: Duration = Duration::from_millis(600);
 /// With a tick, a PUT that takes longer makes some writes late.
 const FIT_WITHIN: Duration = Duration::from_millis(250);
-/// After a fifth of the writers have been late, no verdict is hastened for this long.
-const ERRATIC_FOR: Duration = Duration::from_secs(60);
+/// An outlier that has waited for a place is cordoned only if it has been late this recently.
+const STILL_LATE_FOR: Duration = Duration::from_secs(3);
 /// The whole cluster is in trouble if the median member's work has lately taken this long.
 const OVERLOADED_FROM: Duration = Duration::from_millis(750);
 /// The probation of a member that was an outlier this recently doubles, up to so many times.
@@ -100,8 +100,6 @@ struct Record {
     read_at: Duration,
     /// When the last reading was taken, if it was late.
     late_at: Option<Duration>,
-    /// Until then, it has shown that lateness comes by chance.
-    erratic_until: Duration,
     was_nearly_late: bool,
 }
 
@@ -207,7 +205,6 @@ impl Health {
             .records
             .iter()
             .filter(|&(&(_, own), record)| own == work && record.read_at >= since);
-        let erratic = peers.clone().filter(|(_, record)| now < record.erratic_until).count();
         let mut longest = Vec::from_iter(peers.map(|(&(id, _), record)| {
             // A member that has lately stopped is no control, though no work may have met that.
             let stall = (work != Work::Pings).then(|| self.record(id, Work::Running).longest(now));
@@ -216,7 +213,6 @@ impl Health {
         if longest.len() < 2 {
             return;
         }
-        let others = longest.len() - 1;
         let control =
             if rule.varies_with_load { median(&mut longest) } else { longest.into_iter().min() };
         let control = control.unwrap_or_default();
@@ -227,7 +223,7 @@ impl Health {
         // Queues then differ by chance, and a failover would only add work.
         let is_futile = rule.varies_with_load && control > OVERLOADED_FROM;
         for &Reading { member, delay, twice, span, is_excused, .. } in readings {
-            let Record { late_for, late_at, erratic_until, was_nearly_late, .. } =
+            let Record { late_for, late_at, was_nearly_late, .. } =
                 self.records.entry((member, work)).or_default();
             // A writer that is far behind replies seldom, and has been late in between too.
             let between =
@@ -245,9 +241,7 @@ impl Health {
                 continue;
             }
             // Among peers that make no write late, two late slots in a row are no chance.
-            let was_erratic = now < std::mem::replace(erratic_until, now + ERRATIC_FOR);
-            let are_punctual = (erratic - usize::from(was_erratic)) * 5 < others;
-            let is_telling = was_late && are_punctual && control <= FIT_WITHIN;
+            let is_telling = was_late && control <= FIT_WITHIN;
             let twice = if is_telling { twice } else { Duration::ZERO };
             let span = match work {
                 _ if twice > limit * 3 / 4 => span * 2,
@@ -293,7 +287,7 @@ impl Health {
 
         let cordoned = self.outliers.values().filter(|own| own.is_cordoned).count();
         let mut room = (map.members.len() / CORDON_ONE_IN).max(1).saturating_sub(cordoned);
-        let is_waiting = |own: &Outlier| !own.is_cordoned && own.needs_cordon(now);
+        let is_waiting = |own: &Outlier| !own.is_cordoned && now < own.late_at + STILL_LATE_FOR;
         let mut waiting = Vec::from_iter(self.outliers.iter_mut().filter(|own| is_waiting(own.1)));
         waiting.sort_by_key(|(_, own)| own.since);
         let mut newly = Vec::new();
