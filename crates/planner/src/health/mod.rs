@@ -19,6 +19,8 @@ const MEMORY: Duration = Duration::from_secs(8);
 const MEANWHILE: Duration = Duration::from_millis(600);
 /// With a tick, a PUT that takes longer makes some writes late.
 const FIT_WITHIN: Duration = Duration::from_millis(250);
+/// An outlier that has waited for a place is cordoned only if it has been late this recently.
+const STILL_LATE_FOR: Duration = Duration::from_secs(3);
 /// The whole cluster is in trouble if the median member's work has lately taken this long.
 const OVERLOADED_FROM: Duration = Duration::from_millis(750);
 /// The probation of a member that was an outlier this recently doubles, up to so many times.
@@ -98,6 +100,7 @@ struct Record {
     read_at: Duration,
     /// When the last reading was taken, if it was late.
     late_at: Option<Duration>,
+    was_nearly_late: bool,
 }
 
 impl Record {
@@ -220,7 +223,8 @@ impl Health {
         // Queues then differ by chance, and a failover would only add work.
         let is_futile = rule.varies_with_load && control > OVERLOADED_FROM;
         for &Reading { member, delay, twice, span, is_excused, .. } in readings {
-            let Record { late_for, late_at, .. } = self.records.entry((member, work)).or_default();
+            let Record { late_for, late_at, was_nearly_late, .. } =
+                self.records.entry((member, work)).or_default();
             // A writer that is far behind replies seldom, and has been late in between too.
             let between =
                 late_at.take().map_or(Duration::ZERO, |at| (now - at).min(rule.tolerated));
@@ -230,13 +234,15 @@ impl Health {
             }
             // Writes that are only a little late must be so more often.
             let is_nearly_late = work == Work::Writes && delay > limit * 5 / 8;
+            let was_late = std::mem::replace(was_nearly_late, is_nearly_late);
             if delay <= limit && !is_nearly_late || is_excused || is_futile {
                 let forgiven = if rule.varies_with_load { span / 8 } else { Duration::MAX };
                 *late_for = late_for.saturating_sub(forgiven);
                 continue;
             }
             // Among peers that make no write late, two late slots in a row are no chance.
-            let twice = if control <= FIT_WITHIN { twice } else { Duration::ZERO };
+            let is_telling = was_late && control <= FIT_WITHIN;
+            let twice = if is_telling { twice } else { Duration::ZERO };
             let span = match work {
                 _ if twice > limit * 3 / 4 => span * 2,
                 _ if twice > limit * 5 / 8 => span,
@@ -281,7 +287,7 @@ impl Health {
 
         let cordoned = self.outliers.values().filter(|own| own.is_cordoned).count();
         let mut room = (map.members.len() / CORDON_ONE_IN).max(1).saturating_sub(cordoned);
-        let is_waiting = |own: &Outlier| !own.is_cordoned && own.needs_cordon(now);
+        let is_waiting = |own: &Outlier| !own.is_cordoned && now < own.late_at + STILL_LATE_FOR;
         let mut waiting = Vec::from_iter(self.outliers.iter_mut().filter(|own| is_waiting(own.1)));
         waiting.sort_by_key(|(_, own)| own.since);
         let mut newly = Vec::new();
