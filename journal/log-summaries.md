@@ -87,8 +87,9 @@ These are one range's streams at 40 lines a second, in steps of an hour with emp
 | --- | --- | --- | --- | --- |
 | 4 hours | 35 to 37 | 7 to 8 | 355 to 443 | 7 |
 | 12 hours | 83 to 93 | 17 to 19 | 1,172 to 1,257 | 16 to 21 |
+| 40 hours | 220 to 247 | 23 to 28 | 3,240 to 3,779 | 31 to 32 |
 
-Over 40 hours there were still no totals, because a compaction holds at most 3M cells. It now gives up its minutes at that point too.
+Over 40 hours there were at first still no totals, because a compaction holds at most 3M cells. It now gives up its minutes at that point too.
 
 **Extrapolated,** 30 days on 48 cores take 1 to 2 s. Denser streams have few more cells.
 

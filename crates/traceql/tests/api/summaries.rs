@@ -216,6 +216,7 @@ async fn long_traces_are_ruled_out_without_reading_a_segment() {
 async fn sums_by_the_hour_spare_requests_and_may_be_lost_and_leave_with_their_spans() {
     use futures::TryStreamExt;
     use object_store::ObjectStoreExt;
+    use treering_core::{Engine, KeySet, Selection, Signal, TimeRange};
 
     const HOURS: u8 = 5;
     let [plain, stored] = servers(&mut StdRng::seed_from_u64(2), 0.0, 12).await;
@@ -225,6 +226,19 @@ async fn sums_by_the_hour_spare_requests_and_may_be_lost_and_leave_with_their_sp
     let params = [("q", q), ("start", &start), ("end", &end), ("step", "1h")];
     let expected = plain.json("/api/metrics/query_range", &params).await["series"].take();
     let (with, few) = ask_cold(&stored, "/api/metrics/query_range", &params).await;
+    assert_eq!(stored.local.verify().await.unwrap(), 100 * (ROUNDS - 2));
+    // A deletion that has rewritten a segment goes on to the sums that name its spans.
+    let (shard, keys) = (stored.local.shard(&Default::default()), KeySet::all());
+    let (signal, time, tenant) = (Signal::Traces, TimeRange::ALL, Default::default());
+    let all = Selection { signal, tenant, keys, time, filter: [0].as_slice().into() };
+    let mut snapshots = shard.databases.snapshots(&shard.query, all).await.unwrap().into_iter();
+    let summed = snapshots.find(|own| own.list.iter().any(|file| file.kind == HOURS)).unwrap();
+    let left = Vec::from_iter(summed.list.iter().filter(|own| own.records == 0).cloned());
+    for (list, is_stale) in [(&*summed.list, false), (&left, true)] {
+        let engine = SpanEngine::default();
+        let jobs = engine.plan_erasure(&summed.files, list, &[], &|_| Default::default()).await;
+        assert_eq!(jobs.unwrap().iter().any(|job| job.inputs[0].kind == HOURS), is_stale);
+    }
     let store = stored.local.store();
     for object in store.list(None).try_collect::<Vec<_>>().await.unwrap() {
         if sums()
