@@ -56,10 +56,16 @@ class Model:
         self.spans: list[tuple[int, str, int, int, int, str]] = []
 
     def send(self, lines: list[Any], spans: list[Any]) -> None:
+        # Only a file of over 512 streams has more than one partition, and so a use for its set of ids.
+        values = collections.defaultdict(list)
+        for at, service, text in lines:
+            values[service, str(at % 200)].append([str(at), text])
+        streams = [
+            {"stream": {"service_name": s, "pod": p}, "values": v} for (s, p), v in values.items()
+        ]
+        status, reply = self.client.post("/loki/api/v1/push", {"streams": streams})
+        assert status // 100 == 2 or b"repeat" in reply, reply
         for service in SERVICES:
-            values = [[str(at), text] for at, own, text in lines if own == service]
-            status, reply = self.client.lines({"service_name": service}, values)
-            assert status // 100 == 2 or b"repeat" in reply, reply
             chosen = (own for own in spans if own[1] == service)
             encoded = [
                 span(trace, n, at, took, name=name) for at, _, trace, n, took, name in chosen
