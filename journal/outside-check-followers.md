@@ -39,16 +39,21 @@ calculation in Python, before and after compactions, deletions, a change of rete
 
 ## Results
 
-On `4ed94c85`, in a development build:
+On five development builds, from `4ed94c85` to `3e730203`. Two fault runs began on a release, `d01889f` or `df938de`, which was killed under load.
 
 | Check | Runs | Size | Broken |
 | --- | --- | --- | --- |
-| Faults | 4 | 490,378 records, 68 faults, 56 deletions, at least 426 promotions and 66,940 reads from followers, 41,827 answers | Nothing |
-| The model | 2 | 250,773 records sent, 1,327 answers | Nothing |
+| Faults | 12 | 1,142,879 records, 164 faults, 140 deletions, at least 939 promotions and 138,102 reads from followers, 94,857 answers | Nothing |
+| The model | 3 | 1,951 answers. A fourth run, with many streams, never ended, for the last find below | Nothing |
+| Hourly summaries of samples | | 440 graphs | Nothing |
 | Twins | 2 | 2,904 pairs of answers | Nothing |
+| Backups | 7 | Five were restored after a kill | No restore, but see the finds |
 
 Nine doctored copies of a history were each caught for the right reason. The checker raised two false alarms of its own: it missed a refusal in OTLP's protobuf, and
 took the documented notice of a repeated line for an undue refusal.
+
+Faults were also planted. The checks caught a rolled-back bucket, and binaries without the owner's proof, without the follower's wait, and with the totals of lines or spans dropped.
+**They missed two:** emptied sets of ids, and totals of lines that ignore resends. So these runs say nothing of those two. [A later check](outside-check-archive.md) planted both again.
 
 ## Finds
 
@@ -58,5 +63,9 @@ took the documented notice of a repeated line for an undue refusal.
 | After a failover, the cluster-wide limit refuses new series for some seconds, with 400 | 65 refused, at 5,700 of 6,000 | No such limit |
 | Late senders of an old database that cannot open hold all of their tenant's credit | 6 of 9 live writes failed | 0 of 92 |
 | A kill, a handoff and a cutover let a tenant pass its cluster-wide limit | 7,162 series of 6,000 | No such limit |
+| A killed backup can leave its target with no spare map | `fsck` fails. The restore is exact | Not tried |
+| A deletion with a filter stalls log queries | 16.1 s of CPU for 3,000 lines, and 1.1 s without the deletion | Not tried |
+
+All six have since been fixed: the last three in [tenant-limits.md](tenant-limits.md), [backup.md](backup.md) and [erasure.md](erasure.md).
 
 **What found them.** None came from the random faults. The first and third came from reading the tests that had been loosened or deleted, and trying on real processes what each had guarded.

@@ -94,6 +94,7 @@ class Model:
 
     def delete(self) -> None:
         gone = {own[2] for own in self.spans if own[4] > SECOND and random.random() < 0.3}
+        gone |= {own[2] for own in random.sample(self.spans[:50000], 200)}
         stored(self.client.ask("/api/delete_traces", "POST", id=[f"{n:032x}" for n in gone]))
         query, end = '{service_name="cart"} |= "404"', START + 1000
         stored(self.client.ask("/loki/api/v1/delete", "POST", query=query, start=START, end=end))
@@ -119,7 +120,7 @@ class Model:
                 (f"!~ `{pattern}`", f"^(?!.*{pattern})"),
                 *((f"|= `{text}`", re.escape(text)) for text in (part, whole_id)),
                 (unwrap, r"^(?=.*level=)(?!.* status=404 ).*took=(\S+)"),
-                ("", ""),
+                *[("", "")] * 2,
             ]
         )
         function, search = "sum" if stage == unwrap else "count", re.compile(test).search
@@ -141,14 +142,16 @@ class Model:
         return query, found, {key: round(value, 2) for key, value in sums.items()}
 
     def of_spans(self, start: int, end: int, step: int) -> Case:
-        least, service = random.choice([0, 0, 2, 8]), random.choice(SERVICES)
+        least, service = random.choice([0, 0, 0, 0, 2, 8]), random.choice(SERVICES)
         test = f"&& duration > {least}ms" if least else ""
-        query = f'{{resource.service.name="{service}" {test}}} | count_over_time() by (name)'
+        by = random.choice(["name", "resource.service.name"])
+        query = f'{{resource.service.name="{service}" {test}}} | count_over_time() by ({by})'
+        query += random.choice(["", " with (exemplars=0)"])
         reply = self.client.json(
             "/api/metrics/query_range", q=query, start=start, end=end, step=f"{step}s"
         )
         wanted = collections.Counter(
-            (name, -(-at // (step * SECOND)) * step)
+            (name if by == "name" else own, -(-at // (step * SECOND)) * step)
             for at, own, _, _, took, name in self.spans
             if own == service and took > least * 10**6 and start * SECOND < at <= end * SECOND
         )
@@ -192,21 +195,24 @@ class Model:
 def main() -> int:
     parser = arguments(__doc__)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--quiet-after", default="3s", help="with 1h, files of resends stay apart")
     args = parser.parse_args()
     random.seed(args.seed)
-    flags = (
-        "--memory 2GiB --flush-interval 2s --quiet-after 3s --log-interval 20ms --query-timeout 20s"
-    )
-    with Processes(args, flags) as cluster:
+    flags = "--memory 2GiB --flush-interval 2s --log-interval 20ms --query-timeout 20s"
+    with Processes(args, f"{flags} --quiet-after {args.quiet_after}") as cluster:
         layout = [time.strftime("--history=%FT%TZ=1", time.gmtime(START + at)) for at in (0, 4321)]
         assert cluster.run("init", "--store", cluster.store(), *layout)[0] == 0
         cluster.start(0)
         model = Model(cluster.client(0, "shop"))
         for minute in range(0, MINUTES, 2):
             model.add(minute, minute + 2, 2000)
+            if minute % 14 == 0:
+                again = slice(first := random.randrange(len(model.lines) - 300), first + 300)
+                model.send(model.lines[again], model.spans[again])
+            time.sleep(1)
         wrong = 0
         for name, change in [
-            ("in order", lambda: None),
+            ("as sent", lambda: None),
             ("resent", lambda: model.send(model.lines[9000:12000], model.spans[9000:12000])),
             ("late", lambda: model.add(60, 80, 3000)),
             ("deleted", model.delete),

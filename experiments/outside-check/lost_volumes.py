@@ -72,6 +72,14 @@ def answers(cluster: Processes) -> dict[str, Any]:
     }
 
 
+def panel(cluster: Processes) -> list[str]:
+    query, client = 'sum(count_over_time({job="j"}[1h]))', cluster.client(0, "late")
+    reply = client.json(
+        "/loki/api/v1/query_range", query=query, start=START, end=START + 7200, step=3600
+    )
+    return [value for _, value in reply["data"]["result"][0]["values"]]
+
+
 def main() -> bool:
     args, differences = arguments(__doc__).parse_args(), list[str]()
     with Processes(args, "--memory 1GiB --quiet-after 8s --flush-interval 2s") as cluster:
@@ -97,9 +105,16 @@ def main() -> bool:
         cluster.start(0)
         for tenant, hour in [("bank", 1), *(("shop", hour) for hour in range(4))]:
             fill(cluster, tenant, hour)
+        stored(cluster.client(0, "late").lines({"job": "j"}, [[str(T0 + 1), "early"]]))
         wanted = answers(cluster)
         assert archived() == 0, "the first answers came too late"
         wait_for("the archive", lambda: archived() == 4, 120)
+        # A panel is cached, and is next asked for when its epoch has been woken and archived again.
+        assert [panel(cluster), panel(cluster)] == [["1"]] * 2
+        stored(cluster.client(0, "late").lines({"job": "j"}, [[str(T0 + 2), "late"]]))
+        wait_for("the waking", lambda: archived() < 4, 10)
+        wait_for("the archive", lambda: archived() == 4, 120)
+        assert panel(cluster) == ["2"], "a cached result is stale"
         compare("archived")
         for path in cluster.objects("archive"):
             cluster.remove(path)
