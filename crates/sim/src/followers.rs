@@ -276,8 +276,12 @@ fn a_standby_that_hears_of_slots_seconds_late_still_gets_each_once() {
             sleep(seconds(10)).await;
             store.reads.lock().clear();
             store.faults.lock().unwritable = Some("map");
-            standby.run(async { Work::Admit(30_000_000).charge() }).await;
-            sleep(seconds(8)).await;
+            let lists = store.traffic.lock().lists;
+            for stalled_seconds in [3, 6] {
+                standby.run(async move { Work::Admit(stalled_seconds * 5_000_000).charge() }).await;
+                sleep(seconds(8)).await;
+            }
+            assert_eq!(store.traffic.lock().lists, lists);
             let mut reads = store.reads.lock().clone();
             reads.retain(|path, _| path.as_ref().contains(&log));
             let (slots, gets) = (reads.len() as u64, reads.values().sum::<u64>());
