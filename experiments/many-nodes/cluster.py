@@ -90,7 +90,15 @@ class Cluster:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
         ctypes.CDLL(None).prctl(41, 1, 0, 0, 0)  # No huge pages, so that many nodes fit.
         for port in self.store_ports:
-            flags = ["--memory", "--listen", f"127.0.0.1:{port}", "--latency", self.args.latency]
+            flags = [
+                "--memory",
+                "--memory-limit",
+                "8GiB",
+                "--listen",
+                f"127.0.0.1:{port}",
+                "--latency",
+                self.args.latency,
+            ]
             self.spawn("store", "store", *flags)
         wait_for(
             "the stores", lambda: all(call(p, "GET", "/_stats")[0] for p in self.store_ports), 20
@@ -141,6 +149,8 @@ class Cluster:
         for node in nodes:
             own = ["--listen", f"127.0.0.1:{self.port(node)}", "--cache-disk-size", "0"]
             self.nodes[node] = self.spawn(f"node-{node}", "serve", *own, *flags(node))
+            # Hundreds of starts at once would take the cores from the nodes that run.
+            time.sleep(1 / len(os.sched_getaffinity(0)))
         waiting = list(nodes)
 
         def are_ready():

@@ -45,6 +45,7 @@ mod scale;
 mod seeds;
 mod settings;
 mod slow_nodes;
+mod staging;
 mod store;
 mod tail;
 mod toy;

@@ -14,7 +14,7 @@ use super::{
     variable::{Kind, MAX_CLOCK_SCALE, put_short},
 };
 use crate::{
-    Strings, Verdict,
+    Needle, Strings, Verdict,
     cursor::{damaged, take_bytes, take_count},
     decode_integers,
     references::References,
@@ -97,7 +97,14 @@ impl Templates {
             });
         }
         let spans = vec![UNLISTED; self.of_rows().1];
-        Ok(Cursor { templates: self, columns, pool: Vec::new(), spans, active: Vec::new() })
+        Ok(Cursor {
+            templates: self,
+            columns,
+            pool: Vec::new(),
+            spans,
+            active: Vec::new(),
+            shown: Vec::new(),
+        })
     }
 
     /// Rules out the rows in which no variable contains `run`. `None` if that is all. `words` are the
@@ -109,7 +116,7 @@ impl Templates {
         words: &[u8],
         times: &[i64],
     ) -> Result<Option<Vec<Verdict>>> {
-        let digits = Digits::new(run);
+        let (digits, is_in_words) = (Digits::new(run), run.find(words).is_some());
         let may_hold =
             |column: usize| digits.as_ref().is_some_and(|own| own.fit(self.kinds[column]));
         let mut cursor = self.cursor(variables, may_hold, true)?;
@@ -118,7 +125,9 @@ impl Templates {
         for (number, column) in cursor.columns.iter_mut().enumerate() {
             let places: Vec<_> = match (column, &digits) {
                 (Values::Pooled { fresh: Fresh::Ids(ids), .. }, _) => ids.containing(run, any_case),
-                (&mut Values::Pooled { fresh: Fresh::Words { first, count }, .. }, _) => {
+                (&mut Values::Pooled { fresh: Fresh::Words { first, count }, .. }, _)
+                    if is_in_words =>
+                {
                     let word = |index| &words[self.words.span(first + index)];
                     (0..count).filter(|&index| run.find(word(index)).is_some()).collect()
                 }
@@ -286,6 +295,35 @@ impl Templates {
             && pieces.iter().all(|&piece| !self.piece_texts.get(piece as usize).contains(&0xff))
     }
 
+    /// See [`crate::Text::search_near`].
+    pub fn search_near(
+        &self,
+        (variables, times): (&[u8], &[i64]),
+        (needle, bytes): (&Needle, [usize; 2]),
+        test: impl Fn(&[u8]) -> bool,
+    ) -> Result<Option<Vec<Verdict>>> {
+        let Some(near) = self.near(needle, bytes) else { return Ok(None) };
+        let mut is_read = vec![false; self.kinds.len()];
+        for (template, own) in near.iter().enumerate() {
+            for &piece in &self.pieces_of(template)[own.start / 2..own.end / 2] {
+                is_read[self.piece_columns[piece as usize] as usize] = true;
+            }
+        }
+        let reads_pool = is_read.iter().zip(&self.kinds).any(|(&is, kind)| is && kind.is_pooled());
+        let (mut cursor, mut text) =
+            (self.cursor(variables, |at| is_read[at], reads_pool)?, Vec::new());
+        let verdicts = self.rows.iter().enumerate().map(|(row, &template)| {
+            let shown = &near[template as usize];
+            if shown.is_empty() {
+                return cursor.skip(row, |_| ()).map(|()| Verdict::No);
+            }
+            text.clear();
+            cursor.write_part(row, times.get(row).copied().unwrap_or(0), shown, &mut text)?;
+            Some(Verdict::Maybe.min(test(&text).into()))
+        });
+        verdicts.collect::<Option<_>>().map(Some).ok_or_else(|| damaged("a row's variables"))
+    }
+
     /// The text of `rows`, which rise. `times` is what the encoder was given.
     pub fn render(
         &self,
@@ -322,8 +360,10 @@ struct Cursor<'a> {
     pool: Vec<Origin>,
     /// For each template that has been passed over, its place in `active`.
     spans: Vec<(u32, u32)>,
-    /// Templates' columns, without those that have no values.
-    active: Vec<u32>,
+    /// Templates' columns and their positions, without those that have no values.
+    active: Vec<(u32, u32)>,
+    /// A buffer for [`Self::write_part`].
+    shown: Vec<u64>,
 }
 
 const UNLISTED: (u32, u32) = (u32::MAX, 0);
@@ -375,23 +415,27 @@ impl Cursor<'_> {
         Ok(out)
     }
 
-    /// Passes over a row, and shows `visit` its pooled values.
+    /// The place in `active` of a row's template.
     #[inline]
-    fn skip(&mut self, row: usize, mut visit: impl FnMut(Origin)) -> Option<()> {
+    fn active_of(&mut self, row: usize) -> Range<usize> {
         let (templates, template) = (self.templates, self.templates.rows[row] as usize);
         if self.spans[template] == UNLISTED {
-            let columns = templates
-                .pieces_of(template)
-                .iter()
-                .map(|&piece| templates.piece_columns[piece as usize]);
+            let pieces = templates.pieces_of(template).iter();
+            let columns = pieces.map(|&piece| templates.piece_columns[piece as usize]).zip(0..);
             let start = self.active.len() as u32;
             self.active.extend(
-                columns.filter(|&column| !matches!(self.columns[column as usize], Values::None)),
+                columns.filter(|own| !matches!(self.columns[own.0 as usize], Values::None)),
             );
             self.spans[template] = (start, self.active.len() as u32);
         }
-        let (start, end) = self.spans[template];
-        for &column in &self.active[start as usize..end as usize] {
+        self.spans[template].0 as usize..self.spans[template].1 as usize
+    }
+
+    /// Passes over a row, and shows `visit` its pooled values.
+    #[inline]
+    fn skip(&mut self, row: usize, mut visit: impl FnMut(Origin)) -> Option<()> {
+        let span = self.active_of(row);
+        for &(column, _) in &self.active[span] {
             match &mut self.columns[column as usize] {
                 Values::None => {}
                 Values::Numbers { used, .. } => *used += 1,
@@ -412,9 +456,9 @@ impl Cursor<'_> {
         matters: impl Fn(usize) -> bool,
         mut give: impl FnMut(usize, u64),
     ) -> Option<()> {
-        let templates = self.templates;
-        for (at, &piece) in templates.pieces_of(templates.rows[row] as usize).iter().enumerate() {
-            let column = templates.piece_columns[piece as usize];
+        let span = self.active_of(row);
+        for &(column, at) in &self.active[span] {
+            let at = at as usize;
             match &mut self.columns[column as usize] {
                 Values::None => {}
                 Values::Numbers { kind, time_digits, numbers, used } => {
@@ -470,6 +514,36 @@ impl Cursor<'_> {
                 }
             }
         }
+        Some(())
+    }
+
+    /// Passes over a row, and writes some of its [elements](Templates::near).
+    #[inline]
+    fn write_part(
+        &mut self,
+        row: usize,
+        time: i64,
+        shown: &Range<usize>,
+        out: &mut Vec<u8>,
+    ) -> Option<()> {
+        let (templates, mut values) = (self.templates, std::mem::take(&mut self.shown));
+        values.clear();
+        self.values(row, time, |at| shown.contains(&(2 * at + 1)), |_, value| values.push(value))?;
+        let (pieces, mut rest) =
+            (templates.pieces_of(templates.rows[row] as usize), values.iter().copied());
+        for element in shown.clone() {
+            let piece = pieces[element / 2] as usize;
+            match templates.kinds[templates.piece_columns[piece] as usize] {
+                _ if element.is_multiple_of(2) => {
+                    out.extend_from_slice(templates.piece_texts.get(piece))
+                }
+                Kind::Cut | Kind::End => {}
+                kind if kind.is_pooled() => self
+                    .write_pooled(rest.next().map(|own| ((own >> 32) as u32, own as u32))?, out)?,
+                kind => kind.write(rest.next()?, out),
+            }
+        }
+        self.shown = values;
         Some(())
     }
 

@@ -1,6 +1,8 @@
 //! One database's unflushed data, as a reader sees it: the table's own generations if this process
 //! owns the database, or else a copy of what the reader asked for.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{KeyRange, KeySet, Matcher, Result, Snapshot, Tenant, wire};
@@ -9,7 +11,7 @@ use super::{
     chunks::{ChunkReader, decode},
     generation::{Generation, Generations, new_series},
     message::{Chains, Message, Place, TURN_SERIES, visit_frame},
-    postings::Postings,
+    postings::{Picker, Postings},
 };
 use crate::{
     codec::{Value, cursor::Cursor},
@@ -62,6 +64,17 @@ pub struct Unflushed {
     message_bytes: usize,
 }
 
+/// A database's generations, the older first, if this process holds it.
+pub fn generations_of(snapshot: &Snapshot) -> impl Iterator<Item = &Generation> {
+    let own = snapshot.view.as_ref().and_then(|view| view.downcast_ref::<Generations>());
+    own.into_iter().flat_map(Generations::iter)
+}
+
+/// Whether another process has sent unflushed series or samples.
+pub fn has_copy(snapshot: &Snapshot) -> bool {
+    !Message::decode(&snapshot.unflushed).is_ok_and(|own| own.is_empty())
+}
+
 impl Unflushed {
     /// The filter of a selection.
     pub fn request(matchers: &[Matcher], detail: Detail) -> Bytes {
@@ -74,17 +87,15 @@ impl Unflushed {
         matchers: &[Matcher],
         keys: &KeySet,
     ) -> Result<Self> {
-        let own = snapshot.view.as_ref().and_then(|view| view.downcast_ref::<Generations>());
-        let mut generations = Vec::from_iter(own.into_iter().flat_map(Generations::iter).cloned());
+        let generations = Vec::from_iter(generations_of(snapshot).cloned());
         let (message, message_bytes) =
             (Message::decode(&snapshot.unflushed)?, snapshot.unflushed.len());
-        generations.retain(|own| !own.is_empty());
         let (tenant, matchers, ids) = (tenant.clone(), matchers.to_vec(), ids_of(keys));
         Ok(Self { generations, message, tenant, matchers, ids, message_bytes })
     }
 
     pub fn is_empty(&self) -> bool {
-        self.generations.is_empty() && self.message.is_empty()
+        self.generations.iter().all(Generation::is_empty) && self.message.is_empty()
     }
 
     /// What the reader holds for it, and counts against its query.
@@ -97,11 +108,10 @@ impl Unflushed {
             || self.message.generations.iter().any(|copy| copy.has_histograms)
     }
 
-    /// The matching series whose labels may be in no file yet.
-    pub async fn new_series(&mut self) -> Vec<NewSeries> {
-        let found =
-            new_series(self.generations.iter(), self.tenant.as_str(), &self.matchers, &self.ids)
-                .await;
+    /// The matching series whose labels may be in no file yet, among each generation's `rows` if given.
+    pub async fn new_series(&mut self, rows: Option<Vec<Range<u32>>>) -> Vec<NewSeries> {
+        let selector = (self.tenant.as_str(), &self.matchers[..], &self.ids);
+        let found = new_series(self.generations.iter(), rows.as_deref(), selector).await;
         let own = found.chunks(TURN_SERIES).map(|some| NewSeries {
             prefixes: some[0].0.up_to(some[some.len() - 1].0),
             count: some.len(),
@@ -128,8 +138,37 @@ impl Unflushed {
         }
     }
 
+    /// Like [`Self::visit`], but gives each series' hash, generation, and labels with these `names`, at
+    /// a fraction of the cost. Does nothing and returns false if they are copies, or any series has a
+    /// label with one of the `special` names.
+    pub fn visit_picked(
+        &self,
+        series: &NewSeries,
+        (names, special): (&[String], &[&str]),
+        mut visit: impl FnMut((Id, u128), usize, &Picker<'_>),
+    ) -> bool {
+        let NewLabels::Own(numbers) = &series.labels else { return false };
+        let all = self.generations.iter().map(|own| &*own.postings);
+        if all.clone().any(|own| special.iter().any(|name| own.has_name(name))) {
+            return false;
+        }
+        let mut pickers = Vec::from_iter(all.map(|own| Picker::new(own, names)));
+        let row = |own: &(u32, u32)| (&*self.generations[own.0 as usize].postings, own.1);
+        for (at, own) in numbers.iter().enumerate() {
+            Postings::look_ahead(&numbers[at..], row);
+            let (row, picker) = (row(own).0.row(own.1), &mut pickers[own.0 as usize]);
+            picker.pick(row);
+            visit((row.id(), row.hash()), own.0 as usize, picker);
+        }
+        true
+    }
+
     pub fn reader(&self) -> Reader<'_> {
-        let chunks = self.generations.iter().map(|own| (own.chunks.reader(), own.chunks.time()));
+        let chunks = self
+            .generations
+            .iter()
+            .filter(|own| !own.is_empty())
+            .map(|own| (own.chunks.reader(), own.chunks.time()));
         let copies = self.message.generations.iter().map(|copy| (copy, Place::default())).collect();
         Reader { chunks: chunks.collect(), copies, codes: Vec::new() }
     }

@@ -3,19 +3,22 @@
 //! A small part compresses slowly and badly, and repeats its neighbours' labels and layouts. So
 //! the small parts of one flow are joined first, where their signal can do that.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tokio::time::Instant;
 use treering_context::Context;
-use treering_core::{Batch, Error, Outcome, Result, Timestamp};
+use treering_core::{Batch, Error, Outcome, Result, Timestamp, nanos};
 use treering_log::Packed;
-use treering_map::message::{PartHead, Piece, Target};
+use treering_map::message::{PartHead, Piece, Staged, Target};
 
 use super::{Part, ack_times::RoundTrip, tally::Tally};
 
 /// A larger part gains little from company.
 const LOOSE_BYTES: usize = 16 << 10;
+const LATE_AFTER: Duration = Duration::from_secs(30);
+/// A flow whose requests wait this long to be decoded offers more than is taken.
+const BACKLOG_AFTER: Duration = Duration::from_millis(500);
 
 pub(super) struct Parcel {
     pub head: PartHead,
@@ -45,7 +48,7 @@ impl Parcel {
             length: encoded.bytes.len() as u64,
             is_compressed: encoded.is_compressed,
             is_internal: batch.tenant().is_internal(),
-            is_backlog: batch.is_backlog(),
+            is_backlog: batch.decoding_times().queue > BACKLOG_AFTER,
             fence: batch.fence(),
         };
         let piece = Piece { rows: rows.len() as u32, digest: *digest };
@@ -67,14 +70,19 @@ pub(super) struct Bundle {
     pub heads: Vec<PartHead>,
     pub parts: Vec<Bytes>,
     pub pieces: Vec<Piece>,
+    /// In place of `parts`, once they are in the bucket.
+    pub staged: Option<Staged>,
     /// By piece.
     waiters: Vec<Option<Waiter>>,
 }
 
 impl Bundle {
     pub fn new(cx: &Context, mut parcels: Vec<Parcel>) -> Self {
+        let now = cx.view.map().time;
         let flow = |Parcel { head, is_loose, .. }: &Parcel| {
-            (head.signal, head.target, head.tenant, head.fence, *is_loose)
+            // A record voids the cached results of all times that it spans, so late parts stay apart.
+            let age = (now.0.saturating_sub(head.newest.0).max(0) / nanos(LATE_AFTER) + 1).ilog2();
+            (head.signal, head.target, head.tenant, head.fence, *is_loose, age)
         };
         parcels.sort_by_key(flow);
         let mut bundle = Self::default();
