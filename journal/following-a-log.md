@@ -38,7 +38,7 @@ This is one run of two nodes that each followed the other, at 5% of Larkspur wit
 | GETs | 10.1 a second in all, beside 7.3 slots | About 24 a second for six logs | $25 |
 | In all | | | About $100, of the $150 allowed |
 
-Lines and spans are not packed until they are read or memory is short. Keeping them compressed would save more, but a promotion would then have about a second of decompression to do.
+Lines and spans are not packed until they are read or memory is short. Keeping them compressed would save more, but a promotion would then have about a second of decompression to do. [That was done later](cheap-standbys.md).
 
 ## Wrong guesses
 
@@ -48,7 +48,6 @@ Lines and spans are not packed until they are read or memory is short. Keeping t
 - A missing slot counts as lost for all three signals, and only those with records are flushed. The others must drop their gap when the manifest's replay point passes it.
 - I wrote the backup after the release, as a takeover does. Reads would then wait for that PUT, so a handoff writes it first.
 
-## Not modelled
+## Modelled later
 
-The model has neither the notes nor erasures. It also has a successor read the map after a planned release, which the code leaves out, as it did before: an owner that has
-released a database can neither answer for it nor put it to sleep. The simulation covers these only as far as its toy table goes.
+`crates/model/src/followed_table.rs` has freezes and erasures, with records as sets. What the notes say of series is tested only by the model test of samples.

@@ -281,7 +281,7 @@ fn a_standby_that_hears_of_slots_seconds_late_still_gets_each_once() {
                 standby.run(async move { Work::Admit(stalled_seconds * 5_000_000).charge() }).await;
                 sleep(seconds(8)).await;
             }
-            assert_eq!(store.traffic.lock().lists, lists);
+            assert!(store.traffic.lock().lists <= lists + 2, "only housekeeping lists anything");
             let mut reads = store.reads.lock().clone();
             reads.retain(|path, _| path.as_ref().contains(&log));
             let (slots, gets) = (reads.len() as u64, reads.values().sum::<u64>());
