@@ -44,3 +44,19 @@ Before, it had also flushed every table at once, and was full for 12 s.
 
 I expected unpacking to be the cost of a cold standby. It is the smallest part: the indexes that readers had built on the old owner are the larger loss.
 The rest is in proportion to the unflushed lines and spans for each core, so only more flushes or a standby that answers queries can remove it.
+
+## At the peak
+
+One run of `scripts/failover` for each size, on `276a3de`, at 3/16 of Larkspur on 12 cores. Both audits were exact. The longest write and query are those through a healthy node.
+
+| Fault | Seconds of late writes | Longest write | Longest query | Failed queries |
+| --- | --- | --- | --- | --- |
+| None, 12 nodes | 0.04 | 0.51 s | 0.73 s | 0 |
+| An owner is killed | 0.29 | 0.60 s | 4.6 s | 0 |
+| Its successor is paused, 15 s later | 0.66 | 0.84 s | 6.7 s | 23 |
+| The coordinator, which owns, is killed | 0.24 | 0.70 s | 3.7 s | 0 |
+| The next one is paused | 0.63 | 0.82 s | 3.6 s | 0 |
+| Three of 24 nodes, two to a core, are killed 20 s apart | 0.30, 0.02, 0.34 | 0.88, 0.49, 0.84 s | 1.6, 1.0, 14 s | 0, 0, 78 |
+
+Writes meet their target. **Queries miss theirs of 2 s.** With 12 nodes, moving the packing behind them only took the longest from 8.9 s to 6.7, together with other changes. The slowest are searches of spans and lines,
+which build the lost indexes on their own account. I suspect that they are then ranked as heavy, and shed. The 14 s was not diagnosed.

@@ -32,6 +32,9 @@ reads took 1.10 s in the simulation, and 0.78 once the slot did not wait for its
 | --- | --- | --- |
 | Before, in a debug build | 0.59, 0.89, 0.72, 0.81 s | 1.60, 1.76, 1.02, 2.03 s |
 | After, optimized | 0.49, 0.49, 0.48, 0.52 s | 0.73, 0.89, 1.22, 1.04 s |
+| A later build | 0.50, 0.51, 0.49, 0.48 s | 0.62, 0.96, 0.85, 1.06 s |
+
+The last run passed. The second shared its two cores with another cluster, and failed elsewhere: one database was handed over while the store failed, and a trace search took 2.2 s in the rolling restart.
 
 ## Two bugs on the way
 

@@ -246,7 +246,6 @@ fn a_new_standby_loads_on_the_cores_that_queries_leave() {
     simulate(async {
         let cluster = Cluster::start(1, 1, Config::new("")).await;
         let (world, clients) = (&cluster.world, &cluster.clients);
-        cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
         for _ in 0..200 {
             clients.send(Signal::Metrics, clients.records(100, 64, world.now())).await;
         }
