@@ -246,7 +246,6 @@ fn a_new_standby_loads_on_the_cores_that_queries_leave() {
     simulate(async {
         let cluster = Cluster::start(1, 1, Config::new("")).await;
         let (world, clients) = (&cluster.world, &cluster.clients);
-        cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
         for _ in 0..200 {
             clients.send(Signal::Metrics, clients.records(100, 64, world.now())).await;
         }
@@ -276,8 +275,12 @@ fn a_standby_that_hears_of_slots_seconds_late_still_gets_each_once() {
             sleep(seconds(10)).await;
             store.reads.lock().clear();
             store.faults.lock().unwritable = Some("map");
-            standby.run(async { Work::Admit(30_000_000).charge() }).await;
-            sleep(seconds(8)).await;
+            let lists = store.traffic.lock().lists;
+            for stalled_seconds in [3, 6] {
+                standby.run(async move { Work::Admit(stalled_seconds * 5_000_000).charge() }).await;
+                sleep(seconds(8)).await;
+            }
+            assert!(store.traffic.lock().lists <= lists + 2, "only housekeeping lists anything");
             let mut reads = store.reads.lock().clone();
             reads.retain(|path, _| path.as_ref().contains(&log));
             let (slots, gets) = (reads.len() as u64, reads.values().sum::<u64>());
