@@ -24,10 +24,10 @@ const FLOORS: [u32; 5] = [1, 1, 1, 4, 4];
 const LEAST_FLOORS: [u32; 5] = [1, 1, 4, 8, 8];
 /// So much of a floor can be saved up, since it is looked at only at ticks.
 const FLOOR_CREDIT: Duration = Duration::from_millis(20);
-/// A burst of writes that needs every core stops all other work, floors too, for this long at most,
-/// and for no more than this share of the time.
+/// A burst of writes that needs every core stops all other work, floors too, for this long at most.
 const LONGEST_STOP: Duration = Duration::from_millis(200);
-const STOPPED_SHARE: f64 = 0.75;
+/// Writes earn that back so many times over while they leave a core free. So an overload stops no flush.
+const STOP_PER_LULL: f64 = 3.0;
 /// How often floors are looked at while tasks wait.
 const BUSY_TICK: Duration = Duration::from_millis(10);
 /// Cheap queries get a second thread once they have been busy this long. Most end sooner, and waking
@@ -64,7 +64,8 @@ struct State {
     /// For how many more seconds writes may stop all other work, as of `stop_checked_at`.
     stop_credit: f64,
     stop_checked_at: Instant,
-    is_stopped: bool,
+    /// What each second since then adds to it.
+    stop_gain: f64,
     /// By class.
     running: [usize; 5],
     floor_due: [Instant; 5],
@@ -110,7 +111,7 @@ impl Cores {
             cores_left: count as f64,
             stop_credit: LONGEST_STOP.as_secs_f64(),
             stop_checked_at: Instant::now(),
-            is_stopped: false,
+            stop_gain: 0.0,
             idle: Vec::new(),
         };
         Self { count, write_threads, has_waiting: false.into(), state: state.into() }
@@ -120,14 +121,16 @@ impl Cores {
     /// stretch each step of an acknowledgment several times, and finish nothing sooner.
     fn makes_way(&self, state: &mut State, now: Instant) -> bool {
         let passed = now - std::mem::replace(&mut state.stop_checked_at, now);
-        let gain = if state.is_stopped { -1.0 } else { STOPPED_SHARE / (1.0 - STOPPED_SHARE) };
-        let most = LONGEST_STOP.as_secs_f64();
-        state.stop_credit = (state.stop_credit + gain * passed.as_secs_f64()).clamp(-most, most);
+        let (gained, most) = (state.stop_gain * passed.as_secs_f64(), LONGEST_STOP.as_secs_f64());
+        state.stop_credit = (state.stop_credit + gained).clamp(-most, most);
         let free = self.count.saturating_sub(state.polls.len());
-        let makes_way = !state.queue.is_empty()
-            && state.stop_credit > 0.0
-            && self.write_threads.burst_on(free, now).is_some();
-        state.is_stopped = makes_way && state.polls.is_empty();
+        let burst = self.write_threads.burst_on(free, now);
+        let makes_way = burst.is_some() && !state.queue.is_empty() && state.stop_credit > 0.0;
+        state.stop_gain = match burst {
+            _ if makes_way && state.polls.is_empty() => -1.0,
+            Some(threads) if threads >= self.count => 0.0,
+            _ => STOP_PER_LULL,
+        };
         makes_way
     }
 }
