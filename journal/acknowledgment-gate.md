@@ -30,8 +30,21 @@ CPU was the same in all, at 1.7 cores.
 
 - **Making way.** No poll starts on a core that a burst of writes needs, once that has lasted 0.5 ms. [Following each burst](one-order.md) had cost too many wake-ups, but nearly all bursts are shorter than that.
   The work is the same, only in another order, so queries lose nothing. Floors take turns, the most overdue first.
-- **Five departures,** at 190, 110, 55, 20 and 4 ms, in place of 60, 18 and 4. A busy pair exchanges up to five messages a tick and not three, or four at the shorter tick of a large cluster.
+- **Five departures,** at 190, 110, 55, 20 and 4 ms, in place of 60, 18 and 4. They raised a pair's messages from 2.4 to 3.2 a tick in simulation.
+  So the three stay, and 190 and 115 are added for 30 s after one reply has asked for the labels of 128 series. All figures here are with the five always on.
 - **Short slices.** From Linux 6.12 on, `sched_setattr` with a `sched_runtime` of 0.5 ms lets a thread take a busy core as it wakes, with no privilege. Its gain was inside the noise, and it needs unsafe code, so it was left out.
+
+A second pair gave 1.54% and 0.18% as it was, against 0.25% and 0.07%. The short incident, from 3 to 12 nodes with a cutover, had 0.9% late in its ramp and 0.1% at its peak, in one run.
+Four runs of other builds without these changes had 9.5 to 20%, and 2.4 to 4.7%. What is left is nearly all second trips that miss their tick, and end at 500 to 560 ms.
+
+## The tick
+
+| Late writes, one run each | 275 ms | 250 ms | 206 ms |
+| --- | --- | --- | --- |
+| Steady for 56 s, with a sixth of Larkspur on an owner and a standby of three cores | 0; p99 481 | 0; p99 457 | |
+| The ramp above | 0.25%; p99 487 | 0; p99 465 | 0; p99 427 |
+
+So 275 ms holds 99.9% when steady, and a ramp needs 250. Larkspur's incident passes 16 nodes ten seconds into its ramp, and then ticks at 206, so the default stays. These runs had one to three logs, and loopback for a network.
 
 ## Not built
 
@@ -41,6 +54,18 @@ CPU was the same in all, at 1.7 cores.
 | Hashing a slot before its tick | The longest PUTs, as the log sees them, take 201 to 205 ms |
 | A queue and task for each table | The log has its own thread and takes no table's lock. `table` is 7 ms at p99, but for waves of new series, which need the core and not the lock |
 | A slot that leaves when its oldest part must, and never more often than once a tick | It would allow a tick that is about 10 ms longer, for $14 a month, and gateways could not aim at it |
+
+## Making way starved flushes
+
+My first rule let writes stop other work for three quarters of all time. At five times capacity (`experiments/overload/goodput.py`) flushes then got 4 to 8 s of 30 where they had had 6 to 9, and on one node none ended in 55 s.
+In three runs of five the steady tenant's p99 was 7.6 to 13.6 s. Writes now earn their stops only while they leave a core free.
+
+## Smaller changes, with no gain shown
+
+- Each slot woke about twenty tasks of each database. It now wakes only the followers, and the others 256 times between flushes. Not measured alone.
+- A part of samples reuses its buffers. Not measured alone.
+- A new series finds its neighbour's labels even if one has come or gone. The write threads took 7.4, 7.1 and 7.0 µs a new series before, and 7.2, 7.3 and 6.8 after, on a busy machine. A third of that is zstd, since labels are
+  compressed for the writer and again for the log. Sending only the labels that differ from the last series' would remove most of it.
 
 ## A store that is 80 ms slower
 
