@@ -18,6 +18,16 @@ Dealing by cost acts after 30 s of imbalance, so these runs hardly show it. It i
 
 Queries are added to the cut by scaling each range's written keys. Sampling the keys of queries would place a hot name more exactly, and was not built.
 
+**Should all own?** At the incident's peak, on twelve pinned cores, owners used 39 to 58% and standbys 17 to 22%: the busiest had 1.75 times the mean. The gap was about what queries took.
+Twelve nodes on two shared cores then took 3% of Larkspur and the peak's share of queries, in 24 ranges. One run of 30 s each:
+
+| Owners | Busiest over the mean | Its CPU, s | All nodes' CPU, s | PUTs a second | Acknowledgment p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 6 | 1.49 | 1.79 | 14.4 | 26 | 477 |
+| 12 | 1.07 | 1.66 | 18.6 | 53 | 496 |
+
+All owning meets the target mostly by raising the mean, so half still own. So light a load overstates the cost of more logs. The way to 1.3 is to give a standby a steady share of its owner's queries.
+
 ## Zones
 
 Twelve nodes at 3% of Larkspur, one run each, scaled to the whole at $0.02 a GB. Senders in three zones that all write to one cost about $5,300 a month.

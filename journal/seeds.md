@@ -46,6 +46,6 @@ Two nodes and their load shared three cores, with 1.8M series and 30 s of notice
 ## Under load
 
 Seeds went as fast as 16 batches in flight allowed. On three nodes of one core with 1.1M series that filled every core for five seconds, in which a quarter of the writes were late.
-They are now spread over half of the notice. Late writes in those 20 s fell from 5.6% and 6.0% to 0.2%, in one run.
+They are now spread over half of the notice. Late writes in those 20 s fell from 5.6%, 6.0% and 2.9% to 0.2%, in one run. Giving bursts of writes the core did as much in another run, with no pacing.
 
 The bound is now on series in flight, since a batch holds one tenant, and 1,000 small tenants in eight databases would have needed 200 s. A batch that times out is sent again alone, where it used to restart its database's round.

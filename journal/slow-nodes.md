@@ -40,7 +40,7 @@ Calls in both directions over one connection would end the whole family, and wer
 
 ## Under load
 
-At the incident's peak, on 12 pinned cores, the slow machine made 1.6, 2.3 and 2.5 s of writes late in three runs. A trace of every reading showed four faults that light load had hidden.
+At the incident's peak, on 12 pinned cores, the slow machine made 1.7, 2.3 and 2.5 s of writes late in three runs. A trace of every reading showed four faults that light load had hidden.
 
 | Found | Change |
 | --- | --- |
@@ -58,8 +58,10 @@ The simulation's time until the last late write, in 12 seeds:
 | A store 600 ms slower | 1.5 to 2.1 s | 1.5 to 2.1 s | **1.2 to 1.6 s** |
 | Half of the CPU that it needs | 1.2 to 4.2 s | 1.2 to 3.9 s | 1.4 to 4.4 s |
 
-The last column also has a promotion that is one round trip shorter, which accounts for about 0.3 s. The middle one was dropped: it gained nothing, and cordoned sound nodes when a tenth of requests failed.
+The last column also has a promotion that is one round trip shorter, which by another fault's figures accounts for about 0.3 s. So two slots alone gain 0.1 to 0.2 s. The middle one was dropped: it gained nothing, and cordoned sound nodes when a tenth of requests failed.
 So did two slots in a row, about once in an hour of five nodes. I tried twice to infer from the peers' history that the store was erratic, and each try only made that rarer. The writer knows that its PUT failed, and now says so.
+
+Failing `/ready` exposed another fault in the random simulation: an outlier that had waited for a place was cordoned 15 s after it had recovered. A cordon now begins only on fresh lateness.
 
 **Still missed: a node that loses CPU and keeps up.** With half of its time, one was not cordoned in 15 s, in which about 2 s of writes were late, against 1.5 s in a stretch without that fault. Its readings were mostly normal.
 Probably its parts miss their tick, and the wait for a tick is taken off every reading. Counting from the tick that the gateway aimed at would show that, but would also raise the peers' longest delays. It was not tried.
