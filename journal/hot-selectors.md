@@ -44,3 +44,6 @@ One node held 360,000 series with 320 s of samples. CPU of the whole node in ms 
 | Latency rule, the median service | 504 | 1.8, 1.8, 1.8 | 1.2, 1.0, 1.0 |
 
 A series now takes about 130 ns, of which the cursors are 6% and the rest is PromQL's own work. A lone small query is mostly its confirmation of the map.
+
+Two smaller changes came with it, and were not timed alone. Series whose labels are in no file yet were 16% of queries' CPU at the peak, so their rows now keep their hash, and only the wanted labels are spelt.
+And a database flushes its samples once its epoch has ended, since other nodes read them for minutes yet.

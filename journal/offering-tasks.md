@@ -29,8 +29,23 @@ At first a node declined after 30 ms of any queue, and an owner above half of it
 ruined the incident: 24 nodes of one core used 21 cores at the peak, against 6.6 before standbys and offers, and made 900 GETs a second against 60. A smaller run had 17 declines for each query, and
 25 ms of CPU for each against 10. The likely cause is that a moved task misses the caches of files and results, which makes more nodes busy, which moves more tasks.
 
-Now a node declines only with three queries waiting for each core, after 500 ms of queueing. The owner is always asked first. Replicas come at 75%, and a node has at most two.
-The incident has yet to be run with these bounds. A benchmark of one metric, with cached results turned off, could not have shown the fault.
+The first cure was thresholds: a node declined only with three queries waiting for each core, after 500 ms of queueing. Replicas come at 75%, and a node has at most two.
+A benchmark of one metric, with cached results turned off, could not have shown the fault.
+
+## Moving only where it helps
+
+With those thresholds, three owners of one core stayed at 100% for 11 s after nine idle nodes had joined, and 79 queries failed. A node that holds nothing must be sent the unflushed records.
+For that the owner matches the labels, spells and compresses new series, and copies every chain, which is most of a plain query and several [hot ones](hot-selectors.md). So moving a task relieved nobody.
+
+- A task about the present now goes only to a follower. One about files may go to any node.
+- The offer carries the longest queue that its taker may have: a third of the owner's. If none takes it, the owner does, and not the least busy. So even load moves nothing.
+- A standby keeps lines and spans compressed. When a promoted node's searches spilled to its new standby, that had to unpack 250 MB, and its own spilled to a third. A standby that owns ranges now takes only PromQL.
+- With no spill to show it, an owner reports that its queries queue, and that earns it a replica.
+
+With 30 clients a node, two nodes then gave 1.78 and 1.70 times one node's answers on the hot metric. The price is that the owner keeps the longer queue: 2 to 3% of those queries were shed.
+
+Sending half of the selectors to the standby at all times was weighed, and not built. It would even out owners and idle standbys, and leave half of the caches warm at a promotion. It would cost GETs in calm hours.
+[dashboards-in-the-incident.md](dashboards-in-the-incident.md) has the runs.
 
 ## Wrong guesses
 
