@@ -36,6 +36,8 @@ On development builds from `7bbc1bbb` to `39813a86`:
 | `moving.py` | 15 cases | NaN, stale markers, histograms, pairs, odd text, 180 MB of long lines, a trace of 120,000 spans | Three finds. All cases hold with their fixes |
 | `rights.py` | 1 | Five changes of the file | Nothing |
 
+`treering-faults --scenario promotions` also held on `8812911d`, with seed 77 and 11 faults. `lost_volumes.py` raised one false alarm, over the bytes that a reply said it had read.
+
 **Not checked:** any timing, since the machine was overloaded; wrong clocks and cut links; a map that is rolled back beside an archive; spans' counts by the hour and span metrics;
 an import or export that is killed, rather than run in pieces; a certificate's reload.
 
@@ -43,7 +45,7 @@ an import or export that is killed, rather than run in pieces; a certificate's r
 
 | Find | Cure |
 | --- | --- |
-| If both copies of a volume were lost, no node could start, and the running ones did not store it again for up to an hour. Had they stopped meanwhile, the whole cluster could not be opened | It is put back within minutes |
+| If both copies of a volume were lost, no node could start, and the running ones did not store it again for up to an hour. Had they stopped meanwhile, the whole cluster could not be opened | It is put back, which took 60 s on `8fbae3a6` |
 | `/federate` spelled `温度` and `湿度` alike, and silently dropped one. Labels `a.b` and `a_b` on one series made the whole scrape invalid | Such names get Prometheus's `values` escaping. Using that for all would have spoiled OTLP's common dotted names |
 | An export that began where the last had ended replaced that hour's file, and so lost its earlier rows | A part's name has its times, and its replacement spans both runs' |
 | 1,500 lines of 120 kB stopped an import or export for good, since a page always had 5,000 | A page that fails is asked for at an eighth of the size |
@@ -61,8 +63,9 @@ None came from the random faults. All but the last came from reading the code fo
 | A hot selector ignores new series | At once |
 | A pattern is tested on too little text, or long traces are sought with too high a bound | At once |
 | Sets of ids rule every file out | Yes. A set is read only in a file of over 512 streams, so the script now has 600 |
-| Totals of lines, or counts of spans, ignore resends | **Not at first.** A quiet database merges a resend with its original. They were caught with `--quiet-after 1h`, resends amid the stream, and queries without exemplars. Only the last of the four runs had those |
+| Totals of lines, or counts of spans, ignore resends | **Not at first.** Probably a quiet database merges a resend with its original. They were caught with `--quiet-after 1h`, resends amid the stream, and queries without exemplars. Only the last of the four runs had those |
 | An epoch that is archived again keeps its cached results | **Not by the random faults,** whose readers ask again while it is awake. `lost_volumes.py` gained a step that catches it |
+| Counts of spans ignore deletions | **No.** Deleted traces are also taken out of a search's keys, which may be a second guard. That was not shown |
 | A promoted table answers before it is unpacked | **No,** but its callers unpack it too, so the plant may have changed nothing. `backlogs.py` is not shown to reach that moment |
 
 ## Tests that had changed

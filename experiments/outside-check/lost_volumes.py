@@ -65,8 +65,9 @@ def answers(cluster: Processes) -> dict[str, Any]:
         asked.append(("/api/v1/query", {"query": f"{own}[4h]", "time": times["end"]}))
         asked.append(("/api/v1/query_exemplars", times | {"query": own}))
         asked += [(f"/api/v1/{path}", times | {"match": own}) for path in ("series", "labels")]
+    # Tempo's `metrics` say what was read, which may change.
     return {
-        f"{tenant} {path} {more}": cluster.client(0, tenant).json(path, **more)
+        f"{tenant} {path} {more}": cluster.client(0, tenant).json(path, **more) | {"metrics": None}
         for tenant in ("shop", "shop|bank")
         for path, more in asked
     }
