@@ -60,6 +60,14 @@ So 275 ms holds 99.9% when steady, and a ramp needs 250. Larkspur's incident pas
 My first rule let writes stop other work for three quarters of all time. At five times capacity (`experiments/overload/goodput.py`) flushes then got 4 to 8 s of 30 where they had had 6 to 9, and on one node none ended in 55 s.
 In three runs of five the steady tenant's p99 was 7.6 to 13.6 s. Writes now earn their stops only while they leave a core free.
 
+| Goodput; the steady tenant's p99 in ms | One node on a core | Two nodes on a core |
+| --- | --- | --- |
+| No making way | 75%; 1,660. 85%; 854 | 82%; 2,810. 81%; 9,990. 83%; 14,600 |
+| The first rule | 77%; 535. 75%; 7,590. 74%; 534 | 62%; 13,600. 85%; 9,070 |
+| **The second** | 96%; 573. 92%; 543 | 110%; 655 |
+
+The capacity is an estimate, and the machine was quieter for the last row, and for the last run of the first. So compare those two. **The target of 500 ms is missed.** The runs of the incident above used the first rule.
+
 ## Smaller changes, with no gain shown
 
 - Each slot woke about twenty tasks of each database. It now wakes only the followers, and the others 256 times between flushes. Not measured alone.
