@@ -3,22 +3,22 @@
 **Problem.** 480 processes had never settled. Evictions, moves and candidates [had since been bounded](placement.md#480-writers), but only in tests of the planner.
 
 `experiments/many-nodes/writers.py` starts 120 nodes in three zones, grows them to 480, cuts over to 1,920 ranges, kills the coordinator's zone, and stops all but 120. Four of the nodes take about seven writes a second, each of which reaches nearly every owner.
-Every answer is checked, and every sample is audited. These are single runs of 480 processes on 16 cores, so each node had a thirtieth of a core. Both audits were exact.
+Every answer is checked, and every sample is audited. These are single runs of 480 processes on 16 cores, so each node had a thirtieth of a core. All three audits were exact.
 
-| Longest write | First run | With relays, and the fix below | In the simulation, which has no CPU time |
-| --- | --- | --- | --- |
-| Growing to 480 | 126 s | 1.35 s | 0.40 s |
-| The cutover | None was acknowledged | 3.3 s | 0.40 s |
-| Steady | None was acknowledged | 0.56 s, with a p99 of 0.45 | |
-| 160 nodes killed | None was acknowledged | 6.6 s | 0.62 s |
-| 200 more stop at once | Not settled in 50 s | 29.5 s, and two queries failed | 0.40 s |
-| Open files of the median node | 937 | 326 | |
+| Longest write | First run | With relays, and the fix below | With relays that join news | In the simulation, which has no CPU time |
+| --- | --- | --- | --- | --- |
+| Growing to 480 | 126 s | 1.35 s | 0.43 s | 0.40 s |
+| The cutover | None was acknowledged | 3.3 s | 1.6 s | 0.40 s |
+| Steady | None was acknowledged | 0.56 s, with a p99 of 0.45 | 0.42 s | |
+| 160 nodes killed | None was acknowledged | 6.6 s | 1.2 s | 0.62 s |
+| 200 more stop at once | Not settled in 50 s | 29.5 s, and two queries failed | **18.7 s** | 0.40 s |
+| Open files of the median node | 937 | 326 | 266 | |
 
-The second run also started 16 processes a second, where the first started 360 at once. So the two columns do not show the relays' gain alone.
+The second run also started 16 processes a second, where the first started 360 at once. The third also has quicker promotions and other work on placement. So the columns do not show the relays' gain alone.
 
 **News of a takeover went to every member.** Each promotion and each handoff of one database called all 480. The starts starved the cores, standbys took over by mistake, and each opened 480 connections, which starved them further.
 Now a cluster of over 64 tells one member of each 64, in its own zone, which tells the rest. That left the number of messages as it was: 1,600 handoffs times 320 members, when the cluster shrinks. So a relay now also joins what it hears within 200 ms.
-That has run only in the simulation.
+Shrinking still misses by far on processes, and not in the simulation. The likely cause is that all those handoffs share 16 cores. It has not been profiled.
 
 **One database took no writes for 126 s.** Its standby had hung up in the middle of a handoff and then failed, and the owner told nobody that it had stopped. An owner now reports that.
 
