@@ -34,8 +34,6 @@ const TELLING_SHARE: u64 = 64;
 /// An epoch with a bloated database is replaced by one of the same size. Seldom, because the
 /// series may all be active, and each epoch adds requests to long queries.
 const RENEW_AFTER: Duration = Duration::from_secs(6 * 3600);
-/// Longer than a cold start or a surge, in which a cutover would only hold every live series twice.
-const BLOATED_FOR: Duration = Duration::from_secs(900);
 
 /// Remembers how long the number of writers, and the newest epoch's loads, have held.
 #[derive(Default)]
@@ -45,7 +43,6 @@ pub(super) struct Scaler {
     loaded: Streak,
     uneven: Streak,
     overloaded: Streak,
-    bloated: Streak,
 }
 
 impl Scaler {
@@ -80,9 +77,7 @@ impl Scaler {
         let owned =
             map.databases_of(index).filter_map(|d| Some((d.id, d.holding.leases().next()?)));
         let mut reports = owned.filter_map(|(id, lease)| roster.report(id, lease));
-        let is_bloated = reports.any(|report| report.is_bloated);
-        let is_worn =
-            self.bloated.has_lasted(is_bloated, BLOATED_FOR, now) && has_lasted(RENEW_AFTER);
+        let is_worn = has_lasted(RENEW_AFTER) && reports.any(|report| report.is_bloated);
         drop(reports);
         let is_damaged = has_begun && roster.requests.damaged_epoch == Some(last.id);
 

@@ -198,11 +198,12 @@ impl Writer {
     }
 
     pub fn lease_reports(&self) -> Vec<LeaseReport> {
-        // Flushes leave a third of the budget in use, between the databases of one epoch.
+        // A cutover holds live series twice, so one large range is no reason for it.
         let tenures = self.all_tenures();
         let newest = tenures.last().map(|tenure| tenure.target.database.epoch);
-        let share = tenures.iter().filter(|own| Some(own.target.database.epoch) == newest).count();
-        let bloated_from = self.cx.config.memory_bytes / 3 / share.max(1) as u64;
+        let current = tenures.iter().filter(|own| Some(own.target.database.epoch) == newest);
+        let resident = current.filter_map(|own| Some(own.database()?.resident_bytes()));
+        let is_bloated = resident.sum::<u64>() >= self.cx.config.memory_bytes / 2;
         let report = |tenure: &Arc<Tenure>| LeaseReport {
             target: tenure.target,
             progress: tenure.progress(),
@@ -213,7 +214,7 @@ impl Writer {
             is_loading: tenure.is_opening(),
             cannot_sleep: tenure.database().is_some_and(|own| own.cannot_sleep()),
             resident_share: tenure.lasting_bytes() as f32 / self.cx.config.memory_bytes as f32,
-            is_bloated: tenure.database().is_some_and(|own| own.resident_bytes() >= bloated_from),
+            is_bloated,
         };
         tenures.iter().map(report).collect()
     }

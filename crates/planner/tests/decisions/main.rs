@@ -199,18 +199,6 @@ fn a_command_opens_one_epoch_at_the_horizon_which_is_cut_by_the_gateways_keys() 
     );
 }
 
-#[test]
-fn memory_that_flushes_leave_opens_an_epoch_only_once_it_has_outlasted_a_cold_start() {
-    let bloat = |_: &Map, beat: &mut Heartbeat| {
-        beat.leases.iter_mut().for_each(|own| own.is_bloated = true)
-    };
-    let mut bench = Bench::adjusted(2, bloat);
-    bench.run(seconds(880));
-    assert_eq!(bench.map().epochs.len(), 1);
-    bench.run(seconds(30));
-    assert_eq!(bench.map().epochs.len(), 2);
-}
-
 /// What must hold from any map to the next, whatever has been reported.
 fn check_step((old_at, old): &(Duration, Map), (new_at, new): &(Duration, Map)) {
     assert!(*new_at >= *old_at + MAP_WRITE_GAP);
