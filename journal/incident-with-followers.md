@@ -22,4 +22,4 @@ The first guess was a storm of replicas: they were added at 40% of a node's CPU,
 - Queries took 25 ms each, against about 10 in an earlier run on two nodes, and each was declined 17 times. A task that moves probably misses the result cache and shared scans, whose keys include its set of keys.
 - Following took a fifth of all CPU, much of it in zstd and LZ4.
 
-15cc624d moves a task only from a queue that has lasted, and bounds replicas. **It has not been measured.** It does nothing about what a standby costs: [cheap-standbys.md](cheap-standbys.md) does.
+15cc624d moves a task only from a queue that has lasted, and bounds replicas. [Later runs](full-size-on-one-machine.md) took 8 to 9 cores at the peak. It does nothing about what a standby costs: [cheap-standbys.md](cheap-standbys.md) does.
