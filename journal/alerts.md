@@ -68,7 +68,7 @@ The outside check, with a real Alertmanager: 10 minutes, `--nodes 3 --rate 2`, u
 
 | | Seed 3 | Seed 4 | Seed 7391 |
 | --- | --- | --- | --- |
-| 0.4.0, from [its last runs](bug-ended-alerts-linger-after-outage.md) | 72 s | 78 s | 96 s, and **104 s** |
+| 0.4.0, from [its last runs](bugs/ended-alerts-linger-after-outage.md) | 72 s | 78 s | 96 s, and **104 s** |
 | Now | 66 s | 60 s | 56 s |
 
 `experiments/rules/many_tenants.py` has 29,070 rules a minute in 1,000 tenants, on three nodes with no senders. The two release builds ran once, side by side, on a busy machine. An earlier run of 0.4.0 took 0.49 cores.

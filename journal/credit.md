@@ -2,7 +2,7 @@
 
 **Problem.** Stress made each record dearer, so an overload fed itself. A part that had waited 750 ms was refused after its request had been decoded, and was offered again every 100 ms.
 A handoff, a time-out or a few second trips each switched off joining. A window, brakes and a throttle then tried to undo the harm, with a dozen timers between them. 24 nodes on one core
-[stored nothing](bug-collapse-short-of-cores.md), and a tenant within its share fell 33 s behind another's surge.
+[stored nothing](bugs/collapse-short-of-cores.md), and a tenant within its share fell 33 s behind another's surge.
 
 ## What was built
 
@@ -60,7 +60,7 @@ Two real nodes on one core, at five times a capacity that was estimated and not 
 - **That digests could replace the gateway's receipts.** Those serve databases that go dormant between attempts, which have no owner to remember anything.
 - **That the kernel's time-out could replace the ping of a silent connection.** It cannot see past a proxy. The ping stays, and replaces a connection after 5 s, not 0.8 s.
 
-Lines and spans are still forgotten at a flush, since [a resend must outlast a lost file](bug-resend-after-lost-file-skipped.md) and costs no more than a first attempt. A rule's results have no digest: the same bytes may revise a later result.
+Lines and spans are still forgotten at a flush, since [a resend must outlast a lost file](bugs/resend-after-lost-file-skipped.md) and costs no more than a first attempt. A rule's results have no digest: the same bytes may revise a later result.
 
 ## The timetable
 

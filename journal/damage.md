@@ -30,7 +30,7 @@ times. A node now hedges 16 requests at once, which is plenty for stragglers. Th
 **The last slots.** A missing slot among the last 8 of an open log looked like one that never landed. The header has no spare field, and
 a new version would stop a rolling upgrade, but no reader looks past the sections. So a trailer says what was stored when the slot left.
 It is read only when a listing has a gap, with the header, since a line in an old slot could otherwise pass for one. The last slot, and
-those in flight with it, were undetectable until [a log's end was noted outside it](bug-last-slot-lost-unnoticed.md).
+those in flight with it, were undetectable until [a log's end was noted outside it](bugs/last-slot-lost-unnoticed.md).
 
 ## Writing beside damage
 
@@ -97,7 +97,7 @@ has bytes, so that a restored slot cannot collide with a new series.
 
 The named cases each lose one chosen object. Two checks now lose, cut short or roll back one or two at random, under load, while a node
 is killed, paused or stopped, and then restore them. Neither touches a log's last slots, for which
-[nothing may vouch](bug-last-slot-lost-unnoticed.md), nor runs `accept-loss`.
+[nothing may vouch](bugs/last-slot-lost-unnoticed.md), nor runs `accept-loss`.
 
 | Check | Ran | Found |
 | --- | --- | --- |

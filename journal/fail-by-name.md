@@ -3,9 +3,9 @@
 **Problem.** Two rules for a damaged bucket were guesses, and each could lose an acknowledged record with no error. Both had expected failures in the tests.
 
 - A log that had lost its end was taken to be whole once it had gained no slot for a minute. A copy that paused for longer left answers short
-  ([the bug](bug-gap-closes-during-restore.md)).
+  ([the bug](bugs/gap-closes-during-restore.md)).
 - A sample that only a lost slot or file could contradict was taken to be new. Once the object was back it hid that sample
-  ([the bug](bug-conflict-with-lost-file-acknowledged.md)).
+  ([the bug](bugs/conflict-with-lost-file-acknowledged.md)).
 
 Both files say that no fix is possible, since two histories leave the same bucket. That proves only that the system cannot choose between them.
 It can refuse to choose. Each guess had also grown its own patches: an hour of watching for the first, and for the second a copy of each gap's readable samples in memory,

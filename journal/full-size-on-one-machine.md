@@ -44,7 +44,7 @@ Three nodes of two cores grow to twelve. The script had no cutover when 4bef4bdb
 | Query p99, s | 1.2, 1.2 | 3.3, 3.0, 2.8 |
 | The same at the peak, with no fault | 0.25, 0.23 | 0.25, 0.23, 0.23 |
 | Failed queries | 0, 0 | 394, 64, 8 |
-| Wrong answers | 0, 0 | 0, 0, [1](bug-one-wrong-dashboard-in-a-surge.md) |
+| Wrong answers | 0, 0 | 0, 0, [1](bugs/one-wrong-dashboard-in-a-surge.md) |
 | Cores before the surge; at the peak | 1.2, 1.0; 5.4, 5.8 | 2.1, 1.6, 1.9; 6.5, 6.2, 6.1 |
 
 **Queries during the faults got worse,** from 1.3 to 1.9 s to 2.1 to 4.6 s. Whether the cutover or the code did that is not known. `RANGES=0` would tell.

@@ -17,7 +17,7 @@ replica as soon as that is back, so an outage costs two switches instead of one.
 at least half an interval apart, so that a clock error smaller than that cannot make a counter go back.
 
 A stale marker is hidden until the other replica's next sample is due. Else it would end the series at the live edge, whenever one
-replica lost its target just before the other's next scrape arrived. After that, [what came next decides](bug-ha-label-change-overlaps.md).
+replica lost its target just before the other's next scrape arrived. After that, [what came next decides](bugs/ha-label-change-overlaps.md).
 
 A test reads 300 random ranges of three replicas with random outages, and compares each with the whole.
 

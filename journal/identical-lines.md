@@ -1,6 +1,6 @@
 # Identical lines of whole seconds count from a hash of their request
 
-Later seconds are now hashed too: see [the loss that this rule left](bug-whole-second-late-line.md).
+Later seconds are now hashed too: see [the loss that this rule left](bugs/whole-second-late-line.md).
 
 **Problem.** A line's identity had its place among identical lines *in its request*. An access log dated to the second has many
 identical lines, and a batch ends in the middle of a second. The next batch counted from zero again and looked like a resend: of

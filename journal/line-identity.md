@@ -25,7 +25,7 @@ The rules for clocks stay too, for senders with no position. They only move the 
 | Option | Verdict |
 | --- | --- |
 | Count on across one connection | Behind a pooling proxy or a collector, a restart keeps the connection, and the resend doubles. Nodes also end connections after 20 to 40 s |
-| Keep every line that begins a request and ended another | [Tried before](bug-identical-lines-merged.md): a file of 12 lines that was read again counted 13 |
+| Keep every line that begins a request and ended another | [Tried before](bugs/identical-lines-merged.md): a file of 12 lines that was read again counted 13 |
 | Name it from the gateway's memory of the connection | Misses every edge that changes its connection or node |
 | **Name it from the writer's memory of the stream** | Chosen. Nothing stored depends on that memory, so losing it costs only the notice |
 

@@ -4,7 +4,7 @@
 send equal deltas that are no resends. With no fault at all, 0.4.0 read 30 of 46 acknowledged orders. Its cure, `part_replicas`, guessed that an export which lost any claim was
 another replica's, and then knew each delta by its whole export. So a resend that was cut or joined counted again: 62 for 36, and 135 for 78, where 0.3.0 had been right.
 
-[The old proof](bug-aligned-deltas-merge.md) that no fix is possible shows that two histories have the same bytes. It assumes that those bytes must be accepted.
+[The old proof](bugs/aligned-deltas-merge.md) that no fix is possible shows that two histories have the same bytes. It assumes that those bytes must be accepted.
 
 ## Options
 
@@ -29,7 +29,7 @@ kept by service, with room of their own, so that 100 refused services push out n
 
 ## A delta is its whole point
 
-The fingerprint had only the interval and the value, or the count and sum. Histograms that differed in their buckets [took one millisecond and conflicted](bug-delta-histograms-share-a-fingerprint.md).
+The fingerprint had only the interval and the value, or the count and sum. Histograms that differed in their buckets [took one millisecond and conflicted](bugs/delta-histograms-share-a-fingerprint.md).
 The earlier fix was undone because it doubled resends across an upgrade. With the identity switch it is simple: a point dated before the switch has the old fingerprint.
 
 The new one also covers how the stream was spelled. Spellings now [share a series](otlp-names.md), so without that a delta of 1 for `a.b` would hide one for `a_b`. It leaves out the attributes that only
@@ -53,7 +53,7 @@ On real nodes, 0.4.0 or 0.3.0 stored deltas and was killed. All were sent again 
 
 ## Claims that are deleted apart from their values
 
-[The bug](bug-delta-claims-go-apart-from-values.md) needs two deltas in one millisecond, then `accept-loss` or a raised retention, and then a resend in the other order. Its proof stands: once a claim is gone,
+[The bug](bugs/delta-claims-go-apart-from-values.md) needs two deltas in one millisecond, then `accept-loss` or a raised retention, and then a resend in the other order. Its proof stands: once a claim is gone,
 nothing that is left says whose the stored value is. But the database knows when it deletes samples, so it can refuse to guess.
 
 | Option | Verdict |

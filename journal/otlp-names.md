@@ -18,7 +18,7 @@ The table had also grown three levels of keys, backups, a cache, and a way for o
 | Option | Verdict |
 | --- | --- |
 | A table of first spellings | 0.4.0 |
-| A table for each instance | [Built earlier](bug-spellings-mark-ordinary-streams.md): it doubled a new pod's latency, and filled up |
+| A table for each instance | [Built earlier](bugs/spellings-mark-ordinary-streams.md): it doubled a new pod's latency, and filled up |
 | A hidden label with the spelling, shown only where series collide | A respelling still starts a new series, and labels would depend on a query's range |
 | **One series, as in Prometheus, and a refusal where one export has both** | Built |
 

@@ -60,7 +60,7 @@ Prometheus keeps only `job` and `instance` of a resource. Two pods with no `serv
 Names can collide too: `a.b` and `a_b`, or `1` and `"1"`. Both spellings are common, so neither can always be marked without breaking the usual
 dashboards. A gateway can only see a collision inside one request, which is where an SDK puts all its streams. Marking only the later
 stream would swap the two whenever the SDK's order changes, so the request was decoded again and all of them were marked.
-That made labels depend on batching, so [the bucket now remembers spellings](bug-stream-id-counts-twice.md).
+That made labels depend on batching, so [the bucket now remembers spellings](bugs/stream-id-counts-twice.md).
 Letters of other scripts used to become `_`, so `cpu.温度` and `cpu.湿度` were one metric. Both query languages can name them, so they stay.
 
 ## `target_info`

@@ -279,7 +279,7 @@ As a control, the last release ran `minority` with the `access-log` and `sources
 | None | A simulated slow log had been halved, from 3 s a read, after a two-round replay failed it. | Restored. A short log is now read in one round. |
 | 41029, 42014 | Under frozen clocks, nodes with a few megabytes of data reached 870 MiB, and one aborted when it could not start a thread. | The check's fault. The first guess, uncharged memory for reading files, was wrong. Rust waits on a futex until an absolute time, which the kernel saw as past, so idle blocking threads ended at once and were replaced: one node had 8,025. With the deadline shifted too, the same seeds pass, with about 120 threads and 202 MiB. |
 | 41013 | Reads on all nodes waited up to 1.9 s, of 2 s allowed, while one node replayed six databases in a rolling restart. | Open. The first guess, a leaving coordinator, was wrong. |
-| 41002 | A writer that woke from a long pause logged that a file of labels was lost. Its heir had compacted it. | No answer was affected. [Fixed](bug-paused-owner-reports-false-loss.md). |
+| 41002 | A writer that woke from a long pause logged that a file of labels was lost. Its heir had compacted it. | No answer was affected. [Fixed](bugs/paused-owner-reports-false-loss.md). |
 
 Some tests were dropped or loosened on the way, and have since been [put back](weakened-tests.md).
 
@@ -355,11 +355,11 @@ replace it. A further run of 42014 with the faulty clock, made to count threads,
 | A restored slot's sample lost to a later, conflicting value | `damage` 3 | Fixed |
 | A lost file of labels made queries blame a sound slot | `loss` 3 | Fixed |
 | An HA pair's gauge lost its second replica's samples | 43001 | Fixed |
-| An alert that fired in an outage was left to lapse | `alerts` 1 | [Open](bug-unstored-alert-never-resolved.md), and excused. One run showed the like of an alert that fired 2 s before the outage, and whose evaluator was then paused. |
+| An alert that fired in an outage was left to lapse | `alerts` 1 | [Open](bugs/unstored-alert-never-resolved.md), and excused. One run showed the like of an alert that fired 2 s before the outage, and whose evaluator was then paused. |
 | New samples of HA pairs fail by name after a loss, as do new traces beside lost manifests | `damage` 2 and 4 | Open, and excused |
 | A line that falls on a whole second doubles if gateways of both versions take it | `rolling-upgrade` 1 | Open, and excused |
 | After an outage of 260 s, renames and kills, five ended alerts fired on for 4 to 5 minutes | `alerts` 2, 10 minutes | **Open**, and not excused. No firing alert was dropped. |
-| A restored spare's horizon was 222 s ahead, where the check allowed 200 | `damage` 4 and 7 | Excused at first, but it was [a bug](bug-late-cure-lifts-horizon-too-far.md). |
+| A restored spare's horizon was 222 s ahead, where the check allowed 200 | `damage` 4 and 7 | Excused at first, but it was [a bug](bugs/late-cure-lifts-horizon-too-far.md). |
 
 Run 43001 was repeated on one machine, as `mixed` for 630 s with a retention of 10 minutes and every probe but `rule`. On `7f98c05` every promise held, in 37,477
 acknowledged records and 30,032 answers of probes. That fits the guess that 43001's probes had outlasted their retention. Its own history was not judged again.
@@ -385,7 +385,7 @@ These runs of `damage` are of `4605b18`, unless another commit is named. Every p
 | 7105 | The map and its spare | Built in | Narrowed | 6 |
 | 7106 | The map, its spare, manifests, a slot and a log | MinIO | Narrowed | 5 |
 | 7107 | Slots, a log and a file | Built in | Narrowed | 4 |
-| 7108 | Rules. **Failed**, since [`fsck` did not read them](bug-fsck-misses-damaged-rules.md). It passes on `e6d9d15` | Built in | Narrowed | 6 |
+| 7108 | Rules. **Failed**, since [`fsck` did not read them](bugs/fsck-misses-damaged-rules.md). It passes on `e6d9d15` | Built in | Narrowed | 6 |
 | 7109 | Those of `loss` | MinIO | Narrowed | 3 |
 | 7110 | All, on `e6d9d15` | Built in | Narrowed | 5 |
 
@@ -403,19 +403,19 @@ All are of release builds but the last. A seed fixes the faults but not their ti
 
 | Scenario | Seed | Commit | Rounds | Result |
 | --- | --- | --- | --- | --- |
-| `damage`, with rules and traces | 8101 | `1f9c913` | 8 | **Failed:** [a hole in recorded series](bug-damage-leaves-hole-in-recorded-series.md) |
+| `damage`, with rules and traces | 8101 | `1f9c913` | 8 | **Failed:** [a hole in recorded series](bugs/damage-leaves-hole-in-recorded-series.md) |
 | The same | 8101 | `5e22431` | 7 | Every promise held |
 | `damage` of the map, manifests, slots, logs and files, on MinIO | 8103 | `1f9c913` | 4 | Every promise held |
 | `loss` on MinIO | 8104 | `1f9c913` | 3 | Every promise held |
 | `upgrade` from c2538e2 | 8106 | `1f9c913` | | Every promise held |
 | `upgrade` from d01889f | 8105 | `1f9c913` | | **Failed,** as below |
 | `rolling-upgrade` from d01889f | 8107 | `1f9c913` | | Every promise held |
-| `damage`, with rules and traces | 8102 | `5e22431` | | **Failed:** [`fsck` gave half a name](bug-fsck-names-file-without-folder.md) |
+| `damage`, with rules and traces | 8102 | `5e22431` | | **Failed:** [`fsck` gave half a name](bugs/fsck-names-file-without-folder.md) |
 | The same | 8102 | `5e22431` and later fixes, with that one | 7 | Every promise held |
 
 `upgrade` took the old release to be of format 1, whose lines never count again. d01889f itself counted whole-second lines again that were resent in other batches, from 25 s before the upgrade.
 The same history was judged again with the rule that `rolling-upgrade` has for that release, and every promise held. Both old binaries give the version 0.2.0, so the check cannot tell them apart by that.
-It [now goes by the map's format](bug-upgrade-check-assumes-format-1.md).
+It [now goes by the map's format](bugs/upgrade-check-assumes-format-1.md).
 
 ## Every scenario on one commit
 
@@ -444,8 +444,8 @@ The same 18 runs on `10ca321`, with seeds 91001 to 91018, seven at once on nine 
 
 | Seed | Failure | Cause |
 | --- | --- | --- |
-| 91001, `mixed` at `--rate 10` | 771 probes were never accepted. For 5 minutes next to nothing was stored, and openings took up to 43 s. No answer was wrong. | It shared four cores with two other runs: [the collapse](bug-collapse-short-of-cores.md) |
-| 91011, `rolling-upgrade` | One line counted twice | [Two new gateways and an old node](bug-rolling-upgrade-doubles-lines.md), which is wider than we had thought |
+| 91001, `mixed` at `--rate 10` | 771 probes were never accepted. For 5 minutes next to nothing was stored, and openings took up to 43 s. No answer was wrong. | It shared four cores with two other runs: [the collapse](bugs/collapse-short-of-cores.md) |
+| 91011, `rolling-upgrade` | One line counted twice | [Two new gateways and an old node](bugs/rolling-upgrade-doubles-lines.md), which is wider than we had thought |
 
 Seed 91001 was run again only to find its cause. It held on seven cores and on two (`c937381`), and on two with `7e53e9c`. On one core both `1819f0c` and `7e53e9c` collapsed in the same way, with
 1,950 and 2,067 probes never accepted when the runs were stopped. So the fixes between those commits did not cause it.

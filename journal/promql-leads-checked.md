@@ -11,4 +11,4 @@ of a bucket in use, and an earlier addition may have made that bucket wider. Wit
 and one with a threshold of 0.3, the threshold becomes 0.5 in that order, and 0.324 if the third comes second. `KahanAdd` has the same steps in the same order, so
 Prometheus's answer depends on its order of series in the same way. Count and sum are equal, and each result is a true histogram of the observations.
 
-Here the order was that of the shards. [That is fixed](bug-histogram-sum-depends-on-order.md), though the answer is still not always Prometheus's.
+Here the order was that of the shards. [That is fixed](bugs/histogram-sum-depends-on-order.md), though the answer is still not always Prometheus's.

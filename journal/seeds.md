@@ -2,7 +2,7 @@
 
 **Problem.** [Introductions](introductions.md) kept a cutover from making every series new, but they went the long way: an owner named series in its replies, and gateways sent their labels on.
 That put work on every write in the two minutes before a cutover, and missed series that had no sample then. They also had to fit under the tenant's limit. So there were a pace, three rounds and a
-rank of seniors to decide who was left out, and [established series were still refused](bug-slow-series-refused-after-cutover.md).
+rank of seniors to decide who was left out, and [established series were still refused](bugs/slow-series-refused-after-cutover.md).
 
 ## How series get there
 

@@ -3,8 +3,8 @@
 **Problem.** Settings followed [most of an electorate that the map remembered](settings.md). A node has no identity but its address, so nothing
 could tell a replacement from a third node, or a lone replacement from a lone mistake. Each outside test found one more such case, and each got a rule:
 half of the nodes, addresses under ten minutes old, an electorate that shrinks, and a floor that was held while flags that had not won asked for more.
-Two known issues remained: [a single new node's longer retention was ignored](bug-replaced-nodes-never-raise-retention.md), which is the ordinary way to
-replace a node, and [a node could vote twice](bug-restarted-node-votes-twice.md).
+Two known issues remained: [a single new node's longer retention was ignored](bugs/replaced-nodes-never-raise-retention.md), which is the ordinary way to
+replace a node, and [a node could vote twice](bugs/restarted-node-votes-twice.md).
 
 | Option | Verdict |
 | --- | --- |

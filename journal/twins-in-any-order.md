@@ -12,7 +12,7 @@ overtaken, began with an older line, or came after a takeover or two flushes. A 
 | `[x]` and `[x]` | The log is `x x` | The first reply was lost | Counts once, in silence |
 | `[a, x]` and `[x]` | The log is `a x x` | A collector retries a part of its batch | Counts once, and is named |
 
-No server can count the first row rightly in both histories: see [what happened when both were kept](bug-identical-lines-merged.md). But it can always *name* it. A stream's lines in a
+No server can count the first row rightly in both histories: see [what happened when both were kept](bugs/identical-lines-merged.md). But it can always *name* it. A stream's lines in a
 request reach a database together, so if some are stored and others are not, the request is no unchanged resend. That needs only the stored lines.
 
 The second row cannot be named without naming every retry. The third differs from a retry of `[x]` after `[a]`, `[x]` only in where the earlier requests were cut.

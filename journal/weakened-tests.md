@@ -13,7 +13,7 @@ Each was compared with c2538e2, and put back where the code allows.
 | Requests of a search of lines | 4 again for a whole id and for an absent word. A part of an id takes 5, since it also passes the filter of one block that lacks it. |
 | Bytes of a search of late spans | Bounded again, by 3 requests and 4,500 bytes. It takes 4,139. The old 2,000 cannot hold: format 2 keeps trace ids in a table, and a page of 2,048 is read. |
 | The outside check's short pause | Stays at 0.7 to 2.4 s, which takes in the old 1.2 to 2.4 s. It begins where heirs start to read, which was at 1.1 s and is at 0.7 s. |
-| The log's tick | Unchanged. It was near its bound because of [a bug](bug-tick-probe-makes-writes-late.md). |
+| The log's tick | Unchanged. It was near its bound because of [a bug](bugs/tick-probe-makes-writes-late.md). |
 
 ## Names that were gone
 
@@ -23,7 +23,7 @@ These are written again:
 | --- | --- |
 | `fsck_finds_a_sound_slot_whose_records_belong_to_another_database` | A slot now names its log, so the test moves a range's boundary. The message is the same. |
 | `an_emptied_slot_is_named_when_only_some_signals_are_replayed` | Only that signal's queries must fail. The gap closes within 165 s of the restore, since 160 are promised, and not 15. |
-| `a_refused_charge_crowds_out_nobody_and_an_unsent_reply_does` | None. It first had a larger reply, which hid [a bug](bug-large-queries-pass-their-share.md). |
+| `a_refused_charge_crowds_out_nobody_and_an_unsent_reply_does` | None. It first had a larger reply, which hid [a bug](bugs/large-queries-pass-their-share.md). |
 | `work_that_counts_nothing_more_is_stopped_when_the_headroom_runs_out` | |
 | `in_a_storm_some_heavy_queries_finish_and_every_modest_one` | Modest is up to a 32nd of the memory, which is today's rule. It was a tenth. It runs whole queries, so that it can again check that each refusal is transient. |
 | `a_query_that_cannot_fit_alone_is_told_of_its_limit`, `shards_that_fit_one_after_another_succeed` | The shards run in turn. The queue that made them do so is gone, with its waits: a node now gets one task for all its keys. |
@@ -79,9 +79,9 @@ A second reader, who wrote none of them, compared every test and checker that ch
 | The model `horizon` | A seal in place of the wait | Stricter: it allows every earlier order, and still fails without the safeguard. |
 | The outside check of alerts | No excuse for unstored alerts, and overlapping faults count once | Stricter |
 | The outside check of the map | Epochs, tokens and the horizon are compared across a restore, and only a spare lifts the horizon | Stricter |
-| The outside check of conflicts | Excused only after a takeover without an object that may hold the first value | Stricter, and stricter than [the open bug](bug-conflict-with-lost-file-acknowledged.md), which also covers a gap's later slots. |
+| The outside check of conflicts | Excused only after a takeover without an object that may hold the first value | Stricter, and stricter than [the open bug](bugs/conflict-with-lost-file-acknowledged.md), which also covers a gap's later slots. |
 | The outside check's choice of slots | Unchanged: it spares a log's last 8 for 11 s | Looser than the manual, which now says 3 s. `so_is_the_loss_of_a_busy_logs_last_three_seconds` covers that in simulation. |
-| `one_sample_each_of_many_series_…`, on a real node | Replaced by `sim::memory` | It was wrong: its series could not fit. The successor bounds each write by 20 s and audits, but with the toy engine, so **no test shows [that fix](bug-sparse-samples-stall-writer.md) on real series.** |
+| `one_sample_each_of_many_series_…`, on a real node | Replaced by `sim::memory` | It was wrong: its series could not fit. The successor bounds each write by 20 s and audits, but with the toy engine, so **no test shows [that fix](bugs/sparse-samples-stall-writer.md) on real series.** |
 | `a_flood_of_either_kind_spares_the_other_and_the_newest` | 46 to 50 connections that await a reply may stay, not 10 to 15 | Looser by design, and exact for the manual's two fifths. The other kind's bound is tighter, and an end-to-end test holds the node to `--memory`. |
 | A backlog beside a flood | Expected to fail, since its fix was undone | The same inputs. It is a known issue. |
 | `removing_any_safeguard_breaks_a_promise` | The manifest's token went to `sim::fencing` | Stricter for the token: all 8 seeds must lose a record without it, and none with it. Weaker for the random simulation, which is no longer shown to notice. The scenario also removes the look for lost claims and the spare, each of which would hide the loss. |
@@ -112,7 +112,7 @@ Ten more readers compared the tests that changed after `7e53e9c`, by reading onl
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| The outside check's `upgrade` from 0.3.0 | Judges lines [by the old binary's format](bug-upgrade-check-assumes-format-1.md) | Looser for format 2, and rightly: whole-second lines that are batched anew may count again, as in one version. As strict for format 1 and for a rolling upgrade. |
+| The outside check's `upgrade` from 0.3.0 | Judges lines [by the old binary's format](bugs/upgrade-check-assumes-format-1.md) | Looser for format 2, and rightly: whole-second lines that are batched anew may count again, as in one version. As strict for format 1 and for a rolling upgrade. |
 | PromQL's `quantile` in little memory | Was expected to fail | Stricter, though it drops its control with `max` |
-| `a_rule_waits_for_the_one_that_it_reads_and_both_are_made_up` | Expected to fail, without its check of the error's text, since [its fix was undone](bug-edits-falsify-late-samples.md) | **Weaker.** It is a known issue, and no test checks that text now. |
+| `a_rule_waits_for_the_one_that_it_reads_and_both_are_made_up` | Expected to fail, without its check of the error's text, since [its fix was undone](bugs/edits-falsify-late-samples.md) | **Weaker.** It is a known issue, and no test checks that text now. |
 | An aggregation of relabelled series | Its expected failure has a harder query | Stricter: the old query must pass. |

@@ -1,0 +1,29 @@
+# Whole-second lines that are resent in other batches count twice (no fix, apart from two cases)
+
+**Found by** the project's outside check, and shown again by the outside test of the core: six lines over three seconds, sent whole and
+then in two requests.
+
+**No fix is possible** without losing lines:
+
+| | One history | Another |
+| --- | --- | --- |
+| Logs | One process logs six lines | Two replicas with the same labels log the same six |
+| Requests | All six. The reply is lost, so it sends two and then four | One sends all six. The other sends two and then four |
+| Right count | 6 | 12 |
+
+The bytes are the same. A line that was sent once is never lost, so this counts 12, and the script still fails. Two or more lines of a fine clock
+on `.000`, with no other line of their stream in the request, are the same case. d01889f guessed "resend" for all but the first seconds, which is what
+[lost an access log's lines](whole-second-late-line.md).
+
+**Fixed where the request tells.**
+
+- A line with an `observed_timestamp` finer than a millisecond has no twin, [unless lines share one](shared-observed-time-loses-lines.md), so it counts once however it is batched. The Collector's file
+  receiver sets one. The test's 60 lines, sent in four batchings, counted 172 before.
+- An unchanged resend across the upgrade from c2538e2 counted twice, since that release stored every line under origin 0. That is now an alias
+  of every origin written. The outside check's probes had been moved a millisecond off the second to avoid this, and are back on it. In the second of that
+  upgrade, an old line may swallow a new twin, as it did at every batch's edge in that release.
+
+**Tests.** In `crates/logs/tests/repeats`: `whole_seconds_that_were_finely_observed_count_once_however_they_are_split` and
+`an_unchanged_resend_counts_once_across_an_upgrade_in_either_order`. `known_issue_whole_seconds_that_are_batched_anew_count_once` is expected to fail.
+
+**Ended** for lines with [a position or a key](../line-identity.md). Without either, this is a stated rule.
