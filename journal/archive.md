@@ -1,7 +1,7 @@
 # Old epochs leave the stored map, and stay in memory
 
 **Problem.** An autoscaler makes two epochs a day, so 13 months leave 96,000 databases. All were in the map, and a query with no metric name read every manifest.
-[The manual](../docs/protocol.md#the-archive) has the result.
+[The manual](../docs/internals/protocol.md#the-archive) has the result.
 
 ## Options
 

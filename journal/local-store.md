@@ -41,6 +41,6 @@ the slowest of all writers' PUTs, so the tail decides its 99th percentile, and a
 | A kind is a key with `*` for each part that has a digit | The store knows nothing of the layout, so a new kind of object shows by itself | A list of folders, kept in step by hand |
 | What is stored is counted at each change | `/_stats` is polled each second, and its walk of the index held the lock that PUTs need | A walk, now slower for working out each key's kind |
 
-[The manual](../docs/devstore.md#a-store-like-s3) has the measurements. Percentiles come out 1 to 5 ms above the stated ones, from the timer's
+[The manual](../docs/internals/devstore.md#a-store-like-s3) has the measurements. Percentiles come out 1 to 5 ms above the stated ones, from the timer's
 millisecond and the client. The caps admitted 99.9% of what they allow. The most that was offered, 15,000 requests or 1 GB a second, took at most 1.2 cores
 and added 3 ms at the 99th percentile, so the store's own limit was not reached. Only `--memory` was measured.

@@ -1,7 +1,7 @@
 # Who owns, who follows, and in which zone
 
 **Problem.** [fewer-logs.md](fewer-logs.md) asks for six logs on twelve nodes. The busiest node used 1.9 times the mean CPU, where 1.3 is the target, and nothing knew of zones.
-[The manual](../docs/placement.md) has the rules.
+[The manual](../docs/internals/placement.md) has the rules.
 
 ## Balance
 

@@ -48,7 +48,7 @@ window's start. By arithmetic the two cost the same, and blocks need no second i
 
 ## Results
 
-[docs/history.md](../docs/history.md) has the table. The old code was not run on this generator, so its figures above are from another.
+[docs/querying.md](../docs/querying.md) has the table. The old code was not run on this generator, so its figures above are from another.
 
 | Target | Measured | |
 | --- | --- | --- |

@@ -38,5 +38,5 @@ were weighed on paper.
 | Fetching manifests in the background | 92, and a round less | It only renames a cold cache, and makes dormant databases cost requests and memory on every node. |
 
 None comes near twice the requests of one epoch. The floor is a request for each database that may hold a match, because data
-never moves between databases. The ratio falls only as databases grow past one run of files, which docs/history.md works out.
+never moves between databases. The ratio falls only as databases grow past one run of files, which docs/querying.md works out.
 The absolute targets are met without them, so manifests are simply cached, by version, within the cache's budget.

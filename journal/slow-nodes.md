@@ -8,7 +8,7 @@
 | Probe every node all the time | Not built. A PUT and a listing a second cost $311 a month for 12 nodes |
 | **Gateways report each writer's delay, and probes run only on suspicion** | Built. All kinds of work go through one comparison with peers, and one cumulative sum |
 
-A verdict goes straight to the standby, since the next map may be a second away. [The manual](../docs/placement.md#slow-nodes) has the rule.
+A verdict goes straight to the standby, since the next map may be a second away. [The manual](../docs/internals/placement.md#slow-nodes) has the rule.
 
 ## Results
 

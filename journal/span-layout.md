@@ -7,7 +7,7 @@ save 0.4 byte, and no more. A search must still read one attribute without decod
 
 **Choice.** A gateway shreds each span once into a canonical row, so that identity is equality of bytes and nothing parses
 protobuf again. A writer only appends. A flush walks each trace as a tree and stores what each shape of span (service, scope,
-keys, name, kind) has in common once per file. `docs/format/traces.md` has the layout.
+keys, name, kind) has in common once per file. `docs/internals/format/traces.md` has the layout.
 
 The dictionary needs no pass to gather statistics. A context lists the first things it sees, and records the span at which it
 first varied. Until then it costs no code, and no work beyond one comparison.

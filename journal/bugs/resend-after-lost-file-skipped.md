@@ -4,7 +4,7 @@
 
 **How it showed.** A line was flushed, and its file deleted. The same request came again within 30 s, and got 204. After `accept-loss`, which printed those times, the line was gone.
 
-**Cause.** A database [does not log a retry again](../../docs/log.md#writing), and forgot what it had logged only at `accept-loss`.
+**Cause.** A database [does not log a retry again](../../docs/internals/log.md#writing), and forgot what it had logged only at `accept-loss`.
 
 **Fix.** It notes each record's slot, and a flush of any kind forgets the records that it takes. Those that are queued, in flight or only in the log are still known.
 

@@ -1,4 +1,4 @@
-//! A local S3-compatible store that injects faults. `docs/devstore.md` is its manual.
+//! A local S3-compatible store that injects faults. `docs/internals/devstore.md` is its manual.
 //!
 //! A request passes through `server` (counting and faults), `s3` (the protocol), `objects` (atomic conditions) and
 //! `disk`. Its body is copied once, into `blocks`.

@@ -1,6 +1,6 @@
 //! Checks Treering's promises from outside: it loads real nodes through the public protocols while they fail, records
 //! every request and reply, and judges that history. It was written from the documents, and shares no code with the
-//! product. `docs/guarantees.md` is its manual.
+//! product. `docs/internals/testing.md` is its manual.
 
 mod alerts;
 mod check;

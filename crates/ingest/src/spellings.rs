@@ -2,7 +2,7 @@
 //!
 //! Format 2 gave a label to each stream that was spelled unlike the first of its translation, as
 //! `a_b` is unlike `a.b`. A record dated before the identity switch must get the same label, or its
-//! resend would count twice. Nothing writes these objects now, and `docs/format.md` has their layout.
+//! resend would count twice. Nothing writes these objects now. `docs/internals/format/history.md` has their layout.
 
 use std::{sync::Arc, time::Duration};
 

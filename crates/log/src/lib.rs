@@ -1,4 +1,4 @@
-//! A writer's write-ahead log, which all its databases share. `docs/log.md` describes it.
+//! A writer's write-ahead log, which all its databases share. `docs/internals/log.md` describes it.
 //!
 //! Durability rests on conditional writes alone. Nothing here trusts a lease or a clock.
 

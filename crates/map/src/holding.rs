@@ -1,6 +1,6 @@
 //! Who holds a database: its owner, its standby and its replicas, and the steps that change them.
 //!
-//! A standby may promote itself and serve before any map says so. `docs/protocol.md` has the rules
+//! A standby may promote itself and serve before any map says so. `docs/internals/protocol.md` has the rules
 //! that keep reads exact meanwhile.
 
 use serde::{Deserialize, Serialize};

@@ -1,5 +1,5 @@
 //! What nodes agree on and say to each other: the map, its settings, the messages between nodes,
-//! and where objects lie in the bucket. `docs/protocol.md` describes the protocol.
+//! and where objects lie in the bucket. `docs/internals/protocol.md` describes the protocol.
 //!
 //! This crate does no I/O, and routing reads no clock ([`Map`]).
 

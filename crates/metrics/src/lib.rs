@@ -3,7 +3,7 @@
 //! A gateway splits a [`SampleBatch`] into parts that name series by hash. A database's table
 //! gives each series an id, drops repeats, refuses conflicts and logs the rest, so no sample is
 //! ever stored twice. A flush writes new series' labels, floats and histograms as three kinds of
-//! segment, which share one layout, one merge and one reader. `docs/format/` has the
+//! segment, which share one layout, one merge and one reader. `docs/internals/format/` has the
 //! bytes.
 
 mod batch;

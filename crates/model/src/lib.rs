@@ -1,4 +1,4 @@
-//! Exhaustive models of the protocol in `docs/protocol.md`. The crate holds only tests.
+//! Exhaustive models of the protocol in `docs/internals/protocol.md`. The crate holds only tests.
 //!
 //! Each model follows the product step by step, and names the code that a step stands for.
 //! No model has a crash: a node that is never scheduled again has crashed, and one that is

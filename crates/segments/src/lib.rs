@@ -1,5 +1,5 @@
 //! The files of samples: how series are named, how blocks are encoded, and how files are written, read
-//! and merged. `docs/format/metric-files.md` has the bytes.
+//! and merged. `docs/internals/format/metrics.md` has the bytes.
 
 pub mod codec;
 mod format1;

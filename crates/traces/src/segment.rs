@@ -1,4 +1,4 @@
-//! The files that hold spans. `docs/format/traces.md` draws the layouts.
+//! The files that hold spans. `docs/internals/format/traces.md` draws the layouts.
 //!
 //! In a segment, a dictionary holds whatever some services' spans have in common: resources, and for
 //! each shape of span the values, children and siblings that it usually has. Blocks hold what that

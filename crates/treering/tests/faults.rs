@@ -1,4 +1,4 @@
-//! Short runs of the outside checker, on real processes. `docs/guarantees.md` describes the longer ones.
+//! Short runs of the outside checker, on real processes. `docs/internals/testing.md` has the longer ones.
 #![cfg(target_os = "linux")]
 
 #[allow(dead_code, reason = "only clients and ports are needed")]

@@ -1,4 +1,4 @@
-//! Everything that runs only because the bucket has lost or damaged an object. `docs/log.md` lists the cases.
+//! Everything that runs only because the bucket has lost or damaged an object. `docs/repair.md` lists the cases.
 //!
 //! Nothing here guesses. Whatever needs a lost object fails with its name, until the object is back
 //! or an operator gives it up.

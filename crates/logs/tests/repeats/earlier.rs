@@ -1,4 +1,4 @@
-//! The parts that earlier releases made of a request, written out as `docs/format/logs.md` has them.
+//! The parts that earlier releases made of a request, written out as `docs/internals/format/history.md` has them.
 
 use std::{collections::BTreeSet, sync::Arc};
 

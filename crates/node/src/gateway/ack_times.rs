@@ -50,7 +50,7 @@ pub(super) struct Timeline {
 }
 
 impl AckTimes {
-    /// `docs/log.md` says what each covers.
+    /// `docs/overload.md` says what each covers.
     pub const STAGES: [&str; 10] =
         ["queue", "decode", "route", "hold", "network", "table", "tick", "store", "apply", "retry"];
 
