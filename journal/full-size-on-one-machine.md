@@ -30,7 +30,8 @@ A third of that load on 11 cores collapsed in the same way within 90 s, and its 
 The changes were not measured apart. They are not enough: each run of 85e5907f still logged two to five cordons, and senders were still behind after a minute.
 
 **The cutover for memory.** 85e5907f made it wait for 15 minutes. That broke the simulation's test of series that come and go, whose writer would have run out of memory meanwhile.
-The wait is gone, and the rule now asks whether the whole writer holds half of its budget. That has not been run at full size.
+The wait is gone, and the rule now asks whether the whole writer holds half of its budget. With that rule, 025adb94 had an acknowledgment p99 of 28, 20 and 4.4 s, a query p99 of 2.1, 1.5 and 0.64 s, and no failed query.
+It used 14 to 17 cores, 37 to 40 GiB, 36 to 39 PUTs and 101 to 134 GETs a second, and still cordoned three to five healthy owners.
 
 ## The short incident
 
@@ -47,7 +48,8 @@ Three nodes of two cores grow to twelve. The script had no cutover when 4bef4bdb
 | Wrong answers | 0, 0 | 0, 0, [1](bugs/one-wrong-dashboard-in-a-surge.md) |
 | Cores before the surge; at the peak | 1.2, 1.0; 5.4, 5.8 | 2.1, 1.6, 1.9; 6.5, 6.2, 6.1 |
 
-**Queries during the faults got worse,** from 1.3 to 1.9 s to 2.1 to 4.6 s. Whether the cutover or the code did that is not known. `RANGES=0` would tell.
+**Queries during the faults got worse,** from 1.3 to 1.9 s to 2.1 to 4.6 s. Both the cutover and the code did that. With no cutover, two runs of 025adb94 had acknowledgments at 757 and 705 ms, queries at 1.8 and 1.9 s, and 3 and 0 failures.
+The kill and the pause were level with 4bef4bdb, but beside the slow machine the query p99 was 4.3 s twice, against 1.4 and 1.8.
 
 On 6 to 24 nodes of one core, 4bef4bdb had acknowledgments at 1,690 and 1,070 ms, queries at 5.1 and 2.9 s, 150 and 37 failures, and 9.3 and 8.2 cores at the peak.
 In a third run of each of its sizes, the cores waited 1,200 and 2,400 s for their host, and both collapsed. One had writes of 53 s, and the other did not finish its audit.
