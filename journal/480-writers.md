@@ -32,3 +32,34 @@ Shrinking still misses by far on processes, and not in the simulation. The likel
 So a node's cost grows at most with the cluster, and not with its square. A gateway still has a connection to every owner, so a cluster of this size should have few gateways.
 
 **Left as it is.** While the map stalled in the first run, over 50 newcomers stood for coordinator at once, since newcomers draw one of only three places in line. Handoffs from nodes that stop are not bounded either.
+
+## Elections and relays in detail, at `025adb94`
+
+An election is a compare-and-swap of the map. A member whose heartbeats go unanswered first canvasses the others, the deputy at
+once and the rest in order of id, ten in the first second and twice as many in each next. Their replies tell it who is alive, so its first write can give out the lost databases.
+
+| A candidate stands | When |
+| --- | --- |
+| After one lease | Most members cannot reach the coordinator either |
+| A second later | No member that it reaches can, and the map has not changed: the other side has lost the bucket |
+| After 5.5 s | The map has not changed, as when the coordinator cannot write |
+| At once | The office is vacant, or its holder was this node's last process and had no deputy |
+| Though it is off the map | Its side of a split is larger than the one on the map. So must that of a member which the coordinator has never answered. |
+| It is invited | The coordinator is alone on the map, and cannot be called |
+
+A coordinator that loses most members together waits 1.5 s longer, so that they can replace it if it is the one cut off.
+
+**Invitations.** A newcomer that a lone coordinator has not answered for 5 s writes its address to `scratch/newcomer`, if it has that one's roles.
+The coordinator calls it there, and if that works, the newcomer takes the office and the other joins it.
+
+**Joining.** A copy of a bucket lists the original's members. So a new node calls the coordinator only to see whether it finds an
+object that the node has just written. It calls any other member of its first map once a later generation says that the coordinator has heard it.
+Requests and tasks name the member that they are for, and another node at its address refuses them.
+
+**Relays.** A member that has not answered for a second is probed, directly and through up to three others. If only another
+reaches it, all calls but heartbeats go through that one until it answers again. A relay forwards only directly.
+If no way has reached an owner for 12 s, a task that needs it fails, and its querier tries another worker.
+A gateway whose heartbeats fail asks up to three others to have a dormant database woken, or the horizon moved.
+
+A query's request starts with its tenant, age and use so far, from which the other node takes its place in the order and its deadline.
+These, and tasks' envelopes, are MessagePack with named fields. A connection is replaced once its packets have gone unacknowledged for 1.5 s, or it has owed a reply and been silent for 5 s.

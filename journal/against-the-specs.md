@@ -76,7 +76,7 @@ Telegraf or Fluent Bit.
 
 ## Real programs
 
-[docs/compatibility.md](../docs/compatibility.md#clients) has the runs. No package of Grafana, the Collector or Alloy was to be
+[A section below](#the-clients-and-stores-that-have-been-run) has the runs. No package of Grafana, the Collector or Alloy was to be
 had, so the Collector and the data sources' back ends were built from their sources, each with a small `main`. The Prometheus
 data source was built without its SQL schema feature, and both it and Loki's with stand-ins for the scope types.
 
@@ -121,3 +121,36 @@ are the handoff's time limit. A pair of nodes, one of them the coordinator, is c
 Only an engine can read a log record, and a second decoder for `fsck` would repeat three formats. So `fsck` replays the log and
 flushes it into memory, and verifies the result like any file. Metrics need their label files beside it. If a running owner
 deletes a slot meanwhile, that database's log gets only its checksums checked.
+
+## The clients and stores that have been run
+
+The senders below were built from source and run together, outside the tests, against `treering dev` with three nodes,
+credentials and 20 to 200 ms of store latency. During the run one node was killed and another was stopped.
+
+| Sender | Configuration | Result |
+| --- | --- | --- |
+| OpenTelemetry Collector 0.153, with its OTLP receiver, batch processor and OTLP exporters | The processor and exporter of [otel-collector.yaml](../deploy/agents/otel-collector.yaml) (HTTP, zstd), and the same with gRPC and gzip, gRPC and snappy, HTTP and snappy, and JSON | Each: 300,000 samples, 25,002 lines and 39,770 spans, all found once |
+| Prometheus 3's scraper, TSDB and remote-write queues, as Mimir embeds them | The `remote_write` of [prometheus.yml](../deploy/prometheus/prometheus.yml), in 1.0 and 2.0, with native histograms, exemplars and UTF-8 names | 1.6 million samples each, none failed. Eight queries gave the sender's own answers, apart from the last digit of native buckets' bounds. |
+| vmagent | Defaults | No request dropped |
+| Loki's Go push client | 4 MiB batches, structured metadata | 800,000 lines, all counted |
+
+Against one node without faults, the OpenTelemetry SDK for Node.js 0.223 sent 2,000 spans, lines and measurements by each of JSON, protobuf
+and gRPC, and pino-loki 3.0 and winston-loki 6.1 (JSON and protobuf) sent 2,000 lines each. All were counted once.
+
+The back ends of Grafana's Prometheus, Loki and Tempo data sources, as of August 2026, were built from source and given
+the settings in [datasources.yaml](../deploy/grafana/datasources.yaml). Their health checks passed, and they read the replies to
+about 100 queries and resource calls: every result type, native histograms, exemplars, search tables, TraceQL metrics,
+traces by id, errors, and each query of [dashboard.json](../deploy/grafana/dashboard.json).
+
+- MinIO 2025-01-20, SeaweedFS 4.18 and Azurite 3.35 each held three nodes for 150 s under `treering-faults observe`,
+  through a kill, a pause, a restart and a kill of all. Every promise held, and `fsck` was clean. `rclone serve s3` 1.73 is refused at start-up.
+- With an `http://` S3 endpoint, each body is signed, so that the store refuses one that was damaged on its way. For Azure and GCS, use TLS.
+
+| File | Checked | Not run |
+| --- | --- | --- |
+| Alerts | `promtool` checks them, and fires each on its fault. Every metric that they name is exported. | |
+| `prometheus.yml` | `promtool check config`. Its `remote_write` has been run. | Its DNS discovery |
+| Dashboard, data sources | Every query runs, also through the data sources' back ends, and every metric is exported | Grafana's server and pages |
+| `otel-collector.yaml` | Its exporter has been run | Its memory limiter, and its queue's size and blocking |
+| The chart, `kubernetes/` | `deploy/check.sh` applies them to a real API server, with Kubernetes 1.34 and Helm 4.2 | Pods, KEDA |
+| `Dockerfile`, `config.alloy`, `files.alloy`, `otel-collector-files.yaml` | No | Docker, Alloy, the Collector's file receiver |

@@ -94,3 +94,53 @@ Alerts, the watermark, the schedule and checkpoints' lines now take about 2,450 
 - An alert that began and ended within an outage, and that no preview saw, is never sent.
 - An alert that has ended is resolved once the watermark passes its end, even if it has come back in records that a later outage still holds back. It fires again when they come. To wait for those too is to wait for ever in a row of outages.
 - If any querier can write, there is no outage. A sender that is tied to a dead node is a silent sender.
+
+## Rules in detail, at `025adb94`
+
+| Change | What happens to a rule's alerts |
+| --- | --- |
+| Its group is renamed, or it moves to another group or namespace | Nothing. To move by deleting and then storing, store within 10 s. |
+| It is edited, split or merged | The rules that replace it take over the alerts that they find, with `for` and `keep_firing_for` counting on. The others are resolved once those rules have been evaluated. |
+| It is deleted, or gets another name | Its alerts are resolved after 10 to 20 s. |
+
+While an Alertmanager is down, the newest word on each alert waits for it, in turn: up to 200,000 for each tenant on a node, of which the resolved
+may take a sixteenth of `--memory`. A node drops the words on a rule that has gone to another node, which sends them afresh.
+Each alert's link ends with a `mark`, by which the cluster knows its own in `GET /api/v2/alerts`.
+
+Senders keep their records through an outage, and resend them after a back-off. Until they have, a live series looks like one that has ended.
+The *watermark* is the time up to which senders have had their chance, and **no alert ends at a time past it**.
+
+An outage is 5 s or more in which writes fail, no gateway is up, or no querier runs. The watermark then stands at the outage's start, until writes have
+worked for twice its length, and for 60 s at most. The time between outages adds up, so alerts end during a row of outages too. Otherwise the watermark is the present.
+
+| Times | What alerts do |
+| --- | --- |
+| Past the watermark | They begin and fire, so `absent` reports the outage. None ends. `ALERTS` is not written yet. |
+| Once the watermark has passed them | They are evaluated again, in order, up to an hour back. That ends alerts, moves their starts back to the true ones, and writes `ALERTS`. |
+
+Alertmanagers hear only of the present. An alert that began and ended unseen is in `ALERTS`, and is never sent. One that has fired and holds now is not resolved for a gap in the past.
+
+An alert that reads what other rules give keeps its state while they have times to record, and does not end while they have times to revise.
+If they make no progress for 5 minutes without an outage, it reads what there is. A rule that fails by its own fault holds back no other, as in Prometheus.
+One that is refused, or needs a missing object, holds back the alerts on all that its group records, for those 5 minutes.
+
+A rule is evaluated at its group's times, which follow from the group's name and interval. All of a tenant's alerting rules of one name have one
+evaluator: the querier that wins a rendezvous hash over the map's members. It stores their alerts as a *checkpoint*, beside the tenant's logs.
+
+| Event | What happens |
+| --- | --- |
+| A querier joins, leaves or fails | Only its share of the rules moves. The new evaluator goes on from the checkpoint and evaluates the times that were missed, so `for` counts on. After an hour with no checkpoint, a rule starts afresh. |
+| A node fails after it has sent an alert, and before its checkpoint | The next evaluator asks the Alertmanagers for the alerts of that name, and resolves those that no rule finds. If none answers, such an alert lapses. An end is sent only after its checkpoint. |
+| Two nodes evaluate one rule for a moment | They write the same series at the same times, which are stored once. |
+| Queries are overloaded | Rules go first. One that is refused is tried again. After four refusals it shows the error, and its alerts stay as they are. |
+| A rule takes longer than its interval | It skips times, which count in `treering_rule_group_times_missed_total`. |
+| An object is missing or damaged | Rules that need it show the error. If a checkpoint lies in it, its rules go on without one after 20 s, and log that. |
+
+A rule whose newest checkpoint is two intervals and 30 s old shows as `unknown`. Each wait for the cluster counts in `treering_rule_group_waits_total`.
+
+## Cost
+
+Samples and checkpoints travel in the writers' logs, with all other records, so on a busy cluster they take no request of their own. An idle cluster
+with any rule makes a PUT every 2 s for the watermark, which is $6.50 a month however many nodes it has, and up to three for each evaluation of a group.
+Beyond that, each querier makes one GET every 10 s and one LIST every 5 minutes,
+which is $0.15 a month. A change costs two PUTs for a group, and at most 33 for a file, and one more for each object that is new.

@@ -78,6 +78,22 @@ Mean milliseconds of a request's last part, with the old leads, and the store at
 So on idle cores all but the tick and the store come to 7 to 16 ms. `apply` grows with an owner's load, since a whole tick's records are applied between the PUT and the reply.
 Replying first, and having reads wait for the apply, would remove it. That changes fresh reads, and was not built.
 
+## Rules in detail, at `025adb94`
+
+A *flow* is one tenant's one signal.
+
+1. **Excess load waits undecoded.** A request waits at its gateway, still compressed, for credit, memory and a core. After 1.5 s newer requests pass it, and after 4 s it gets a 503.
+2. **Credit** bounds a flow's requests in progress to what the writers have lately finished in 1.5 s and one trip to the store. So it lasts through a failover.
+   It falls to one request while nothing finishes, and grows about fivefold with each round trip afterwards. Requests for an epoch that ended over 270 s ago use up none.
+3. **Tenants share the cores by time,** for decoding and for tables, and so do each tenant's signals. A tenant within its share goes first. A tenant's parts go before its new requests.
+4. **A part waits at its writer** for memory, the log and a core, until shortly before its request's deadline of 4.5 s. `treering_writer_overloads_total` counts those that are then refused.
+5. **A retry costs no more than a first attempt,** since owners know recent parts by digest.
+
+Logs and traces stop at three quarters of a writer's memory for tables, and metrics when it is full. Each signal may always hold an eighth, and a quiet tenant an eighth more.
+
+Two nodes shared one core of a busy machine, and were offered five times their estimated capacity for 40 s, once: `experiments/overload/goodput.py BINARY 2 0.07 5`.
+They stored 110% of that estimate: 48% for samples, which were mostly of new series, 167% for lines and 115% for spans. A tenant that sent 40% of it throughout needed no retry, and had a p99 of 655 ms.
+
 ## Fan-out
 
 A quiet gateway sent a writer's first part alone and the rest in a second message. It now sends one. With half of the nodes owning, a request of 2,000 samples on 48 nodes takes 27 messages, where it took 93.

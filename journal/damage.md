@@ -93,6 +93,87 @@ database that has lost both its manifests.
 A gap in samples takes in the rest of its log, because later records name series by number. The table skips as many numbers as the gap
 has bytes, so that a restored slot cannot collide with a new series.
 
+## Each case, at `025adb94`
+
+A sample that a lost object could contradict is not stored, because the object would hide it once restored. Its request gets 503 with
+the object's name, after the other records are stored. After a minute of that the sample is refused as `damaged`, so that its sender can go on.
+This holds for samples within a lost file's times, and for all samples within a gap's times.
+A gap whose times nothing records, as after a log has lost its end, reaches about 2 minutes past the takeover. Senders then drop about a minute of current samples, unless
+the gap is closed within the first minute.
+
+| Missing or damaged | Result | Cure |
+| --- | --- | --- |
+| A manifest, or it was rolled back | The next owner restores it from the backup, and replays a longer log. Nothing is lost | None needed |
+| A file | Queries that need it fail: for labels of living series, those that reach back to before the loss was found. Compactions leave its run alone, merge nothing across it, and look again after 5 minutes, then 10, and so on | Restore it, or accept the loss |
+| A slot, while its writer runs | Nothing, once it has been flushed or handed over | None needed |
+| A slot that a new owner needs | The manifest notes a *gap*. Queries of that signal over its records' times fail. For metrics the gap takes in the rest of that log, whose samples may belong to series that the slot defined. A gap in spans also fails any query that returns a whole trace of that database | Restore it, which is noticed within 160 s, or accept the loss. Queries then name the gap's next lost slot, and `fsck` names them all |
+| Both copies of the base of a long list of files | The database does not open, as in the next row | Restore either, or accept the loss |
+| A manifest and its backup, or both are older than the map knows them to be | The database does not open, and no file or log that it may need is deleted. Writes get 503 and a new epoch is opened. Once that is in force, the records that still belong to the database are refused as `damaged` | Restore the newest version of either, or accept the loss |
+
+```sh
+treering accept-loss db/3-17/segments/4711-12-0
+```
+
+The command takes the object's name from the error, looks at the object again, refuses one that is sound, and prints what is given
+up. It cannot be undone.
+
+| Given up | Goes with it | Stays |
+| --- | --- | --- |
+| A file | Its records. For labels, its series' samples in a gap too, even if that is restored later | |
+| A sound file of spans that `fsck` finds missing from the trace index, after 0.3.0 let an index expire and the retention was raised before the upgrade to 0.5.0 | Nothing. Look-ups then ask that database's segments themselves | Everything |
+| A slot | Its records, and those of a run of lost slots that no footer describes. For metrics, the rest of its gap | The gap's other slots |
+| A manifest or a base, while an owner has the database open | Nothing: the owner writes it anew. If that takes over 10 s, the command fails and can be repeated | Everything |
+| Any other base | Nothing, if the backup manifest is from before it. Otherwise all of its signal in that database | The other signals |
+| Any other manifest | The logs, and the files that no remaining copy lists. Earlier owners are stopped or sealed out before the command returns | The files of an older copy, so restore the newest that you have first |
+
+A slot begins with a copy of its own directory, so one that is cut short loses only the sections that were cut. If neither that nor a footer says what a lost slot held, its gap covers every signal, and all times before the horizon of the takeover. Such a gap
+closes by itself if the log says that nothing needed the slot.
+
+### Older manifests
+
+Heartbeats carry each backup's version into the map, and a slot is kept until the map refuses the last backup that needs it. So logs grow while the map is
+not written, and the last writer's log stays until there is another. If an owner
+died before the map knew of its opening, the coordinator reads the backup itself, and lists that owner's log in the manifest again, should it be missing there.
+A failover does not wait for that, so the map lists the ended lease, and its holder's log is kept, until a later owner has reported. If the manifest does not show that it was used, a new owner looks
+through that log before it claims, and so does a query that reads without an owner.
+
+### The map
+
+| Found | Result | Cure |
+| --- | --- | --- |
+| The map is missing, damaged or older than a running node's | Nodes serve nothing, and none starts | Copy the last object in `spare/` over `map`. Running nodes resume, and every database outside the archive is claimed anew. One that was dormant is not loaded, unless it reaches below the floor. |
+| The map lacks an epoch that has a folder, is older than the last backup, or is an earlier backup. A map from a copy of the prefix that comes with its own backup is taken, unless a manifest is newer or the last backup has a longer retention | No node starts, and `fsck` says so | The same. To go back to a copy, empty the prefix and copy it again instead |
+| The map and its backup are both from before a database was woken | The first query of that database wakes it, and its log is kept until then | None needed, or the same if queries name the map. Such a map needs the `archive/` of its time. Never put `summaries/` back with it |
+| The map is from before the upgrade to 0.5.0 | Nodes serve nothing, and none of either version starts | Copy the last object in `spare/` over `map` |
+| The map is another cluster's | The node stops all work and fails `/ready` | Restart it |
+
+The cure hides no record, whenever the map is lost:
+
+| Change | Waits for the backup |
+| --- | --- |
+| A command | It returns once a backup has its change. |
+| A longer retention | The floor falls once a backup has it. |
+| A new epoch | It gets owners, and the horizon passes its start, once a backup has it. If none can be written by then, writes get 503. |
+| An epoch leaves the archive | Its databases get owners once a backup has that. |
+| A fast sender | The horizon leads by at most an hour, or 16 times the backup's lead. |
+
+After the cure the horizon is put that far ahead, or max-future if that is less, and a minute more. So at the defaults the next cutover comes no sooner than 11 minutes after it.
+
+### Rule groups
+
+A damaged or missing object of groups fails the APIs and `fsck`, which name it, and keeps back no other. Nodes that had read it go on with its groups.
+Put it back, or else delete it and then its mark, and load the files again.
+
+### Trace indexes
+
+| Lost | A look-up by id |
+| --- | --- |
+| A flushed file | Asks the spare, and fails only if that has the trace. A flush of format 2's first release has no spare, so every look-up of its keys fails. |
+| A segment | Fails only if the index names it |
+| An index file | Asks the locator of each segment of that time, at about three requests each, and loses nothing. Once the loss is accepted, an entry of size 0 says so. |
+
+A segment whose sequence is below every index file's is asked in the same way.
+
 ## Damage at random
 
 The named cases each lose one chosen object. Two checks now lose, cut short or roll back one or two at random, under load, while a node

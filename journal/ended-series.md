@@ -46,3 +46,12 @@ after 5. After 100, living labels are under a fifteenth of the ended ones. Eight
 and return around late samples, retries, takeovers and cutovers, match a model. Nothing was run for 30 days at full size.
 
 A series that is written less often than hourly gets an id for each sample, at about 11 B of labels each.
+
+## Rules in detail, at `025adb94`
+
+| Step | What happens |
+| --- | --- |
+| Sweep | At a flush, once the database's newest sample has moved on by 15 minutes, or after 64 flushes. A series ends if no write has named it since the last sweep, and its newest sample is an hour behind the database's. The writer forgets it and flushes a mark. While the writer holds as many of a tenant's series as its limit, there is also a sweep for each flush and each minute of sample time. |
+| Retire | Once one living series in eight has a mark, a compaction moves ended series' labels to files with a time range. Takeovers never read those, queries prune them, and retention drops them. The marks with the highest ordinal and the latest time are kept for good. |
+| Return | A series that comes back gets a new id. Readers join ids by their labels. |
+| Late sample | One that is no later than the newest sample of any ended series is also compared with its series' earlier ids, which the writer finds by hash in the files of labels. |

@@ -32,3 +32,17 @@ The demo's 60,200 samples, 4,999 lines and 7,936 spans were imported into a seco
 Each step took 0.2 to 1.4 s, in one run of a test build on two shared cores.
 
 **Not tried:** a real Loki or Tempo as the source, and any large size. Prometheus 2.42 showed no native histogram from a remote read, so only Treering's own import has read those.
+
+## Rules in detail, at `025adb94`
+
+| Signal | Is read by | What to know |
+| --- | --- | --- |
+| `metrics` | Remote read | Values, stale markers and native histograms are exact. Prometheus adds its external labels. Exemplars and metadata are not copied. |
+| `logs` | Pages of 5,000 lines | Lines keep their labels and metadata. Set `--end` to when you began to send to both, or later lines count twice. |
+| `traces` | Searches, and a request for each trace | Set `--end` likewise. |
+
+Prometheus 2.40 to 2.43 leaves native histograms out of remote read's samples, so it is asked for its chunks. The release is read from
+`/api/v1/status/buildinfo`, which a proxy before the source must allow. Those releases cannot send a gauge histogram whose chunk is still open: the import
+names the metric and its times, copies the others, and exits with an error.
+
+A file for part of its time, or for a time that ended under 10 minutes ago, is named `…-part.parquet` and a later run replaces it with one that spans both runs' times. Delete a file to have it written again.

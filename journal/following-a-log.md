@@ -48,6 +48,28 @@ Lines and spans are not packed until they are read or memory is short. Keeping t
 - A missing slot counts as lost for all three signals, and only those with records are flushed. The others must drop their gap when the manifest's replay point passes it.
 - I wrote the backup after the release, as a takeover does. Reads would then wait for that PUT, so a handoff writes it first.
 
+## Rules in detail, at `025adb94`
+
+1. The follower loads the manifest's files and replays the log, on the cores that queries leave. A node loads a database of 16 MiB or more alone, and up to 16 smaller ones together.
+2. It keeps a call open to the owner, which announces each slot that it has applied. The follower fetches that slot with one GET, for all of that log's
+   databases on its node. It applies no slot that has not been announced.
+3. When the owner commits a flush or a compaction, the follower reads the manifest, and drops the records that the new files have.
+
+Samples are applied at once. Lines and spans stay compressed, as the log has them, until they are read there or the follower is promoted.
+
+Followed tables get what the node's own leave of half of `--memory`. Past that, or when the process is nearly out of memory, it drops them for 30 s to 4 minutes, replicas first,
+and logs a warning. No write waits for that, but a failover to a dropped standby takes seconds.
+
+If a follower finds a slot lost, it has the owner flush, so the loss costs nothing.
+If it has missed slots that were trimmed, it answers nothing until it has the files that replaced them.
+
+A planned handoff takes these steps:
+
+1. The map marks the database as moving to its standby, and the owner goes on serving.
+2. Once the standby has caught up and unpacked, it claims the manifest and writes the backup.
+3. The owner puts a release in its next slot. Once that is stored it stops answering, and sends the last slots' records.
+4. Parts that arrive after that tick go to the new owner, which logs them at the next one.
+
 ## Modelled later
 
 `crates/model/src/followed_table.rs` has freezes and erasures, with records as sets. What the notes say of series is tested only by the model test of samples.

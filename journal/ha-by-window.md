@@ -136,6 +136,50 @@ One of 240 random pairs with scrapes of 2 minutes showed a false reset, and its 
 
 It then passed 2,000 seeds.
 
+## Rules in detail, at `025adb94`
+
+| Selector | Reads |
+| --- | --- |
+| A range, as in `rate(x[5m])` | The first replica by name that missed no scrape in the window. The answer is then the one that this Prometheus gives. If every replica missed one, it reads the fullest, and fills its holes of over a minute from the others. |
+| An instant, as in `x` | The latest sample of the first replica by name. If that is over a minute old and the next scrape is overdue, it reads the next replica that has a newer one. So a pair that scrapes less than twice in the lookback shows whichever has the newer sample. |
+
+The scrape interval is measured in the window, so it can have any length. A step of over 1.25 intervals is a missed scrape, as is one of 1.1 to the window's edge. Samples that
+are evenly spaced read as scrapes at that interval, however far apart they are. If no replica has two samples in a window, only the first is read.
+
+## Counters
+
+The replicas' clocks may differ, so a sample that is dated later may be the older reading. Where a window has samples of several replicas,
+`rate`, `increase`, `irate` and `resets` allow for that, with floats and native histograms, and also over a subquery of a plain selector.
+
+- A fall at a switch is a reset only if the new replica saw it in its own samples.
+- Across a switch the counter rises by no more than either replica saw there. If they do not overlap, it rises by their difference.
+- `irate` and `idelta` read the replica that has the newest of those samples, if it has two.
+
+In a subquery of anything more, as in `increase(sum(x)[1h:])`, each selector that gives the values repeats its last reading after a switch,
+until the new replica has caught up. Such a selector reads 11 minutes further back than usual.
+
+With right clocks the result is that of one Prometheus that had all those samples. With wrong clocks:
+
+| Case | Effect |
+| --- | --- |
+| A graph or listing of a raw counter | It can step back at a switch. So record and aggregate rates, and not raw counters. |
+| A restart of the target near a switch | `resets` can count it once for each replica. |
+| The replicas do not overlap, and only the later one is seen to restart | If it lags by more than the gap between them, its count from before the restart is taken for a rise. |
+
+## Series that end
+
+A Prometheus writes a stale marker when a series is gone, and also when a scrape fails. One replica's marker ends the series, unless
+another is seen to carry on: it has a sample at or after the marker, and no marker of its own within a minute. An instant selector looks a minute
+past its time to see that.
+
+**A sample counts at the time that its sender gave it,** as in Prometheus. Two replicas' endings within a minute of each other are one ending.
+If they are further apart, the series shows for as long as either replica has samples of it. So replicas whose clocks differ by 90 s report
+90 s in which both the old and the new series existed, and a query shows that.
+
+A query fails if one series has over 1,000 replicas in its time. Pairs are always decoded in full, and never read from
+summaries. A window that needs several replicas is put together at each step, so a graph of long windows over a
+rolling restart takes several times the usual CPU.
+
 ## A label change under a skew cannot be decided
 
 If the replicas' clocks differ by `d`, over a minute, a label change shows both series for `d`. That was listed as a wrong answer. But these two histories send the same samples:

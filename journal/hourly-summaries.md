@@ -19,3 +19,18 @@
 
 The first bound was a wrong guess: counters compress so well that their summaries were dropped. The price of the second is 0.83 bytes a sample for 0.70, about 2% of all stored bytes.
 A gain of 7 takes the fleet's 4.4 minutes to about 40 s, where the target is 10. Graphs that miss the edges were also 10 to 25% slower, which is not explained.
+
+## Rules in detail, at `025adb94`
+
+A packed block has a summary if its series have 256 samples on average, and the summary takes at most an eighth of its bytes. An hourly one may take a third of a byte a sample.
+
+| Fidelity | Samples kept | Used for | Given to a series with |
+| --- | --- | --- | --- |
+| 0 | the first and the last | listings | a NaN or a value over 10^250, or many stale markers |
+| 1 | also the least, the greatest, and stale markers | `delta`; `avg`, `count`, `first`, `last`, `max`, `min`, `present` and `sum_over_time` | many falls: over 4, and 1 for each 512 samples |
+| 2 | also both sides of each fall | also `rate`, `increase`, `resets` | the rest |
+
+A query takes a summary for a block that no edge of its windows cuts. It takes an hourly summary if all its windows begin and end at those
+edges, as they do with steps of whole hours and an instant selector, `[5m]`, `[$__interval]` or `[$__rate_interval]`. A series is read in full if its summary falls short, if a
+late sample lies inside the block, if it also has histograms, or if it is one of an HA pair. Answers are those of decoding, to the
+bit. Only a sum of fractions can round otherwise, in its last bit, since its terms are added in another order.

@@ -23,3 +23,21 @@ The first guess was a storm of replicas: they were added at 40% of a node's CPU,
 - Following took a fifth of all CPU, much of it in zstd and LZ4.
 
 15cc624d moves a task only from a queue that has lasted, and bounds replicas. [Later runs](full-size-on-one-machine.md) took 8 to 9 cores at the peak. It does nothing about what a standby costs: [cheap-standbys.md](cheap-standbys.md) does.
+
+## The schedule of `scripts/incident`, at `025adb94`
+
+The script starts a cluster, runs the benchmark through an incident, and ends with the audit, in about 8 minutes. It pins the store to a sixteenth of the
+cores that it may use, the generator to three sixteenths, and each node to its own. On 32 cores, 6 writers grow to 24. Unless it is given a scale,
+each core of the first writers gets 1/48 of the load, as with 12 writers of 4 cores. Further flags go to `treering bench`.
+
+| Second | Event | Phase |
+| --- | --- | --- |
+| 30 | `treering scale` announces an epoch, which starts in the ramp. | `before` |
+| 60 | Queries rise fivefold, and the load triples over two minutes. At 70 s the added nodes start. | `surge`, then `peak` |
+| 220 | For 45 s a writer gets a third of its time, and the store answers it 300 ms later. | `slow` |
+| 280 | A writer is killed. | `kill` |
+| 320 | A writer is paused for 40 s. | `pause` |
+| 375 | The load falls back. At 405 s the added nodes are stopped. | `calming`, then `leaving` |
+
+It ends with a line of figures for each phase. Each fault strikes the busiest writer that has not been struck. The directory gets `events.log`, which names them, and `timeline.csv`, `figures.json` and the logs.
+Its `metrics/` has each node's CPU and memory by phase (`nodes.tsv`) and by second, and its `/metrics` and the status at each phase's end.

@@ -35,6 +35,15 @@ Reading for more of the kind found that the hash is of the pipeline's output, wh
 Hashing the stored line would have changed the workers' replies, and so broken mixed versions. Instead a nanosecond yields no more
 new lines than it has gained. With such a template, a late line that shares its nanosecond with an earlier one can be swapped for it.
 
+## Rules in detail, at `025adb94`
+
+**Tail** sends the newest `limit` lines, and then looks for new ones twice a second. It follows the lines dated from
+`start`, and sends each once. The socket opens after the first look, which reads
+the last 5 minutes. A line over 5 minutes late is found half a
+second later for each 5 minutes that the tail covers. Times over an hour before it opened are counted every 2 to 30 s, by how long that takes, in 3,600 stretches that each stand for a second here. Such a line may share its second with lines that the tail never read, or
+has forgotten (it remembers about 260,000): that second is then named in `dropped_entries` instead, if any of its lines match. Lines are in time order within one
+look, so `delay_for` has no effect.
+
 ## What it costs
 
 A poll is an ordinary query, so it inherits the promise of a complete answer or none, and a failed poll changes nothing.

@@ -118,6 +118,93 @@ Reading the spot checks for a surge showed three gaps. A pod that had not starte
 only from the lanes that ran from the start. And two of a service's 21,000 pods can share an address, which would have failed a
 right answer.
 
+## The data and the method, at `025adb94`
+
+| | Shape |
+| --- | --- |
+| Services | Pods and traces fall off as 1/rank. A pod lives about 4 hours (`--pod-lifetime`). |
+| Metrics | 200 series a pod with 8 to 11 labels, scraped every 6 s, a quarter of the time up to 30 ms late. 56% belong to classic histograms. The rest are Poisson counters, noisy gauges, constants and full-precision floats. |
+| Logs | One stream a pod, 243 bytes a line: JSON, logfmt, access log, Java with stack traces, and klog. They hold random ids, and the ids of traces that are sent. |
+| Traces | Call trees with semantic-convention attributes, events and errors, about 410 bytes a span. Each pod exports its own spans, so a trace is spread over requests. |
+
+Senders retry the statuses that the protocol's usual agent retries, with the same bytes and that agent's time-out, backing
+off from 30 ms to 5 s, until `--give-up`.
+
+Requests go to each `--url` in turn, as behind a load balancer, so list nodes that will join later too. Each address's `/ready`
+is checked twice a second.
+
+| An address that | Gets new requests | Its requests in flight |
+| --- | --- | --- |
+| has not passed a check yet, or answers with a 5xx | no | finish |
+| refuses connections | no | go to another |
+| leaves a check unanswered for 2 s | no | go to another at once |
+
+Queries move on in the same way, and their time includes the wait. `moved_on` counts those that an address had taken before it
+died or fell silent, and the timeline's `healthy_write_max_ms` and `healthy_query_max_ms` leave those out. With no address up, all are tried.
+
+The parts tell each other ten times a second how far they have been acknowledged. Answers are checked as far as the slowest part
+has come, and settling and the audit wait for it. Without `--meet` a part asks no queries. Each asks its share of them, or its own `--dashboards`, and
+part 1 measures the nodes and the stores.
+
+The audit's counting queries are dealt out among the parts, and each reads back its own 50 of everything. It can also run later,
+with any number of parts: give `--steps audit`, and add its records to `--report`.
+
+`--report` adds up the records, also of a run that was stopped or is still going. A record holds a histogram for each second,
+rounded up to three digits, so percentiles are those of all requests of all parts. A latency belongs to the second in which its
+request was due, and a rate to the second of the answer. `most_behind_s` is the age of the oldest unanswered request.
+
+The `generator` and `store` lines show whether an instrument held the run back. `is_a_limit` is true if the busiest one used over
+85% of its cores, if `own_delay_ms` has a p99 over 25 ms, or if a store was full. Compare `busiest_mb_per_second` with the machines' links too.
+
+| Figure | Meaning |
+| --- | --- |
+| The generator's `own_delay_ms` | From when a batch was due and its agent was free, until it was handed to the HTTP client. It is part of the latency. |
+| The store's `own_delay_ms` | What the store took beyond the injected latency. |
+| The store's `upload_ms` | How long bodies took to arrive, before that latency starts. |
+
+The first 20 wrong answers are printed at once, with the address, the query, and the expected and actual values side by side.
+The audit keeps two queries in flight for each address that is up (`--audit-in-flight`), or eight times as many of small tenants. One that gets an error is asked
+again at the end, alone, and after a 503 up to six more times, backing off from 1 s. Each repeat counts in `asked_again`; a wrong
+answer is final. The audit prints its progress every 5 s.
+
+Treering gets one counting query for each metric and billion samples, so that each reads different blocks. The peers get
+pieces of at most 20M samples, to fit their default limits. A whole query that keeps failing, as on a node with little memory, is
+replaced by pieces too, and shows as `asked_in_pieces`.
+
+Each repeat picks another service, id or time range where the query has one (`--only` picks one kind). `--caches cold` empties
+every node's caches before each; `disk`, `warm` and `results` first ask it once, untimed. `first_ms` is the first repeat. With few repeats, p99 is the slowest. The `sum(rate)` and
+`histogram_quantile` queries are range queries over the last 120 scrapes; the 100k-series one needs `--scale 0.016` or more
+to find that many. `most_requests` counts the store's GETs, HEADs and LISTs during a query, including the nodes' polling.
+
+## Use and the bill
+
+| Figure | Source |
+| --- | --- |
+| CPU and memory | `--pid` or `--cluster`; otherwise `process_cpu_seconds_total` and `process_resident_memory_bytes` at each address's `/metrics`. From the first write to the end of `--settle`, dashboards included. The store's own process does not count. Nodes are read each second: one that joins or restarts counts from its start, and one that dies until its last reading. |
+| Stored bytes | The growth of `/_stats` (`--store-url`, summed) or of `--data-dir`, after `--settle`. Blocks that Tempo or Mimir has marked for deletion are left out. |
+| Requests | `/_stats`, while sending. |
+
+Until Treering's write-ahead log is under 1% of the stored bytes, storage is billed at `bytes_in_files`: what a record of each signal takes in the files
+that its manifests list. Flushed files are larger than compacted ones, so settle for six minutes. Other figures per record need a run with one of `--signals`.
+
+`scripts/bill target/release/treering 9400 1 400` runs all of Larkspur on twelve nodes for 400 s. It ends with the bill by part, and the requests by kind of object.
+
+The bill scales CPU, stored bytes and requests by Larkspur's rate of records, and peak memory by its series, for 30 days.
+Prices are $25 a core, $3.30 a GiB of memory, $0.023 a GB in a bucket ($0.08 on disk, for Victoria), $5 a million PUTs or
+LISTs, and $0.40 a million GETs or HEADs. A small or short run overstates every product's fixed costs, above all its memory and
+its series index, so compare only equal runs. Most of Treering's requests follow its writers and not its load, so a second
+total scales them to 12 writers instead. With `--machine 3,8` a third is the bill **as provisioned**, which pays for those writers' whole
+machines. The bytes between nodes are stated beside it, with their price over three zones. A phase's bill uses its own CPU, memory and requests, and the whole run's bytes a record. Its series are the
+most that were being sent in it.
+
+`grafana` is Mimir, Loki and Tempo. `victoria` is VictoriaMetrics, VictoriaLogs (asked in LogsQL, storing raw lines) and
+VictoriaTraces (asked through its Jaeger API, and checked on ids, names and start times only). VictoriaMetrics is checked
+against its own definition of `rate`, and may round raw values.
+
+After sending, the benchmark calls each peer's flush endpoint, and Victoria's forced merge; Tempo has none. It turns
+VictoriaMetrics' and Mimir's result caches off, as it does Treering's. Raise the peers' ingestion limits first, and set VictoriaMetrics'
+`-search.latencyOffset=0s`.
+
 ## The local store's own delay
 
 A body was collected in the socket's buffers, copied into a new allocation, and given back to the kernel after its deletion. Now

@@ -41,6 +41,58 @@ the slowest of all writers' PUTs, so the tail decides its 99th percentile, and a
 | A kind is a key with `*` for each part that has a digit | The store knows nothing of the layout, so a new kind of object shows by itself | A list of folders, kept in step by hand |
 | What is stored is counted at each change | `/_stats` is polled each second, and its walk of the index held the lock that PUTs need | A walk, now slower for working out each key's kind |
 
-[The manual](../docs/internals/devstore.md#a-store-like-s3) has the measurements. Percentiles come out 1 to 5 ms above the stated ones, from the timer's
+[The next section](#the-profile-measured-from-outside) has the measurements. Percentiles come out 1 to 5 ms above the stated ones, from the timer's
 millisecond and the client. The caps admitted 99.9% of what they allow. The most that was offered, 15,000 requests or 1 GB a second, took at most 1.2 cores
 and added 3 ms at the 99th percentile, so the store's own limit was not reached. Only `--memory` was measured.
+
+## The profile, measured from outside
+
+`cargo run --release -p treering-devstore --example measure -- URL` measures a running store from outside.
+This is what it found with `--memory --latency s3`, in a development build on four cores of an AMD EPYC machine, over 10 s each.
+
+| Offered each second | Answered | Median | 99th percentile | Over 1 s |
+| --- | --- | --- | --- | --- |
+| 2,000 GETs of 1 kB | all | 64 ms | 87 ms | 11 of 20,000 |
+| 2,000 GETs of an unchanged object | all | 11 ms | 23 ms | 27 of 20,000 |
+| 2,000 PUTs of 1 kB | all | 101 ms | 199 ms | 17 of 20,000 |
+| 2 GETs of 45 MB | all | 576 ms | 586 ms | none of 20 |
+| 2 PUTs of 45 MB | all | 614 ms | 652 ms | none of 20 |
+| 8,000 GETs in one folder | 60,457, of 60,500 allowed | 64 ms | 87 ms | 72 of 60,457 |
+| 8,000 PUTs in one folder | 38,496, of 38,500 allowed | 101 ms | 196 ms | 29 of 38,496 |
+| 15,000 GETs in 48 folders | all, on 1.2 cores | 65 ms | 88 ms | 163 of 150,000 |
+| 1,000 GETs of 1 MB | all, on 0.6 cores | 75 ms | 99 ms | 8 of 10,000 |
+| 500 PUTs of 1 MB | all, on 0.3 cores | 113 ms | 215 ms | 3 of 5,000 |
+
+## What it serves and reports
+
+The only bucket is `treering`. Any access key id works with the secret above: give each node its own, so that faults can be
+aimed at it. The store answers PutObject (with `If-None-Match` and `If-Match`), GetObject (with ranges and ETag conditions),
+HeadObject, HeadBucket, ListObjectsV2, DeleteObject and DeleteObjects. Payloads may be signed or unsigned. ETags are not MD5.
+Equal small objects have equal ones, but a PUT with `x-amz-server-side-encryption` gets a new one, as under SSE-KMS. Nothing is encrypted.
+
+`GET /_stats` gives the requests since the store started, failed ones included, and what it holds now. A bulk deletion is
+one request. `not_modified` and `slow_down` count the answers 304 and 503 SlowDown.
+
+```json
+{"get": 812, "head": 0, "put": 96, "list": 2, "delete": 1, "not_modified": 0, "slow_down": 0,
+ "bytes_stored": 5120, "objects": 40, "bytes_read": 9000, "bytes_written": 7000,
+ "kinds": {"dev/map": {"get": 790, "put": 12, …}, "dev/writer/*/log/*": {"put": 80, …}, …}}
+```
+
+`kinds` has the same counts for each kind of object. A kind is a key in which every part with a digit is replaced by `*`. A listing
+counts under its prefix, and a bulk deletion under its first key. `?key_contains=TEXT` limits the totals `objects` and `bytes_stored`
+to matching keys.
+
+The same reply says what the store itself costs. A histogram maps microseconds, rounded up to one digit and to at least 1,000, to
+the number of requests since the start.
+
+| Field | Meaning |
+| --- | --- |
+| `latency`, `latency_ms` | The latency in force, as `--latency` spells it, and its least and most, apart from rules. |
+| `own_delay_micros` | A histogram of the time beyond the injected latency. The timer alone adds 1 to 2 ms. |
+| `upload_micros` | A histogram of how long bodies took to arrive, beyond the profile's 90 MB/s. The injected latency starts after that. |
+| `cpu_ms`, `memory_bytes`, `cores` | The process's CPU time and resident memory, and the cores that it may use. |
+| `refused_when_full` | PUTs refused at `--memory-limit`. |
+
+Bodies are kept in blocks of 32 KiB, which are reused and never given back. Up to 512 MiB of them are touched ahead of need,
+because fresh memory is slow on virtual machines.

@@ -63,3 +63,29 @@ timed. A service with 10,000 lines in a batch, about a third of it at 245 bytes 
 `log_stages` stores 23.73 bytes a line, from 23.59. Sparse streams pay more for their seconds: the column of levels is up to 7% of the month above.
 
 Reading text now takes two requests where it took one, side by side.
+
+## Rules in detail, at `025adb94`
+
+| Block | Holds | In compaction |
+| --- | --- | --- |
+| settled | one service, which had at least 4,096 entries or 2 MiB | moved as it is, unless it holds a repeat |
+| loose | several smaller services | decoded and regrouped |
+
+A partition is closed at 512 streams or 16,384 runs.
+
+| Summary | Holds | Left out if |
+| --- | --- | --- |
+| **ids** | The sorted 32-bit keys of long ids in texts and labels, in up to 256 pages of equal width: a *varint* count and **integers**. A compaction merges those of its inputs | An input has none, a block has over 131,072 keys, or the files have under 20 bytes a key |
+| **totals** | Pages of some services. Each lists its streams with their first and last times, and has the lines and bytes of each stream and level by minute, ten minutes and hour | It is a flush, a block is of format 2, or they would take over 4% of the files. The finest tables go first |
+
+A stream's totals are used for the whole cells in which no earlier file can have a line of that stream, and only while all the siblings are listed and no deletion touches them. Its other lines are read.
+
+| A cold query for | Reads, in rounds of requests |
+| --- | --- |
+| counts, sizes and labels of compacted lines | totals |
+| counts and sizes of whole runs | partitions |
+| counts by level, in windows that end on whole seconds | partitions; levels (with times, for other windows) |
+| a word or an id | a page of ids, for a long one; partitions; one lane; times and text of the blocks that it admits |
+| a pod or a namespace alone | directories, and then as above |
+
+Compaction merges 8 runs of files at a time, up to 4 GiB, and up to 96 MiB of decoded partitions.

@@ -48,3 +48,10 @@ One node, `bench --signals logs --scale 0.083` in an incident (about 62,000 line
 all answers right. CPU for a query, over six kinds: 11.4 ms at 20 queries a second, and 7.8 ms at 50 with the last wrong guess and the first
 mended. More queries share more kept results, so not all of that is those changes. Of what is left, rendering is a quarter, planning a sixth,
 and parsers a twentieth.
+
+## Rules in detail, at `025adb94`
+
+A table keeps parts as they arrived until it has 8 MiB of them. It then sorts those by stream and packs them: a service with 10,000
+entries or 4 MiB among them into settled blocks, which a flush moves as they are, and the others into *pages* of about 48 KiB of text under LZ4. Both have an index
+like a file's, and are read by the same code. A reader on the writer copies a few pointers for its snapshot. A reader on another
+node is sent the blocks that its selector, times, limit and filters leave.

@@ -94,3 +94,17 @@ Over 40 hours there were at first still no totals, because a compaction holds at
 **Extrapolated,** 30 days on 48 cores take 1 to 2 s. Denser streams have few more cells.
 
 **Planted faults.** With every set of ids emptied, and with totals that ignore earlier files, `random_queries_are_answered_as_they_are_from_unflushed_lines` failed on its first seed each time.
+
+## What 30 days of lines and spans cost
+
+| A query that | Reads | 30 days of Larkspur on 48 cores, extrapolated |
+| --- | --- | --- |
+| Seeks a trace id or a UUID in lines, in any case | One page for each few hours of a range | A few seconds |
+| Counts lines or bytes by stream labels and level | Totals | 2 s in steps of whole hours, and 6 to 16 s in others |
+| Lists a log label's values, or a tag's if it has few | Lists | A few seconds |
+| Counts spans by service, name, kind, status or being a root | Counts | 4 s in steps of whole hours, and 15 s for quantiles of their duration. Five times that in other steps, and more by name |
+| Seeks traces over some `trace:duration` | The whole trace index | 1 to 2 minutes if few match |
+| Seeks a word or a shorter id | Each block's filter | Under a minute |
+| Anything else, such as a number, a regular expression, a parser or the service graph | Every record of its services | 60 to 1,000 ns of CPU a record |
+
+Summaries serve a range query only if its steps and windows end on whole minutes, or on tens of minutes for counts by name, which also serve `/span-metrics`. A scan takes bounded memory, and a search begins at its newest end.

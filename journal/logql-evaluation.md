@@ -69,3 +69,23 @@ The last row flatters VictoriaLogs, which has no such label and so makes one gro
   Labels can share one long value, so the bound counts their total length as well as the arena.
 - **`logos` 0.15 does not back out of a partial match.** With `--strict` as a token, `1--1` failed to lex. Flags are now
   recognised by the parser.
+
+## Conformance, at `025adb94`
+
+`cargo test -p treering-logql` sends everything through the HTTP router to the real storage engine. Four layouts must
+give the same answers: unflushed, flushed, compacted, and spread over four epochs with every write sent twice.
+
+| Check | Result |
+| --- | --- |
+| Loki's `logqltest` scripts, at commit 65e30f8 | 1,095 of 1,095 evaluations pass in each layout. None is excluded. |
+| Loki's benchmark queries | All 89 run. |
+| 400 generated queries in each layout, and 400 with and without filtering in storage | Equal answers. |
+| 1,022 generated queries and templates against a Loki server, if `LOKI_URL` names one | With a Loki built from its main branch, 1,017 are equal. The other 5 show the differences in matching and in parsing again that are listed above. |
+| The requests of Grafana's data source and of Logs Drilldown | Replayed as read from their source, with the replies asserted. The data source has also been run, and Drilldown has not. |
+
+- No value is lost to a name that is taken. Where `a.b`, `a_b` and a nested `a`, `b` all become `a_b`, or `x_extracted` exists
+  already, each further value gains another `_extracted`. Loki keeps one. Past 64 keys of one name, the line gets an `__error__`.
+  As in Loki, a name that the stream, the metadata and the line all have shows the metadata only without a parser.
+- `__error__=""` removes only the errors of the stages before it. Loki 3.5 can also remove those of a label filter that follows it.
+- A template's `title` gives another capital for a digraph such as `ǆ`.
+- `patterns` are found from one line of each stored template. Words with digits, and places where more than 3 words occur, become `<_>`.

@@ -20,6 +20,14 @@ With the counter-examples they take 50 s of CPU in the dev profile. Two choices 
 node that is never scheduled again is one. And there is no queue of requests: a PUT that was once sent may land again at any
 later time, which is more than a real store can do.
 
+## The safeguards of the log
+
+`crates/model` checks every interleaving of three owners of one database in shared logs, with late PUTs, trimming, slow scans and the loss of
+the manifest, or of its backup too. It also shows a lost record or a wrong answer when any one of these is removed: the seal; the second look at it; keeping
+it; the manifest's token; acknowledging in order; announcing a trim; keeping a released database's slots; listing again before
+calling a slot lost; keeping logs while manifests are missing; and four rules for the backup. A second model covers signals that flush apart, compaction and the deletion of files. Two small ones cover
+retries that are not logged, and a claim that is lost before the map knows of it. Each of their rules is shown to be needed too.
+
 ## Results
 
 No model refuted the design. Every safeguard is needed:

@@ -53,6 +53,21 @@ Sending half of the selectors to the standby at all times was weighed, and not b
 - A replica was at first added only where holders looked busy and the candidate idle. But tasks spill at once, so the candidate is soon busy too, and an owner whose cores other programs take never looks busy. A node that runs spilled tasks now becomes a replica.
 - I sent remote reads to followers whenever a database had replicas. Moves make replicas too, and their reads then waited for GETs while the owner idled. Now only a declined task asks a follower.
 
+## Rules in detail, at `025adb94`
+
+An owner declines once queries have queued there for 500 ms, and over three wait for each free core. A follower then takes the task if its own queue is at most a third as long.
+Otherwise the owner must. A standby that owns other ranges takes only PromQL. So in a cluster that is evenly busy nothing moves, and no cache is lost. A task that ends over six minutes ago needs only files, and may go to any querier in the same way.
+One that is shed is offered once more, to those that have no queue.
+
+A task goes elsewhere if its node fails. After 150 ms the node is pinged, and if it is silent for 250 ms more, a second node runs the task too.
+
+A task that looks back over 20 minutes, and has used a second of CPU or fetched 330 MB, starts over. Its node keeps the newest stretch of time, and gives equal
+stretches to the idle queriers that have no part in the query. That holds for graphs, searches of lines and searches of traces. An instant query is not shared.
+
+**A follower's answers are exact.** Before each read it asks for the owner's position, which the owner gives only once it
+knows that it has not been replaced. Reads that wait share that call. The follower then waits until it has applied that position.
+The slot's GET is already under way, so most reads wait for none. After 400 ms, or while it is loading, a follower reads from the owner.
+
 ## Sharing a scan
 
 Cutting a task by keys would need no help from the languages, but the blocks of lines are not in key order, so each piece would read much the same blocks. Files are bounded in time, so a heavy search

@@ -2,7 +2,7 @@
 
 **Problem.** Under an incident's queries the cluster collapsed and stayed down. Six runtimes, a governor that rested whole threads, two
 query semaphores and four kinds of memory turn each guarded one thing, and none knew a cheap query from a dear one. With heavy queries at
-five times what fits, 95% of dashboards failed or were late, and all still were after it ended. [The rule](../docs/overload.md#the-rule)
+five times what fits, 95% of dashboards failed or were late, and all still were after it ended. [The rule](../docs/overload.md#priorities)
 replaces them, and its figures are there. Those below are single runs of one node on three cores of a shared machine, unless stated.
 
 **Roofline.** A Larkspur writer's share of the writes takes one core of three. A small panel takes 3 to 5 ms, and an incident brings 83 a
@@ -56,6 +56,48 @@ grew only if writes took under 1.5 s. Other flows kept a hot writer's queue long
 - It is now halved and not quartered, stops at an eighth of the share, and grows on any write stored within 3 s.
 - Decoding yields once first, so that admitted parts go before it. Runs with a slow node varied fourfold, apparently with which ranges
   it drew, and showed no gain from this or from the new window beyond that spread.
+
+## Rules in detail, at `025adb94`
+
+| Class | Floor, in threads |
+| --- | --- |
+| Heartbeats and the map | A thread and connections of their own |
+| Writes and logs | All that they need |
+| Takeovers | 1 |
+| Flushes, on a quarter of the cores. On the rest they come after cheap queries | 1/3, or 1 while writes need every core |
+| Cheap queries, rules first | 1, or 1/4 while writes need every core |
+| Heavy queries, and then compactions | 1/4 each, or then 1/8 |
+
+Writes come in bursts. Other work leaves a burst the cores that it needs, floors included, for up to 200 ms. Writes that never pause get no such help.
+
+Files share a window of 256 requests and up to 128 MiB each way, which is halved when round trips to other nodes show a queue of 25 ms.
+
+- **A query is cheap** until it has used 250 ms of CPU, fetched 80 MB, or held a 32nd of the memory for queries. A rule, or a request with `FromAlert: true`, may use four times the CPU and bytes.
+  A query that comes again starts with what it used last time.
+- **Tenants take turns.** Of a tenant's queries the least used goes first, but the oldest always gets a share, so that some finish.
+- **Shedding.** Once a class has queued for 4 s without a break, most queries that have waited 800 ms, or 1 s if heavy, are shed. A shed task
+  goes to an idle follower if there is one. Otherwise its query gets a 503.
+- **Memory.** Once large queries hold half of the queries' share, all but the oldest pause, for 5 s at most. If an older or a small query then lacks room, the youngest get a 503.
+  One that holds more than `--query-memory` on one node gets a 422, which no retry will change. A PromQL aggregation holds its groups, and not its series. Series that a query returns, relabels or joins are all held at once.
+- **One deadline.** `--query-timeout` counts from arrival. Work stops on every node when it passes or the client leaves.
+
+Queries that hold under a 32nd of the queries' memory have a reserve of a quarter more.
+
+Under too many queries, in three runs of version 0.4.0 or earlier on a 32-core AMD EPYC: `experiments/overload/targets.sh BINARY BINARY SEED`. One node of 3 cores and 8 GiB had a Larkspur writer's share of the writes.
+
+| Situation | Acknowledgment p99, ms | Dashboards |
+| --- | --- | --- |
+| Heavy queries at five times what fits, for 40 s | 459, 467, 465; before it, 454 | p99 738, 80, 79 ms; 2, 0, 0 failed of about 660 |
+| Ten times the incident's queries, with a cache of 64 MiB | 459, 467, 467 | Over four fifths refused |
+
+These limits are known:
+
+- The order holds inside one process. Under a CPU quota that is not a whole number, or with `--cores` above the quota, the kernel throttles writes along with queries.
+- Flushes are charged to no tenant, so in a storm lines get more than their share of the cores.
+- A reply keeps its memory while its client reads it, however slowly, or for 60 s if it does not.
+- A query that will be shed first uses its 250 ms.
+- One request to the store is never paced, so on a link that is nearly full, a flush's PUT or a large GET delays writes.
+- A backlog of more requests than the cluster takes in 4 s is sent more than once, which slows catching up where links are tight.
 
 ## Tasks
 

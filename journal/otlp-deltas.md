@@ -73,3 +73,21 @@ so no deletion can fall between the check and the judgment. A claim that is stor
 A sound bucket pays ten bytes a manifest, and a look at the tenant's name for each part. Deletions that an earlier version made are not known.
 
 The four tests in `e2e/lost_deltas.rs` cover a file, a slot, a manifest and the retention, on real nodes. Each failed before, when the resend was accepted. They lose values with the claims, so they show the refusal and not the double itself. They replace the expected failure, which took the deletion as given.
+
+## Rules in detail, at `025adb94`
+
+A delta is known by its whole point but its exemplars: its series and spelling, its exact start and end, its value and its buckets. It counts once however
+often it is resent, and however the requests are cut or joined. Equal points all count in two cases:
+
+- They are in one metric's list, as when a collector has dropped the attribute that told them apart.
+- They are in one request, have no interval, and are dated to a whole millisecond, as single events are.
+
+If two deltas of a series fall in one millisecond, the later to arrive is stored up to a second earlier, usually within 16 ms. With several hundred
+in one millisecond, some are refused as a `conflict`.
+
+Which delta has which millisecond is kept in a hidden series. Once a database has deleted samples, it cannot tell a resend of those times from a new delta,
+so it refuses deltas dated up to the last of them as `too_old`. That happens to history that a raised retention shows again, and after `treering accept-loss`.
+Giving up a manifest or a file of labels reaches to about two minutes after the command. Other samples of those times are accepted.
+
+A delta takes about four more bytes than another sample, and its series takes a hidden one. A request with deltas waits for two round trips to the bucket,
+and for one more if a delta has to move.

@@ -74,3 +74,22 @@ Four runs of each version alternated.
 | Delta histograms | 4,475 to 5,145 | 4,341 to 4,799 |
 
 A sum no longer hashes its labels three ways. A histogram now makes 17 look-ups where it made 3, which takes back that gain, and at best it is 4% slower. A new metric's first request saves two GETs and a PUT.
+
+## Rules in detail, at `025adb94`
+
+Prometheus knows a resource only by `job` and `instance`, so pods without `service.instance.id` overwrite each other there. In Treering,
+two resources share series only if they agree in every attribute, apart from these, which can change while a sender runs:
+
+| Attributes that only describe a resource | Are left out if it |
+| --- | --- |
+| `k8s.*.label.*`, `k8s.*.annotation.*` and `container.label.*`, also with `labels` or `annotations` | Names its sender |
+| `ec2.tag.*`, `azure.tag.*`, `gcp.gce.instance.labels.*`, `host.ip`, `host.mac` | Names its sender, or has `host.id` |
+
+In any other resource they may be all that tells two senders apart, so a change of one starts new series.
+
+A series has one sample for each millisecond. A point is a resend, and counts once, only if it has the stored sample's value and was sent alike: with the same
+spelling, type and resource. Any other point for that millisecond is refused as a `conflict`, even if its value is equal. If the resource names its pod or container,
+the attributes that only describe are not compared, so a resend may get the pod's new labels on its way.
+
+**Points of different milliseconds are never compared.** Two pods that share a `service.instance.id` and differ only in a label send what one pod does when
+its label changes, and two spellings in separate exports look like a respelling. They share a series, as in Prometheus. Give each sender its own id.

@@ -452,6 +452,164 @@ Seed 91001 was run again only to find its cause. It held on seven cores and on t
 
 On `1819f0c`, seeds 92001 to 92007 ran on two or three cores each, and all held: `mixed` twice, once with split roles and TLS, `cutovers` and `zombie`, all with every probe, and `damage`, `loss` and `upgrade` from `d01889f`.
 
+## What the check does, at `025adb94`
+
+| Promise | Assumes | Caught as |
+| --- | --- | --- |
+| An acknowledged record survives any crash until its retention or deletion, and a fenced-out writer never overwrites it. | The store is durable, and honours `If-None-Match` and `If-Match`. No clock is involved. | `Lost`, `Damaged` |
+| From its acknowledgment on, every node's queries return it. | No clock is involved. | `Stale` |
+| It is returned and counted once, however late or differently batched its retries are. | Retries keep the record's identity. A line dated to the whole second may count again if its retry is batched differently, unless it has a position. | `Doubled`, `WrongTotal` |
+| A record that was not acknowledged is stored at most once, and stays once it has been read. | | `Flickered`, `Doubled` |
+| A query is complete, or it fails. It returns nothing that was refused, or that another tenant sent. | | `Lost`, `Stale`, `WrongTotal`, `PartialLookUp`, `Phantom` |
+| A cached result never changes an answer, under late records, compaction, takeover, retention and cutovers. | | `Stale`, `WrongTotal` |
+| Distinct inputs stay distinct: the identical lines of an access log, and OTLP's sources and deltas. | | `WrongAnswer` |
+| A recording rule leaves out no time, and each sample comes to be what the rule gives at its time, whichever nodes evaluate it. | Records are late, and the cluster is away, for under an hour. | `WrongAnswer` |
+| An alert fires while its condition holds, without being resolved or lapsing, and resolves once it has ended, through renames too. | Senders resend within 60 s of an outage, and a querier runs. | `AlertMissed`, `AlertDropped`, `AlertLingered` |
+| A look-up of series or labels names a series or stream only for times when it has a record. | | `PhantomLookUp` |
+| A live tail sends each line once, and skips none. | A line over 5 minutes late may be named as dropped if its second has other lines. | `Lost`, `Stale`, `Doubled`, `Stuck`, `WrongAnswer` |
+| Stale markers, HA pairs, OTLP's deltas, metadata, limits on lines and a trace's structure read the same whatever the order of writes, and across epochs. | | `WrongAnswer` |
+| Of two values for one sample, the first stays. The second is refused once the first is durable. | | `Overwritten`, `Lost` |
+| A record is routed by its own time. Generations, tokens and the horizon only rise, as does the floor unless the retention is raised. An epoch never changes, but for the oldest taking on expired ones' times. | Nobody else writes to the prefix, or puts back an older copy under running nodes. | `MapWentBack`, `EpochChanged`, `Damaged` |
+| A node's wrong clock deletes nothing, and refuses nothing. | The store's clock is right. A query with no time or range of its own uses its node's clock. | `ClockFollowed`, `UndueRefusal` |
+| Once a cluster runs, no node's flags shorten its retention or change its max-future, whatever happens to the others. | | `ClockFollowed`, `Lost` |
+| Records past retention are hidden within seconds, and a shorter retention deletes no others. | | `Expired`, `WrongTotal`, `Lost` |
+| A record past retention or max-future is refused explicitly, and the rest of its request is stored. | | `MissingRefusal`, `UndueRefusal`, `Lost` |
+| A tenant that stays within its series limit is refused nothing for it, across cutovers and takeovers, and while another tenant's series or streams explode. | | `UndueRefusal` |
+| Every passing failure is a 503, or UNAVAILABLE in gRPC. | The bucket is not damaged. | `WrongStatus` |
+| With a damaged bucket a query is exact or names the object, as `fsck` does, and new records are stored and read. Restoring the object restores every answer, and no sample that it would hide is acknowledged meanwhile. A log that had lost its end also takes a command. `accept-loss` gives up only what it prints. | Nodes serve nothing while the map is damaged. | `WrongStatus`, `Stuck`, `Damaged`, `DamageUnseen`, `Lost` |
+| Retries between nodes, and memory, are bounded. | | `UnboundedRetries`, `UnboundedMemory` |
+| A bucket that an earlier release wrote opens whole, unflushed logs included, even after a SIGKILL. | Writes pause for up to 15 s. | Any |
+| When any one node is killed, paused or cut off, no write through another waits over 1.5 s, no query waits over 2 s, and none fails. | There are three nodes, the standby has caught up, cores are to spare, and the store answers within 200 ms. | `SlowRecovery` |
+| No node exits by itself, and once a fault ends the cluster recovers unaided. | A starting node can connect to the store within 15 s, and gets an answer within 10 minutes. | `NodeExited`, `Stuck` |
+
+| `--scenario` | What happens |
+| --- | --- |
+| `mixed` | The faults below, up to two at once. `--faults` and `--moments` narrow them. |
+| `churn` | The same faults, while 11 hours are replayed into one epoch at 180 times their speed. Series end and come back, and get repeats, conflicts and late samples in between. |
+| `zombie` | A writer is paused or cut off in mid-flush for 40 or 60 s, while its standby takes over, flushes and deletes. Clients go on sending it writes and queries, and wait for the answers. |
+| `late-records` | Clocks are at −90, 0 and +90 s. Records hours late are retried and re-batched across cutovers, while one node's map is stale. |
+| `long-absence` | All nodes, or the store, are gone for 80 s, so that cluster time must jump while clocks disagree. |
+| `cutovers` | One cutover follows another, every second one to a single range, and two in three meet a fault. With `--crowd 30000` or more, a tenant then exactly fills its series limit. |
+| `cut-links` | The link between two nodes is cut for 20 s, or nobody can call one node for 45 s. Requests that start over 7 s into it must not be refused. |
+| `exodus` | From two nodes to all of them get SIGTERM at once. Two times in three, a fault meets the handoffs. |
+| `upgrade` | Under load and after a scaling, every node of `--old-binary` gets SIGKILL, and `--binary` opens the bucket. Then as `mixed`. If the old one is of format 1, no line that it took may count again. If it is of format 2, lines may count no more often than under one version. |
+| `rolling-upgrade` | Nodes go from `--old-binary` to `--binary` one at a time. One old node is paused as the first new one starts, and the others go on getting requests. Writes may pause for 15 s, and lines count as in `upgrade`. Then as `mixed`. |
+| `elastic` | With four ranges a node, some nodes leave and return, and a fault meets the leases as they move. In between, one node's PUTs fail or take 5 to 8 s. |
+| `frozen` | One node, or all but one, are paused for 4 to 12 s together with their clocks, by a preloaded library that needs a C compiler and x86-64. They wake with requests in hand. |
+| `promotions` | An owner is paused until its standby seals its log, and then either of them meets a fault. Half of the time the map cannot be written meanwhile. |
+| `minority` | One node has `--retention 30m --max-future 2d`, and all the others are paused, killed, cut off or stopped. |
+| `deletion` | As `mixed`, while `treering settings` shortens the retention three times. |
+| `damage`, `loss` | Objects are damaged around a failure of nodes, and then restored or given up. |
+| `alerts` | Alerts meet kills, pauses, rolling restarts, and outages of the store or its writes for about 20 s. From `--duration 10m`, one outage takes 260 s. |
+| `recovery`, `leases` | The recovery targets, with default timers |
+
+| Faults of | |
+| --- | --- |
+| Processes | SIGKILL of one or all, SIGSTOP, SIGTERM, rolling restarts. Each start draws an old or empty directory, and a clock that is right or 90 s off. |
+| The network | Full, partial and one-way partitions between nodes, and between a node and the store. Bytes are held and delivered late, or connections are reset. |
+| The store | Throttling, slowness, 500, 409, dropped connections, lost replies, late writes and outages, for one node or all |
+
+Two faults in five are aimed at the coordinator. Each strikes at any time, or in a cutover, handoff, takeover, promotion, flush, wake-up
+or deletion, which the checker sees in the nodes' requests to the store. Others follow a pause of about one
+lease. Three epochs pass retention in the first 150 s.
+
+| Flag | Effect |
+| --- | --- |
+| `--split-roles` | Separates writers from gateways. |
+| `--flush-interval` | 3 s by default. A longer one leaves more to replay. |
+| `--rate` | Recorded batches a second. At 30, a gateway often joins several requests' records in one part. |
+| `--ballast` | Adds unrecorded load: another tenant's, and up to 20,000 series within one recorded metric. |
+| `--crowd` | The series of a third tenant, scraped every 2 s and checked by sums and counts. Half are replaced at each cutover. |
+| `--explosion` | New series and log streams a second, of a fourth tenant that alone may be refused |
+| `--heavy-readers` | Clients that loop a join of the whole crowd over 60 steps. It may fail, but must not be wrong. |
+| `--retention` | 12 hours by default, and at least 10 minutes. An answer is owed until its records expire. |
+| `--alertmanager` | The program's path. It adds alerts to any scenario. |
+| `--minio` | The program's path. It is then the store of `damage` or `loss`. |
+| `--restarts` | `recovery` times so many rolling restarts, and nothing else. |
+| `--secure` | Nodes speak TLS, to each other too, and ask for credentials. |
+| `--probes` | Adds short exchanges of the kinds below, one of each every 2 s. |
+
+A probe has series of its own, at times that straddle a cutover or end near the present. It sends its writes in any order, retries
+each until it is acknowledged, and repeats some. So each of its queries has one right answer. They are asked after every write,
+at random later, and in both audits. A late tail is followed once, and a rule is asked about only in the audits.
+
+| Probe | Sends | Asks |
+| --- | --- | --- |
+| `staleness` | Numbers, NaNs and stale markers, with gaps | The samples, steps that look back, and their count |
+| `failover` | An HA pair whose first replica has gaps and stale markers, and whose second scrapes later | The same |
+| `otlp` | Gauges, deltas, counters and histograms, some with no recorded value | The same, and their metadata |
+| `lines` | Lines of five streams, with structured metadata | The first and last three, a filter on metadata, and `index/stats` |
+| `trace` | A chain of eight spans | The trace by id, and searches with `>`, `>>` and `count()` over half its time |
+| `late-tail` | Lines 7 to 18 minutes late, while a tail opens and after | That the tail sends each once |
+| `access-log` | Identical lines with whole seconds, in batches that end within a second | Their count |
+| `sources` | OTLP deltas from two pods, all in one millisecond | Each pod's sum |
+| `rule` | A rule that records its own time every 5 s | That every time has its sample |
+
+Senders use remote write 1.0 and 2.0, Loki push in JSON and protobuf, and OTLP in JSON, protobuf and gRPC, and a retry may
+change protocol. They send samples, lines, spans and exemplars. One metric in six is a native histogram, six series are HA
+pairs, and a quarter of the series live for 20 s. Senders time out, give up, re-batch, resend old records and each series'
+newest, send conflicts, and have clocks 90 s off.
+
+Each acknowledgment is followed by a query on a random node: a listing, a count, a sum, a search for one record, or a
+look-up of series or labels. Some writes have one query asked before them and three times after, which a stale cached result
+would fail. Other readers tail logs, ask about each side of cutovers, and refresh panels in all three languages, whose windows move with
+the present, with the floor or over a cutover. At the end
+every record is listed, all nodes are killed and started empty, every record is listed again, and `treering fsck` reads the
+bucket. Memory is the kernel's peak for each process.
+
+It does not send wrong credentials, remote write's metadata or requests past a size limit, or raise the retention.
+The simulation and the end-to-end tests do. It does not check `dropped_entries`, or the memory and cache limits one by one.
+
+A record must be taken if it is 5 s inside retention and max-future. It must be refused if it is 20 s past max-future, or below the floor that its node
+has shown, and 10 s later that node must not return it. In between, the cluster is held to the answer that it gave. The floor may be 20 s behind, and more only around a fault.
+
+### Alerts
+
+Six rules, in PromQL and LogQL and with or without `for`, are loaded every 8 to 45 s into groups with other names and intervals. Each has one condition
+that holds throughout, and others that come and go. A real Alertmanager is asked five times a second what fires. An alert must stay for as long as
+its condition holds. It must fire, and later go, within 100 s of time without a fault.
+
+### Damage
+
+Each round deletes, cuts short or rolls back one of the `--targets`: files that a manifest lists, slots, the note of a log's end, a whole log, a manifest or its backup or
+both, a database's folder, the map or its backup or both, seals, and rule groups. Before or after that, their owner or all nodes are killed, paused or
+restarted. Then, under the usual load:
+
+1. A new record of every stream must be stored and read, and so must new traces.
+2. Queries of all records must succeed or name a damaged object. `fsck` must name what they name, and nothing sound.
+3. `damage` puts the objects back, and `accept-loss` must then refuse them. A log that had lost its end is then declared whole. `loss` runs `accept-loss`, which excuses the signals and times that it prints, until a record is sent again.
+4. Within 160 s every query must succeed, and `fsck` be clean.
+
+It leaves out the README's known issues with a margin: it deletes none of a log's last 8 slots unless they are 11 s old, and damages no database within 7 s of its takeover. Nor
+does it roll back the map and its backup while all nodes die. New traces beside a lost slot or manifest may fail by name.
+A restored map may take back the generation and the floor, but no epoch, token or horizon. Only a backup may put the horizon a minute further ahead.
+
+Fourteen runs of 0.5.0's development builds, from `19578bd` to `5312064`, had 157 faults and scalings on one busy machine. They acknowledged 1,554,392 records, and lost and doubled none. No answer was stale, and `fsck` was clean.
+Three of them were by other checkers than this one, and three runs raised alarms that were the checkers' own. `alerts` also passed with three seeds, for 10 minutes each.
+
+Give it the cluster's `--retention`. On a commit before 0.3.0, every promise held in a five-minute run with five to seven nodes, a retention of 25 minutes, and the
+benchmark's incident beside it at 4% of its size. Its faults were clocks 90 s off, a join, two power losses, a split, a pause, a cut
+from the store, a one-way cut, and a machine destroyed and replaced.
+
+### Recovery times
+
+From one run each of `--scenario recovery` on `276a3de` and `leases` near `a73791a`. The last two rows are from `cut-links` on `27691c6`, which had no standbys. Four nodes with `--cores 2 --memory 1GiB`
+had 20 to 200 ms of store latency. They shared 2 to 5 cores of an AMD EPYC machine with other
+runs. The table has the worst figure. For recovery under heavy load, see the incident.
+
+| Fault | Target | Measured | Method |
+| --- | --- | --- | --- |
+| A writer is killed, paused, or cut off from the others | 1.5 s, no error | 0.7 s, worst of 4 | From the fault until each signal has had a new request acknowledged, and the longest write at any other node. Every request has a record for each of 72 streams. Queries waited up to 0.9 s. |
+| It was also the coordinator | The same | 0.7 s, worst of 3 | The same. The longest query took 1.1 s. |
+| Half the nodes leave together | No error, no wait over 2 s | 0 errors; writes 0.5 s, queries 0.7 s | Clients stop choosing a node 200 ms before its SIGTERM, and return once it is ready. |
+| They join again | 20 s, no error | 9.5 s, worst of 2 | From its start until the node owns a current range |
+| One node's PUTs fail or take 5 to 8 s | 15 s | 4.9 s, worst of 2 | Until it owns no current range. Writes waited up to 4.0 s. |
+| Rolling restart | No error, no wait over 2 s | 0 errors; writes 0.5 s, queries 0.9 s. Some cold trace searches [miss it](../README.md#known-issues): one took 2.2 s in another run. | As when nodes leave |
+| 10% of store requests fail for 60 s | No lease lost | 0 lost, 0 errors; writes 3.1 s, queries 0.7 s | 503, 500, dropped connections and lost replies in equal shares. No database's token may change. |
+| The store is silent for 60 s | Recovery unaided, in bounded memory | Writes resume 3.5 s after it ends; 225 MiB a node at most | Senders keep retrying. Peak resident memory must stay under `--memory`. |
+| The link between two nodes is cut | 7 s | No request was refused, in 3 cuts | From the cut until the start of the last request that was refused |
+| No node can call one node | 7 s | 1.8 s, worst of 2 | The same |
+
 ## Format 3, `19578bd` to `5312064`
 
 The read leases and the grant wait were gone, so these runs aimed at stale reads and acknowledgments around takeovers, wakes and handoffs. Up to three clusters shared three cores of a

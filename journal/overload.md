@@ -2,7 +2,7 @@
 
 The first design had a memory budget at the gateway and another at the writer, and each refused what did not fit. Offered
 500,000 lines a second, two 1 GiB nodes on one core stored 48,000 for each CPU-second against a peak of 113,000, and
-reached 930 MiB. Spans fell from 115,000 to 75,000 and reached 979 MiB. Today's figures are in `docs/overload.md`; the
+reached 930 MiB. Spans fell from 115,000 to 75,000 and reached 979 MiB. Later figures are in [credit.md](credit.md); the
 engines also became faster in between, so compare each version with its own peak. The scripts are in
 `experiments/overload/`.
 

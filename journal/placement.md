@@ -44,6 +44,55 @@ Stopping a zone of four of twelve nodes, with the coordinator, at 2% of the load
 
 Pairing each owner with any free writer of another zone left the last zone's owners with only each other. The zone with the most unpaired writers is now drawn on first.
 
+## Rules in detail, at `025adb94`
+
+With `--ranges-per-writer 1`, every writer owns. More also own once the owners have used 65% of their cores for 8 s, apart from queries, while the other
+writers are much idler. Their number falls again after 90 s of less load.
+
+## Moves
+
+A database's cost is the bytes written to it, with those of samples counted four times, and the CPU time of its queries. Owners get equal shares of each epoch's cost.
+
+| Event | What moves |
+| --- | --- |
+| Writers join | Owners are evened 2 s after the last has come. While more keep coming, each new owner takes one database |
+| A writer is lost | Its standby takes its databases. Others move only if that changes the number of owners |
+| A writer stops | It flushes for up to 8 s, so that nobody has much to replay. Its databases then go to its standby, or to the lightest owners if that stops too |
+| An owner is a seventh off the mean for 30 s | The owners are evened, unless the median owner uses over two thirds of its cores |
+
+A new owner or standby first loads the database as a replica, while the old ones go on. At most 96 databases move at once, and 16 to one node. A stopping node's do not wait for that.
+
+## Replicas
+
+A database gets replicas while the nodes that answer its queries use over 40% of their cores, and others are idler. Any node with the
+`querier` role can be one, so nodes with only that role add capacity for queries. The number of nodes that answer can double about every 4 s.
+Replicas go after 30 s in which the others would have stayed under 25%. A node takes none beyond 60% of its memory for tables.
+
+## Epochs
+
+An epoch has `--ranges-per-writer` ranges for each writer, and a lone writer's has one. A new one starts at the horizon, with boundaries at
+quantiles of the last minute's cost. Each range goes to the owner that held most of its keys, as far as equal shares allow.
+
+| An epoch opens | When |
+| --- | --- |
+| Ranges run short | There have been more writers than ranges for 8 s |
+| Few are extra | For 15 minutes writers have had under 4/7 of their ranges, at the default, and they are calm |
+| Too many are extra | For 5 minutes they have had over 7/4 of them, or any extra one at one range a writer |
+| Ranges are uneven | One has had twice the mean cost for 15 minutes, or for 3 if it overloads its owner, while the writers are calm |
+| The first load comes | After 12 s of it, one range has 1.3 times the mean, and the median owner uses under 13% of its cores |
+| `treering scale N` | At once. The rows above then no longer apply |
+| Memory | The epoch is 6 hours old, or the first, and flushes leave a writer's tables holding half of their budget, as the series of departed pods do |
+| Damage | A member has met a database that does not open |
+
+Writers are calm while the median owner uses under half of its cores.
+
+**Seeds.** In the two minutes before an epoch starts, each old owner reads its active series' labels back, and writes them to their next
+databases, spread over the first minute, and at most 100,000 a second. So a cutover brings few new series, and established ones keep their places under
+the limit. No record rests on a seed: a series that is missed is merely new.
+
+If the senders are in every zone, send each one's writes to its own zone's nodes, and consider `--cross-zone-via-bucket`. Each gateway then stores what it has for other zones once a tick in `scratch/`,
+where the owners read it, and deletes it. Acknowledgments take about twice as long. A gateway uses the network while it has under about 1.2 MB a second for other zones, or if the store is late.
+
 ## 480 writers
 
 At most 96 databases move at once, one map drops at most an eighth of the members, and candidates for coordinator start in waves that double. The first two are tested in the planner, with 120 members that

@@ -47,10 +47,44 @@ gap. Histograms are a second vector that stays empty for float series.
 - **The first histogram read has an unknown reset hint.** Prometheus knows from the sample before the range, which we do
   not read, and 7 evaluations failed. The hint now means "no reset among the samples read". No window looks further back.
 
+## Conformance, at `025adb94`
+
+| Check | Result |
+| --- | --- |
+| 19 of Prometheus 3.14's `promqltest` scripts, each on unflushed, flushed and compacted data, and on data spread over 8 epochs | **2,066 of 2,090** evaluations pass on all four, with their warnings and infos |
+| Distinct expressions of kube-prometheus's rules and dashboards and of Node Exporter Full | All 1,006 run, as instant and range queries |
+| 1,500 generated queries on those four layouts | Equal to 12 digits |
+| 5,000 generated queries on float series, against Prometheus's engine as Mimir 3.2 embeds it | 4,946 equal to 9 digits, or refused by both. The rest are the `timestamp` (23) and variance (31) differences above. |
+
+The last check runs when `PROMETHEUS_URL` names an empty Prometheus 3 that accepts remote writes.
+
+The 24 exclusions all need **start timestamps**, an experimental feature. Treering does not store them, so `rate`, `irate`,
+`increase` and `resets` find resets from values alone, as Prometheus does by default, and `start_timestamp` is refused.
+
+| `start_timestamps.test` lines | Evaluation |
+| --- | --- |
+| 8, 13, 18, 24, 42, 207, 210, 213, 217 | `increase`, `rate`, `irate` and `resets` of `cumulative` |
+| 66, 74, 82, 234, 240, 246 | `increase`, `rate` and `irate` of `delta` |
+| 144, 169, 189, 259 | `increase` and `rate` of `series` |
+| 276, 284, 289 | `rate` of `counter_total` |
+| 305, 310 | `start_timestamp` |
+
+| Case | Prometheus | Treering |
+| --- | --- | --- |
+| `sum(rate({__name__=~"a\|b"}[5m]))`, where `a` and `b` share labels | An error, without delayed name removal | The sum |
+| `sum by (__name__) (a or rate(a[5m]))`, where both sides have a value at one step | Two groups, without delayed name removal | One group without a name, as with it |
+| Sums of native histograms that differ in both schema and zero threshold | The zero bucket's width depends on the order in storage | Those of each threshold are added up, and then those sums, from the lowest threshold |
+
+This times eight shapes of warm query on an hour of 100,000 series, beside a peer with its result cache off:
+
+```sh
+TOKIO_WORKER_THREADS=4 PEER_URL=http://127.0.0.1:8428 PEER_PID=… cargo run --release -p treering-promql --example speed
+```
+
 ## Speed
 
 In CPU time, heavy queries are 2.0 to 3.7 times faster than VictoriaMetrics, `topk` 11 times, and a join with an 81 MB
-reply 1.4 times (table in `docs/compatibility/prometheus.md`). `rate` finds a series' resets once, not once a window,
+reply 1.4 times. `rate` finds a series' resets once, not once a window,
 and reuses its divisions while windows have the same shape. It keeps Prometheus's order of operations, to round as
 Prometheus does; that costs up to six divisions a step, and `rate` is 30% of the quantile query's profile.
 

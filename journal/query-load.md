@@ -49,3 +49,31 @@ It now compares in seconds, and a test holds Prometheus's value.
 lane has some number that gives any id, and the checker took the first lane whose number was under 2^40, which by chance is a wrong one
 for about one id in 5,000. It took lane 672 and number 1,031,111,319,114. It now takes the least number, and the trace so found does
 have a failed span in the service that was searched.
+
+## The mix and its checks, at `025adb94`
+
+While data is sent on schedule, queries arrive at random, in open loop: 200 a second at `--scale 1`, and five times as many
+(`--query-surge`) from the first moment of an incident until it calms. Look-ups and whole dashboards surge too, and the further rules do not. Latency runs from when a query was due. A client waits 10 s,
+and after any error asks once more, at another address. Results may be reused, as they would be for Grafana.
+
+| Share | Queries |
+| --- | --- |
+| 27% | Instant rules over 5 minutes: an error ratio, and a latency quantile |
+| 32% | A service's panels: requests by code, latency quantiles, memory |
+| 8% | A pod's raw samples with no metric name, a namespace's CPU, a cluster's requests |
+| 20% | LogQL: newest lines, a filter, volume by level, a parser, a pod's lines, an id in a namespace |
+| 13% | A trace by id, searches for failed or slow traces or by an attribute's value, and span counts |
+
+Windows cover 5 minutes to an hour, and end at the present. Three quarters of the range queries are aligned to their 15 s step.
+Rules take each service alike, and panels take services with a popularity that falls as 1/rank. In an incident a third of all
+queries are about three failing services, which the seed draws from those with over 100,000 series. Half of their lines are then
+errors, and their added pods log eight times as much as their usual ones. An incident also adds 2% of queries about all services of a
+tenant at once: their rate of errors, and the list of those that have any. So nearly all PromQL reads the same few metrics. A panel's rate looks back a minute or four scrapes. Kinds that a peer or a protocol cannot serve are left out.
+
+Only what is wholly acknowledged can be known, so the check covers the newest such step and one more of a range query, all
+acknowledged lines of a page and names of a look-up, and half of the rules, which are evaluated that far back. It thereby also shows that an acknowledged
+record is visible. The peers make no such promise, and get 45 s of grace (`--dashboard-lag`). Checks run on a quarter of the
+generator's cores. An answer that cannot be known, or for which they have no time, counts as `unchecked`.
+
+Counts must be exact. Raw samples must be the same floats, and lines and spans must have the same content. Computed values
+may differ by one part in 10⁹. A search for slow traces must return only true matches, and all of them up to its limit.

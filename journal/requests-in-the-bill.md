@@ -70,3 +70,12 @@ Compressing parts with zstd and undoing that is 8% of a node's CPU under all thr
 | LZ4 | 2.58; 3.1, 0.6 | 2.27; 2.9, 0.6 |
 
 LZ4 would save about half of that 8%, or $10 to $15 a month. But slots and the bytes between nodes would grow by 20 to 34%, which lengthens every PUT and costs far more across zones. So zstd stays.
+
+## What else a provider may charge for
+
+| Setting | Adds | Do |
+| --- | --- | --- |
+| GCS's soft delete, which is on for 7 days by default | Every byte written is stored for 7 days. Each 10 MB a second of PUTs keeps 6 TB, or about $140 a month at $0.023 a GB. | `gcloud storage buckets update --clear-soft-delete` |
+| Versioning, or Azure's soft delete | The same, for as long as old versions are kept, and up to 2.6 million versions of the map a month | Leave it off |
+| SSE-KMS without an S3 Bucket Key | A KMS call for each PUT and GET. At $3 a million, that is 60% on a PUT and 750% on a GET. | Turn the Bucket Key on, or use SSE-S3 |
+| A NAT gateway between nodes and the store | Every byte, both ways. At $0.045 a GB, each 10 MB a second is about $1,170 a month. | Use a gateway endpoint, or Private Google Access |

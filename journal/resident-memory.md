@@ -2,7 +2,7 @@
 
 Three faults had one look: a node held far more than it counted. Heavy queries took a 1 GiB node past its limit, a writer of 1.5M
 series held 1,160 MiB with 200 in its table, and an idle node kept gigabytes after a backfill. All runs were on one shared 32-core
-machine, with compared runs side by side. Scripts: `experiments/overload/{storm,resident}.py`. Today's figures: `docs/overload.md`.
+machine, with compared runs side by side. Scripts: `experiments/overload/{storm,resident}.py`. Later figures are in [one-order.md](one-order.md).
 
 ## Queries
 
@@ -60,3 +60,18 @@ quarters of it in the kernel: a refused body must still be received, and there a
 
 Delaying each refusal to 4 s cut their number by 58% for each CPU-second, and gained nothing (87% against 90%). Queueing requests
 instead of refusing them was not built. At twice the capacity the queue is about 12 s long, past many senders' time-outs.
+
+## Rules in detail, at `025adb94`
+
+| Resident | What happens |
+| --- | --- |
+| under 60% | Free pages are kept for 130 s. |
+| over 60% | They are returned, and the file cache shrinks, to a quarter at least. |
+| over 75% | Only the oldest large query runs. |
+| over 80% | Heavy queries are refused. |
+| toward 85% | Every share shrinks to the headroom: tables flush early, and then writes and cheap queries are refused. |
+
+A client's connection counts as 24 KiB, and its largest request up to 72 KiB. Past a fifth of `--memory`, those that have been silent longest are closed, and counted in `treering_connections_closed_for_memory_total`.
+
+A dormant database holds all of its series while it is awake. Those that do not fit in the writers' share together wake in turn, longest waiter first, which takes minutes.
+Their requests get a 503 meanwhile, and a retry through the same node sends only the parts that are not yet stored.

@@ -76,3 +76,14 @@ that has moved, one run of each build.
 | A rule over `[30d]` | 699 | 36 | 36, 35.5 |
 
 So keeping steps gains 36 to 87 times by itself on a panel, and nothing on a rule, whose gain comes from the read path alone.
+
+## Its limits
+
+| Limit | |
+| --- | --- |
+| Steps must coincide | A query with another step, or a start that is not a whole number of steps away, has results of its own. |
+| Writes are noted for a whole database | One late sender voids that time for every query there. For an instant selector of HA pairs, a minute on either side goes too. |
+| Results live on the worker | When a range moves, or a new epoch cuts the keys anew, its steps are computed again. |
+| Some replies are cached only whole | Those with subqueries, `@`, scalars that vary or warnings; LogQL's quantiles; TraceQL that needs whole traces. LogQL with a template is not cached. |
+
+A 30-day panel of a small service that has moved takes 15 ms of CPU, against 600 to 1,100 ms without the cache (`experiments/moved-window`).

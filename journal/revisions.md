@@ -95,3 +95,38 @@ A sender's series pays one comparison when it is read, and a test of a bit mask 
 
 **Left.** [recorded-succession.md](recorded-succession.md) ends the four wrong answers that this design still had. How far a group has recorded is one number, so a rule that needs a lost file
 holds back alerts on its siblings for 5 minutes. A compaction could drop superseded revisions if it knew the labels, which would also let summaries back in. A block of labels that has any recorded series is matched without its cached hashes, as with HA pairs.
+
+## Rules in detail, at `025adb94`
+
+| If | Then |
+| --- | --- |
+| A sample or line arrives late | The times whose query covers it are evaluated again, up to 65 minutes back. So are those of rules that read the result, in any group. |
+| A rule no longer gives a series at such a time | That sample is withdrawn. |
+| Times are missed, in an outage or because the group is slow | The group goes on with the present, and backfills them. It gives up on those that are 65 minutes and 120 intervals old. |
+| A query is refused, or needs a damaged object | The rule shows the error, and is tried again at least every 10 s. Its readers go on with its last samples, and are revised once it is backfilled. |
+| A rule is at fault, as with a many-to-many match or its group's `limit` | It shows the error, has no sample for that time, and ends no series. |
+| Two nodes evaluate a group, or one wakes from a pause | Writers refuse what it worked out before the queriers changed. A revision never replaces one that read more. |
+| A sender writes to the same series | Both show. At the same millisecond the sender's sample wins, and it is never revised. |
+
+A backlog is normally in the recorded series after the group's next time, or within a minute if its interval is longer. Each further group in a chain
+takes as long again. Where late records keep coming, or a group has just moved to another node, a time waits for up to half its age, and never
+more than 5 minutes.
+
+A rule that is removed or changed ends its series at its next time. It leaves them to any rule that gives them at that rule's next time, so renaming or
+moving a group leaves no gap. For that it waits until the other rules of its metric have run, for 5 minutes at most, and for 10 s after such a rule's group has been deleted.
+
+A new rule replaces the likest rule of its metric that is removed, in any group. It begins where that one ends, whatever their `query_offset`,
+and ends that one's other series with its own first samples. A move in two requests leaves out, or records twice, only the time between them.
+
+A changed or moved rule stores new series under the same labels. For an hour, both count towards `--tenant-series`.
+
+## Cost
+
+Each time takes two queries for a rule, of its input and of its own last samples. One query evaluates all recent times that need it. The latest
+samples of ordinary senders arrive a few seconds after a rule has run, so expect one revision of most samples. A `query_offset` of a minute avoids that.
+
+A database reports at which times it has been written, but not to which series. So a late sender makes all rules that read its databases evaluate
+those times again, and only samples that differ are written. Times that are twice as old are revised half as often, and at most eight of a node's
+groups query the past at once.
+
+With a tenth of the input always 12 intervals late, a node that only runs rules takes 1.8 times the CPU that it takes with prompt senders.

@@ -58,6 +58,37 @@ I first had a standby *resign* as it shut down, so that the map need record no d
 All four changes are in the model, which still fails without any one rule. In `crates/sim/src/promotion.rs` the product fails without `Proof`, `Generation`, `OnlyFollowerVouches`, `Fence` or `StillNamed`.
 Those need scripted scenarios with an idle owner, since a busy one meets the seal within a tick.
 
+## Rules in detail, at `025adb94`
+
+| From the owner's stop | What happens |
+| --- | --- |
+| Before it | The standby always has a call open to the owner, which answers after 100 ms. No answer waits for the store. |
+| 50 to 150 ms | The answer is late. The standby asks up to six other members, as witnesses, to call the owner. |
+| 200 to 300 ms | No witness has reached the owner, and half of them have said so. The standby tells every member, through relays if there are over 64, to send it the databases' writes and reads, including those under way. If the owner's port refuses connections, this takes a few milliseconds. |
+| One round trip to the store | It claims the manifests, seals the log and reads its last slots. |
+| A second | It logs the writes that have waited, writes the backups and reads the map. Then it acknowledges. |
+| Meanwhile | It unpacks the unflushed lines and spans. Only their queries wait for that. On a busy node they take several seconds, and some may get a 503. |
+| Within a few seconds | The map records the new owner, and appoints a new standby. |
+
+A seal stops every database of that log. An owner that meets one tells all its standbys, and they take over too.
+So a false alarm costs one failover, and never a record.
+
+| Case | Result |
+| --- | --- |
+| The standby is lost, or cut off from the owner or from all | No write waits, and nobody is promoted. That owner's queries wait for one PUT for each read, until the map has replaced the standby. |
+| The store is slow for all, or one PUT is late | Nobody is promoted. |
+| Most nodes are short of cores | A witness agrees only to a silence of three times the longest delay that it has seen in the last minute. |
+| The standby is lost with its owner, or is still loading when the owner falls silent | The owner's lease ends after 1.6 s, and the map names a new owner, which opens the database from the bucket. Writes wait 3 s or more, so give nodes a `--zone`. |
+| Two nodes lose their link | There is no witness, so each takes the other's databases. |
+
+| Who | Rule |
+| --- | --- |
+| The querier | It has the bucket confirm its map. It tells the owner which standbys that map has. |
+| The owner | After a read has arrived, it needs its standby's word that it is still only following. After 50 ms without it, a slot that is sent then will do, since a promoted standby has sealed the log. After 500 ms, so will a manifest that no standby has claimed. Reads that wait share these requests. |
+| | When it learns that a standby was dismissed, it answers again only once that standby has said that it stopped without serving, or a slot has been stored since. The map keeps the last dismissed token for that. |
+| The standby | It serves only if the map still names it when it has claimed the manifest and sealed the log. |
+| The coordinator | A database becomes dormant only when it has no standby, and its owner has done that. |
+
 ## Smaller findings
 
 - A standby's lease is never reported as used, so once dismissed it looked like a claim that a damaged manifest might have lost. The next promotion would have searched that member's logs first, for three more round trips. The map now forgets a standby that its owner has fenced.

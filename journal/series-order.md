@@ -48,7 +48,7 @@ window's start. By arithmetic the two cost the same, and blocks need no second i
 
 ## Results
 
-[docs/querying.md](../docs/querying.md) has the table. The old code was not run on this generator, so its figures above are from another.
+[A section below](#what-queries-cost-at-a-real-density) has the table. The old code was not run on this generator, so its figures above are from another.
 
 | Target | Measured | |
 | --- | --- | --- |
@@ -63,3 +63,81 @@ window's start. By arithmetic the two cost the same, and blocks need no second i
 
 A namespace without a metric name still reads 17 MB for 0.4 MB of samples: a block of labels and one of samples for each family, and the
 gaps between them.
+
+## What queries cost, at a real density
+
+`cargo run --release -p treering-promql --example density -- recent 24000` runs the storage and PromQL in one process, on counters that are scraped every 6 s. Each query is `sum by (le) (increase(…))`, and its last
+step is checked against a calculation of its own. Cold has empty caches, and a store in memory that takes 200 ms for every GET, with no
+limit on bandwidth. Manifests are not counted. Warm uses no cached result. These are single runs on 4 cores of a busy AMD EPYC, where CPU
+times vary by a fifth.
+
+| Query | Series | Cold | GETs | MB | Warm CPU |
+| --- | --- | --- | --- | --- | --- |
+| `recent 24000`: 3.3M series, 12 minutes | | | | | |
+| A small service's rule | 12 | 0.60 s | 23 | 0.19 | 0.08 ms |
+| A small service's buckets, 5 minutes | 144 | 0.61 s | 21 | 0.25 | 0.19 ms |
+| A large service's buckets, 5 minutes | 148,536 | 0.74 s | 24 | 6.6 | 96 ms, or 21 ms each for 16 at once |
+| One cluster of 40 | 14,112 | 0.69 s | 101 | 13 | 19 ms |
+| A namespace, with no metric name | 7,888 | 0.70 s | 280 | 17 | 10 ms |
+| A pod, with no metric name | 136 | 0.63 s | 104 | 3.3 | 0.7 ms |
+| `hour 90000`: one counter of 2.16M series, 61 steps | | | | | |
+| A small service | 144 | 0.61 s | 76 | 0.58 | 1.0 ms |
+| A large service | 161,400 | 0.92 s | 76 | 41 | 0.77 s |
+| All | 2,160,000 | 4.1 s | 200 | 550 | 11 s |
+| `month 60`: 30 services, 11 epochs, pods replaced daily | | | | | |
+| A small service's `[30d]` rule | 372 | 0.62 s | 110 | 2.1 | 2.0 ms |
+| A large service's | 2,232 | 0.63 s | 114 | 2.5 | 6.9 ms |
+| A small service's panel of 720 steps | 372 | 0.67 s | 124 | 2.7 | 22 ms |
+| A large service's buckets, likewise | 2,232 | 1.09 s | 124 | 14.5 | 214 ms |
+| `/series` of a small service | 744 | 1.23 s | 139 | 2.2 | |
+
+A warm scan takes 4 to 8 ns a sample over an hour or more. Over five minutes a series takes about 650 ns in all. These counters take
+1.05 bytes a sample in a flush, and 0.34 once merged.
+
+| With | What |
+| --- | --- |
+| Epochs | Data never moves between databases, so a named query opens four in each epoch, and pays a manifest and about three GETs for each. One with no metric name opens every database, except in archived epochs that lack a label which it names. Time hardly follows, because epochs are read at once. Each epoch stores its series' labels again. |
+| A database's size | A run of files holds at most 4 GiB, which is about a day of a writer's quarter at Larkspur's volume. By arithmetic, a service's 30 days then take about 250 GETs: two for each of 30 runs in four databases. |
+| Series | A scan of all 2.16M series of a metric over 30 days decodes 933 billion samples, unless its windows are long enough for summaries. At 4 ns each that is an hour of CPU. |
+
+### How a query reads
+
+| Round trip | Fetches |
+| --- | --- |
+| 1 | Each file of labels' index, and a page of terms for each value that the selector names with `=`, or in a list such as `a\|b` |
+| 2 | The blocks of labels that have them all, and the pages of the samples' indexes for those blocks' ids |
+| 3 | The blocks of samples, or their summaries |
+
+A selector that names no value, as with only a pattern, reads every block of labels of its metric. A large one is cut into slices of
+up to 262,144 series, and their samples into loads of a sixteenth of `--query-memory`. Four of each are fetched ahead, and a query
+holds what it has fetched, so a small cache adds no request to it.
+
+Aggregations `by` some labels, of at most eight steps within seven minutes, share scans: those with the same selector that arrive while
+one runs go together in the next, after 250 ms at most. A query with `Cache-Control: no-store` runs alone.
+
+A file that 16 reads have missed is then read in aligned pieces of 256 KiB while the cache has room, so a new owner soon has what its
+rules need.
+
+Listings show a series only if it has a sample in the range. A block's summary proves that, so they read samples only at the range's
+ends, and in blocks that have none.
+
+So `k8s_namespace_name` and `service.name` count. Replica labels do not, nor names of a request's other end, such as `peer_service`
+or `grpc_service`. A missing service or cluster leaves its bits to the target. A series has the same group in every database, and
+readers rely on that: `group_of` in `crates/segments/src/id.rs` is the definition. A selector on other labels is found as quickly,
+but its series are spread over more blocks.
+
+### How files are cut
+
+| Kind | Holds | Block is cut at | Runs merged at once |
+| --- | --- | --- | --- |
+| 5 | labels, of living series or of ended ones | about 256 KiB of labels | 6 |
+| 6 | floats | 8,192 samples from a flush, 65,536 from a compaction | 6 flushes, then 12 |
+| 7 | histograms | 65,536 numbers | the same |
+| 8 | marks | 65,536 marks | 6 |
+
+A file has its blocks in order of id, then their summaries, its pages of terms, and its index. A block has at least 32 series where
+there are so many, and long series are split by time. A series of over a million numbers has blocks of its own, and may go on in the
+next file. A compaction also ends a block with a service, once it is a quarter full. A
+new file starts after 64 MiB, or 1,023 blocks of labels. A file's key range is rounded out to whole families. Files of labels and
+marks count no records, and cover all time unless they hold ended series. Flushes of the last six minutes are not merged, since
+rules read them and they are quicker to decode.

@@ -27,3 +27,31 @@ A floor that was held goes on rising after the upgrade, unless a longer flag now
 
 **Tests.** `whatever_nodes_come_and_go_only_commands_and_longer_retentions_change_the_settings` boots, kills and commands at random in the simulation, against a model of two values.
 `a_single_node_that_replaces_another_keeps_and_admits_records_by_its_longer_retention` is the first known issue.
+
+## The horizon, the floor and settings in detail, at `025adb94`
+
+**The horizon** stays 2 minutes ahead, in steps of 15 s, or 30 s ahead until a new cluster has had 12 s of load or 10 minutes. A
+record past the horizon but within max-future waits for one map write, and the horizon then keeps ahead of such records for 10
+minutes. A cutover is therefore late only while some sender's clock is fast. A record below the floor, or past both the horizon and
+max-future, is refused for good.
+
+**The floor** rises at most twice as fast as elapsed time. While it lags, nodes hide and refuse what is past the retention by cluster time, the
+store's clock and their own, up to half the retention or an hour ahead of it. A command that shortens the retention moves it at once, as far as the
+operator's clock, the store's and most members' all allow. It falls when the retention is raised. The oldest epoch then takes the
+times of any that have expired, once no writer can acknowledge a record for those: each owner on the map has reported that it holds none of their databases,
+and the coordinator has sealed every other log, even an empty one that their manifests list. An opening reads the map after its claim, so it cannot escape that. The
+command returns only then. The coordinator later deletes the databases of expired epochs.
+
+A map in which the floor jumps, either way, gives a new token to each database that reaches below it. So under one token the floor never falls,
+and nothing is taken for a repeat of a deleted record. An owner drops a file once all its records have expired. It rewrites one that
+also has newer records only for the floor with which it opened, so a command that shortens the retention also wakes dormant databases.
+
+**Settings** are retention, max-future and ranges for each writer. Heartbeats carry each node's flags.
+A command names the last generation up to which its node has seen the settings unchanged, and is dropped if they have changed since.
+
+A long stop looks like a clock that has jumped, and a wrong clock must not hide or delete everything. So after a stop, expired records stay in the bucket for
+up to as long as it lasted. They are hidden and refused at once, but only by up to half the retention, or an hour if that is more. After a longer stop, some expired records therefore still
+show. To remove them at once, give the same retention with `--delete-older`.
+
+A change takes 3 to 5 s, and holds on every node when the command returns. A lower max-future still admits records up to the horizon, which never falls. A change of retention has the oldest epoch's databases opened
+anew, which holds their writes and queries for as long as a replay takes.

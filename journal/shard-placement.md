@@ -38,5 +38,25 @@ were weighed on paper.
 | Fetching manifests in the background | 92, and a round less | It only renames a cold cache, and makes dormant databases cost requests and memory on every node. |
 
 None comes near twice the requests of one epoch. The floor is a request for each database that may hold a match, because data
-never moves between databases. The ratio falls only as databases grow past one run of files, which docs/querying.md works out.
+never moves between databases. The ratio falls only as databases grow past one run of files, which [series-order.md](series-order.md#what-queries-cost-at-a-real-density) works out.
 The absolute targets are met without them, so manifests are simply cached, by version, within the cache's budget.
+
+## Measuring many epochs on a cluster
+
+This fills 330 databases in 11 epochs with all three signals, thinned, and times each kind of query.
+
+```sh
+start=2026-12-06T00:00:00Z; i=0; history=    # a little over 30 days ago
+for ranges in 12 16 19 23 26 30 34 37 41 44 48; do
+  history+="$(date -u -d "$start + $((i * 30 * 86400 / 11)) seconds" +%FT%TZ)=$ranges,"; i=$((i + 1))
+done
+TREERING_RETENTION=40d TREERING_MEMORY=6GiB TREERING_FLUSH_INTERVAL=15s TREERING_QUIET_AFTER=15s TREERING_QUERY_TIMEOUT=40s \
+  treering dev --nodes 4 --dir /var/tmp/history --store-latency 20ms..200ms --history "${history%,}" &
+
+bench="treering bench --cluster /var/tmp/history/cluster.json --scale 0.02 --duration 30d --start $start --backfill 1e9,1e8,1e8"
+$bench --steps send --request-size 10000,1000,1000
+# Wait until `treering status` shows the 330 databases dormant. The four nodes open an epoch of their own in 5 minutes.
+$bench --steps queries --caches cold --repeats 20
+$bench --steps queries --caches warm
+$bench --steps audit
+```

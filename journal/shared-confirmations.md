@@ -30,6 +30,21 @@ and joins them to the rest that it has. An idle node among 120 reads 25 bytes a 
 
 Any new field that changes in every generation must go in the head. The time from which tenants' retentions count was first put in the rest, and those 25 bytes became 1,200. The simulation's test caught it.
 
+## Rules in detail, at `025adb94`
+
+| This | Rests on |
+| --- | --- |
+| A query | A GET of the map, beside the query's first tasks. If a lease or setting has changed, those run again. Workers wait for that generation. |
+| A refusal as too old | A GET of the map |
+| A refusal as too new | That, and the timestamp of a probe that is written then, at most twice a second |
+
+All who wait on a node share these requests, and for queries one member of each 64 reads the map for the others, after they have asked. So queries make at most 25 GETs a
+second for each 64 nodes. A node whose sharer is later than the store usually is reads the map itself, and asks both until the sharer is first again.
+
+Each GET has `If-None-Match`. The map begins with its times and a digest of the rest, so a poll that nobody waits for reads 84 bytes unless the rest has changed.
+
+A read starts on a map that was confirmed within the last 2.5 s. A part that stores nothing, such as a repeat, is answered with the next slot.
+
 ## Rule groups
 
 A pass ran its rules one by one, and each waited 138 ms for its own confirmation. It now runs up to eight together, unless one reads or records the metric of another, and later ones use the first's confirmation.

@@ -75,6 +75,62 @@ Acknowledging before the replay ends was weighed and not built. It would help li
 A sample cannot be checked for a conflict or against the series limit without the table, and OTLP deltas rely on hearing of conflicts.
 Smaller flushes of samples would hold 3 samples of a series each. What is left is the table's own serial work.
 
+## Rules in detail, at `025adb94`
+
+| | Value | Why |
+| --- | --- | --- |
+| Tick | 275 ms, `--log-interval`, and 206 ms with over 16 nodes | With a PUT of up to 200 ms, an acknowledgment takes under 500. A request waits for the slowest of all logs, so a large cluster leaves more room. Ticks follow the time of day, so writers tick together |
+| While the store throttles slots | Up to 6 times that, with one slot in flight | The store's client |
+| Slots in flight | 8 at most. Past 8 MiB, only what the link carries in 2 s | A new owner takes a longer gap for a lost slot |
+| A full slot | 8 MiB. It leaves before its tick | A backlog must not become one huge object |
+| Flush | 128 MiB or 5 minutes, for each signal of each database | Bounds a replay. A node starts at most 100 flushes for age in each `--flush-interval`, so the PUTs do not follow the number of its databases |
+| Deletion of a file | The owner's `--query-timeout` and 30 s after it leaves the manifest, so 150 s, and once the backup has dropped it | Longer than any query, if all nodes have the same time-out |
+
+A gateway gathers each writer's parts, and sends them to arrive 60, 18 and 4 ms before that writer's tick, and also 190 and 115 ms before it while many series are new, leaving out a
+message that would be empty. Each reply tells it the writer's time of day and interval, so a wrong
+clock costs nothing more. Small parts of one tenant's one signal are joined. Parts leave at once if they fill a message, are on a second trip, or follow a tick with no message.
+
+**Retries.** Each request's part has a digest, which its owner remembers for 30 to 60 s. Resent samples are then not checked again, and resent lines or spans are not logged again
+unless they have been flushed or are joined with new ones. A repeat is acknowledged with the next slot.
+
+**Trimming.** Each slot says below which no manifest or backup needs the log, and once it is stored its writer deletes those. A
+database that has gone to another owner counts until its manifests are read, and no longer list the log. The coordinator seals the logs of
+departed writers, and deletes all but their seals once no manifest lists them. A seal in slot 999999999999 records that. A seal goes when retention has passed it.
+
+### Takeover
+
+1. Read the manifest, and load its files. Find the database's sections from the slots' footers, and replay them with ranged GETs. A log of
+   up to 256 slots and 4 MiB is read whole instead, in one round. The new owners on one node share these reads, and if they are many, read up to 64 MiB whole.
+2. Swap the new token and log into the manifest, giving up if it holds a higher token. Start over if its files have changed.
+3. Beside that, end each log that it lists. A writer that is still on the map is asked for a *release*, a mark in its log after
+   which the database has no section. It gets up to 45 s for that, while it answers and is not leaving or cordoned. Otherwise put a seal in the first free slot, which stops all of that writer's databases.
+4. List the log again, since a slot may be free for having been trimmed. A seal ends the log only if no slot says that more was stored.
+   A slot counts as lost only if it seemed so before the last listing too, since its writer may trim between a listing and its reads.
+5. Write the backup, which proves that no later owner has deleted anything. Writes are logged meanwhile, without waiting for a tick.
+6. Acknowledge, answer and flush.
+
+Step 1 writes nothing, and a follower has done it already. A standby skips step 4 if the manifest that it has claimed needs an earlier slot, since no later one can then have been trimmed. Its steps take two round trips.
+The `opened` log line says when each table had loaded and replayed.
+
+### Reading
+
+The querier asks each owner for its unflushed records and then its list of files, of which it is sent only the changes. The owner
+then checks that its map still names its token. A dormant database is read from its manifest, which is cached by version.
+
+If a query that ends over 30 s ago has waited 150 ms, the querier asks whether the owner has the database open. If it has not, or is silent for
+250 ms, the querier reads the manifest and the slots' footers, at most once a second.
+Unless a section of that signal overlaps the query's time, it answers from the files, and does not wait for the successor.
+
+Each database also keeps, for each signal, which record times it has been written at. The result cache rests on
+that. Flushes, compactions, planned handoffs and dormancy mark nothing. A failover marks its last few seconds, and a replay without a follower all that it replays.
+
+**Dormancy.** A database whose epoch has ended, with no write for 2 minutes, is flushed, compacted, swept and released. A late
+record or retention wakes it, which is a takeover. In any database, a signal with no write for that long has its last flushes compacted.
+Databases that would not fit in the writers' memory together wake in turn.
+A compaction on another node has no time limit. It is begun again once that node has left, or has not owned to the job for 5 minutes.
+
+A file is named `TOKEN-N-K`. `N` counts from the time of the opening, so a restored copy of the prefix repeats no name. A dot and the start of its writer's member id may follow.
+
 ## Throttling
 
 Four writers, with the store limited to a third of the PUTs that they want, and clients that resend after 4.5 s.

@@ -45,6 +45,24 @@ Each safeguard was removed in turn, and counts as caught only when a client gets
 Code takes no time in the simulation, so it says nothing of a starved heartbeat or a slow replay. A pause begins only
 where a task awaits.
 
+## Recovery times, at `025adb94`
+
+These are simulated, at 20 to 200 ms of store latency, so they leave out CPU time. `cargo test -p treering-sim -- --nocapture` prints them.
+Each is the worst of 20 seeds, but for the last row, which is of three.
+
+| Situation | Longest write |
+| --- | --- |
+| an owner is killed, paused, or cut off, with no errors | 1.0, 1.3 and 1.4 s |
+| a standby is lost | 0.5 s |
+| an owner, its standby and the coordinator are lost together | 3.0 s |
+| a node sends nothing, or receives nothing | 3.4 s |
+| no node can call a writer | 6.2 s |
+| a split, on the side that keeps the bucket | 6.7 s |
+| the link between two nodes is cut | 3.2 s |
+| a node's PUTs are slow or never end: until it has no lease | 10.6 s; about 5 s unless it coordinates |
+| rolling restart, with no errors | 0.5 s |
+| 12 writers become 48: until all write | 11 s |
+
 ## Cores
 
 With no CPU time the simulation could not show that stress makes a record dearer. Its one overload test had a delay that grew

@@ -38,6 +38,31 @@ The old code tried to find out which of two nodes was at fault, which cannot be 
 a lone coordinator that can call it. It still has to leave its address in the bucket, the only channel that it has. The invitation must follow a whole round trip, or two halves of a cut take turns.
 Calls in both directions over one connection would end the whole family, and were not built.
 
+## Rules in detail, at `025adb94`
+
+Nearly every write waits for every owner, so one slow node would make all of them late. One test finds it. A node's work is *late* if it takes
+twice as long as the longest of a peer's in the last 8 to 16 s. So if all nodes are slow, none is late, and nothing moves.
+
+| Work | Measured by | Peer | Never late under | Cordoned after | Shown as |
+| --- | --- | --- | --- | --- | --- |
+| Writes, less the wait for the tick | The median gateway | The median owner | 0.4 s | 0.6 s of lateness | `slow` |
+| Running at all | Its own heartbeat timer | The median node | 0.4 s | 1.1 s, in at least two stops | `slow` |
+| Answering pings | Three other nodes, of which one is enough | The best node | 0.7 s | 2 s | `unreachable` |
+| A small PUT and a GET | A probe, once a PUT of its own has taken 0.6 s | The best of three | 0.6 s | 1.8 s | `store` |
+| A listing | A probe, once one holds up an opening | The best of three | 2.4 s | 6 s | `store` |
+
+A cordoned node loses its databases to their standbys at once, follows none, and gives up the coordinator's office. It fails `/ready` too, unless it is only `slow` and fewer than five
+others would share its requests. It is tested further, and gets work again after 20 s in which it would have made no write late, or 3 s of answered pings. That time doubles, up to four times, if it is cordoned again within 10 minutes.
+
+- A write that takes over 5/8 of the limit counts as half late. Among peers that are on time, two late ticks in a row are enough.
+- Against a node that uses 80% of its cores, or a fifth more than the median owner, only its wait for the store counts.
+- While the median owner's writes take over 0.75 s, no node is found `slow`, and the cluster does not count as calm.
+- Late writes do not count against a node that is opening a database or has just had a PUT refused. Nor do they against one
+  that took a slow node's databases, until it has been on time for 15 s. Probes still count, and take about 4 s.
+- At most a third of the nodes are cordoned, and never the last writer, unless they are unreachable. Any further slow node keeps what it serves, and gets nothing more.
+
+Nodes must be able to call each other both ways. If only one of two can call, the other owns the databases, and both serve.
+
 ## Under load
 
 At the incident's peak, on 12 pinned cores, the slow machine made 1.7, 2.3 and 2.5 s of writes late in three runs. A trace of every reading showed four faults that light load had hidden.

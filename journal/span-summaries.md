@@ -89,3 +89,15 @@ So expect 2 to 4 s, and 8 to 15 s, where the target is 5 s. Steps that are no wh
 took 1.2 s. Now only the shared seconds count. A small last segment also gets room for counts by its neighbour's size. The two were changed together.
 
 **Exemplars after `topk`.** The points that it keeps may have few spans, none of them listed, and 20M spans were then read for their exemplars: 7 s. From 4M spans on, such a query now draws only from about the 1,024 least ids, however they are stored: 60 ms.
+
+## Rules in detail, at `025adb94`
+
+A segment counts the spans of each tenant that has a sixteenth of them, unless that takes over a sixteenth of their bytes. A *series* is a service, kind and status, with or without a parent.
+A second set, under the same limit, is by name too. Its cells are ten minutes long, and it also parts durations at 2 ms times each power of two.
+
+The manifest has each file's minutes. A compaction compares its span ids with those of the segments that share a minute with it. It lists those as *checked*, and the minutes in
+which it found an id twice as *shared*. A query adds up counts in a minute only if that is shared by no segment, every two of its segments are checked, and it has no span
+in a flush, in memory or under a deletion. It reads the spans of the other minutes.
+
+Once a quarter of a day has passed, and has four segments, a file of kind 5 sums their counts by the hour. Its manifest entry has a hash of their names. When that no longer
+matches, queries ignore the file and compaction replaces it. Losing it loses nothing.

@@ -152,3 +152,58 @@ queries at 5.7 ms (p50) and 55 ms (p99), for 5.2 CPU-ms each, with acknowledgmen
 - Metrics of a small service read the whole table of trace ids, 16 bytes a trace, though only exemplars and repeats need ids. That
   is the 4.6%, and with fewer than 16 spans to a trace it passes 5%.
 - Flushed files are twice as large as before, so the cache holds half as many minutes. Zstandard was not tried on them.
+
+## Rules in detail, at `025adb94`
+
+| Refused, span by span | Reason |
+| --- | --- |
+| A trace id that is not 16 bytes, a span id that is not 8, or either all zero; a parent id of another length than 0 or 8 | `malformed` |
+| A name, key or string that is not UTF-8; a span, resource or scope that is not valid protobuf | `malformed` |
+| No start time | `no_timestamp` |
+| A span, resource or scope over 8 MiB or 100,000 values; arrays and maps nested more than 16 deep | `too_large` |
+
+A block has 512 to 1,024 spans, or 1 MiB with its layouts and origins. It goes on until its rows outweigh its largest origin. A zone
+has about 4,000 spans. Repeats are kept. A flush with over 100,000 distinct keys is cut into files of about that many, which have no spare.
+
+A **group** has several small services in one block, or up to 16 blocks of a large one. A block has a 128th of the section, and
+from 4,000 to 40,000 spans. It also ends at 8 MiB of values, and a group when its dictionary has grown by 64 MiB of the writer's
+memory. Either may end inside a large trace. Each block is a zone for
+its literals, and each group for what its dictionary lists.
+
+In the value index, an absent value meets half a zone in a segment, and a thousandth of one in a flush.
+
+| A look-up by id in | Reads, one after the other |
+| --- | --- |
+| A flushed file | An index page, the directory, and a block for each of the trace's services |
+| A segment | An index page, the directory, a page of the locator, a page of the table, and those blocks with their dictionaries |
+
+A flush's first compaction moves its index to an index file. Index files are merged four at a time, into files of about 30 MB.
+
+**Names** list each tenant's attribute keys, services, and span names and kinds by service. Since format 3 they also list the values of each field that has
+at most 16, or one for 64 spans, up to 256 KiB a field and 2 MiB a tenant. Each file of spans has them, as does the
+last file of each run of indexes. A flush, and a service with over 5,000 operations or 1 MiB of them, list no operations, and readers scan
+that service. A tenant that would take a file's names past 32 MiB is not listed at all. For a file that
+lies partly outside a look-up's range or past retention, they only say what a scan could still find.
+
+Up to 16 files, 384 MiB and 6 million spans are merged at a time, and a segment of 64 MiB is final. Merges that overlap in time run one after the other. Repeats are dropped within a
+merge, unless they lie far apart in a service of over 16 MiB. Those that stay are dropped by readers, and `fsck` counts them once.
+
+A merge decodes 8 MiB at a time, and holds the spans whose service has not come yet. When those reach 96 MiB, or their layouts and origins
+24 MiB, it writes them all and begins the order of services again.
+
+To delete what is below the floor, each file that has both sides is merged alone, without those spans. Its index files then stop listing
+names, and readers ask the segments. An index file that expires before a segment with its spans leaves an entry of size 0, as a lost one does.
+
+| A condition on | Reads |
+| --- | --- |
+| `resource.service.name`, equal to one or a few names | Those services' blocks, and the pages of trace ids that their matches need |
+| An attribute, name or status message, equal to one or a few values | A page of the value index in each file, and the blocks that it names |
+| `status = error`, or a least duration | The blocks in which a service that can match has such a span |
+| Anything else | The blocks that have the field |
+| Over 128 alternatives | Every block of the range |
+
+A search reads the newest blocks first, and stops when older ones cannot change its result. Structural operators and `compare`
+need whole traces, which lie in a block for each of their services. An aggregate needs only the spans that reach it. The side of a
+structural operator that is returned is scanned, and its traces are then tested for the other side through the indexes, so a query is
+fastest when the returned side is rare. A block that is not in the cache costs about 100 ns a span
+more. Spans that each have their own set or order of attribute keys take several times the CPU to compact.

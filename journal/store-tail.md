@@ -74,6 +74,24 @@ so jitter is ignored. If no body reaches 250 kB/s, the window is halved with no 
 
 So the first gate is just missed. With the cold start the two had 9.4 and 3.9 s. [480 nodes](480-writers.md) at light load make 1,060 PUTs and 1,650 GETs a second, which one S3 prefix takes, and which is just over the 1,000 writes that a new GCS bucket starts with.
 
+## The store's client in detail, at `025adb94`
+
+| Class | Requests at once |
+| --- | --- |
+| A writer's own slots | 10 |
+| The map | 32 reads and 32 writes |
+| Manifests and other writers' logs | 512 reads and 128 writes |
+| Files | The same, within the link's window |
+
+| | Rule |
+| --- | --- |
+| Throttling | Each 503 or 429, and each failed write, takes one place from its class, or two if others came just before, and seven successes give one back. A store that throttles thus gets fewer requests, and never more. From four lost places on, the log skips ticks |
+| Hedge | A request is sent again beside itself once it has been silent for 1.15 times its class's recent 90th percentile, plus 1 ms for each 90 kB. On S3 that adds about 4% to the PUTs. At most 24 reads and 8 writes of a class are hedged at once |
+| Retry | Twice at once, unless the class is throttled, and then after 25 ms, doubling to 500, with jitter. Retries and hedges upload at most 0.7 times the usual bytes |
+| Slow | An attempt whose bytes pass is neither copied nor cut off, unless it is eight times slower than the node's other transfers. One that is silent is cut off after 10 s, or 3 s for the map |
+| Absence | Only a 404 that says `NoSuchKey` or `BlobNotFound`. One from a missing bucket or a proxy is retried like a 503, and so is a web page |
+| Giving up | Never for the map, a slot, a manifest, or a file that a table needs to open. After 5 s of failures for reading a file, and 60 s for writing one, unless an attempt is moving |
+
 ## One write a second to an object
 
 GCS and R2 answer a quicker rewrite with 429. The map and the logs' ends kept to that, but a manifest is written once for each signal that flushes. `sim::rate_limits` runs a small incident at such a store.

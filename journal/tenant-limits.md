@@ -32,3 +32,35 @@ The third replaces a guess (a use above the share meant a takeover). A dealer th
 
 **Several tenants.** A query's tasks are sent once for each tenant, and storage's replies get `__tenant_id__`. So no read of storage ever has two tenants, and retention and deletions apply as before.
 Merging whole answers in the frontend would have been less code, but cannot compute `sum` or a join across tenants.
+
+## Rules in detail, at `025adb94`
+
+- `--tenant-series` bounds a tenant's active series on one writer, over all its ranges of one epoch. A series counts until an hour of sample time
+  after a sample, rounded down by up to eight minutes. Only its latest unbroken spell counts, and after a takeover only its newest sample.
+- A sample is refused if it would make its series count at a time when the tenant is at its limit. That befalls new series, those that come back after
+  an hour, and those that catch up from over an hour behind. So history may come in any order, and series that keep up are never refused.
+- An active series is seeded into the next epoch whatever its tenant's limit, up to twice the default limit for a writer, and is not refused there.
+  It counts from its first sample. New series are refused once they and the seeds from the epoch before come to twice the limit.
+- A new series is also refused if all tenants together would pass 1.5 times the default limit, or its own tenant twice what is left of that. So the largest
+  are refused first, and a small tenant always has room. Series that go on are not refused for this, nor is the backlog of series that the same owner has forgotten as idle.
+  If a tenant passes its share that way, or by a takeover, the excess is not counted against the others.
+- A series' labels may be stored without any sample. No query or listing shows such a series.
+- A database can give out 4 billion ids.
+
+Nothing is refused below `max_global_series_per_user`. If one metric or service has run away and filled it, that gets no more, but the others still get
+a tenth of what it took. So a tenant with a runaway can reach 110% of the limit. A runaway has a fortieth of the limit on one writer, and at least 1,000 series.
+
+A service gets a new log stream only while it has fewer than are left. For 30 minutes after a takeover or cutover, the order in which streams come does not matter, and there may be twice as many.
+
+`treering tenants` reports these:
+
+| Figure | Is |
+| --- | --- |
+| Samples, lines and spans a second | Those acknowledged in the last 30 to 60 s, repeats included |
+| Series | Those that writers hold as active, counting each replica of an HA pair. Around a cutover, those of the epoch that has more |
+| Bytes a second | Those records' labels and text, before any compression |
+| Share, or cost | The tenant's part of those bytes, and on the page that part of the running bill. Stored bytes are not counted by tenant. |
+
+A sender is its address, its `X-Forwarded-For` and its `User-Agent`. Requests that failed whole are listed too, but not those that lack credentials or have an unknown
+content type. A gateway keeps the latest 32 kinds for each of 2,048 tenants, in memory, and logs the first of each kind.
+OTLP deltas that name no sender are listed and logged by service, for up to 100 services of a tenant.

@@ -76,3 +76,45 @@ written apart from the engine, agreed with the engine on every generated query. 
 (listed in `docs/compatibility/tempo.md`). The reset of `sum_over_time` and the merge behind `&>>` can be read in Tempo's
 source. The other three are inferred from which queries differ: Tempo evaluates on what its prefilter happened to load.
 None was copied, since a user of a wrong answer is not served by the same wrong answer.
+
+## Small cases and conformance, at `025adb94`
+
+- **Metrics count spans,** each once, as in Tempo. A field of events or links has the value of the one that the filter matched, or else of the first that has it.
+  Several such fields that are grouped or summed together come from one: the first that has the most of them.
+  A span whose operand is not a number is left out, so `sum_over_time(name)` has no series.
+- **`compare`** counts span and resource attributes, the name, kind, status and message, the root's name and service, and
+  the instrumentation's name and version. Its top values are exact. A field with over 2,000 values on one side gets
+  totals and a `__meta_error="__too_many_values__"` series instead.
+- **The root** is the earliest span with no parent id, and no `child_of` link (`opentracing.ref_type`) into its own trace.
+- **Broken traces.** Structural operators follow parent ids wherever they lead, and a cycle is cut at one span. A span with
+  no path to a root has nested set numbers of 0.
+- After `topk` or a comparison, a query of over 4M spans shows fewer exemplars.
+
+Jaeger's model has no place for some of OTLP's values, so they become tags:
+
+| Value | Tag |
+| --- | --- |
+| An event's name, where one of its attributes is named `event` | `otel.event.name` |
+| A link's attributes and trace state | `otel.link.<position>.<key>` on the span |
+| Counts of what the sender dropped | `otel.dropped_attributes_count`, `otel.dropped_events_count`, `otel.dropped_links_count` |
+| A `service.name` that is not text, a number or a boolean, or a second one | Stays among the process's tags |
+| A map in which a key stands twice | A JSON array of objects, one for each pair |
+| A span's trace state | `w3c.tracestate` |
+
+| Check | Result |
+| --- | --- |
+| Tempo 3.0.3's examples: valid, unparsable, invalid, unsupported | 200 of 200, 62 of 62, 66 of 66, 25 of 25 |
+| Jaeger 2.20's storage fixtures, through both of its APIs | 25 of 25 queries; 32 of 32 traces come back unchanged |
+| Generated queries, against a plain model, and one epoch against five with resent spans | 300 of 300, each as a search, two metrics queries and a tag look-up |
+
+With `TEMPO_URL` and `TEMPO_OTLP_URL` naming an empty Tempo, the test `peer` sends both the same spans and queries, and
+fails on a difference that has none of the causes below. Against Tempo 3.0.3, 464 of 500 searches were equal, and so were
+390 of the 464 metrics queries built on those.
+
+| Queries | The query has | Tempo | Treering |
+| --- | --- | --- | --- |
+| 45 | `sum_over_time` of an attribute that some spans lack | Such a span resets the sum | Skips the span |
+| 36 | Several conditions on events | Ties them to one event in some plans, and not in others | One event must meet them all |
+| 21 | A field that is both tested and measured or grouped by | Can lose its value where the test failed | Always has its value |
+| 5 | `&>>` or `&<<` | Misses or adds spans in branching traces | Returns every related span of both sides |
+| 3 | An alternative that tests no field, as in `{ true \|\| .a = 1 }` | Drops spans that match only that alternative | Returns them |

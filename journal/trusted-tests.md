@@ -70,6 +70,22 @@ a second large node flush what is left. It passed twice with the first node kill
 | Lock files | Checkouts with different temporary folders would not see each other's |
 | Hand the listening socket to the child | Prometheus and MinIO cannot take one |
 
+## How tests share a machine
+
+With a warm build, `.ci/quick` takes 106 s on three cores of an AMD EPYC machine, and `.ci/run` 390 s on eleven.
+
+The quick check leaves out the models, the runs under faults, the tests of memory, the longest random tests, and all tests
+of real processes but those of writes. Of the simulation it runs 16 random seeds.
+
+Each test runs in a process of its own. `.config/nextest.toml` puts it in one of two groups, and starts the longest first.
+
+| Group | Tests | At once |
+| --- | --- | --- |
+| `waiting` | Those of real processes, which mostly wait for timers and the store | Up to 28 |
+| `computing` | All others | One for each core |
+
+Both together get four places for each core. `NEXTEST_TEST_THREADS` changes that. A test is stopped after 10 minutes.
+
 ## Building
 
 The linker is already LLD, and there is no debug information. What remains is optimisation, in CPU seconds on a busy machine:

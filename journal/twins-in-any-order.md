@@ -56,3 +56,25 @@ And a section whose lines had all been at an edge seemed worth naming. But a col
 
 **Tests.** `a_request_of_nothing_but_twins_is_named_by_any_owner_and_so_is_its_retry`, `a_twin_at_an_edge_is_named_in_any_order_of_requests_and_by_any_owner`, `a_resend_or_a_log_that_is_read_again_is_named_by_no_owner` and
 `lines_with_an_offset_count_once_when_they_are_read_again_and_observed_anew`.
+
+## Rules in detail, at `025adb94`
+
+| The sender adds | Counts are exact | How |
+| --- | --- | --- |
+| A position in each line's metadata | However lines are batched, resent or read again | `log.file.record_offset`, `log.file.record_number`, `log.offset` or `log.record.uid`, with dots or underscores. A bare `offset` may be a page's, so it serves only in a request with no key, where its stream has several lines and each has its own. Rename it to be sure. |
+| The header `Idempotency-Key` | If each request has a new key, and its retries have that key and the same lines | Any text, over HTTP or gRPC. It is ignored for lines with a position, and for metrics and spans. |
+
+| The line's time | In another request, the same line | So |
+| --- | --- | --- |
+| A whole second, as in an access log | Counts again | Twins all count. A log that is read again and batched differently counts twice. |
+| Finer, or a whole second with an `observed_timestamp` of its own | Is a repeat | A log that is read again counts once. A twin that a batch's edge cuts off counts once, and the reply names it. |
+| The first or last millisecond of a request that has one text twice in a millisecond and again in another | Counts again, if its text recurs and that edge has other lines | A storm of identical lines counts exactly. A resend that is cut anew at such a millisecond counts it twice. |
+
+A finer clock's line that falls on a whole second follows the second row, once the node has seen finer times in its stream.
+
+The reply names each such repeat, in whatever order and however late the requests arrive. Only what has the form of a resend goes unnamed:
+a stream's very same lines again, earlier requests of one line joined, or lines from the middle of an earlier request.
+It reads `1 refused as a repeat, the rest stored: the line "retrying" at …`. A Loki push gets it with 400. The first
+on a connection, as after an agent's restart, gets it with 200. `treering_repeated_lines_total` counts all the repeats that are dropped.
+
+Lines that differ only in the spelling of a name, the type of a value or bytes that are not UTF-8 read alike, and are not twins.

@@ -74,6 +74,57 @@ and retention do the rest, on any node and for dormant databases too.
 - A record names most series by ordinal alone. Without the labels, the family and group come from the files of samples, so a series is
   named in full until it has a sample.
 
+## Rules in detail, at `025adb94`
+
+A gateway names a series by the top 32 bits of its hash. Each 128 such names have a checksum of the next 64 bits of every hash,
+which the writer compares with that of the series it found. Where known series share a name, it tries each choice. If a name is
+unknown, or no choice fits, it asks for labels and stores nothing of that request's part. `part.rs` has the layout.
+
+## Unflushed samples
+
+| Structure | Holds | Size |
+| --- | --- | --- |
+| Series | 96 bits of hash, id, newest time and value | About 75 bytes for each series that has not ended |
+| Chains | A series' codes since the last flush, in linked cache lines | About 3 bytes a sample, in steps of 64 bytes a series |
+| Postings | The labels of series that are in no file yet. Each label links the series that have it | About 20 bytes a series and 8 a label, and each distinct label once |
+
+Only writes take the table's lock. A sample is appended when its record is made, and shown once that is durable, by publishing
+its chain's new end. A reader in the owner's process takes a pointer to these structures, matches flushed series in the files
+and new ones in the postings, and reads each chain in place. For a reader on another node the owner does the matching, and sends
+the chains as they are. A large selector's matches among new series are remembered, and extended by those that came since.
+
+### A lost file of labels
+
+While samples arrive, an owner checks five times in a `--flush-interval` that its files of living series are there, and every
+fifteenth time reads them whole. A file that is missing or damaged gets an end in time in the manifest, at the database's newest
+sample. Only queries that reach back to then still need it, and fail with its name.
+
+| Found by | Its series | After `treering accept-loss` |
+| --- | --- | --- |
+| A running owner | Keep their ids. Their labels are stored again with their next samples. | Those that went on have their whole history |
+| An owner that opens the database | Come back as new series. Their samples in the log are flushed under the old ids. | Their history is gone, unless a restored slot has stored their labels again |
+
+Putting the file back restores every answer. If a file of marks is lost at an opening, all series come back as new, and no query fails.
+While one is missing, no series is retired.
+
+If the files of samples that have an id are lost too, the log gives only its ordinal. Its samples are then flushed with family and
+group 0, where readers look for those of every series in a file that was given an end.
+
+A sample that a lost file may contradict gets 503 with the file's name, and the rest of its request is stored. After a minute of that it is
+refused as `damaged`, so that its sender can go on. Samples outside the file's times are not affected.
+
+| Lost | It may contradict a sample within its times, if |
+| --- | --- |
+| A file of samples | the series may have a later one. If the database was opened without one of its 16 newest files, any series that it then had may |
+| A file of labels | another id of the same family and group may have a sample at that millisecond |
+
+### A restored slot
+
+When a lost slot is back, its database may have ended its series, or given them other ids. So its samples are
+flushed with their series' labels again, as those of series that began and ended with them, and with no marks. Where two files of
+ended series have one id, a merge keeps the earlier start and the later end. Its files of samples get the sequence 0.
+No other value can have been stored meanwhile: a new sample within the gap's times gets 503, and after a minute `damaged`.
+
 ## Takeover
 
 `cargo run --release -p treering-ingest --example remote_write_speed -- 6000 7` opens 1.2M series in 750 ns of CPU each, and replays

@@ -28,3 +28,15 @@ In an outage of the store the page showed zeros and its last map, which is what 
 figures together, and the status needs the store. They are now polled apart, and the verdicts come from the figures, which need no store: failed
 against finished requests over 10 s, and each node's map age and failed PUTs. A database whose owner cannot PUT still says that it is serving, so it is
 judged by its owner's figures. The browser test fails PUTs alone, and then everything, under a steady sender.
+
+## What the page shows
+
+| Part | Shows |
+| --- | --- |
+| Health | Whether writes, queries and the store are well over the last 10 s, and which databases are not, or have lost part of their log. Writes that are denied, queries past a limit, requests whose clients give up and a store that takes over 2 s all count. |
+| Map | A column for each epoch, cut by key into databases, with each one's owner, state, size and load |
+| Explorer | A graph, log lines or traces. A trace id opens its waterfall and its log lines. The databases that a query touched light up on the map. Drag over a graph to zoom. The address holds the query, the tenant and a zoomed or fixed time, so it can be shared. |
+| Running bill | All nodes' CPU, memory and requests over the last minute, and the bytes now stored, extrapolated to 30 days at fixed prices |
+| Nodes | The writes that each owns, its CPU and its memory. Hot ones come first, and one that has gone stays listed for 15 minutes. |
+| Tenants, refusals | Each tenant's load and growth, and what was turned away, from whom and why |
+| Queries | Those that are running, and the failed and costliest of the last hour, with their senders |

@@ -22,3 +22,17 @@ A slow machine is a node that is stopped for 60 ms in every 90, and whose store 
 **One run,** of a development build with 2 to 8 nodes on one core, `--shape wide` at a scale of 0.002, and the store like S3. It tests the tool, and says nothing of speed.
 The audit found all 7.06M records of 10 tenants once. Of 11,334 visits, 9,070 were checked and right, 1,346 unchecked, 918 failed, and none was wrong. Late writes were 0.3% before the surge, and 39%,
 5% and 15% with the slow, the killed and the paused writer. It has not been run with a core for each node.
+
+## The shape
+
+| | At `--scale 1` | Flag |
+| --- | --- | --- |
+| Series | 90M in 450,000 pods, scraped every 30 s | |
+| Tenants | 1,000, named `bench-0` and so on, whose sizes fall as 1/rank. The first has 13% of the load, and the failing services. All use the same names for their services. | `--tenants`. A `--header` that names a tenant replaces `bench`. |
+| Small senders | A tenth of the pods send each scrape as a request, and their lines every 5 s. A tenth of the spans come 50 to a request. They share the generator's connections. | `--small-senders` |
+| Deploys | All pods of a service are replaced within 30 s, about every 4 hours. | `--pod-lifetime`. `--deploy-at 2m` also times a deploy of the largest service. |
+| Rules | 500 more a second, asked as instant queries | `--rules` |
+| Look-ups | 20 a second: a service's instances, and a tenant's jobs, metric names and logging services | `--look-ups` |
+| Dashboards | 10 a second, each of 20 panels about one service, asked at once. A dashboard is as slow as its slowest panel. | `--whole-dashboards` |
+
+The audit counts every tenant, and the timed queries ask the largest. The shape has no zones, and no history unless you backfill it.

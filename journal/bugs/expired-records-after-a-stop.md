@@ -34,4 +34,4 @@ present value and `--delete-older` moves the floor at once.
 - Failing the queries that reach into the doubtful times. After a real stop, most queries of history would fail for as long as it lasted.
 - Taking a sender's record of the new present as a witness. One sender on the machine with the wrong clock would hide everyone's records.
 
-**Closed as a rule:** [the manual](../../docs/operations.md#retention) says what shows after a very long stop, and the command that removes it.
+**Closed as a rule:** [the manual](../../docs/retention.md) says what shows after a very long stop, and the command that removes it.

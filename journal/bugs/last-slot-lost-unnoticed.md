@@ -72,4 +72,4 @@ A copy that lands without its slot can stand in for it, so it makes no false gap
 Any fix must store two objects for each acknowledgment, and a tick of over 300 ms misses the 500. So none makes under 6.7 PUTs a second. Other nodes could remember the end instead,
 but while any runs, an heir reads the log within seconds. The loss comes when all are down.
 
-**Closed as a rule:** [the bucket is assumed to be durable](../../docs/internals/log.md#the-bucket-is-assumed-to-be-durable).
+**Closed as a rule:** [the bucket is assumed to be durable](../../docs/repair.md#the-one-loss-that-goes-unnoticed).

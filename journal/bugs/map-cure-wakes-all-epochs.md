@@ -5,7 +5,7 @@
 **How it showed.** A node of 1 GiB had 29 dormant epochs of 400,000 series. Once the spare was copied over the map, it reached 1,714 MiB, and every live write got 503 for
 two minutes. Under a limit on its memory it would have been killed at each start.
 
-**Cause.** A spare calls every database vacant, and only dormant ones [wake in turn](../../docs/overload.md#memory).
+**Cause.** A spare calls every database vacant, and only dormant ones [wake in turn](../../docs/overload.md#writes-get-503).
 
 **Fix.** After such a cure, the holder of an ended epoch's database reads its manifest first. If that needs no log, it swaps its token into the manifest and the spare, and reports the
 database dormant with nothing loaded. Any other is opened as before: those were open together when the map was lost.

@@ -8,7 +8,7 @@
 Its origins also had as aliases only those of 0.3.0 and earlier, so a lone line with U+FFFD at a whole second doubled too.
 
 **Fix.** A request's hash is again of its lines as they are stored. Only a line with gaps has them in its origin, and the origin that it would have
-without them is its alias ([origins](../../docs/internals/format/logs.md#origins)).
+without them is its alias ([origins](../../docs/internals/format/history.md#log-lines)).
 
 **Tests.** `an_unchanged_resend_counts_once_across_an_upgrade_in_either_order` and
 `a_line_with_gaps_counts_once_across_the_upgrade_whichever_gateway_knows_its_clock` failed before.

@@ -13,7 +13,7 @@ the other had just started, and so did not know that stream's clock: their origi
 a new gateway then counted 40,000 and not 80,000, unless an old node ran the query, and seed 91011 passed twice. A cold count of 3 million old lines read 9.1 MB and not 17 kB.
 An outside test of that fix found two worse bugs:
 
-- It applied aliases where an old writer had rightly kept both lines, so [lines that were sent once](old-line-absorbs-new-ones.md) were hidden and then compacted away: 11 of 21 were read, and 172 of one sender's 180.
+- It applied aliases where an old writer had rightly kept both lines, so lines that were sent once were hidden and then compacted away: 11 of 21 were read, and 172 of one sender's 180.
 - One request through a new gateway made every query of an old whole-second stream with late lines compare all its text. With 5 million lines, `limit=100` took 444 MiB and got 503, against 80 MiB and 0.04 s.
 
 No choice of origins can serve an old node, which knows only equality. Two requests that each have the line alone must differ, or a line that was sent once is lost, and each must equal the line beside finer times,

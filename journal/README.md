@@ -1,0 +1,182 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their measurements, and the wrong guesses. An entry describes the code as it was when it was written, and
+[the manual](../docs/README.md) describes it as it is now. Many entries also list small cases that the manual leaves out.
+
+[bugs/](bugs) has one report for each bug, with its cause and fix. [experiments/](../experiments) has the code of rival designs.
+
+## Foundations
+
+- [slatedb-vs-log](slatedb-vs-log.md): A database is a plain log of conditional PUTs, and not a SlateDB.
+- [parquet-vs-columns](parquet-vs-columns.md): Lines and spans have a format of their own, since Parquet costs too many bytes.
+- [key-layouts](key-layouts.md): A key is two bits of salt and then the name, so a named query visits four databases an epoch.
+- [crate-boundaries](crate-boundaries.md): The cluster moves opaque parts, and a query's shard spans epochs.
+- [planner](planner.md): The coordinator's decisions are a pure function.
+- [map-encoding](map-encoding.md): The map has named fields, and is polled with a conditional GET.
+- [archive](archive.md): Old epochs leave the stored map for immutable volumes.
+- [upgrade-at-one-point](upgrade-at-one-point.md): The upgrade to format 3 happens at one moment, and the map gains a cluster version.
+- [settings](settings.md): Settings followed a vote of the nodes' flags. **Replaced by [settings-by-command](settings-by-command.md).**
+- [settings-by-command](settings-by-command.md): Flags found a cluster, and only commands change it.
+
+## The log and acknowledgments
+
+- [replay-points](replay-points.md): The three signals share a log, and flush separately.
+- [shared-log](shared-log.md): Each writer has one log, in place of one for each database.
+- [log-interval](log-interval.md): The tick is as long as the latency target allows, and all writers tick together. **Partly replaced by [store-tail](store-tail.md).**
+- [store-tail](store-tail.md): A fixed tick and hedged PUTs replace three controllers.
+- [fewer-logs](fewer-logs.md): Only half of the nodes own databases, and writers never share a log.
+- [all-to-all](all-to-all.md): A gateway times its messages to each writer's tick, over one connection.
+- [acknowledgment-stages](acknowledgment-stages.md): A write's time is divided along the path of its slowest part.
+- [acknowledgment-gate](acknowledgment-gate.md): Other work makes way for each burst of writes.
+- [zone-traffic](zone-traffic.md): Writes can cross zones through the bucket, which is off by default.
+
+## Failover
+
+- [handoff](handoff.md): A planned handoff grants the lease first, and stops the old owner last. **Partly replaced by [following-a-log](following-a-log.md).**
+- [takeover-speed](takeover-speed.md): A new owner gets a head start on opening a database. **Partly replaced by [followers](followers.md).**
+- [failover](failover.md): A short lease brought failover to 3 s. It remains the fallback. **Partly replaced by [followers](followers.md).**
+- [followers](followers.md): A standby follows each owner's log, and promotes itself by the usual takeover.
+- [spill-and-gateway-logs](spill-and-gateway-logs.md): Standbys beat their two rivals, which acknowledge records that nobody has checked.
+- [following-a-log](following-a-log.md): A follower is a replay that does not end.
+- [self-promotion](self-promotion.md): Witnesses confirm an owner's silence, and each read gets the standby's word.
+- [two-round-trips](two-round-trips.md): A promotion trusts its seal without listing the log again.
+- [cheap-standbys](cheap-standbys.md): Standbys keep lines and spans compressed.
+
+## Placement and scaling
+
+- [spare-ranges](spare-ranges.md): Extra ranges for each writer lost to a plain cutover, on PUTs. **Replaced by [dealing-ranges](dealing-ranges.md).**
+- [dealing-ranges](dealing-ranges.md): Epochs have extra ranges, which are dealt to new writers by load.
+- [introductions](introductions.md): Gateways introduced series to a new epoch. **Replaced by [seeds](seeds.md).**
+- [seeds](seeds.md): Owners send their series' labels to the next epoch before a cutover.
+- [placement](placement.md): Owners, standbys and replicas are chosen by cost and zone.
+- [slow-nodes](slow-nodes.md): One comparison with peers finds every kind of slow node.
+- [joining-and-leaving](joining-and-leaving.md): An incident's needless and ill-timed moves are avoided.
+- [tight-links](tight-links.md): On tight links, signals flush apart and a backlog waits undecoded. **Partly replaced by [credit](credit.md).**
+- [480-writers](480-writers.md): What had to change before 480 processes would settle.
+
+## Overload and memory
+
+- [overload](overload.md): Excess writes wait at the gateway, and a node watches its resident memory. **Partly replaced by [credit](credit.md).**
+- [cpu-priority](cpu-priority.md): A governor rested query threads, in place of niceness. **Replaced by [one-order](one-order.md).**
+- [one-order](one-order.md): One order of priority shares out cores, memory and the link.
+- [credit](credit.md): Credit, turns and digests keep a record's cost from rising under stress.
+- [resident-memory](resident-memory.md): Why a node held more memory than it counted, and what bounds that.
+- [early-flushes](early-flushes.md): A writer that is short of memory flushes only its largest tables.
+- [query-memory](query-memory.md): A query holds groups and hashes, and makes several passes if it must.
+
+## Running queries
+
+- [shard-placement](shard-placement.md): Neighbouring shards share a worker, and there is no catalogue of databases.
+- [offering-tasks](offering-tasks.md): A busy node declines a task, and a follower takes it.
+- [shared-confirmations](shared-confirmations.md): One node in 64 confirms the map for the others.
+- [query-caches](query-caches.md): Caches are keyed so that none can hide a late record. **Partly replaced by [results-by-steps](results-by-steps.md).**
+- [results-by-steps](results-by-steps.md): Results are cached by step, and invalidated by the times that writes touch.
+- [queries-across-a-cutover](queries-across-a-cutover.md): Cold reads are made cheap, in place of keeping caches warm.
+- [dashboards-in-the-incident](dashboards-in-the-incident.md): Why dashboards were slow beside idle cores, and what each fix gained.
+- [api-times-and-odd-values](api-times-and-odd-values.md): Each API reads times as its original does.
+
+## Metrics
+
+- [sample-write-path](sample-write-path.md): Gateways name series by hash, and the writer keeps no labels. **Partly replaced by [unflushed-samples](unflushed-samples.md).**
+- [unflushed-samples](unflushed-samples.md): Each series has a chain of samples, which readers do not lock.
+- [sample-bytes-and-cpu](sample-bytes-and-cpu.md): A sample has a short name between nodes and in the log.
+- [sample-passes](sample-passes.md): Samples take fewer passes, and series get their own share of memory.
+- [sample-speed](sample-speed.md): What profiling gained for samples, from end to end.
+- [ended-series](ended-series.md): An idle series is forgotten, and gets a new id if it returns.
+- [sample-codec](sample-codec.md): Samples are decimal integers, with a predictor for each series.
+- [gauge-pool](gauge-pool.md): Gauges that are not decimals share a pool of fractions.
+- [series-order](series-order.md): Series are sorted by namespace and service, so a service is read alone.
+- [series-cost](series-cost.md): Queries with the same selector share a scan.
+- [hot-selectors](hot-selectors.md): A frequently used selector's series stay decoded.
+- [hourly-summaries](hourly-summaries.md): Blocks are summarised by the hour, for long graphs.
+- [promql-parser](promql-parser.md): PromQL has a parser of our own.
+- [promql-evaluation](promql-evaluation.md): PromQL is evaluated a column at a time, beside the data.
+- [ha-pairs](ha-pairs.md): Replicas were merged sample by sample. **Replaced by [ha-by-window](ha-by-window.md).**
+- [ha-by-window](ha-by-window.md): Each window reads one replica, and fills its holes only if it must.
+
+## OTLP
+
+- [otlp-translation](otlp-translation.md): Translation merges no sources, and deltas claim their millisecond. **Partly replaced by [otlp-names](otlp-names.md).**
+- [otlp-names](otlp-names.md): Names are translated with no stored state.
+- [otlp-variants](otlp-variants.md): Equal points are resends only if they were sent alike.
+- [otlp-deltas](otlp-deltas.md): Deltas that name no sender are refused.
+- [ways-in](ways-in.md): What each write protocol costs, and what made them cheaper.
+
+## Logs
+
+- [log-codec](log-codec.md): Text is stored as templates and typed variables.
+- [log-blocks](log-blocks.md): A large service's blocks are encoded once, and compaction moves them as they are.
+- [log-columns](log-columns.md): A block's columns lie apart, and an index comes in partitions.
+- [log-filters](log-filters.md): Filters cover substrings, and not tokens.
+- [log-head](log-head.md): Unflushed lines are packed into blocks, and read like a file.
+- [log-write-path](log-write-path.md): Why a line is still encoded twice.
+- [log-summaries](log-summaries.md): Each compaction carries its totals and ids.
+- [identical-lines](identical-lines.md): Identical lines of whole seconds are told apart by a hash of their request. **Partly replaced by [line-identity](line-identity.md).**
+- [line-identity](line-identity.md): A line is known by what was sent, and by its position or its request's key.
+- [twins-in-any-order](twins-in-any-order.md): A possible repeat is found from what is stored, by any owner.
+- [logql-evaluation](logql-evaluation.md): Metric queries add lines to panes of time, without a label set for each.
+- [log-speed](log-speed.md): Queries parse each class of lines once.
+- [log-quantiles](log-quantiles.md): Exact quantiles count first, and then read again near the answer.
+- [live-tail](live-tail.md): A tail polls counts, and reads only the seconds that changed.
+
+## Traces
+
+- [span-layout](span-layout.md): Spans are stored as trees, with a dictionary that learns in one pass. **Partly replaced by [spans-by-service](spans-by-service.md).**
+- [spans-by-service](spans-by-service.md): Spans lie with their service, and are modelled only in compaction.
+- [span-identity](span-identity.md): Attributes are compared in any order, and stored as sent.
+- [trace-index](trace-index.md): The trace index names flushes, so it outlasts compactions.
+- [long-traces](long-traces.md): Long traces are found by joining the trace indexes.
+- [span-search-speed](span-search-speed.md): Searches keep columns, and prune by values. **Partly replaced by [spans-by-service](spans-by-service.md).**
+- [span-summaries](span-summaries.md): Segments count their spans, and prove that they share none.
+- [traceql-evaluation](traceql-evaluation.md): Only queries that need whole traces gather them.
+
+## Rules
+
+- [rules](rules.md): Queriers share rules by hashing, with no lease, and keep their state in log lines. **Partly replaced by [alerts](alerts.md).**
+- [alerts](alerts.md): An alert belongs to its name, and ends only behind one watermark.
+- [revisions](revisions.md): Recorded samples are revised when records come late.
+- [recorded-succession](recorded-succession.md): A changed rule takes over from its predecessor, and stale evaluators are fenced.
+
+## Tenants and operations
+
+- [tenant-limits](tenant-limits.md): One node deals out shares of a global series limit, which contains a runaway metric.
+- [stream-limit](stream-limit.md): A runaway service gets half of its tenant's streams.
+- [erasure](erasure.md): One policy covers retention and deletion.
+- [damage](damage.md): A lost object fails only the queries that need it. **Partly replaced by [fail-by-name](fail-by-name.md).**
+- [fail-by-name](fail-by-name.md): A damaged bucket names the object, and never guesses.
+- [backup](backup.md): A backup is a cluster at rest, with no format of its own.
+- [export-and-import](export-and-import.md): Imports and exports share one reader of the public APIs.
+- [web-page](web-page.md): The page ships its sources, and asks one node.
+
+## The bill and the main job
+
+- [baseline](baseline.md): The first commit that ran the main job, and its figures.
+- [against-baseline](against-baseline.md): Later versions, and Mimir, Loki and Tempo, measured against it.
+- [requests-in-the-bill](requests-in-the-bill.md): Where the PUTs and GETs go, and why recent files are cached on disk.
+- [bytes-and-entropy](bytes-and-entropy.md): Lines and spans cannot be made a fifth smaller.
+- [scans-beside-victoria](scans-beside-victoria.md): Scans beside the Victoria servers, and why numbers have no index.
+- [incident-on-separate-machines](incident-on-separate-machines.md): What the first incidents on a real network broke.
+- [incident-with-queries](incident-with-queries.md): The incident with its full query load.
+- [narrow-incident](narrow-incident.md): That collapse, reproduced on one machine.
+- [incident-with-followers](incident-with-followers.md): The first incidents with standbys.
+- [full-size-on-one-machine](full-size-on-one-machine.md): The full steady load and the short incident, on one quiet machine.
+- [incident-at-full-size](incident-at-full-size.md): The full incident with standbys and credit.
+
+## Testing
+
+- [model](model.md): The protocol is checked by several small models, and not by one.
+- [simulation](simulation.md): All simulated nodes share one paused runtime, in place of turmoil.
+- [local-store](local-store.md): The test store is our own, for atomic conditional writes and late faults.
+- [load-generator](load-generator.md): Every generated record is a pure function, so answers can be recomputed.
+- [query-load](query-load.md): The benchmark asks a real company's rate and mix of queries.
+- [wide-benchmark](wide-benchmark.md): Each of the benchmark's tenants is a world of its own.
+- [trusted-tests](trusted-tests.md): Tests run under nextest in two groups, and claim their ports.
+- [outside-check](outside-check.md): A checker that shares no code with the product judges recorded histories.
+- [outside-check-followers](outside-check-followers.md): The check of standbys, summaries and deletion.
+- [outside-check-archive](outside-check-archive.md): The check of the archive, promotions and exports.
+- [against-the-specs](against-the-specs.md): The code, read beside the specifications and run with real clients.
+- [admitted-faults](admitted-faults.md): What became of the faults that 0.3.0 admitted.
+- [weakened-tests](weakened-tests.md): Tests that had been dropped or loosened were put back.
+- [promql-leads-checked](promql-leads-checked.md): Two leads on PromQL were no bugs.
+- [rules-leads-checked](rules-leads-checked.md): Leads on rules, and what each came to.
+- [span-checks-reviewed](span-checks-reviewed.md): Two doubtful checks of spans, reviewed.
