@@ -373,21 +373,9 @@ pub(super) fn samples_of_pod(
     window_ns: &Range<i64>,
     label: fn(&Pod) -> &String,
 ) -> Expected {
-    // Among thousands of pods, two of one service may have the same address or name.
-    let (world, mut other) = (&scope.world, Pod::default());
-    let had_label = |&&slot: &&usize| {
-        let mut time_ns = window_ns.start - world.spec.scrape_interval_ns;
-        while time_ns <= window_ns.end {
-            world.pod(slot, time_ns, &mut other);
-            if label(&other) == label(pod) {
-                return true;
-            }
-            time_ns = other.life_ns.end;
-        }
-        false
-    };
-    let slots = world.services[pod.service].slots.iter().filter(had_label).collect_vec();
-    let scrapes = slots.into_iter().flat_map(|&slot| pods(scope, slot, left_open(window_ns)));
+    let due_ns = window_ns.start - scope.world.spec.scrape_interval_ns..window_ns.end + 1;
+    let slots = scope.world.namesakes(pod, &due_ns, label).into_iter().map(|own| own.0).dedup();
+    let scrapes = slots.flat_map(|slot| pods(scope, slot, left_open(window_ns)));
     let scrapes = scrapes.flatten().filter(|scrape| label(&scrape.pod) == label(pod));
     let samples = scrapes.cartesian_product(0..SERIES_PER_POD).map(|(scrape, index)| {
         let Series { name, code, le, method, operation, route, .. } =

@@ -351,6 +351,28 @@ impl World {
         born_ns..born_ns + lifetime_ns
     }
 
+    /// The slots whose pods have this one's `label`, each with the part of a window in which they do.
+    /// Among thousands of pods, two of one service may have the same name or address.
+    pub fn namesakes(
+        &self,
+        pod: &Pod,
+        window_ns: &Range<i64>,
+        label: fn(&Pod) -> &String,
+    ) -> Vec<(usize, Range<i64>)> {
+        let (mut found, mut other) = (Vec::new(), Pod::default());
+        for &slot in &self.services[pod.service].slots {
+            let mut time_ns = window_ns.start;
+            while time_ns < window_ns.end {
+                self.pod(slot, time_ns, &mut other);
+                if label(&other) == label(pod) {
+                    found.push((slot, time_ns..other.life_ns.end.min(window_ns.end)));
+                }
+                time_ns = other.life_ns.end;
+            }
+        }
+        found
+    }
+
     /// Describes the pod that fills a slot at some time.
     pub fn pod(&self, slot: usize, time_ns: i64, pod: &mut Pod) {
         const NAME_LETTERS: &[u8] = b"bcdfghjklmnpqrstvwxz2456789";

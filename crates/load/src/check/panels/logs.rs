@@ -26,23 +26,25 @@ fn each_line(scope: &Scope, slots: &[usize], window_ns: Range<i64>, mut take: im
 }
 
 /// A page must hold every acknowledged line that is newer than its last, and only lines that were sent.
+/// Each slot comes with the time in which its lines match.
 fn expect_page(
     scope: &Scope,
-    slots: &[usize],
-    window_ns: Range<i64>,
+    slots: impl IntoIterator<Item = (usize, Range<i64>)>,
     phrase: &str,
     answer: &Answer,
 ) -> Expected {
     let times_ns = answer.names().filter_map(|name| name.split(' ').next()?.parse::<i64>().ok());
     let oldest_ns = times_ns.min().filter(|_| answer.len() == PAGE_LINES);
     let (mut required, mut optional) = (Vec::new(), Vec::new());
-    let from_ns = oldest_ns.unwrap_or(i64::MIN).max(window_ns.start);
-    each_line(scope, slots, from_ns..window_ns.end, |line| {
-        if line.text.contains(phrase) {
-            let is_due = line.time_ns <= scope.window_ns.end && Some(line.time_ns) != oldest_ns;
-            if is_due { &mut required } else { &mut optional }.push(entry(line));
-        }
-    });
+    for (slot, window_ns) in slots {
+        let from_ns = oldest_ns.unwrap_or(i64::MIN).max(window_ns.start);
+        each_line(scope, &[slot], from_ns..window_ns.end, |line| {
+            if line.text.contains(phrase) {
+                let is_due = line.time_ns <= scope.window_ns.end && Some(line.time_ns) != oldest_ns;
+                if is_due { &mut required } else { &mut optional }.push(entry(line));
+            }
+        });
+    }
     Expected { optional: optional.into_iter().collect(), ..required.into_iter().collect() }
 }
 
@@ -52,8 +54,9 @@ fn newest_with(focus: Focus, phrase: Option<&'static str>, one_in: u64) -> Panel
     let question = page(&scope, selector, phrase, &window_ns, Expected::default());
     let records = PAGE_LINES as u64 * one_in + scope.world.services[service].slots.len() as u64;
     Panel::new(question, records * LINE_COST, move |answer| {
-        let slots = &scope.world.services[service].slots;
-        expect_page(&scope, slots, window_ns, phrase.unwrap_or_default(), answer)
+        let slots = scope.world.services[service].slots.iter();
+        let slots = slots.map(|&slot| (slot, window_ns.clone()));
+        expect_page(&scope, slots, phrase.unwrap_or_default(), answer)
     })
 }
 
@@ -75,8 +78,10 @@ pub fn of_pod(mut focus: Focus) -> Panel {
     scope.world.pod(slot, scope.window_ns.end, &mut pod);
     let selector = format!("{{pod=\"{}\"}}", pod.name);
     let question = page(&scope, selector, None, &window_ns, Expected::default());
-    let lived_ns = window_ns.start.max(pod.life_ns.start)..window_ns.end.min(pod.life_ns.end);
-    Panel::new(question, 2000, move |answer| expect_page(&scope, &[slot], lived_ns, "", answer))
+    let records = (PAGE_LINES + scope.world.service_of(slot).slots.len()) as u64 * LINE_COST;
+    Panel::new(question, records, move |answer| {
+        expect_page(&scope, scope.world.namesakes(&pod, &window_ns, |pod| &pod.name), "", answer)
+    })
 }
 
 /// Looks for an id that one line has, and names no service.
@@ -140,4 +145,56 @@ pub fn parsed_errors(focus: Focus) -> Panel {
     };
     let query = format!("sum(count_over_time({} {stages} [15s]))", service_selector(&focus));
     counts(focus, query, &["none"], |line| (line.level == "error").then_some(""))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::check::panels::View;
+    use crate::data::{Random, SECOND_NS, Spec, Surge, World};
+    use crate::send::Protocol;
+    use crate::target::Product;
+
+    /// The short incident on nodes of two cores, in whose surge two pods get the names of others.
+    #[test]
+    fn the_lines_of_a_pod_include_those_of_another_with_its_name() {
+        let second = |number: i64| (1_800_000_000 + number) * SECOND_NS;
+        let surge = Some(Surge { ramp_ns: second(30)..second(70), factor: 3, fall_ns: None });
+        let world = Arc::new(World::new(Spec { surge, ..Spec::larkspur(0.125, second(0)) }));
+        let (now_ns, mut pod) = (second(69), Pod::default());
+        let named = (0..world.slot_count()).into_group_map_by(|&slot| {
+            world.pod(slot, now_ns, &mut pod);
+            (pod.service, format!("{{pod=\"{}\"}}", pod.name))
+        });
+        let shared = named.into_iter().filter(|(_, slots)| slots.len() > 1).collect_vec();
+        assert_eq!(shared.len(), 2);
+
+        for ((service, selector), slots) in shared {
+            let scope = |seed| Scope {
+                world: world.clone(),
+                product: Product::Treering,
+                protocol: Protocol::Loki,
+                window_ns: second(0)..now_ns,
+                data_end_ns: second(182),
+                random: Random::new(seed),
+            };
+            let view = View { minutes: 5, is_aligned: true, variant: 0 };
+            let mut panels =
+                (0..).map(|seed| of_pod(Focus { scope: scope(seed), service, now_ns, view }));
+            let mut is_right = |lines: &[String]| {
+                let panel = panels.find(|own| own.question.parameters[0].1 == selector).unwrap();
+                let mut answer = lines.iter().sorted().rev().take(PAGE_LINES).cloned().collect();
+                (panel.check.unwrap().expect)(&mut answer).check(&answer).is_ok()
+            };
+            for (slots, is_whole) in
+                [(&slots[..], true), (&slots[..1], false), (&slots[1..], false)]
+            {
+                let mut lines = Vec::new();
+                each_line(&scope(0), slots, second(0)..now_ns, |line| lines.push(entry(line)));
+                assert_eq!(is_right(&lines), is_whole, "{selector} from {slots:?}");
+            }
+        }
+    }
 }
