@@ -94,7 +94,7 @@ class Model:
 
     def delete(self) -> None:
         gone = {own[2] for own in self.spans if own[4] > SECOND and random.random() < 0.3}
-        gone |= {own[2] for own in random.sample(self.spans[:50000], 200)}
+        gone |= {own[2] for own in random.sample(self.spans, 400)}
         stored(self.client.ask("/api/delete_traces", "POST", id=[f"{n:032x}" for n in gone]))
         query, end = '{service_name="cart"} |= "404"', START + 1000
         stored(self.client.ask("/loki/api/v1/delete", "POST", query=query, start=START, end=end))
@@ -194,7 +194,6 @@ class Model:
 
 def main() -> int:
     parser = arguments(__doc__)
-    parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--quiet-after", default="3s", help="with 1h, files of resends stay apart")
     args = parser.parse_args()
     random.seed(args.seed)
@@ -210,15 +209,23 @@ def main() -> int:
                 again = slice(first := random.randrange(len(model.lines) - 300), first + 300)
                 model.send(model.lines[again], model.spans[again])
             time.sleep(1)
+
+        def delete() -> None:
+            """While no file can be stored, none is purged, and readers must hide the records."""
+            rule = {"fault": "internal_error", "operations": ["put"], "key_contains": "/segments/"}
+            cluster.faults(rule)
+            model.delete()
+
         wrong = 0
         for name, change in [
             ("as sent", lambda: None),
             ("resent", lambda: model.send(model.lines[9000:12000], model.spans[9000:12000])),
             ("late", lambda: model.add(60, 80, 3000)),
-            ("deleted", model.delete),
+            ("deleted", delete),
         ]:
             change()
             wrong += model.check(name)
+            cluster.faults()
             time.sleep(12)
             wrong += model.check(f"{name}, and compacted")
     return wrong

@@ -34,8 +34,8 @@ def send(client: Client, batch: Event) -> Reply:
             status, reply = client.lines(labels | {"service_name": service}, lines)
             status = 204 if re.match(rb"\d+ refused as (a )?repeat", reply) else status
         else:
-            more = attributes(labels)
-            spans = [span(number * 16 + n % 16, n + 1, nanos + n, 9, attributes=more) for n in part]
+            more = {"name": str(number), "attributes": attributes(labels)}
+            spans = [span(number * 16 + n % 16, n + 1, nanos + n, 9, **more) for n in part]
             status, reply = client.spans(service, spans)
         if status // 100 != 2:
             break
@@ -87,11 +87,10 @@ class Backlogs(Run):
 
 def main() -> bool:
     parser = arguments(__doc__)
-    parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", type=int, default=14)
     parser.add_argument("--flush-interval", default="5m")
     args = parser.parse_args()
-    flags = f"--memory 1GiB --cores 1 --max-future 10s --flush-interval {args.flush_interval}"
+    flags = f"--memory 1GiB --max-future 10s --flush-interval {args.flush_interval}"
     with Processes(args, flags) as cluster:
         run = Backlogs(cluster, args.seed)
         try:

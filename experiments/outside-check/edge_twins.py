@@ -30,11 +30,12 @@ def requests() -> list[list[list[str]]]:
 
 
 def main() -> int:
-    random.seed(1)
+    args = arguments(__doc__).parse_args()
+    random.seed(args.seed)
     logs, named = [requests() for _ in range(STREAMS)], collections.defaultdict(list)
     flags = "--memory 1GiB --flush-interval 2s --quiet-after 1s --log-interval 20ms"
     with (
-        Processes(arguments(__doc__).parse_args(), flags) as cluster,
+        Processes(args, flags) as cluster,
         ThreadPoolExecutor(32) as pool,
     ):
         client = cluster.client(0, "shop")

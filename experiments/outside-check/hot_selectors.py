@@ -91,9 +91,8 @@ class Hot(Backlogs):
 
 def main() -> int:
     parser = arguments(__doc__)
-    parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()
-    flags = "--memory 1GiB --cores 1 --max-future 10s --flush-interval 25s --log-interval 50ms"
+    flags = "--memory 1GiB --max-future 10s --flush-interval 25s --log-interval 50ms"
     with Processes(args, flags) as cluster:
         run = Hot(cluster, args.seed)
         cluster.start(*NODES)

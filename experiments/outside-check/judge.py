@@ -1,4 +1,4 @@
-"""Judges a history of `late_records.py`, and then doctored copies, each of which must be caught."""
+"""Judges a history of requests and replies, and then doctored copies, each of which must be caught."""
 
 import collections
 import json
@@ -41,6 +41,8 @@ def judge(history: list[Event]) -> list[tuple[str, Any]]:
         is_due = event["kind"] == "write" and may_go[event["id"]] < event["ended"]
         if event["status"] not in (0, 200, 204, 503) and not (event["status"] == 400 and is_due):
             broken.append(("WrongStatus", event))
+    taken = (own for own in writes if own["status"] // 100 == 2)
+    broken += [("MissingRefusal", own) for own in taken if gone[own["id"]] < own["began"]]
     for read in (own for own in reads if own["status"] == 200):
         found, asked = collections.Counter[int](read["found"]), read | {"found": len(read["found"])}
         for record in groups[read["tenant"], read["signal"]]:
@@ -50,7 +52,7 @@ def judge(history: list[Event]) -> list[tuple[str, Any]]:
             count = found.pop(number, 0)
             if count > 1:
                 broken.append(("Doubled", (record, asked)))
-            elif count and gone[number] < read["began"]:
+            elif (count or number in read["partly"]) and gone[number] < read["began"]:
                 broken.append(("Undeleted", (record, asked)))
             elif not count and stored[number] < read["began"] and read["ended"] < may_go[number]:
                 broken.append(("Missing", (record, asked)))
@@ -58,16 +60,21 @@ def judge(history: list[Event]) -> list[tuple[str, Any]]:
     return broken
 
 
-def doctored(history: list[Event]) -> dict[str, Event]:
-    """For each verdict, an event that must bring it about."""
+def doctored(history: list[Event]) -> dict[str, list[Event]]:
+    """For each verdict, events that must bring it about."""
     read = next(own for own in reversed(history) if own.get("found"))
     first, *others = read["found"]
+    write = next(own for own in history if own["kind"] == "write") | {"id": -1, "tenant": "gone"}
     return {
-        "Missing": read | {"found": others},
-        "Doubled": read | {"found": [first, first, *others]},
-        "Phantom": read | {"tenant": "another"},
-        "Undeleted": read | {"kind": "delete", "began": 0, "ended": read["began"] - 1},
-        "WrongStatus": read | {"status": 500},
+        "Missing": [read | {"found": others}],
+        "Doubled": [read | {"found": [first, first, *others]}],
+        "Phantom": [read | {"tenant": "another"}],
+        "Undeleted": [read | {"kind": "delete", "began": 0, "ended": read["began"] - 1e-4}],
+        "WrongStatus": [read | {"status": 500}],
+        "MissingRefusal": [
+            write | {"status": 204},
+            write | {"kind": "delete", "status": 204, "start": 0, "end": math.inf, "ended": 0},
+        ],
     }
 
 
@@ -85,6 +92,6 @@ if __name__ == "__main__":
     events = [json.loads(line) for line in Path(sys.argv[1]).read_text().splitlines()]
     has_held = report(events)
     for wanted, extra in doctored(events).items() if has_held else []:
-        assert {verdict for verdict, _ in judge([*events, extra])} == {wanted}
+        assert {verdict for verdict, _ in judge(events + extra)} == {wanted}
         print(f"a doctored copy is caught as {wanted}")
     sys.exit(not has_held)

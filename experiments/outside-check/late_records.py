@@ -53,6 +53,10 @@ def query(client: Client, scope: Event) -> Reply:
     match scope["signal"], scope["is_panel"]:
         case "traces", True:
             text = f"{chosen} | count_over_time() by (span.pod)"
+            if scope.get("by_name"):
+                text = (
+                    f'{{resource.service.name="{scope["service"]}"}} | count_over_time() by (name)'
+                )
             return client.ask("/api/metrics/query_range", q=text, step="1h", exemplars=0, **times)
         case "traces", False:
             return client.ask("/api/search", q=chosen, limit=5000, **times)
@@ -65,18 +69,22 @@ def query(client: Client, scope: Event) -> Reply:
     return client.ask(f"{root}/query_range", query=text, step=HOUR, **times)
 
 
-def numbers(answer: Any, is_panel: bool, size: int) -> list[int]:
-    """A record of `size` entries is left out if it lacks any, and stands twice if it has more."""
+def numbers(answer: Any, is_panel: bool, size: int) -> Event:
+    """A record of `size` entries is partly found if it lacks any, and twice if it has more."""
     found = collections.Counter[int]()
     for own in answer.get("traces", []):
         found[int(own["traceID"], 16)] += sum(spans["matched"] for spans in own["spanSets"])
     for own in answer.get("series", []):
-        pod = next(k["value"]["stringValue"] for k in own["labels"] if k["key"].endswith("pod"))
+        labels = {label["key"]: label["value"].get("stringValue") for label in own["labels"]}
+        pod = labels.get("span.pod") or labels["name"]
         found[int(pod)] += int(sum(sample.get("value", 0) for sample in own["samples"]))
     for own in answer.get("data", {}).get("result", []):
         pod = (own.get("metric") or own["stream"])["pod"]
         found[int(pod)] += sum(int(value[1]) if is_panel else 1 for value in own["values"])
-    return [n for n, count in found.items() for least in (size, size + 1) if count >= least]
+    return {
+        "found": [n for n, count in found.items() for least in (size, size + 1) if count >= least],
+        "partly": [n for n, count in found.items() if 0 < count < size],
+    }
 
 
 def erase(client: Client, scope: Event) -> Reply:
@@ -100,12 +108,15 @@ class Run:
     def say(self, text: object) -> None:
         print(time.strftime("%T"), f"[{len(self.archived)} archived]", text, flush=True)
 
+    def node_for(self, _kind: str) -> int:
+        return random.choice(NODES)
+
     def note(self, kind: str, action: Callable[[Client, Event], Reply], what: Event) -> int:
-        node, began = random.choice(NODES), time.time()
+        node, began = self.node_for(kind), time.time()
         status, body = action(self.cluster.client(node, what["tenant"], 15), what)
         event = what | {"kind": kind, "node": node, "began": began, "ended": time.time()}
         if kind == "read" and status == 200:
-            event["found"] = numbers(json.loads(body), what["is_panel"], what.get("size", 1))
+            event |= numbers(json.loads(body), what["is_panel"], what.get("size", 1))
         else:
             event["reply"] = body[:300].decode(errors="replace")
         self.history.append(event | {"status": status})
@@ -295,12 +306,11 @@ class Run:
 
 def main() -> bool:
     parser = arguments(__doc__)
-    parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=int, default=240)
     parser.add_argument("--flush-interval", default="3s")
     parser.add_argument("--old-binary", type=os.path.abspath, help="begins, and is killed")
     args = parser.parse_args()
-    flags = "--memory 1GiB --cores 1 --quiet-after 2s --query-timeout 12s --flush-interval"
+    flags = "--memory 1GiB --quiet-after 2s --query-timeout 12s --flush-interval"
     with Processes(args, f"{flags} {args.flush_interval}") as cluster:
         run = Run(cluster, args.seed)
         try:

@@ -200,9 +200,7 @@ def main() -> bool:
     parser = arguments(__doc__)
     parser.add_argument("--only", default="")
     args, has_held = parser.parse_args(), True
-    with Processes(
-        args, "--memory 2GiB --cores 1 --flush-interval 5s --log-interval 20ms"
-    ) as cluster:
+    with Processes(args, "--memory 2GiB --flush-interval 5s --log-interval 20ms") as cluster:
         cluster.start(0)
         cluster.prefix = "second"
         cluster.start(1)

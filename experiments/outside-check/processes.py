@@ -8,6 +8,7 @@ import struct
 import subprocess
 import sys
 import urllib.parse
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any, Self
 
@@ -24,6 +25,7 @@ def arguments(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("binary", type=os.path.abspath)
     parser.add_argument("folder", type=Path, help="a new one, for the bucket and the logs")
     parser.add_argument("port", type=int, help="the first of 20")
+    parser.add_argument("--seed", type=int, default=1)
     return parser
 
 
@@ -82,6 +84,7 @@ class Processes:
         self.flags, self.prefix = flags.split(), "first"
         self.all: list[subprocess.Popen[bytes]] = []
         self.nodes: dict[int, subprocess.Popen[bytes]] = {}
+        self.variables_of: Callable[[int], Labels] = lambda _node: {}
 
     def __enter__(self) -> Self:
         self.folder.mkdir(parents=True)
@@ -95,8 +98,9 @@ class Processes:
         for process in self.all:
             process.kill()
 
-    def spawn(self, name: str, *words: str) -> subprocess.Popen[bytes]:
-        variables = {
+    def spawn(self, name: str, *words: str, **variables: str) -> subprocess.Popen[bytes]:
+        variables.setdefault("TREERING_CORES", os.environ.get("TREERING_CORES", "2"))
+        variables |= {
             "AWS_ENDPOINT": f"http://127.0.0.1:{self.port}",
             "AWS_ALLOW_HTTP": "true",
             "AWS_REGION": "us-east-1",
@@ -111,9 +115,9 @@ class Processes:
         return process
 
     def run(self, *words: str) -> tuple[int, str]:
-        log = self.folder / "command.log"
+        log = self.folder / f"{words[0]}.log"
         log.unlink(missing_ok=True)
-        return self.spawn("command", *words).wait(), log.read_text()
+        return self.spawn(words[0], *words).wait(), log.read_text()
 
     def store(self) -> str:
         return f"s3://treering/{self.prefix}"
@@ -136,7 +140,8 @@ class Processes:
     def start(self, *nodes: int) -> None:
         for node in nodes:
             own = ["--store", self.store(), "--listen", self.url(node)[7:], "--cache-disk-size=0"]
-            self.nodes[node] = self.spawn(f"node-{node}", "serve", *own, *self.flags)
+            variables = self.variables_of(node)
+            self.nodes[node] = self.spawn(f"node-{node}", "serve", *own, *self.flags, **variables)
         clients = [self.client(node, "any") for node in nodes]
         wait_for("the nodes", lambda: all(own.ask("/ready")[0] == 200 for own in clients), 120)
 
