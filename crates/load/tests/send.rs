@@ -100,6 +100,16 @@ async fn records_that_an_agent_would_drop_fail_the_run() {
 }
 
 #[tokio::test]
+async fn no_dashboard_is_wrong_for_lacking_records_that_were_dropped() {
+    let (url, _) = receiver(Duration::ZERO, |_| StatusCode::BAD_REQUEST.into_response()).await;
+    let start = jiff::Timestamp::now() - Duration::from_secs(9);
+    let flags = format!("--steps send,audit --signals logs --dashboards 50 --start {start}");
+    let (figures, error) = bench(&format!("{flags} --url {url}")).await;
+    assert!(error.contains("lines were dropped") && !error.contains("dashboards"), "{error}");
+    assert!(figures["audit of lines"]["cannot_judge"].is_string());
+}
+
+#[tokio::test]
 async fn a_store_that_acknowledges_and_forgets_fails_the_checks() {
     let (url, _) = receiver(Duration::ZERO, accept).await;
     let (figures, error) = bench(&format!("--flat-out --repeats 1 --url {url}")).await;

@@ -132,7 +132,7 @@ impl Bench {
             let Visit { name, panels, world, service } = mix.draw(company, due_ns, &mut random);
             let queries = panels.iter().zip(View::draw(panels.len(), &mut random));
             let queries = queries.map(|(&kind, view)| {
-                let known_ns = meeting.answered_ns(kind.signal) - 1 - args.dashboard_lag_ns();
+                let known_ns = meeting.acknowledged_ns(kind.signal) - 1 - args.dashboard_lag_ns();
                 let window_ns = company.spec.start_ns..known_ns / SECOND_NS * SECOND_NS;
                 if window_ns.is_empty() {
                     return None;

@@ -23,8 +23,8 @@ use crate::send::{Part, Sender};
 const NEWS_INTERVAL: Duration = Duration::from_millis(100);
 const NEWS_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// For each signal, the time before which every record has been answered.
-type Progress = [i64; 3];
+/// For each signal, the time before which every record has been answered, and then acknowledged.
+type Progress = [[i64; 2]; 3];
 
 #[derive(Serialize, Deserialize)]
 struct News {
@@ -50,7 +50,7 @@ struct Heard {
 
 impl Meeting {
     pub fn new(run: Run, part: Part, senders: Vec<Arc<Sender>>) -> Arc<Self> {
-        let progress = vec![[run.data_ns.start; 3]; part.of];
+        let progress = vec![[[run.data_ns.start; 2]; 3]; part.of];
         let heard = Mutex::new(Heard { progress, left: vec![false; part.of] });
         Arc::new(Self { run, part, senders, heard })
     }
@@ -58,14 +58,16 @@ impl Meeting {
     fn own_progress(&self) -> Progress {
         Signal::ALL.map(|signal| {
             let sender = self.senders.iter().find(|sender| sender.plan.signal == signal);
-            sender.map_or(self.run.data_ns.end, |sender| sender.answered_ns())
+            sender
+                .map_or([self.run.data_ns.end; 2], |own| [own.answered_ns(), own.acknowledged_ns()])
         })
     }
 
     /// Takes in what is known of a part, and returns all that is known.
     fn hear(&self, part: usize, progress: Progress) -> Vec<Progress> {
         let mut heard = self.heard.lock();
-        for (known_ns, news_ns) in heard.progress[part - 1].iter_mut().zip(progress) {
+        let known = heard.progress[part - 1].as_flattened_mut();
+        for (known_ns, &news_ns) in known.iter_mut().zip(progress.as_flattened()) {
             *known_ns = news_ns.max(*known_ns);
         }
         heard.progress.clone()
@@ -75,14 +77,15 @@ impl Meeting {
         self.hear(self.part.number, self.own_progress())
     }
 
-    /// Every record of every part before this time has been answered.
-    pub fn answered_ns(&self, signal: Signal) -> i64 {
-        let times_ns = self.known().into_iter().map(|progress| progress[signal as usize]);
+    /// Every record of every part before this time has been acknowledged.
+    pub fn acknowledged_ns(&self, signal: Signal) -> i64 {
+        let times_ns = self.known().into_iter().map(|progress| progress[signal as usize][1]);
         times_ns.fold(self.run.data_ns.end, i64::min)
     }
 
     fn unfinished(&self) -> Option<usize> {
-        let is_behind = |progress: &Progress| *progress != [self.run.data_ns.end; 3];
+        let is_behind =
+            |progress: &Progress| progress.iter().any(|own| own[0] != self.run.data_ns.end);
         self.known().iter().position(is_behind).map(|index| index + 1)
     }
 

@@ -137,6 +137,9 @@ impl Record {
             "asked_in_pieces": (audit.asked_in_pieces > 0).then_some(audit.asked_in_pieces),
             "parts": (parts.of > 1).then(|| format!("{} of {}", parts.numbers.len(), parts.of)),
             "seconds": audit.seconds,
+            "cannot_judge": self.first_drops.contains_key(&signal).then_some(
+                "senders dropped records, and each count that lacks one is wrong and finds nothing"
+            ),
         });
         audit.verdicts.report(&format!("audit of {}", signal.records()), figures, report);
     }

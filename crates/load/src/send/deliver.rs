@@ -33,13 +33,14 @@ enum Outcome {
 
 impl Sender {
     /// Latency runs from `due_ns`, so it includes every retry and any wait behind earlier requests.
+    /// Returns whether every record was acknowledged.
     pub(super) async fn deliver(
         &self,
         tenant: Option<&str>,
         body: Bytes,
         records: u64,
         due_ns: i64,
-    ) {
+    ) -> bool {
         let (mut backoff, pool) = (FIRST_BACKOFF, &self.plan.pool);
         let (began_ns, mut is_healthy) = (self.clock.now_ns(), true);
         let (lost, problem) = loop {
@@ -86,6 +87,7 @@ impl Sender {
         if let Some(problem) = problem {
             self.tally.lock().first_drop.get_or_insert(problem);
         }
+        lost == 0
     }
 
     async fn attempt(

@@ -8,7 +8,10 @@ mod tally;
 
 use std::cell::RefCell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicI64,
+    Ordering::{Acquire, Relaxed, Release},
+};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -59,6 +62,8 @@ pub struct Sender {
     answered_ns: Vec<AtomicI64>,
     /// The least of those, and when it was found.
     all_answered_ns: parking_lot::Mutex<(i64, i64)>,
+    /// The start of the earliest batch that had a record refused or given up on.
+    dropped_ns: AtomicI64,
     /// For each agent, when its oldest unanswered batch is due.
     due_ns: Vec<AtomicI64>,
     batches_in_flight: Semaphore,
@@ -73,6 +78,7 @@ impl Sender {
         Ok(Arc::new(Self {
             answered_ns: for_each_agent(company.spec.start_ns),
             all_answered_ns: (company.spec.start_ns, 0).into(),
+            dropped_ns: i64::MAX.into(),
             due_ns: for_each_agent(i64::MAX),
             clock,
             batches_in_flight: Semaphore::new(schedule.batches_in_flight),
@@ -86,10 +92,15 @@ impl Sender {
     pub fn answered_ns(&self) -> i64 {
         let (now_ns, mut found) = (self.clock.now_ns(), self.all_answered_ns.lock());
         if now_ns - found.1 >= PROGRESS_EVERY_NS {
-            let least_ns = self.answered_ns.iter().map(|time| time.load(Relaxed)).min();
+            let least_ns = self.answered_ns.iter().map(|time| time.load(Acquire)).min();
             *found = (least_ns.unwrap_or(self.plan.end_ns), now_ns);
         }
         found.0
+    }
+
+    /// Every record before this time has been acknowledged.
+    pub fn acknowledged_ns(&self) -> i64 {
+        self.answered_ns().min(self.dropped_ns.load(Relaxed))
     }
 
     /// The age of the oldest request that is due and unanswered.
@@ -122,7 +133,7 @@ impl Sender {
         for Batch { window_ns, .. } in batches() {
             self.due_ns[agent].store(window_ns.end, Relaxed);
             rounds.next().await;
-            self.answered_ns[agent].store(window_ns.end, Relaxed);
+            self.answered_ns[agent].store(window_ns.end, Release);
         }
         self.due_ns[agent].store(i64::MAX, Relaxed);
     }
@@ -130,7 +141,7 @@ impl Sender {
     /// On schedule, a batch is due when its window ends. A generator that starts late is behind, and that is latency too.
     async fn send_batch(&self, world: &Arc<World>, batch: Batch) {
         let scheduled_ns = (self.plan.pace == Pace::OnSchedule).then_some(batch.window_ns.end);
-        let free_ns = self.clock.now_ns();
+        let (free_ns, start_ns) = (self.clock.now_ns(), batch.window_ns.start);
         if let Some(due_ns) = scheduled_ns {
             self.clock.sleep_until(due_ns - ENCODE_AHEAD_NS).await;
         }
@@ -146,7 +157,9 @@ impl Sender {
         let tenant = world.spec.tenant.as_deref();
         let deliveries =
             requests.into_iter().map(|(body, records)| self.deliver(tenant, body, records, due_ns));
-        futures::future::join_all(deliveries).await;
+        if futures::future::join_all(deliveries).await.contains(&false) {
+            self.dropped_ns.fetch_min(start_ns, Relaxed);
+        }
     }
 
     async fn encode(&self, world: Arc<World>, batch: Batch) -> Vec<(Bytes, u64)> {
