@@ -1,6 +1,7 @@
 //! A node's caches of what is in the bucket. Entries are keyed by immutable identity, so none can
 //! go stale.
 
+mod large;
 mod written;
 
 use std::{
@@ -15,15 +16,19 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use quick_cache::{Weighter, sync};
 
 use crate::{Extent, Result, files::Fetcher};
+use large::Large;
 use written::Written;
 
 const TYPICAL_ENTRY_BYTES: u64 = 32 << 10;
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
-/// Written files may take this much of the capacity. Blocks have whatever those leave.
+/// An entry is large from this much of the capacity, and all such may take the second.
+const LARGE_FROM_PERCENT: u64 = 4;
+const LARGE_PERCENT: u64 = 56;
+/// Written files may take this much of the rest. Blocks have whatever those leave.
 const WRITTEN_PERCENT: u64 = 60;
 /// Few, because no entry can be larger than its shard.
 const SHARDS: usize = 4;
@@ -32,6 +37,9 @@ const UNREAD_FILES_STAY: Duration = Duration::from_secs(120);
 
 /// The memory that a cached value holds.
 pub trait Weigh: Send + Sync + 'static {
+    /// Whether a large one is worth the blocks and files that must make room for it.
+    const MAY_BE_LARGE: bool = false;
+
     fn weight_bytes(&self) -> usize;
 }
 
@@ -120,6 +128,7 @@ struct Tiers {
     authors: OnceLock<Box<dyn Authors>>,
     fetcher: Arc<Fetcher>,
     written: RwLock<Written>,
+    large: Mutex<Large>,
     capacity_bytes: AtomicU64,
 }
 
@@ -133,7 +142,7 @@ impl Cache {
             .expect("both capacities are set");
         let (hasher, lifecycle) = Default::default();
         let memory = sync::Cache::with_options(options, ByBytes, hasher, lifecycle);
-        let (disk, shelf, authors, fetcher, written) = Default::default();
+        let (disk, shelf, authors, fetcher, written, large) = Default::default();
         Self(Arc::new(Tiers {
             memory,
             disk,
@@ -141,6 +150,7 @@ impl Cache {
             authors,
             fetcher,
             written,
+            large,
             capacity_bytes: capacity_bytes.into(),
         }))
     }
@@ -172,10 +182,13 @@ impl Cache {
         self.0.authors.get().map(|authors| &**authors)
     }
 
-    /// An entry of this size fits, whatever written files take.
+    /// Two entries of this size fit, if they [may be large](Weigh::MAY_BE_LARGE).
     pub fn largest_entry_bytes(&self) -> u64 {
-        let least = self.0.capacity_bytes.load(Ordering::Relaxed) / 100 * (100 - WRITTEN_PERCENT);
-        least / SHARDS as u64 / 10 * 9
+        self.share_bytes(LARGE_PERCENT / 2)
+    }
+
+    fn share_bytes(&self, percent: u64) -> u64 {
+        self.0.capacity_bytes.load(Ordering::Relaxed) / 100 * percent
     }
 
     /// Evicts what no longer fits.
@@ -209,8 +222,12 @@ impl Cache {
     }
 
     fn change_written(&self, change: impl FnOnce(&mut Written)) {
-        let (mut written, capacity) =
-            (self.0.written.write(), self.0.capacity_bytes.load(Ordering::Relaxed));
+        let (_evicted, large_bytes) = {
+            let mut large = self.0.large.lock();
+            (large.shrink_to(self.share_bytes(LARGE_PERCENT)), large.bytes())
+        };
+        let mut written = self.0.written.write();
+        let capacity = self.0.capacity_bytes.load(Ordering::Relaxed).saturating_sub(large_bytes);
         change(&mut written);
         written.shrink_to(capacity / 100 * WRITTEN_PERCENT);
         let left = capacity - written.bytes;
@@ -219,7 +236,8 @@ impl Cache {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.0.memory.weight() + self.0.written.read().bytes
+        let large_bytes = self.0.large.lock().bytes();
+        self.0.memory.weight() + large_bytes + self.0.written.read().bytes
     }
 
     /// Whether something that may never be wanted can be added without evicting anything.
@@ -229,6 +247,7 @@ impl Cache {
 
     pub fn clear_memory(&self) {
         self.0.memory.clear();
+        let _evicted = self.0.large.lock().shrink_to(0);
         self.change_written(|written| written.shrink_to(0));
     }
 
@@ -251,16 +270,38 @@ impl Cache {
         load: impl Future<Output = Result<T>>,
     ) -> Result<Arc<T>> {
         let slot = Slot::of::<T>(object, extent);
+        if let Some(entry) = self.large::<T>(slot) {
+            return Ok(entry.value());
+        }
         let load = async { load.await.map(|value| Entry::new(Arc::new(value))) };
         self.0.memory.get_or_insert_async(&slot, load).await.map(Entry::value)
     }
 
     pub fn get<T: Weigh>(&self, object: u128, extent: Extent) -> Option<Arc<T>> {
-        self.0.memory.get(&Slot::of::<T>(object, extent)).map(Entry::value)
+        let slot = Slot::of::<T>(object, extent);
+        self.0.memory.get(&slot).or_else(|| self.large::<T>(slot)).map(Entry::value)
+    }
+
+    fn large<T: Weigh>(&self, slot: Slot) -> Option<Entry> {
+        T::MAY_BE_LARGE.then(|| self.0.large.lock().get(slot))?
     }
 
     pub fn insert<T: Weigh>(&self, object: u128, extent: Extent, value: Arc<T>) {
-        self.0.memory.insert(Slot::of::<T>(object, extent), Entry::new(value));
+        let (slot, entry) = (Slot::of::<T>(object, extent), Entry::new(value));
+        if !T::MAY_BE_LARGE {
+            return self.0.memory.insert(slot, entry);
+        }
+        let mut large = self.0.large.lock();
+        let _replaced = large.remove(slot);
+        if entry.bytes as u64 >= self.share_bytes(LARGE_FROM_PERCENT) {
+            large.push(slot, entry);
+            drop(large);
+            self.0.memory.remove(&slot);
+            self.change_written(|_| {});
+        } else {
+            drop(large);
+            self.0.memory.insert(slot, entry);
+        }
     }
 
     pub(crate) fn disk(&self) -> Option<&dyn Disk> {

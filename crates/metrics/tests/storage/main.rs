@@ -7,6 +7,7 @@ mod durability;
 mod followers;
 mod gaps;
 mod hot_names;
+mod hot_selectors;
 mod late;
 mod limits;
 mod losses;

@@ -1,8 +1,13 @@
 //! Series of floats as plain lists, which readers share and which take further samples.
 
-use std::{mem, ops::Range, sync::Arc};
+use std::{
+    mem,
+    ops::Range,
+    sync::{Arc, OnceLock, Weak},
+};
 
 use foldhash::HashMap;
+use parking_lot::Mutex;
 use treering_core::{LabelsRef, Query};
 
 use crate::{read::Series, samples::Millis, table::prefetch::prefetch};
@@ -11,7 +16,12 @@ use crate::{read::Series, samples::Millis, table::prefetch::prefetch};
 const PAGE_SERIES: usize = 1024;
 /// A list grows, and drops its oldest, by this many samples at a time.
 const SPARE_SAMPLES: usize = 8;
-const SERIES_AHEAD: usize = 12;
+const SERIES_AHEAD: usize = 6;
+const TIMES_PER_CACHE_LINE: usize = 8;
+
+/// A query takes a page's latest form only when it comes to read it. If it held them all from its
+/// start, each update would copy every page, since a hot selector nearly always has a reader.
+type Page = Mutex<Arc<Vec<Floats>>>;
 
 /// The selector's series cannot be kept: they are too many, or are more than lists of floats.
 pub struct Unfit;
@@ -19,7 +29,10 @@ pub struct Unfit;
 pub struct Decoded {
     /// Earlier samples may have been dropped.
     pub from_ms: i64,
-    pages: Vec<Arc<Vec<Floats>>>,
+    /// No later than that, or than the window of any query that has parts.
+    kept_from_ms: i64,
+    windows: Mutex<Vec<Weak<Millis>>>,
+    pages: Vec<Arc<Page>>,
     numbers: HashMap<[u64; 2], u32>,
     /// Each distinct text of labels, with its number.
     texts: HashMap<Arc<str>, u32>,
@@ -49,12 +62,22 @@ struct Change {
 
 impl Default for Decoded {
     fn default() -> Self {
-        let (pages, numbers, texts, last_change, list_bytes) = Default::default();
-        Self { from_ms: i64::MIN, pages, numbers, texts, last_change, list_bytes }
+        let (windows, pages, numbers, texts, last_change, list_bytes) = Default::default();
+        let (from_ms, kept_from_ms) = (i64::MIN, i64::MIN);
+        Self { from_ms, kept_from_ms, windows, pages, numbers, texts, last_change, list_bytes }
     }
 }
 
 impl Decoded {
+    /// Lets samples before this time go, once the queries under way have read them.
+    pub fn expire_before(&mut self, time_ms: i64) {
+        self.from_ms = self.from_ms.max(time_ms);
+        let windows = self.windows.get_mut();
+        windows.retain(|own| own.strong_count() > 0);
+        let starts = windows.iter().filter_map(Weak::upgrade).map(|own| own.first);
+        self.kept_from_ms = starts.fold(self.from_ms, i64::min);
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.list_bytes
             + self.numbers.len() * size_of::<Floats>()
@@ -71,7 +94,7 @@ impl Decoded {
             }
             let (labels, &labels_number) = self.texts.get_key_value(labels).expect("it was added");
             self.pages.resize_with(next / PAGE_SERIES + 1, Arc::default);
-            Arc::make_mut(&mut self.pages[next / PAGE_SERIES]).push(Floats {
+            Arc::make_mut(&mut self.pages[next / PAGE_SERIES].lock()).push(Floats {
                 labels: labels.clone(),
                 labels_number,
                 times: Arc::default(),
@@ -87,9 +110,9 @@ impl Decoded {
     #[inline]
     pub fn add_samples(&mut self, series: u32, times: &[i64], values: &[f64]) -> Result<(), Unfit> {
         let Some(first_ms) = times.first() else { return Ok(()) };
-        let page = Arc::make_mut(&mut self.pages[series as usize / PAGE_SERIES]);
-        let own = &mut page[series as usize % PAGE_SERIES];
-        let sink = (self.from_ms, &mut self.last_change, &mut self.list_bytes);
+        let mut page = self.pages[series as usize / PAGE_SERIES].lock();
+        let own = &mut Arc::make_mut(&mut page)[series as usize % PAGE_SERIES];
+        let sink = (self.kept_from_ms, &mut self.last_change, &mut self.list_bytes);
         if own.times.last() < Some(first_ms) && times.is_sorted_by(|a, b| a < b) {
             own.append(times, values, sink);
             return Ok(());
@@ -99,14 +122,25 @@ impl Decoded {
         all.sort_by_key(|sample| sample.0);
         all.dedup_by_key(|sample| (sample.0, sample.1.to_bits()));
         let (times, values): (Vec<_>, Vec<_>) = all.into_iter().unzip();
+        if !times.is_sorted_by(|a, b| a < b) {
+            return Err(Unfit);
+        }
         own.times = Arc::default();
         own.values.clear();
         own.append(&times, &values, sink);
-        if times.is_sorted_by(|a, b| a < b) { Ok(()) } else { Err(Unfit) }
+        Ok(())
     }
 
+    /// They have at least all that it has now.
     pub fn parts(&self, query: &Query, window: Millis) -> Vec<HotPart> {
-        let part = |page| HotPart { page: Arc::clone(page), window, query: query.clone() };
+        let window = Arc::new(window);
+        self.windows.lock().push(Arc::downgrade(&window));
+        let part = |page| HotPart {
+            page: Arc::clone(page),
+            taken: OnceLock::new(),
+            window: window.clone(),
+            query: query.clone(),
+        };
         self.pages.iter().map(part).collect()
     }
 }
@@ -149,8 +183,9 @@ impl Floats {
 
 /// Some of the series, within a query's time.
 pub struct HotPart {
-    page: Arc<Vec<Floats>>,
-    window: Millis,
+    page: Arc<Page>,
+    taken: OnceLock<Arc<Vec<Floats>>>,
+    window: Arc<Millis>,
     query: Query,
 }
 
@@ -164,7 +199,8 @@ pub struct HotReader<'a> {
 
 impl HotPart {
     pub fn read(&self) -> HotReader<'_> {
-        HotReader { part: self, rest: &self.page, last: (&[], 0..0), scanned: 0 }
+        let rest = self.taken.get_or_init(|| self.page.lock().clone());
+        HotReader { part: self, rest, last: (&[], 0..0), scanned: 0 }
     }
 }
 
@@ -182,7 +218,15 @@ impl<'a> Iterator for HotReader<'a> {
                 continue;
             }
             // A rate of one step looks only at the first and the last.
-            if let Some(Floats { values, .. }) = self.rest.get(SERIES_AHEAD) {
+            if let Some([before, Floats { times, values, .. }, ..]) = self.rest.get(SERIES_AHEAD..)
+            {
+                if !Arc::ptr_eq(&before.times, times) {
+                    times
+                        .iter()
+                        .step_by(TIMES_PER_CACHE_LINE)
+                        .chain(times.last())
+                        .for_each(prefetch);
+                }
                 values.get(kept.start).into_iter().chain(values.last()).for_each(prefetch);
             }
             self.scanned += kept.len();
@@ -201,5 +245,32 @@ impl<'a> Iterator for HotReader<'a> {
         let scanned = mem::take(&mut self.scanned) as u64;
         self.part.query.record(|stats| stats.records_scanned += scanned);
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_part_that_waits_has_no_page_copied_and_loses_no_sample() {
+        let mut decoded = Decoded::default();
+        let series = decoded.series([0; 2], "");
+        let add = |decoded: &mut Decoded, times: Range<i64>| {
+            for time_ms in times {
+                decoded.expire_before(time_ms - 30);
+                assert!(decoded.add_samples(series, &[time_ms], &[time_ms as f64]).is_ok());
+            }
+            Arc::as_ptr(&decoded.pages[0].lock())
+        };
+        let page = add(&mut decoded, 0..20);
+        let parts = decoded.parts(&Query::guest(), Millis { first: 2, last: 19 });
+        assert_eq!(add(&mut decoded, 20..100), page);
+        assert!(decoded.add_samples(series, &[5], &[-1.0]).is_err());
+        let values = parts[0].read().next().unwrap().values;
+        assert_eq!(values, Vec::from_iter((2..20).map(f64::from)));
+        drop(parts);
+        add(&mut decoded, 100..101);
+        assert!(decoded.pages[0].lock()[0].times.len() <= 30 + SPARE_SAMPLES);
     }
 }

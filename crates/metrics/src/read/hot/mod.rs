@@ -41,6 +41,8 @@ struct Entry {
 }
 
 impl Weigh for Entry {
+    const MAY_BE_LARGE: bool = true;
+
     fn weight_bytes(&self) -> usize {
         size_of::<Self>() + self.bytes.load(Relaxed)
     }

@@ -1,8 +1,9 @@
 //! Keeps a selector's decoded series equal to what its databases hold, from some time on.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
+use tokio::time::Instant;
 use treering_core::{DatabaseId, Error, FileList, Snapshot, TimeRange, Timestamp};
 
 use super::decoded::{Decoded, Unfit};
@@ -21,7 +22,26 @@ pub struct View {
     labels: Option<Vec<String>>,
     /// The longest time that has been asked for.
     span_ms: i64,
+    starts: Starts,
     most_bytes: usize,
+}
+
+/// When recent queries came, and where their time began. Both rise.
+///
+/// Rules that wait for late senders read as far behind the others as those are. If each of the others
+/// dropped what they need, each of them would build the view again.
+#[derive(Default)]
+struct Starts(VecDeque<(Instant, i64)>);
+
+impl Starts {
+    const RECENT: Duration = Duration::from_secs(10);
+
+    fn earliest_with(&mut self, start_ms: i64) -> i64 {
+        let now = Instant::now();
+        self.0.retain(|&(at, own_ms)| own_ms < start_ms && now - at < Self::RECENT);
+        self.0.push_back((now, start_ms));
+        self.0[0].1
+    }
 }
 
 /// What has been read of one database.
@@ -70,6 +90,7 @@ impl View {
             databases: snapshots.iter().map(follow).collect(),
             labels: labels.map(Vec::from),
             span_ms: 0,
+            starts: Starts::default(),
             most_bytes,
         };
         view.read(selector, snapshots, true).await?;
@@ -104,7 +125,8 @@ impl View {
     ) -> Result<(), Unfit> {
         let asked = Millis::within(selector.time);
         self.span_ms = self.span_ms.max(asked.last - asked.first);
-        self.decoded.from_ms = self.decoded.from_ms.max(asked.last - self.span_ms - SLACK_MS);
+        let first_ms = self.starts.earliest_with(asked.first).min(asked.last - self.span_ms);
+        self.decoded.expire_before(first_ms - SLACK_MS);
         let time = TimeRange::new(Timestamp::from_millis(self.decoded.from_ms), Timestamp::MAX);
         self.add_series(Selector { time, ..selector.clone() }, snapshots, is_first).await?;
         for snapshot in snapshots {

@@ -1,0 +1,79 @@
+//! Selectors that are asked for so often that their series stay decoded.
+
+use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+
+use treering_core::{Matcher, Phase, Tenant, Timestamp};
+
+use crate::{Answer, Row, float, labels, local, millis, read, shard, write};
+
+#[tokio::test(start_paused = true)]
+async fn rules_that_wait_for_late_senders_share_a_view_with_those_at_the_present() {
+    let (local, matchers) = (local().await.reusing_results(), [Matcher::equal("__name__", "hot")]);
+    let rows = Vec::from_iter((0..500).map(|second| (labels("hot"), second * 1000, float(1.0))));
+    write(&local, &rows[..100]).await;
+    local.flush().await.unwrap();
+    write(&local, &rows[100..]).await;
+    for ask in 0..20 {
+        let (shard, end_ms) =
+            (shard(&local, &Tenant::default()), 490_000 - ask % 2 * 150_000 + ask);
+        let found = read(&shard, &matchers, millis(end_ms - 299_999, end_ms)).await.unwrap();
+        assert_eq!(found[&labels("hot")].len(), 300);
+        assert_eq!(shard.query.stats().files_read > 0, ask < 4, "ask {ask}");
+    }
+}
+
+/// A round has a sample of the last few pods, of which one is new, and a late one of an older pod.
+fn rows_of(round: i64) -> impl Iterator<Item = Row> {
+    let live = ((round - 5).max(0)..=round).map(move |pod| (pod, 1000 * round));
+    live.chain([(round / 2, 500 * round + 1)]).flat_map(|(pod, time_ms)| {
+        [200, 500].map(|code| {
+            (labels(&format!("hot,code={code},pod={pod}")), time_ms, float((time_ms + code) as f64))
+        })
+    })
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 6)]
+async fn readers_on_other_threads_see_all_that_was_acknowledged_before_they_began() {
+    const ROUNDS: i64 = 400;
+    static ACKNOWLEDGED: AtomicI64 = AtomicI64::new(0);
+    let local = local().await.reusing_results();
+    let readers = (0..4).map(|number| {
+        let local = if number < 3 { local.clone() } else { local.cold() };
+        tokio::spawn(async move {
+            let matchers = [Matcher::equal("__name__", "hot"), Matcher::equal("code", "500")];
+            let (mut due, mut rounds) = (Answer::new(), 0);
+            while rounds < ROUNDS {
+                let new = std::mem::replace(&mut rounds, ACKNOWLEDGED.load(SeqCst))..rounds;
+                for (labels, time_ms, value) in new.flat_map(rows_of).skip(1).step_by(2) {
+                    due.entry(labels).or_default().insert(time_ms, value);
+                }
+                let shard = shard(&local, &Tenant::default());
+                let found = read(&shard, &matchers, millis(0, 1000 * ROUNDS)).await.unwrap();
+                for (labels, samples) in &due {
+                    let has = |(time_ms, value)| found[labels].get(time_ms) == Some(value);
+                    assert!(samples.iter().all(has), "{labels} after {rounds} rounds");
+                }
+                tokio::task::yield_now().await;
+            }
+        })
+    });
+    let (readers, keeper) = (Vec::from_iter(readers), local.clone());
+    let keeping = tokio::spawn(async move {
+        for due in (20..ROUNDS).step_by(20) {
+            while ACKNOWLEDGED.load(SeqCst) < due {
+                tokio::task::yield_now().await;
+            }
+            keeper.flush().await.unwrap();
+            keeper.compact(Phase::Closed).await.unwrap();
+        }
+    });
+    for round in 0..ROUNDS {
+        if round % 150 == 100 {
+            local.scale(Timestamp::from_secs(round + 5), 3).await.unwrap();
+        }
+        assert!(write(&local, &Vec::from_iter(rows_of(round))).await.is_empty());
+        ACKNOWLEDGED.store(round + 1, SeqCst);
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+    }
+    futures::future::try_join_all(readers.into_iter().chain([keeping])).await.unwrap();
+}
