@@ -107,7 +107,14 @@ impl Coordinator {
         let ask = async |(id, address): (MemberId, String)| {
             Some((id, cx.call(&address, &request, probe.timeout() + PING_TIMEOUT).await.ok()?))
         };
+        let mut next_at = Duration::ZERO;
         loop {
+            while cx.now() < next_at {
+                cx.sleep_until(next_at.min(cx.now() + LOOK_EVERY / 2)).await;
+                if probe == Probe::Write && self.with_roster(|own, now| own.is_probe_urgent(now))? {
+                    break;
+                }
+            }
             let (began, map) = (cx.now(), cx.view.map());
             let due = self.with_roster(|roster, now| roster.due_for(probe, &map, now))?;
             let mut pause = HEARTBEAT_EVERY;
@@ -118,7 +125,7 @@ impl Coordinator {
                     pause = PROBE_EVERY;
                 }
             }
-            cx.sleep_until(began + pause).await;
+            next_at = began + pause;
         }
     }
 }

@@ -51,6 +51,9 @@ pub struct WriteDelay {
     pub whole: Duration,
     /// The part of that which the writer waited for the store.
     pub store: Duration,
+    /// The part that was spent in the writer's queues and tables.
+    #[serde(default)]
+    pub work: Duration,
 }
 
 /// A small request to the store, which a member times at the coordinator's asking.

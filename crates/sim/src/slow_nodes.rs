@@ -60,6 +60,8 @@ fn time_to_relief(name: &str, fault: impl AsyncFn(&Cluster, &Host)) -> Duration 
         let owners = cluster.owners();
         let victim = &owners[seed as usize / 4 % owners.len()];
         cluster.clients.avoided.lock().insert(victim.machine);
+        // Only a machine with a limit counts its CPU time.
+        cluster.world.hosts().iter().for_each(|host| host.cpu.limit(64.0));
         cluster.last_late_write(seconds(4) + cluster.world.millis(0..3000)).await;
         let fault = timeout(seconds(10), fault(&cluster, victim));
         let (late_for, _) = futures::join!(cluster.last_late_write(seconds(10)), fault);
@@ -97,7 +99,8 @@ fn so_is_one_with_a_third_of_its_time_and_a_store_that_is_300_ms_slower() {
 
 #[test]
 fn a_mildly_slow_one_is_found_too_and_is_given_nothing_until_it_is_well() {
-    for seed in 0..6 {
+    let first = crate::number_from("TREERING_FIRST_SEED", 0);
+    for seed in first..first + crate::number_from("TREERING_SEEDS", 100).div_ceil(16) {
         simulate(async {
             let cluster = Cluster::usual(seed, 5).await;
             let (faults, victim) = (&cluster.world.store.faults, cluster.other_than_coordinator());
@@ -130,8 +133,9 @@ fn and_one_that_is_left_with_half_of_the_cpu_that_it_needs() {
     SAMPLES_PER_RECORD.set(500);
     let late_for = time_to_relief("half of the CPU", async |_, victim| {
         victim.cpu.limit(1.0);
+        let before = victim.cpu.used();
         sleep(seconds(1)).await;
-        victim.cpu.limit(victim.cpu.used().as_secs_f64() / 2.0);
+        victim.cpu.limit((victim.cpu.used() - before).as_secs_f64() / 2.0);
     });
     assert!(late_for - seconds(1) <= seconds(6));
 }
@@ -146,6 +150,19 @@ fn one_that_took_a_slow_writers_databases_and_coped_is_relieved_in_its_turn() {
             cluster.world.store.faults.lock().slow.insert(victim.machine, (300..301, true));
             assert!(cluster.last_late_write(seconds(20)).await < seconds(2));
         }
+    });
+}
+
+#[test]
+fn one_whose_tables_are_behind_while_it_has_all_of_its_cpu_is_left_alone() {
+    simulate(async {
+        let cluster = Cluster::usual(8, 12).await;
+        cluster.world.hosts().iter().for_each(|host| *host.busy_cores.lock() = 0.2);
+        sleep(seconds(30)).await;
+        cluster.last_late_write(seconds(5)).await;
+        *cluster.owners()[0].write_delay.lock() = seconds(2);
+        cluster.last_late_write(seconds(20)).await;
+        assert_eq!(cluster.total(|counters| counters.promotions), 0);
     });
 }
 

@@ -231,8 +231,8 @@ impl Outbox {
         if times.store.is_zero() && whole < cx.config.log_interval {
             return;
         }
-        cx.write_delays
-            .note(WriteDelay { writer: trip.writer, whole, store: times.store }, cx.now());
+        let (store, work) = (times.store, times.table + (times.tick - planned) + times.apply);
+        cx.write_delays.note(WriteDelay { writer: trip.writer, whole, store, work }, cx.now());
     }
 
     async fn write(&self, trip: &Trip, bundle: &mut Bundle) -> Result<Written> {

@@ -13,18 +13,13 @@ use treering_map::{
     timers::{FRESH_FOR, HEARTBEAT_EVERY, PING_TIMEOUT},
 };
 
-use super::{Reading, Work, median};
+use super::{Reading, Work, median, strain::Strain};
 use crate::{Peer, Roster};
 
 /// One stop, however long, is the business of standbys and leases. A second one makes an outlier.
 const LONGEST_STALL: Duration = Duration::from_secs(1);
 /// Writes that waited for an opening or a handoff are reported for up to this long after it.
 const SETTLES_IN: Duration = Duration::from_secs(2);
-/// A member that uses this share of its cores has too much work, so only its wait for the store counts.
-const SATURATED: f32 = 0.8;
-/// So has one that uses this multiple of the median owner's share, if that is more than a little. A
-/// starved machine uses less than its peers.
-const BUSIER: (f32, f32) = (1.2, 0.3);
 /// Databases that made one writer late may do so to any, until one has been on time for this long.
 const TAKEN_FOR: Duration = Duration::from_secs(15);
 /// A writer's two replies to a gateway are in a row if they are reported within this time.
@@ -45,7 +40,14 @@ impl Roster {
         let excused = self.excused(map, now);
         // What a silent member last said is stale, and its lease deals with it.
         let heard = self.peers.values().filter(|peer| now < peer.heard_at + HEARTBEAT_EVERY * 2);
-        let writes = writes(map, &Vec::from_iter(heard.clone()), &excused);
+        let owners = BTreeSet::from_iter(map.awake().filter_map(|own| own.holding.owner()));
+        let shares = heard.clone().filter(|peer| owners.contains(&peer.last.from));
+        let mut shares = Vec::from_iter(shares.map(|peer| peer.last.busy));
+        shares.sort_unstable_by(f32::total_cmp);
+        let middle = shares.get(shares.len() / 2).copied().unwrap_or_default();
+        let strain = |peer: &Peer| (peer.last.from, self.health.strain(&peer.last, middle, now));
+        let strains = heard.clone().map(strain).collect();
+        let writes = writes(owners, &Vec::from_iter(heard.clone()), &strains, &excused);
         let heard = Vec::from_iter(heard.map(|peer| &peer.last));
         let pings = pings(map, &heard, own);
         // Such trouble comes and goes by chance, so a member that has it is no control for a while.
@@ -89,6 +91,7 @@ impl Roster {
         let is_known = |id: &MemberId| peers.contains_key(id) || map.members.contains_key(id);
         health.records.retain(|(id, _), _| is_known(id));
         health.outliers.retain(|id, _| is_known(id));
+        health.usual_shares.retain(|id, _| is_known(id));
         health.sentence(map, now)
     }
 
@@ -119,6 +122,11 @@ impl Roster {
         excused
     }
 
+    /// Whether a verdict on late writes may be waiting for a probe.
+    pub fn is_probe_urgent(&self, now: Duration) -> bool {
+        self.peers.keys().any(|&id| self.health.awaits_probe(id, now))
+    }
+
     /// The members that are due this probe, and others to compare them with.
     pub fn due_for(&self, probe: Probe, map: &Map, now: Duration) -> Vec<(MemberId, String)> {
         let (health, work) = (&self.health, Work::Probe(probe));
@@ -129,7 +137,11 @@ impl Roster {
             has_failed_one
                 || !health.record(last.from, work).late_for.is_zero()
                 || match probe {
-                    Probe::Write => has_store_trouble(last) || outlier == Some(Work::Writes),
+                    Probe::Write => {
+                        has_store_trouble(last)
+                            || health.awaits_probe(last.from, now)
+                            || outlier == Some(Work::Writes)
+                    }
                     // What is open needs no listings.
                     Probe::Listing => {
                         last.delays.listing > WORTH_A_PROBE
@@ -178,17 +190,14 @@ fn has_store_trouble(last: &Heartbeat) -> bool {
 }
 
 /// Each owner's delay, as the median gateway saw it. So one bad link or gateway blames no writer.
-fn writes(map: &Map, heard: &[&Peer], excused: &BTreeSet<MemberId>) -> Vec<Reading> {
-    let owners = BTreeSet::from_iter(map.awake().filter_map(|own| own.holding.owner()));
-    let shares = heard.iter().filter(|peer| owners.contains(&peer.last.from));
-    let mut shares = Vec::from_iter(shares.map(|peer| peer.last.busy));
-    shares.sort_unstable_by(f32::total_cmp);
-    let usual = shares.get(shares.len() / 2).unwrap_or(&0.0);
-    let saturated_from = (usual * BUSIER.0).clamp(BUSIER.1, SATURATED);
-    let saturated = heard.iter().filter(|peer| peer.last.busy >= saturated_from);
-    let saturated = BTreeSet::from_iter(saturated.map(|peer| peer.last.from));
+fn writes(
+    owners: BTreeSet<MemberId>,
+    heard: &[&Peer],
+    strains: &BTreeMap<MemberId, Strain>,
+    excused: &BTreeSet<MemberId>,
+) -> Vec<Reading> {
     let counted =
-        |own: &WriteDelay| if saturated.contains(&own.writer) { own.store } else { own.whole };
+        |own: &WriteDelay| strains.get(&own.writer).copied().unwrap_or_default().blame(own);
     let mut others = Vec::from_iter(heard.iter().filter_map(|peer| peer.last.delays.writes.others));
     let usual = median(&mut others);
     // The delays that name each writer, and how many gateways count it among their others.
@@ -207,7 +216,16 @@ fn writes(map: &Map, heard: &[&Peer], excused: &BTreeSet<MemberId>) -> Vec<Readi
         let of = |at: usize| median(&mut Vec::from_iter(delays.iter().map(|own| own[at])));
         let (delay, whole, twice) = (of(0)?, of(1)?, of(2)?);
         let is_excused = excused.contains(&member);
-        Some(Reading { member, delay, whole, twice, span: HEARTBEAT_EVERY, is_excused })
+        let needs_probe = strains.get(&member) != Some(&Strain::Starved);
+        Some(Reading {
+            member,
+            delay,
+            whole,
+            twice,
+            span: HEARTBEAT_EVERY,
+            is_excused,
+            needs_probe,
+        })
     };
     owners.into_iter().filter_map(reading).collect()
 }

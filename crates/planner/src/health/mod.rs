@@ -4,13 +4,18 @@
 //! matter. A member whose work has been late for long enough is an *outlier*, and is given nothing.
 //! Up to a third of the members are also *cordoned*, and so lose what they hold. If all are slow,
 //! none is late, and nothing moves.
+//!
+//! Load makes writes late too, and moves with the databases. So late writes only accuse a member: it
+//! must also fail a small probe of the store, or be getting less CPU than it did.
 
 mod evidence;
+mod strain;
 
 use std::{collections::BTreeMap, time::Duration};
 
+use strain::{Strain, UsualShare};
 use treering_core::DatabaseId;
-use treering_map::{Cordon, Map, MemberId, health::Probe};
+use treering_map::{Cordon, Map, MemberId, health::Probe, heartbeat::Heartbeat};
 
 /// A member's longest delay counts against its being a control for one to two of these. So the last
 /// to recover from an outage is not compared with the first.
@@ -82,11 +87,21 @@ struct Reading {
     span: Duration,
     /// The delay may be due to the member's databases, and would then move with them.
     is_excused: bool,
+    /// Nothing else shows that the member's machine is at fault.
+    needs_probe: bool,
 }
 
 impl Reading {
     fn new(member: MemberId, delay: Duration, span: Duration) -> Self {
-        Self { member, delay, whole: delay, twice: Duration::ZERO, span, is_excused: false }
+        Self {
+            member,
+            delay,
+            whole: delay,
+            twice: Duration::ZERO,
+            span,
+            is_excused: false,
+            needs_probe: false,
+        }
     }
 }
 
@@ -101,6 +116,8 @@ struct Record {
     /// When the last reading was taken, if it was late.
     late_at: Option<Duration>,
     was_nearly_late: bool,
+    /// The last probe took long enough to make writes late.
+    was_unfit: bool,
 }
 
 impl Record {
@@ -151,6 +168,7 @@ impl Outlier {
 pub(crate) struct Health {
     records: BTreeMap<(MemberId, Work), Record>,
     outliers: BTreeMap<MemberId, Outlier>,
+    usual_shares: BTreeMap<MemberId, UsualShare>,
     /// When each former outlier's probation ended, and how often that had doubled.
     recovered: BTreeMap<MemberId, (Duration, u32)>,
     /// When heartbeats were last compared.
@@ -192,6 +210,30 @@ impl Health {
         self.records.get(&(id, work)).copied().unwrap_or_default()
     }
 
+    fn awaits_probe(&self, id: MemberId, now: Duration) -> bool {
+        let writes = self.record(id, Work::Writes);
+        writes.was_nearly_late
+            && !writes.late_for.is_zero()
+            && !self.is_outlier(id)
+            && now < writes.read_at + MEANWHILE
+            && self.record(id, Work::Probe(Probe::Write)).read_at < writes.read_at
+    }
+
+    /// Called once a round for each member.
+    fn strain(
+        &mut self,
+        &Heartbeat { from, busy, .. }: &Heartbeat,
+        median: f32,
+        now: Duration,
+    ) -> Strain {
+        let record = self.record(from, Work::Writes);
+        let usual = self.usual_shares.entry(from).or_default();
+        if record.longest(now) <= Work::Writes.rule().harmless {
+            usual.note_on_time(busy);
+        }
+        usual.strain(busy, median)
+    }
+
     /// Compares readings that were taken together.
     fn compare(&mut self, work: Work, readings: &[Reading], now: Duration) {
         let rule = work.rule();
@@ -213,6 +255,7 @@ impl Health {
         if longest.len() < 2 {
             return;
         }
+        let far_behind = longest.iter().filter(|&&own| own > OVERLOADED_FROM).count();
         let control =
             if rule.varies_with_load { median(&mut longest) } else { longest.into_iter().min() };
         let control = control.unwrap_or_default();
@@ -221,15 +264,21 @@ impl Health {
             self.overloaded_until = now + MEMORY;
         }
         // Queues then differ by chance, and a failover would only add work.
-        let is_futile = rule.varies_with_load && control > OVERLOADED_FROM;
-        for &Reading { member, delay, twice, span, is_excused, .. } in readings {
-            let Record { late_for, late_at, was_nearly_late, .. } =
+        let is_futile = rule.varies_with_load && control > OVERLOADED_FROM
+            || work == Work::Writes && far_behind > 1;
+        for &Reading { member, delay, whole, twice, span, is_excused, needs_probe } in readings {
+            let probe = self.record(member, Work::Probe(Probe::Write));
+            let is_confirmed =
+                !needs_probe || probe.was_unfit && now < probe.read_at + STILL_LATE_FOR;
+            let Record { late_for, late_at, was_nearly_late, was_unfit, .. } =
                 self.records.entry((member, work)).or_default();
             // A writer that is far behind replies seldom, and has been late in between too.
             let between =
                 late_at.take().map_or(Duration::ZERO, |at| (now - at).min(rule.tolerated));
-            tracing::trace!(?work, %member, ?delay, ?limit, is_excused, ?late_for, "a reading");
-            if work == Work::Probe(Probe::Write) && delay > FIT_WITHIN.max(control * 3 / 2) {
+            tracing::trace!(?work, %member, ?delay, ?whole, ?limit, is_excused, ?late_for);
+            *was_unfit =
+                work == Work::Probe(Probe::Write) && delay > FIT_WITHIN.max(control * 3 / 2);
+            if *was_unfit {
                 self.outliers.entry(member).and_modify(|own| own.unfit_at = now);
             }
             // Writes that are only a little late must be so more often.
@@ -258,7 +307,8 @@ impl Health {
                 if outlier.work == Work::Writes && *late_for == rule.tolerated {
                     outlier.work = work;
                 }
-            } else if *late_for == rule.tolerated {
+            } else if *late_for == rule.tolerated && is_confirmed {
+                tracing::info!(%member, ?work, ?delay, ?whole, ?limit, needs_probe, "a member is slow");
                 let before = self.recovered.remove(&member);
                 let doublings = before.map_or(0, |(_, times)| MOST_DOUBLINGS.min(times + 1));
                 self.outliers.insert(member, Outlier::new(work, doublings, now));

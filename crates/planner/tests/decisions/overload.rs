@@ -13,7 +13,7 @@ fn owners(map: &Map) -> Vec<MemberId> {
 /// Twelve new writers get an uneven load. The first owner and the others each have a share of their
 /// cores in use, and a delay in milliseconds. Returns the numbers of cordons and of epochs.
 fn after_a_cold_start(first: (f32, u64), others: (f32, u64)) -> (usize, usize) {
-    let mut bench = Bench::adjusted(12, |_, beat| beat.demand = 0.1);
+    let mut bench = Bench::adjusted(12, |_, beat| (beat.demand, beat.busy) = (0.1, 0.1));
     // As when no gateway has seen a key yet.
     bench.stored.last_mut().unwrap().1.epochs[0].firsts = Epoch::even_firsts(48);
     let owners = owners(bench.map());
@@ -25,8 +25,12 @@ fn after_a_cold_start(first: (f32, u64), others: (f32, u64)) -> (usize, usize) {
             report.load_bytes_per_second = (1 + u64::from(report.target.database.range == 0)) << 20;
         }
         let millis = Duration::from_millis;
-        let delay =
-            |&writer| WriteDelay { writer, whole: millis(of(writer).1), store: millis(100) };
+        let delay = |&writer| WriteDelay {
+            writer,
+            whole: millis(of(writer).1),
+            store: millis(100),
+            work: Duration::ZERO,
+        };
         beat.delays.writes.slowest = owners.iter().map(delay).collect();
     });
     bench.run(seconds(18));
@@ -52,4 +56,9 @@ fn nor_while_all_are_far_behind_however_idle_they_look() {
 #[test]
 fn nor_is_an_owner_relieved_for_having_more_to_do() {
     assert_eq!(after_a_cold_start((0.6, 3000), (0.3, 150)), (0, 1));
+}
+
+#[test]
+fn nor_for_late_writes_alone() {
+    assert_eq!(after_a_cold_start((0.1, 3000), (0.1, 150)).0, 0);
 }
