@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use treering_core::{DatabaseId, Timestamp, nanos};
-use treering_map::{Cordon, Dormant, Holding, Lease, Map, Placement, Token, message::Progress};
+use treering_map::{
+    Cordon, Dormant, Holding, Lease, Map, MemberId, Placement, Token, message::Progress,
+};
 
 use super::{roster::Roster, wakes::Room};
 
@@ -135,12 +137,24 @@ fn wake(map: &mut Map, index: usize, range: usize, dormant: Dormant) {
     (epoch.holdings[range], epoch.woken_from[range]) = (Holding::Vacant, dormant.manifest_version);
 }
 
+/// Whether standbys have loaded all that `owner` serves. A promotion of one seals the log of all.
+pub(super) fn can_be_replaced(map: &Map, roster: &Roster, owner: MemberId) -> bool {
+    map.awake().filter(|own| own.holding.owner() == Some(owner)).all(|database| {
+        let report = |lease: Option<Lease>| roster.report(database.id, lease?);
+        let is_served = report(database.holding.lease())
+            .is_some_and(|own| own.progress == Progress::Serving && !own.is_idle);
+        let standby = report(database.holding.standby()).map(|own| own.progress);
+        !is_served || !matches!(standby, None | Some(Progress::Opening | Progress::Failed))
+    })
+}
+
 pub(super) fn progress(map: &Map, roster: &Roster, id: DatabaseId, lease: Lease) -> Progress {
-    // An owner that is only slow serves on until a standby has loaded the database.
     let is_relieved = || {
         let standby = map.holding(id).and_then(Holding::standby);
         let report = standby.and_then(|standby| roster.report(id, standby));
-        standby == Some(lease) || report.is_some_and(|own| own.progress != Progress::Opening)
+        standby == Some(lease)
+            || report.is_some_and(|own| own.progress != Progress::Opening)
+                && can_be_replaced(map, roster, lease.member)
     };
     let is_out = |cordon| cordon != Cordon::Slow || is_relieved();
     if map.members.get(&lease.member).is_none_or(|member| member.cordon.is_some_and(is_out)) {

@@ -167,6 +167,22 @@ fn one_whose_tables_are_behind_while_it_has_all_of_its_cpu_is_left_alone() {
 }
 
 #[test]
+fn a_slow_writer_serves_on_until_its_standby_has_loaded_every_database() {
+    simulate(async {
+        let cluster = Cluster::usual(8, 12).await;
+        let (faults, victim) = (&cluster.world.store.faults, cluster.owners().remove(0));
+        faults.lock().slot_transfer = seconds(8);
+        cluster.last_late_write(seconds(10)).await;
+        faults.lock().slow.insert(victim.machine, (300..301, true));
+        cluster.last_late_write(seconds(10)).await;
+        assert!(cluster.clients.history.lock().waits.iter().all(|&wait| wait < seconds(1)));
+        faults.lock().slot_transfer = Duration::ZERO;
+        cluster.last_late_write(seconds(20)).await;
+        assert_eq!(cluster.cordons(), [(victim.machine, Cordon::Slow)]);
+    });
+}
+
+#[test]
 fn nothing_moves_while_all_are_late_and_databases_that_make_anyone_late_do_not_tour() {
     simulate(async {
         let cluster = Cluster::usual(8, 12).await;

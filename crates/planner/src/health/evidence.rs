@@ -14,7 +14,7 @@ use treering_map::{
 };
 
 use super::{Reading, Work, median, strain::Strain};
-use crate::{Peer, Roster};
+use crate::{Peer, Roster, leases::can_be_replaced};
 
 /// One stop, however long, is the business of standbys and leases. A second one makes an outlier.
 const LONGEST_STALL: Duration = Duration::from_secs(1);
@@ -92,7 +92,9 @@ impl Roster {
         health.records.retain(|(id, _), _| is_known(id));
         health.outliers.retain(|id, _| is_known(id));
         health.usual_shares.retain(|id, _| is_known(id));
-        health.sentence(map, now)
+        let outliers = self.health.outliers.keys().copied();
+        let needed = Vec::from_iter(outliers.filter(|&id| !can_be_replaced(map, self, id)));
+        self.health.sentence(map, &needed, now)
     }
 
     /// The members whose late writes say nothing against them. Probes still do.

@@ -273,8 +273,9 @@ impl Health {
             let Record { late_for, late_at, was_nearly_late, was_unfit, .. } =
                 self.records.entry((member, work)).or_default();
             // A writer that is far behind replies seldom, and has been late in between too.
-            let between =
-                late_at.take().map_or(Duration::ZERO, |at| (now - at).min(rule.tolerated));
+            let late_before =
+                std::mem::replace(late_at, (whole > limit && !is_excused).then_some(now));
+            let between = late_before.map_or(Duration::ZERO, |at| (now - at).min(rule.tolerated));
             tracing::trace!(?work, %member, ?delay, ?whole, ?limit, is_excused, ?late_for);
             *was_unfit =
                 work == Work::Probe(Probe::Write) && delay > FIT_WITHIN.max(control * 3 / 2);
@@ -299,8 +300,7 @@ impl Health {
                 Work::Writes => span.max(between),
                 _ => span,
             };
-            (*late_for, *late_at) =
-                (rule.tolerated.min(*late_for + span), (delay > limit).then_some(now));
+            *late_for = rule.tolerated.min(*late_for + span);
             if let Some(outlier) = self.outliers.get_mut(&member) {
                 outlier.late_at = now;
                 // Late writes have many causes, and any other test tells more.
@@ -317,8 +317,8 @@ impl Health {
     }
 
     /// Ends probations, and cordons outliers in the order in which they were found.
-    /// Returns those that it cordoned.
-    fn sentence(&mut self, map: &Map, now: Duration) -> Vec<MemberId> {
+    /// One that is only slow waits while it is `needed` for a database. Returns those that it cordoned.
+    fn sentence(&mut self, map: &Map, needed: &[MemberId], now: Duration) -> Vec<MemberId> {
         let has_writer = map.members.iter().any(|(&id, member)| {
             member.roles.writer && !member.leaving && !self.outliers.contains_key(&id)
         });
@@ -344,6 +344,9 @@ impl Health {
         for (&id, own) in waiting {
             // Cordoning one that cannot be called takes no capacity away.
             if room == 0 && own.work != Work::Pings {
+                continue;
+            }
+            if own.work.rule().cordon == Cordon::Slow && needed.contains(&id) {
                 continue;
             }
             tracing::warn!(address = map.address(id), late = ?own.work, "cordoning a member");
