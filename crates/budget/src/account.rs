@@ -20,7 +20,7 @@ const CHEAP_TIME: Duration = Duration::from_millis(250);
 /// Queries that have used less than this go in order of arrival, and most end within it.
 const FIRST_LEVEL: Duration = Duration::from_millis(4);
 /// What a rule uses counts for this many times less.
-const RULE_DISCOUNT: u64 = 4;
+const RULE_DISCOUNT: u32 = 4;
 /// Fetching counts as work, so that 80 MB make a query heavy.
 const NANOS_PER_FETCHED_BYTE: u64 = 3;
 
@@ -81,6 +81,8 @@ pub(crate) struct Usage {
     pub held_bytes: AtomicU64,
     /// Whether it has ever held much memory.
     pub was_large: AtomicBool,
+    /// Whether it has had to wait for a core after its answer was due.
+    pub is_late: AtomicBool,
     refusal: OnceLock<Refusal>,
     refused: Notify,
 }
@@ -107,6 +109,7 @@ impl Usage {
             expected_nanos: AtomicU64::new(0),
             held_bytes: AtomicU64::new(0),
             was_large: AtomicBool::new(false),
+            is_late: AtomicBool::new(false),
             refusal: OnceLock::new(),
             refused: Notify::new(),
         }
@@ -120,11 +123,14 @@ impl Usage {
         self.used_nanos.fetch_add(bytes * NANOS_PER_FETCHED_BYTE, Relaxed);
     }
 
+    fn cost(&self) -> Duration {
+        Duration::from_nanos(self.used_nanos.load(Relaxed).max(self.expected_nanos.load(Relaxed)))
+    }
+
     /// A refused query goes first, since all that is left of it is to free what it holds.
     pub fn place(&self) -> Place {
         let discount = if self.is_rule { RULE_DISCOUNT } else { 1 };
-        let used = self.used_nanos.load(Relaxed).max(self.expected_nanos.load(Relaxed));
-        let used = Duration::from_nanos(used / discount);
+        let used = self.cost() / discount;
         // Every rule of a class is before all else in it, or newcomers would starve one that has begun.
         let level = (used.as_micros() / FIRST_LEVEL.as_micros() + 1).ilog2()
             + if self.is_rule { 0 } else { u64::BITS };
@@ -133,7 +139,7 @@ impl Usage {
         } else if used > CHEAP_TIME || self.was_large.load(Relaxed) {
             (Class::Heavy, level)
         } else {
-            (Class::Cheap, level)
+            (Class::Cheap, level + if self.is_late.load(Relaxed) { u32::BITS } else { 0 })
         };
         Place { class, level, born: Some(self.born) }
     }
@@ -221,6 +227,11 @@ impl Account {
         if let Some(usage) = self.usage() {
             usage.expected_nanos.fetch_max(total.as_nanos() as u64, Relaxed);
         }
+    }
+
+    /// What a query has used, or is [expected](Self::expect) to use.
+    pub fn cost(&self) -> Duration {
+        self.usage().map(Usage::cost).unwrap_or_default()
     }
 
     /// Runs a query to its end, unless it is refused. Dropping the future stops all its tasks.

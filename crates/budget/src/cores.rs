@@ -285,10 +285,12 @@ impl Budget {
             (state.free_cores, state.carried) = (free as usize, free.fract());
             state.demote_long_polls(*count);
             if let Some(for_link) = for_link {
+                state.queue.note_late(Instant::now());
                 // A pause of the whole process is no query's fault.
                 state.queue.shed(
                     state.running,
                     &for_link,
+                    &self.0.memory,
                     reviewed.elapsed().min(2 * REVIEW_EVERY),
                 );
                 state.queue.limit_pauses(&self.0.memory, REVIEW_EVERY);

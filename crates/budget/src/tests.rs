@@ -178,6 +178,47 @@ async fn a_standing_queue_is_shed_from_its_end_while_cheap_queries_go_on() {
 }
 
 #[tokio::test]
+async fn a_queue_that_clears_within_seconds_is_not_shed_unless_it_holds_the_memory() {
+    for (each_bytes, are_shed) in [(0, false), (9 * MIB, true)] {
+        let budget = budget(Config { query_bytes: 320 * MIB, ..Config::default() });
+        let until = Instant::now() + Duration::from_millis(if are_shed { 3000 } else { 4600 });
+        let run = async |_| {
+            let account = query(&budget, 0);
+            account.hold(each_bytes).unwrap();
+            let naps = async move {
+                while Instant::now() < until {
+                    std::thread::sleep(Duration::from_millis(5));
+                    yield_now().await;
+                }
+            };
+            account.run(naps).await
+        };
+        assert_eq!(join_all((0..20).map(run)).await.contains(&Err(Refusal::Cores)), are_shed);
+    }
+}
+
+#[tokio::test]
+async fn a_query_that_is_late_goes_behind_one_that_can_be_on_time() {
+    let (budget, order) = (budget(Config::default()), Arc::new(Mutex::new(Vec::new())));
+    let _no_spare_thread = block(&query(&budget, 1000)).await;
+    let release = block(&query(&budget, 0)).await;
+    let tasks = [(2, 0), (0, 100)].map(|(age, used)| {
+        let (age, used) = (Duration::from_secs(age), Duration::from_millis(used));
+        let order = order.clone();
+        budget
+            .query(Rank { age, used, ..Rank::default() })
+            .spawn(async move { order.lock().push(age.as_secs()) })
+    });
+    budget.with_queue(|queue| {
+        queue.end_turn(Class::Cheap, true, Duration::from_secs(1));
+        queue.note_late(Instant::now());
+    });
+    drop(release);
+    join_all(tasks).await;
+    assert_eq!(*order.lock(), [0, 2]);
+}
+
+#[tokio::test]
 async fn dropping_a_query_stops_its_tasks_however_late_their_place() {
     let (budget, token) = (budget(Config::default()), Arc::new(()));
     let (heavy, held) = (query(&budget, 1000), token.clone());

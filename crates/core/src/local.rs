@@ -34,7 +34,8 @@ pub struct Local {
     store: Arc<dyn ObjectStore>,
     cache: Cache,
     results: Option<Arc<Results>>,
-    is_remote: bool,
+    /// The epochs before this are read as if other nodes owned them.
+    first_own_epoch: u32,
     is_helped: bool,
     epochs: Arc<RwLock<Vec<Epoch>>>,
 }
@@ -89,7 +90,7 @@ impl Local {
             results: None,
             store,
             cache,
-            is_remote: false,
+            first_own_epoch: 0,
             is_helped: false,
             epochs: Arc::default(),
         };
@@ -106,7 +107,13 @@ impl Local {
     /// The same databases, read as another node would: through an empty cache, and with no view.
     #[must_use]
     pub fn cold(&self) -> Self {
-        Self { cache: Cache::new(CACHE_BYTES), is_remote: true, ..self.clone() }
+        Self { cache: Cache::new(CACHE_BYTES), first_own_epoch: u32::MAX, ..self.clone() }
+    }
+
+    /// The same databases, read by a node that owns only the newest epoch.
+    #[must_use]
+    pub fn after_a_move(&self) -> Self {
+        Self { first_own_epoch: self.epochs.read().len() as u32 - 1, ..self.clone() }
     }
 
     /// The same databases, with each task shared out as if it had proved heavy.
@@ -125,7 +132,7 @@ impl Local {
     /// store.
     #[must_use]
     pub fn through(&self, store: Arc<dyn ObjectStore>) -> Self {
-        Self { store, is_remote: false, ..self.cold() }
+        Self { store, first_own_epoch: 0, ..self.cold() }
     }
 
     pub fn store(&self) -> &Arc<dyn ObjectStore> {
@@ -326,7 +333,7 @@ impl Databases for Local {
             if selection.keys.overlaps(bounds.keys) && selection.time.overlaps(bounds.time) {
                 query.record(|stats| stats.databases.extend([database.id]));
                 let table = database.table.read().clone();
-                let view = table.view().filter(|_| !self.is_remote);
+                let view = table.view().filter(|_| database.id.epoch >= self.first_own_epoch);
                 let unflushed = match view {
                     Some(_) => Bytes::new(),
                     None => table.unflushed(&selection, query).await?,
@@ -363,6 +370,10 @@ impl Databases for Local {
 
     fn results(&self) -> Option<Arc<Results>> {
         self.results.clone()
+    }
+
+    fn cache(&self) -> Option<Cache> {
+        Some(self.cache.clone())
     }
 }
 

@@ -173,6 +173,11 @@ impl Query {
         self.account().inspect(|account| account.expect(total));
     }
 
+    /// See [`Account::cost`].
+    pub fn cost(&self) -> Duration {
+        self.account().map(Account::cost).unwrap_or_default()
+    }
+
     pub fn rank(&self) -> Rank {
         self.account().and_then(Account::rank).unwrap_or_default()
     }

@@ -11,8 +11,8 @@ use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Bounds, Erased, FileList, Files, KeySet, Query, Result, Signal, Survey, Tenant, TimeRange,
-    View,
+    Bounds, Cache, Erased, FileList, Files, KeySet, Query, Result, Signal, Survey, Tenant,
+    TimeRange, View,
     results::{Helpers, Results},
     wire,
 };
@@ -111,6 +111,11 @@ pub trait Databases: Send + Sync + 'static {
 
     /// Where replies are cached, if this query may use them.
     fn results(&self) -> Option<Arc<Results>> {
+        None
+    }
+
+    /// The cache that its snapshots' files use, if decoded series may be kept there too.
+    fn cache(&self) -> Option<Cache> {
         None
     }
 

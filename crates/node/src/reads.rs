@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use treering_context::within;
 use treering_core::{
-    DatabaseId, Databases, KeySet, Query, Result, Scope, Selection, Snapshot, Survey,
+    Cache, DatabaseId, Databases, KeySet, Query, Result, Scope, Selection, Snapshot, Survey,
 };
 use treering_map::{Lease, Map, MemberId, timers::READ_DEADLINE};
 
@@ -101,6 +101,10 @@ impl Databases for Reading {
 
     async fn changes(&self, query: &Query, scope: &Scope) -> Result<Option<Survey>> {
         self.node.0.reader.changes(query, scope).await.map(Some)
+    }
+
+    fn cache(&self) -> Option<Cache> {
+        Some(self.node.0.cx.env.cache.clone())
     }
 }
 

@@ -5,12 +5,12 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{Error, KeySet, Query, QueryLimits, Result, Signal, Stats, Tenant, wire};
-use treering_map::{Map, MemberId};
+use treering_map::{MemberId, Placement};
 use treering_node::{Basis, Node};
 use treering_rpc::{Channel, Client};
 
 /// How often a caller looks whether its worker can still be reached, and is well.
-const MEMBERSHIP_CHECK: Duration = Duration::from_millis(250);
+const MEMBERSHIP_CHECK: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Assignment {
@@ -29,7 +29,7 @@ pub struct Assignment {
     /// The worker declines if more queries than this wait for each of its cores.
     #[serde(default)]
     pub most_backlog: Option<u32>,
-    /// Some node has declined it.
+    /// Its usual worker has passed it on.
     #[serde(default)]
     pub was_declined: bool,
     /// The node at its address may by now be another, even one on a copy of the bucket.
@@ -50,11 +50,17 @@ pub struct Reply {
     pub stats: Stats,
 }
 
-/// Whether a worker is cordoned and has lost its databases. It may be unable to read the map or any
-/// file, and gets no new tasks.
-fn is_put_aside(map: &Map, worker: MemberId) -> bool {
+/// Whether a worker is cordoned and has lost the current databases with these keys. It may be unable to
+/// read the map or any file, and copying their records for it costs the new owner more than the task.
+fn is_put_aside(node: &Node, worker: MemberId, keys: &KeySet) -> bool {
+    let map = node.map();
+    let is_wanted = |own: &Placement| own.is_current(&map) && keys.overlaps(own.bounds.keys);
+    // The map may name the new owners only seconds after they serve, as when it must first get a new coordinator.
     map.members.get(&worker).is_some_and(|member| member.cordon.is_some())
-        && map.awake().all(|database| database.holding.owner() != Some(worker))
+        && map
+            .awake()
+            .filter(is_wanted)
+            .all(|own| node.owner(own.id).is_none_or(|lease| lease.member != worker))
 }
 
 impl Assignment {
@@ -70,7 +76,7 @@ impl Assignment {
         let is_lost = async {
             loop {
                 tokio::time::sleep(MEMBERSHIP_CHECK).await;
-                if node.direct_address(worker).is_none() || is_put_aside(&node.map(), worker) {
+                if node.direct_address(worker).is_none() || is_put_aside(node, worker, &self.keys) {
                     return Err(lost());
                 }
             }

@@ -1,12 +1,12 @@
 //! Runs a query's task on this node, for its own querier or another's.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::poll_fn, ops::Range, pin::pin, sync::Arc, task::Poll, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use scopeguard::defer;
 use treering_core::{
-    Databases, Error, KeySet, Query, Result, Scope, Selection, Shard, Signal, Snapshot, Stats,
+    Cache, Databases, Error, Query, Result, Scope, Selection, Shard, Signal, Snapshot, Stats,
     Survey,
     budget::{Account, Budget},
     results::{Helpers, Results},
@@ -22,6 +22,9 @@ use super::{
 
 /// How often a task starts over after meeting a deleted file or an outdated map.
 const MAX_RESTARTS: usize = 3;
+/// A task that costs less passes the queue anyway, and its owner would spend about as much on the
+/// calls that move it. One that has already used more is finished where it is.
+const WORTH_MOVING: Range<Duration> = Duration::from_millis(4)..Duration::from_millis(25);
 /// A task is shared with helpers once its query has used this much here, in CPU or its worth of
 /// fetches. That work is lost, and the helpers' caches are cold.
 const USE_BEFORE_HELP: Duration = Duration::from_secs(1);
@@ -68,24 +71,34 @@ impl Worker {
     }
 
     pub(super) async fn run(self, query: Query, assignment: Assignment) -> Result<Answer> {
-        if let Some(most) = assignment.most_backlog
-            && let backlog = self.backlog(&assignment.keys)
-            && backlog > most as f32
-        {
-            metrics::counter!("treering_query_tasks_declined_total").increment(1);
-            return Ok(Answer::Declined(backlog));
-        }
         let (node, keys, before) = (self.node.clone(), assignment.keys.clone(), query.rank().used);
+        let (budget, mut most_backlog) = (self.budget.clone(), assignment.most_backlog);
+        let mut decline = |backlog: f32| {
+            most_backlog.take().filter(|&most| backlog > most as f32)?;
+            metrics::counter!("treering_query_tasks_declined_total").increment(1);
+            Some(Answer::Declined(backlog))
+        };
+        if assignment.was_declined {
+            let backlog = if node.is_catching_up(&keys) { f32::MAX } else { budget.backlog() };
+            if let Some(declined) = decline(backlog) {
+                return Ok(declined);
+            }
+        }
         // A task that is shed or cancelled was demand too.
-        let (used, has_queued) =
-            (|| query.rank().used - before, self.budget.backlog() > USUAL_BACKLOG);
+        let (used, has_queued) = (|| query.rank().used - before, budget.backlog() > USUAL_BACKLOG);
         defer!(node.note_query_cost(&query.stats().databases, &keys, used(), has_queued));
-        self.compute(&query, assignment).await.map(Answer::Done)
-    }
-
-    /// How many queries a task would wait behind, for each core.
-    fn backlog(&self, keys: &KeySet) -> f32 {
-        if self.node.is_catching_up(keys) { f32::MAX } else { self.budget.backlog() }
+        let mut reply = pin!(self.compute(&query, assignment));
+        // The usual worker begins each task, and decides once that has proved to be worth moving.
+        let answer = poll_fn(|context| {
+            if query.cost() >= before + WORTH_MOVING.start
+                && used() < WORTH_MOVING.end
+                && let Some(declined) = decline(budget.backlog())
+            {
+                return Poll::Ready(Ok(declined));
+            }
+            reply.as_mut().poll(context).map_ok(Answer::Done)
+        });
+        answer.await
     }
 
     async fn compute(self, query: &Query, assignment: Assignment) -> Result<Bytes> {
@@ -121,6 +134,10 @@ impl Databases for Surroundings {
         self.assignment.may_reuse_results.then(|| self.worker.results.clone())
     }
 
+    fn cache(&self) -> Option<Cache> {
+        self.reading.cache()
+    }
+
     fn helpers(&self) -> Option<&dyn Helpers> {
         Some(self as _).filter(|_| !self.assignment.helpers.is_empty())
     }
@@ -149,6 +166,7 @@ impl Helpers for Surroundings {
             helpers: Vec::new(),
             basis: reading.basis(),
             most_backlog: Some(0),
+            was_declined: true,
             ..assignment.clone()
         };
         let helper = assignment.helpers[helper];

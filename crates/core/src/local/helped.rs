@@ -35,6 +35,10 @@ impl Databases for Helped {
         self.0.results()
     }
 
+    fn cache(&self) -> Option<crate::Cache> {
+        self.0.cache()
+    }
+
     fn helpers(&self) -> Option<&dyn Helpers> {
         Some(self)
     }
@@ -49,7 +53,7 @@ impl Helpers for Helped {
     async fn are_needed(&self, _: &Query) {}
 
     async fn run(&self, _: usize, query: &Query, task: Bytes) -> Result<Bytes> {
-        let helper = Local { results: None, is_remote: true, ..self.0.clone() };
+        let helper = Local { results: None, first_own_epoch: u32::MAX, ..self.0.clone() };
         let shard = Shard { keys: self.1.clone(), ..helper.shard(&query.for_task()) };
         helper.worker.expect("a worker has called for help")(shard, task).await
     }

@@ -24,7 +24,7 @@ use futures::{
 };
 use treering_core::{KeySet, METRIC_NAME, Matcher, Result, Shard, Tenant, TimeRange, budget};
 
-use hot::{HotPart, HotReader};
+use hot::{Found, HotPart, HotReader};
 use join::{Joined, Pass};
 pub use labels::{label_names, label_values, series};
 use load::Load;
@@ -68,10 +68,10 @@ pub async fn select(
     needs: Needs,
 ) -> Result<BoxStream<'static, Result<Part>>> {
     let selector = Selector::new(shard, matchers, time);
-    let snapshots = selector.snapshots(Detail::All).await?;
-    if let Some(parts) = hot::select(&selector, &snapshots, needs.labels.as_deref()).boxed().await {
-        return Ok(stream::iter(parts).map(|own| Ok(Part::Hot(own))).boxed());
-    }
+    let snapshots = match hot::select(&selector, needs.labels.as_deref()).boxed().await? {
+        Found::Hot(parts) => return Ok(stream::iter(parts).map(|own| Ok(Part::Hot(own))).boxed()),
+        Found::Cold(snapshots) => snapshots,
+    };
     let plan = Plan::of(selector, Scope::all_of(snapshots), Detail::All, needs).await?;
     Ok(parts(Arc::new(plan)).map_ok(Part::Stored).boxed())
 }

@@ -53,7 +53,7 @@ pub struct Series<'a> {
     pub others: &'a [Replica],
 }
 
-/// What files have of a series, which may be nothing.
+/// What files and copies from other nodes have of a series, which may be nothing.
 pub struct InFiles<'a> {
     pub hits: &'a [Hit],
     pub hash: [u64; 2],
@@ -157,7 +157,11 @@ impl StoredPart {
     /// For [`StoredReader::next_in_files`], unless replicas, rules or erasures decide what a series shows.
     pub fn read_files(&self) -> Option<StoredReader<'_>> {
         let mut reader = self.read();
-        reader.readers.iter_mut().for_each(|own| own.unflushed = None);
+        reader
+            .readers
+            .iter_mut()
+            .flat_map(|own| &mut own.unflushed)
+            .for_each(table::Reader::keep_to_copies);
         let Selected { plan, joined, .. } = reader.selected;
         let is_plain = reader.hits.iter().all(|hit| hit.replica == 0);
         (is_plain && !plan.has_revisions && joined.holes.is_empty()).then_some(reader)

@@ -182,6 +182,11 @@ pub struct Reader<'a> {
 }
 
 impl Reader<'_> {
+    /// From now on it leaves out this process's own generations.
+    pub fn keep_to_copies(&mut self) {
+        self.chunks.clear();
+    }
+
     /// Brings some dozens of series that are about to be read into the processor's cache, several
     /// times faster than reading them one by one would.
     pub fn warm(&self, ids: impl Iterator<Item = Id> + Clone) {

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use futures::TryStreamExt;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use treering_core::{Key, KeyRange, KeySet, MatchOp, Matcher, Phase, Tenant, TimeRange, Timestamp};
-use treering_metrics::{label_values, series};
+use treering_metrics::{Needs, Part, label_values, select, series};
 
-use crate::{Answer, float, labels, local, read, shard, write};
+use crate::{Answer, float, labels, local, millis, read, shard, write};
 
 const NAMES: [&str; 3] = ["hot", "warm", "cool"];
 
@@ -78,5 +79,24 @@ async fn each_series_is_whole_in_one_shard_however_epochs_and_workers_cut_the_ke
             let expected = written.iter().filter(|own| matcher.matches_labels(&own.0.iter()));
             assert!(found.iter().eq(expected), "seed {seed}: {matcher:?}");
         }
+    }
+}
+
+#[tokio::test]
+async fn a_selector_is_hot_while_another_node_holds_its_ended_epoch_and_sees_late_samples_there() {
+    let (local, matchers) = (local().await, [Matcher::equal("__name__", "hot")]);
+    local.scale(Timestamp::from_millis(60_000), 2).await.unwrap();
+    let reader = shard(&local.after_a_move().reusing_results(), &Tenant::default());
+    let (time, mut written) = (millis(0, 90_000), Answer::new());
+    for (pod, time_ms) in [(1, 50_000), (1, 60_000), (2, 70_000), (1, 40_000), (3, 59_999)] {
+        let row = (labels(&format!("hot,pod={pod}")), time_ms, float(time_ms as f64));
+        written.entry(row.0.clone()).or_default().insert(time_ms, row.2.clone());
+        write(&local, &[row]).await;
+        for _ in 0..3 {
+            assert!(read(&reader, &matchers, time).await.unwrap() == written, "{time_ms}");
+        }
+        let mut parts = select(&reader, &matchers, time, Needs::default()).await.unwrap();
+        let is_hot = matches!(parts.try_next().await.unwrap(), Some(Part::Hot(_)));
+        assert_eq!(is_hot, time_ms != 50_000);
     }
 }

@@ -18,6 +18,8 @@ use treering_metrics::{
 use crate::{Answer, Row, Value, batch, float, histogram, labels, local, millis, read, shard};
 
 const STEP_MS: i64 = 15_000;
+/// From this on, hot selectors find every ended epoch on another node.
+const FIRST_MOVED_SEED: u64 = 1000;
 
 /// Values of every kind that the codecs tell apart, with awkward ones mixed in.
 fn value(random: &mut StdRng, style: usize, tick: i64) -> Value {
@@ -108,8 +110,8 @@ impl History {
     }
 
     /// Asks as rules do, so that the selectors turn hot, and returns how many were.
-    async fn check_present(&self) -> usize {
-        let (shard, mut hot_reads) = (shard(&self.local.reusing_results(), &self.tenants[0]), 0);
+    async fn check_present(&self, reader: &Local) -> usize {
+        let (shard, mut hot_reads) = (shard(&reader.reusing_results(), &self.tenants[0]), 0);
         for (name, value) in [("pod", "p[0-4]"), ("__name__", "m1")] {
             let matchers = [Matcher::new(name, MatchOp::Regex, value).unwrap()];
             for (age, width) in [(0, 30), (3, 28), (-1, 4)] {
@@ -225,7 +227,8 @@ async fn run(seed: u64, steps: usize, pods: usize, series: usize, ticks: i64, pa
             }
             _ => history.check().await,
         }
-        hot_reads += if pods < 100 { history.check_present().await } else { 0 };
+        let reader = if seed >= FIRST_MOVED_SEED { local.after_a_move() } else { local };
+        hot_reads += if pods < 100 { history.check_present(&reader).await } else { 0 };
     }
     history.local.flush().await.unwrap();
     history.local.compact(Phase::Closed).await.unwrap();
@@ -245,6 +248,15 @@ async fn short_histories_match_the_model() {
         hot_reads += run(seed, 150, 12, 20, 6, 0).await;
     }
     assert!(hot_reads > 2000, "{hot_reads}");
+}
+
+#[tokio::test]
+async fn histories_whose_ended_epochs_are_elsewhere_match_the_model() {
+    let mut hot_reads = 0;
+    for seed in FIRST_MOVED_SEED..FIRST_MOVED_SEED + 120 {
+        hot_reads += run(seed, 150, 5, 20, 6, 0).await;
+    }
+    assert!(hot_reads > 4000, "{hot_reads}");
 }
 
 #[tokio::test]

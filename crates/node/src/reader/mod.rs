@@ -161,8 +161,10 @@ impl Reader {
             }
             let request =
                 Request::Changes { target, known: self.cx.view.map().holding(id), signal };
-            let ((), changes) =
-                self.cx.exchange(&self.address(lease, target)?, &request, None).await?;
+            let (cx, address) = (self.cx.clone(), self.address(lease, target)?);
+            // Apart from the query, or a task that has left a busy owner would wait in its queue again.
+            let call = async move { cx.exchange(&address, &request, None).await };
+            let ((), changes) = self.cx.run(Lane::Control, call).await?;
             wire::decode::<Changes>(&changes)
         };
         self.ask(query, id, wanted, |table| Ok(table.changes.clone()), owned).await

@@ -44,6 +44,7 @@ impl Members {
         let (&id, member) = map.members.range(MemberId(u64::from(author) << 32)..).next()?;
         let is_near = mark_of(id) == author
             && id != self.own
+            && member.cordon.is_none()
             && member.zone == map.members.get(&self.own)?.zone
             && cx.links.is_direct(&member.address);
         is_near.then(|| (id, member.address.clone()))

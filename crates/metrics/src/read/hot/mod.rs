@@ -6,21 +6,29 @@
 //! query need only decode what the chains have gained. `journal/hot-selectors.md` has the figures.
 
 mod decoded;
+mod past;
 mod view;
 
 use std::{
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
-use treering_core::{Extent, Snapshot, Weigh, wire};
+use treering_core::{Cache, Extent, Result, Snapshot, TimeRange, Timestamp, Weigh, wire};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::plan::Selector;
-use crate::{samples::Millis, table::generations_of};
+use crate::{
+    samples::Millis,
+    table::{Detail, generations_of, has_copy},
+};
 pub use decoded::{HotPart, HotReader};
+use past::Past;
 use view::View;
 
 /// Asked for less often, a selector's memory would cost more than the CPU that it saves.
@@ -30,14 +38,31 @@ const ASKS_UNTIL_HOT: i32 = 3;
 const ASKS_AFTER_FAILURE: i32 = 64;
 /// Five minutes of a graph, with its first step's window.
 const MAX_SPAN_MS: i64 = 10 * 60_000;
-/// Another query's update may be held up for far longer, by the store or as a heavy query.
-const MAX_WAIT: Duration = Duration::from_millis(250);
+/// Another query's update may be held up for far longer, as a heavy query. But on busy cores, plain
+/// reads that came sooner would take them from that update, and each would cost as much.
+const MAX_WAIT: Duration = Duration::from_secs(3);
+
+pub enum Found {
+    Hot(Vec<HotPart>),
+    /// The caller must read these.
+    Cold(Vec<Snapshot>),
+}
 
 struct Entry {
     /// How often it has been asked for with no long gap, and when last.
     asks: Mutex<(i32, Instant)>,
-    view: tokio::sync::Mutex<Option<View>>,
+    /// The end of the last epoch of which other nodes sent samples.
+    copied_until: Mutex<Timestamp>,
+    held: tokio::sync::Mutex<Held>,
     bytes: AtomicUsize,
+}
+
+#[derive(Default)]
+struct Held {
+    /// With the past that it has read, and does not follow.
+    view: Option<(View, Option<Past>)>,
+    /// As the last ask found it.
+    past: Option<Past>,
 }
 
 impl Weigh for Entry {
@@ -47,6 +72,11 @@ impl Weigh for Entry {
 }
 
 impl Entry {
+    fn new() -> Self {
+        let (asks, (held, bytes)) = ((0, Instant::now()).into(), Default::default());
+        Self { asks, copied_until: Timestamp::MIN.into(), held, bytes }
+    }
+
     /// Counts an ask.
     fn is_hot(&self) -> bool {
         let ((count, last), now) = (&mut *self.asks.lock(), Instant::now());
@@ -56,54 +86,127 @@ impl Entry {
     }
 }
 
-/// The series that a plain read of the snapshots would give, with only the named `labels` if there are
-/// any. Gives `None` if the caller must make that read.
-pub async fn select(
-    selector: &Selector,
-    snapshots: &[Snapshot],
-    labels: Option<&[String]>,
-) -> Option<Vec<HotPart>> {
-    let (Selector { shard, matchers, .. }, window) = (selector, Millis::within(selector.time));
-    let is_in_memory = |own: &Snapshot| own.erased.is_empty() && !crate::table::has_copy(own);
-    let is_live = |own| generations_of(own).any(|own| own.chunks.time().overlaps(window));
-    // A query that takes no cached result wants to be timed alone.
-    shard.databases.results()?;
-    if window.last.saturating_sub(window.first) > MAX_SPAN_MS
-        || !snapshots.iter().all(is_in_memory)
-        || !snapshots.iter().any(is_live)
-    {
-        return None;
-    }
-    let (query, cache) = (&shard.query, snapshots[0].files.cache());
-    let name = (query.tenant(), query.is_member(), &shard.keys, matchers, labels);
-    let key = xxh3_128(&wire::encode(&name));
-    let new = async {
-        let (view, bytes) = Default::default();
-        Ok(Entry { asks: (0, Instant::now()).into(), view, bytes })
-    };
-    let entry = cache.get_or_load(key, Extent::default(), new).await.ok()?;
-    let is_hot = entry.is_hot();
+/// One query's read of a selector.
+struct Ask<'a> {
+    selector: &'a Selector,
+    labels: Option<&'a [String]>,
+    cache: Cache,
+    key: u128,
+}
 
-    let mut held = timeout(MAX_WAIT, entry.view.lock()).await.ok()?;
-    held.take_if(|view| !view.covers(snapshots, selector.time));
-    let most_bytes = cache.largest_entry_bytes().min(query.limits().memory_bytes / 2) as usize;
-    let outcome = match &mut *held {
-        Some(view) => view.update(selector, snapshots).await,
-        None if is_hot => {
-            let built = View::build(selector, snapshots, labels, most_bytes).await;
-            built.map(|view| *held = Some(view))
-        }
-        None => Ok(()),
+/// The series that a plain read would give, with only the named `labels` if there are any.
+pub async fn select(selector: &Selector, labels: Option<&[String]>) -> Result<Found> {
+    let (Selector { shard, matchers, .. }, window) = (selector, Millis::within(selector.time));
+    // A query that takes no cached result wants to be timed alone.
+    let may_be_hot = shard.databases.results().is_some()
+        && window.last.saturating_sub(window.first) <= MAX_SPAN_MS;
+    let Some(cache) = shard.databases.cache().filter(|_| may_be_hot) else {
+        return selector.snapshots(Detail::All).await.map(Found::Cold);
     };
-    if outcome.is_err() {
-        (*held, entry.asks.lock().0) = (None, -ASKS_AFTER_FAILURE);
+    let name = (shard.query.tenant(), shard.query.is_member(), &shard.keys, matchers, labels);
+    Ask { selector, labels, cache, key: xxh3_128(&wire::encode(&name)) }.answer().await
+}
+
+impl Ask<'_> {
+    async fn answer(&self) -> Result<Found> {
+        let Self { selector, cache, key, .. } = self;
+        if let Some(entry) = cache.get(*key, Extent::default())
+            && let Some(parts) = self.after_past(&entry).await?
+        {
+            return Ok(Found::Hot(parts));
+        }
+        let (snapshots, window) =
+            (selector.snapshots(Detail::All).await?, Millis::within(selector.time));
+        let is_live = |own| generations_of(own).any(|own| own.chunks.time().overlaps(window));
+        if has_erasures(&snapshots) || !snapshots.iter().any(is_live) {
+            return Ok(Found::Cold(snapshots));
+        }
+        let entry = cache.get_or_load(*key, Extent::default(), async { Ok(Entry::new()) }).await?;
+        let (is_hot, copied) = (entry.is_hot(), snapshots.iter().rfind(|own| has_copy(own)));
+        if copied.is_some() || selector.time.start < *entry.copied_until.lock() {
+            *entry.copied_until.lock() = copied.map_or(Timestamp::MIN, |own| own.bounds.time.end);
+        }
+        if copied.is_none()
+            && let Ok(mut held) = timeout(MAX_WAIT, entry.held.lock()).await
+        {
+            // Only the first can begin later than was asked, at the retention's floor.
+            let first = window.first.max(Millis::within(snapshots[0].bounds.time).first);
+            if let Some(view) = self.update(&entry, &mut held, (&snapshots, None), is_hot).await {
+                return Ok(Found::Hot(
+                    view.decoded.parts(&selector.shard.query, Millis { first, ..window }),
+                ));
+            }
+        }
+        Ok(Found::Cold(snapshots))
     }
-    let bytes = held.as_ref().map_or(0, View::memory_bytes);
-    if bytes.abs_diff(entry.bytes.load(Relaxed)) > bytes / 16 {
-        entry.bytes.store(bytes, Relaxed);
-        cache.insert(key, Extent::default(), entry.clone());
+
+    /// Answers with no further copy of other nodes' samples, if their epochs have ended and are quiet.
+    async fn after_past(&self, entry: &Arc<Entry>) -> Result<Option<Vec<HotPart>>> {
+        let (selector @ &Selector { time, .. }, until) =
+            (self.selector, *entry.copied_until.lock());
+        let Some(past) = Past::survey(selector, until).await? else { return Ok(None) };
+        let snapshots_from = async |start| {
+            Selector { time: TimeRange::new(start, time.end), ..selector.clone() }
+                .snapshots(Detail::All)
+                .await
+        };
+        let mut snapshots = snapshots_from(until).await?;
+        let Ok(mut held) = timeout(MAX_WAIT, entry.held.lock()).await else { return Ok(None) };
+        let is_kept = held.view.as_ref().is_some_and(|(view, read)| {
+            read.as_ref().is_some_and(|read| past.is_as(read)) && view.covers(&snapshots, time)
+        });
+        if !is_kept {
+            held.view = None;
+            let is_quiet = held.past.as_ref().is_some_and(|last| past.is_as(last));
+            if !is_quiet || entry.asks.lock().0 < ASKS_UNTIL_HOT - 1 {
+                held.past = Some(past);
+                return Ok(None);
+            }
+            snapshots = snapshots_from(past.time.start).await?;
+        }
+        let is_elsewhere = |own: &Snapshot| own.bounds.time.end > until && has_copy(own);
+        if has_erasures(&snapshots) || snapshots.iter().any(is_elsewhere) {
+            return Ok(None);
+        }
+        let view = self.update(entry, &mut held, (&snapshots, Some(past)), entry.is_hot()).await;
+        Ok(view.map(|own| own.decoded.parts(&selector.shard.query, Millis::within(time))))
     }
-    // Only the first can begin later than was asked, at the retention's floor.
-    let first = window.first.max(Millis::within(snapshots[0].bounds.time).first);
-    Some(held.as_ref()?.decoded.parts(query, Millis { first, ..window }))
+
+    /// Gives a view that has all of the snapshots. One that is built follows none of those in the `past`.
+    async fn update<'h>(
+        &self,
+        entry: &Arc<Entry>,
+        Held { view: held, .. }: &'h mut Held,
+        (snapshots, past): (&[Snapshot], Option<Past>),
+        may_build: bool,
+    ) -> Option<&'h View> {
+        let Self { selector, labels, cache, key } = self;
+        held.take_if(|(view, _)| !view.covers(snapshots, selector.time));
+        let most_bytes =
+            cache.largest_entry_bytes().min(selector.shard.query.limits().memory_bytes / 2);
+        let outcome = match held {
+            Some((view, _)) => view.update(selector, snapshots).await,
+            None if may_build => {
+                let from = past.as_ref().map_or(Timestamp::MIN, |own| own.time.end);
+                let built =
+                    View::build(selector, (snapshots, from), *labels, most_bytes as usize).await;
+                built.map(|view| *held = Some((view, past)))
+            }
+            None => Ok(()),
+        };
+        if outcome.is_err() {
+            (*held, entry.asks.lock().0) = (None, -ASKS_AFTER_FAILURE);
+        }
+        let view = held.as_ref().map(|own| &own.0);
+        let bytes = view.map_or(0, View::memory_bytes);
+        if bytes.abs_diff(entry.bytes.load(Relaxed)) > bytes / 16 {
+            entry.bytes.store(bytes, Relaxed);
+            cache.insert(*key, Extent::default(), entry.clone());
+        }
+        view
+    }
+}
+
+fn has_erasures(snapshots: &[Snapshot]) -> bool {
+    snapshots.iter().any(|own| !own.erased.is_empty())
 }

@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Queries of the present end a little apart, so this much more is kept than the longest has read.
-const SLACK_MS: i64 = 20_000;
+pub const SLACK_MS: i64 = 20_000;
 
 pub struct View {
     pub decoded: Decoded,
@@ -53,9 +53,10 @@ impl Followed {
 }
 
 impl View {
+    /// It reads all snapshots, and can be updated with those of the databases that end after `followed_from`.
     pub async fn build(
         selector: &Selector,
-        snapshots: &[Snapshot],
+        (snapshots, followed_from): (&[Snapshot], Timestamp),
         labels: Option<&[String]>,
         most_bytes: usize,
     ) -> Result<Self, Unfit> {
@@ -73,6 +74,8 @@ impl View {
             most_bytes,
         };
         view.read(selector, snapshots, true).await?;
+        view.databases
+            .drain(..snapshots.partition_point(|own| own.bounds.time.end <= followed_from));
         Ok(view)
     }
 
