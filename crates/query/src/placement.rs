@@ -66,7 +66,7 @@ pub fn shares(node: &Node, scope: &Scope, tried: &Tried) -> Vec<Share> {
     let mut by_worker = BTreeMap::<_, Vec<KeyRange>>::new();
     for (range, usual) in place(&scope.keys, &ranges, &workers, dormant) {
         let mut followers = Vec::from_iter(map.followers(range.id));
-        // A standby must first unpack lines and spans, for seconds in which its own queries would spill.
+        // A follower may first have to unpack lines and spans, for seconds in which its own queries would spill.
         let standby = range.holding.standby().filter(|_| scope.signal != Signal::Metrics);
         followers.retain(|&id| standby.is_none_or(|own| own.member != id) || !owns(id));
         // Copying unflushed records for another node costs their holder more than the task would.
@@ -74,7 +74,12 @@ pub fn shares(node: &Node, scope: &Scope, tried: &Tried) -> Vec<Share> {
         let mut others = Vec::from_iter(others.filter(|own| Some(own.1) != usual));
         others.sort_by_cached_key(|(address, _)| Reverse(score(address, range)));
         let others = Vec::from_iter(others.into_iter().map(|own| own.1));
-        let choice = usual.map(|usual| tried.choose(usual, &others));
+        let mut choice = usual.map(|usual| tried.choose(usual, &others));
+        if let Some(moved) =
+            choice.as_mut().filter(|own| own.worker != usual && scope.signal != Signal::Metrics)
+        {
+            moved.most_backlog = Some(0);
+        }
         let keys = scope.keys.clip(range.bounds.keys);
         by_worker.entry(choice.unwrap_or(Choice::QUERIER)).or_default().extend(keys.ranges());
     }

@@ -9,6 +9,7 @@ use std::{
 use crate::{
     harness::{
         Cluster, HTTP, Running, TREERING, await_ready, counter, eventually, free_ports, now_millis,
+        only_value, promql,
     },
     senders::{count_all_signals, deliver, remote_write, series, write_all_signals},
 };
@@ -50,6 +51,10 @@ fn a_hot_range_gets_a_replica_that_has_each_acknowledged_record_through_flushes(
             let now = now_millis();
             write_all_signals(owner, (round - 1) * 20..round * 20, now - 1000);
             assert_eq!(count_all_signals(&replica, now), [round * 20; 3]);
+            // Only a task that is dear enough goes to the replica.
+            assert_eq!(deliver(remote_write(owner, vec![one(999 + round)])).0, 204);
+            let count = promql(&replica, "count(quantile_over_time(0.5, hot[10m]))", now);
+            assert_eq!(only_value(&count) as u64, 1000 + round);
         }
     });
     assert!(counter(owner, "treering_flushes_total") >= 6);
