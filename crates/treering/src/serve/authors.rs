@@ -44,7 +44,6 @@ impl Members {
         let (&id, member) = map.members.range(MemberId(u64::from(author) << 32)..).next()?;
         let is_near = mark_of(id) == author
             && id != self.own
-            && member.cordon.is_none()
             && member.zone == map.members.get(&self.own)?.zone
             && cx.links.is_direct(&member.address);
         is_near.then(|| (id, member.address.clone()))
@@ -53,7 +52,8 @@ impl Members {
     fn is_passed_over(&self, member: MemberId) -> bool {
         let mut passed_over = self.passed_over_until.lock();
         passed_over.retain(|_, until| Instant::now() < *until);
-        passed_over.contains_key(&member)
+        let cordon = || self.cx.upgrade()?.view.map().members.get(&member)?.cordon;
+        passed_over.contains_key(&member) || cordon().is_some()
     }
 }
 
