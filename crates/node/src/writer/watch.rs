@@ -162,10 +162,7 @@ impl Writer {
 
     /// For the coordinator, which has found the owner slow, and need not wait for its next map.
     pub fn promote_over(&self, owner: MemberId) {
-        let tenures = self.followed(owner);
-        if tenures.iter().all(|tenure| tenure.is_warm()) {
-            self.promote(&tenures, Seal::AtOnce, "its owner is slow");
-        }
+        self.promote(&self.followed(owner), Seal::AtOnce, "its owner is slow");
     }
 
     /// Starts to take the databases over, and turns every member to this node meanwhile.
