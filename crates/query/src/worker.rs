@@ -25,6 +25,8 @@ const MAX_RESTARTS: usize = 3;
 /// A task that costs less passes the queue anyway, and its owner would spend about as much on the
 /// calls that move it. One that has already used more is finished where it is.
 const WORTH_MOVING: Range<Duration> = Duration::from_millis(4)..Duration::from_millis(25);
+/// A task that is so old before it begins shows that not even the cheapest pass the queue.
+const HELD_UP_AFTER: Duration = Duration::from_millis(250);
 /// A task is shared with helpers once its query has used this much here, in CPU or its worth of
 /// fetches. That work is lost, and the helpers' caches are cold.
 const USE_BEFORE_HELP: Duration = Duration::from_secs(1);
@@ -87,10 +89,11 @@ impl Worker {
         // A task that is shed or cancelled was demand too.
         let (used, has_queued) = (|| query.rank().used - before, budget.backlog() > USUAL_BACKLOG);
         defer!(node.note_query_cost(&query.stats().databases, &keys, used(), has_queued));
+        let was_held_up = query.rank().age >= HELD_UP_AFTER;
         let mut reply = pin!(self.compute(&query, assignment));
         // The usual worker begins each task, and decides once that has proved to be worth moving.
         let answer = poll_fn(|context| {
-            if query.cost() >= before + WORTH_MOVING.start
+            if (was_held_up || query.cost() >= before + WORTH_MOVING.start)
                 && used() < WORTH_MOVING.end
                 && let Some(declined) = decline(budget.backlog())
             {
