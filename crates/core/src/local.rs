@@ -162,9 +162,12 @@ impl Local {
         Ok(())
     }
 
+    pub fn tables(&self) -> Vec<Arc<dyn Table>> {
+        self.databases().iter().map(|(database, _)| database.table.read().clone()).collect()
+    }
+
     pub async fn tidy(&self) -> Result<()> {
-        for (database, _) in self.databases() {
-            let table = database.table.read().clone();
+        for table in self.tables() {
             table.tidy().await?;
         }
         Ok(())

@@ -267,6 +267,17 @@ pub trait Table: Send + Sync + 'static {
         Ok(())
     }
 
+    /// What readers have lately needed of the table, if a follower's would have to prepare for them.
+    fn read_hints(&self) -> Option<Bytes> {
+        None
+    }
+
+    /// Takes a step towards the packing and indexes that readers need, by the owner's `hints`. Returns
+    /// whether more is left. It counts as a call of [`Self::tidy`], and changes no answer.
+    async fn preheat(&self, _hints: &Bytes) -> Result<bool> {
+        self.tidy().await.map(|()| false)
+    }
+
     /// Checks that the files are there without which new records could not be read. It is called
     /// now and then while records arrive. Returns whether the table should be flushed at once.
     async fn audit(&self) -> Result<bool> {

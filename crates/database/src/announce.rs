@@ -85,6 +85,8 @@ pub(super) struct Handed {
     /// So that the coordinator does not take a database that has just moved for an idle one.
     pub load_bytes_per_second: u64,
     pub weighted_load: u64,
+    /// By signal: [`treering_core::Table::read_hints`].
+    pub read_hints: [Option<Bytes>; 3],
 }
 
 /// A stretch of a log that an idle database's standby need not search.
@@ -210,6 +212,7 @@ impl Database {
                 position: watermark.position,
                 load_bytes_per_second: self.load_bytes_per_second(),
                 weighted_load: self.weighted_load(),
+                read_hints: Signal::ALL.map(|signal| self.table(signal).read_hints()),
             }),
         }
     }

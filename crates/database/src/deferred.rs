@@ -1,13 +1,13 @@
 //! A follower's table of lines or spans, which keeps records as the log has them until they are needed.
 //!
-//! Compressed, they take a fifth of the memory and no CPU, and most are flushed before anyone reads
-//! them here. After a promotion, writes go on while the backlog is unpacked. Only reads and flushes wait.
+//! Compressed, they take a fifth of the memory and no CPU. If the owner has readers, spare cores unpack
+//! them ahead of need. After a promotion, writes go on while the rest is unpacked. Only reads and flushes wait.
 
 use std::{
     collections::VecDeque,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -22,6 +22,11 @@ use treering_core::{
 };
 use treering_log::{Packed, Record};
 
+/// So much is unpacked before the table may pack it, which bounds the memory that preheating takes.
+const PREHEAT_STEP_BYTES: usize = 2 << 20;
+/// Compressed. Less is packed as promptly as on an owner, since each read of unpacked records costs more.
+const LARGE_BACKLOG_BYTES: usize = 4 << 20;
+
 #[derive(Clone)]
 pub(super) struct Deferred(Arc<Inner>);
 
@@ -32,10 +37,12 @@ struct Inner {
     /// [remembers](Table::remember) has an empty time.
     backlog: Mutex<VecDeque<Record>>,
     backlog_bytes: AtomicUsize,
-    /// By how much the deferred records grow when they are unpacked.
+    /// By how much the deferred records grow when they are unpacked, but for those that were preheated.
     growth_bytes: AtomicUsize,
     /// See [`Deferred::inherit`].
     uncounted_bytes: AtomicUsize,
+    /// From when a large backlog begins to be unpacked, until all of it is tidied.
+    is_catching_up: AtomicBool,
     unpacking: tokio::sync::Mutex<()>,
     tidying: tokio::sync::Mutex<()>,
 }
@@ -51,14 +58,14 @@ impl Deferred {
             backlog_bytes,
             growth_bytes,
             uncounted_bytes,
+            is_catching_up: false.into(),
             unpacking,
             tidying,
         }))
     }
 
     pub fn defer(&self, record: Record) {
-        let growth = record.packed.plain_length().saturating_sub(record.packed.bytes.len());
-        self.0.growth_bytes.fetch_add(growth, Relaxed);
+        self.0.growth_bytes.fetch_add(growth_of(&record), Relaxed);
         self.0.push(&mut self.0.backlog.lock(), record);
     }
 
@@ -73,6 +80,10 @@ fn size_of_kept(record: &Record) -> usize {
     record.packed.bytes.len() + size_of::<Record>()
 }
 
+fn growth_of(record: &Record) -> usize {
+    record.packed.plain_length().saturating_sub(record.packed.bytes.len())
+}
+
 impl Inner {
     fn push(&self, backlog: &mut VecDeque<Record>, record: Record) {
         self.backlog_bytes.fetch_add(size_of_kept(&record), Relaxed);
@@ -83,17 +94,16 @@ impl Inner {
         self.backlog.lock().is_empty()
     }
 
-    /// Returns whether there was a record.
-    fn unpack_first(&self) -> Result<bool> {
+    fn unpack_first(&self) -> Result<Option<Record>> {
         let mut backlog = self.backlog.lock();
-        let Some(first) = backlog.front() else { return Ok(false) };
+        let Some(first) = backlog.front() else { return Ok(None) };
         self.table.apply(first.packed.open()?)?;
         self.backlog_bytes.fetch_sub(size_of_kept(first), Relaxed);
-        backlog.pop_front();
+        let first = backlog.pop_front();
         if backlog.is_empty() {
             backlog.shrink_to_fit();
         }
-        Ok(true)
+        Ok(first)
     }
 
     /// Shows the table the backlog's records that one of these times could repeat.
@@ -145,10 +155,12 @@ impl Table for Deferred {
             return Ok(());
         }
         let inner = self.0.clone();
+        let is_large = inner.backlog_bytes.load(Relaxed) > LARGE_BACKLOG_BYTES;
+        inner.is_catching_up.fetch_or(is_large, Relaxed);
         // Not on a reader's account, whose query would become a heavy one while others wait for it.
         let unpack = async move {
             let _turn = inner.unpacking.lock().await;
-            while inner.unpack_first()? {
+            while inner.unpack_first()?.is_some() {
                 tokio::task::yield_now().await;
             }
             Ok(())
@@ -184,14 +196,34 @@ impl Table for Deferred {
 
     async fn tidy(&self) -> Result<()> {
         // Packing a backlog takes three times as long as unpacking it, and no reader waits for that.
-        let has_backlog = self.0.growth_bytes.load(Relaxed) > 0;
+        let has_backlog = self.0.is_catching_up.load(Relaxed);
         let (lane, inner) =
             (if has_backlog { Lane::Compaction } else { Lane::Flush }, self.0.clone());
         let tidy = async move {
             let _turn = inner.tidying.lock().await;
-            inner.table.tidy().await
+            inner.table.tidy().await?;
+            inner.is_catching_up.fetch_and(!inner.is_unpacked(), Relaxed);
+            Ok(())
         };
         self.0.cx.run(lane, tidy).await
+    }
+
+    fn read_hints(&self) -> Option<Bytes> {
+        self.0.table.read_hints()
+    }
+
+    async fn preheat(&self, hints: &Bytes) -> Result<bool> {
+        let (_turn, mut bytes) = (self.0.tidying.lock().await, 0);
+        // Without the turn to unpack, for which a reader would then wait at this low priority.
+        while bytes < PREHEAT_STEP_BYTES
+            && let Some(record) = self.0.unpack_first()?
+        {
+            bytes += record.packed.plain_length();
+            let rest = |all: usize| Some(all.saturating_sub(growth_of(&record)));
+            let _ = self.0.growth_bytes.fetch_update(Relaxed, Relaxed, rest);
+            tokio::task::yield_now().await;
+        }
+        Ok(self.0.table.preheat(hints).await? || bytes >= PREHEAT_STEP_BYTES)
     }
 
     async fn audit(&self) -> Result<bool> {

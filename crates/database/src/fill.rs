@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use tokio_util::sync::CancellationToken;
-use treering_context::Context;
+use treering_context::{Context, Lane};
 use treering_core::{DatabaseId, Error, Replay, Result, Signal, Table, TimeRange};
 use treering_log::{Record, Slot};
 
@@ -153,6 +153,16 @@ pub(super) struct Fill {
 }
 
 impl Fill {
+    /// Loading must not hold up a node's only core. Where there are more, it must not starve behind
+    /// queries, since the database has no standby meanwhile.
+    pub fn lane(&self) -> Lane {
+        match self.showing.may_wait(self.signal, self.opening) {
+            false => Lane::Takeover,
+            true if self.cx.config.cores > 1 => Lane::Flush,
+            true => Lane::Compaction,
+        }
+    }
+
     /// A read that fails is tried again by itself, so that what the others have brought is kept.
     async fn load(&self) -> Result<Arc<dyn Table>> {
         let (files, failing) = self.cx.files(self.id).insisting();
@@ -197,10 +207,7 @@ impl Fill {
         let prepare = |feed: Feed| match (&feed, &deferred) {
             (Feed::Records(..), None) => {
                 let table = table.clone();
-                cx.run(self.showing.lane(signal, self.opening), async move {
-                    Ok(prepare(&table, None, feed))
-                })
-                .boxed()
+                cx.run(self.lane(), async move { Ok(prepare(&table, None, feed)) }).boxed()
             }
             _ => std::future::ready(Ok(prepare(&table, deferred.as_ref(), feed))).boxed(),
         };

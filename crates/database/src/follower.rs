@@ -183,6 +183,22 @@ impl Follower {
         futures::future::try_join_all(tables.iter().map(|table| table.unpack())).await.map(drop)
     }
 
+    /// Takes a step towards tables that are as ready for readers as the owner's. Returns whether more is left.
+    pub async fn preheat(&self) -> bool {
+        let (news, mut has_more) = (self.latest().filter(|_| self.is_warm()), false);
+        let Some(handed) = news.as_ref().and_then(|own| own.handed.as_ref()) else { return false };
+        for (signal, hints) in Signal::ALL.into_iter().zip(&handed.read_hints) {
+            if let Some(hints) = hints
+                && let Some(Shown { table, .. }) = self.showing().table(signal, 0).await
+            {
+                // A reader meets the same error, and reports it.
+                let step = self.stop.run_until_cancelled(table.preheat(hints)).await;
+                has_more |= matches!(step, Some(Ok(true)));
+            }
+        }
+        has_more
+    }
+
     /// Drops its tables, and loads them again after a while.
     pub fn shed(&self) {
         self.shed.notify_waiters();

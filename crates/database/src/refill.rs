@@ -69,7 +69,7 @@ impl Running {
 async fn run(fill: Fill, feeds: UnboundedReceiver<Feed>) -> Result<Replayed> {
     let (cx, showing) = (fill.cx.clone(), fill.showing.clone());
     let Fill { signal, opening, .. } = fill;
-    let (mut work, lane) = (fill.run(feeds).boxed(), showing.lane(signal, opening));
+    let (lane, mut work) = (fill.lane(), fill.run(feeds).boxed());
     if lane == Lane::Takeover {
         return work.await;
     }

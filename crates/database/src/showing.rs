@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
-use treering_context::{Lane, watched::Watched};
+use treering_context::watched::Watched;
 use treering_core::{Signal, Table};
 
 use super::{
@@ -70,15 +70,11 @@ struct Tables {
 }
 
 impl Tables {
-    /// A follower loads its samples on the cores that its node's flushes and queries leave.
-    fn lane(&self, signal: Signal, opening: u64) -> Lane {
+    /// Whether a follower is loading samples that nothing waits for.
+    fn may_wait(&self, signal: Signal, opening: u64) -> bool {
         let is_loading =
             self.entries[signal as usize].as_ref().is_none_or(|own| own.opening < opening);
-        if is_loading && is_sequential(signal) && !self.is_awaited {
-            Lane::Compaction
-        } else {
-            Lane::Takeover
-        }
+        is_loading && is_sequential(signal) && !self.is_awaited
     }
 
     fn has_reached(&self, count: u64) -> bool {
@@ -96,8 +92,8 @@ impl Showing {
         Self(Watched::new(Tables { is_live: true, is_awaited, ..Tables::default() }))
     }
 
-    pub fn lane(&self, signal: Signal, opening: u64) -> Lane {
-        self.0.read(|tables| tables.lane(signal, opening))
+    pub fn may_wait(&self, signal: Signal, opening: u64) -> bool {
+        self.0.read(|tables| tables.may_wait(signal, opening))
     }
 
     pub fn hurry(&self) {
@@ -105,7 +101,7 @@ impl Showing {
     }
 
     pub async fn until_prompt(&self, signal: Signal, opening: u64) {
-        self.0.until(|tables| tables.lane(signal, opening) == Lane::Takeover).await;
+        self.0.until(|tables| !tables.may_wait(signal, opening)).await;
     }
 
     pub fn end(&self) {

@@ -2,7 +2,10 @@
 //!
 //! The lock is held only to copy or to swap a few pointers.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -30,12 +33,15 @@ pub(crate) struct LogTable {
     files: Files,
     /// Together they have every line.
     stored: Mutex<(RecentLines, FileList)>,
+    /// Since the last flush.
+    was_read: AtomicBool,
 }
 
 impl LogTable {
     pub fn new(active: Arc<ActiveStreams>, files: Files, list: FileList) -> Self {
         let stored = Mutex::new((RecentLines::after(&list), list));
-        Self { head: Mutex::default(), active, tenure: Tenure::default(), files, stored }
+        let (head, tenure, was_read) = Default::default();
+        Self { head, active, tenure, files, stored, was_read }
     }
 
     /// Names the lines of an applied record that may be twins, and count once.
@@ -132,17 +138,24 @@ impl Table for LogTable {
         if flushed {
             stored.0.flushed();
             drop(stored);
+            self.was_read.store(false, Relaxed);
             // Freeing takes long enough to hold up `apply`, so it comes after the lock.
             let _released = std::mem::take(&mut self.head.lock().frozen);
         }
     }
 
     async fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes> {
+        self.was_read.store(true, Relaxed);
         reply::encode(self.snapshot(), selection, query).await
     }
 
     fn view(&self) -> Option<View> {
+        self.was_read.store(true, Relaxed);
         Some(Arc::new(self.snapshot()))
+    }
+
+    fn read_hints(&self) -> Option<Bytes> {
+        self.was_read.load(Relaxed).then(Bytes::new)
     }
 
     fn memory_bytes(&self) -> usize {

@@ -18,6 +18,8 @@ use treering_map::{
     timers::{CALL_TIMEOUT, POLL_GAP},
 };
 
+use crate::spare_cores::SpareCores;
+
 /// An owner with no news answers after this, so that a lost call is noticed.
 pub(crate) const LONG_POLL: Duration = Duration::from_secs(1);
 /// The least time between two calls for a database's position, and how long one waits for the last.
@@ -26,6 +28,10 @@ const POSITION_GAPS: (Duration, Duration) = (Duration::ZERO, Duration::from_mill
 const SHED_EVERY: Duration = Duration::from_millis(500);
 /// A follower with less than this share of the memory for records is not worth shedding.
 const SMALL_SHARE: u64 = 256;
+
+const PREHEAT_EVERY: Duration = Duration::from_millis(500);
+/// Preheating stops this share of the memory for records before followers would be shed.
+const PREHEAT_MARGIN_SHARE: u64 = 4;
 
 /// An owner's reply to a long poll.
 #[derive(Serialize, Deserialize)]
@@ -96,6 +102,29 @@ impl Followers {
                 bytes >= cx.config.memory_bytes / SMALL_SHARE && !own.is_coming(&map)
             });
             worthwhile.max_by_key(|own| (own.0, own.1)).inspect(|own| own.2.shed());
+        }
+    }
+
+    /// Unpacks and indexes followed lines and spans while cores and memory are spare, so that queries
+    /// need not wait for that after a promotion: `journal/warm-standbys.md`.
+    pub async fn keep_preheating(self: Arc<Self>) {
+        let Shared { cx, budget, .. } = &*self.shared;
+        let (mut cores, margin) =
+            (SpareCores::new(cx), cx.config.memory_bytes / PREHEAT_MARGIN_SHARE);
+        loop {
+            let mut has_more = false;
+            if budget.has_room_to_follow(self.memory_bytes() + margin) {
+                let ids = Vec::from_iter(self.followed.lock().keys().copied());
+                for id in ids {
+                    cores.until_spare().await;
+                    if let Some(follower) = self.get(id) {
+                        has_more |= follower.preheat().await;
+                    }
+                }
+            }
+            if !has_more {
+                sleep(PREHEAT_EVERY).await;
+            }
         }
     }
 

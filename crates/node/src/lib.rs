@@ -14,6 +14,7 @@ mod policy;
 mod quota;
 mod reader;
 mod reads;
+mod spare_cores;
 mod status;
 mod writer;
 
@@ -140,6 +141,7 @@ impl Node {
         cx.spawn(Lane::Control, writer.clone().keep_following_map());
         cx.spawn(Lane::Ingest, writer.followers.clone().keep_listening());
         cx.spawn(Lane::Ingest, writer.followers.clone().keep_within_memory());
+        cx.spawn(Lane::Compaction, writer.followers.clone().keep_preheating());
         cx.spawn(Lane::Flush, gateway.keep_seeding());
         cx.spawn(Lane::Flush, keep_unpinning(writer.shared.clone()));
         cx.spawn(Lane::Control, writer.keep_relieving_memory());

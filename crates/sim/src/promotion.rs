@@ -387,3 +387,55 @@ fn a_standby_unpacks_no_lines_and_its_first_writes_do_not_wait_until_it_has() {
         assert_eq!(cluster.audit(COORDINATOR).await, 20_000);
     });
 }
+
+#[test]
+fn a_standby_unpacks_lines_that_have_readers_unless_its_cores_are_busy() {
+    // Applying all that is sent then takes 3.4 s.
+    SAMPLES_PER_RECORD.set(1000);
+    for (busy_cores, read_within) in [(0.0, seconds(0)..seconds(1)), (0.7, seconds(3)..seconds(9))]
+    {
+        simulate(async {
+            let cluster = trio(1).await;
+            let (world, clients) = (&cluster.world, &cluster.clients);
+            let standby = world.hosts()[STANDBY].clone();
+            clients.avoided.lock().extend([OWNER, STANDBY]);
+            cluster.node(COORDINATOR).scale(Scaling::Fixed(1)).await.unwrap();
+            standby.cpu.limit(1.0);
+            *standby.busy_cores.lock() = busy_cores * world.config.cores as f64;
+            cluster.audit(COORDINATOR).await;
+            for _ in 0..200 {
+                clients.send(Signal::Logs, clients.records(100, 64, world.now())).await;
+            }
+            world.hosts()[OWNER].kill();
+            let (began, all) =
+                (world.elapsed(), selection(Signal::Logs, KeySet::all(), TimeRange::ALL));
+            assert_eq!(clients.query(&standby, all).await.unwrap(), 20_000);
+            let wait = world.elapsed() - began;
+            assert!(read_within.contains(&wait), "{wait:?} with {busy_cores} of the cores busy");
+        });
+    }
+}
+
+#[test]
+fn a_standby_that_is_appointed_just_as_its_owner_pauses_takes_over_by_itself() {
+    for seed in 0..6 {
+        simulate(async {
+            let cluster = Cluster::with_standbys(seed, 11).await;
+            let world = &cluster.world;
+            sleep(seconds(20)).await;
+            let newcomer = world.boot(11);
+            let followed = |map: &Map| {
+                let id = newcomer.node()?.id();
+                let mut holdings = map.databases().map(|own| own.holding);
+                holdings.find(|own| own.standby().is_some_and(|lease| lease.member == id))?.owner()
+            };
+            world.until_map(|map| followed(map).is_some()).await;
+            let map = world.store.map().unwrap();
+            let owner = followed(&map).unwrap();
+            world.hosts()[world.machine_of(owner)].pause();
+            sleep(LONGEST_WRITE).await;
+            let owned = map.databases().filter(|own| own.holding.owner() == Some(owner)).count();
+            assert_eq!(newcomer.node().unwrap().counters().promotions, owned as u64, "seed {seed}");
+        });
+    }
+}

@@ -297,6 +297,7 @@ struct Head {
     frozen: Vec<Record>,
     /// Present in a follower, which may learn of several commits at once.
     is_frozen_as_owner: Option<bool>,
+    was_read: bool,
 }
 
 #[async_trait]
@@ -391,9 +392,14 @@ impl Table for ToyTable {
         if READ_SECONDS.get() > 0 {
             tokio::time::sleep(Duration::from_secs(READ_SECONDS.get())).await;
         }
-        let head = self.0.lock();
+        let mut head = self.0.lock();
+        head.was_read = true;
         let records = head.frozen.iter().chain(&head.open).filter(|record| record.is_in(selection));
         Ok(wire::encode(&records.collect::<Vec<_>>()))
+    }
+
+    fn read_hints(&self) -> Option<Bytes> {
+        self.0.lock().was_read.then(Bytes::new)
     }
 
     async fn audit(&self) -> Result<bool> {

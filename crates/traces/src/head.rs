@@ -15,15 +15,18 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use treering_core::{
     Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Query, Result, Selection, Table, View,
+    wire,
 };
 
-use self::chunk::Chunk;
+use self::chunk::{Chunk, ReadFields};
 use crate::{flush::flush, part::Part};
 
 /// The tail is packed at either size. If that lags, it is only joined, at a multiple of them.
 const CHUNK_SPANS: usize = 16 << 10;
 const TAIL_CHUNKS: usize = 32;
 const LAG: usize = 2;
+/// Followers build the columns that readers have asked of so many of the newest packed chunks.
+const HINTED_CHUNKS: usize = 4;
 
 #[derive(Clone, Default)]
 struct Chunks {
@@ -43,16 +46,15 @@ impl Chunks {
         spans >= times * CHUNK_SPANS || self.tail.len() >= times * TAIL_CHUNKS
     }
 
-    /// Chunks to pack as one. Packing costs more than the records' memory does, so it waits for a
-    /// reader, whose indexes would nearly double that.
-    fn unpacked(&self) -> Option<Vec<Arc<Chunk>>> {
+    /// Chunks to pack as one, if any of them `is_wanted`.
+    fn unpacked(&self, is_wanted: fn(&Chunk) -> bool) -> Option<Vec<Arc<Chunk>>> {
         let joined = self
             .full
             .iter()
             .filter(|chunk| !chunk.records.is_empty())
             .map(|chunk| vec![chunk.clone()]);
         let tail = self.is_tail_full(1).then(|| self.tail.clone());
-        tail.into_iter().chain(joined).find(|chunks| chunks.iter().any(|chunk| chunk.is_indexed()))
+        tail.into_iter().chain(joined).find(|chunks| chunks.iter().any(|chunk| is_wanted(chunk)))
     }
 
     /// Does nothing if `old` has been joined or frozen meanwhile.
@@ -80,7 +82,11 @@ impl Chunks {
 }
 
 #[derive(Default)]
-pub(crate) struct Head(Mutex<Chunks>);
+pub(crate) struct Head {
+    chunks: Mutex<Chunks>,
+    /// Encoded [`ReadFields`], as of the last packing. To list them may wait for a reader.
+    hints: Mutex<Option<Bytes>>,
+}
 
 #[async_trait]
 impl Table for Head {
@@ -96,7 +102,7 @@ impl Table for Head {
     fn apply(&self, record: Bytes) -> Result<()> {
         let part = Part::open(&record)?;
         let (spans, time) = (part.len(), part.time());
-        let mut chunks = self.0.lock();
+        let mut chunks = self.chunks.lock();
         if !chunks.tail.last_mut().and_then(Arc::get_mut).is_some_and(Chunk::is_unread) {
             chunks.tail.push(Arc::default());
         }
@@ -111,21 +117,38 @@ impl Table for Head {
 
     async fn tidy(&self) -> Result<()> {
         loop {
-            let Some(old) = self.0.lock().unpacked() else { return Ok(()) };
-            let new = Arc::new(Chunk::pack(&old).await?);
-            self.0.lock().replace(&old, &new);
+            // Packing costs more than the records' memory does, so it waits for a reader, whose
+            // indexes would nearly double that.
+            let Some(old) = self.chunks.lock().unpacked(Chunk::is_indexed) else { return Ok(()) };
+            let new = Arc::new(Chunk::pack(&old, &Chunk::read_fields(&old)).await?);
+            self.chunks.lock().replace(&old, &new);
+            let full = self.chunks.lock().full.clone();
+            let fields = Chunk::read_fields(full.iter().rev().take(HINTED_CHUNKS));
+            *self.hints.lock() = Some(wire::encode(&fields));
         }
     }
 
+    fn read_hints(&self) -> Option<Bytes> {
+        self.hints.lock().clone()
+    }
+
+    async fn preheat(&self, hints: &Bytes) -> Result<bool> {
+        *self.hints.lock() = Some(hints.clone());
+        let Some(old) = self.chunks.lock().unpacked(|_| true) else { return Ok(false) };
+        let new = Arc::new(Chunk::pack(&old, &wire::decode::<ReadFields>(hints)?).await?);
+        self.chunks.lock().replace(&old, &new);
+        Ok(true)
+    }
+
     fn freeze(&self) {
-        let mut chunks = self.0.lock();
+        let mut chunks = self.chunks.lock();
         let (_replaced, full) = (chunks.join_tail(), std::mem::take(&mut chunks.full));
         chunks.frozen = chunks.frozen.iter().chain(&*full).cloned().collect();
         drop(chunks);
     }
 
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
-        let frozen = self.0.lock().frozen.clone();
+        let frozen = self.chunks.lock().frozen.clone();
         let mut tenants = BTreeMap::new();
         for chunk in &*frozen {
             chunk.read_into(&mut tenants).await?;
@@ -136,21 +159,22 @@ impl Table for Head {
     fn committed(&self, _: FileList, flushed: bool) {
         if flushed {
             // Freed after the lock is released.
-            let _frozen = std::mem::take(&mut self.0.lock().frozen);
+            let frozen = std::mem::take(&mut self.chunks.lock().frozen);
+            self.hints.lock().take_if(|_| !frozen.iter().any(|chunk| chunk.is_indexed()));
         }
     }
 
     fn view(&self) -> Option<View> {
-        let chunks = self.0.lock().clone();
+        let chunks = self.chunks.lock().clone();
         Some(Arc::new(chunks))
     }
 
     async fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes> {
-        let chunks = self.0.lock().clone();
+        let chunks = self.chunks.lock().clone();
         answer::for_another_node(&chunks, selection, query).await
     }
 
     fn memory_bytes(&self) -> usize {
-        self.0.lock().iter().map(Chunk::memory_bytes).sum()
+        self.chunks.lock().iter().map(Chunk::memory_bytes).sum()
     }
 }

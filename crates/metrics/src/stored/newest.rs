@@ -21,6 +21,8 @@ const MOST_RECENT_WEIGHT: u64 = 24 << 20;
 const MOST_RECENT_FILES: usize = 16;
 /// How far senders that keep up are taken to differ in time.
 const SENDERS_SPREAD_MS: i64 = 10_000;
+/// A task keeps its parent's priority as it then was, and a follower's rises when it is promoted.
+const RUNS_PER_TASK: usize = 16 << 10;
 
 type Last = (Id, i64, Option<f64>);
 
@@ -81,12 +83,23 @@ async fn last_times<V: Value>(
 ) -> Result<Vec<Last>> {
     let read = |segment: &Segment| {
         let (mut merge, mut found) = (Merge::<V>::of(vec![segment.clone()], 1, window), Vec::new());
-        budget::spawn(async move {
-            while let Some(Run { id, times, values }) = merge.next().await? {
-                found.push((id, times[times.len() - 1], values.last().and_then(float)));
+        async move {
+            loop {
+                let goal = found.len() + RUNS_PER_TASK;
+                let step = budget::spawn(async move {
+                    while found.len() < goal
+                        && let Some(Run { id, times, values }) = merge.next().await?
+                    {
+                        found.push((id, times[times.len() - 1], values.last().and_then(float)));
+                    }
+                    Result::<_>::Ok((merge, found))
+                });
+                (merge, found) = step.await?;
+                if found.len() < goal {
+                    return Result::<_>::Ok(found);
+                }
             }
-            Result::<_>::Ok(found)
-        })
+        }
     };
     Ok(try_join_all(segments.iter().map(read).collect::<Vec<_>>()).await?.concat())
 }

@@ -73,8 +73,10 @@ impl Writer {
     }
 
     pub(super) async fn keep_watching(self: Arc<Self>, owner: MemberId) {
-        // The first call may wait for a connection, or for the owner to see the map.
-        self.hear_from(owner).await;
+        // The first call may wait for the owner to see the map. One that has fed this node has seen it.
+        if !self.followed(owner).iter().any(|tenure| tenure.is_warm()) {
+            self.hear_from(owner).await;
+        }
         loop {
             let (began, mut heard) = (self.cx.now(), pin!(self.hear_from(owner)));
             tokio::select! {

@@ -86,6 +86,15 @@ pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys:
     let may_change =
         |own: &Placement| own.holding.owner().is_some_and(|id| !roster.is_flushing(id));
     let owned = Vec::from_iter(map.awake().filter(may_change));
+    // A log's databases change their standby together, or a failover would have to wait for two.
+    let lacks_next_standby = |own: &&Placement| {
+        let wanted = own.holding.owner().and_then(|owner| standbys.of(owner));
+        moves.destination(own) == own.holding.owner()
+            && may_follow(map, roster, own)
+            && wanted.is_some_and(|wanted| !is_warm(map, roster, own.id, wanted))
+    };
+    let unready = owned.iter().filter(lacks_next_standby).map(|own| own.holding.owner());
+    let unready = BTreeSet::from_iter(unready);
     // The newest epochs take the writes, so they come first.
     for database @ Placement { id, holding, .. } in owned.into_iter().rev() {
         let taker = moves.0.get(&id).filter(|own| own.started_at.is_some()).map(|own| own.to);
@@ -113,7 +122,11 @@ pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys:
             }
             *count += 1;
         }
-        if !is_ready && present.is_some_and(|own| is_warm(map, roster, id, own)) {
+        let waits_for_rest = taker.is_none()
+            && unready.contains(&holding.owner())
+            && present.is_some_and(|own| own != wanted && roster.stays(map, own));
+        if (!is_ready || waits_for_rest) && present.is_some_and(|own| is_warm(map, roster, id, own))
+        {
             map.replicas.entry(id).or_default().insert(wanted);
         } else if taker.is_some() {
             map.hand_over(id, wanted);

@@ -141,6 +141,20 @@ fn a_new_holder_has_loaded_a_database_before_its_standby_is_dismissed() {
 }
 
 #[test]
+fn a_logs_databases_change_their_standby_together() {
+    let mut bench = Bench::with_members(11);
+    bench.run(seconds(20));
+    let before = bench.pairs();
+    bench.adjust = Box::new(|_, beat| beat.warm_replicas.truncate(3));
+    bench.join(11..12);
+    bench.run(seconds(20));
+    assert_eq!((bench.pairs(), bench.map().replicas.is_empty()), (before, false));
+    bench.adjust = Box::new(|_, _| {});
+    bench.run(seconds(5));
+    bench.assert_half_own();
+}
+
+#[test]
 fn more_writers_own_for_as_long_as_writes_strain_the_owners() {
     let mut bench = Bench::with_members(12);
     for (share_each, owners) in [(0.05, 6), (0.1, 10), (0.05, 6)] {

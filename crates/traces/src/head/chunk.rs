@@ -2,7 +2,7 @@
 //! for the others, so a database that nobody reads pays for none.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc, OnceLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -10,14 +10,16 @@ use std::{
 };
 
 use bytes::Bytes;
-use itertools::Itertools;
 use parking_lot::Mutex;
 use treering_core::{Key, Result, TimeRange, budget};
 
 use super::parsed::Parsed;
-use crate::{part::Part, rows::Rows, source::Source};
+use crate::{Field, part::Part, rows::Rows, source::Source};
 
 const RECORD_BYTES: usize = 64;
+
+/// By tenant, the fields whose columns readers have asked for.
+pub(super) type ReadFields = BTreeMap<String, BTreeSet<Field>>;
 
 pub(super) struct Chunk {
     /// Empty once it is packed.
@@ -76,14 +78,27 @@ impl Chunk {
         all
     }
 
-    /// The spans of chunks that are not packed, compressed. Readers will want the same columns.
-    pub async fn pack(chunks: &[Arc<Self>]) -> Result<Self> {
+    pub fn read_fields<'a>(chunks: impl IntoIterator<Item = &'a Arc<Self>>) -> ReadFields {
+        let mut all = ReadFields::new();
+        for chunk in chunks {
+            let parsed = chunk.parsed.lock().clone();
+            for (tenant, parsed) in chunk.packed.iter().chain(&parsed) {
+                let fields = parsed.read_fields();
+                if !fields.is_empty() {
+                    all.entry(tenant.clone()).or_default().extend(fields);
+                }
+            }
+        }
+        all
+    }
+
+    /// The spans of chunks that are not packed, compressed, with the columns that readers will want.
+    pub async fn pack(chunks: &[Arc<Self>], fields: &ReadFields) -> Result<Self> {
         let (joined, mut tenants) = (Self::join(chunks), BTreeMap::new());
         joined.read_into(&mut tenants).await?;
         let mut all = Self { spans: joined.spans, time: joined.time, ..Self::default() };
         for (tenant, rows) in tenants {
-            let read = chunks.iter().filter_map(|chunk| chunk.parsed.lock().get(tenant).cloned());
-            let fields: Vec<_> = read.flat_map(|parsed| parsed.read_fields()).unique().collect();
+            let fields = Vec::from_iter(fields.get(tenant).into_iter().flatten().cloned());
             let packed = Parsed::packed(rows, &fields, all.index_bytes.clone()).await?;
             all.packed.insert(tenant.into(), Arc::new(packed));
         }

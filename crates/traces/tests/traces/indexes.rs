@@ -97,6 +97,29 @@ async fn a_search_by_service_value_status_or_duration_reads_little_and_a_trace_s
 }
 
 #[tokio::test]
+async fn a_preheated_head_has_the_columns_that_its_owners_readers_use() {
+    let (owner, follower) = (store().await, store().await);
+    let errors = || Filter::Field(Place::StatusCode.into(), Test::Number { min: 2.0, max: 2.0 });
+    for first in (0..51_000).step_by(300) {
+        let spans = Vec::from_iter((first..first + 300).map(numbered));
+        write(&owner, &spans).await;
+        write(&follower, &spans).await;
+    }
+    let [owned, followed] = [&owner, &follower].map(|local| local.tables().remove(0));
+    let unpacked_bytes = followed.memory_bytes();
+    owned.tidy().await.unwrap();
+    assert_eq!(owned.read_hints(), None);
+
+    search(&owner, errors()).await;
+    owned.tidy().await.unwrap();
+    while followed.preheat(&owned.read_hints().unwrap()).await.unwrap() {}
+    let preheated_bytes = followed.memory_bytes();
+    assert!(preheated_bytes < unpacked_bytes);
+    assert_eq!(search(&follower, errors()).await.0, 2);
+    assert!(followed.memory_bytes() < preheated_bytes + 1000, "the search has built a column");
+}
+
+#[tokio::test]
 async fn a_head_that_is_read_between_writes_shows_each_span_once() {
     let local = store().await;
     for first in (0..45_000).step_by(300) {
