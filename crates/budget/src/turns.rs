@@ -72,6 +72,13 @@ impl Turns {
         Self(Arc::new(Mutex::new(State { cores, ..State::default() })))
     }
 
+    /// Whether more work would have to wait.
+    pub fn are_taken(&self) -> bool {
+        let state = self.0.lock();
+        state.running >= state.cores
+    }
+
+    /// A task that waits for several turns at once may get them all, and can use only one core.
     pub async fn take(&self, work: Work) -> Turn {
         let granted = {
             let mut state = self.0.lock();

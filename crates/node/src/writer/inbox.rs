@@ -80,7 +80,7 @@ impl Writer {
         self.write_parts(parts, pieces).await
     }
 
-    /// Writes the parts in one task, which runs to its end even if this future is dropped.
+    /// The parts are written to the end, even if this future is dropped.
     pub async fn write_parts(
         self: &Arc<Self>,
         parts: Vec<(PartHead, Bytes)>,
@@ -110,7 +110,21 @@ impl Writer {
                 taken_at,
             })
         };
-        let writes: FuturesUnordered<_> = parts.into_iter().map(write).collect();
+        let writes = parts.into_iter().map(write);
+        // One task is cheaper. But its parts would wait side by side, get all turns, and run on one core.
+        match self.intake.turns.are_taken() {
+            true => writes.for_each(|write| self.spawn_writes([write], &pending)),
+            false => self.spawn_writes(writes, &pending),
+        }
+        self.gather(pending).await
+    }
+
+    fn spawn_writes(
+        self: &Arc<Self>,
+        writes: impl IntoIterator<Item = impl Future<Output = ()> + Send + 'static>,
+        pending: &Pending,
+    ) {
+        let writes = FuturesUnordered::from_iter(writes);
         let (writer, progress) = (self.clone(), pending.clone());
         self.cx.spawn(Lane::Ingest, async move {
             let mut all = writes.count();
@@ -125,7 +139,6 @@ impl Writer {
                 all.await;
             }
         });
-        self.gather(pending).await
     }
 
     /// Gives some of a part's pieces their outcomes, by their numbers in the message.
