@@ -12,8 +12,9 @@ use tokio_util::sync::CancellationToken;
 const BURST: Duration = Duration::from_millis(50);
 /// Less is no progress, so that a few bytes now and then keep no attempt alive.
 const STEP_BYTES: u64 = 16 << 10;
-/// By direction, about how much can pass with no sign. An upload is seen only as it enters buffers.
-const UNSEEN_BYTES: [u64; 2] = [512 << 10, 2 * STEP_BYTES];
+/// By direction, about how much can pass with no sign. An upload is seen only as it enters buffers:
+/// the HTTP client's, and the socket's, which Linux lets grow to 4 MiB.
+const UNSEEN_BYTES: [u64; 2] = [(512 << 10) + (4 << 20), 2 * STEP_BYTES];
 const MAX_UNSEEN_FOR: Duration = Duration::from_secs(60);
 /// A transfer this many times slower than another has a bad connection, and not a full link.
 const STRAGGLER_RATIO: f64 = 8.0;

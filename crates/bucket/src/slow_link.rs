@@ -33,6 +33,8 @@ struct Link {
     bytes_per_second: u64,
     /// How much of an upload is taken before it has left.
     buffer: u64,
+    /// The buffer grows by this much with each piece that leaves.
+    buffer_growth: u64,
     turn: Mutex<()>,
     carried: AtomicU64,
 }
@@ -50,7 +52,7 @@ impl Link {
         let bucket = Bucket::data(Arc::new(InMemory::new()));
         let bucket = bucket.giving_up_after(Duration::from_secs(timeout_seconds));
         let (turn, carried) = Default::default();
-        Self { bucket, bytes_per_second, buffer: 400_000, turn, carried }
+        Self { bucket, bytes_per_second, buffer: 400_000, buffer_growth: 0, turn, carried }
     }
 
     async fn carry(&self, direction: Direction, bytes: u64, fault: Option<Fault>) -> Result<()> {
@@ -71,7 +73,7 @@ impl Link {
             let _turn = self.turn.lock().await;
             sleep(Duration::from_micros(PIECE * MB / self.bytes_per_second)).await;
             self.carried.fetch_add(PIECE, Relaxed);
-            let piece = PIECE.min(bytes - noted);
+            let piece = (PIECE + self.buffer_growth).min(bytes - noted);
             noted += piece;
             progress.note_bytes(piece);
         }
@@ -132,6 +134,13 @@ async fn so_do_slots_that_fit_in_their_buffers() {
     join_all((0..8).map(keep_sending)).await;
     let (needed, carried) = (8 * PIECE * (14 + 17 * 16), link.carried.load(Relaxed));
     assert!(carried <= needed * 11 / 10, "{carried} for {needed}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_is_not_copied_while_a_send_buffer_that_has_grown_drains() {
+    let link = Link { buffer_growth: PIECE / 2, ..Link::new(MB, u64::MAX) };
+    link.time(Transfer::Write(4 * MB), &[]).await;
+    assert_eq!(link.carried.load(Relaxed), 4 * MB);
 }
 
 #[tokio::test(start_paused = true)]
