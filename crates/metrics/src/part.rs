@@ -178,6 +178,7 @@ pub struct PartSeries {
 
 pub struct Labelled<'a> {
     pub hash: ShortHash,
+    pub whole_hash: u128,
     pub variant: Variant,
     pub family: u32,
     pub group: u32,
@@ -262,7 +263,14 @@ impl<'a> ParsedPart<'a> {
             let (hash, family) = (ShortHash::of(found.hash, variant), family_of(found.key.0));
             (series.prefix, series.labelled) = (hash.prefix, Some(self.labelled.len() as u32));
             let group = groups.get_or_insert_with(Groups::default).of(packed);
-            self.labelled.push(Labelled { hash, variant, family, group, packed });
+            self.labelled.push(Labelled {
+                hash,
+                whole_hash: found.hash,
+                variant,
+                family,
+                group,
+                packed,
+            });
         }
         Ok(())
     }

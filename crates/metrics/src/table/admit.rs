@@ -8,6 +8,7 @@ use super::{
     findings::{Findings, Verdict},
     generation::Generations,
     limit::{Bound, Claim, Claims, Life, Room},
+    postings::NewRow,
     record::{Name, RecordWriter},
     series::Hot,
     survey::Survey,
@@ -33,6 +34,18 @@ pub struct Admission {
     /// The new series that were refused, by their numbers in the part.
     refused: HashMap<u32, Option<Room>>,
     stored: String,
+    /// The series whose labels it stores, each with its first time and its position among the part's labelled.
+    labelled: Vec<(Id, i64, usize)>,
+}
+
+impl Admission {
+    fn store_labels(&mut self, (id, first_ms): (Id, i64), part: &ParsedPart<'_>, at: usize) {
+        self.stored.clear();
+        pack_stored(&mut self.stored, part.tenant, part.labelled[at].packed);
+        part.labelled[at].variant.mark(&mut self.stored);
+        self.record.series(id, first_ms, &self.stored);
+        self.labelled.push((id, first_ms, at));
+    }
 }
 
 /// A row that is no later than its series' newest, and in no file.
@@ -121,8 +134,9 @@ impl State {
         (survey, findings): (Survey, &Findings),
         generations: &Generations,
     ) -> Admission {
+        let label_lengths = part.labelled.iter().map(|own| part.tenant.len() + own.packed.len());
         let mut out = Admission {
-            record: RecordWriter::new(part.rows.len()),
+            record: RecordWriter::new(part.rows.len(), label_lengths),
             staged: Vec::with_capacity(part.rows.len()),
             refusals: Refusals::default(),
             met_unflushed: !survey.repeats.is_empty(),
@@ -130,6 +144,7 @@ impl State {
             claims: Claims::default(),
             refused: HashMap::default(),
             stored: String::new(),
+            labelled: Vec::with_capacity(part.labelled.len()),
         };
         self.active.cover(part.time);
         if !part.labelled.is_empty() {
@@ -208,6 +223,11 @@ impl State {
         if !part.seeds.is_empty() {
             self.plant(part, start_ms, &mut out);
         }
+        let rows = out.labelled.drain(..).map(|(id, first_ms, at)| {
+            let Labelled { variant, whole_hash: hash, packed, .. } = part.labelled[at];
+            NewRow { id, first_ms, variant, hash, packed }
+        });
+        self.active.postings.add(part.tenant, &Vec::from_iter(rows));
         self.tenants.tell(part.tenant);
         out
     }
@@ -329,7 +349,7 @@ impl State {
                 (&part.labelled[at], seed.newest.first_ms().min(start_ms.saturating_sub(1)));
             let flags = Hot::AWAITED | if seed.is_expected { Hot::EXPECTED } else { 0 };
             if self.series.find(new.hash).is_none()
-                && let Some(slot) = self.add(part, new, (first_ms, flags), out)
+                && let Some(slot) = self.add(part, at, (first_ms, flags), out)
             {
                 self.series.hot_mut(slot).set_newest_ms(first_ms);
             }
@@ -339,7 +359,9 @@ impl State {
     /// Adds a row's series, or refuses the row.
     fn register(&mut self, part: &ParsedPart<'_>, row: u32, out: &mut Admission) -> Option<u32> {
         let Row { series, time_ms, .. } = part.rows[row as usize];
-        let new = part.labels_of(series as usize).expect("the survey found no series incomplete");
+        let at = part.series[series as usize].labelled;
+        let at = at.expect("the survey found no series incomplete") as usize;
+        let new = &part.labelled[at];
         // The part may name it twice.
         let slot = match (out.refused.get(&series), self.series.find(new.hash)) {
             (Some(&room), _) => Err(room),
@@ -347,7 +369,7 @@ impl State {
             (None, None) => self
                 .claim_place(part.tenant, new, time_ms, out)
                 .map_err(Some)
-                .and_then(|()| self.add(part, new, (time_ms, Hot::SAMPLED), out).ok_or(None)),
+                .and_then(|()| self.add(part, at, (time_ms, Hot::SAMPLED), out).ok_or(None)),
         };
         if let Err(room) = slot {
             out.refused.insert(series, room);
@@ -377,42 +399,29 @@ impl State {
     fn add(
         &mut self,
         part: &ParsedPart<'_>,
-        new: &Labelled<'_>,
+        at: usize,
         (first_ms, flags): (i64, u16),
         out: &mut Admission,
     ) -> Option<u32> {
-        let (tenant, next) = (part.tenant, self.next_ordinal.checked_add(1)?);
+        let (tenant, new, next) =
+            (part.tenant, &part.labelled[at], self.next_ordinal.checked_add(1)?);
         let ordinal = std::mem::replace(&mut self.next_ordinal, next);
         let id = Id { family: new.family, group: new.group, ordinal };
         let slot = self.series.push(new.hash, id, first_ms, self.tenants.number(tenant));
-        self.store_labels((id, first_ms), tenant, new, out);
+        out.store_labels((id, first_ms), part, at);
         self.series.hot_mut(slot).set(Hot::TOUCHED | flags, true);
         self.series.count_in(&mut self.tenants, slot, 1);
         Some(slot)
     }
 
-    fn store_labels(
-        &mut self,
-        (id, first_ms): (Id, i64),
-        tenant: &str,
-        new: &Labelled<'_>,
-        out: &mut Admission,
-    ) {
-        out.stored.clear();
-        pack_stored(&mut out.stored, tenant, new.packed);
-        new.variant.mark(&mut out.stored);
-        out.record.series(id, first_ms, &out.stored);
-        self.active.postings.add(id, first_ms, &out.stored);
-    }
-
     /// Stores again the labels that were lost.
     fn relabel(&mut self, part: &ParsedPart<'_>, out: &mut Admission) {
         for series in 0..part.series.len() {
-            if let Some((slot, labels)) = out.slots[series].zip(part.labels_of(series))
+            if let Some((slot, at)) = out.slots[series].zip(part.series[series].labelled)
                 && self.series.hot(slot).has(Hot::NEEDS_LABELS)
             {
                 let known = (self.series.id(slot), self.series.cold(slot).first.first_ms());
-                self.store_labels(known, part.tenant, labels, out);
+                out.store_labels(known, part, at as usize);
                 self.series.hot_mut(slot).set(Hot::NEEDS_LABELS, false);
             }
         }

@@ -23,12 +23,15 @@ use super::{
 };
 use crate::{
     id::Id,
-    identity::{Variant, pack_stored, series_hash, series_id, unpack_stored},
+    identity::{Variant, pack_stored, series_id, unpack_stored},
     life::Tick,
 };
 
-/// A label of the series before is found again if fewer than this many before it have changed or gone.
-const LOOK_AHEAD: usize = 6;
+/// The labels of so many series are looked up together.
+const SERIES_AT_ONCE: usize = 16;
+const USUAL_LABELS: usize = 16;
+/// The index has a pair's number above four bits of its hash, so that a search seldom reads another pair.
+const TAGS: u32 = 16;
 const NONE: u32 = u32::MAX;
 const SEGMENT_BITS: u32 = 12;
 /// Rows are asked of memory this many ahead of their use.
@@ -47,6 +50,7 @@ struct Pair {
     count: AtomicU32,
     /// The pair before it with the same name.
     previous: u32,
+    hash: u32,
 }
 
 impl Pair {
@@ -86,7 +90,7 @@ impl<'a> Row<'a> {
         Variant(self.word(5))
     }
 
-    /// Its [`series_hash`].
+    /// Its [`crate::identity::series_hash`].
     #[inline]
     pub fn hash(self) -> u128 {
         (6..10).fold(0, |hash, at| hash << 32 | u128::from(self.word(at)))
@@ -131,14 +135,19 @@ pub struct Postings {
     remembered: Mutex<VecDeque<Remembered>>,
 }
 
-fn probe(packed: &str) -> Probe {
-    let hash = xxh3_64(packed.as_bytes());
-    Probe { start: hash as u32, step: (hash >> 32) as u32 }
+#[inline]
+fn hash_of(packed: &str) -> u32 {
+    xxh3_64(packed.as_bytes()) as u32
+}
+
+#[inline]
+fn probe(hash: u32) -> Probe {
+    Probe { start: hash / TAGS, step: 1 }
 }
 
 /// A packed label without its value, which no whole label is spelt like.
 fn bare_name(name: &str) -> String {
-    let mut packed = String::new();
+    let mut packed = String::with_capacity(name.len() + 4);
     Labels::pack(&mut packed, name, "");
     packed.pop();
     packed
@@ -203,7 +212,14 @@ impl Postings {
 
     #[inline]
     fn find(&self, entries: &Entries, packed: &str) -> Option<u32> {
-        entries.candidates(probe(packed)).find(|&number| *self.pair(number).packed == *packed)
+        Self::candidates(entries, hash_of(packed)).find(|&own| *self.pair(own).packed == *packed)
+    }
+
+    /// The pairs that may have this hash.
+    #[inline]
+    fn candidates(entries: &Entries, hash: u32) -> impl Iterator<Item = u32> {
+        let tagged = entries.candidates(probe(hash)).filter(move |own| own % TAGS == hash % TAGS);
+        tagged.map(|own| own / TAGS)
     }
 
     /// Whether any series has a label of this name.
@@ -390,50 +406,87 @@ fn chain(last: u32, previous: impl Fn(u32) -> u32) -> impl Iterator<Item = u32> 
     std::iter::successors(some(last), move |&number| some(previous(number)))
 }
 
+pub struct NewRow<'a> {
+    pub id: Id,
+    pub first_ms: i64,
+    pub variant: Variant,
+    pub hash: u128,
+    pub packed: &'a str,
+}
+
+/// A label on its way to its pair.
+struct Sought<'a> {
+    packed: &'a str,
+    hash: u32,
+    guess: Option<u32>,
+}
+
+#[inline]
+fn split<'a>(mut rest: &'a str, out: &mut Vec<Sought<'a>>) {
+    let mut labels = LabelsRef::from_packed(rest);
+    while labels.next().is_some() {
+        let packed;
+        (packed, rest) = rest.split_at(rest.len() - labels.packed().len());
+        out.push(Sought { packed, hash: hash_of(packed), guess: None });
+    }
+}
+
 #[derive(Default)]
 pub struct PostingsWriter {
     pub postings: Arc<Postings>,
     index: IndexWriter,
-    /// The pairs of the last series, most of which the next one has too.
-    recent: Vec<u32>,
-    /// Those of the series before, while one is added.
-    before: Vec<u32>,
     next_place: u32,
     free_words: usize,
 }
 
 impl PostingsWriter {
-    /// Adds a series in stored form.
-    pub fn add(&mut self, id: Id, first_ms: i64, stored: &str) {
-        let (variant, (tenant, mut rest)) = (Variant::of_stored(stored), unpack_stored(stored));
-        let hash = series_hash(tenant, rest);
-        if self.recent.first().is_none_or(|&pair| self.postings.pair(pair).label().1 != tenant) {
-            let mut packed = String::new();
-            pack_stored(&mut packed, tenant, "");
-            self.recent = vec![self.intern("", &packed)];
+    pub fn add(&mut self, tenant: &str, rows: &[NewRow<'_>]) {
+        if rows.is_empty() {
+            return;
         }
-        std::mem::swap(&mut self.recent, &mut self.before);
-        self.recent.clear();
-        self.recent.push(self.before[0]);
-        let mut next = 1;
-        loop {
-            let mut labels = LabelsRef::from_packed(rest);
-            let Some((name, _)) = labels.next() else { break };
-            let packed;
-            (packed, rest) = rest.split_at(rest.len() - labels.packed().len());
-            let mut likely = self.before[next..].iter().take(LOOK_AHEAD);
-            let pair = match likely.position(|&pair| *self.postings.pair(pair).packed == *packed) {
-                Some(skipped) => {
-                    next += skipped + 1;
-                    self.before[next - 1]
+        let (mut of_tenant, mut labels, mut ends) = (String::new(), Vec::new(), Vec::new());
+        pack_stored(&mut of_tenant, tenant, "");
+        let mut pairs = vec![self.intern(&of_tenant)];
+        for few in rows.chunks(SERIES_AT_ONCE) {
+            labels.clear();
+            labels.reserve(few.len() * USUAL_LABELS);
+            ends.extend(few.iter().map(|row| {
+                split(row.packed, &mut labels);
+                labels.len()
+            }));
+            self.guess(&mut labels);
+            let mut start = 0;
+            for (row, end) in few.iter().zip(ends.drain(..)) {
+                pairs.truncate(1);
+                for &Sought { packed, guess, .. } in &labels[start..end] {
+                    let known = guess.filter(|&own| *self.postings.pair(own).packed == *packed);
+                    pairs.push(known.unwrap_or_else(|| self.intern(packed)));
                 }
-                None => self.intern(name, packed),
-            };
-            self.recent.push(pair);
+                self.add_row(row, &pairs);
+                start = end;
+            }
         }
-        let count = self.recent.len();
+    }
+
+    /// A look-up misses the cache in the index, the pair and its text. Each pass overlaps all labels'
+    /// misses of one kind.
+    fn guess(&self, labels: &mut [Sought<'_>]) {
+        let (postings, entries) = (&*self.postings, &*self.index.entries);
+        labels.iter().for_each(|label| entries.warm(probe(label.hash)));
+        for label in &mut *labels {
+            label.guess = Postings::candidates(entries, label.hash).next();
+            label.guess.into_iter().for_each(|own| prefetch(postings.pair(own)));
+        }
+        for label in labels {
+            let text = label.guess.and_then(|own| postings.pair(own).packed.as_bytes().first());
+            text.into_iter().for_each(prefetch);
+        }
+    }
+
+    fn add_row(&mut self, &NewRow { id, first_ms, variant, hash, .. }: &NewRow<'_>, pairs: &[u32]) {
+        let count = pairs.len();
         let place = self.new_row(Row::HEAD_WORDS + 2 * count);
-        let (postings, pairs) = (&*self.postings, &self.recent[..count]);
+        let postings = &*self.postings;
         let head =
             [id.family, id.group, id.ordinal, Tick::of(first_ms).0 as u32, count as u32, variant.0];
         let (head_words, label_words) = postings.row(place).0.split_at(Row::HEAD_WORDS);
@@ -461,11 +514,11 @@ impl PostingsWriter {
         place
     }
 
-    fn intern(&mut self, name: &str, packed: &str) -> u32 {
+    fn intern(&mut self, packed: &str) -> u32 {
         if let Some(known) = self.postings.find(&self.index.entries, packed) {
             return known;
         }
-        let bare = bare_name(name);
+        let bare = bare_name(LabelsRef::from_packed(packed).next().unwrap_or_default().0);
         let known = self.postings.find(&self.index.entries, &bare);
         let name = known.unwrap_or_else(|| self.push(&bare, NONE));
         let pair = self.push(packed, self.postings.pair(name).last.load(Ordering::Relaxed));
@@ -474,10 +527,13 @@ impl PostingsWriter {
     }
 
     fn push(&mut self, packed: &str, previous: u32) -> u32 {
-        let postings = &*self.postings;
-        let pair = Pair { packed: packed.into(), last: NONE.into(), count: 0.into(), previous };
+        let (postings, hash) = (&*self.postings, hash_of(packed));
+        let pair =
+            Pair { packed: packed.into(), last: NONE.into(), count: 0.into(), previous, hash };
         let number = postings.pairs.push(pair) as u32;
-        self.index.insert(&postings.index, number, |own| probe(&postings.pair(own).packed));
+        let entry =
+            number.checked_mul(TAGS).expect("a table refuses writes long before") + hash % TAGS;
+        self.index.insert(&postings.index, entry, |own| probe(postings.pair(own / TAGS).hash));
         let bytes = size_of::<Pair>() + packed.len() + OVERHEAD_BYTES;
         postings.bytes.fetch_add(bytes, Ordering::Relaxed);
         number

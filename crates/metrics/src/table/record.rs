@@ -14,7 +14,7 @@ use crate::{
         damaged,
     },
     id::Id,
-    identity::{ShortHash, Variant, stored_hash},
+    identity::stored_hash,
     row::{Code, Decoded, Sample, checked_time, put_histogram},
 };
 
@@ -22,6 +22,7 @@ const VERSION: u8 = 3;
 /// In place of a step in the ordinal.
 const WHOLE_ID: u64 = 0;
 const TYPICAL_ROW_BYTES: usize = 6;
+const SERIES_HEAD_BYTES: usize = 32;
 
 /// How a record names a series.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -55,8 +56,9 @@ pub struct RecordWriter {
 }
 
 impl RecordWriter {
-    pub fn new(rows: usize) -> Self {
-        Self { rows: Vec::with_capacity(rows * TYPICAL_ROW_BYTES + 32), ..Self::default() }
+    pub fn new(rows: usize, label_lengths: impl Iterator<Item = usize>) -> Self {
+        let series = Vec::with_capacity(label_lengths.map(|own| own + SERIES_HEAD_BYTES).sum());
+        Self { series, rows: Vec::with_capacity(rows * TYPICAL_ROW_BYTES + 32), ..Self::default() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -122,15 +124,14 @@ pub struct LoggedSeries {
     /// The time of its first sample.
     pub first_ms: i64,
     pub stored: String,
-    pub hash: ShortHash,
+    pub hash: u128,
 }
 
 impl LoggedSeries {
     /// Takes what follows its id.
     pub fn take(id: Id, cursor: &mut Cursor<'_>) -> Result<Self> {
         let (first_ms, stored) = (cursor.signed()?, cursor.text()?);
-        let hash = ShortHash::of(stored_hash(stored), Variant::of_stored(stored));
-        Ok(Self { id, first_ms, stored: stored.into(), hash })
+        Ok(Self { id, first_ms, stored: stored.into(), hash: stored_hash(stored) })
     }
 }
 

@@ -14,6 +14,7 @@ use super::{
     limit::{SeriesLimit, Tenants},
     loss::{self, Losses},
     past::Pasts,
+    postings::NewRow,
     prefetch::prefetch,
     record::{LoggedSeries, Name, Record},
     series::{Hot, SeriesSet},
@@ -21,7 +22,7 @@ use super::{
 use crate::{
     codec::damaged,
     id::Id,
-    identity::{ShortHash, unpack_stored},
+    identity::{ShortHash, Variant, unpack_stored},
     life::holds_ended,
     samples::Millis,
     stored,
@@ -240,10 +241,15 @@ impl State {
         names.insert(&mut self.series, id, slot);
     }
 
-    /// Adds a record that an earlier owner logged.
-    pub fn replay(&mut self, Record { series, rows }: Record) -> Result<()> {
-        let mut names = self.names.take().unwrap_or_else(|| Names::of(&mut self.series));
-        for LoggedSeries { id, first_ms, stored, hash } in series {
+    /// Adds some series of one tenant.
+    fn replay_series(&mut self, series: &[LoggedSeries], names: &mut Names) -> Result<()> {
+        let (name, mut rows) =
+            (unpack_stored(&series[0].stored).0, Vec::with_capacity(series.len()));
+        self.series.warm(series.iter().map(|own| ShortHash::of(own.hash, Variant::NONE).prefix));
+        for &LoggedSeries { id, first_ms, ref stored, hash } in series {
+            let variant = Variant::of_stored(stored);
+            let row = NewRow { id, first_ms, variant, hash, packed: unpack_stored(stored).1 };
+            let hash = ShortHash::of(hash, variant);
             // A flush takes the labels of series whose records are still on their way.
             if self.series.find(hash).is_some_and(|slot| self.series.id(slot) == id) {
                 continue;
@@ -251,9 +257,22 @@ impl State {
             if names.slot(&self.series, Name::Whole(id)).is_some() {
                 return Err(damaged("a series out of sequence"));
             }
-            let tenant = self.tenants.number(unpack_stored(&stored).0);
-            self.restore(&Known { id, tenant, hash, first_ms }, &mut names);
-            self.active.postings.add(id, first_ms, &stored);
+            let tenant = self.tenants.number(name);
+            self.restore(&Known { id, tenant, hash, first_ms }, names);
+            rows.push(row);
+        }
+        self.active.postings.add(name, &rows);
+        Ok(())
+    }
+
+    /// Adds a record that an earlier owner logged.
+    pub fn replay(&mut self, Record { series, rows }: Record) -> Result<()> {
+        let mut names = self.names.take().unwrap_or_else(|| Names::of(&mut self.series));
+        let is_alike = |a: &LoggedSeries, b: &LoggedSeries| {
+            unpack_stored(&a.stored).0 == unpack_stored(&b.stored).0
+        };
+        for few in series.chunk_by(is_alike).flat_map(|own| own.chunks(WARM_AT_ONCE)) {
+            self.replay_series(few, &mut names)?;
         }
         let time = rows.iter().fold(Millis::EMPTY, |all, row| all.include(row.1));
         self.active.cover(time);
