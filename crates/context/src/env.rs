@@ -81,7 +81,7 @@ pub enum Lane {
     Log,
     /// Checking and applying parts, and messages to writers. No poll may take more than milliseconds.
     Ingest,
-    /// Opening databases, and replaying their logs.
+    /// Opening databases, replaying their logs, and flushes that are late.
     Takeover,
     Flush,
     /// Encoding unflushed records for a reader, on its query's account.

@@ -4,6 +4,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use tokio::time::sleep;
 use treering_context::Lane;
 use treering_core::{FileMeta, Result, Signal, Table, with_flushed};
@@ -215,6 +216,13 @@ impl Database {
         })
     }
 
+    /// If it got much later, nearly every request would wait for it, as for a takeover.
+    fn is_flush_late(&self, state: &State) -> bool {
+        let most_bytes = self.cx.config.flush_bytes / 2 * 3;
+        state.tables.iter().any(|table| table.unflushed_bytes() >= most_bytes)
+            || self.shared.budget.is_nearly_full()
+    }
+
     /// Returns the files, and their stem, which is still in use.
     pub(super) async fn write_frozen(
         &self,
@@ -226,7 +234,15 @@ impl Database {
             // A failed attempt's PUT may land later, so the next one takes new names.
             let (stem, table) = (self.take_stem(), table.clone());
             let out = self.cx.files(self.target.database).writer(stem.clone());
-            match self.cx.run(Lane::Flush, async move { table.flush(sequence, &out).await }).await {
+            let flush = async move { table.flush(sequence, &out).await }.boxed().shared();
+            let flushed = tokio::select! {
+                biased;
+                flushed = self.cx.run(Lane::Flush, flush.clone()) => flushed,
+                () = self.state.until(|state| self.is_flush_late(state)) => {
+                    self.cx.run(Lane::Takeover, flush).await
+                }
+            };
+            match flushed {
                 Ok(files) => return Ok((stem, files)),
                 Err(error) if error.is_transient() => {
                     tracing::warn!(database = %self.target.database, %error, "a flush failed");

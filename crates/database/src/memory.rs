@@ -157,6 +157,12 @@ impl Budget {
         total.saturating_sub(self.present_limit(total) / 8 * 5)
     }
 
+    /// Whether it is halfway from the first early flush to the first refusal.
+    pub fn is_nearly_full(&self) -> bool {
+        let total = self.counted_bytes();
+        total >= self.present_limit(total) / 16 * 11
+    }
+
     /// Followed tables get what the node's own leave of the shares for records and for series, and none
     /// of the process's last memory, for want of which writes would be refused.
     pub fn has_room_to_follow(&self, followed_bytes: u64) -> bool {

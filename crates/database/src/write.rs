@@ -19,8 +19,9 @@ use treering_map::{
 
 use super::{Database, fill::is_sequential};
 
-/// Writes are refused once a table's flushes are this many behind, which bounds a replay.
-const MAX_FLUSHES_BEHIND: f64 = 3.0;
+/// Writes are refused once a table's flushes are this many behind, which bounds a replay. That stops
+/// nearly every request in the cluster, so it is far more than a busy range's bursts reach.
+const MAX_FLUSHES_BEHIND: f64 = 8.0;
 const WAKES_PER_FLUSH: u64 = 256;
 /// Long enough for the log to notice, and too short for a second slot.
 const HURRY_FOR: Duration = Duration::from_millis(20);

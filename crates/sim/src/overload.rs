@@ -1,20 +1,20 @@
 //! Writers that are short of cores, and senders that never give up.
 
-use std::{cell::Cell, sync::Arc, time::Duration};
+use std::{cell::Cell, collections::HashSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
-use treering_context::Config;
-use treering_core::{Signal, Sink, Tenant, Timestamp, nanos};
+use treering_context::{Config, Lane};
+use treering_core::{Signal, Sink, Tenant, Timestamp, budget::Work, nanos};
 use treering_database::init;
 use treering_map::Scaling;
 
 use super::{
     clients::Clients,
     cluster::{Cluster, DAY, seconds},
-    simulate,
+    cpu, simulate,
     store::Client,
-    toy::ToyBatch,
+    toy::{ToyBatch, WRITING_TASKS, YIELDS_PER_FILE},
     world::{Host, World},
 };
 
@@ -98,6 +98,50 @@ fn a_backlog_that_is_too_much_for_the_writers_cores_is_worked_off() {
 #[test]
 fn so_is_one_that_delays_the_writers_refusals_past_the_deadline() {
     work_off_backlog(0, 1000, seconds(300));
+}
+
+#[test]
+fn parts_that_wait_for_cores_can_each_use_another() {
+    simulate(async {
+        let world = World::new(0, Config { cores: 3, ..Config::new("") }, 20..200);
+        let history = [(world.now().plus_nanos(-nanos(DAY)), 4)];
+        init(Client::new(&world, None, false), &history, [0; 32]).await.unwrap();
+        world.add_machines(1);
+        sleep(seconds(15)).await;
+        let cluster = Cluster { clients: Clients::new(&world), world };
+        let (turns, work) =
+            (cluster.node(0).turns().unwrap(), Work { tenant: 0, kind: 0, has_begun: true });
+        let taken = join_all([(); 3].map(|()| turns.take(work))).await;
+        WRITING_TASKS.set(Some(Vec::new()));
+        let records = cluster.clients.records(100, 1024, cluster.world.now());
+        let release = async {
+            sleep(seconds(1)).await;
+            drop(taken);
+        };
+        futures::join!(cluster.clients.send(Signal::Logs, records), release);
+        assert!(HashSet::<_>::from_iter(&WRITING_TASKS.take().unwrap()[..3]).len() == 3);
+    });
+}
+
+#[test]
+fn a_flush_that_falls_behind_gets_cores_before_any_write_waits_for_it() {
+    simulate(async {
+        let config = Config { flush_bytes: 8 << 10, ranges_per_writer: Some(1), ..Config::new("") };
+        let cluster = Cluster::start(0, 1, config).await;
+        let host = cluster.world.hosts()[0].clone();
+        host.cpu.limit(1.0);
+        YIELDS_PER_FILE.set(1000);
+        let other_flush = || async {
+            for _ in 0..1000 {
+                cpu::Work::WriteFile(15_000).charge();
+                tokio::task::yield_now().await;
+            }
+        };
+        let others = join_all((0..40).map(|_| host.run_in(Lane::Flush, other_flush())));
+        let wait = cluster.longest_wait(others).await;
+        assert!(wait < Duration::from_millis(500), "{wait:?}");
+        cluster.audit(0).await;
+    });
 }
 
 #[test]

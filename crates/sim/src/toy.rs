@@ -44,6 +44,10 @@ thread_local! {
     pub static AUDITS: Cell<bool> = const { Cell::new(false) };
     /// How many parts a table has known for repeats as it logged them, as that of real lines must.
     pub static KNOWN_REPEATS: Cell<u64> = const { Cell::new(0) };
+    /// If set, it gets the task in which each part reaches its table.
+    pub static WRITING_TASKS: RefCell<Option<Vec<tokio::task::Id>>> = const { RefCell::new(None) };
+    /// How many times the writing of a file makes way for other tasks.
+    pub static YIELDS_PER_FILE: Cell<u32> = const { Cell::new(0) };
     /// Whether parts of metrics are joined too. Each must then have one record.
     pub static JOINS_METRICS: Cell<bool> = const { Cell::new(false) };
 }
@@ -165,6 +169,9 @@ async fn write_file(
     meta: FileMeta,
 ) -> Result<Vec<FileMeta>> {
     Work::WriteFile(records.len()).charge();
+    for _ in 0..YIELDS_PER_FILE.get() {
+        tokio::task::yield_now().await;
+    }
     let (records, mut file) = (merged(records), FileBuilder::default());
     let summary = wire::encode(&file.push(&wire::encode(&records)));
     // As real series do, they take some room in files too.
@@ -304,6 +311,7 @@ impl Table for ToyTable {
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
         let rows: Vec<(Record, bool)> = wire::decode(&part)?;
         Work::Admit(rows.len()).charge();
+        WRITING_TASKS.with_borrow_mut(|all| all.as_mut().map(|all| all.push(tokio::task::id())));
         let mut incomplete = Vec::new();
         for (&(record, is_complete), at) in rows.iter().zip(0..) {
             bounds.check(record.key, record.time)?;
