@@ -81,7 +81,7 @@ impl Context {
     /// cluster leaves more time for that: `journal/store-tail.md`.
     pub fn tick(&self) -> Duration {
         let is_large = self.view.map().members.len() > SMALL_CLUSTER;
-        if is_large { self.config.log_interval * 3 / 4 } else { self.config.log_interval }
+        if is_large { self.config.log_interval * 7 / 8 } else { self.config.log_interval }
     }
 
     pub async fn sleep_until(&self, moment: Duration) {

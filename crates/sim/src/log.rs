@@ -166,7 +166,7 @@ fn beside_a_slow_store(log_interval: Duration) -> [(f64, Duration); 2] {
 
 #[test]
 fn late_writes_add_no_slots() {
-    let tick = Config::new("").log_interval;
+    let tick = 275 * MILLISECOND;
     let [slow, usual] = beside_a_slow_store(tick);
     assert!(slow.0.max(usual.0) < 3.8);
     assert!(usual.1 < 490 * MILLISECOND && slow.1 < tick + 280 * MILLISECOND);
@@ -380,7 +380,7 @@ fn a_gateway_says_where_acknowledgments_waited_and_for_which_writer() {
         let mean = waits.iter().sum::<Duration>() / waits.len() as u32;
         let sum: Duration = AckTimes::STAGES.map(stage).iter().sum();
         assert!(sum.abs_diff(mean) < mean / 25, "{sum:?} of {mean:?}");
-        // A PUT takes 420 to 600 ms, and a part waits for half a tick of 275 ms, at either end.
+        // A PUT takes 420 to 600 ms, and a part waits for half a tick, at either end.
         assert!((420..620).contains(&stage("store").as_millis()), "{all:?}");
         assert!((60..220).contains(&(stage("hold") + stage("tick")).as_millis()), "{all:?}");
         let writers = || all.iter().flat_map(|own| &own.writers);

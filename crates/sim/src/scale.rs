@@ -35,7 +35,7 @@ fn acknowledgment(
 
 #[test]
 fn a_request_that_waits_for_48_logs_is_acknowledged_in_time() {
-    let (median, p99, puts) = acknowledgment(48, 334, 2_000_000);
+    let (median, p99, puts) = acknowledgment(48, 286, 2_000_000);
     println!("48 writers: p50 {median:?}, p99 {p99:?}, {puts:.2} PUTs a second each");
     assert!(median <= Duration::from_millis(350) && p99 <= Duration::from_millis(500));
     assert!(puts < 4.2);
@@ -72,7 +72,7 @@ fn busy_gateways(
 
 #[test]
 fn a_busy_gateway_sends_a_writer_few_messages_whatever_their_clocks_say() {
-    for tick in [Duration::from_millis(200), Config::new("").log_interval] {
+    for tick in [200, 275].map(Duration::from_millis) {
         let [aligned, apart] =
             [2_000_000, 90_000_000_000].map(|skew| busy_gateways(12, tick, skew));
         println!("p50, p99 and messages a tick: {aligned:?} with good clocks, {apart:?} with bad");

@@ -96,7 +96,7 @@ pub struct Args {
     #[arg(long, env = "TREERING_RANGES_PER_WRITER", help_heading = "Storage")]
     pub ranges_per_writer: Option<u32>,
     /// The time between a writer's log PUTs. Shorter acknowledges sooner and costs more.
-    #[arg(long, env = "TREERING_LOG_INTERVAL", value_parser = parse_duration, default_value = "275ms", help_heading = "Storage")]
+    #[arg(long, env = "TREERING_LOG_INTERVAL", value_parser = parse_duration, default_value = "200ms", help_heading = "Storage")]
     pub log_interval: Duration,
     /// The longest that a record waits in the log before it is flushed to a file.
     #[arg(long, env = "TREERING_FLUSH_INTERVAL", value_parser = parse_duration, default_value = "5m", help_heading = "Storage")]
