@@ -110,6 +110,22 @@ impl Node {
             .0?
     }
 
+    /// The same for a change that may lengthen a retention. The former one goes on until
+    /// [`Draft::until`], and would take records that were sent after an earlier return.
+    pub async fn change_limits(&self, edit: impl Fn(Draft<'_>) -> Result<()>) -> Result<()> {
+        self.change_policy(edit).await?;
+        let policy = self.policy().await?;
+        let expiries = policy.all_terms().flat_map(|terms| &terms.expiries);
+        let ends = expiries.filter(|own| !own.is_current()).map(|own| own.until).max();
+        if let Some(end) = ends {
+            let awaited = "a former retention to end. The limits are stored: load them again to go on waiting";
+            within(3 * LAPSES_AFTER, awaited, self.0.cx.view.until(|map| map.policy.aged >= end))
+                .await?;
+            sleep(KNOWN_AFTER).await;
+        }
+        Ok(())
+    }
+
     /// Refuses the rows that are erased, and writes the others.
     pub(crate) async fn write_unerased(&self, batch: &Arc<dyn Batch>) -> Result<Refusals> {
         let (cx, mut map) = (&self.0.cx, self.0.cx.view.map());

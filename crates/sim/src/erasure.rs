@@ -1,6 +1,6 @@
 //! Deletions and tenants' retention, in live and dormant databases, under random faults.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tokio::{
     task::JoinSet,
@@ -183,26 +183,44 @@ fn an_idle_writers_log_has_no_deleted_record_once_the_deletion_is_done() {
     });
 }
 
+async fn keep_for(node: &Node, period: Duration) {
+    let (signal, subject) = (Signal::Traces, Arc::default());
+    let expiry = [Expiry { signal, subject, period, until: Timestamp::MAX }];
+    let edit = |Draft { policy, until, .. }: Draft<'_>| {
+        let version = policy.version;
+        policy.terms_mut(&Tenant::default()).set_expiries(&expiry, until, version);
+        Ok(())
+    };
+        return node.change_policy(edit).await.unwrap();
+    }
+    node.change_limits(edit).await.unwrap();
+}
+
+#[test]
+fn once_a_longer_retention_is_confirmed_the_former_takes_no_acknowledged_record() {
+    for seed in 0..4 {
+        simulate(async {
+            let cluster = Cluster::start(seed, 2, hurried(DAY)).await;
+            for period in [3600, 7200] {
+                keep_for(&cluster.node(0), seconds(period)).await;
+            }
+            let ages = (3560..3610).map(|age| cluster.ago(seconds(age)));
+            let records = Vec::from_iter(ages.flat_map(|at| cluster.clients.records(1, 64, at)));
+            let refusals = cluster.node(1).write(ToyBatch::new(Signal::Traces, records)).await;
+            let acknowledged = 50 - refusals.unwrap().by_row().count();
+            assert!(acknowledged >= 40, "{acknowledged}");
+            sleep(seconds(60)).await;
+            assert_eq!(spans(cluster.node(0), true).await.unwrap().len(), acknowledged);
+        });
+    }
+}
+
 #[test]
 fn a_signals_retention_empties_dormant_databases_which_then_sleep_for_good() {
     simulate(async {
         let cluster = Cluster::start(1, 2, hurried(DAY)).await;
         let (world, node) = (&cluster.world, cluster.node(0));
-        let keep_for = async |period| {
-            let expiry = [Expiry {
-                signal: Signal::Traces,
-                subject: Arc::default(),
-                period,
-                until: Timestamp::MAX,
-            }];
-            let edit = |Draft { policy, until, .. }: Draft<'_>| {
-                let version = policy.version;
-                policy.terms_mut(&Tenant::default()).set_expiries(&expiry, until, version);
-                Ok(())
-            };
-            node.change_policy(edit).await.unwrap();
-        };
-        keep_for(seconds(300)).await;
+        keep_for(&node, seconds(300)).await;
         let records = cluster.clients.records(50, 64, world.now());
         let write =
             async || node.write(ToyBatch::new(Signal::Traces, records.clone())).await.unwrap();
@@ -218,7 +236,7 @@ fn a_signals_retention_empties_dormant_databases_which_then_sleep_for_good() {
         assert!(asleep.iter().all(|own| matches!(own, Holding::Dormant(_))));
         sleep(seconds(300)).await;
         assert_eq!(holdings(), asleep);
-        keep_for(seconds(3000)).await;
+        keep_for(&node, seconds(3000)).await;
         assert_eq!(write().await.by_row().filter(|own| own.1 == Reason::TooOld).count(), 50);
         assert_eq!(cluster.audit(0).await, 50);
     });

@@ -298,7 +298,7 @@ async fn store(
     text: String,
 ) -> Result<StatusCode, Failure> {
     let parsed = tokio::task::spawn_blocking(|| Parsed::new(text)).await.map_err(Error::from)??;
-    node.change_policy(|draft| parsed.apply(draft, consent.delete_older)).await?;
+    node.change_limits(|draft| parsed.apply(draft, consent.delete_older)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
