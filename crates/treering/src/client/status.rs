@@ -45,10 +45,14 @@ pub async fn run(Args { json, target }: Args) -> Result<()> {
             print(format_args!("database {} is damaged: {cause}", database.id))?;
         }
     }
-    status.epochs.iter().map(describe_epoch).try_for_each(print)
+    status
+        .epochs
+        .iter()
+        .map(|epoch| describe_epoch(epoch, epoch.start > Some(status.time)))
+        .try_for_each(print)
 }
 
-fn describe_epoch(epoch: &EpochStatus) -> String {
+fn describe_epoch(epoch: &EpochStatus, is_ahead: bool) -> String {
     let start = epoch.start.map_or("the beginning".into(), show_time);
     let usages = epoch.databases.iter().filter_map(|database| database.usage.as_ref());
     let usages = usages.chain(epoch.archived.as_ref().map(|own| &own.usage));
@@ -60,7 +64,7 @@ fn describe_epoch(epoch: &EpochStatus) -> String {
         return title + ", archived";
     }
     if epoch.databases.iter().all(|database| database.state == DatabaseState::Dormant) {
-        return title + ", all dormant";
+        return title + if is_ahead { ", no owners yet" } else { ", all dormant" };
     }
     let headings =
         ["DATABASE", "FIRST KEY", "STATE", "OWNER", "LOAD", "UNFLUSHED", "STORED", "BACKLOG"];
