@@ -191,8 +191,6 @@ async fn keep_for(node: &Node, period: Duration) {
         policy.terms_mut(&Tenant::default()).set_expiries(&expiry, until, version);
         Ok(())
     };
-        return node.change_policy(edit).await.unwrap();
-    }
     node.change_limits(edit).await.unwrap();
 }
 
