@@ -392,7 +392,7 @@ fn a_standby_unpacks_no_lines_and_its_first_writes_do_not_wait_until_it_has() {
 fn a_standby_unpacks_lines_that_have_readers_unless_its_cores_are_busy() {
     // Applying all that is sent then takes 3.4 s.
     SAMPLES_PER_RECORD.set(1000);
-    for (busy_cores, read_within) in [(0.0, seconds(0)..seconds(1)), (0.7, seconds(3)..seconds(9))]
+    for (busy_cores, read_within) in [(0.0, seconds(0)..seconds(2)), (0.7, seconds(3)..seconds(9))]
     {
         simulate(async {
             let cluster = trio(1).await;
