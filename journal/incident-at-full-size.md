@@ -6,3 +6,25 @@ One machine of 32 cores cannot say. At the steady load its generator [is already
 The peak needs about 70 cores for the nodes alone. The incident has so far run only at an eighth of its size, with 12 nodes and no network.
 
 The smallest cluster that answers it is the one on which df938de was measured: 48 writers of 4 cores, 16 stores of 3 and 8 generators of 8. Eight stores were a bottleneck then, and the busiest generator used 7 cores.
+
+## The first run collapsed
+
+025adb94, seed 101. It had ridden the incident at an eighth of the size with an acknowledgment p99 of 0.7 s. At full size senders were 67 s behind after the cold start, fell behind again in the surge, and never caught up.
+From second 566 they gave records up, so the audit could not judge. 173,785 queries failed. **That is far worse than df938de**, although this generator asks harder queries than the one that measured it.
+
+Capacity was not the cause. Between stalls the cluster took 17 to 21M samples a second, where 9M were offered. Each stall was one database that stopped a whole signal, and nearly always one of the four ranges of the hottest metric name, which had 14 times the samples of a light range.
+
+| What stopped it | How it showed | Why an eighth of the size had hidden it |
+| --- | --- | --- |
+| A backlogged writer applied a message's parts in one task | 0.3 to 0.5M samples a second for 48 s, on nodes that used 1 or 2 of 4 cores | Its nodes had one or two cores |
+| A table that was three flushes behind refused writes | No samples in seconds 185 to 203 and 283 to 323, on nodes with 9 GB free | The limit is 384 MiB, which a small range never reaches |
+| Owners that were late from load were relieved as slow | 49 cordons, of which one machine was really slow | Its owners were not late |
+| Their standbys were promoted before they had loaded | Openings of 25 to 59 s | A small table loads in under a second |
+| Tasks of under a millisecond were offered to followers, and a shed task wasted its query's others | 3.1M declined tasks by second 370, and 45 cores of queries | A query had a quarter of the tasks |
+| The overviews of all services were too large to be kept as hot selectors | They headed the list of running queries | They fitted |
+
+The benchmark also called 18 answers wrong. All were of times after the first record that a sender had dropped, and its checker took a dropped batch for an acknowledged one. That is matched by time and not by value, since the dropped pods were not logged.
+
+**My wrong guess** was that a scaled-down incident with the same load for each core is the same test. Limits in bytes, the time to load a table and the number of tasks in a query all grow with the range, not with the core. This run should have come before the tuning at an eighth.
+
+**The question for the second run:** with those six mended, is the incident ridden, and what gives way next? None of them shows on one machine, and a smaller cluster has smaller ranges.
