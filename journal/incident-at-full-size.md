@@ -28,3 +28,20 @@ The benchmark also called 18 answers wrong. All were of times after the first re
 **My wrong guess** was that a scaled-down incident with the same load for each core is the same test. Limits in bytes, the time to load a table and the number of tasks in a query all grow with the range, not with the core. This run should have come before the tuning at an eighth.
 
 **The question for the second run:** with those six mended, is the incident ridden, and what gives way next? None of them shows on one machine, and a smaller cluster has smaller ranges.
+
+## The second run was ridden, and its queries collapsed
+
+Seed 102, with generators of 6 cores from here on. No database stalled, and the cold start had caught up after 24 s. The audit found each of 4.6 billion records once, and no answer was wrong.
+But the acknowledgment p99 was 22.5 s, and **309,000 queries failed, 85% of those in the surge.**
+
+| Cause | Evidence |
+| --- | --- |
+| One of the six mends made it worse. A query that was a second old went behind fresh ones, and was shed after 6 s. Once late on one node, it was late on all | The median query took 12.5 s, which is two such waits |
+| Beside three busy write threads, the scheduler allowed one poll for all other classes, and stopped even that most of the time | Three owners gave queries 0.03 to 0.11 cores, with 0.4 to 0.8 idle. Nearly every query needs one of them |
+| Added writers got one range each, and the rest only at the cutover | The six old owners logged 20 MB/s each, and the new ones 2 |
+| Ranges were dealt mostly by their queries, which followers answer | Owners took 8 to 55 MB/s |
+| Machines lost 1.5 to 2.5 of their 4 cores to their hosts for minutes, and the stricter test for slowness now let them be | They refused writes as gateways, and held reads as followers |
+
+I misread a record of the unfinished run, and reported that queries had recovered at second 292. Its last seconds lacked the queries that had not yet failed.
+
+**The questions for the third and fourth runs:** do queries get through now? And is it right that only half of the writers own ranges at the peak? Owners were full while standbys were not, which one machine has never shown. So the fourth run has all of them own.
