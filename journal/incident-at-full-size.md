@@ -45,3 +45,5 @@ But the acknowledgment p99 was 22.5 s, and **309,000 queries failed, 85% of thos
 I misread a record of the unfinished run, and reported that queries had recovered at second 292. Its last seconds lacked the queries that had not yet failed.
 
 **The questions for the third and fourth runs:** do queries get through now? And is it right that only half of the writers own ranges at the peak? Owners were full while standbys were not, which one machine has never shown. So the fourth run has all of them own.
+
+**The question for the runs of df938de:** is this version better or worse than that one? Its only full run had another generator, with easier queries, so it must ride the same script on the same machines.
