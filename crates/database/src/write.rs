@@ -20,8 +20,8 @@ use treering_map::{
 use super::{Database, fill::is_sequential};
 
 /// Writes are refused once a table's flushes are this many behind, which bounds a replay. That stops
-/// nearly every request in the cluster, so it is far more than a busy range's bursts reach.
-const MAX_FLUSHES_BEHIND: f64 = 8.0;
+/// nearly every request in the cluster, so it is the second figure if a writer could replay that much.
+const MAX_FLUSHES_BEHIND: [f64; 2] = [3.0, 8.0];
 const WAKES_PER_FLUSH: u64 = 256;
 /// Long enough for the log to notice, and too short for a second slot.
 const HURRY_FOR: Duration = Duration::from_millis(20);
@@ -86,8 +86,10 @@ impl Database {
     pub fn check_room(&self, signal: Signal, leeway: f64) -> Result<()> {
         let (index, now) = (signal as usize, self.cx.now());
         let unflushed = self.state.read(|state| state.tables[index].unflushed_bytes());
-        let flushes_behind = unflushed as f64 / self.cx.config.flush_bytes as f64;
-        if flushes_behind >= MAX_FLUSHES_BEHIND + leeway {
+        let flushes = |bytes: u64| bytes as f64 / self.cx.config.flush_bytes as f64;
+        let [least, most] = MAX_FLUSHES_BEHIND;
+        let allowed = flushes(self.cx.config.memory_bytes / 4 * 3).clamp(least, most);
+        if flushes(unflushed) >= allowed + leeway {
             let (signal, database) = (signal.as_str(), self.target.database);
             Err(Error::Overloaded(format!("flushes of {signal} in database {database} are behind")))
         } else {
