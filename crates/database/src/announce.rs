@@ -85,6 +85,7 @@ pub(super) struct Handed {
     /// So that the coordinator does not take a database that has just moved for an idle one.
     pub load_bytes_per_second: u64,
     pub weighted_load: u64,
+    pub seeded_below: u32,
     /// By signal: [`treering_core::Table::read_hints`].
     pub read_hints: [Option<Bytes>; 3],
 }
@@ -212,6 +213,7 @@ impl Database {
                 position: watermark.position,
                 load_bytes_per_second: self.load_bytes_per_second(),
                 weighted_load: self.weighted_load(),
+                seeded_below: *self.seeded_below.lock(),
                 read_hints: Signal::ALL.map(|signal| self.table(signal).read_hints()),
             }),
         }

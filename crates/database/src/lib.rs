@@ -116,6 +116,8 @@ pub struct Database {
     series_bytes: Mutex<u64>,
     load: Mutex<Rate>,
     weighted_load: Mutex<Rate>,
+    /// The next epoch has the [`Self::seeds`] before this.
+    pub seeded_below: Mutex<u32>,
 }
 
 impl Database {
@@ -144,6 +146,12 @@ impl Database {
     /// See [`treering_core::Table::seeds`].
     pub fn seeds(&self, since: u32) -> (Seeds, u32) {
         self.tables[Signal::Metrics as usize].seeds(since)
+    }
+
+    /// It counts those that have ended too.
+    pub fn unseeded_series(&self) -> u32 {
+        let (_, until) = self.seeds(u32::MAX);
+        until.saturating_sub(*self.seeded_below.lock())
     }
 
     /// Releases its log and flushes, so that the manifest alone holds every record.

@@ -173,6 +173,7 @@ impl Opening {
             series_bytes: Default::default(),
             load: load.into(),
             weighted_load: weighted_load.into(),
+            seeded_below: handed.as_ref().map_or(0, |own| own.seeded_below).into(),
             opened_at: cx.now(),
             cx,
             shared,

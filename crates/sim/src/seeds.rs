@@ -81,3 +81,17 @@ fn a_thousand_small_tenants_are_seeded_in_time() {
         assert_eq!(READ.get(), 80_000);
     });
 }
+
+#[test]
+fn a_database_that_moves_is_not_seeded_again() {
+    simulate(async {
+        let cluster = announce(8000, 100).await;
+        cluster.longest_wait(sleep(seconds(15))).await;
+        assert_eq!(READ.get(), 8000);
+        let leaver = cluster.other_than_coordinator();
+        let node = leaver.node().unwrap();
+        leaver.run(async move { node.shutdown().await }).await;
+        sleep(seconds(10)).await;
+        assert_eq!(READ.get(), 8000);
+    });
+}

@@ -3,7 +3,7 @@
 //! Seeds are parts like any other: their new owner logs them, and its followers read them there. No
 //! record rests on them. A series that is missed is merely new later.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures::{TryStreamExt, future::try_join_all};
 use tokio::{
@@ -48,24 +48,23 @@ impl Gateway {
     /// Sends what each database has gained, once for each map. It takes one database at a time, which
     /// bounds the labels that are held.
     pub async fn keep_seeding(self: Arc<Self>) {
-        let mut sent = BTreeMap::new();
         loop {
             let map = self.cx.view.map();
-            sent.retain(|target: &Target, _| map.grants(target.database, target.token));
             let seeded = |(target, database): (Target, _)| {
                 Some((target, Arc::downgrade(&database), seeded_epoch(&map, target.database)?))
             };
             let mut left =
                 Vec::from_iter(self.writer.open_databases().into_iter().filter_map(seeded));
             while let Some((target, database, next)) = left.pop() {
-                let since = sent.entry(target).or_default();
-                let Some((seeds, until)) = database.upgrade().map(|own| own.seeds(*since)) else {
-                    continue;
-                };
+                let Some(open) = database.upgrade() else { continue };
+                let since = *open.seeded_below.lock();
+                let (seeds, until) = open.seeds(since);
+                drop(open);
                 let notice = next.start.0.saturating_sub(self.cx.view.map().time.0).max(0) as u64;
-                let turn = Duration::from_nanos(notice / 2 / (left.len() as u64 + 1));
-                let pace = LONGEST_PER_SERIES.min(turn / until.saturating_sub(*since).max(1));
-                // The next owner of a database that has moved starts over.
+                let others = left.iter().filter_map(|own| Some(own.1.upgrade()?.unseeded_series()));
+                let series = others.fold(until.saturating_sub(since), u32::saturating_add);
+                let pace = LONGEST_PER_SERIES.min(Duration::from_nanos(notice / 2) / series.max(1));
+                // The next owner of a database that has moved goes on after the last round that ended.
                 let is_needless = |map: &Map| {
                     !map.grants(target.database, target.token)
                         || seeded_epoch(map, target.database).is_none()
@@ -74,7 +73,9 @@ impl Gateway {
                     biased;
                     _ = self.cx.view.until(is_needless) => {}
                     outcome = self.send_seeds(next, seeds, pace) => match outcome {
-                        Ok(()) => *since = until,
+                        Ok(()) => {
+                            database.upgrade().inspect(|own| *own.seeded_below.lock() = until);
+                        }
                         Err(error) => {
                             tracing::warn!(database = %target.database, %error, "seeding the next epoch failed");
                         }

@@ -36,6 +36,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(25);
 /// Parts that wait for room may hold this fraction of the memory for tables, on top of it.
 const WAITING_FRACTION: u64 = 4;
 const SEEDS: u64 = u64::MAX;
+const CORES_PER_SEED_TURN: usize = 4;
 
 /// Only the part at its front looks for room.
 type Queue = tokio::sync::Mutex<()>;
@@ -44,6 +45,8 @@ pub(crate) struct Intake {
     pub turns: Turns,
     queues: Mutex<BTreeMap<(u64, Signal, DatabaseId), Weak<Queue>>>,
     waiting_bytes: Semaphore,
+    /// A batch of seeds has its turn a hundred times as long as a usual part, so they get few at once.
+    seed_turns: Semaphore,
 }
 
 /// A part, with the pieces that have no outcome yet.
@@ -84,6 +87,7 @@ impl Intake {
         Self {
             turns: Turns::new(config.cores),
             queues: Mutex::default(),
+            seed_turns: Semaphore::new(config.cores.div_ceil(CORES_PER_SEED_TURN)),
             waiting_bytes: Semaphore::new((config.memory_bytes / WAITING_FRACTION) as usize),
         }
     }
@@ -207,7 +211,10 @@ impl Writer {
         // No sender waits for seeds, so they queue apart, as if they were another tenant's requests.
         let has_begun = newest > Timestamp::MIN;
         let tenant = if has_begun { tenant } else { SEEDS };
-        let turn = self.intake.turns.take(Work { tenant, kind: signal as usize, has_begun });
+        let turn = async {
+            let place = if has_begun { None } else { self.intake.seed_turns.acquire().await.ok() };
+            (self.intake.turns.take(Work { tenant, kind: signal as usize, has_begun }).await, place)
+        };
         let busy = || Error::Overloaded("overloaded: a writer's cores are busy".into());
         let turn = timeout_at(part.deadline - LEAST_TIME, turn).await.ok();
         let turn = turn.filter(|_| Instant::now() < part.deadline).ok_or_else(busy)?;
