@@ -149,6 +149,13 @@ impl Query {
         self.on(self.account().map(|account| account.budget().query(rank)))
     }
 
+    /// The same with a rule's place in the order, for work that many of the tenant's queries wait for.
+    #[must_use]
+    pub fn for_many(&self) -> Self {
+        let rank = Rank { tenant: self.rank().tenant, is_rule: true, ..Rank::default() };
+        self.on(self.account().map(|account| account.budget().query(rank)))
+    }
+
     /// A handle for one of the query's tasks. What the task still holds at its end is freed.
     #[must_use]
     pub fn for_task(&self) -> Self {

@@ -18,6 +18,8 @@ pub struct Tailer {
     postings: Weak<Postings>,
     /// The new series before this place in the postings have been looked at.
     pub rows_seen: u32,
+    /// It has been read to its end since it was frozen.
+    pub is_finished: bool,
     cursors: Vec<Cursor>,
 }
 
@@ -40,7 +42,15 @@ pub struct Gain<'a> {
 impl Tailer {
     pub fn new(Generation { chunks, postings }: &Generation) -> Self {
         let (chunks, postings) = (Arc::downgrade(chunks), Arc::downgrade(postings));
-        Self { chunks, postings, rows_seen: 0, cursors: Vec::new() }
+        Self { chunks, postings, rows_seen: 0, is_finished: false, cursors: Vec::new() }
+    }
+
+    /// Reads the same series in a later generation.
+    pub fn continued_in(&self, generation: &Generation) -> Self {
+        let mut next = Self::new(generation);
+        next.cursors.reserve_exact(self.cursors.len());
+        self.cursors.iter().for_each(|own| next.add(own.id, own.series));
+        next
     }
 
     pub fn is_of(&self, Generation { chunks, postings }: &Generation) -> bool {

@@ -1,6 +1,6 @@
 //! How much a series changed: `rate`, `increase`, `delta` and their instant and exact-edged kin.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use treering_eval::{ABSENT, Grid};
 
@@ -92,31 +92,53 @@ pub struct Frames {
 impl Frames {
     pub const STEP_BYTES: usize = size_of::<Frame>();
 
+    #[inline]
     fn of(&mut self, kind: Change, samples: Samples<'_>, ends: Grid, width: i64) -> &[Frame] {
         let (times, is_whole) = (samples.times, samples.skipped.is_empty());
         let windows = is_whole.then_some((kind, [ends.start, ends.step, width], ends.len));
-        if !is_whole || self.windows != windows || self.times != times {
-            self.windows = windows;
+        let is_alike = is_whole && self.windows == windows;
+        self.windows = windows;
+        if ends.len == 1 {
+            // The samples were read for this window, so finding its ends costs less than comparing all times.
+            let later = times.iter().rev().take_while(|&&time| time > ends.start).count();
+            let earlier =
+                times.iter().take_while(|&&time| time <= ends.start.saturating_sub(width)).count();
+            let last = self.frames.pop().filter(|_| is_alike).unwrap_or_default();
+            self.frames.clear();
+            let window = earlier..times.len() - later;
+            self.frames.push(last.moved(kind, samples, window, (ends.start, width)));
+        } else if !is_alike || self.times != times {
             times.clone_into(&mut self.times);
             self.frames.clear();
-            let mut reach = Reach::default();
+            let mut frame = Frame::default();
             for (window, end) in ends.windows(times, width).zip(ends.times()) {
-                if window.len() < 2 {
-                    self.frames.push(Frame::default());
-                    continue;
-                }
-                let mut shape = Shape::of(&times[window.clone()], end - width, end);
-                if !is_whole {
-                    shape.gaps += samples.skipped_between(end - width, end).skipped_count();
-                }
-                // With a steady scrape, one window is like the next, and the divisions can be kept.
-                if shape != reach.shape {
-                    reach = Reach::new(kind, shape);
-                }
-                self.frames.push(Frame { first: window.start, last: window.end - 1, reach });
+                frame = frame.moved(kind, samples, window, (end, width));
+                self.frames.push(frame);
             }
         }
         &self.frames
+    }
+}
+
+impl Frame {
+    #[inline(always)]
+    fn moved(
+        self,
+        kind: Change,
+        samples: Samples<'_>,
+        window: Range<usize>,
+        (end, width): (i64, i64),
+    ) -> Self {
+        if window.len() < 2 {
+            return Self { first: 0, last: 0, ..self };
+        }
+        let mut shape = Shape::of(&samples.times[window.clone()], end - width, end);
+        if !samples.skipped.is_empty() {
+            shape.gaps += samples.skipped_between(end - width, end).skipped_count();
+        }
+        // With a steady scrape, one window is like the next, and the divisions can be kept.
+        let reach = if shape == self.reach.shape { self.reach } else { Reach::new(kind, shape) };
+        Self { first: window.start, last: window.end - 1, reach }
     }
 }
 

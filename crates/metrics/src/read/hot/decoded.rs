@@ -16,8 +16,7 @@ use crate::{read::Series, samples::Millis, table::prefetch::prefetch};
 const PAGE_SERIES: usize = 1024;
 /// A list grows, and drops its oldest, by this many samples at a time.
 const SPARE_SAMPLES: usize = 8;
-const SERIES_AHEAD: usize = 6;
-const TIMES_PER_CACHE_LINE: usize = 8;
+const SERIES_AHEAD: usize = 8;
 
 /// A query takes a page's latest form only when it comes to read it. If it held them all from its
 /// start, each update would copy every page, since a hot selector nearly always has a reader.
@@ -192,15 +191,15 @@ pub struct HotPart {
 pub struct HotReader<'a> {
     part: &'a HotPart,
     rest: &'a [Floats],
-    /// The last series' times, and those of them in the window.
-    last: (&'a [i64], Range<usize>),
+    /// How many of the last series' samples were not before the window. The next has about as many.
+    recent: usize,
     scanned: usize,
 }
 
 impl HotPart {
     pub fn read(&self) -> HotReader<'_> {
         let rest = self.taken.get_or_init(|| self.page.lock().clone());
-        HotReader { part: self, rest, last: (&[], 0..0), scanned: 0 }
+        HotReader { part: self, rest, recent: 0, scanned: 0 }
     }
 }
 
@@ -210,24 +209,22 @@ impl<'a> Iterator for HotReader<'a> {
     #[inline]
     fn next(&mut self) -> Option<Series<'a>> {
         while let Some(own) = self.rest.split_off_first() {
-            if !std::ptr::eq(self.last.0, &*own.times) {
-                self.last = (&own.times, self.part.window.among(&own.times));
-            }
-            let kept = self.last.1.clone();
+            let (Millis { first, last }, times) = (*self.part.window, &*own.times);
+            let end = times.len() - times.iter().rev().take_while(|&&time| time > last).count();
+            let mut start = times.len().saturating_sub(self.recent);
+            start -= times[..start].iter().rev().take_while(|&&time| time >= first).count();
+            start += times[start..].iter().take_while(|&&time| time < first).count();
+            // A series that began within the window says nothing of the others.
+            self.recent = (times.len() - start).max(if start == 0 { self.recent } else { 0 });
+            let kept = start..end;
             if kept.is_empty() {
                 continue;
             }
             // A rate of one step looks only at the first and the last.
-            if let Some([before, Floats { times, values, .. }, ..]) = self.rest.get(SERIES_AHEAD..)
-            {
-                if !Arc::ptr_eq(&before.times, times) {
-                    times
-                        .iter()
-                        .step_by(TIMES_PER_CACHE_LINE)
-                        .chain(times.last())
-                        .for_each(prefetch);
-                }
-                values.get(kept.start).into_iter().chain(values.last()).for_each(prefetch);
+            if let Some(Floats { times, values, .. }) = self.rest.get(SERIES_AHEAD) {
+                let start = times.len().saturating_sub(self.recent);
+                times.get(start).into_iter().chain(times.last()).for_each(prefetch);
+                values.get(start).into_iter().chain(values.last()).for_each(prefetch);
             }
             self.scanned += kept.len();
             return Some(Series {

@@ -2,7 +2,7 @@
 //!
 //! In an incident, rules and people ask about the same few large services, each at a millisecond of
 //! their own, so no result serves twice. But nearly all of the work is finding and decoding the series.
-//! Files never change and chains only grow, so while a database has the same files and generations, a
+//! Files never change and chains only grow, so until a compaction, a
 //! query need only decode what the chains have gained. `journal/hot-selectors.md` has the figures.
 
 mod decoded;
@@ -18,7 +18,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::{OwnedMutexGuard, oneshot},
+    time::{Instant, timeout},
+};
 use treering_core::{Cache, Extent, Result, Snapshot, TimeRange, Timestamp, Weigh, wire};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -53,7 +56,7 @@ struct Entry {
     asks: Mutex<(i32, Instant)>,
     /// The end of the last epoch of which other nodes sent samples.
     copied_until: Mutex<Timestamp>,
-    held: tokio::sync::Mutex<Held>,
+    held: Arc<tokio::sync::Mutex<Held>>,
     bytes: AtomicUsize,
 }
 
@@ -77,6 +80,22 @@ impl Entry {
     fn new() -> Self {
         let (asks, (held, bytes)) = ((0, Instant::now()).into(), Default::default());
         Self { asks, copied_until: Timestamp::MIN.into(), held, bytes }
+    }
+
+    async fn hold(&self) -> Option<OwnedMutexGuard<Held>> {
+        timeout(MAX_WAIT, self.held.clone().lock_owned()).await.ok()
+    }
+
+    /// Follows a change of the view, which is dropped unless it `fits`.
+    fn weigh(self: &Arc<Self>, held: &mut Held, fits: bool, (cache, key): (&Cache, u128)) {
+        if !fits {
+            (held.view, self.asks.lock().0) = (None, -ASKS_AFTER_FAILURE);
+        }
+        let bytes = held.view.as_ref().map_or(0, |own| own.0.memory_bytes());
+        if bytes.abs_diff(self.bytes.load(Relaxed)) > bytes / 16 {
+            self.bytes.store(bytes, Relaxed);
+            cache.insert(key, Extent::default(), self.clone());
+        }
     }
 
     /// Counts an ask.
@@ -129,14 +148,13 @@ impl Ask<'_> {
             *entry.copied_until.lock() = copied.map_or(Timestamp::MIN, |own| own.bounds.time.end);
         }
         if copied.is_none()
-            && let Ok(mut held) = timeout(MAX_WAIT, entry.held.lock()).await
+            && let Some(held) = entry.hold().await
         {
             // Only the first can begin later than was asked, at the retention's floor.
             let first = window.first.max(Millis::within(snapshots[0].bounds.time).first);
-            if let Some(view) = self.update(&entry, &mut held, (&snapshots, None), is_hot).await {
-                return Ok(Found::Hot(
-                    view.decoded.parts(&selector.shard.query, Millis { first, ..window }),
-                ));
+            let window = Millis { first, ..window };
+            if let Some(parts) = self.read(&entry, held, (&snapshots, None), window, is_hot).await {
+                return Ok(Found::Hot(parts));
             }
         }
         Ok(Found::Cold(snapshots))
@@ -153,7 +171,7 @@ impl Ask<'_> {
                 .await
         };
         let mut snapshots = snapshots_from(until).await?;
-        let Ok(mut held) = timeout(MAX_WAIT, entry.held.lock()).await else { return Ok(None) };
+        let Some(mut held) = entry.hold().await else { return Ok(None) };
         let is_kept = held.view.as_ref().is_some_and(|(view, read)| {
             read.as_ref().is_some_and(|read| past.is_as(read)) && view.covers(&snapshots, time)
         });
@@ -170,42 +188,62 @@ impl Ask<'_> {
         if has_erasures(&snapshots) || snapshots.iter().any(is_elsewhere) {
             return Ok(None);
         }
-        let view = self.update(entry, &mut held, (&snapshots, Some(past)), entry.is_hot()).await;
-        Ok(view.map(|own| own.decoded.parts(&selector.shard.query, Millis::within(time))))
+        Ok(self
+            .read(entry, held, (&snapshots, Some(past)), Millis::within(time), entry.is_hot())
+            .await)
     }
 
-    /// Gives a view that has all of the snapshots. One that is built follows none of those in the `past`.
-    async fn update<'h>(
+    /// Reads a view that has all of the snapshots. One that is built follows none of those in the `past`.
+    async fn read(
         &self,
         entry: &Arc<Entry>,
-        Held { view: held, .. }: &'h mut Held,
+        mut held: OwnedMutexGuard<Held>,
         (snapshots, past): (&[Snapshot], Option<Past>),
+        window: Millis,
         may_build: bool,
-    ) -> Option<&'h View> {
-        let Self { selector, labels, cache, key } = self;
-        held.take_if(|(view, _)| !view.covers(snapshots, selector.time));
-        let most_bytes =
-            cache.largest_entry_bytes().min(selector.shard.query.limits().memory_bytes / 2);
-        let outcome = match held {
-            Some((view, _)) => view.update(selector, snapshots).await,
+    ) -> Option<Vec<HotPart>> {
+        let Self { selector, cache, key, .. } = self;
+        held.view.take_if(|(view, _)| !view.covers(snapshots, selector.time));
+        let fits = match &mut held.view {
+            Some((view, _)) => view.update(selector, snapshots).await.is_ok(),
             None if may_build => {
-                let from = past.as_ref().map_or(Timestamp::MIN, |own| own.time.end);
-                let built =
-                    View::build(selector, (snapshots, from), *labels, most_bytes as usize).await;
-                built.map(|view| *held = Some((view, past)))
+                held = self.build(entry.clone(), held, snapshots.to_vec(), past).await?;
+                true
             }
-            None => Ok(()),
+            None => true,
         };
-        if outcome.is_err() {
-            (*held, entry.asks.lock().0) = (None, -ASKS_AFTER_FAILURE);
-        }
-        let view = held.as_ref().map(|own| &own.0);
-        let bytes = view.map_or(0, View::memory_bytes);
-        if bytes.abs_diff(entry.bytes.load(Relaxed)) > bytes / 16 {
-            entry.bytes.store(bytes, Relaxed);
-            cache.insert(*key, Extent::default(), entry.clone());
-        }
-        view
+        entry.weigh(&mut held, fits, (cache, *key));
+        Some(held.view.as_ref()?.0.decoded.parts(&selector.shard.query, window))
+    }
+
+    /// Many queries wait for a build, so it is a query of its own, with a rule's place. On its asker's
+    /// account it would be a heavy one, and be starved or shed just when cores are short.
+    async fn build(
+        &self,
+        entry: Arc<Entry>,
+        mut held: OwnedMutexGuard<Held>,
+        mut snapshots: Vec<Snapshot>,
+        past: Option<Past>,
+    ) -> Option<OwnedMutexGuard<Held>> {
+        let (mut selector, labels) = (self.selector.clone(), self.labels.map(Vec::from));
+        let (query, cache, key) = (selector.shard.query.for_many(), self.cache.clone(), self.key);
+        selector.shard.query = query.clone();
+        snapshots.iter_mut().for_each(|own| own.files = own.files.for_query(&query));
+        let most_bytes = cache.largest_entry_bytes().min(query.limits().memory_bytes / 2) as usize;
+        let (done, built) = oneshot::channel();
+        let build = async move {
+            let from = past.as_ref().map_or(Timestamp::MIN, |own| own.time.end);
+            let build = View::build(&selector, (&snapshots, from), labels.as_deref(), most_bytes);
+            let view = selector.shard.query.until_deadline(build).await.ok().and_then(Result::ok);
+            let fits = view.is_some();
+            held.view = view.map(|view| (view, past));
+            entry.weigh(&mut held, fits, (&cache, key));
+            _ = done.send(held);
+        };
+        query.spawn(build).detach();
+        let held = built.await.ok();
+        self.selector.shard.query.record(|stats| stats.merge(query.stats()));
+        held
     }
 }
 

@@ -61,14 +61,39 @@ impl From<Error> for Unfit {
 }
 
 impl Followed {
-    fn is_of(&self, snapshot: &Snapshot) -> bool {
-        let (mut tailers, Snapshot { database, bounds, list, .. }) =
-            (self.tailers.iter(), snapshot);
-        self.id == *database
-            && self.start <= bounds.time.start
-            && (Arc::ptr_eq(&self.list, list) || self.list == *list)
-            && generations_of(snapshot).all(|own| tailers.next().is_some_and(|x| x.is_of(own)))
-            && tailers.next().is_none()
+    /// If it has read all that a snapshot has outside its generations, how many of its own have been
+    /// flushed since.
+    fn flushed_by(&self, snapshot: &Snapshot) -> Option<usize> {
+        let (Snapshot { database, bounds, list, .. }, new) =
+            (snapshot, || generations_of(snapshot));
+        if self.id != *database || self.start > bounds.time.start {
+            return None;
+        }
+        let has_same_files = Arc::ptr_eq(&self.list, list) || self.list == *list;
+        let Some(oldest) = new().next() else {
+            return (has_same_files && self.tailers.is_empty()).then_some(0);
+        };
+        let (flushed, kept) =
+            self.tailers.split_at(self.tailers.iter().position(|own| own.is_of(oldest))?);
+        (kept.iter().zip(new()).all(|(own, new)| own.is_of(new))
+            && flushed.iter().all(|own| own.is_finished)
+            && (has_same_files || self.lacks_only_flushes_of(list)))
+        .then_some(flushed.len())
+    }
+
+    /// Only a flush adds files of a new sequence, and it takes none away.
+    fn lacks_only_flushes_of(&self, list: &FileList) -> bool {
+        let newest = self.list.iter().map(|own| own.sequence).max().unwrap_or(0);
+        list.iter().filter(|own| own.sequence <= newest).eq(&*self.list)
+    }
+
+    fn go_on_to(&mut self, snapshot: &Snapshot) {
+        self.tailers.drain(..self.flushed_by(snapshot).expect("it covers the snapshot"));
+        for generation in generations_of(snapshot).skip(self.tailers.len()) {
+            self.tailers.push(self.tailers[0].continued_in(generation));
+        }
+        // What lies below a floor that has risen is no longer read.
+        (self.start, self.list) = (snapshot.bounds.time.start, snapshot.list.clone());
     }
 }
 
@@ -103,7 +128,9 @@ impl View {
     /// Whether [`Self::update`] would give it all that the snapshots have at that time.
     pub fn covers(&self, snapshots: &[Snapshot], time: TimeRange) -> bool {
         self.decoded.from_ms <= Millis::within(time).first
-            && snapshots.iter().all(|new| self.databases.iter().any(|own| own.is_of(new)))
+            && snapshots
+                .iter()
+                .all(|new| self.databases.iter().any(|own| own.flushed_by(new).is_some()))
     }
 
     /// If it is cancelled, the next call does the rest.
@@ -136,7 +163,8 @@ impl View {
             let (at, window) =
                 (self.position(snapshot.database), Millis::within(snapshot.bounds.time));
             let tailers = self.databases[at].tailers.iter_mut();
-            for (tailer, generation) in tailers.zip(Vec::from_iter(generations_of(snapshot))) {
+            let generations = Vec::from_iter(generations_of(snapshot));
+            for (at, (tailer, generation)) in tailers.zip(&generations).enumerate() {
                 let read = tailer.read(generation, window, |gain| {
                     if gain.has_histograms || self.decoded.memory_bytes() > self.most_bytes {
                         return Err(Unfit);
@@ -144,6 +172,7 @@ impl View {
                     self.decoded.add_samples(gain.series, gain.times, gain.values)
                 });
                 read.await?;
+                tailer.is_finished |= at + 1 < generations.len();
             }
         }
         self.check_size()
@@ -159,8 +188,7 @@ impl View {
         let mut scoped = Vec::new();
         for snapshot in snapshots {
             let at = self.position(snapshot.database);
-            // What lies below a floor that has risen is no longer read.
-            self.databases[at].start = snapshot.bounds.time.start;
+            self.databases[at].go_on_to(snapshot);
             let both = self.databases[at].tailers.iter().zip(generations_of(snapshot));
             let rows = Vec::from_iter(both.map(|(own, new)| own.rows_seen..new.postings.end()));
             if has_stored || rows.iter().any(|own| !own.is_empty()) {
