@@ -124,9 +124,12 @@ impl Pages {
             prefix = prefix.wrapping_add(gap as u64);
             Entry { prefix, sequence: sequence as u64 }
         });
-        let entries: Vec<_> = entries.collect();
+        let mut entries: Vec<_> = entries.collect();
         let is_within = |entry: &Entry| entry.prefix.wrapping_sub(first) < self.width;
-        if entries.is_sorted() && entries.iter().all(is_within) {
+        if entries.is_sorted_by_key(|own| own.prefix) && entries.iter().all(is_within) {
+            // Those of one prefix were written in the order of their whole keys.
+            entries.sort();
+            entries.dedup();
             Ok(Page(entries))
         } else {
             Err(damaged("the order of its trace index"))

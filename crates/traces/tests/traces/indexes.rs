@@ -1,7 +1,7 @@
 //! Searches read what their answers need, and lose nothing by it.
 
 use opentelemetry_proto::tonic::common::v1::any_value::Value;
-use treering_core::{Matcher, Phase, Query, Stats, local::Local};
+use treering_core::{Matcher, Phase, Query, Stats, Tenant, local::Local};
 use treering_traces::{Field, Filter, Place, Reader, Search, Test};
 
 use crate::support::*;
@@ -146,4 +146,24 @@ async fn a_head_that_is_read_between_writes_shows_each_span_once() {
         assert!(found.len() == 20 && (60..80).all(|number| found.contains(&numbered(number))));
         local.flush().await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn an_index_still_spares_reads_if_two_of_its_traces_share_the_start_of_their_keys() {
+    let (local, tenant) = (store().await, Tenant::new("shop").unwrap());
+    let traces = [7_787_294, 7_916_482, 0, 1, 2];
+    for (trace, hour) in traces.into_iter().zip(0..) {
+        let span = Single::new("cart", span(trace, 1, START + hour * 3600 * SECOND));
+        send(&local, &tenant, request(&[span])).await;
+        local.flush().await.unwrap();
+        local.compact(Phase::Closed).await.unwrap();
+    }
+    for trace in traces.into_iter().chain(3..20) {
+        let query = query(&tenant);
+        let found = Reader::new(local.shard(&query)).decoded_traces(&[trace_id(trace)]).await;
+        let is_stored = traces.contains(&trace);
+        assert_eq!(found.unwrap().concat().len(), usize::from(is_stored));
+        assert_eq!(query.stats().files_read > 0, is_stored, "trace {trace}");
+    }
+    assert_eq!(local.verify().await.unwrap(), 5);
 }
