@@ -193,6 +193,8 @@ impl Local {
                 }
                 log.clear();
             }
+            // So that a test can read and write beside the frozen records.
+            tokio::task::yield_now().await;
             let (sequence, out) = self.writer(&database);
             database.commit(&[], table.flush(sequence, &out).await?, true);
         }

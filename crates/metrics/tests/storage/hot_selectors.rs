@@ -22,6 +22,23 @@ async fn rules_that_wait_for_late_senders_share_a_view_with_those_at_the_present
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_view_that_is_read_during_flushes_never_reads_their_files() {
+    let (local, matchers) = (local().await.reusing_results(), [Matcher::equal("__name__", "hot")]);
+    let shard = shard(&local, &Tenant::default());
+    for count in 1..10 {
+        let mut flush = std::pin::pin!(local.flush());
+        write(&local, &[(labels("hot"), count as i64, float(1.0))]).await;
+        for ask in 0..4 {
+            assert!(ask < 3 || futures::poll!(&mut flush).is_pending());
+            let found = read(&shard, &matchers, millis(0, 100)).await.unwrap();
+            assert_eq!(found[&labels("hot")].len(), count);
+        }
+        flush.await.unwrap();
+    }
+    assert_eq!(shard.query.stats().files_read, 0);
+}
+
 /// A round has a sample of the last few pods, of which one is new, and a late one of an older pod.
 fn rows_of(round: i64) -> impl Iterator<Item = Row> {
     let live = ((round - 5).max(0)..=round).map(move |pod| (pod, 1000 * round));

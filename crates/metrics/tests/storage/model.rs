@@ -20,6 +20,8 @@ use crate::{Answer, Row, Value, batch, float, histogram, labels, local, millis, 
 const STEP_MS: i64 = 15_000;
 /// From this on, hot selectors find every ended epoch on another node.
 const FIRST_MOVED_SEED: u64 = 1000;
+/// With these, reads and writes go on during flushes.
+const BUSY_SEEDS: std::ops::Range<u64> = 800..1000;
 
 /// Values of every kind that the codecs tell apart, with awkward ones mixed in.
 fn value(random: &mut StdRng, style: usize, tick: i64) -> Value {
@@ -216,6 +218,16 @@ async fn run(seed: u64, steps: usize, pods: usize, series: usize, ticks: i64, pa
                 history.write(late, series, ticks).await;
             }
             16..21 => history.retry().await,
+            21..29 if BUSY_SEEDS.contains(&seed) => {
+                let mut flush = std::pin::pin!(local.flush());
+                while futures::poll!(&mut flush).map(Result::unwrap).is_pending() {
+                    let first_tick = history.tick - history.random.random_range(0..20);
+                    match history.random.random_range(0..3) {
+                        0 => history.write(first_tick, 2, 2).await,
+                        _ => hot_reads += history.check_present(&local).await,
+                    }
+                }
+            }
             21..29 => local.flush().await.unwrap(),
             29 => local.compact(Phase::Live).await.unwrap(),
             30 => local.compact(Phase::Closed).await.unwrap(),
@@ -255,6 +267,15 @@ async fn histories_whose_ended_epochs_are_elsewhere_match_the_model() {
     let mut hot_reads = 0;
     for seed in FIRST_MOVED_SEED..FIRST_MOVED_SEED + 120 {
         hot_reads += run(seed, 150, 5, 20, 6, 0).await;
+    }
+    assert!(hot_reads > 4000, "{hot_reads}");
+}
+
+#[tokio::test]
+async fn histories_that_go_on_during_flushes_match_the_model() {
+    let mut hot_reads = 0;
+    for seed in BUSY_SEEDS {
+        hot_reads += run(seed, 100, 5, 10, 2, seed as i64 % 2 * 199).await;
     }
     assert!(hot_reads > 4000, "{hot_reads}");
 }

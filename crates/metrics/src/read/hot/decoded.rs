@@ -2,7 +2,6 @@
 
 use std::{
     mem,
-    ops::Range,
     sync::{Arc, OnceLock, Weak},
 };
 
@@ -253,7 +252,7 @@ mod tests {
     fn a_part_that_waits_has_no_page_copied_and_loses_no_sample() {
         let mut decoded = Decoded::default();
         let series = decoded.series([0; 2], "");
-        let add = |decoded: &mut Decoded, times: Range<i64>| {
+        let add = |decoded: &mut Decoded, times: std::ops::Range<i64>| {
             for time_ms in times {
                 decoded.expire_before(time_ms - 30);
                 assert!(decoded.add_samples(series, &[time_ms], &[time_ms as f64]).is_ok());
