@@ -38,6 +38,10 @@ pub struct Rank {
     /// The time since it arrived at its first node.
     pub age: Duration,
     pub used: Duration,
+    /// Drawn at random. Of cheap queries that have used as much, the lowest goes first. So in an overload
+    /// all nodes drop the same queries, where by arrival each would drop a part of nearly every one.
+    #[serde(default)]
+    pub lot: u8,
 }
 
 /// Why a query was stopped.
@@ -75,14 +79,13 @@ pub(crate) struct Usage {
     pub tenant: u64,
     pub is_rule: bool,
     pub born: Instant,
+    lot: u8,
     used_nanos: AtomicU64,
     /// What the same work used when it last ran.
     expected_nanos: AtomicU64,
     pub held_bytes: AtomicU64,
     /// Whether it has ever held much memory.
     pub was_large: AtomicBool,
-    /// Whether it has had to wait for a core after its answer was due.
-    pub is_late: AtomicBool,
     refusal: OnceLock<Refusal>,
     refused: Notify,
 }
@@ -93,7 +96,14 @@ pub(crate) struct Place {
     pub class: Class,
     /// For a query, how many times its use has doubled.
     pub level: u32,
+    pub lot: u8,
     pub born: Option<Instant>,
+}
+
+impl Place {
+    pub fn is_least_used(&self) -> bool {
+        self.class == Class::Cheap && self.level.is_multiple_of(u64::BITS)
+    }
 }
 
 impl Usage {
@@ -104,12 +114,12 @@ impl Usage {
             id: LAST_ID.fetch_add(1, Relaxed),
             tenant: rank.tenant,
             is_rule: rank.is_rule,
+            lot: rank.lot,
             born: now.checked_sub(rank.age).unwrap_or(now),
             used_nanos: AtomicU64::new(rank.used.as_nanos() as u64),
             expected_nanos: AtomicU64::new(0),
             held_bytes: AtomicU64::new(0),
             was_large: AtomicBool::new(false),
-            is_late: AtomicBool::new(false),
             refusal: OnceLock::new(),
             refused: Notify::new(),
         }
@@ -139,9 +149,10 @@ impl Usage {
         } else if used > CHEAP_TIME || self.was_large.load(Relaxed) {
             (Class::Heavy, level)
         } else {
-            (Class::Cheap, level + if self.is_late.load(Relaxed) { u32::BITS } else { 0 })
+            (Class::Cheap, level)
         };
-        Place { class, level, born: Some(self.born) }
+        let lot = if class == Class::Cheap { self.lot } else { 0 };
+        Place { class, level, lot, born: Some(self.born) }
     }
 
     pub fn refusal(&self) -> Option<Refusal> {
@@ -202,7 +213,7 @@ impl Account {
 
     pub(crate) fn place(&self) -> Place {
         match self.owner() {
-            &Owner::Background(class) => Place { class, level: 0, born: None },
+            &Owner::Background(class) => Place { class, level: 0, lot: 0, born: None },
             Owner::Query(usage) => usage.place(),
         }
     }
@@ -216,6 +227,7 @@ impl Account {
         self.usage().map(|usage| Rank {
             tenant: usage.tenant,
             is_rule: usage.is_rule,
+            lot: usage.lot,
             age: usage.born.elapsed(),
             used: Duration::from_nanos(usage.used_nanos.load(Relaxed)),
         })

@@ -117,6 +117,12 @@ impl Cores {
         Self { count, write_threads, has_waiting: false.into(), state: state.into() }
     }
 
+    /// The threads that cheap queries have whatever writes need. Nearly every query waits for every owner,
+    /// so one that left them nothing would fail them all.
+    fn kept_for_queries(&self) -> usize {
+        self.count / 4
+    }
+
     /// Whether a burst of writes needs all the cores that have no poll. Sharing those with it would
     /// stretch each step of an acknowledgment several times, and finish nothing sooner.
     fn makes_way(&self, state: &mut State, now: Instant) -> bool {
@@ -141,13 +147,17 @@ impl Budget {
         self.0.cores.state.lock().used
     }
 
-    /// How many queries wait for each core that writes leave. It is zero if one more would soon get a core.
+    /// How many queries wait for each core that writes leave. It is zero if one more would soon get a core,
+    /// and [`f32::MAX`] if not even the cheapest would.
     pub fn backlog(&self) -> f32 {
         let state = self.0.cores.state.lock();
         if state.queued_since.is_none_or(|since| since.elapsed() < BACKLOG_AFTER) {
             return 0.0;
+        } else if state.queue.is_jammed() {
+            return f32::MAX;
         }
         let floor = 1.0 / f64::from(LEAST_FLOORS[Class::Cheap as usize]);
+        let floor = floor.max(self.0.cores.kept_for_queries() as f64);
         (state.queue.waiting_queries() as f64 / state.cores_left.max(floor)) as f32
     }
 
@@ -188,9 +198,7 @@ impl Budget {
     /// A class may start a poll if its floor is due, or if it and those above it leave a core free.
     fn next(&self, state: &mut State, worker: ThreadId, is_awake: bool) -> Option<Runnable> {
         let now = Instant::now();
-        if self.0.cores.makes_way(state, now) {
-            return None;
-        }
+        let makes_way = self.0.cores.makes_way(state, now);
         // Floors go first, the most overdue of them, since writes may leave room for only one poll.
         let mut classes = Class::ALL;
         classes.sort_by_key(|&class| match state.running[class as usize] {
@@ -203,7 +211,10 @@ impl Budget {
             let is_due = state.running[index] == 0 && state.floor_due[index] <= now;
             let is_brief = class == Class::Cheap
                 && state.cheap_since.is_some_and(|since| now - since < WIDEN_AFTER);
-            let may_start = is_due || ahead < state.free_cores && (is_awake || !is_brief);
+            let is_kept =
+                class == Class::Cheap && state.running[index] < self.0.cores.kept_for_queries();
+            let has_core = is_kept || !makes_way && ahead < state.free_cores;
+            let may_start = is_due && !makes_way || has_core && (is_awake || !is_brief);
             let runnable = may_start.then(|| state.queue.pop(class, &self.0.memory))??;
             state.running[index] += 1;
             if class == Class::Cheap {
@@ -285,12 +296,10 @@ impl Budget {
             (state.free_cores, state.carried) = (free as usize, free.fract());
             state.demote_long_polls(*count);
             if let Some(for_link) = for_link {
-                state.queue.note_late(Instant::now());
                 // A pause of the whole process is no query's fault.
                 state.queue.shed(
                     state.running,
                     &for_link,
-                    &self.0.memory,
                     reviewed.elapsed().min(2 * REVIEW_EVERY),
                 );
                 state.queue.limit_pauses(&self.0.memory, REVIEW_EVERY);

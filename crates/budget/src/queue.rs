@@ -2,12 +2,11 @@
 //!
 //! Tenants take turns. Of a tenant's queries the least used goes first, so that one which needs
 //! little never waits for one which needs more. Some turns go to the oldest instead, or a flood of
-//! like queries would all be begun and none finished. A cheap query that is already late goes behind
-//! those that can still be on time, so that a stall makes none late that come after it.
+//! like queries would all be begun and none finished.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, VecDeque, btree_map},
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -18,10 +17,11 @@ use crate::{
     task::Runnable,
 };
 
-/// A dashboard should have its answer by this age.
-const LATE_AFTER: Duration = Duration::from_secs(1);
-/// A late answer is better than none, and after this wait a query can still end before an impatient client leaves.
-const MAX_WAIT: Duration = Duration::from_secs(6);
+/// A burst is worked off. Once queries have been waiting without a break for this long, it is not one.
+const BURST: Duration = Duration::from_secs(8);
+/// A cheap and a heavy query that have then waited this long are refused. In a standing queue, those
+/// that are answered have waited nearly as long.
+const PATIENCE: [Duration; 2] = [Duration::from_millis(800), Duration::from_secs(1)];
 
 /// A query that has paused this long for memory is refused, even at the front. The one that it waits
 /// for may be waiting for it, through work that they share or on another node.
@@ -44,6 +44,8 @@ pub(crate) struct Queue {
     heavy: BTreeSet<(Instant, Id)>,
     /// By class, how far the oldest queries are ahead of their share, in seconds.
     lead_of_oldest: [f64; 5],
+    /// Of the cheap queries and of the heavy ones.
+    backlog_age: [Duration; 2],
 }
 
 #[derive(Default)]
@@ -74,6 +76,7 @@ impl Queue {
             last_tenant: [0; 5],
             heavy: BTreeSet::new(),
             lead_of_oldest: [0.0; 5],
+            backlog_age: [Duration::ZERO; 2],
         }
     }
 
@@ -102,6 +105,12 @@ impl Queue {
 
     pub fn waiting_queries(&self) -> usize {
         self.ready.values().map(|ready| ready.by_age.len()).sum()
+    }
+
+    /// Whether more queries wait than have seats, even of those that have used next to nothing.
+    pub fn is_jammed(&self) -> bool {
+        let least_used = self.ready.values().flat_map(|ready| &ready.by_use);
+        least_used.filter(|(place, _)| place.is_least_used()).nth(self.seats).is_some()
     }
 
     pub fn push(&mut self, runnable: Runnable) {
@@ -221,35 +230,25 @@ impl Queue {
         }
     }
 
-    /// Puts back the queries that have become late.
-    pub fn note_late(&mut self, now: Instant) {
-        let ready = self.ready.values().flat_map(|ready| &ready.by_age);
-        let late = ready.filter(|((_, born), _)| now >= *born + LATE_AFTER).map(|&(_, id)| id);
-        for id in
-            Vec::from_iter(late.filter(|id| !self.queries[id].usage.is_late.swap(true, Relaxed)))
-        {
-            self.update(id);
-        }
-    }
-
     /// Counts `time` against the queries that have no seat at the cores or the link, and refuses
-    /// those that have waited too long. `for_link` is in order, and `running` counts each class's polls.
-    pub fn shed(&mut self, running: [usize; 5], for_link: &[Id], memory: &Memory, time: Duration) {
-        // Those that wait must leave newcomers their memory.
-        let limit = if memory.is_short() { LATE_AFTER } else { MAX_WAIT };
+    /// those whose patience is spent. `for_link` is in order, and `running` counts each class's polls.
+    pub fn shed(&mut self, running: [usize; 5], for_link: &[Id], time: Duration) {
         let for_cores = self.ready.iter().flat_map(|(&(class, _), ready)| {
             let seats = self.seats.saturating_sub(running[class as usize]);
             ready.by_age.iter().map(|&(_, id)| id).skip(seats)
         });
         let mut waiting: HashMap<_, _> = for_cores.map(|id| (id, Refusal::Cores)).collect();
         waiting.extend(for_link.iter().skip(self.seats).map(|&id| (id, Refusal::Link)));
+        let ages = std::mem::take(&mut self.backlog_age);
         for (id, refusal) in waiting {
             let Some(entry) = self.queries.get_mut(&id) else { continue };
+            let class = usize::from(entry.usage.place().class == Class::Heavy);
+            self.backlog_age[class] = ages[class] + time;
             if std::mem::take(&mut entry.was_polled) && refusal == Refusal::Cores {
                 continue;
             }
             entry.waited += time;
-            if entry.waited >= limit {
+            if ages[class] >= BURST && entry.waited >= PATIENCE[class] {
                 self.refuse(id, refusal);
             }
         }

@@ -178,44 +178,56 @@ async fn a_standing_queue_is_shed_from_its_end_while_cheap_queries_go_on() {
 }
 
 #[tokio::test]
-async fn a_queue_that_clears_within_seconds_is_not_shed_unless_it_holds_the_memory() {
-    for (each_bytes, are_shed) in [(0, false), (9 * MIB, true)] {
-        let budget = budget(Config { query_bytes: 320 * MIB, ..Config::default() });
-        let until = Instant::now() + Duration::from_millis(if are_shed { 3000 } else { 4600 });
-        let run = async |_| {
-            let account = query(&budget, 0);
-            account.hold(each_bytes).unwrap();
-            let naps = async move {
-                while Instant::now() < until {
-                    std::thread::sleep(Duration::from_millis(5));
-                    yield_now().await;
-                }
-            };
-            account.run(naps).await
-        };
-        assert_eq!(join_all((0..20).map(run)).await.contains(&Err(Refusal::Cores)), are_shed);
-    }
+async fn a_queue_that_clears_within_seconds_is_not_shed_but_shows_as_jammed() {
+    let (budget, until) = (budget(Config::default()), Instant::now() + Duration::from_secs(5));
+    let naps = |budget: Budget| async move {
+        let mut backlog = 0.0;
+        while Instant::now() < until {
+            std::thread::sleep(Duration::from_millis(5));
+            backlog = budget.backlog().max(backlog);
+            yield_now().await;
+        }
+        backlog
+    };
+    let ends =
+        join_all((0..20).map(async |_| query(&budget, 0).run(naps(budget.clone())).await)).await;
+    assert!(ends.iter().all(Result::is_ok) && ends.contains(&Ok(f32::MAX)), "{ends:?}");
 }
 
 #[tokio::test]
-async fn a_query_that_is_late_goes_behind_one_that_can_be_on_time() {
+async fn like_queries_go_by_their_lots_in_whatever_order_they_came() {
     let (budget, order) = (budget(Config::default()), Arc::new(Mutex::new(Vec::new())));
     let _no_spare_thread = block(&query(&budget, 1000)).await;
     let release = block(&query(&budget, 0)).await;
-    let tasks = [(2, 0), (0, 100)].map(|(age, used)| {
-        let (age, used) = (Duration::from_secs(age), Duration::from_millis(used));
+    budget.with_queue(|queue| queue.end_turn(Class::Cheap, true, Duration::from_secs(1)));
+    let tasks = [200, 7, 90].map(|lot| {
         let order = order.clone();
-        budget
-            .query(Rank { age, used, ..Rank::default() })
-            .spawn(async move { order.lock().push(age.as_secs()) })
-    });
-    budget.with_queue(|queue| {
-        queue.end_turn(Class::Cheap, true, Duration::from_secs(1));
-        queue.note_late(Instant::now());
+        budget.query(Rank { lot, ..Rank::default() }).spawn(async move { order.lock().push(lot) })
     });
     drop(release);
     join_all(tasks).await;
-    assert_eq!(*order.lock(), [0, 2]);
+    assert_eq!(*order.lock(), [7, 90, 200]);
+}
+
+#[tokio::test]
+async fn cheap_queries_keep_one_of_four_cores_while_writes_want_all() {
+    let (write_threads, mut writes) = (WriteThreads::default(), Builder::new_multi_thread());
+    write_threads.watch(&mut writes, 6);
+    // Its threads never start, and so count as busy.
+    let budget = budget(Config { cores: 4, write_threads, ..Config::default() });
+    let started = Instant::now();
+    let naps = async {
+        let mut asleep = Duration::ZERO;
+        for _ in 0..200 {
+            let started = Instant::now();
+            std::thread::sleep(Duration::from_millis(10));
+            asleep += started.elapsed();
+            yield_now().await;
+        }
+        asleep
+    };
+    let share = query(&budget, 0).spawn(naps).await.div_duration_f64(started.elapsed());
+    assert!(share > 0.5, "{share} of a thread");
 }
 
 #[tokio::test]

@@ -1,6 +1,9 @@
 //! What surrounds every query: its account, its deadline and its figures.
 
-use std::time::{Duration, Instant};
+use std::{
+    hash::{BuildHasher, RandomState},
+    time::{Duration, Instant},
+};
 
 use axum::{
     Extension, Json, Router,
@@ -49,7 +52,8 @@ impl Frontend {
 
     pub fn query(&self, tenant: Tenant, is_rule: bool) -> Query {
         let seed = tenant.members().next().unwrap_or_default().seed();
-        let account = self.budget.query(Rank { tenant: seed, is_rule, ..Rank::default() });
+        let lot = RandomState::new().hash_one(()) as u8;
+        let account = self.budget.query(Rank { tenant: seed, is_rule, lot, ..Rank::default() });
         let limits = tenant
             .members()
             .fold(self.limits, |limits, own| self.overrides.query_limits(&own, limits));

@@ -91,6 +91,8 @@ impl Job<'_> {
                     hedge = self.retry(scope.clone(), tried.clone(), worker) => return hedge,
                 },
             }
+        } else if let Some(declined) = self.here.decline_at_once(&assignment) {
+            Ok(declined)
         } else {
             // In a task of its own, so that the calls to other workers leave first.
             query.spawn(self.here.clone().run(query.clone(), assignment)).await

@@ -25,8 +25,6 @@ const MAX_RESTARTS: usize = 3;
 /// A task that costs less passes the queue anyway, and its owner would spend about as much on the
 /// calls that move it. One that has already used more is finished where it is.
 const WORTH_MOVING: Range<Duration> = Duration::from_millis(4)..Duration::from_millis(25);
-/// A task that is so old before it begins shows that not even the cheapest pass the queue.
-const HELD_UP_AFTER: Duration = Duration::from_millis(250);
 /// A task is shared with helpers once its query has used this much here, in CPU or its worth of
 /// fetches. That work is lost, and the helpers' caches are cold.
 const USE_BEFORE_HELP: Duration = Duration::from_secs(1);
@@ -49,7 +47,26 @@ struct Surroundings {
     assignment: Assignment,
 }
 
+fn decline(backlog: f32, most: u32) -> Option<Answer> {
+    let declined = (backlog > most as f32).then_some(Answer::Declined(backlog));
+    declined.inspect(|_| metrics::counter!("treering_query_tasks_declined_total").increment(1))
+}
+
 impl Worker {
+    /// The reply to another node's task that is declined before it waits for a core.
+    pub fn reply_at_once(&self, request: &Bytes) -> Option<Bytes> {
+        let declined = self.decline_at_once(&wire::decode_tagged(request).ok()?)?;
+        Some(wire::encode_tagged(&Reply { result: Ok(declined), stats: Stats::default() }))
+    }
+
+    /// The usual worker does so only if not even the cheapest task would soon run.
+    pub(super) fn decline_at_once(&self, assignment: &Assignment) -> Option<Answer> {
+        let (most, Assignment { was_declined, keys, .. }) = (assignment.most_backlog?, assignment);
+        let is_cold = *was_declined && self.node.is_catching_up(keys);
+        let backlog = if is_cold { f32::MAX } else { self.budget.backlog() };
+        decline(backlog, if *was_declined { most } else { u32::MAX })
+    }
+
     /// Runs a task that another node sent, on the current account.
     pub async fn handle(self, request: Bytes) -> Bytes {
         let assignment = wire::decode_tagged::<Assignment>(&request)
@@ -74,28 +91,18 @@ impl Worker {
 
     pub(super) async fn run(self, query: Query, assignment: Assignment) -> Result<Answer> {
         let (node, keys, before) = (self.node.clone(), assignment.keys.clone(), query.rank().used);
-        let (budget, mut most_backlog) = (self.budget.clone(), assignment.most_backlog);
-        let mut decline = |backlog: f32| {
-            most_backlog.take().filter(|&most| backlog > most as f32)?;
-            metrics::counter!("treering_query_tasks_declined_total").increment(1);
-            Some(Answer::Declined(backlog))
-        };
-        if assignment.was_declined {
-            let backlog = if node.is_catching_up(&keys) { f32::MAX } else { budget.backlog() };
-            if let Some(declined) = decline(backlog) {
-                return Ok(declined);
-            }
-        }
+        let budget = self.budget.clone();
+        let mut most_backlog = assignment.most_backlog.filter(|_| !assignment.was_declined);
         // A task that is shed or cancelled was demand too.
         let (used, has_queued) = (|| query.rank().used - before, budget.backlog() > USUAL_BACKLOG);
         defer!(node.note_query_cost(&query.stats().databases, &keys, used(), has_queued));
-        let was_held_up = query.rank().age >= HELD_UP_AFTER;
         let mut reply = pin!(self.compute(&query, assignment));
         // The usual worker begins each task, and decides once that has proved to be worth moving.
         let answer = poll_fn(|context| {
-            if (was_held_up || query.cost() >= before + WORTH_MOVING.start)
+            if query.cost() >= before + WORTH_MOVING.start
                 && used() < WORTH_MOVING.end
-                && let Some(declined) = decline(budget.backlog())
+                && let Some(declined) =
+                    most_backlog.take().and_then(|most| decline(budget.backlog(), most))
             {
                 return Poll::Ready(Ok(declined));
             }

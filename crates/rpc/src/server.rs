@@ -28,6 +28,11 @@ const OLD_CALLER: &str = "calls from a node of 0.4.0 or earlier are refused, sin
 pub trait Handler: Clone + Send + Sync + 'static {
     /// A query's request is handled on an account of the caller's rank.
     fn handle(self, channel: Channel, request: Bytes) -> impl Future<Output = Bytes> + Send;
+
+    /// The reply to a query's request that should not wait for a core. It may take only microseconds.
+    fn reply_at_once(&self, _channel: Channel, _request: &Bytes) -> Option<Bytes> {
+        None
+    }
 }
 
 impl Client {
@@ -83,6 +88,10 @@ async fn answer(
     if !channel.is_for_queries() {
         return Ok(handler.handle(channel, request).await);
     }
-    let account = budget.query(crate::take_rank(&mut request)?);
+    let rank = crate::take_rank(&mut request)?;
+    if let Some(reply) = handler.reply_at_once(channel, &request) {
+        return Ok(reply);
+    }
+    let account = budget.query(rank);
     Ok(budget.hold_until_sent(account.run(handler.handle(channel, request)).await?))
 }

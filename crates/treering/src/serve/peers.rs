@@ -51,4 +51,8 @@ impl Handler for Incoming {
             _ => self.node.handle(request).await,
         }
     }
+
+    fn reply_at_once(&self, channel: Channel, request: &Bytes) -> Option<Bytes> {
+        (channel == Channel::Tasks).then(|| self.worker.reply_at_once(request))?
+    }
 }
