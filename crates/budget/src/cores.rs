@@ -16,7 +16,7 @@ use std::{
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::{Budget, Class, Refusal, WriteThreads, queue::Queue, task::Runnable};
+use crate::{Budget, Class, Refusal, WriteThreads, account::Place, queue::Queue, task::Runnable};
 
 /// By class: whatever else runs, it may have one thread for one part in this many of the time.
 const FLOORS: [u32; 5] = [1, 3, 1, 4, 4];
@@ -78,6 +78,8 @@ struct State {
 struct Poll {
     worker: ThreadId,
     class: Class,
+    /// As it began.
+    place: Place,
     started: Instant,
     is_of_oldest: bool,
 }
@@ -221,7 +223,13 @@ impl Budget {
                 state.cheap_since.get_or_insert(now);
             }
             let is_of_oldest = state.queue.is_turn_of_oldest(class);
-            state.polls.push(Poll { worker, class, started: now, is_of_oldest });
+            state.polls.push(Poll {
+                worker,
+                class,
+                place: runnable.metadata().place(),
+                started: now,
+                is_of_oldest,
+            });
             Some(runnable)
         })
     }
@@ -298,7 +306,7 @@ impl Budget {
             if let Some(for_link) = for_link {
                 // A pause of the whole process is no query's fault.
                 state.queue.shed(
-                    state.running,
+                    &Vec::from_iter(state.polls.iter().map(|poll| poll.place)),
                     &for_link,
                     reviewed.elapsed().min(2 * REVIEW_EVERY),
                 );

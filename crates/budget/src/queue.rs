@@ -231,11 +231,19 @@ impl Queue {
     }
 
     /// Counts `time` against the queries that have no seat at the cores or the link, and refuses
-    /// those whose patience is spent. `for_link` is in order, and `running` counts each class's polls.
-    pub fn shed(&mut self, running: [usize; 5], for_link: &[Id], time: Duration) {
+    /// those whose patience is spent. `for_link` is in order, and `running` has the places of the polls under way.
+    pub fn shed(&mut self, running: &[Place], for_link: &[Id], time: Duration) {
+        let seats = self.seats;
         let for_cores = self.ready.iter().flat_map(|(&(class, _), ready)| {
-            let seats = self.seats.saturating_sub(running[class as usize]);
-            ready.by_age.iter().map(|&(_, id)| id).skip(seats)
+            let older_polls = move |born| {
+                running.iter().filter(|own| own.class == class && own.born < Some(born)).count()
+            };
+            let waiting = ready
+                .by_age
+                .iter()
+                .enumerate()
+                .skip_while(move |(at, ((_, born), _))| at + older_polls(*born) < seats);
+            waiting.map(|(_, &(_, id))| id)
         });
         let mut waiting: HashMap<_, _> = for_cores.map(|id| (id, Refusal::Cores)).collect();
         waiting.extend(for_link.iter().skip(self.seats).map(|&id| (id, Refusal::Link)));
