@@ -196,7 +196,8 @@ impl Coordinator {
             let is_shared = is_abandoned || cause == Cause::Silent;
             for &id in others.keys() {
                 if is_shared || Some(id) == incumbent && !silence.is_zero() {
-                    roster.note_absent(id, silent_since);
+                    // Where silences have lately been long, a lease lasts longer for them too.
+                    roster.note_absent(id, lost_at - LEASE);
                 }
             }
             if cause == Cause::Vacant || is_abandoned {
