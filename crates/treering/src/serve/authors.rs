@@ -52,7 +52,8 @@ impl Members {
     fn is_passed_over(&self, member: MemberId) -> bool {
         let mut passed_over = self.passed_over_until.lock();
         passed_over.retain(|_, until| Instant::now() < *until);
-        passed_over.contains_key(&member)
+        let cordon = || self.cx.upgrade()?.view.map().members.get(&member)?.cordon;
+        passed_over.contains_key(&member) || cordon().is_some()
     }
 }
 
