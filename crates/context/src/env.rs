@@ -50,6 +50,18 @@ pub trait Clock: Send + Sync + 'static {
         let used = clock_gettime(ClockId::ProcessCPUTime);
         Duration::new(used.tv_sec as u64, used.tv_nsec as u32)
     }
+
+    /// For how long this machine's average core has waited for its hypervisor.
+    fn stolen_time(&self) -> Duration {
+        stolen_time_in(&std::fs::read_to_string("/proc/stat").unwrap_or_default())
+    }
+}
+
+fn stolen_time_in(proc_stat: &str) -> Duration {
+    // The first line has the sums, and the eighth number of each is the steal, in hundredths of a second.
+    let cores = proc_stat.lines().skip(1).take_while(|line| line.starts_with("cpu"));
+    let ticks = cores.filter_map(|line| line.split_whitespace().nth(8)?.parse::<u64>().ok());
+    Duration::from_millis(ticks.clone().sum::<u64>() * 10) / ticks.count().max(1) as u32
 }
 
 /// The operating system's clocks.
@@ -92,4 +104,16 @@ pub enum Lane {
 
 pub trait Spawner: Send + Sync + 'static {
     fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stolen_time_is_the_mean_of_the_cores() {
+        let stat = "cpu  2 4 6 8 10 12 14 400 0 0\ncpu0 1 2 3 4 5 6 7 100 0 0\n\
+                    cpu1 1 2 3 4 5 6 7 300 0 0\nintr 9 9 9 9 9 9 9 9 9\n";
+        assert_eq!([stat, ""].map(stolen_time_in), [Duration::from_secs(2), Duration::ZERO]);
+    }
 }

@@ -38,6 +38,9 @@ pub struct Heartbeat {
     pub cores: f32,
     /// The share of those that it has used in about the last second.
     pub busy: f32,
+    /// The share that its hypervisor has lately given to others.
+    #[serde(default)]
+    pub stolen: f32,
     /// The share of its memory for tables that they hold.
     pub memory: f32,
     /// The databases that it has loaded as a replica.

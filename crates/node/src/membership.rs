@@ -24,8 +24,9 @@ const HEARTBEAT_GAP: Duration = Duration::from_millis(20);
 const USUAL_CPU_SHARE: f64 = 1.0 / 3.0;
 /// And this share of the memory that its tables may have.
 const USUAL_MEMORY_SHARE: f64 = 0.7;
-/// Of the two moving averages of busy cores: for placement, and for the wanted number of writers.
-const CPU_MEMORIES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
+/// Of the moving averages: busy cores for placement and for the wanted number of writers, and steal.
+const CPU_MEMORIES: [Duration; 3] =
+    [Duration::from_secs(1), Duration::from_secs(10), Duration::from_secs(2)];
 
 #[derive(Default)]
 struct State {
@@ -41,8 +42,8 @@ struct State {
     /// When the first heartbeat was sent that has had no reply.
     unanswered_since: Option<Duration>,
     lapses: Lapses,
-    /// When the process's CPU time was last read, that time, and the averages of busy cores.
-    cpu: (Duration, Duration, [f64; 2]),
+    /// When [`cpu_times`] were last read, those times, and the averages of their growth.
+    cpu: (Duration, [Duration; 3], [f64; 3]),
 }
 
 pub(crate) struct Membership {
@@ -54,8 +55,7 @@ pub(crate) struct Membership {
 
 impl Membership {
     pub fn new(cx: Arc<Context>, writer: Arc<Writer>) -> Self {
-        let state =
-            State { cpu: (cx.now(), cx.env.clock.cpu_time(), [0.0; 2]), ..State::default() };
+        let state = State { cpu: (cx.now(), cpu_times(&cx), [0.0; 3]), ..State::default() };
         Self { cx, writer, state: Mutex::new(state), pings: Arc::default() }
     }
 
@@ -112,18 +112,18 @@ impl Membership {
         self.writer.news.notify_one();
     }
 
-    /// The share of its cores that the process has used, over each of [`CPU_MEMORIES`].
-    fn busy_shares(&self) -> [f64; 2] {
-        let (cx, now) = (&self.cx, self.cx.now());
-        let (read_at, cpu_time, averages) = &mut self.state.lock().cpu;
+    /// Shares of its cores, over each of [`CPU_MEMORIES`].
+    fn cpu_shares(&self) -> [f64; 3] {
+        let (now, times) = (self.cx.now(), cpu_times(&self.cx));
+        let (read_at, last_times, averages) = &mut self.state.lock().cpu;
         let elapsed = now.saturating_sub(std::mem::replace(read_at, now));
-        let before = std::mem::replace(cpu_time, cx.env.clock.cpu_time());
+        let before = std::mem::replace(last_times, times);
         let elapsed = elapsed.max(Duration::from_micros(1));
-        let busy = cpu_time.saturating_sub(before).div_duration_f64(elapsed);
-        for (average, memory) in averages.iter_mut().zip(CPU_MEMORIES) {
-            *average = busy + (*average - busy) * (-elapsed.div_duration_f64(memory)).exp();
+        for (at, (average, memory)) in averages.iter_mut().zip(CPU_MEMORIES).enumerate() {
+            let share = times[at].saturating_sub(before[at]).div_duration_f64(elapsed);
+            *average = share + (*average - share) * (-elapsed.div_duration_f64(memory)).exp();
         }
-        averages.map(|cores| cores / cx.config.cores.max(1) as f64)
+        *averages
     }
 
     /// Sends each heartbeat without waiting for the last, so that one slow reply delays no other.
@@ -188,6 +188,12 @@ impl Membership {
     }
 }
 
+/// For each of [`CPU_MEMORIES`], of the average core.
+fn cpu_times(cx: &Context) -> [Duration; 3] {
+    let used = cx.env.clock.cpu_time() / cx.config.cores.max(1) as u32;
+    [used, used, cx.env.clock.stolen_time()]
+}
+
 impl Candidate for Membership {
     fn is_leaving(&self) -> bool {
         self.state.lock().is_leaving
@@ -213,7 +219,7 @@ impl Candidate for Membership {
         let (cx, config) = (&self.cx, &self.cx.config);
         let (leaving, address) = (self.is_leaving(), config.address.clone());
         let is_flushing = self.state.lock().is_flushing;
-        let [busy, lately_busy] = self.busy_shares();
+        let [busy, lately_busy, stolen] = self.cpu_shares();
         let held = self.writer.shared.budget.counted_bytes();
         let memory = held as f64 / config.memory_bytes.max(1) as f64;
         let pings = self.pings.lock().answered.clone();
@@ -242,6 +248,7 @@ impl Candidate for Membership {
             },
             cores: config.cores.max(1) as f32,
             busy: busy as f32,
+            stolen: stolen as f32,
             memory: (held + self.writer.followers.memory_bytes()) as f32
                 / config.memory_bytes.max(1) as f32,
             spilled_cores: self.writer.spilled.cores(self.cx.now()),

@@ -199,6 +199,19 @@ fn no_node_starts_without_a_volume_until_a_running_one_has_put_it_back() {
 }
 
 #[test]
+#[should_panic(expected = "is missing: restore it")]
+fn known_issue_a_node_starts_although_a_volume_was_lost_while_none_ran() {
+    simulate(async {
+        let cluster = with_history(5, 2, 0).await;
+        let (world, store) = (&cluster.world, &cluster.world.store);
+        world.hosts().iter().for_each(|host| host.node().unwrap().context().stop.cancel());
+        sleep(seconds(1)).await;
+        store.find("archive/").iter().for_each(|(path, _)| store.tamper(path, None));
+        Node::start(Config::new("9"), world.env(&world.any_host())).await.unwrap();
+    });
+}
+
+#[test]
 fn nor_on_a_map_and_backup_that_lack_the_newest_epoch() {
     simulate(async {
         let cluster = with_history(5, 2, 0).await;

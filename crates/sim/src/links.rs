@@ -320,6 +320,38 @@ fn or_the_only_querier_whose_queries_then_fail_with_the_reason() {
 }
 
 #[test]
+#[should_panic(expected = "the only gateway stores nothing")]
+fn known_issue_the_only_gateway_passes_writes_on_although_it_cannot_call() {
+    simulate(async {
+        let with = |roles| Config { roles, ..Config::new("") };
+        let cluster = Cluster::start(0, 2, with(Roles { gateway: false, ..Roles::ALL })).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        let gateway = world.boot_with(2, with(Roles::ALL));
+        sleep(seconds(10)).await;
+        let send = async || {
+            clients.try_send(&gateway, Signal::Logs, &clients.records(30, 64, world.now())).await
+        };
+        send().await.unwrap();
+        world.mute.lock().insert(2);
+        sleep(seconds(60)).await;
+        send().await.expect("the only gateway stores nothing");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the newcomer is locked out")]
+fn known_issue_a_lone_node_that_cannot_be_called_admits_one_with_fewer_roles() {
+    simulate(async {
+        let cluster = Cluster::start(0, 1, Config::new("")).await;
+        let (world, roles) = (&cluster.world, Roles { querier: false, ..Roles::ALL });
+        world.fenced.lock().insert(0);
+        world.boot_with(1, Config { roles, ..Config::new("") });
+        sleep(seconds(120)).await;
+        assert_eq!(world.store.map().unwrap().members.len(), 2, "the newcomer is locked out");
+    });
+}
+
+#[test]
 fn but_not_to_members_that_nobody_can_call() {
     simulate(async {
         let cluster = Cluster::start(0, 3, Config::new("")).await;

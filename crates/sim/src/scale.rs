@@ -145,6 +145,36 @@ fn a_large_cluster_hears_of_a_takeover_before_its_map_does() {
     });
 }
 
+/// The longest write while 38 of 60 nodes, each with so many cores, stop at once.
+fn longest_write_while_most_stop(cores: f64) -> Duration {
+    simulate(async {
+        let cluster = Cluster::usual(0, 60).await;
+        let (hosts, gap) = (cluster.world.hosts(), Duration::from_millis(300));
+        cluster.clients.avoided.lock().extend(4..60);
+        hosts.iter().for_each(|host| host.cpu.limit(cores));
+        cluster.under_load(gap, 500, sleep(seconds(5))).await;
+        for host in &hosts[22..] {
+            let node = host.node().unwrap();
+            drop(host.run(async move { node.shutdown().await }));
+        }
+        let longest = cluster.under_load(gap, 500, sleep(seconds(15))).await.pop().unwrap();
+        cluster.audit(0).await;
+        longest
+    })
+}
+
+#[test]
+fn no_write_waits_long_when_most_nodes_stop_at_once() {
+    assert!(longest_write_while_most_stop(1.0) < Duration::from_millis(1500));
+}
+
+#[test]
+#[should_panic(expected = "handoffs crowd out writes")]
+fn known_issue_nor_if_each_has_a_thirtieth_of_a_core() {
+    let longest = longest_write_while_most_stop(1.0 / 30.0);
+    assert!(longest < Duration::from_millis(1500), "handoffs crowd out writes");
+}
+
 #[test]
 #[ignore = "it takes minutes: journal/480-writers.md"]
 fn writers_grow_to_480_lose_a_third_and_shrink() {

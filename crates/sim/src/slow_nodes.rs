@@ -1,6 +1,6 @@
 //! Writers that are alive and slow. Run with `--nocapture` for the figures.
 
-use std::{cell::Cell, sync::Arc, time::Duration};
+use std::{cell::RefCell, collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
@@ -10,7 +10,7 @@ use treering_map::Cordon;
 use super::{
     cluster::{Cluster, seconds},
     cpu::SAMPLES_PER_RECORD,
-    simulate,
+    number_from, simulate,
     world::Host,
 };
 
@@ -37,19 +37,24 @@ impl Cluster {
         self.world.hosts()[address.parse::<usize>().unwrap()].clone()
     }
 
-    /// Sends writes that touch every range for `length`. Returns when the last late one was sent.
     async fn last_late_write(&self, length: Duration) -> Duration {
-        let (world, began, last) = (&self.world, self.world.elapsed(), Cell::new(Duration::ZERO));
+        self.late_writes(length).await.pop().unwrap_or_default()
+    }
+
+    /// Sends writes that touch every range for `length`. Returns when the late ones were sent.
+    async fn late_writes(&self, length: Duration) -> Vec<Duration> {
+        let (world, began, late) =
+            (&self.world, self.world.elapsed(), RefCell::new(BTreeSet::new()));
         let send = async |at: Duration| {
             sleep(at).await;
             self.clients.send(Signal::Metrics, self.clients.records(60, 1024, world.now())).await;
             if world.elapsed() > began + at + GATE {
-                last.set(last.get().max(at));
+                late.borrow_mut().insert(at);
             }
         };
         let times = (0..).map(|count| GAP * count).take_while(|&at| at < length);
         stream::iter(times).for_each_concurrent(None, send).await;
-        last.get()
+        Vec::from_iter(late.take())
     }
 }
 
@@ -99,14 +104,22 @@ fn so_is_one_with_a_third_of_its_time_and_a_store_that_is_300_ms_slower() {
 
 #[test]
 fn a_mildly_slow_one_is_found_too_and_is_given_nothing_until_it_is_well() {
-    let first = crate::number_from("TREERING_FIRST_SEED", 0);
-    for seed in first..first + crate::number_from("TREERING_SEEDS", 100).div_ceil(16) {
+    let first = number_from("TREERING_FIRST_SEED", 0);
+    for seed in first..first + number_from("TREERING_SEEDS", 100).div_ceil(16) {
         simulate(async {
             let cluster = Cluster::usual(seed, 5).await;
             let (faults, victim) = (&cluster.world.store.faults, cluster.other_than_coordinator());
             cluster.clients.avoided.lock().insert(victim.machine);
             faults.lock().slow.insert(victim.machine, (200..201, true));
-            assert!(cluster.last_late_write(seconds(40)).await < seconds(5), "seed {seed}");
+            let mut late = cluster.late_writes(seconds(40)).await;
+            late.retain(|&at| at >= seconds(5));
+            // A hedge that overtakes its slot's first PUT costs both a GET, and can make one tick late.
+            if let Some((&first, &last)) = late.first().zip(late.last()) {
+                let hedges =
+                    cluster.total(|own| own.hedges) - victim.node().unwrap().counters().hedges;
+                println!("seed {seed}: {hedges} hedges, and late writes at {late:?}");
+                assert!(hedges > 0 && last < first + cluster.world.config.log_interval);
+            }
             assert_eq!(cluster.cordons(), [(victim.machine, Cordon::Slow)]);
             faults.lock().slow.clear();
             sleep(seconds(35)).await;
@@ -141,6 +154,42 @@ fn and_one_that_is_left_with_half_of_the_cpu_that_it_needs() {
 }
 
 #[test]
+fn and_one_whose_writes_wait_for_a_core_even_if_everybodys_did_before() {
+    for (all_late_for, limit) in [(0, 2), (20, 22)] {
+        simulate(async {
+            let cluster = Cluster::usual(8, 12).await;
+            let (hosts, victim) = (cluster.world.hosts(), cluster.owners().remove(0));
+            hosts.iter().for_each(|host| *host.write_delay.lock() = GATE);
+            cluster.last_late_write(seconds(all_late_for)).await;
+            hosts.iter().for_each(|host| *host.write_delay.lock() = Duration::ZERO);
+            cluster.clients.avoided.lock().insert(victim.machine);
+            *victim.write_delay.lock() = GATE;
+            assert!(cluster.last_late_write(seconds(60)).await < seconds(limit));
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "writes stay late")]
+fn known_issue_and_one_that_loses_half_of_its_time_and_keeps_up() {
+    simulate(async {
+        let cluster = Cluster::usual(8, 12).await;
+        let victim = cluster.owners().remove(0);
+        cluster.clients.avoided.lock().insert(victim.machine);
+        let fault = timeout(seconds(20), async {
+            loop {
+                victim.pause();
+                sleep(Duration::from_millis(100)).await;
+                victim.resume();
+                sleep(Duration::from_millis(100)).await;
+            }
+        });
+        let (late_for, _) = futures::join!(cluster.last_late_write(seconds(20)), fault);
+        assert!(late_for <= seconds(2), "writes stay late");
+    });
+}
+
+#[test]
 fn one_that_took_a_slow_writers_databases_and_coped_is_relieved_in_its_turn() {
     simulate(async {
         let cluster = Cluster::usual(8, 12).await;
@@ -163,6 +212,24 @@ fn one_whose_tables_are_behind_while_it_has_all_of_its_cpu_is_left_alone() {
         *cluster.owners()[0].write_delay.lock() = seconds(2);
         cluster.last_late_write(seconds(20)).await;
         assert_eq!(cluster.total(|counters| counters.promotions), 0);
+    });
+}
+
+#[test]
+fn unless_its_hypervisor_takes_much_of_its_cpu_and_not_of_its_standbys() {
+    simulate(async {
+        let cluster = Cluster::usual(8, 24).await;
+        let owners = cluster.owners();
+        cluster.world.hosts().iter().for_each(|host| *host.busy_cores.lock() = 0.5);
+        for host in owners[..3].iter().chain([&cluster.standby_of(&owners[2])]) {
+            *host.stolen_share.lock() = 0.45;
+        }
+        cluster.last_late_write(seconds(20)).await;
+        assert_eq!(cluster.cordons(), [], "they keep up");
+        owners[..3].iter().for_each(|host| *host.write_delay.lock() = seconds(1));
+        cluster.last_late_write(seconds(5)).await;
+        let cordoned = BTreeSet::from_iter(cluster.cordons().into_iter().map(|own| own.0));
+        assert_eq!(cordoned, owners[..2].iter().map(|host| host.machine).collect());
     });
 }
 
@@ -205,7 +272,7 @@ fn nothing_moves_while_all_are_late_and_databases_that_make_anyone_late_do_not_t
         assert_eq!((openings(), cluster.cordons().len()), (before + 8, 1), "it is still starved");
 
         hosts.iter().for_each(|host| *host.write_delay.lock() = Duration::ZERO);
-        cluster.last_late_write(seconds(25)).await;
+        assert!(cluster.last_late_write(seconds(25)).await < seconds(1));
         assert_eq!(cluster.cordons(), []);
         cluster.audit(starved).await;
     });

@@ -6,14 +6,17 @@ use std::{
 };
 
 use treering_map::{
-    Map, MemberId,
+    Lease, Map, MemberId,
     health::{Probe, WriteDelay},
     heartbeat::Heartbeat,
     message::Progress,
     timers::{FRESH_FOR, HEARTBEAT_EVERY, PING_TIMEOUT},
 };
 
-use super::{Reading, Work, median, strain::Strain};
+use super::{
+    Reading, Work, median,
+    strain::{Strain, is_crowded_out},
+};
 use crate::{Peer, Roster, leases::can_be_replaced};
 
 /// One stop, however long, is the business of standbys and leases. A second one makes an outlier.
@@ -46,7 +49,9 @@ impl Roster {
         shares.sort_unstable_by(f32::total_cmp);
         let middle = shares.get(shares.len() / 2).copied().unwrap_or_default();
         let strain = |peer: &Peer| (peer.last.from, self.health.strain(&peer.last, middle, now));
-        let strains = heard.clone().map(strain).collect();
+        let mut strains = BTreeMap::from_iter(heard.clone().map(strain));
+        self.health.crowded_out = self.crowded_out(map);
+        strains.extend(self.health.crowded_out.iter().map(|&id| (id, Strain::Starved)));
         let writes = writes(owners, &Vec::from_iter(heard.clone()), &strains, &excused);
         let heard = Vec::from_iter(heard.map(|peer| &peer.last));
         let pings = pings(map, &heard, own);
@@ -95,6 +100,18 @@ impl Roster {
         let outliers = self.health.outliers.keys().copied();
         let needed = Vec::from_iter(outliers.filter(|&id| !can_be_replaced(map, self, id)));
         self.health.sentence(map, &needed, now)
+    }
+
+    /// The owners that lose much of their CPU to their hypervisors, while their standbys do not.
+    fn crowded_out(&self, map: &Map) -> BTreeSet<MemberId> {
+        let last = |lease: Option<Lease>| Some(&self.peers.get(&lease?.member)?.last);
+        let pairs = map
+            .awake()
+            .filter_map(|own| last(own.holding.lease()).zip(last(own.holding.standby())));
+        pairs
+            .filter(|(owner, standby)| is_crowded_out(owner, standby))
+            .map(|own| own.0.from)
+            .collect()
     }
 
     /// The members whose late writes say nothing against them. Probes still do.

@@ -11,7 +11,10 @@
 mod evidence;
 mod strain;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use strain::{Strain, UsualShare};
 use treering_core::DatabaseId;
@@ -169,6 +172,8 @@ pub(crate) struct Health {
     records: BTreeMap<(MemberId, Work), Record>,
     outliers: BTreeMap<MemberId, Outlier>,
     usual_shares: BTreeMap<MemberId, UsualShare>,
+    /// Their delays are no sign that the cluster is overloaded.
+    crowded_out: BTreeSet<MemberId>,
     /// When each former outlier's probation ended, and how often that had doubled.
     recovered: BTreeMap<MemberId, (Duration, u32)>,
     /// When heartbeats were last compared.
@@ -247,15 +252,17 @@ impl Health {
             .records
             .iter()
             .filter(|&(&(_, own), record)| own == work && record.read_at >= since);
+        let mut far_behind = 0;
         let mut longest = Vec::from_iter(peers.map(|(&(id, _), record)| {
             // A member that has lately stopped is no control, though no work may have met that.
             let stall = (work != Work::Pings).then(|| self.record(id, Work::Running).longest(now));
-            record.longest(now).max(stall.unwrap_or_default())
+            let longest = record.longest(now).max(stall.unwrap_or_default());
+            far_behind += usize::from(longest > OVERLOADED_FROM && !self.crowded_out.contains(&id));
+            longest
         }));
         if longest.len() < 2 {
             return;
         }
-        let far_behind = longest.iter().filter(|&&own| own > OVERLOADED_FROM).count();
         let control =
             if rule.varies_with_load { median(&mut longest) } else { longest.into_iter().min() };
         let control = control.unwrap_or_default();

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use treering_map::{health::WriteDelay, timers::HEARTBEAT_EVERY};
+use treering_map::{health::WriteDelay, heartbeat::Heartbeat, timers::HEARTBEAT_EVERY};
 
 const AVERAGE_OVER: Duration = Duration::from_secs(3);
 /// Multiples of the share of its cores that a member has used while it was on time.
@@ -14,6 +14,12 @@ const LOADED_FROM: f32 = 1.2;
 /// Shares of its cores below which no member is loaded, and from which any is.
 const LIGHT: f32 = 0.3;
 const SATURATED: f32 = 0.8;
+/// A machine is crowded out once its hypervisor takes this share, and twice what it takes of a peer's.
+const STOLEN_FROM: f32 = 0.3;
+
+pub(super) fn is_crowded_out(own: &Heartbeat, peer: &Heartbeat) -> bool {
+    own.stolen > STOLEN_FROM.max(peer.stolen * 2.0)
+}
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Strain {

@@ -73,6 +73,8 @@ pub(crate) struct Placer {
     /// changes nobody's share.
     evened_among: Option<usize>,
     uneven: Streak,
+    /// Moves that even the owners are under way. New owners' first databases hold up no others.
+    is_evening: bool,
 }
 
 impl Placer {
@@ -113,13 +115,14 @@ impl Placer {
         };
         // One that never opens must not stop the others from being evened.
         let is_opening = databases().any(|own| {
-            own.holding.is_moving()
-                || own.holding.owner().is_some_and(|owner| map.members[&owner].leaving)
-                || !own.holding.lease().is_some_and(|lease| is_served(own.id, lease))
+            own.holding.owner().is_some_and(|owner| map.members[&owner].leaving)
+                || !own.holding.is_moving()
+                    && !own.holding.lease().is_some_and(|lease| is_served(own.id, lease))
         });
+        self.is_evening &= !self.moves.is_empty();
         let has_settled = |id| writers.get(id).is_some_and(|&steady_for| steady_for >= SETTLE_IN);
         let wait = match self.staying.iter().all(has_settled) {
-            _ if is_opening || !self.moves.is_empty() => UNEVEN_FOR,
+            _ if is_opening || self.is_evening => UNEVEN_FOR,
             true => MAP_WRITE_GAP,
             false => JOINING_FOR,
         };
@@ -142,6 +145,7 @@ impl Placer {
             && roster.median_demand(map) < CALM_DEMAND;
         let evens =
             self.uneven.take_if_lasted(is_uneven, UNEVEN_FOR, now) || has_changed || is_resized;
+        self.is_evening |= evens;
         let soon = map.time.plus_nanos(nanos(ENDS_SOON));
         let lasting = live.into_iter().filter(|&index| map.epoch_time(index).end > soon);
         lasting.for_each(|index| balancer.rebalance(map, index, evens));

@@ -78,6 +78,23 @@ fn writers_that_join_together_get_their_whole_shares_in_one_step() {
 }
 
 #[test]
+fn nor_do_they_wait_for_their_first_databases_if_they_come_seconds_apart() {
+    let mut bench = Bench::with_members(12);
+    bench.run(seconds(20));
+    bench.adjust = Box::new(|_, beat| beat.warm_replicas.clear());
+    let first = bench.stored.len();
+    for from in (12..48).step_by(6) {
+        bench.join(from..from + 6);
+        bench.run(seconds(1));
+    }
+    bench.run(seconds(10));
+    bench.adjust = Box::new(|_, _| {});
+    bench.run(seconds(10));
+    bench.assert_half_own();
+    assert_eq!(bench.moves_since(first).iter().max(), Some(&36));
+}
+
+#[test]
 fn a_promotion_moves_nothing_else_and_no_owner_becomes_the_next_standby() {
     let mut bench = Bench::with_members(12);
     bench.run(seconds(20));
