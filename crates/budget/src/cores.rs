@@ -125,6 +125,11 @@ impl Cores {
         self.count / 4
     }
 
+    /// Takeovers have as many, since writes wait for them.
+    fn kept_for(&self, class: Class) -> usize {
+        if matches!(class, Class::Takeover | Class::Cheap) { self.kept_for_queries() } else { 0 }
+    }
+
     /// Whether a burst of writes needs all the cores that have no poll. Sharing those with it would
     /// stretch each step of an acknowledgment several times, and finish nothing sooner.
     fn makes_way(&self, state: &mut State, now: Instant) -> bool {
@@ -134,9 +139,11 @@ impl Cores {
         let free = self.count.saturating_sub(state.polls.len());
         let burst = self.write_threads.burst_on(free, now);
         let makes_way = burst.is_some() && !state.queue.is_empty() && state.stop_credit > 0.0;
+        let kept = Class::ALL.map(|own| state.running[own as usize].min(self.kept_for(own)));
+        let kept: usize = kept.iter().sum();
         state.stop_gain = match burst {
-            _ if makes_way && state.polls.is_empty() => -1.0,
-            Some(threads) if threads >= self.count => 0.0,
+            _ if makes_way && state.polls.len() == kept => -1.0,
+            Some(threads) if threads + kept >= self.count => 0.0,
             _ => STOP_PER_LULL,
         };
         makes_way
@@ -213,8 +220,7 @@ impl Budget {
             let is_due = state.running[index] == 0 && state.floor_due[index] <= now;
             let is_brief = class == Class::Cheap
                 && state.cheap_since.is_some_and(|since| now - since < WIDEN_AFTER);
-            let is_kept =
-                class == Class::Cheap && state.running[index] < self.0.cores.kept_for_queries();
+            let is_kept = state.running[index] < self.0.cores.kept_for(class);
             let has_core = is_kept || !makes_way && ahead < state.free_cores;
             let may_start = is_due && !makes_way || has_core && (is_awake || !is_brief);
             let runnable = may_start.then(|| state.queue.pop(class, &self.0.memory))??;

@@ -210,6 +210,35 @@ async fn like_queries_go_by_their_lots_in_whatever_order_they_came() {
 }
 
 #[tokio::test]
+async fn writes_and_cheap_queries_together_stop_no_flush_or_takeover() {
+    let (write_threads, mut writes) = (WriteThreads::default(), Builder::new_multi_thread());
+    write_threads.watch(&mut writes, 3);
+    let budget = budget(Config { cores: 4, write_threads, ..Config::default() });
+    let naps = |count: usize| async move {
+        for _ in 0..count {
+            std::thread::sleep(Duration::from_millis(15));
+            yield_now().await;
+        }
+    };
+    let _queries = query(&budget, 0).spawn(naps(usize::MAX));
+    for (class, least) in [(Class::Takeover, 0.5), (Class::Flush, 0.15)] {
+        let (started, short_naps) = (Instant::now(), async {
+            let mut asleep = Duration::ZERO;
+            for _ in 0..500 {
+                let started = Instant::now();
+                std::thread::sleep(Duration::from_millis(1));
+                asleep += started.elapsed();
+                yield_now().await;
+            }
+            asleep
+        });
+        let asleep = budget.background(class).spawn(short_naps).await;
+        let share = asleep.div_duration_f64(started.elapsed());
+        assert!(share > least, "{class:?} had {share} of a thread");
+    }
+}
+
+#[tokio::test]
 async fn cheap_queries_keep_one_of_four_cores_while_writes_want_all() {
     let (write_threads, mut writes) = (WriteThreads::default(), Builder::new_multi_thread());
     write_threads.watch(&mut writes, 6);
