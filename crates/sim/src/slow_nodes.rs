@@ -3,7 +3,7 @@
 use std::{cell::RefCell, collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use treering_core::Signal;
 use treering_map::Cordon;
 
@@ -222,7 +222,7 @@ fn unless_its_hypervisor_takes_much_of_its_cpu_and_not_of_its_standbys() {
         let owners = cluster.owners();
         cluster.world.hosts().iter().for_each(|host| *host.busy_cores.lock() = 0.5);
         for host in owners[..3].iter().chain([&cluster.standby_of(&owners[2])]) {
-            *host.stolen_share.lock() = 0.45;
+            *host.steal.lock() = Some((Instant::now(), 0.315));
         }
         cluster.last_late_write(seconds(20)).await;
         assert_eq!(cluster.cordons(), [], "they keep up");

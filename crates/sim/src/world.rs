@@ -80,8 +80,8 @@ pub struct Host {
     pub cpu: Arc<Cpu>,
     /// How many more cores it seems to have kept busy all along.
     pub busy_cores: Mutex<f64>,
-    /// What share of them its hypervisor seems to have taken all along.
-    pub stolen_share: Mutex<f64>,
+    /// Since when its hypervisor seems to have taken what share of them.
+    pub steal: Mutex<Option<(Instant, f64)>>,
     /// How long its writes wait for a core.
     pub write_delay: Mutex<Duration>,
     /// The tasks to wake, while the process is stopped.
@@ -178,7 +178,7 @@ impl Clock for Host {
     }
 
     fn stolen_time(&self) -> Duration {
-        self.began.elapsed().mul_f64(*self.stolen_share.lock())
+        self.steal.lock().map_or(Duration::ZERO, |(since, share)| since.elapsed().mul_f64(share))
     }
 
     fn wall(&self) -> Timestamp {
@@ -281,7 +281,7 @@ impl World {
             frozen: Mutex::default(),
             cpu: Arc::default(),
             busy_cores: Mutex::default(),
-            stolen_share: Mutex::default(),
+            steal: Mutex::default(),
             write_delay: Mutex::default(),
             paused: Mutex::default(),
             killed: CancellationToken::new(),

@@ -55,6 +55,13 @@ impl Roster {
         let writes = writes(owners, &Vec::from_iter(heard.clone()), &strains, &excused);
         let heard = Vec::from_iter(heard.map(|peer| &peer.last));
         let pings = pings(map, &heard, own);
+        let steals = Vec::from_iter(heard.iter().map(|last| {
+            Reading::new(
+                last.from,
+                Duration::from_millis((last.stolen * 1000.0) as u64),
+                HEARTBEAT_EVERY,
+            )
+        }));
         // Such trouble comes and goes by chance, so a member that has it is no control for a while.
         let are_most_slow =
             heard.iter().filter(|last| has_store_trouble(last)).count() * 2 > heard.len();
@@ -86,6 +93,7 @@ impl Roster {
             }
         }
         health.compare(Work::Writes, &writes, now);
+        health.compare(Work::Steal, &steals, now);
         health.compare(Work::Pings, &pings, now);
         health.compare(Work::Running, &stalls, now);
         for (&id, peer) in peers.iter_mut() {

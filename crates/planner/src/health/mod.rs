@@ -36,6 +36,8 @@ const RELAPSE_WITHIN: Duration = Duration::from_secs(600);
 const MOST_DOUBLINGS: u32 = 4;
 /// At most one member in this many is cordoned while it can still serve. That is one zone of three.
 const CORDON_ONE_IN: usize = 3;
+/// And one in this many for steal alone, since the others take on its work.
+const STOLEN_ONE_IN: usize = 8;
 
 /// A kind of work by which members are compared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,6 +46,8 @@ enum Work {
     Writes,
     /// Its own heartbeats, which are late if the process does not run.
     Running,
+    /// How much of each second its hypervisor gives to others.
+    Steal,
     Pings,
     Probe(Probe),
 }
@@ -66,6 +70,8 @@ impl Work {
         let (harmless, tolerated, probation, varies_with_load, cordon) = match self {
             Self::Writes => (400, 600, 20_000, true, Cordon::Slow),
             Self::Running => (400, 1100, 20_000, true, Cordon::Slow),
+            // An idle machine shows no steal, so it cannot show that it is well.
+            Self::Steal => (330, 8000, 120_000, true, Cordon::Slow),
             Self::Pings => (400, 1900, 3000, false, Cordon::Unreachable),
             Self::Probe(Probe::Write) => (610, 1800, 20_000, false, Cordon::Store),
             Self::Probe(Probe::Listing) => (2400, 6000, 20_000, false, Cordon::Store),
@@ -255,7 +261,8 @@ impl Health {
         let mut far_behind = 0;
         let mut longest = Vec::from_iter(peers.map(|(&(id, _), record)| {
             // A member that has lately stopped is no control, though no work may have met that.
-            let stall = (work != Work::Pings).then(|| self.record(id, Work::Running).longest(now));
+            let stall = (!matches!(work, Work::Pings | Work::Steal))
+                .then(|| self.record(id, Work::Running).longest(now));
             let longest = record.longest(now).max(stall.unwrap_or_default());
             far_behind += usize::from(longest > OVERLOADED_FROM && !self.crowded_out.contains(&id));
             longest
@@ -275,6 +282,9 @@ impl Health {
             || work == Work::Writes && far_behind > 1;
         for &Reading { member, delay, whole, twice, span, is_excused, needs_probe } in readings {
             let probe = self.record(member, Work::Probe(Probe::Write));
+            let has_room = work != Work::Steal
+                || self.outliers.values().filter(|own| own.work == work).count()
+                    < readings.len() / STOLEN_ONE_IN;
             let is_confirmed =
                 !needs_probe || probe.was_unfit && now < probe.read_at + STILL_LATE_FOR;
             let Record { late_for, late_at, was_nearly_late, was_unfit, .. } =
@@ -314,7 +324,7 @@ impl Health {
                 if outlier.work == Work::Writes && *late_for == rule.tolerated {
                     outlier.work = work;
                 }
-            } else if *late_for == rule.tolerated && is_confirmed {
+            } else if *late_for == rule.tolerated && is_confirmed && has_room {
                 tracing::info!(%member, ?work, ?delay, ?whole, ?limit, needs_probe, "a member is slow");
                 let before = self.recovered.remove(&member);
                 let doublings = before.map_or(0, |(_, times)| MOST_DOUBLINGS.min(times + 1));

@@ -15,6 +15,9 @@ const WARM_UP: Duration = Duration::from_secs(15);
 const IDLE_SHARE: u64 = 1000;
 /// The cores that a writer's usual load takes at its owner and its standby.
 const USUAL_CORES: f32 = 0.4;
+/// A range's queries weigh at most this share of a writer's usual load. Followers can take the rest
+/// off its owner, as they cannot its writes.
+const MOST_QUERY_SHARE: u64 = 4;
 /// Replicas meet a burst of queries, so placement goes by their average over this long.
 const QUERY_MEMORY: Duration = Duration::from_secs(20);
 
@@ -124,7 +127,8 @@ impl Loads {
 
     /// For each of an epoch's ranges. One that has not been measured gets the mean.
     pub fn latest(&self, map: &Map, index: usize) -> Vec<u64> {
-        let load = |id| self.by_database.get(&id).map(|own| own.load + self.of_queries(id));
+        let of_queries = |id| self.of_queries(id).min(self.usual / MOST_QUERY_SHARE);
+        let load = |id| self.by_database.get(&id).map(|own| own.load + of_queries(id));
         let loads: Vec<_> = map.databases_of(index).map(|database| load(database.id)).collect();
         let measured = loads.iter().flatten();
         let mean = measured.clone().sum::<u64>() / measured.count().max(1) as u64;

@@ -62,3 +62,19 @@ fn nor_is_an_owner_relieved_for_having_more_to_do() {
 fn nor_for_late_writes_alone() {
     assert_eq!(after_a_cold_start((0.1, 3000), (0.1, 150)).0, 0);
 }
+
+#[test]
+fn lasting_steal_cordons_up_to_one_member_in_eight_unless_most_have_it() {
+    for (crowded, cordoned) in [(2, 2), (6, 3), (20, 0)] {
+        let mut bench = Bench::with_members(24);
+        bench.run(seconds(10));
+        bench.adjust = Box::new(move |_, beat| {
+            beat.stolen = if beat.from.0 >= 24 - crowded { 0.45 } else { 0.1 };
+        });
+        for expected in [0, cordoned] {
+            bench.run(seconds(6));
+            let members = bench.map().members.values();
+            assert_eq!(members.filter(|own| own.cordon.is_some()).count(), expected);
+        }
+    }
+}

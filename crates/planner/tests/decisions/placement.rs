@@ -226,6 +226,19 @@ fn owners_trade_databases_until_their_queries_and_writes_are_even() {
 }
 
 #[test]
+fn but_a_flood_of_queries_leaves_no_owner_with_far_more_writes() {
+    let mut bench = Bench::with_members(12);
+    bench.adjust = Box::new(|map, beat| {
+        beat.leases.iter_mut().for_each(|report| report.load_bytes_per_second = 4 << 20);
+        let hot = map.databases().filter(|own| own.id.range < 3);
+        let own = hot.filter(|own| own.holding.owner() == Some(beat.from));
+        beat.query_cores = own.map(|own| (own.id, 3.0)).collect();
+    });
+    bench.run(seconds(150));
+    assert!(bench.shares().iter().max() <= Some(&9), "{:?}", bench.shares());
+}
+
+#[test]
 fn a_new_epoch_cuts_a_much_queried_range_finer_and_keeps_other_keys_on_their_node() {
     let mut bench = Bench::with_members(3);
     bench.join(3..6);
