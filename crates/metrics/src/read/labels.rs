@@ -27,7 +27,7 @@ use crate::{
     recorded::RECORDED_BY,
     replica::ReplicaLabels,
     samples::Millis,
-    table::Detail,
+    table::{Detail, NewSeries, Unflushed},
 };
 
 /// What a set spends on an entry beside its text.
@@ -139,6 +139,7 @@ impl Wave {
         plan: &Plan,
         places: &[Place],
         is_useful: impl Fn(&Dictionary) -> bool,
+        mut narrow: impl FnMut(&Unflushed, &NewSeries) -> Option<NewSeries>,
     ) -> Result<Self> {
         let (mut blocks, mut hits, mut charge) = (Vec::new(), Vec::new(), Charge::new(&plan.query));
         let (prefixes, mut pacer) = (plan.prefixes(), MatchPacer::default());
@@ -147,7 +148,15 @@ impl Wave {
         {
             let block = match page {
                 Page::Stored(block) => block,
-                Page::New(page) => Arc::new(new_series(plan, source, page)?),
+                Page::New(page) => {
+                    let Source { unflushed, new_series, .. } = &plan.sources[source as usize];
+                    let some = narrow(unflushed, &new_series[page]);
+                    if some.as_ref().is_some_and(|own| own.count == 0) {
+                        treering_core::budget::give_way().await;
+                        continue;
+                    }
+                    Arc::new(dictionary_of(unflushed, some.as_ref().unwrap_or(&new_series[page]))?)
+                }
             };
             let rows = if is_useful(&block) {
                 plan.matching(source, &block, &prefixes, &mut pacer).await
@@ -173,11 +182,9 @@ impl Wave {
     }
 }
 
-fn new_series(plan: &Plan, source: u32, page: usize) -> Result<Dictionary> {
-    let (source, mut all) = (&plan.sources[source as usize], Vec::new());
-    source
-        .unflushed
-        .visit(&source.new_series[page], |id, stored| all.push((id, stored.to_owned())))?;
+fn dictionary_of(unflushed: &Unflushed, series: &NewSeries) -> Result<Dictionary> {
+    let mut all = Vec::new();
+    unflushed.visit(series, |id, stored| all.push((id, stored.to_owned())))?;
     Dictionary::of(all.iter().map(|(id, stored)| (*id, &**stored)))
 }
 
@@ -187,7 +194,7 @@ pub async fn series(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Res
     let (mut found, places) = (HashSet::default(), plan.places(&plan.prefixes()));
     let mut buffers = Default::default();
     for places in waves(&places, plan.share_bytes(SHARES)) {
-        let mut wave = Wave::find(&plan, places, |_| true).await?;
+        let mut wave = Wave::find(&plan, places, |_| true, |_, _| None).await?;
         for round in ROUNDS {
             for hit in take_shown(&plan, &wave.blocks, &mut wave.hits, round).await? {
                 let packed = hit.shown(&plan, &wave.blocks, &mut buffers);
@@ -252,9 +259,15 @@ async fn texts(
         let plan = Plan::new(&shard, matchers, time, detail, Needs::default()).await?;
         let (mut places, mut unsettled) = (plan.places(&plan.prefixes()), KeySet::default());
         places.reverse();
+        if texts.try_new_series(&plan, &places).await? {
+            places.retain(|own| !own.is_new());
+        }
         for places in waves(&places, plan.share_bytes(SHARES)) {
-            let wave =
-                Wave::find(&plan, places, |block| texts.has_unconfirmed(block, &plan)).await?;
+            let is_useful = |block: &Dictionary| texts.has_unconfirmed(block, &plan);
+            let narrow = |all: &Unflushed, some: &NewSeries| {
+                all.with_values(some, label?, |value| !texts.is_confirmed(value))
+            };
+            let wave = Wave::find(&plan, places, is_useful, narrow).await?;
             unsettled = unsettled.union(&texts.confirm(&plan, wave).await?);
         }
         shard = shard.within(&unsettled);
@@ -287,9 +300,33 @@ impl Texts<'_> {
         block.column(label).map(|pair| (block.label(pair).1, pair..pair + 1)).collect()
     }
 
+    fn is_confirmed(&self, text: &str) -> bool {
+        self.numbers.get(text).is_some_and(|&own| self.confirmed[own])
+    }
+
     fn has_unconfirmed(&self, block: &Dictionary, plan: &Plan) -> bool {
-        let is_confirmed = |text| self.numbers.get(text).is_some_and(|&own| self.confirmed[own]);
-        self.of(block, plan).into_iter().any(|(text, _)| !is_confirmed(text))
+        self.of(block, plan).into_iter().any(|(text, _)| !self.is_confirmed(text))
+    }
+
+    /// Labels that are in no file yet are dear to spell, so this tries only one such series of each value.
+    /// Returns whether the others can add nothing.
+    async fn try_new_series(&mut self, plan: &Plan, places: &[Place]) -> Result<bool> {
+        let Some(label) = self.label else { return Ok(false) };
+        let (places, mut met) = (
+            Vec::from_iter(places.iter().filter(|own| own.is_new()).cloned()),
+            HashSet::<String>::default(),
+        );
+        let mut are_settled = true;
+        for places in waves(&places, plan.share_bytes(SHARES)) {
+            let narrow = |all: &Unflushed, some: &NewSeries| {
+                all.with_values(some, label, |value| {
+                    !met.contains(value) && met.insert(value.into())
+                })
+            };
+            let wave = Wave::find(plan, places, |_| true, narrow).await?;
+            are_settled &= self.confirm(plan, wave).await?.is_empty();
+        }
+        Ok(are_settled && met.iter().all(|value| self.is_confirmed(value)))
     }
 
     /// The number of the text that each pair of a block would add, if any.

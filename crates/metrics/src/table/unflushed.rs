@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use treering_core::{KeyRange, KeySet, Matcher, Result, Snapshot, Tenant, wire};
+use treering_core::{KeyRange, KeySet, LabelsRef, Matcher, Result, Snapshot, Tenant, wire};
 
 use super::{
     chunks::{ChunkReader, decode},
@@ -161,6 +161,25 @@ impl Unflushed {
             visit((row.id(), row.hash()), own.0 as usize, picker);
         }
         true
+    }
+
+    /// Those of the series whose value of a label `is_wanted`, found without spelling the rest. Gives
+    /// `None` for copies.
+    pub fn with_values(
+        &self,
+        series: &NewSeries,
+        name: &str,
+        mut is_wanted: impl FnMut(&str) -> bool,
+    ) -> Option<NewSeries> {
+        let NewLabels::Own(numbers) = &series.labels else { return None };
+        let (mut rows, mut kept, mut packed) = (numbers.iter(), Vec::new(), String::new());
+        self.visit_picked(series, (&[name.to_owned()], &[]), |_, _, picker| {
+            packed.clear();
+            picker.spell(&mut packed);
+            let value = LabelsRef::from_packed(&packed).next();
+            kept.extend(rows.next().filter(|_| value.is_some_and(|own| is_wanted(own.1))));
+        });
+        Some(NewSeries { count: kept.len(), labels: NewLabels::Own(kept), ..*series })
     }
 
     pub fn reader(&self) -> Reader<'_> {
