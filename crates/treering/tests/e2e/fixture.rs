@@ -2,6 +2,7 @@
 //!
 //! Never remake a fixture, or edit its answers, to make this pass. A new format gets a new one.
 
+mod format_3;
 mod make;
 mod records;
 
@@ -17,6 +18,7 @@ use crate::{
 
 pub const FORMAT_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1");
 const FORMAT_2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-2");
+const FORMAT_3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-3");
 /// Version 0.4.0 wrote it, and was killed under load.
 const KILLED_0_4_0: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/killed-0.4.0");
 /// Version 0.2.1 stored one push in it, with a label whose name is empty.
@@ -36,6 +38,8 @@ struct Expected {
     answers: Vec<Answer>,
     #[serde(default)]
     load: Load,
+    /// The start of the archived epoch, since format 3.
+    archived_millis: Option<i64>,
 }
 
 /// The probes that were being sent when the node was killed, with ids from `FIRST_LOAD_ID`.
@@ -107,6 +111,11 @@ fn so_is_one_that_0_4_0_left_when_it_was_killed_under_load() {
 }
 
 #[test]
+fn a_bucket_of_format_3_is_read_whole_and_takes_more_writes() {
+    read_whole_and_write_more(Path::new(FORMAT_3));
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
 fn known_issue_a_line_with_an_empty_label_name_that_format_1_stored_counts_once_when_resent() {
     let dir = tempfile::tempdir().unwrap();
@@ -163,7 +172,7 @@ fn bytes_null_and_nan_are_found_although_the_release_before_did_not_index_them()
 
 fn read_whole_and_write_more(fixture: &Path) {
     let dir = tempfile::tempdir().unwrap();
-    let Expected { rounds_millis, answers, load } =
+    let Expected { rounds_millis, answers, load, archived_millis } =
         serde_json::from_slice(&fs::read(fixture.join("answers.json")).unwrap()).unwrap();
     copy_objects(&fixture.join("bucket"), &dir.path().join(PREFIX));
     let cluster = Cluster::start_in(dir, 1, &[]);
@@ -184,6 +193,9 @@ fn read_whole_and_write_more(fixture: &Path) {
     // Repeats are known as such only if keys and identities are still worked out alike.
     for (round, &millis) in rounds_millis.iter().enumerate() {
         records::send(url, round, millis);
+    }
+    if let Some(millis) = archived_millis {
+        format_3::resend_and_check_policy(url, millis);
     }
     if load.sent > 0 {
         let found = count_all_signals(url, load.millis);
