@@ -38,3 +38,18 @@ One run each, with no fault and no surge. Neither has an audit, and both are fro
 
 Writes give way first: they took about 40% of each core, where the lone node took 20% for a quarter more records. I infer that small requests pay for their fan-out, but did not profile it. Queries got what was left.
 All twelve became owners within 25 s, and nobody was cordoned.
+
+## At full size
+
+Two runs on 48 separate machines showed what 12 small nodes had hidden, since there a database loads in a second.
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| For the 40 s after 36 nodes joined, the six old owners logged about 20 MB/s each, and the new ones 2 or 3 | The nodes came 2 s apart, so each new owner first took one database. Any move put the evening off for up to 30 s, and by then the epoch was too near its end | Only an earlier evening puts one off |
+| 195 s after the cutover, owners had 1 to 6 ranges and 8 to 55 MB/s, and the heaviest were the late ones | Queries weighed more than writes, although followers can answer them. So owners of hot names were given little else | A range's queries weigh at most as much as a usual range's writes |
+
+**Should all writers own?** At the peak, owners used about 1.2 cores apart from queries, and standbys 0.9, so CPU does not call for it. Before the surge a log takes 17 MB/s, or about 45 ms for a slot.
+By arithmetic, twelve logs would save half of that for twice the PUTs, and a tick that is shorter by as much costs a tenth more.
+
+**Many leaving at once** is a matter of CPU. In the simulation, when 38 of 60 nodes stop, the longest write takes 0.40 s with a core each, 0.78 s with a tenth, and 7.9 s with the thirtieth that [480 processes](480-writers.md) had.
+Bounding leavers' handoffs would trade that for leavers that are killed before their turn, and was not built. `sim::scale::known_issue_nor_if_each_has_a_thirtieth_of_a_core` shows it.

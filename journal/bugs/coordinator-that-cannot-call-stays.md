@@ -27,3 +27,4 @@ Nor does [a call to its own address](uncallable-coordinator-locks-out.md) settle
 
 **Closed for two nodes:** the one that can be called owns, and both serve and are ready. `sim::links::if_it_is_one_of_two_then_both_go_on_serving`. The only node with a role must
 still be able to call others, which the manual now states as a requirement. See [slow-nodes.md](../slow-nodes.md).
+`sim::links::known_issue_the_only_gateway_passes_writes_on_although_it_cannot_call` is expected to fail.

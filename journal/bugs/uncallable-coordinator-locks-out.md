@@ -32,3 +32,4 @@ A second newcomer ends it. So it is if no newcomer has all of the coordinator's 
 
 **Closed for a single newcomer:** it takes the office if the coordinator can call it, whoever is at fault, since both then serve. `sim::links::and_to_a_single_one`. A newcomer that
 lacks one of the lone node's roles is still not admitted. See [slow-nodes.md](../slow-nodes.md).
+`sim::links::known_issue_a_lone_node_that_cannot_be_called_admits_one_with_fewer_roles` is expected to fail.
