@@ -6,6 +6,7 @@ use treering_context::Config;
 use treering_core::{Signal, Sink, Tenant};
 
 use super::{
+    chaos::hurried,
     cluster::{Cluster, seconds},
     simulate,
     toy::{self, ToyBatch},
@@ -69,4 +70,26 @@ fn exemplars_share_the_room_that_is_kept_for_samples() {
         assert!(taken[0] && !taken[399], "logs fill the writer");
         assert!(taken[400]);
     });
+}
+
+/// All series are in the first of four ranges and stay active, so a cutover holds them twice.
+#[test]
+fn series_open_an_epoch_only_if_they_fill_half_of_their_writer_and_then_only_one() {
+    for (series, epochs) in [(30_000, 1), (45_000, 2)] {
+        simulate(async {
+            let (memory_bytes, flush_bytes, ranges_per_writer) = (600_000, 20_000, Some(4));
+            let config =
+                Config { memory_bytes, flush_bytes, ranges_per_writer, ..hurried(seconds(86_400)) };
+            let cluster = Cluster::start(14, 1, config).await;
+            let (world, clients) = (&cluster.world, &cluster.clients);
+            let mut keys = (0..series).cycle();
+            for _ in 0..3 * series / 100 {
+                let mut records = clients.records(100, 1, world.now());
+                records.iter_mut().zip(&mut keys).for_each(|(own, key)| own.key.0 = key << 40);
+                clients.send(Signal::Metrics, records).await;
+            }
+            assert_eq!(world.store.map().unwrap().epochs.len(), epochs);
+            assert_eq!((cluster.audit(0).await as u64, cluster.client_errors()), (3 * series, 0));
+        });
+    }
 }

@@ -428,7 +428,7 @@ async fn slow_matchers_of_new_series_stop_with_their_query() {
 
 async fn stop_slow_matchers(layout: Layout, operator: &str, end: &str) {
     let mut random = StdRng::seed_from_u64(1);
-    let series = [(); 2].map(|()| {
+    let series = [(); 4].map(|()| {
         let value: String = (0..30_000).map(|_| if random.random() { 'a' } else { 'b' }).collect();
         format!(r#"m{{a="{value}"}} 1x10"#)
     });
@@ -454,6 +454,7 @@ async fn stop_slow_matchers(layout: Layout, operator: &str, end: &str) {
     }
     // One value's test cannot be divided, and here one poll has a turn of each series' shard.
     let whole = began.elapsed();
+    println!("{longest:?} of {whole:?}");
     assert!(
         longest < Duration::from_millis(200).min(whole / 20),
         "no yield for {longest:?} of {whole:?}"

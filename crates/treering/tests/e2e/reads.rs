@@ -111,9 +111,13 @@ fn new_files_are_read_from_their_writers_disk_and_from_the_bucket_once_that_lack
         let stats = get_json(&nodes[0].env["AWS_ENDPOINT"], "/_stats", &[]);
         stats["kinds"]["dev/db/*/segments/*"]["get"].as_u64().unwrap()
     };
-    let gets = gets_after_emptying(true);
     // A writer that takes longer than the bucket would is passed over, as on a busy machine.
-    assert_eq!(gets, total(r#"treering_peer_file_reads_total{outcome="slow"}"#));
+    let mut gets = 0;
+    eventually("queries that make no GET", || {
+        let before = std::mem::replace(&mut gets, gets_after_emptying(true));
+        assert_eq!(gets, total(r#"treering_peer_file_reads_total{outcome="slow"}"#));
+        (gets == before).then_some(())
+    });
     assert!(total(r#"treering_peer_file_reads_total{outcome="hit"}"#) > 0);
     assert!(gets_after_emptying(false) > gets);
 }
