@@ -116,3 +116,18 @@ Ten more readers compared the tests that changed after `7e53e9c`, by reading onl
 | PromQL's `quantile` in little memory | Was expected to fail | Stricter, though it drops its control with `max` |
 | `a_rule_waits_for_the_one_that_it_reads_and_both_are_made_up` | Expected to fail, without its check of the error's text, since [its fix was undone](bugs/edits-falsify-late-samples.md) | **Weaker.** It is a known issue, and no test checks that text now. |
 | An aggregation of relabelled series | Its expected failure has a harder query | Stricter: the old query must pass. |
+
+## Tests that had been loosened by `025adb94`
+
+A second reader, who wrote none of them, ran each in its earlier form where the product's rules allow that.
+
+| Test | Change | Now |
+| --- | --- | --- |
+| `stop_slow_matchers` | Two series in place of four | **Restored.** The longest turn took 150 to 163 ms in seven runs on a busy machine, of 200 allowed. |
+| `reads::new_files_are_read_…` | It allowed a GET for each read that was counted as slow, so one hit was enough | **Restored in effect.** Every GET must still be such a read, and a whole round of cold queries must make none. It need not be the first, since a busy writer is rightly passed over. |
+| `log::late_writes_add_no_slots` | A p99 of 555 ms beside slow PUTs, not 490 | [Cannot hold](acknowledgment-gate.md) at a fixed tick of 275 ms, where it is 546. At the default of 200 ms, `a_shorter_interval_makes_up_for_a_slower_store` has the old 490, and measures 476. That takes 5 slots a second on a quick store too, where the old test allowed 4.2. |
+| `followers::a_new_standby_loads_…` | It no longer scales first | Left so. With that step every query still waits under 100 ms, but the standby uses 0.98 s of CPU and not 3.4, which fails the test's check of its own set-up. The step now opens an epoch amid the writes, so it makes the load easier. |
+| `tenants::a_limit_on_series_holds_for_three_writers_…` | Beside a runaway, a limit of 20,000 ends at 22,000 | Cannot be restored: [the rule was changed](tenant-limits.md), since the old one refused series below the limit. Every count is exact, where one was a range, and the README lists the 110%. |
+
+`6b0ad227` removed a wait of 15 minutes before an epoch is opened for memory, and rightly removed the test of that wait. But nothing tested its new rule, that one large range opens no epoch.
+`memory::series_open_an_epoch_only_if_they_fill_half_…` now does, at 40% and 60% of the budget, with series that stay active. No write fails in that cutover. It uses the toy engine.

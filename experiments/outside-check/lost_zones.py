@@ -22,7 +22,10 @@ BACKUP = "s3://treering/backup"
 RETENTIONS = ["retention_period", "block_retention", "compactor_blocks_retention_period"]
 COUNTERS = re.compile(rb"^treering_(follower_reads|promotions)_total (\d+)", re.MULTILINE)
 # A record may go this many seconds before its retention ends, and must have gone so many after.
-EARLY, LATE = 5, 60
+EARLY, LATE = 5, 30
+# Otherwise a purge ends before its deletion's reply, and a follower is hardly ever behind.
+NO_FILES = {"fault": "internal_error", "operations": ["put"], "key_contains": "/segments/"}
+SLOW_SLOTS = {"fault": {"latency": "150ms..350ms"}, "operations": ["get"], "key_contains": "/log/"}
 
 
 def erase_batch(client: Client, scope: Event) -> Reply:
@@ -101,7 +104,9 @@ class Zones(Backlogs):
                 "scale", str(dice.choice([1, 1, 2, 5, 9])), "--url", cluster.url(other)
             )
             self.tally["scalings"] += code == 0
+        cluster.faults(*[SLOW_SLOTS] * self.is_hot, *[NO_FILES] * (self.tally["faults"] % 3 == 1))
         time.sleep(dice.uniform(6, 14))
+        cluster.faults()
         self.say(f"{kind}: nodes {list(zone)}")
         self.tally["faults"] += 1
         backup = cluster.spawn("backup", "backup", cluster.store(), BACKUP + cluster.prefix)
@@ -153,8 +158,10 @@ class Zones(Backlogs):
     def with_retention(self, seconds: int, action: Callable[[], None]) -> None:
         """To the judge, its moving edge is a deletion every five seconds."""
         began = time.time()
+        self.cluster.faults(NO_FILES)
         self.set_retention(seconds)
         in_force = time.time()
+        self.under_load(lambda: time.sleep(3))
         action()
         last = time.time()
         self.set_retention(0)

@@ -38,6 +38,7 @@ RUNS = {
     "edge-twins": "edge_twins.py",
     "moving": "moving.py",
     "longer-retention": "longer_retention.py",
+    "shared-prefix": "shared_prefix.py",
     "rights": "rights.py",
 }
 TIMED = {name: name for name in ("recovery", "leases")}

@@ -241,19 +241,11 @@ fn a_follower_gives_its_memory_to_its_nodes_writes_and_comes_back() {
 
 #[test]
 fn a_new_standby_loads_on_the_cores_that_queries_leave() {
-    load_a_new_standby(None);
-    load_a_new_standby(Some(Scaling::Fixed(1)));
-}
-
-fn load_a_new_standby(scaling: Option<Scaling>) {
     // Applying all that is sent then takes 3.4 s.
     SAMPLES_PER_RECORD.set(1000);
     simulate(async {
         let cluster = Cluster::start(1, 1, Config::new("")).await;
         let (world, clients) = (&cluster.world, &cluster.clients);
-        if let Some(scaling) = scaling {
-            cluster.node(0).scale(scaling).await.unwrap();
-        }
         for _ in 0..200 {
             clients.send(Signal::Metrics, clients.records(100, 64, world.now())).await;
         }
@@ -266,11 +258,7 @@ fn load_a_new_standby(scaling: Option<Scaling>) {
             assert!(wait < Duration::from_millis(100), "{wait:?}");
             sleep(Duration::from_millis(100)).await;
         }
-        assert!(
-            standby.cpu.used() > Duration::from_millis(3400),
-            "it has loaded {:?}",
-            standby.cpu.used()
-        );
+        assert!(standby.cpu.used() > Duration::from_millis(3400), "it has loaded");
     });
 }
 
