@@ -17,12 +17,14 @@ use treering_map::layout;
 use super::{
     LogId, Slot, end, is_seal,
     scan::UNANNOUNCED_SLOTS,
-    slot::{self, SEAL_BYTES},
+    slot::{self, Directory, Footer, SEAL_BYTES},
 };
 
 /// A database lags behind the others while it reads a manifest. This much is kept for it.
 const KEPT_SLOTS: usize = 16;
 const KEPT_BYTES: usize = 32 << 20;
+/// One that lags further fetches only its own sections, or lag would multiply the load on the link.
+const KEPT_DIRECTORIES: usize = 128;
 
 /// The whole slots from some number up to a seal. `None` if only a scan can tell where the log ends.
 type Sealed = Result<Option<Vec<Bytes>>>;
@@ -35,6 +37,8 @@ pub struct Tail {
     /// A request that nobody waits for must end, or it would keep its place among the store's.
     downloads: Mutex<BTreeMap<u64, WeakJoint<Result<Bytes>>>>,
     finished: Mutex<BTreeMap<u64, Bytes>>,
+    /// Each with its slot's size.
+    directories: Mutex<BTreeMap<u64, (u64, Arc<Directory>)>>,
     /// By the first slot that had not been announced.
     seals: Mutex<BTreeMap<u64, WeakJoint<Sealed>>>,
 }
@@ -56,6 +60,10 @@ impl Tail {
         if slot.whole.is_some() {
             return;
         }
+        if let Some((size, directory)) = self.directories.lock().get(&slot.number) {
+            (slot.size, slot.spans) = (*size, Some(directory.spans(slot.owner)));
+            return;
+        }
         let (bucket, path) = (bucket.clone(), slot.path());
         let download =
             join(&self.downloads, slot.number, async move { bucket.download(&path, None).await });
@@ -65,7 +73,18 @@ impl Tail {
         while finished.len() > KEPT_SLOTS
             || finished.values().map(Bytes::len).sum::<usize>() > KEPT_BYTES
         {
-            finished.pop_first();
+            if let Some(((number, whole), log)) = finished.pop_first().zip(slot.source.log()) {
+                self.keep_directory(log, number, &whole);
+            }
+        }
+    }
+
+    fn keep_directory(&self, log: LogId, number: u64, whole: &[u8]) {
+        let Ok(mut footer) = Footer::of_whole(whole, log, number) else { return };
+        let mut directories = self.directories.lock();
+        directories.extend(footer.directories.pop().map(|own| (number, (whole.len() as u64, own))));
+        if directories.len() > KEPT_DIRECTORIES {
+            directories.pop_first();
         }
     }
 
@@ -129,4 +148,61 @@ async fn fill(bucket: &Bucket, path: Path) -> Result<Option<Bytes>> {
         Ok(Some(found)) = bucket.get(&path) => found,
     };
     Ok(Some(found.bytes).filter(|bytes| bytes.len() as u64 != SEAL_BYTES))
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use treering_core::{DatabaseId, Signal, TimeRange, Timestamp};
+    use treering_map::{MemberId, Token, message::Target};
+
+    use super::*;
+    use crate::{Packed, Record, Source, fetch, slot::Section};
+
+    const LOG: LogId = LogId { member: MemberId(1), number: 0 };
+
+    fn target(range: u32) -> Target {
+        Target { database: DatabaseId { epoch: 0, range }, token: Token(1) }
+    }
+
+    fn record(slot: u64, range: u32) -> Record {
+        Record { packed: Packed::plain(format!("{slot} {range}").into()), time: TimeRange::ALL }
+    }
+
+    async fn store(bucket: &Bucket, slot: u64) {
+        let (mut chunks, mut directory) = (Vec::new(), Directory::default());
+        for range in 0..2 {
+            let length = Record::encode_all(&[record(slot, range)], &mut chunks);
+            let (target, time) = (target(range), TimeRange::ALL);
+            directory.sections.push(Section { target, signal: Signal::Metrics, length, time });
+        }
+        let (newest, directories) = (Timestamp::MAX, vec![directory.into()]);
+        let footer =
+            Footer { log: LOG, slot, stored_below: 0, needed_from: 0, newest, directories };
+        chunks.push(footer.encode());
+        let path = layout::slot(&LOG.folder(), slot);
+        bucket.put_if_absent(&path, chunks.into_iter().collect()).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_database_that_lags_behind_the_others_fetches_only_its_own_sections() {
+        let (bucket, tail) = (Bucket::data(Arc::new(InMemory::new())), Tail::default());
+        let kept = KEPT_SLOTS as u64;
+        for number in 0..2 * kept {
+            store(&bucket, number).await;
+        }
+        for range in 0..2 {
+            for number in 0..2 * kept {
+                let mut slot =
+                    Slot::at(Source::Shared { log: LOG, from: 0 }, target(range), number);
+                tail.load(&bucket, &mut slot).await;
+                assert_eq!(
+                    slot.whole.is_none() && slot.is_described(),
+                    range == 1 && number < kept
+                );
+                let [found, ..] = fetch(&bucket, &slot, [true; 3]).await.unwrap();
+                assert_eq!(found, Ok(vec![record(number, range)]));
+            }
+        }
+    }
 }
