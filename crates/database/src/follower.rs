@@ -170,8 +170,10 @@ impl Follower {
         let showing = self.showing();
         let shown = self.stop.run_until_cancelled(showing.table(signal, count));
         let shown = timeout(REACH_WITHIN, shown).await.ok()???;
-        shown.table.unpack().await.ok()?;
+        // A long backlog takes several readers' waits, and each leaves less of it.
+        let unpacked = timeout(REACH_WITHIN, shown.table.unpack()).await;
         self.tidy(signal, shown.table.clone());
+        unpacked.ok()?.ok()?;
         let seen = look(shown).await;
         // A promotion adds slots that no owner has announced.
         (!self.is_stopped()).then_some(seen)
