@@ -29,3 +29,43 @@ I had set the last aside as too dear "all month", without doing the sum. It is u
 An owner tells its followers, every 16 slots, whether each table has had readers, and for spans which columns they used. A follower then unpacks 2 MiB at a time, and packs it with those columns.
 It does so only while its process uses under 60% of its cores and has memory to spare. The lowest class was not enough for that, since it has a floor.
 So a surge, or a table that nobody reads, costs what it did before.
+
+One run of `scripts/failover` each, on 12 nodes of one core at 3/16 of Larkspur. The builds differ in this, and in two changes to how standbys are replaced, which these faults do not meet.
+
+| | `025adb9` | Preheated |
+| --- | --- | --- |
+| Longest query through a healthy node, when an owner is killed | 4.35 s | 0.80 s |
+| When one is paused, 15 s later | 3.93 s | 1.31 s |
+| Cores, with no fault | 3.2 | 3.3 |
+| Memory | 5.9 GiB | 6.4 GiB |
+
+A new standby on one core is ready for queries about 15 s after it began to load. At full size and calm load, six standbys used 1.2 cores to follow, at most 1.35 to preheat, and 9 GB.
+With $40 of GETs at a tick of 200 ms, that is about $130 a month, of the $150 allowed. Without preheating it was put at $75.
+
+## At full size
+
+The first incident on 48 machines showed what the small ones had not.
+
+| Seen | Cause | Change |
+| --- | --- | --- |
+| Standbys were promoted while still loading, and then took up to 52 s to load a hot range's series | They loaded in the lowest class, which queries left a quarter of a thread. The longest tasks stayed in it after the promotion, since a task keeps the class that it began in | Nodes of several cores load in the flushes' class, and those tasks are short |
+| Followers that answered queries held up to 1.8 GB | Their packing was always in the lowest class, though only a large backlog's should be | It is as prompt as an owner's, once the backlog is packed |
+| Slots are 8 MiB under a backlog, so the 32 MiB kept for a log's slower databases are three slots | Each database that lags further downloads every slot again, whole. This is from the code: I could not tell these GETs from those of new followers | It fetches only its own sections |
+| In the second incident, eight searches hung for 10 s | Not shown. A standby that answered them had 2.5 cores stolen, and a read waited for unpacking with no limit | After 400 ms it asks the owner |
+
+None of these was measured alone. In the second incident, which had the first two and no false promotions, no opening in the first 300 s took over 3.2 s. Hot ranges still took 30 to 50 s to load on busy owners.
+
+I first put 54,000 listings down to probes, since they came in sixteens. More likely each listing was counted once for each part of the store.
+
+## Replacing a standby
+
+A pause once met a log whose standby was being replaced, database by database. Three databases had just gone to the new one, which did not take them over until the coordinator said so, 1.3 s later.
+
+I took the split for the cause, and a log's databases do now change together. But the new standby would have waited anyway: it watched an owner only after a first answer, which a paused one never gives.
+One that is already warm now watches at once.
+
+## Still open
+
+- After about one handoff in seven at full size, the next standby loads the database anew. It cannot keep a table that the old owner froze and did not flush, which is my guess at the cause.
+- A replica of one database downloads its owner's whole log. Announcing each section's place would spare that.
+- When 35 of 47 nodes left together, the rest loaded each database twice, as its owner and its standby, with cold caches. Queries failed for 40 s.

@@ -1,4 +1,4 @@
-# A failover under heavy load holds writes for over 3.5 s (open)
+# A failover under heavy load holds writes for over 3.5 s (fixed while a standby has loaded)
 
 **Found by** the benchmark's runs of the incident, for 0.3.0: writes waited 3.9 to 5.4 s, and 8.5 s just after two cutovers.
 
@@ -8,6 +8,9 @@
 **Cause.** An heir loads a database's series and replays its log before it acknowledges, with the cores and the link that its own load leaves. Every request has a part for that
 database. This is from the design, and these runs were not profiled.
 
-**Not fixed.** [Many ranges](many-ranges-slow-failover.md) no longer add to it, and [heirs begin early](../failover.md). Nothing further has been tried.
+**Fix.** A [standby](../followers.md) has the series loaded and the log replayed beforehand. In the same test on an optimized build, the write after the kill took 0.4 s in each of three runs,
+so its script is gone from the known issues.
 
-**Test.** `tests/known-issues/failover_under_load_holds_writes.py` is expected to fail.
+**Test.** `no_write_waits_over_1_5_s_when_an_owner_is_killed` in the simulation, and `scripts/failover` at the incident's peak.
+
+**Still open.** A database whose standby is lost too, or is still loading, opens as before. On overloaded nodes at full size that [took 4 to 59 s](../warm-standbys.md#at-full-size).

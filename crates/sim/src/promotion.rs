@@ -439,3 +439,27 @@ fn a_standby_that_is_appointed_just_as_its_owner_pauses_takes_over_by_itself() {
         });
     }
 }
+
+#[test]
+fn a_read_goes_to_the_owner_if_its_follower_takes_long_to_unpack() {
+    // Applying all that is sent then takes 3.4 s.
+    SAMPLES_PER_RECORD.set(1000);
+    simulate(async {
+        let cluster = trio(1).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        let standby = world.hosts()[STANDBY].clone();
+        cluster.node(COORDINATOR).scale(Scaling::Fixed(1)).await.unwrap();
+        standby.cpu.limit(1.0);
+        for _ in 0..200 {
+            clients.send(Signal::Logs, clients.records(100, 64, world.now())).await;
+        }
+        *clients.share_from_followers.lock() = 1.0;
+        let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
+        for _ in 0..12 {
+            assert_eq!(clients.query(&standby, all.clone()).await.unwrap(), 20_000);
+        }
+        let longest = clients.history.lock().longest_read;
+        assert!(longest < seconds(2), "{longest:?}");
+        assert!(cluster.total(|counters| counters.follower_reads) > 0, "it has caught up");
+    });
+}
