@@ -22,6 +22,8 @@ use super::{Database, fill::is_sequential};
 /// Writes are refused once a table's flushes are this many behind, which bounds a replay. That stops
 /// nearly every request in the cluster, so it is the second figure if a writer could replay that much.
 const MAX_FLUSHES_BEHIND: [f64; 2] = [3.0, 8.0];
+/// What a row of samples has beyond this is mostly labels.
+const SAMPLE_ROW_BYTES: usize = 64;
 const WAKES_PER_FLUSH: u64 = 256;
 /// Long enough for the log to notice, and too short for a second slot.
 const HURRY_FOR: Duration = Duration::from_millis(20);
@@ -67,6 +69,13 @@ impl Log for Appender<'_> {
 /// A record's size as flushes count it. Never zero, so that a count of bytes shows any record.
 pub(super) fn weight(length: usize) -> u64 {
     length as u64 + 4
+}
+
+/// A byte of labels costs little more than one of lines. At a sample's weight, a wave of new series would
+/// leave all lines and spans to the owners that have no large metric.
+fn load_of_part(signal: Signal, bytes: usize, pieces: &[Piece]) -> u64 {
+    let dense = bytes.min(pieces.iter().map(|own| own.rows as usize * SAMPLE_ROW_BYTES).sum());
+    load_of(signal, dense) + (bytes - dense) as u64
 }
 
 /// Marks ranges that overlap together, but a late record's apart from the live ones'.
@@ -124,7 +133,7 @@ impl Database {
         }
         let part = packed.open()?;
         self.load.lock().add(part.len() as u64, now);
-        self.weighted_load.lock().add(load_of(signal, part.len()), now);
+        self.weighted_load.lock().add(load_of_part(signal, part.len(), pieces), now);
         let has_logged = AtomicBool::new(false);
         let log =
             Appender { database: self, signal, part: part.clone(), packed, pieces, has_logged };
@@ -198,5 +207,17 @@ impl Database {
         });
         self.slots.update(|()| ());
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn labels_weigh_less_than_samples() {
+        let load = |signal, bytes| load_of_part(signal, bytes, &[Piece { rows: 10, digest: None }]);
+        assert_eq!(load(Signal::Metrics, 100), 4 * load(Signal::Traces, 100));
+        assert!(load(Signal::Metrics, 3000) < 2 * load(Signal::Traces, 3000));
     }
 }

@@ -14,7 +14,7 @@ use treering_map::Scaling;
 use treering_node::AckTimes;
 
 use super::{
-    chaos::hurried,
+    chaos::{self, hurried},
     clients::selection,
     cluster::{Cluster, DAY, SEEDS, seconds, worst_of},
     simulate,
@@ -162,6 +162,16 @@ fn beside_a_slow_store(log_interval: Duration) -> [(f64, Duration); 2] {
         println!("slots a second and p99: {slow:.2?} with PUTs 80 ms slower, then {usual:.2?}");
         [slow, usual]
     })
+}
+
+/// That is the default of `serve`. The other tests have a longer one, at which their time limits are harder.
+#[test]
+fn the_promises_hold_at_a_tick_of_200_ms() {
+    for seed in 0..12 {
+        let quick = |config| Config { log_interval: 200 * MILLISECOND, ..config };
+        let run = simulate(chaos::run_with(seed, quick));
+        assert_eq!(run.violations, Vec::<String>::new(), "seed {seed}");
+    }
 }
 
 #[test]

@@ -196,7 +196,7 @@ fn readings(node: &Counters) -> impl Iterator<Item = (&'static str, f64, &'stati
         ("treering_repeated_parts_total", node.repeated_parts, "Resent parts of samples that this writer knew by their digests."),
         ("treering_log_slots_total", node.log_slots, "Log objects stored."),
         ("treering_log_bytes_total", node.log_bytes, "Bytes stored in logs."),
-        ("treering_log_hedges_total", node.hedges, "Slow requests to the store, mostly log PUTs, that were sent a second time."),
+        ("treering_log_hedges_total", node.hedges, "Slow reads and writes of the store that were sent a second time."),
         ("treering_store_retries_total", node.store_retries, "Failed reads and writes of logs and manifests that were tried again."),
         ("treering_flushes_total", node.flushes, "Flushes of a table to files."),
         ("treering_flush_failures_total", node.flush_failures, "Flushes that failed. Their records stay in the log."),
