@@ -44,7 +44,22 @@ Four runs of other builds without these changes had 9.5 to 20%, and 2.4 to 4.7%.
 | Steady for 56 s, with a sixth of Larkspur on an owner and a standby of three cores | 0; p99 481 | 0; p99 457 | |
 | The ramp above | 0.25%; p99 487 | 0; p99 465 | 0; p99 427 |
 
-So 275 ms holds 99.9% when steady, and a ramp needs 250. Larkspur's incident passes 16 nodes ten seconds into its ramp, and then ticks at 206, so the default stays. These runs had one to three logs, and loopback for a network.
+So 275 ms holds 99.9% when steady, and a ramp needs 250. Larkspur's incident passes 16 nodes ten seconds into its ramp, and then ticks at 206, so I kept the default. But these runs had one to three logs, and loopback for a network.
+
+**That was wrong.** On separate machines a slot of 4 MB takes 35 ms on the link, and more beside a flush. All that follows the tick took 290 ms at p99, and not 210.
+
+| Steady Larkspur, six logs, one run each | 275 ms | 200 ms |
+| --- | --- | --- |
+| Separate machines: p50; p99 | 410; 550 to 580 | 355 to 380; 495 to 560 |
+| Their late writes, before any seeds | 10 to 20% | 2 to 9% |
+| Loopback, with a third of it on two logs: p99 | | 413 |
+| Slots a second; dollars a month | 21.8; 283 | 30; 389 |
+
+So the default is **200 ms, and 175 above 16 nodes,** for $106 a month. **On those machines the gate is still missed.** They had about 110 MB a second, and lost up to a core each to their host. A mean write there spent 133 ms before its slot left,
+211 with the store, 20 being applied and 9 on the network. By that arithmetic 150 ms would hold the gate there, for another $130. Pacing the uploads of files might gain 25 ms, and was not built.
+
+The simulation keeps 275 ms, but for one test of the promises. At 200, two of its tests pass their limits on PUTs, and five met other draws that fail them: a read that waited 180 ms in a handoff, a false cordon under store errors, a seventh owner,
+a last batch of seeds that came late, and a run without its expected handoff or compaction. Those were not traced.
 
 ## Not built
 
