@@ -69,7 +69,7 @@ pub async fn select(
 ) -> Result<BoxStream<'static, Result<Part>>> {
     let selector = Selector::new(shard, matchers, time);
     let snapshots = match hot::select(&selector, needs.labels.as_deref()).boxed().await? {
-        Found::Hot(parts) => return Ok(stream::iter(parts).map(|own| Ok(Part::Hot(own))).boxed()),
+        Found::Hot(part) => return Ok(stream::iter([Ok(Part::Hot(part))]).boxed()),
         Found::Cold(snapshots) => snapshots,
     };
     let plan = Plan::of(selector, Scope::all_of(snapshots), Detail::All, needs).await?;
@@ -94,6 +94,11 @@ impl Part {
         !matches!(self, Self::Stored(part) if !part.is_small())
     }
 
+    /// If it is the selector's only part, a number above every [`Series::labels_number`].
+    pub fn label_count(&self) -> Option<usize> {
+        if let Self::Hot(part) = self { Some(part.label_count) } else { None }
+    }
+
     pub fn read(&self) -> SeriesReader<'_> {
         match self {
             Self::Stored(part) => SeriesReader::Stored(part.read().into()),
@@ -109,11 +114,13 @@ impl SeriesReader<'_> {
         match self {
             Self::Stored(reader) => reader.next().await,
             Self::Hot(reader) => {
-                if let Some(series) = reader.next() {
-                    return Ok(Some(series));
+                while !reader.advance() {
+                    budget::give_way().await;
+                    if !reader.turn_page() {
+                        return Ok(None);
+                    }
                 }
-                budget::give_way().await;
-                Ok(None)
+                Ok(Some(reader.series()))
             }
         }
     }

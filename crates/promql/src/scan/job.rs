@@ -17,6 +17,8 @@ const PARTS_IN_FLIGHT: usize = 16;
 const STRIPES: usize = 32;
 /// A part remembers the groups of about this many of the latest labels.
 const KNOWN_GROUPS: usize = 128;
+/// A hot selector's series come in the order in which they began, so its part remembers all.
+const MAX_KNOWN_GROUPS: usize = 32 << 10;
 
 struct Job {
     query: Query,
@@ -41,7 +43,9 @@ struct Seat<'a> {
     context: Context,
     values: Values,
     /// The position in `reduce` of the group that a number of labels belongs to.
-    known: Vec<Option<(u32, usize)>>,
+    known: Vec<Option<(u32, u32)>>,
+    /// No other part has groups to share with it.
+    is_alone: bool,
 }
 
 /// The reply of each of some tasks, which must have the same selector.
@@ -76,15 +80,25 @@ pub async fn run(shard: &Shard, tasks: Vec<(Scan, Reduce)>) -> Result<Vec<Bytes>
     Ok(replies)
 }
 
+/// A power of two.
+fn known_groups(part: &Part) -> usize {
+    part.label_count().map_or(KNOWN_GROUPS, usize::next_power_of_two).min(MAX_KNOWN_GROUPS)
+}
+
 impl Job {
     async fn read(self: Arc<Self>, part: Part) -> Result<()> {
         let query = &self.query;
-        let scratch_bytes = self.members.iter().map(|member| member.scan.scratch_bytes()).sum();
+        let known_bytes = known_groups(&part) * size_of::<Option<(u32, u32)>>();
+        let scratch_bytes =
+            self.members.iter().map(|own| own.scan.scratch_bytes() + known_bytes).sum();
         query.charge(scratch_bytes)?;
-        let mut seats: Vec<_> = self.members.iter().map(|member| member.seat(query)).collect();
+        let mut seats: Vec<_> =
+            self.members.iter().map(|member| member.seat(query, &part)).collect();
         let mut reader = part.read();
         while let Some(series) = reader.next().await? {
             for seat in &mut seats {
+                let group = seat.known_group(&series);
+                seat.context.has_checked_labels = seat.is_alone && group.is_some();
                 let Seat { member: Member { scan, .. }, values, context, .. } = seat;
                 let mut stages = &scan.stages[..];
                 if !series.others.is_empty() {
@@ -96,7 +110,10 @@ impl Job {
                 for stage in stages {
                     stage.apply(&series.labels, values, context).await?;
                 }
-                seat.add(query, &series)?;
+                match group {
+                    Some(group) => seat.reduce.add_at(query, group, values, &mut context.notes)?,
+                    None => seat.add(query, &series)?,
+                }
                 if seat.reduce.is_due_to_shrink(query) {
                     seat.reduce.shrink(query).await?;
                 }
@@ -111,7 +128,7 @@ impl Job {
 }
 
 impl Member {
-    fn seat(&self, query: &Query) -> Seat<'_> {
+    fn seat(&self, query: &Query, part: &Part) -> Seat<'_> {
         let idle = self.idle.lock().pop();
         let (reduce, context) = idle.unwrap_or_else(|| (self.empty.clone(), Context::new(query)));
         Seat {
@@ -119,7 +136,8 @@ impl Member {
             reduce,
             context,
             values: Values::default(),
-            known: vec![None; KNOWN_GROUPS],
+            known: vec![None; known_groups(part)],
+            is_alone: part.label_count().is_some(),
         }
     }
 
@@ -144,17 +162,22 @@ impl Member {
 }
 
 impl Seat<'_> {
-    /// Takes in the column that was made of a series.
     #[inline]
+    fn known_group(&self, series: &Series<'_>) -> Option<usize> {
+        let (number, group) = self.known[series.labels_number as usize & (self.known.len() - 1)]?;
+        (number == series.labels_number).then_some(group as usize)
+    }
+
+    /// Takes in the column that was made of a series whose group is not known.
     fn add(&mut self, query: &Query, series: &Series<'_>) -> Result<()> {
-        let Self { member, reduce, context: Context { notes, .. }, values, known } = self;
+        let Self { member, reduce, context: Context { notes, .. }, values, known, is_alone } = self;
         let (number, labels) = (series.labels_number, series.labels.clone());
-        let known = &mut known[number as usize % KNOWN_GROUPS];
-        if let Some((_, group)) = known.filter(|known| known.0 == number) {
-            return reduce.add_at(query, group, values, notes);
-        }
-        match reduce.overflow(&labels) {
-            None => *known = reduce.add(query, labels, values, notes)?.map(|group| (number, group)),
+        let place = number as usize & (known.len() - 1);
+        match reduce.overflow(&labels).filter(|_| !*is_alone) {
+            None => {
+                let group = reduce.add(query, labels, values, notes)?;
+                known[place] = group.map(|group| (number, group as u32));
+            }
             Some(hash) => {
                 let mut stripe = member.shared[hash % STRIPES].lock();
                 stripe

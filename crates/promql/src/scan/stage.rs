@@ -19,6 +19,8 @@ pub struct Context {
     pub buffer: Buffer,
     pub frames: Frames,
     pub budget: Budget,
+    /// An earlier series with the same labels has given any note about them.
+    pub has_checked_labels: bool,
 }
 
 impl Context {
@@ -28,6 +30,7 @@ impl Context {
             buffer: Buffer::default(),
             frames: Frames::default(),
             budget: Budget::new(query),
+            has_checked_labels: false,
         }
     }
 }

@@ -106,7 +106,9 @@ impl Windows {
         out.drops_name = true;
         out.reset(ends.len);
         kind.column(all, (ends, width), &mut context.frames, 0, &mut out.floats);
-        self.check_counter(&series.labels, out, &mut context.notes);
+        if !context.has_checked_labels {
+            self.check_counter(&series.labels, out, &mut context.notes);
+        }
         true
     }
 

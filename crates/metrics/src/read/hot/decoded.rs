@@ -2,7 +2,8 @@
 
 use std::{
     mem,
-    sync::{Arc, OnceLock, Weak},
+    ops::Range,
+    sync::{Arc, Weak},
 };
 
 use foldhash::HashMap;
@@ -129,17 +130,12 @@ impl Decoded {
         Ok(())
     }
 
-    /// They have at least all that it has now.
-    pub fn parts(&self, query: &Query, window: Millis) -> Vec<HotPart> {
+    /// It has at least all that this has now.
+    pub fn part(&self, query: &Query, window: Millis) -> HotPart {
         let window = Arc::new(window);
         self.windows.lock().push(Arc::downgrade(&window));
-        let part = |page| HotPart {
-            page: Arc::clone(page),
-            taken: OnceLock::new(),
-            window: window.clone(),
-            query: query.clone(),
-        };
-        self.pages.iter().map(part).collect()
+        let (pages, label_count) = (self.pages.clone(), self.texts.len());
+        HotPart { pages, label_count, window, query: query.clone() }
     }
 }
 
@@ -179,35 +175,49 @@ impl Floats {
     }
 }
 
-/// Some of the series, within a query's time.
+/// All of the series, within a query's time.
 pub struct HotPart {
-    page: Arc<Page>,
-    taken: OnceLock<Arc<Vec<Floats>>>,
+    pages: Vec<Arc<Page>>,
+    /// Above every [`Series::labels_number`].
+    pub(in crate::read) label_count: usize,
     window: Arc<Millis>,
     query: Query,
 }
 
 pub struct HotReader<'a> {
     part: &'a HotPart,
-    rest: &'a [Floats],
-    /// How many of the last series' samples were not before the window. The next has about as many.
+    later_pages: &'a [Arc<Page>],
+    page: Arc<Vec<Floats>>,
+    /// The present series is the one before this in the page, and these of its samples are in the window.
+    next: usize,
+    kept: Range<usize>,
+    /// How many of its samples are not before the window. The next has about as many.
     recent: usize,
     scanned: usize,
 }
 
 impl HotPart {
     pub fn read(&self) -> HotReader<'_> {
-        let rest = self.taken.get_or_init(|| self.page.lock().clone());
-        HotReader { part: self, rest, recent: 0, scanned: 0 }
+        let (page, next, kept, recent, scanned) = Default::default();
+        HotReader { part: self, later_pages: &self.pages, page, next, kept, recent, scanned }
     }
 }
 
-impl<'a> Iterator for HotReader<'a> {
-    type Item = Series<'a>;
+impl HotReader<'_> {
+    /// Returns whether there is another.
+    pub(in crate::read) fn turn_page(&mut self) -> bool {
+        let scanned = mem::take(&mut self.scanned) as u64;
+        self.part.query.record(|stats| stats.records_scanned += scanned);
+        let Some(page) = self.later_pages.split_off_first() else { return false };
+        (self.page, self.next) = (page.lock().clone(), 0);
+        true
+    }
 
+    /// Goes to the page's next series that has a sample in the window, or else lets go of the page.
     #[inline]
-    fn next(&mut self) -> Option<Series<'a>> {
-        while let Some(own) = self.rest.split_off_first() {
+    pub(in crate::read) fn advance(&mut self) -> bool {
+        while let Some(own) = self.page.get(self.next) {
+            self.next += 1;
             let (Millis { first, last }, times) = (*self.part.window, &*own.times);
             let end = times.len() - times.iter().rev().take_while(|&&time| time > last).count();
             let mut start = times.len().saturating_sub(self.recent);
@@ -215,32 +225,36 @@ impl<'a> Iterator for HotReader<'a> {
             start += times[start..].iter().take_while(|&&time| time < first).count();
             // A series that began within the window says nothing of the others.
             self.recent = (times.len() - start).max(if start == 0 { self.recent } else { 0 });
-            let kept = start..end;
-            if kept.is_empty() {
+            if start >= end {
                 continue;
             }
             // A rate of one step looks only at the first and the last.
-            if let Some(Floats { times, values, .. }) = self.rest.get(SERIES_AHEAD) {
+            if let Some(Floats { times, values, .. }) = self.page.get(self.next + SERIES_AHEAD) {
                 let start = times.len().saturating_sub(self.recent);
                 times.get(start).into_iter().chain(times.last()).for_each(prefetch);
                 values.get(start).into_iter().chain(values.last()).for_each(prefetch);
             }
-            self.scanned += kept.len();
-            return Some(Series {
-                labels: LabelsRef::from_packed(&own.labels),
-                labels_number: own.labels_number,
-                never_falls: kept.len() > 1 && own.last_fall_ms <= own.times[kept.start],
-                times: &own.times[kept.clone()],
-                values: &own.values[kept],
-                skipped: &[],
-                histogram_times: &[],
-                histograms: &[],
-                others: &[],
-            });
+            (self.kept, self.scanned) = (start..end, self.scanned + end - start);
+            return true;
         }
-        let scanned = mem::take(&mut self.scanned) as u64;
-        self.part.query.record(|stats| stats.records_scanned += scanned);
-        None
+        self.page = Arc::default();
+        false
+    }
+
+    #[inline]
+    pub(in crate::read) fn series(&self) -> Series<'_> {
+        let (own, kept) = (&self.page[self.next - 1], self.kept.clone());
+        Series {
+            labels: LabelsRef::from_packed(&own.labels),
+            labels_number: own.labels_number,
+            never_falls: kept.len() > 1 && own.last_fall_ms <= own.times[kept.start],
+            times: &own.times[kept.clone()],
+            values: &own.values[kept],
+            skipped: &[],
+            histogram_times: &[],
+            histograms: &[],
+            others: &[],
+        }
     }
 }
 
@@ -252,7 +266,7 @@ mod tests {
     fn a_part_that_waits_has_no_page_copied_and_loses_no_sample() {
         let mut decoded = Decoded::default();
         let series = decoded.series([0; 2], "");
-        let add = |decoded: &mut Decoded, times: std::ops::Range<i64>| {
+        let add = |decoded: &mut Decoded, times: Range<i64>| {
             for time_ms in times {
                 decoded.expire_before(time_ms - 30);
                 assert!(decoded.add_samples(series, &[time_ms], &[time_ms as f64]).is_ok());
@@ -260,12 +274,14 @@ mod tests {
             Arc::as_ptr(&decoded.pages[0].lock())
         };
         let page = add(&mut decoded, 0..20);
-        let parts = decoded.parts(&Query::guest(), Millis { first: 2, last: 19 });
+        let part = decoded.part(&Query::guest(), Millis { first: 2, last: 19 });
         assert_eq!(add(&mut decoded, 20..100), page);
         assert!(decoded.add_samples(series, &[5], &[-1.0]).is_err());
-        let values = parts[0].read().next().unwrap().values;
-        assert_eq!(values, Vec::from_iter((2..20).map(f64::from)));
-        drop(parts);
+        let mut reader = part.read();
+        assert!(reader.turn_page() && reader.advance());
+        assert_eq!(reader.series().values, Vec::from_iter((2..20).map(f64::from)));
+        drop(reader);
+        drop(part);
         add(&mut decoded, 100..101);
         assert!(decoded.pages[0].lock()[0].times.len() <= 30 + SPARE_SAMPLES);
     }

@@ -46,7 +46,7 @@ const MAX_SPAN_MS: i64 = 10 * 60_000;
 const MAX_WAIT: Duration = Duration::from_secs(3);
 
 pub enum Found {
-    Hot(Vec<HotPart>),
+    Hot(HotPart),
     /// The caller must read these.
     Cold(Vec<Snapshot>),
 }
@@ -132,9 +132,9 @@ impl Ask<'_> {
     async fn answer(&self) -> Result<Found> {
         let Self { selector, cache, key, .. } = self;
         if let Some(entry) = cache.get(*key, Extent::default())
-            && let Some(parts) = self.after_past(&entry).await?
+            && let Some(part) = self.after_past(&entry).await?
         {
-            return Ok(Found::Hot(parts));
+            return Ok(Found::Hot(part));
         }
         let (snapshots, window) =
             (selector.snapshots(Detail::All).await?, Millis::within(selector.time));
@@ -153,15 +153,15 @@ impl Ask<'_> {
             // Only the first can begin later than was asked, at the retention's floor.
             let first = window.first.max(Millis::within(snapshots[0].bounds.time).first);
             let window = Millis { first, ..window };
-            if let Some(parts) = self.read(&entry, held, (&snapshots, None), window, is_hot).await {
-                return Ok(Found::Hot(parts));
+            if let Some(part) = self.read(&entry, held, (&snapshots, None), window, is_hot).await {
+                return Ok(Found::Hot(part));
             }
         }
         Ok(Found::Cold(snapshots))
     }
 
     /// Answers with no further copy of other nodes' samples, if their epochs have ended and are quiet.
-    async fn after_past(&self, entry: &Arc<Entry>) -> Result<Option<Vec<HotPart>>> {
+    async fn after_past(&self, entry: &Arc<Entry>) -> Result<Option<HotPart>> {
         let (selector @ &Selector { time, .. }, until) =
             (self.selector, *entry.copied_until.lock());
         let Some(past) = Past::survey(selector, until).await? else { return Ok(None) };
@@ -201,7 +201,7 @@ impl Ask<'_> {
         (snapshots, past): (&[Snapshot], Option<Past>),
         window: Millis,
         may_build: bool,
-    ) -> Option<Vec<HotPart>> {
+    ) -> Option<HotPart> {
         let Self { selector, cache, key, .. } = self;
         held.view.take_if(|(view, _)| !view.covers(snapshots, selector.time));
         let fits = match &mut held.view {
@@ -213,7 +213,7 @@ impl Ask<'_> {
             None => true,
         };
         entry.weigh(&mut held, fits, (cache, *key));
-        Some(held.view.as_ref()?.0.decoded.parts(&selector.shard.query, window))
+        Some(held.view.as_ref()?.0.decoded.part(&selector.shard.query, window))
     }
 
     /// Many queries wait for a build, so it is a query of its own, with a rule's place. On its asker's
