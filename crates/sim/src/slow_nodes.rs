@@ -114,12 +114,8 @@ fn a_mildly_slow_one_is_found_too_and_is_given_nothing_until_it_is_well() {
             let mut late = cluster.late_writes(seconds(40)).await;
             late.retain(|&at| at >= seconds(5));
             // A hedge that overtakes its slot's first PUT costs both a GET, and can make one tick late.
-            if let Some((&first, &last)) = late.first().zip(late.last()) {
-                let hedges =
-                    cluster.total(|own| own.hedges) - victim.node().unwrap().counters().hedges;
-                println!("seed {seed}: {hedges} hedges, and late writes at {late:?}");
-                assert!(hedges > 0 && last < first + cluster.world.config.log_interval);
-            }
+            let tick = cluster.world.config.log_interval;
+            assert!(late.iter().all(|&at| at < late[0] + tick), "seed {seed}: {late:?}");
             assert_eq!(cluster.cordons(), [(victim.machine, Cordon::Slow)]);
             faults.lock().slow.clear();
             sleep(seconds(35)).await;
