@@ -49,6 +49,6 @@ Half a machine is still worth something, so this takes at most one node in eight
 
 ## A flaky test that was about something else
 
-`a_mildly_slow_one` failed in 2 of about 600 seeds. The verdict was right, and seconds later one slot of a sound owner took 287 or 241 ms from a store that answers within 200.
+`a_mildly_slow_one` failed in 2 of 600 seeds. The verdict was right, and seconds later one slot of a sound owner took 287 or 241 ms from a store that answers within 200.
 Only a second request can explain that. A hedge goes out at 1.15 times the 90th percentile of the last PUTs, which by chance can be under 200 ms. If it then lands before the first PUT does, the first is refused and must read the object, so the slot takes longer than either.
 That is the price of hedging. The test now allows one tick of late writes.
