@@ -40,7 +40,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [following-a-log](following-a-log.md): A follower is a replay that does not end.
 - [self-promotion](self-promotion.md): Witnesses confirm an owner's silence, and each read gets the standby's word.
 - [two-round-trips](two-round-trips.md): A promotion trusts its seal without listing the log again.
-- [cheap-standbys](cheap-standbys.md): Standbys keep lines and spans compressed.
+- [cheap-standbys](cheap-standbys.md): Standbys keep lines and spans compressed. **Partly replaced by [warm-standbys](warm-standbys.md).**
+- [warm-standbys](warm-standbys.md): A standby with spare cores indexes lines and spans in advance, so queries ride a failover.
 
 ## Placement and scaling
 
@@ -49,7 +50,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [introductions](introductions.md): Gateways introduced series to a new epoch. **Replaced by [seeds](seeds.md).**
 - [seeds](seeds.md): Owners send their series' labels to the next epoch before a cutover.
 - [placement](placement.md): Owners, standbys and replicas are chosen by cost and zone.
-- [slow-nodes](slow-nodes.md): One comparison with peers finds every kind of slow node.
+- [slow-nodes](slow-nodes.md): One comparison with peers finds every kind of slow node. **Partly replaced by [load-is-not-slowness](load-is-not-slowness.md).**
+- [load-is-not-slowness](load-is-not-slowness.md): A late writer is cordoned only on evidence against its machine.
 - [joining-and-leaving](joining-and-leaving.md): An incident's needless and ill-timed moves are avoided.
 - [tight-links](tight-links.md): On tight links, signals flush apart and a backlog waits undecoded. **Partly replaced by [credit](credit.md).**
 - [480-writers](480-writers.md): What had to change before 480 processes would settle.
@@ -60,6 +62,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [cpu-priority](cpu-priority.md): A governor rested query threads, in place of niceness. **Replaced by [one-order](one-order.md).**
 - [one-order](one-order.md): One order of priority shares out cores, memory and the link.
 - [credit](credit.md): Credit, turns and digests keep a record's cost from rising under stress.
+- [cold-start](cold-start.md): A writer with a backlog uses all its cores, and late flushes go before queries.
 - [resident-memory](resident-memory.md): Why a node held more memory than it counted, and what bounds that.
 - [early-flushes](early-flushes.md): A writer that is short of memory flushes only its largest tables.
 - [query-memory](query-memory.md): A query holds groups and hashes, and makes several passes if it must.
