@@ -54,5 +54,5 @@ By arithmetic, twelve logs would save half of that for twice the PUTs, and a tic
 **Many leaving at once** is a matter of CPU. In the simulation, when 38 of 60 nodes stop, the longest write takes 0.40 s with a core each, 0.78 s with a tenth, and 7.9 s with the thirtieth that [480 processes](480-writers.md) had.
 Bounding leavers' handoffs would trade that for leavers that are killed before their turn, and was not built. `sim::scale::known_issue_nor_if_each_has_a_thirtieth_of_a_core` shows it.
 
-In a third run, the moves of the join were over within 17 s of the nodes' start, where they had taken 40 to 50. That run showed a trap that was left as it is: its first node started 1.5 s before the others, and founded the cluster with one range.
+In a third run, the moves of the join were over within 17 s of the nodes' start, where they had taken 40 to 50, and owners at the peak had 27 to 43 MB/s. That run showed a trap that was left as it is: its first node started 1.5 s before the others, and founded the cluster with one range.
 So one writer got the first 38 s of records, and senders fell minutes behind. Four ranges would not have been enough, and a longer wait for peers would slow every lone node's first start.

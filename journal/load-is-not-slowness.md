@@ -44,8 +44,11 @@ The second run at full size also had fixes for backlogs and flushes, and neither
 ## Steal
 
 In that second run, 12 of 48 machines at some time lost 40% or more of their cores to their hosts, for 5 s to minutes. Those that owned nothing still held writes as gateways and reads as followers.
-So any node is cordoned after 8 s of steal over a third, and over twice the median node's. An idle guest shows no steal, so nothing can show that it is well: it stays out for two minutes, and twice as long each further time.
+So any node is cordoned after 20 s of steal over a third, and over twice the median node's. An idle guest shows no steal, so nothing can show that it is well: it stays out for two minutes, and twice as long each further time.
 Half a machine is still worth something, so this takes at most one node in eight.
+
+It was 8 s at first. In one run at full size that cordoned six nodes in 320 s, all in the cold start or the join. Others had such bursts at the same time, and were over them in 20 to 30 s with no cordon.
+So some steal comes with load, probably with touching fresh memory, and I was wrong to take all of it for the machine's fault.
 
 ## A flaky test that was about something else
 

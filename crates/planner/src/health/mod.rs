@@ -70,8 +70,8 @@ impl Work {
         let (harmless, tolerated, probation, varies_with_load, cordon) = match self {
             Self::Writes => (400, 600, 20_000, true, Cordon::Slow),
             Self::Running => (400, 1100, 20_000, true, Cordon::Slow),
-            // An idle machine shows no steal, so it cannot show that it is well.
-            Self::Steal => (330, 8000, 120_000, true, Cordon::Slow),
+            // Loading databases brings bursts of it. An idle machine has none, so cannot show that it is well.
+            Self::Steal => (330, 20_000, 120_000, true, Cordon::Slow),
             Self::Pings => (400, 1900, 3000, false, Cordon::Unreachable),
             Self::Probe(Probe::Write) => (610, 1800, 20_000, false, Cordon::Store),
             Self::Probe(Probe::Listing) => (2400, 6000, 20_000, false, Cordon::Store),

@@ -72,7 +72,7 @@ fn lasting_steal_cordons_up_to_one_member_in_eight_unless_most_have_it() {
             beat.stolen = if beat.from.0 >= 24 - crowded { 0.45 } else { 0.1 };
         });
         for expected in [0, cordoned] {
-            bench.run(seconds(6));
+            bench.run(seconds(15));
             let members = bench.map().members.values();
             assert_eq!(members.filter(|own| own.cordon.is_some()).count(), expected);
         }
