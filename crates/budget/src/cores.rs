@@ -16,7 +16,7 @@ use std::{
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::{Budget, Class, Refusal, WriteThreads, queue::Queue, task::Runnable};
+use crate::{Budget, Class, Refusal, WriteThreads, account::Place, queue::Queue, task::Runnable};
 
 /// By class: whatever else runs, it may have one thread for one part in this many of the time.
 const FLOORS: [u32; 5] = [1, 3, 1, 4, 4];
@@ -78,6 +78,8 @@ struct State {
 struct Poll {
     worker: ThreadId,
     class: Class,
+    /// As it began.
+    place: Place,
     started: Instant,
     is_of_oldest: bool,
 }
@@ -117,6 +119,17 @@ impl Cores {
         Self { count, write_threads, has_waiting: false.into(), state: state.into() }
     }
 
+    /// The threads that cheap queries have whatever writes need. Nearly every query waits for every owner,
+    /// so one that left them nothing would fail them all.
+    fn kept_for_queries(&self) -> usize {
+        self.count / 4
+    }
+
+    /// Takeovers have as many, since writes wait for them.
+    fn kept_for(&self, class: Class) -> usize {
+        if matches!(class, Class::Takeover | Class::Cheap) { self.kept_for_queries() } else { 0 }
+    }
+
     /// Whether a burst of writes needs all the cores that have no poll. Sharing those with it would
     /// stretch each step of an acknowledgment several times, and finish nothing sooner.
     fn makes_way(&self, state: &mut State, now: Instant) -> bool {
@@ -126,9 +139,11 @@ impl Cores {
         let free = self.count.saturating_sub(state.polls.len());
         let burst = self.write_threads.burst_on(free, now);
         let makes_way = burst.is_some() && !state.queue.is_empty() && state.stop_credit > 0.0;
+        let kept = Class::ALL.map(|own| state.running[own as usize].min(self.kept_for(own)));
+        let kept: usize = kept.iter().sum();
         state.stop_gain = match burst {
-            _ if makes_way && state.polls.is_empty() => -1.0,
-            Some(threads) if threads >= self.count => 0.0,
+            _ if makes_way && state.polls.len() == kept => -1.0,
+            Some(threads) if threads + kept >= self.count => 0.0,
             _ => STOP_PER_LULL,
         };
         makes_way
@@ -141,13 +156,17 @@ impl Budget {
         self.0.cores.state.lock().used
     }
 
-    /// How many queries wait for each core that writes leave. It is zero if one more would soon get a core.
+    /// How many queries wait for each core that writes leave. It is zero if one more would soon get a core,
+    /// and [`f32::MAX`] if not even the cheapest would.
     pub fn backlog(&self) -> f32 {
         let state = self.0.cores.state.lock();
         if state.queued_since.is_none_or(|since| since.elapsed() < BACKLOG_AFTER) {
             return 0.0;
+        } else if state.queue.is_jammed() {
+            return f32::MAX;
         }
         let floor = 1.0 / f64::from(LEAST_FLOORS[Class::Cheap as usize]);
+        let floor = floor.max(self.0.cores.kept_for_queries() as f64);
         (state.queue.waiting_queries() as f64 / state.cores_left.max(floor)) as f32
     }
 
@@ -188,9 +207,7 @@ impl Budget {
     /// A class may start a poll if its floor is due, or if it and those above it leave a core free.
     fn next(&self, state: &mut State, worker: ThreadId, is_awake: bool) -> Option<Runnable> {
         let now = Instant::now();
-        if self.0.cores.makes_way(state, now) {
-            return None;
-        }
+        let makes_way = self.0.cores.makes_way(state, now);
         // Floors go first, the most overdue of them, since writes may leave room for only one poll.
         let mut classes = Class::ALL;
         classes.sort_by_key(|&class| match state.running[class as usize] {
@@ -203,14 +220,22 @@ impl Budget {
             let is_due = state.running[index] == 0 && state.floor_due[index] <= now;
             let is_brief = class == Class::Cheap
                 && state.cheap_since.is_some_and(|since| now - since < WIDEN_AFTER);
-            let may_start = is_due || ahead < state.free_cores && (is_awake || !is_brief);
+            let is_kept = state.running[index] < self.0.cores.kept_for(class);
+            let has_core = is_kept || !makes_way && ahead < state.free_cores;
+            let may_start = is_due && !makes_way || has_core && (is_awake || !is_brief);
             let runnable = may_start.then(|| state.queue.pop(class, &self.0.memory))??;
             state.running[index] += 1;
             if class == Class::Cheap {
                 state.cheap_since.get_or_insert(now);
             }
             let is_of_oldest = state.queue.is_turn_of_oldest(class);
-            state.polls.push(Poll { worker, class, started: now, is_of_oldest });
+            state.polls.push(Poll {
+                worker,
+                class,
+                place: runnable.metadata().place(),
+                started: now,
+                is_of_oldest,
+            });
             Some(runnable)
         })
     }
@@ -285,12 +310,10 @@ impl Budget {
             (state.free_cores, state.carried) = (free as usize, free.fract());
             state.demote_long_polls(*count);
             if let Some(for_link) = for_link {
-                state.queue.note_late(Instant::now());
                 // A pause of the whole process is no query's fault.
                 state.queue.shed(
-                    state.running,
+                    &Vec::from_iter(state.polls.iter().map(|poll| poll.place)),
                     &for_link,
-                    &self.0.memory,
                     reviewed.elapsed().min(2 * REVIEW_EVERY),
                 );
                 state.queue.limit_pauses(&self.0.memory, REVIEW_EVERY);

@@ -428,7 +428,7 @@ async fn slow_matchers_of_new_series_stop_with_their_query() {
 
 async fn stop_slow_matchers(layout: Layout, operator: &str, end: &str) {
     let mut random = StdRng::seed_from_u64(1);
-    let series = [(); 2].map(|()| {
+    let series = [(); 4].map(|()| {
         let value: String = (0..30_000).map(|_| if random.random() { 'a' } else { 'b' }).collect();
         format!(r#"m{{a="{value}"}} 1x10"#)
     });
