@@ -49,6 +49,8 @@ pub use crate::{
 };
 
 const SMALL_CLUSTER: usize = 16;
+/// Each tick takes a few messages from every gateway to every owner.
+const LEAST_SHORTENED_TICK: Duration = Duration::from_millis(175);
 
 pub struct Context {
     pub id: MemberId,
@@ -81,7 +83,8 @@ impl Context {
     /// cluster leaves more time for that: `journal/store-tail.md`.
     pub fn tick(&self) -> Duration {
         let is_large = self.view.map().members.len() > SMALL_CLUSTER;
-        if is_large { self.config.log_interval * 7 / 8 } else { self.config.log_interval }
+        let usual = self.config.log_interval;
+        if is_large { (usual * 3 / 4).max(LEAST_SHORTENED_TICK).min(usual) } else { usual }
     }
 
     pub async fn sleep_until(&self, moment: Duration) {

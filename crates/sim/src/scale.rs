@@ -35,7 +35,7 @@ fn acknowledgment(
 
 #[test]
 fn a_request_that_waits_for_48_logs_is_acknowledged_in_time() {
-    let (median, p99, puts) = acknowledgment(48, 286, 2_000_000);
+    let (median, p99, puts) = acknowledgment(48, 334, 2_000_000);
     println!("48 writers: p50 {median:?}, p99 {p99:?}, {puts:.2} PUTs a second each");
     assert!(median <= Duration::from_millis(350) && p99 <= Duration::from_millis(500));
     assert!(puts < 4.2);
