@@ -100,12 +100,6 @@ pub(crate) struct Place {
     pub born: Option<Instant>,
 }
 
-impl Place {
-    pub fn is_least_used(&self) -> bool {
-        self.class == Class::Cheap && self.level.is_multiple_of(u64::BITS)
-    }
-}
-
 impl Usage {
     pub fn new(rank: Rank) -> Self {
         static LAST_ID: AtomicU64 = AtomicU64::new(0);

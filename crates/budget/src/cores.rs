@@ -156,14 +156,11 @@ impl Budget {
         self.0.cores.state.lock().used
     }
 
-    /// How many queries wait for each core that writes leave. It is zero if one more would soon get a core,
-    /// and [`f32::MAX`] if not even the cheapest would.
+    /// How many queries wait for each core that writes leave. It is zero if one more would soon get a core.
     pub fn backlog(&self) -> f32 {
         let state = self.0.cores.state.lock();
         if state.queued_since.is_none_or(|since| since.elapsed() < BACKLOG_AFTER) {
             return 0.0;
-        } else if state.queue.is_jammed() {
-            return f32::MAX;
         }
         let floor = 1.0 / f64::from(LEAST_FLOORS[Class::Cheap as usize]);
         let floor = floor.max(self.0.cores.kept_for_queries() as f64);

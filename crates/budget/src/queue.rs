@@ -107,12 +107,6 @@ impl Queue {
         self.ready.values().map(|ready| ready.by_age.len()).sum()
     }
 
-    /// Whether more queries wait than have seats, even of those that have used next to nothing.
-    pub fn is_jammed(&self) -> bool {
-        let least_used = self.ready.values().flat_map(|ready| &ready.by_use);
-        least_used.filter(|(place, _)| place.is_least_used()).nth(self.seats).is_some()
-    }
-
     pub fn push(&mut self, runnable: Runnable) {
         match runnable.metadata().owner() {
             &Owner::Background(class) => self.background[class as usize].push_back(runnable),

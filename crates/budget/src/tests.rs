@@ -178,7 +178,7 @@ async fn a_standing_queue_is_shed_from_its_end_while_cheap_queries_go_on() {
 }
 
 #[tokio::test]
-async fn a_queue_that_clears_within_seconds_is_not_shed_but_shows_as_jammed() {
+async fn a_queue_that_clears_within_seconds_is_not_shed_but_shows_as_a_backlog() {
     let (budget, until) = (budget(Config::default()), Instant::now() + Duration::from_secs(5));
     let naps = |budget: Budget| async move {
         let mut backlog = 0.0;
@@ -191,7 +191,10 @@ async fn a_queue_that_clears_within_seconds_is_not_shed_but_shows_as_jammed() {
     };
     let ends =
         join_all((0..20).map(async |_| query(&budget, 0).run(naps(budget.clone())).await)).await;
-    assert!(ends.iter().all(Result::is_ok) && ends.contains(&Ok(f32::MAX)), "{ends:?}");
+    assert!(
+        ends.iter().all(Result::is_ok) && ends.iter().flatten().any(|&backlog| backlog > 12.0),
+        "{ends:?}"
+    );
 }
 
 #[tokio::test]

@@ -25,6 +25,8 @@ const MAX_RESTARTS: usize = 3;
 /// A task that costs less passes the queue anyway, and its owner would spend about as much on the
 /// calls that move it. One that has already used more is finished where it is.
 const WORTH_MOVING: Range<Duration> = Duration::from_millis(4)..Duration::from_millis(25);
+/// Behind more queries for each core it moves even so, since those that it passes would never end.
+const JAMMED_BACKLOG: u32 = 12;
 /// A task is shared with helpers once its query has used this much here, in CPU or its worth of
 /// fetches. That work is lost, and the helpers' caches are cold.
 const USE_BEFORE_HELP: Duration = Duration::from_secs(1);
@@ -59,12 +61,11 @@ impl Worker {
         Some(wire::encode_tagged(&Reply { result: Ok(declined), stats: Stats::default() }))
     }
 
-    /// The usual worker does so only if not even the cheapest task would soon run.
     pub(super) fn decline_at_once(&self, assignment: &Assignment) -> Option<Answer> {
         let (most, Assignment { was_declined, keys, .. }) = (assignment.most_backlog?, assignment);
         let is_cold = *was_declined && self.node.is_catching_up(keys);
         let backlog = if is_cold { f32::MAX } else { self.budget.backlog() };
-        decline(backlog, if *was_declined { most } else { u32::MAX })
+        decline(backlog, if *was_declined { most } else { JAMMED_BACKLOG })
     }
 
     /// Runs a task that another node sent, on the current account.

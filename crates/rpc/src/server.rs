@@ -14,7 +14,10 @@ use axum::{
 };
 use bytes::Bytes;
 use hyper_util::rt::TokioIo;
-use treering_core::{Result, budget::Budget};
+use treering_core::{
+    Result,
+    budget::{Budget, Rank},
+};
 
 use crate::{Channel, Client, PROTOCOL, RELEASE_HEADER, pipe};
 
@@ -92,6 +95,8 @@ async fn answer(
     if let Some(reply) = handler.reply_at_once(channel, &request) {
         return Ok(reply);
     }
-    let account = budget.query(rank);
+    // A task elsewhere has begun and waits for this, which unlike a new task can go to no other node.
+    let of_read = Rank { used: Duration::ZERO, ..rank };
+    let account = budget.query(if channel == Channel::Reads { of_read } else { rank });
     Ok(budget.hold_until_sent(account.run(handler.handle(channel, request)).await?))
 }
