@@ -83,9 +83,13 @@ impl Assignment {
         };
         let request = wire::encode_tagged(&Self { addressee: Some(worker), ..self.clone() });
         let call = peers.call(&address, Channel::Tasks, vec![request], query);
-        let reply = tokio::select! { biased; reply = call => reply, lost = is_lost => lost }?;
-        let Reply { result, stats } = wire::decode_tagged(&reply)?;
+        let reply = tokio::select! { biased; reply = call => reply, lost = is_lost => lost };
+        let located = |error| match error {
+            Error::Overloaded(cause) => Error::Overloaded(format!("{cause} (a task on {address})")),
+            other => other,
+        };
+        let Reply { result, stats } = wire::decode_tagged(&reply.map_err(located)?)?;
         query.record(|total| total.merge(stats));
-        result
+        result.map_err(located)
     }
 }
