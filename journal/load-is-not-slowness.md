@@ -44,11 +44,14 @@ The second run at full size also had fixes for backlogs and flushes, and neither
 ## Steal
 
 In that second run, 12 of 48 machines at some time lost 40% or more of their cores to their hosts, for 5 s to minutes. Those that owned nothing still held writes as gateways and reads as followers.
-So any node is cordoned after 8 s of steal over a third, and over twice the median node's. An idle guest shows no steal, so nothing can show that it is well: it stays out for two minutes, and twice as long each further time.
+So any node is cordoned after 20 s of steal over a third, and over twice the median node's. An idle guest shows no steal, so nothing can show that it is well: it stays out for two minutes, and twice as long each further time.
 Half a machine is still worth something, so this takes at most one node in eight.
+
+It was 8 s at first. In one run at full size that cordoned six nodes in 320 s, all in the cold start or the join. Others had such bursts at the same time, and were over them in 20 to 30 s with no cordon.
+So some steal comes with load, probably with touching fresh memory, and I was wrong to take all of it for the machine's fault.
 
 ## A flaky test that was about something else
 
-`a_mildly_slow_one` failed in about one seed of a hundred. The verdict was right, and seconds later one slot of a sound owner took 287 ms from a store that answers within 200.
-A hedge goes out at 1.15 times the 90th percentile of the last PUTs, which by chance can be under 200 ms. If it then lands before the first PUT does, the first is refused and must read the object, so the slot takes longer than either.
-That is the price of hedging. The test now allows one tick of late writes, and only if a sound node has hedged.
+`a_mildly_slow_one` failed in 2 of 600 seeds. The verdict was right, and seconds later one slot of a sound owner took 287 or 241 ms from a store that answers within 200.
+Only a second request can explain that. A hedge goes out at 1.15 times the 90th percentile of the last PUTs, which by chance can be under 200 ms. If it then lands before the first PUT does, the first is refused and must read the object, so the slot takes longer than either.
+That is the price of hedging. The test now allows one tick of late writes.
