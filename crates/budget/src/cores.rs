@@ -311,6 +311,7 @@ impl Budget {
                 state.queue.shed(
                     &Vec::from_iter(state.polls.iter().map(|poll| poll.place)),
                     &for_link,
+                    &self.0.memory,
                     reviewed.elapsed().min(2 * REVIEW_EVERY),
                 );
                 state.queue.limit_pauses(&self.0.memory, REVIEW_EVERY);

@@ -32,6 +32,12 @@ impl Memory {
         self.headroom.bytes() < self.limit_bytes / 4
     }
 
+    /// Whether queries hold half of their share, or the process has less than that left.
+    pub fn is_short(&self) -> bool {
+        let half = self.limit_bytes / 2;
+        self.held_bytes.load(Relaxed) > half || self.headroom.bytes() <= half
+    }
+
     /// Tells which of the `heavy` queries, given oldest first, need not pause.
     pub fn may_run<'a>(
         &self,

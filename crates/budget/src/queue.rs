@@ -226,7 +226,9 @@ impl Queue {
 
     /// Counts `time` against the queries that have no seat at the cores or the link, and refuses
     /// those whose patience is spent. `for_link` is in order, and `running` has the places of the polls under way.
-    pub fn shed(&mut self, running: &[Place], for_link: &[Id], time: Duration) {
+    pub fn shed(&mut self, running: &[Place], for_link: &[Id], memory: &Memory, time: Duration) {
+        // Those that wait must leave newcomers their memory.
+        let burst = if memory.is_short() { Duration::ZERO } else { BURST };
         let seats = self.seats;
         let for_cores = self.ready.iter().flat_map(|(&(class, _), ready)| {
             let older_polls = move |born| {
@@ -250,7 +252,7 @@ impl Queue {
                 continue;
             }
             entry.waited += time;
-            if ages[class] >= BURST && entry.waited >= PATIENCE[class] {
+            if ages[class] >= burst && entry.waited >= PATIENCE[class] {
                 self.refuse(id, refusal);
             }
         }

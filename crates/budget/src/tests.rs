@@ -198,6 +198,24 @@ async fn a_queue_that_clears_within_seconds_is_not_shed_but_shows_as_a_backlog()
 }
 
 #[tokio::test]
+async fn a_queue_that_holds_half_of_the_memory_is_shed_however_young() {
+    let budget = budget(Config { query_bytes: 320 * MIB, ..Config::default() });
+    let until = Instant::now() + Duration::from_secs(3);
+    let run = async |_| {
+        let account = query(&budget, 0);
+        account.hold(9 * MIB).unwrap();
+        let naps = async move {
+            while Instant::now() < until {
+                std::thread::sleep(Duration::from_millis(5));
+                yield_now().await;
+            }
+        };
+        account.run(naps).await
+    };
+    assert!(join_all((0..20).map(run)).await.contains(&Err(Refusal::Cores)));
+}
+
+#[tokio::test]
 async fn like_queries_go_by_their_lots_in_whatever_order_they_came() {
     let (budget, order) = (budget(Config::default()), Arc::new(Mutex::new(Vec::new())));
     let _no_spare_thread = block(&query(&budget, 1000)).await;
