@@ -96,12 +96,11 @@ impl Replayed {
         Self { damage: Some(damage.clone()), ..Self::new(Arc::new(Closed(damage)), now) }
     }
 
-    /// Makes the freeze that is due before `position`, unless it would lack records.
+    /// Makes the freeze that is due before `position`, unless it would lack records. It then stays
+    /// due, or the table would take its flush for a compaction, and go on without those records.
     fn freeze_before(&mut self, position: Position) -> Result<()> {
-        if let Some(freeze) = self.next_freeze.take_if(|freeze| freeze.to <= position)
-            && self.gaps.is_empty()
-            && self.damage.is_none()
-        {
+        let is_whole = self.gaps.is_empty() && self.damage.is_none();
+        if let Some(freeze) = self.next_freeze.take_if(|own| is_whole && own.to <= position) {
             self.table.freeze_as(freeze.notes)?;
             self.frozen = Some((freeze.to, self.bytes));
         }

@@ -12,6 +12,7 @@ use treering_context::Lane;
 use treering_core::{Error, Result};
 
 use super::{
+    announce::Freeze,
     fill::{Feed, Fill, Replayed},
     manifest::{Manifest, Position},
     showing::Reached,
@@ -41,6 +42,7 @@ pub(super) struct Refill {
     keep_from: Position,
     kept: VecDeque<Feed>,
     reached: Option<Reached>,
+    freeze: Option<Freeze>,
 }
 
 impl Running {
@@ -85,18 +87,19 @@ async fn run(fill: Fill, feeds: UnboundedReceiver<Feed>) -> Result<Replayed> {
 
 impl Refill {
     pub fn start(fill: Fill) -> Self {
-        let (newest, (previous, kept, reached)) =
+        let (newest, (previous, kept, reached, freeze)) =
             (Running::start(fill.clone()), Default::default());
-        Self { fill, newest, previous, keep_from: Position::END, kept, reached }
+        Self { fill, newest, previous, keep_from: Position::END, kept, reached, freeze }
     }
 
     pub fn take(&mut self, step: Step) {
         match step {
             Step::Nothing => {}
             Step::Feed(Feed::Records(_, records)) if records.is_empty() => {}
-            Step::Feed(feed @ (Feed::Ask(_) | Feed::Freeze(_) | Feed::Manifest(_))) => {
-                self.newest.give(feed)
+            Step::Feed(Feed::Freeze(freeze)) => {
+                self.newest.give(Feed::Freeze(self.freeze.insert(freeze).clone()));
             }
+            Step::Feed(feed @ (Feed::Ask(_) | Feed::Manifest(_))) => self.newest.give(feed),
             Step::Feed(feed) => {
                 if let Feed::Reached(reached) = feed {
                     self.reached = Some(reached);
@@ -116,8 +119,11 @@ impl Refill {
                 let has_same_owner = manifest.token == self.fill.manifest.token;
                 (self.fill.manifest, self.fill.opening) = (manifest, self.fill.opening + 1);
                 let newest = Running::start(self.fill.clone());
-                let feeds = self.kept.iter().cloned().chain(self.reached.map(Feed::Reached));
-                feeds.for_each(|feed| newest.give(feed));
+                // A freeze that is still to be committed is the new table's too.
+                let from = self.fill.manifest.table(self.fill.signal).replay_from;
+                let freeze = self.freeze.clone().filter(|own| own.from == from).map(Feed::Freeze);
+                let feeds = freeze.into_iter().chain(self.kept.iter().cloned());
+                feeds.chain(self.reached.map(Feed::Reached)).for_each(|feed| newest.give(feed));
                 // A table with a freeze that was never committed would misread a later owner's records.
                 self.previous = Some(std::mem::replace(&mut self.newest, newest))
                     .filter(|_| is_shown && has_same_owner);
