@@ -88,6 +88,8 @@ pub(crate) struct Usage {
     pub was_large: AtomicBool,
     refusal: OnceLock<Refusal>,
     refused: Notify,
+    /// Many queries wait for it, so it is never heavy.
+    is_awaited: AtomicBool,
 }
 
 /// A place in the order: earlier ones are served first.
@@ -122,6 +124,7 @@ impl Usage {
             was_large: AtomicBool::new(false),
             refusal: OnceLock::new(),
             refused: Notify::new(),
+            is_awaited: AtomicBool::new(false),
         }
     }
 
@@ -146,6 +149,8 @@ impl Usage {
             + if self.is_rule { 0 } else { u64::BITS };
         let (class, level) = if self.refusal().is_some() {
             (Class::Cheap, 0)
+        } else if self.is_awaited.load(Relaxed) {
+            (Class::Cheap, level)
         } else if used > CHEAP_TIME || self.was_large.load(Relaxed) {
             (Class::Heavy, level)
         } else {
@@ -170,6 +175,14 @@ impl Budget {
     pub fn background(&self, class: Class) -> Account {
         assert!(!matches!(class, Class::Cheap | Class::Heavy), "a query has its own account");
         Account(Arc::new(Open { budget: self.clone(), owner: Owner::Background(class) }))
+    }
+
+    /// Opens an account for bounded work that many of a tenant's queries wait for. It has the place of a
+    /// cheap rule to its end. As a heavy one it would starve behind the very queries that it is to spare.
+    pub fn for_many(&self, tenant: u64) -> Account {
+        let account = self.query(Rank { tenant, is_rule: true, ..Rank::default() });
+        account.usage().inspect(|usage| usage.is_awaited.store(true, Relaxed));
+        account
     }
 
     /// Opens an account for a query, or for its part on this node.
@@ -287,5 +300,22 @@ impl Drop for Open {
         if let Owner::Query(usage) = &self.owner {
             self.budget.with_queue(|queue| queue.close(usage.id));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn work_for_many_queries_stays_ahead_of_them_whatever_it_uses() {
+        let budget = Budget::start(Default::default(), tokio::runtime::Handle::current()).unwrap();
+        let (awaited, newcomer) = (budget.for_many(0), budget.query(Rank::default()));
+        let rule = budget.query(Rank { is_rule: true, ..Rank::default() });
+        for usage in [&awaited, &rule].map(|own| own.usage().unwrap()) {
+            usage.spend(Duration::from_secs(5));
+            usage.was_large.store(true, Relaxed);
+        }
+        assert!(awaited.place() < newcomer.place() && newcomer.place() < rule.place());
     }
 }

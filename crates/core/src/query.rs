@@ -152,8 +152,7 @@ impl Query {
     /// The same with a rule's place in the order, for work that many of the tenant's queries wait for.
     #[must_use]
     pub fn for_many(&self) -> Self {
-        let rank = Rank { tenant: self.rank().tenant, is_rule: true, ..Rank::default() };
-        self.on(self.account().map(|account| account.budget().query(rank)))
+        self.on(self.account().map(|account| account.budget().for_many(self.rank().tenant)))
     }
 
     /// A handle for one of the query's tasks. What the task still holds at its end is freed.
