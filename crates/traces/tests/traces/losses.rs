@@ -333,6 +333,13 @@ async fn one_tombstone_stands_for_any_later_indexes_that_left_none() {
     }
 }
 
+/// As where the retention was raised before the upgrade, so that the floor never falls below the upgrade's.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_segment_whose_later_index_left_no_tombstone_is_found() {
+    assert_eq!(without_later_indexes().await.found(0..400).await, Ok(400), "known issue");
+}
+
 /// A manifest that d01889f restored from its spare gets this tombstone too.
 #[tokio::test]
 #[should_panic(expected = "a new trace needs the lost segment")]

@@ -1,0 +1,17 @@
+# A follower's reopened table missed the freeze that was under way (fixed)
+
+**Found by** seed 4100691 of `the_promises_hold` on 025adb94, the 692nd of a run of new seeds. The follower's frozen records were not its owner's.
+
+**Cause.** A follower had heard of a freeze, and before that flush was committed it had to open its table of samples anew, which a removal of records makes it do. The new table got the kept records, but not the freeze.
+So it took the flush's manifest for a compaction's. It kept the flushed records, and the series that its owner had ended. No answer in the simulation was wrong, but such a table is not its owner's copy, and can be promoted.
+
+**Fix.** `refill.rs` gives the new table that freeze, before any record.
+
+| Also weighed | Why not |
+| --- | --- |
+| Forget the freeze, so that the next announcement brings it again | It would come after later records, which the flush would then drop |
+
+**A wrong guess.** `fill.rs` dropped a freeze that it could not make for a lost slot, and so could take a flush for a compaction too. A trace showed that the seed never went there.
+That freeze now stays due, so its flush makes the follower start over. This second change rests on reading alone.
+
+**Test.** The seed fails on 025adb94, and passes there with the first fix alone. A seed names other events after any change to the code, so no lasting test has this order of events.
