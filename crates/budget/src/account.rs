@@ -38,6 +38,10 @@ pub struct Rank {
     /// The time since it arrived at its first node.
     pub age: Duration,
     pub used: Duration,
+    /// Drawn at random. Of cheap queries that have used as much, the lowest goes first. So in an overload
+    /// all nodes drop the same queries, where by arrival each would drop a part of nearly every one.
+    #[serde(default)]
+    pub lot: u8,
 }
 
 /// Why a query was stopped.
@@ -75,16 +79,17 @@ pub(crate) struct Usage {
     pub tenant: u64,
     pub is_rule: bool,
     pub born: Instant,
+    lot: u8,
     used_nanos: AtomicU64,
     /// What the same work used when it last ran.
     expected_nanos: AtomicU64,
     pub held_bytes: AtomicU64,
     /// Whether it has ever held much memory.
     pub was_large: AtomicBool,
-    /// Whether it has had to wait for a core after its answer was due.
-    pub is_late: AtomicBool,
     refusal: OnceLock<Refusal>,
     refused: Notify,
+    /// Many queries wait for it, so it is never heavy.
+    is_awaited: AtomicBool,
 }
 
 /// A place in the order: earlier ones are served first.
@@ -93,6 +98,7 @@ pub(crate) struct Place {
     pub class: Class,
     /// For a query, how many times its use has doubled.
     pub level: u32,
+    pub lot: u8,
     pub born: Option<Instant>,
 }
 
@@ -104,14 +110,15 @@ impl Usage {
             id: LAST_ID.fetch_add(1, Relaxed),
             tenant: rank.tenant,
             is_rule: rank.is_rule,
+            lot: rank.lot,
             born: now.checked_sub(rank.age).unwrap_or(now),
             used_nanos: AtomicU64::new(rank.used.as_nanos() as u64),
             expected_nanos: AtomicU64::new(0),
             held_bytes: AtomicU64::new(0),
             was_large: AtomicBool::new(false),
-            is_late: AtomicBool::new(false),
             refusal: OnceLock::new(),
             refused: Notify::new(),
+            is_awaited: AtomicBool::new(false),
         }
     }
 
@@ -136,12 +143,15 @@ impl Usage {
             + if self.is_rule { 0 } else { u64::BITS };
         let (class, level) = if self.refusal().is_some() {
             (Class::Cheap, 0)
+        } else if self.is_awaited.load(Relaxed) {
+            (Class::Cheap, level)
         } else if used > CHEAP_TIME || self.was_large.load(Relaxed) {
             (Class::Heavy, level)
         } else {
-            (Class::Cheap, level + if self.is_late.load(Relaxed) { u32::BITS } else { 0 })
+            (Class::Cheap, level)
         };
-        Place { class, level, born: Some(self.born) }
+        let lot = if class == Class::Cheap { self.lot } else { 0 };
+        Place { class, level, lot, born: Some(self.born) }
     }
 
     pub fn refusal(&self) -> Option<Refusal> {
@@ -159,6 +169,14 @@ impl Budget {
     pub fn background(&self, class: Class) -> Account {
         assert!(!matches!(class, Class::Cheap | Class::Heavy), "a query has its own account");
         Account(Arc::new(Open { budget: self.clone(), owner: Owner::Background(class) }))
+    }
+
+    /// Opens an account for bounded work that many of a tenant's queries wait for. It has the place of a
+    /// cheap rule to its end. As a heavy one it would starve behind the very queries that it is to spare.
+    pub fn for_many(&self, tenant: u64) -> Account {
+        let account = self.query(Rank { tenant, is_rule: true, ..Rank::default() });
+        account.usage().inspect(|usage| usage.is_awaited.store(true, Relaxed));
+        account
     }
 
     /// Opens an account for a query, or for its part on this node.
@@ -202,7 +220,7 @@ impl Account {
 
     pub(crate) fn place(&self) -> Place {
         match self.owner() {
-            &Owner::Background(class) => Place { class, level: 0, born: None },
+            &Owner::Background(class) => Place { class, level: 0, lot: 0, born: None },
             Owner::Query(usage) => usage.place(),
         }
     }
@@ -216,6 +234,7 @@ impl Account {
         self.usage().map(|usage| Rank {
             tenant: usage.tenant,
             is_rule: usage.is_rule,
+            lot: usage.lot,
             age: usage.born.elapsed(),
             used: Duration::from_nanos(usage.used_nanos.load(Relaxed)),
         })
@@ -275,5 +294,22 @@ impl Drop for Open {
         if let Owner::Query(usage) = &self.owner {
             self.budget.with_queue(|queue| queue.close(usage.id));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn work_for_many_queries_stays_ahead_of_them_whatever_it_uses() {
+        let budget = Budget::start(Default::default(), tokio::runtime::Handle::current()).unwrap();
+        let (awaited, newcomer) = (budget.for_many(0), budget.query(Rank::default()));
+        let rule = budget.query(Rank { is_rule: true, ..Rank::default() });
+        for usage in [&awaited, &rule].map(|own| own.usage().unwrap()) {
+            usage.spend(Duration::from_secs(5));
+            usage.was_large.store(true, Relaxed);
+        }
+        assert!(awaited.place() < newcomer.place() && newcomer.place() < rule.place());
     }
 }

@@ -14,7 +14,10 @@ use axum::{
 };
 use bytes::Bytes;
 use hyper_util::rt::TokioIo;
-use treering_core::{Result, budget::Budget};
+use treering_core::{
+    Result,
+    budget::{Budget, Rank},
+};
 
 use crate::{Channel, Client, PROTOCOL, RELEASE_HEADER, pipe};
 
@@ -28,6 +31,11 @@ const OLD_CALLER: &str = "calls from a node of 0.4.0 or earlier are refused, sin
 pub trait Handler: Clone + Send + Sync + 'static {
     /// A query's request is handled on an account of the caller's rank.
     fn handle(self, channel: Channel, request: Bytes) -> impl Future<Output = Bytes> + Send;
+
+    /// The reply to a query's request that should not wait for a core. It may take only microseconds.
+    fn reply_at_once(&self, _channel: Channel, _request: &Bytes) -> Option<Bytes> {
+        None
+    }
 }
 
 impl Client {
@@ -83,6 +91,12 @@ async fn answer(
     if !channel.is_for_queries() {
         return Ok(handler.handle(channel, request).await);
     }
-    let account = budget.query(crate::take_rank(&mut request)?);
+    let rank = crate::take_rank(&mut request)?;
+    if let Some(reply) = handler.reply_at_once(channel, &request) {
+        return Ok(reply);
+    }
+    // A task elsewhere has begun and waits for this, which unlike a new task can go to no other node.
+    let of_read = Rank { used: Duration::ZERO, ..rank };
+    let account = budget.query(if channel == Channel::Reads { of_read } else { rank });
     Ok(budget.hold_until_sent(account.run(handler.handle(channel, request)).await?))
 }
