@@ -303,6 +303,8 @@ impl State {
             if !claim.goes_on {
                 self.series.cold_mut(slot).since = tick;
             }
+            // The row that gave a new series its first time may have been refused.
+            self.note_late(slot, time_ms);
         }
         self.ending.now_ms = self.ending.now_ms.max(time_ms);
         self.stage(slot, time_ms, sample, out);

@@ -121,7 +121,7 @@ impl State {
         self.pasts.retain(|hash| self.series.find(hash).is_some_and(is_whole));
     }
 
-    /// Notes a sample that is not its series' newest. If it is before the first time, that moves
+    /// Notes a sample that may be its series' earliest. If it is before the first time, that moves
     /// back twice as far as it must, so that a backfill that runs backwards does this seldom.
     pub fn note_late(&mut self, slot: u32, time_ms: i64) {
         let (id, tick) = (self.series.id(slot), Tick::of(time_ms));

@@ -17,6 +17,7 @@ mod reading;
 mod revisions;
 mod seeds;
 mod unchecked;
+mod variants;
 mod volume;
 
 use std::{collections::BTreeMap, sync::Arc};
