@@ -42,6 +42,9 @@ pub struct Config {
     pub listed_dormant_databases: usize,
     /// The usual load for one writer, in bytes of parts. Far smaller loads are not balanced.
     pub writer_bytes_per_second: u64,
+    /// So many writers own databases, or half of all if that is more. Fewer logs cost fewer PUTs, and
+    /// leave each owner less room for a surge: `journal/fewer-logs.md`.
+    pub all_own_up_to: usize,
 }
 
 impl Config {
@@ -76,6 +79,7 @@ impl Config {
             quiet_after: Duration::from_secs(120),
             listed_dormant_databases: 512,
             writer_bytes_per_second: 16 << 20,
+            all_own_up_to: 48,
         }
     }
 }

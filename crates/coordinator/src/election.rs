@@ -139,7 +139,7 @@ impl Coordinator {
             .filter(|(id, member)| **id != cx.id && cx.links.is_direct(&member.address))
             .map(|(&id, member)| (id, member.address.as_str()))
             .collect();
-        let mut roster = Roster::new(&first, cx.now());
+        let mut roster = Roster::new(&first, cx.config.all_own_up_to, cx.now());
         loop {
             let (round_began, request) = (cx.now(), Request::Canvass { rank });
             let ask = async |(&id, address): (&MemberId, &&str)| {

@@ -78,6 +78,8 @@ pub struct Requests {
 /// The members' reports, the results of probes, and operators' requests.
 #[derive(Default)]
 pub struct Roster {
+    /// So many writers own databases, or half of all if that is more.
+    pub(super) all_own_up_to: usize,
     pub peers: BTreeMap<MemberId, Peer>,
     /// Since when each member has been silent that has never been heard.
     absent_since: BTreeMap<MemberId, Duration>,
@@ -104,10 +106,10 @@ pub struct Roster {
 }
 
 impl Roster {
-    pub fn new(map: &Map, now: Duration) -> Self {
+    pub fn new(map: &Map, all_own_up_to: usize, now: Duration) -> Self {
         let mut health = Health::default();
         map.members.iter().for_each(|(&id, member)| health.adopt(id, member.cordon, now));
-        Self { health, running_at: now, ..Self::default() }
+        Self { all_own_up_to, health, running_at: now, ..Self::default() }
     }
 
     /// It may not be on the map yet.

@@ -81,7 +81,7 @@ impl Scaler {
         drop(reports);
         let is_damaged = has_begun && roster.requests.damaged_epoch == Some(last.id);
 
-        let owners = usual_owners(writers as usize, each) as u32;
+        let owners = usual_owners(writers as usize, each, roster) as u32;
         let (held_for, demand) = (now - self.since, roster.median_demand(map));
         let (is_judged, is_lopsided) = self.judge(map, roster, loads, owners, now);
 

@@ -61,16 +61,29 @@ fn busy(ranges_per_writer: u32) -> Config {
 }
 
 #[test]
+fn twelve_writers_own_evenly_and_so_do_48_within_20_s() {
+    grow_and_shrink(&busy(4), 12);
+}
+
+#[test]
 fn half_of_twelve_writers_own_evenly_and_so_do_half_of_48_within_20_s() {
+    grow_and_shrink(&Config { all_own_up_to: 6, ..busy(4) }, 6);
+}
+
+fn grow_and_shrink(config: &Config, owners: usize) {
     for seed in 0..3 {
         simulate(async {
-            let cluster = Cluster::start(seed, 12, busy(4)).await;
+            let cluster = Cluster::start(seed, 12, config.clone()).await;
             let (world, clients) = (&cluster.world, &cluster.clients);
             assert_eq!(cluster.ranges(), [48]);
+            let assert_even = |owners, limit| {
+                let spread = cluster.spread();
+                assert!(spread.0 == owners && spread.1 < limit, "{spread:?}");
+            };
             let story = async {
                 sleep(seconds(60)).await;
                 assert_eq!(cluster.ranges(), [48, 48]);
-                assert!(matches!(cluster.spread(), (6, ..1.15)), "{:?}", cluster.spread());
+                assert_even(owners, 1.15);
                 sleep(seconds(30)).await;
                 clients.history.lock().waits.clear();
 
@@ -80,13 +93,13 @@ fn half_of_twelve_writers_own_evenly_and_so_do_half_of_48_within_20_s() {
                     world.add_machines(1);
                     sleep(world.millis(0..200)).await;
                 }
-                while cluster.spread().0 < 24 {
+                while cluster.spread().0 < 4 * owners {
                     assert!(world.elapsed() < began + seconds(20), "{:?}", cluster.spread());
                     sleep(seconds(1)).await;
                 }
-                println!("24 owners share the load after {:?}", world.elapsed() - began);
+                println!("the new owners share the load after {:?}", world.elapsed() - began);
                 sleep(seconds(60)).await;
-                assert!(matches!(cluster.spread(), (24, ..1.25)), "{:?}", cluster.spread());
+                assert_even(4 * owners, 1.25);
                 assert_eq!(
                     cluster.total(|own| own.handoffs) - moved,
                     36,
@@ -100,7 +113,7 @@ fn half_of_twelve_writers_own_evenly_and_so_do_half_of_48_within_20_s() {
                 join_all(world.hosts()[12..].iter().map(leave).collect::<Vec<_>>()).await;
                 world.hosts()[12..].iter().for_each(|host| host.kill());
                 sleep(seconds(30)).await;
-                assert!(matches!(cluster.spread(), (6, ..1.2)), "{:?}", cluster.spread());
+                assert_even(owners, 1.2);
                 assert_eq!(cluster.total(|own| own.handoffs) - moved, 36, "nor on the way back");
             };
             cluster.under_skewed_load(story).await;
@@ -125,7 +138,7 @@ fn busy_writers_get_no_cutover_and_trade_no_database_until_they_are_calm() {
         assert_eq!((cluster.ranges(), handoffs()), (vec![48], 0));
         keep_busy(0.3);
         cluster.under_skewed_load(sleep(seconds(200))).await;
-        assert!(matches!(cluster.spread(), (6, ..1.35)), "{:?}", cluster.spread());
+        assert!(matches!(cluster.spread(), (12, ..1.35)), "{:?}", cluster.spread());
         assert_eq!(cluster.ranges(), [48]);
         cluster.under_skewed_load(sleep(seconds(750))).await;
         assert_eq!(cluster.ranges(), [48, 48]);
@@ -172,7 +185,7 @@ fn a_lone_node_has_one_range_and_backup_ones_come_with_a_lasting_growth() {
         sleep(seconds(200)).await;
         cluster.world.add_machines(6);
         sleep(seconds(800)).await;
-        assert_eq!((cluster.ranges(), cluster.spread().0), (vec![1, 12], 6));
+        assert_eq!((cluster.ranges(), cluster.spread().0), (vec![1, 12], 9));
         sleep(seconds(120)).await;
         assert_eq!(cluster.ranges(), [1, 12, 36]);
         cluster.world.hosts()[3..].iter().for_each(|host| host.kill());

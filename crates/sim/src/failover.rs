@@ -22,6 +22,17 @@ impl Cluster {
         Self::start(seed, machines, Config { ranges_per_writer, ..Config::new("") }).await
     }
 
+    /// As in a very large cluster, standbys own nothing.
+    pub async fn half_owning(seed: u64, machines: usize) -> Self {
+        let ranges_per_writer = Some(DEFAULT_RANGES_PER_WRITER);
+        Self::start(
+            seed,
+            machines,
+            Config { ranges_per_writer, all_own_up_to: 6, ..Config::new("") },
+        )
+        .await
+    }
+
     /// By turns the coordinator, its deputy and another member.
     fn victim(&self, seed: u64) -> Arc<Host> {
         let map = self.world.store.map().unwrap();

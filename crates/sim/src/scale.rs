@@ -148,7 +148,7 @@ fn a_large_cluster_hears_of_a_takeover_before_its_map_does() {
 /// The longest write while 38 of 60 nodes, each with so many cores, stop at once.
 fn longest_write_while_most_stop(cores: f64) -> Duration {
     simulate(async {
-        let cluster = Cluster::usual(0, 60).await;
+        let cluster = Cluster::half_owning(0, 60).await;
         let (hosts, gap) = (cluster.world.hosts(), Duration::from_millis(300));
         cluster.clients.avoided.lock().extend(4..60);
         hosts.iter().for_each(|host| host.cpu.limit(cores));

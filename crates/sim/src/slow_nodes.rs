@@ -114,7 +114,8 @@ fn a_mildly_slow_one_is_found_too_and_is_given_nothing_until_it_is_well() {
             let mut late = cluster.late_writes(seconds(40)).await;
             late.retain(|&at| at >= seconds(5));
             // A hedge that overtakes its slot's first PUT costs both a GET, and can make one tick late.
-            let tick = cluster.world.config.log_interval;
+            // That happens in one seed of 300, and so is allowed only in a longer run.
+            let tick = cluster.world.config.log_interval * u32::from(seed >= 6);
             assert!(late.iter().all(|&at| at < late[0] + tick), "seed {seed}: {late:?}");
             assert_eq!(cluster.cordons(), [(victim.machine, Cordon::Slow)]);
             faults.lock().slow.clear();
@@ -214,7 +215,7 @@ fn one_whose_tables_are_behind_while_it_has_all_of_its_cpu_is_left_alone() {
 #[test]
 fn unless_its_hypervisor_takes_much_of_its_cpu_and_not_of_its_standbys() {
     simulate(async {
-        let cluster = Cluster::usual(8, 24).await;
+        let cluster = Cluster::half_owning(8, 24).await;
         let owners = cluster.owners();
         cluster.world.hosts().iter().for_each(|host| *host.busy_cores.lock() = 0.5);
         for host in owners[..3].iter().chain([&cluster.standby_of(&owners[2])]) {
@@ -248,7 +249,7 @@ fn a_slow_writer_serves_on_until_its_standby_has_loaded_every_database() {
 #[test]
 fn nothing_moves_while_all_are_late_and_databases_that_make_anyone_late_do_not_tour() {
     simulate(async {
-        let cluster = Cluster::usual(8, 12).await;
+        let cluster = Cluster::half_owning(8, 12).await;
         let (hosts, first) = (cluster.world.hosts(), cluster.owners());
         let openings = || cluster.total(|counters| counters.handoffs + counters.takeovers);
         let before = openings();

@@ -1,6 +1,7 @@
 //! Who should own and who should follow each database.
 //!
-//! About half of the writers own databases, and so have a log. Each log has one standby. A database
+//! All writers own databases, and so have a log, or half in a very large cluster.
+//! Each log has one standby. A database
 //! with many queries also gets replicas. A planned change is made before anything is broken: the
 //! new holder first follows as a replica, so that the database always has a warm standby.
 

@@ -10,8 +10,6 @@ use treering_map::{Map, MemberId};
 use super::{SETTLE_IN, Streak, Writers, standbys::Standbys};
 use crate::Roster;
 
-/// So many logs are cheap enough, and a small cluster needs all of its cores for writes.
-const ALL_OWN_UP_TO: usize = 6;
 /// More writers own once the owners use this share of their cores apart from queries, and this
 /// multiple of all writers' mean, for this long.
 const STRAINED: f32 = 0.65;
@@ -22,10 +20,10 @@ const AIM: f32 = 0.5;
 const SPARE_FOR: Duration = Duration::from_secs(90);
 
 /// How many of the `writers` own databases, unless the load needs more.
-pub(crate) fn usual_owners(writers: usize, ranges_per_writer: u32) -> usize {
+pub(crate) fn usual_owners(writers: usize, ranges_per_writer: u32, roster: &Roster) -> usize {
     match ranges_per_writer {
         1 => writers,
-        _ => writers.div_ceil(2).max(writers.min(ALL_OWN_UP_TO)),
+        _ => writers.div_ceil(2).max(writers.min(roster.all_own_up_to)),
     }
 }
 
@@ -55,7 +53,7 @@ impl Owners {
         };
         // An active zone that has half of the writers needs no others, even in a small cluster.
         let active = writers.iter().filter(|id| !map.members[id].is_reserve).count();
-        let usual = usual_owners(writers.len(), map.ranges_per_writer);
+        let usual = usual_owners(writers.len(), map.ranges_per_writer, roster);
         let (usual, mean) = (usual.min(active.max(writers.len().div_ceil(2))), mean_of(present));
         let needed =
             ((mean * present.len() as f32 / AIM).ceil() as usize).clamp(usual, writers.len());

@@ -16,6 +16,8 @@ use treering_map::{
 use treering_planner::{Facts, Planner, Roster, Step};
 
 const COORDINATOR: MemberId = MemberId(0);
+/// So that a dozen members show what a very large cluster does.
+const ALL_OWN_UP_TO: usize = 6;
 const TICK: Duration = Duration::from_millis(50);
 /// Between the keys that gateways see.
 const KEY_STEP: u64 = u64::MAX / 1000;
@@ -46,7 +48,8 @@ impl Bench {
     fn adjusted(count: u64, adjust: fn(&Map, &mut Heartbeat)) -> Self {
         let (map, now) = (Map::empty(0, [0; 32]), seconds(1));
         let term = Lease { member: COORDINATOR, token: Token(map.generation + 1) };
-        let planner = Planner::new(term, &map, Roster::new(&map, now), 16 << 20, now);
+        let planner =
+            Planner::new(term, &map, Roster::new(&map, ALL_OWN_UP_TO, now), 16 << 20, now);
         let running = (0..count).map(|id| (MemberId(id), Settings::default())).collect();
         let (adjust, stored) = (Box::new(adjust), vec![(Duration::ZERO, map)]);
         let mut bench = Self { adjust, planner, now, running, stored };
