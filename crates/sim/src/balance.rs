@@ -62,15 +62,16 @@ fn busy(ranges_per_writer: u32) -> Config {
 
 #[test]
 fn twelve_writers_own_evenly_and_so_do_48_within_20_s() {
-    grow_and_shrink(&busy(4), 12);
+    // A standby that stays takes over from its owner, even if it then has more than its share.
+    grow_and_shrink(&busy(4), 12, 4);
 }
 
 #[test]
 fn half_of_twelve_writers_own_evenly_and_so_do_half_of_48_within_20_s() {
-    grow_and_shrink(&Config { all_own_up_to: 6, ..busy(4) }, 6);
+    grow_and_shrink(&Config { all_own_up_to: 6, ..busy(4) }, 6, 0);
 }
 
-fn grow_and_shrink(config: &Config, owners: usize) {
+fn grow_and_shrink(config: &Config, owners: usize, moved_twice: u64) {
     for seed in 0..3 {
         simulate(async {
             let cluster = Cluster::start(seed, 12, config.clone()).await;
@@ -114,7 +115,8 @@ fn grow_and_shrink(config: &Config, owners: usize) {
                 world.hosts()[12..].iter().for_each(|host| host.kill());
                 sleep(seconds(30)).await;
                 assert_even(owners, 1.2);
-                assert_eq!(cluster.total(|own| own.handoffs) - moved, 36, "nor on the way back");
+                let back = cluster.total(|own| own.handoffs) - moved;
+                assert!((36..=36 + moved_twice).contains(&back), "{back} on the way back");
             };
             cluster.under_skewed_load(story).await;
             let longest = clients.history.lock().waits.iter().copied().max().unwrap();

@@ -143,7 +143,8 @@ fn nor_after_a_false_alarm() {
 #[test]
 fn a_standby_that_is_lost_or_cannot_reach_its_owner_delays_no_write() {
     let scenario = async |seed| {
-        let cluster = Cluster::with_standbys(seed, 12).await;
+        let cluster = Cluster::half_owning(seed, 12).await;
+        cluster.world.until_map(has_standbys).await;
         let (world, (owner, standby)) = (&cluster.world, cluster.world.pair(seed));
         let fault = || match seed / 2 % 4 {
             0 => world.hosts()[standby].kill(),
@@ -420,7 +421,7 @@ fn a_standby_unpacks_lines_that_have_readers_unless_its_cores_are_busy() {
 fn a_standby_that_is_appointed_just_as_its_owner_pauses_takes_over_by_itself() {
     for seed in 0..6 {
         simulate(async {
-            let cluster = Cluster::with_standbys(seed, 11).await;
+            let cluster = Cluster::half_owning(seed, 11).await;
             let world = &cluster.world;
             sleep(seconds(20)).await;
             let newcomer = world.boot(11);
