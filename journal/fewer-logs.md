@@ -44,3 +44,17 @@ With slots of 2.7 MB:
 | At once | 100% | 421, 398 | 436, 412 | 441, 418 | 457, 433 |
 
 So 48 nodes meet the gate on S3 with 24 logs, a tick of 250 ms and a hedge at the 95th percentile. At 240 logs only sending every slot twice does, or a shorter tick. Logging at gateways has the best tail at every size, and is the one to beat there.
+
+## Reversed at full size
+
+One run each of the full incident on separate machines, with the same build and seed.
+
+| | Half own | All own |
+| --- | --- | --- |
+| Acknowledgment p99 in the cold start | 20.8 s | 6.5 s |
+| The same when steady | 653 ms | 569 ms |
+| The same in the ramp | 13.5 s | 2.4 s |
+| Late writes at the peak | 41% | 16% |
+
+CPU and queries were about equal, and the further PUTs cost about $500 a month. Staying up comes first, so all writers now own up to 48, and half from 96 on.
+The argument for half went by mean CPU, of which owners had enough to spare. It overlooked bursts.

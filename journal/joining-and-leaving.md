@@ -49,7 +49,7 @@ Two runs on 48 separate machines showed what 12 small nodes had hidden, since th
 | 195 s after the cutover, owners had 1 to 6 ranges and 8 to 55 MB/s, and the heaviest were the late ones | Queries weighed more than writes, although followers can answer them. So owners of hot names were given little else | A range's queries weigh at most as much as a usual range's writes |
 
 **Should all writers own?** At the peak, owners used about 1.2 cores apart from queries, and standbys 0.9, so CPU does not call for it. Before the surge a log takes 17 MB/s, or about 45 ms for a slot.
-By arithmetic, twelve logs would save half of that for twice the PUTs, and a tick that is shorter by as much costs a tenth more.
+By arithmetic, twelve logs would save half of that for twice the PUTs, and a tick that is shorter by as much costs a tenth more. So I guessed no, and [a run showed otherwise](fewer-logs.md#reversed-at-full-size).
 
 **Many leaving at once** is a matter of CPU. In the simulation, when 38 of 60 nodes stop, the longest write takes 0.40 s with a core each, 0.78 s with a tenth, and 7.9 s with the thirtieth that [480 processes](480-writers.md) had.
 Bounding leavers' handoffs would trade that for leavers that are killed before their turn, and was not built. `sim::scale::known_issue_nor_if_each_has_a_thirtieth_of_a_core` shows it.
