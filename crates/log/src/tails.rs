@@ -25,6 +25,8 @@ const KEPT_SLOTS: usize = 16;
 const KEPT_BYTES: usize = 32 << 20;
 /// One that lags further fetches only its own sections, or lag would multiply the load on the link.
 const KEPT_DIRECTORIES: usize = 128;
+/// Smaller slots are fetched whole again, in one request for all the databases that lag.
+const LARGE_SLOT_BYTES: usize = 512 << 10;
 
 /// The whole slots from some number up to a seal. `None` if only a scan can tell where the log ends.
 type Sealed = Result<Option<Vec<Bytes>>>;
@@ -73,7 +75,9 @@ impl Tail {
         while finished.len() > KEPT_SLOTS
             || finished.values().map(Bytes::len).sum::<usize>() > KEPT_BYTES
         {
-            if let Some(((number, whole), log)) = finished.pop_first().zip(slot.source.log()) {
+            if let Some(((number, whole), log)) = finished.pop_first().zip(slot.source.log())
+                && whole.len() >= LARGE_SLOT_BYTES
+            {
                 self.keep_directory(log, number, &whole);
             }
         }
@@ -166,7 +170,11 @@ mod tests {
     }
 
     fn record(slot: u64, range: u32) -> Record {
-        Record { packed: Packed::plain(format!("{slot} {range}").into()), time: TimeRange::ALL }
+        let padding = " ".repeat(if slot.is_multiple_of(2) { LARGE_SLOT_BYTES / 2 } else { 0 });
+        Record {
+            packed: Packed::plain(format!("{slot} {range}{padding}").into()),
+            time: TimeRange::ALL,
+        }
     }
 
     async fn store(bucket: &Bucket, slot: u64) {
@@ -185,7 +193,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_database_that_lags_behind_the_others_fetches_only_its_own_sections() {
+    async fn a_database_that_lags_behind_the_others_fetches_only_its_own_sections_of_large_slots() {
         let (bucket, tail) = (Bucket::data(Arc::new(InMemory::new())), Tail::default());
         let kept = KEPT_SLOTS as u64;
         for number in 0..2 * kept {
@@ -198,7 +206,7 @@ mod tests {
                 tail.load(&bucket, &mut slot).await;
                 assert_eq!(
                     slot.whole.is_none() && slot.is_described(),
-                    range == 1 && number < kept
+                    range == 1 && number < kept && number.is_multiple_of(2)
                 );
                 let [found, ..] = fetch(&bucket, &slot, [true; 3]).await.unwrap();
                 assert_eq!(found, Ok(vec![record(number, range)]));

@@ -463,3 +463,20 @@ fn a_read_goes_to_the_owner_if_its_follower_takes_long_to_unpack() {
         assert!(cluster.total(|counters| counters.follower_reads) > 0, "it has caught up");
     });
 }
+
+#[test]
+#[should_panic(expected = "writes waited")]
+fn known_issue_no_write_waits_over_1_5_s_when_an_owner_is_cut_off_from_the_bucket_alone() {
+    simulate(async {
+        let cluster = Cluster::with_standbys(1, 5).await;
+        let (world, (owner, _)) = (&cluster.world, cluster.world.pair(1));
+        cluster.clients.avoided.lock().insert(owner);
+        let fault = async {
+            sleep(seconds(5)).await;
+            world.store.faults.lock().cut_off.extend([(owner, false), (owner, true)]);
+            sleep(seconds(10)).await;
+        };
+        let wait = cluster.longest_wait(fault).await;
+        assert!(wait <= LONGEST_WRITE, "writes waited {wait:?}");
+    });
+}
