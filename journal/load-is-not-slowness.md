@@ -39,6 +39,9 @@ None is cordoned while two owners without such steal are over 0.75 s late, or be
 
 The second run at full size also had fixes for backlogs and flushes, and neither rule for steal. The guards were not measured apart. A third of the load on one machine could not tell them apart: the old code cordoned once in two runs.
 
+**The price at full size.** In the rest of that run the real slow machine was cordoned only after 14 s, against a target of 2. The cluster was behind throughout, and another owner had been cordoned 6 s before the fault, while its host took 20 to 40% of its cores.
+Which guard held the verdict back was not traced.
+
 **What failed.** Counting lateness only once the CPU had fallen took 6.5 s in one seed, since a starved writer replies seldom. The time since its last late reply now counts as soon as the proof comes.
 
 ## Steal
