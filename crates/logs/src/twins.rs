@@ -168,6 +168,7 @@ impl RecentLines {
                 body,
                 first_row,
                 marks,
+                by_place: Vec::new(),
             });
         }
         Ok(suspects)
@@ -249,6 +250,8 @@ pub(crate) struct Suspect<'a> {
     first_row: u32,
     entries: Vec<Entry<'a>>,
     marks: Vec<Mark>,
+    /// Its lines in the order of [`Mark::place`], once a file has a line at the time of one.
+    by_place: Vec<usize>,
     stored: Vec<Stored>,
     /// The oldest file that has a line has its first copy.
     is_in_file: Vec<bool>,
@@ -294,6 +297,17 @@ impl Suspect<'_> {
              log.file.record_offset, or requests an Idempotency-Key",
             entry.time
         )
+    }
+
+    /// The part of `by_place` with the time and text of `mark`. One instant may have very many lines.
+    fn alike(&mut self, mark: &Mark) -> std::ops::Range<usize> {
+        let (lines, place) = (&mut self.by_place, |line: &usize| self.marks[*line].place());
+        if lines.is_empty() {
+            lines.extend(0..self.marks.len());
+            lines.sort_unstable_by_key(place);
+        }
+        lines.partition_point(|own| place(own) < mark.place())
+            ..lines.partition_point(|own| place(own) <= mark.place())
     }
 
     /// The places of its lines at `time`.
@@ -370,7 +384,8 @@ async fn find_in(suspects: &mut [Suspect<'_>], source: &Arc<Source>) -> Result<(
                 let stored = [Mark::of(&Entry { time, ordinal, text, edge })];
                 for &at in tied {
                     let suspect = &mut suspects[at];
-                    for line in suspect.at(time) {
+                    let alike = suspect.alike(&stored[0]);
+                    for &line in &suspect.by_place[alike] {
                         if suspect.marks[line].copy_in(&stored).is_some()
                             && !std::mem::replace(&mut suspect.is_in_file[line], true)
                         {

@@ -292,6 +292,16 @@ async fn named(requests: &[&[Line]], flushes: usize, moves: bool) -> Vec<u64> {
     named
 }
 
+/// Comparing each stored line with each new one takes many minutes.
+#[tokio::test]
+async fn a_twin_is_soon_found_among_very_many_flushed_lines_of_one_instant() {
+    let request = |kinds: std::ops::Range<u32>| Vec::from_iter(kinds.map(|kind| (0, 1, kind)));
+    let (first, second) = (request(0..1000).repeat(300), request(1000..2000).repeat(300));
+    let (second, started) = ([second, request(0..1)].concat(), std::time::Instant::now());
+    assert_eq!(named(&[&first, &second], 1, false).await, [0, 1]);
+    assert!(started.elapsed().as_secs() < 60, "{:?}", started.elapsed());
+}
+
 #[tokio::test]
 async fn a_twin_at_an_edge_is_named_in_any_order_of_requests_and_by_any_owner() {
     let cases: [&[&[Line]]; 4] = [
