@@ -143,7 +143,8 @@ fn nor_after_a_false_alarm() {
 #[test]
 fn a_standby_that_is_lost_or_cannot_reach_its_owner_delays_no_write() {
     let scenario = async |seed| {
-        let cluster = Cluster::with_standbys(seed, 12).await;
+        let cluster = Cluster::half_owning(seed, 12).await;
+        cluster.world.until_map(has_standbys).await;
         let (world, (owner, standby)) = (&cluster.world, cluster.world.pair(seed));
         let fault = || match seed / 2 % 4 {
             0 => world.hosts()[standby].kill(),
@@ -420,7 +421,7 @@ fn a_standby_unpacks_lines_that_have_readers_unless_its_cores_are_busy() {
 fn a_standby_that_is_appointed_just_as_its_owner_pauses_takes_over_by_itself() {
     for seed in 0..6 {
         simulate(async {
-            let cluster = Cluster::with_standbys(seed, 11).await;
+            let cluster = Cluster::half_owning(seed, 11).await;
             let world = &cluster.world;
             sleep(seconds(20)).await;
             let newcomer = world.boot(11);
@@ -461,5 +462,22 @@ fn a_read_goes_to_the_owner_if_its_follower_takes_long_to_unpack() {
         let longest = clients.history.lock().longest_read;
         assert!(longest < seconds(2), "{longest:?}");
         assert!(cluster.total(|counters| counters.follower_reads) > 0, "it has caught up");
+    });
+}
+
+#[test]
+#[should_panic(expected = "writes waited")]
+fn known_issue_no_write_waits_over_1_5_s_when_an_owner_is_cut_off_from_the_bucket_alone() {
+    simulate(async {
+        let cluster = Cluster::with_standbys(1, 5).await;
+        let (world, (owner, _)) = (&cluster.world, cluster.world.pair(1));
+        cluster.clients.avoided.lock().insert(owner);
+        let fault = async {
+            sleep(seconds(5)).await;
+            world.store.faults.lock().cut_off.extend([(owner, false), (owner, true)]);
+            sleep(seconds(10)).await;
+        };
+        let wait = cluster.longest_wait(fault).await;
+        assert!(wait <= LONGEST_WRITE, "writes waited {wait:?}");
     });
 }
