@@ -47,3 +47,5 @@ I misread a record of the unfinished run, and reported that queries had recovere
 **The questions for the third and fourth runs:** do queries get through now? And is it right that only half of the writers own ranges at the peak? Owners were full while standbys were not, which one machine has never shown. So the fourth run has all of them own.
 
 **The question for the runs of df938de:** is this version better or worse than that one? Its only full run had another generator, with easier queries, so it must ride the same script on the same machines.
+
+**The question for the last runs:** how does the released commit ride the whole incident, with its faults, which no run with all writers owning has reached? And what does the cutover alone cost? So one run has none.
