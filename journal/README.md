@@ -24,7 +24,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [shared-log](shared-log.md): Each writer has one log, in place of one for each database.
 - [log-interval](log-interval.md): The tick is as long as the latency target allows, and all writers tick together. **Partly replaced by [store-tail](store-tail.md).**
 - [store-tail](store-tail.md): A fixed tick and hedged PUTs replace three controllers.
-- [fewer-logs](fewer-logs.md): Only half of the nodes own databases, and writers never share a log.
+- [fewer-logs](fewer-logs.md): Writers never share a log. That only half of them own databases was **reversed for up to 48 writers.**
 - [all-to-all](all-to-all.md): A gateway times its messages to each writer's tick, over one connection.
 - [acknowledgment-stages](acknowledgment-stages.md): A write's time is divided along the path of its slowest part.
 - [acknowledgment-gate](acknowledgment-gate.md): Other work makes way for each burst of writes.
