@@ -1,15 +1,47 @@
-# One dashboard was answered wrongly in a surge
+# One dashboard was judged wrong in a surge
 
-**Open. The cause is not known, and no test shows it.**
+**Open. A fault of the checker fits all that is known and is fixed, but nothing proves that it was this one.**
 
 In one of three runs of `NODE_CORES=2 SHORT=1 scripts/incident` on 85e5907f, the benchmark judged one answer wrong between seconds 30 and 70. Nine nodes joined then, a new epoch began, and series came in waves.
-The audit was exact. Only the run's table was kept, so the query is not known, nor whether the product or the checker erred. `bench.log` has the query and both answers after `WRONG ANSWER`: keep it.
+The audit was exact. Only the run's table was kept, so the query is not known. `bench.log` has the query and both answers after `WRONG ANSWER`: keep it.
+
+## Two pods of one name
+
+No run on nodes of one core showed it, which was taken to point to a race between threads. But those runs also have half of the pods. A pod's name ends in five random letters, so two pods of a large service can share one.
+The panel `{pod="…"}` of lines expected those of one pod, and would call the other's wrong.
+
+| Scale | Pairs of pods with one name |
+| --- | --- |
+| 0.0625, for nodes of one core | None |
+| 0.125, for nodes of two | Two, from seconds 55 and 60. Both are in services that the incident is about |
+| 1 | 21 |
+
+That fits the scale, the time, the single answer and the exact audit. Against it: by arithmetic, such a pod is asked for in 2% of runs, and before second 70 in 0.3%. Among nine runs that is 3%.
+
+The check now expects the lines of every pod with the name. `the_lines_of_a_pod_include_those_of_another_with_its_name` asks for both pairs.
+
+## Records that senders dropped
+
+A full-size run that collapsed printed 19 wrong answers. Its senders first gave up on samples that were due at second 266, and every wrong point lay between seconds 267 and 331. The checker took a dropped batch for an acknowledged one.
+Which pods were dropped was not logged, so this rests on times and not on values. Dashboards are now checked only up to the first dropped batch. The first run dropped nothing, so this does not explain it.
+
+The same accounts for an overloaded run on 4bef4bdb whose audit "found 0" samples and lines after senders gave up. The audit credits only counts that are exactly right, and each covers so many pods that a few drops spoil all.
+That run's logs are gone, so it shows neither a loss nor that there was none. Such an audit now says `cannot_judge`.
+
+## The search in the product
 
 | Tried | Result |
 | --- | --- |
 | Six more runs of the first 76 s, on the same commit and kind of machine. Two were cut short after 64 s | None wrong |
+| 27 surges of later commits | 171,001 answers, none wrong |
 | Eleven readers of two hot selectors, with 309,000 new series, 6 scalings and 11 stops | 15,553 answers, none wrong |
-| Two or three readings each of hot selectors, and one of the result cache at followers, lazy unpacking, reads across a handoff, ribbon filters and the benchmark's panels | Nothing found |
+| Four full-size surges on machines of four cores, in which many queries failed | 276,749 answers, none wrong |
+| [Five runs](../../experiments/many-answers) of nodes with four cores' threads, which shared two cores, with joins, leaves, cutovers and a flush every 15 s | 66,975 answers, none wrong |
+| Four readers on other threads beside new series, late samples, flushes, compactions and cutovers: `readers_on_other_threads_see_all_that_was_acknowledged_before_they_began` | Passes |
+| Readings of hot selectors, the unflushed tables, the result cache, lazy unpacking, reads across a handoff, span counts and ribbon filters | Nothing found |
+| New seeds of the simulation | [A follower's table that was no exact copy](reopened-follower-misses-freeze.md). It takes a removal of records, and gave no wrong answer |
 
-No run on nodes of one core has shown it, which may point to a race between threads. Lazy unpacking is not cleared, since the outside check missed a fault that was planted there.
-Span counts for short ranges were new in that commit, and their first files appear just after a cutover.
+No test with threads aims at the result cache, lazy unpacking or span counts alone, and the outside check missed a fault that was planted in lazy unpacking.
+
+One more run of the experiment never ended. It had 12 epochs and 119 databases, with the nodes and the store on two busy cores. Writes stopped at second 183 and were still stopped three minutes later.
+The store had served 386,000 GETs of slots and 63,000 listings, and nodes of 2 GiB had grown to 2.9 GB with 54 MB of samples in the tables of one. It was not traced, and resembles [the collapse when short of cores](collapse-short-of-cores.md).
