@@ -26,7 +26,7 @@ A full-size run that collapsed printed 19 wrong answers. Its senders first gave 
 Which pods were dropped was not logged, so this rests on times and not on values. Dashboards are now checked only up to the first dropped batch. The first run dropped nothing, so this does not explain it.
 
 The same accounts for an overloaded run on 4bef4bdb whose audit "found 0" samples and lines after senders gave up. The audit credits only counts that are exactly right, and each covers so many pods that a few drops spoil all.
-That run's logs are gone, so it shows neither a loss nor that there was none. Such an audit now says `cannot_judge`.
+That run's logs were not found, so it shows neither a loss nor that there was none. Such an audit now says `cannot_judge`.
 
 ## The search in the product
 
