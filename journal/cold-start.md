@@ -65,3 +65,16 @@ figures or by reading. **None was measured apart on real nodes.**
 | Seeds counted as a tenant, and so got half of a busy writer | They have a quarter of its turns at most. No test of its own |
 | Owners of spans logged 18 to 21 MB a second and waited for memory, while those of the largest metric logged 8 to 12. Labels had counted four times, like samples | They count about 1.6 times |
 | Beside three busy write threads, all other classes together had one thread. Once cheap queries kept that, takeovers and late flushes got 0.08 of one | They too keep a quarter of the cores, and kept threads no longer extend a stop |
+
+A run with all but the labels' weight, on other guests, was at most 27 s behind in the ramp, and for a third as long. Its cold start took 32 s, so single runs differ by a third.
+With every node owning, on the same guests, the cold start's p99 was 6.5 s and not 20.8. So what is left is the owners' cores.
+
+## Three outside checks
+
+One run each, side by side on their own cores, with the write path of 0a168df3.
+
+| Check | Result | Target |
+| --- | --- | --- |
+| 4M new series on two writers of one core | Behind for 30 s, with both cores busy. p99 22.5 s | 1 s: missed |
+| Four times the capacity of two such writers | Goodput 88%: 46% for samples, most of them new series, 123% for lines and 94% for spans. The steady tenant was at most 0.7 s behind | 90%: missed |
+| 48 nodes, half of them owners, and 1% of the store's requests stalled | p99 543 ms, against 378 without. With 1% refused too, 561 | 500 ms: missed |

@@ -1,6 +1,9 @@
 # Writers that are short of cores collapse, and stay down after the surge
 
-**Fixed** by [credit](../credit.md), which replaced the limit below. 24 nodes on one core now store more in the surge than before it. The case of 48 nodes that first showed the bug has not been run again.
+**Open.** [Credit](../credit.md) replaced the limit below, and 24 nodes on one core now store more in a surge than before it: 21,600 records a second against 7,300.
+
+**The case of 48 nodes still shows,** with the write path of 0a168df3, in which half of the nodes owned. From 94 s, half a minute after the joining, each of the benchmark's lines showed nothing acknowledged. The run was cut off at about 255 s, after the surge had ended, and not audited.
+A run whose store shared the nodes' two cores did the same. Its cause was not traced. Each node has a twenty-fourth of a core there.
 
 **Found by** the outside test of the incident: `scripts/narrow_incident.py --cpus A,B --up 200 --down 200`, which puts 48 nodes on 2 cores. The 36 that join bring
 no cores, as real ones would.
