@@ -59,4 +59,4 @@ One run of `scripts/failover` for each size, on `276a3de`, at 3/16 of Larkspur o
 | Three of 24 nodes, two to a core, are killed 20 s apart | 0.30, 0.02, 0.34 | 0.88, 0.49, 0.84 s | 1.6, 1.0, 14 s | 0, 0, 78 |
 
 Writes meet their target. **Queries miss theirs of 2 s.** With 12 nodes, moving the packing behind them only took the longest from 8.9 s to 6.7, together with other changes. The slowest are searches of spans and lines,
-which build the lost indexes on their own account. I suspect that they are then ranked as heavy, and shed. The 14 s was not diagnosed.
+which build the lost indexes on their own account. I suspect that they are then ranked as heavy, and shed. The 14 s was not diagnosed. [Warm standbys](warm-standbys.md) have since removed the cause.

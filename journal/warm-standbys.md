@@ -42,6 +42,27 @@ One run of `scripts/failover` each, on 12 nodes of one core at 3/16 of Larkspur.
 A new standby on one core is ready for queries about 15 s after it began to load. At full size and calm load, six standbys used 1.2 cores to follow, at most 1.35 to preheat, and 9 GB.
 With $40 of GETs at a tick of 200 ms, that is about $130 a month, of the $150 allowed. Without preheating it was put at $75.
 
+## Faults at the peak
+
+`scripts/failover` on 12 nodes of one core, six of which own, with a fault every 15 s. Each figure is one run's longest request through a healthy node, in seconds.
+Every audit was exact, and no query failed or was wrong. About a third of the dashboards cannot be checked, since their records are still on their way.
+The later builds have other changes too, such as a shorter tick and a new rule for shedding.
+
+| Fault | Query, `025adb9` | Query, later | Write, `025adb9` | Write, later |
+| --- | --- | --- | --- | --- |
+| An owner is killed | 4.35, 1.80 | 0.80, 0.51, 0.54 | 0.90, 0.80 | 0.70, 0.69, 0.77 |
+| An owner is paused | 3.93, 5.02 | 1.31, 0.80, 1.32 | 0.85, 1.19 | 1.04, 0.69, 1.22 |
+| The coordinator is killed | 3.33 | 1.05, 0.82 | 1.01 | 0.86, 0.66 |
+| The coordinator is paused | 2.45 | 1.16, 1.51 | 0.92 | 0.91, 1.08 |
+| An owner is cut off from the store alone | | **5.16** | | **4.05** |
+| So is the coordinator, after five other faults | | **9.14** | | **4.86** |
+
+The targets are 2 s for a query and 1.5 s for a write. **A node that loses only the store misses both.** It gives signs of life, and a write's delay is reported only when it ends, so it is
+found by probes, after 3.3 s. In the last row the standby already owned a log, and its core was full for 7 s. A cut between nodes was run only in the simulation.
+
+With 24 nodes on those 12 cores, and one killed every 20 s, four times, the acknowledgments' p99 was 0.41 to 0.50 s, against a target of 1.2. The longest query took 1.77 s and none failed.
+[Before](cheap-standbys.md#at-the-peak), it took 14 s and 78 failed.
+
 ## At full size
 
 The first incident on 48 machines showed what the small ones had not.
@@ -50,7 +71,7 @@ The first incident on 48 machines showed what the small ones had not.
 | --- | --- | --- |
 | Standbys were promoted while still loading, and then took up to 52 s to load a hot range's series | They loaded in the lowest class, which queries left a quarter of a thread. The longest tasks stayed in it after the promotion, since a task keeps the class that it began in | Nodes of several cores load in the flushes' class, and those tasks are short |
 | Followers that answered queries held up to 1.8 GB | Their packing was always in the lowest class, though only a large backlog's should be | It is as prompt as an owner's, once the backlog is packed |
-| Slots are 8 MiB under a backlog, so the 32 MiB kept for a log's slower databases are three slots | Each database that lags further downloads every slot again, whole. This is from the code: I could not tell these GETs from those of new followers | It fetches only its own sections |
+| Slots are 8 MiB under a backlog, so the 32 MiB kept for a log's slower databases are three slots | Each database that lags further downloads every slot again, whole. This is from the code: I could not tell these GETs from those of new followers | It fetches only its own sections, of slots over 512 KiB. At first I did so for all slots, which for tiny ones only multiplies the requests |
 | In the second incident, eight searches hung for 10 s | Not shown. A standby that answered them had 2.5 cores stolen, and a read waited for unpacking with no limit | After 400 ms it asks the owner |
 
 None of these was measured alone. In the second incident, which had the first two and no false promotions, no opening in the first 300 s took over 3.2 s. Hot ranges still took 30 to 50 s to load on busy owners.
