@@ -45,7 +45,7 @@ With $40 of GETs at a tick of 200 ms, that is about $130 a month, of the $150 al
 ## Faults at the peak
 
 `scripts/failover` on 12 nodes of one core, six of which own, with a fault every 15 s. Each figure is one run's longest request through a healthy node, in seconds.
-Every audit was exact, and no query failed or was wrong. About a third of the dashboards cannot be checked, since their records are still on their way.
+Every audit was exact, and no query failed or was wrong. The benchmark could not check about a third of the dashboards.
 The later builds have other changes too, such as a shorter tick and a new rule for shedding.
 
 | Fault | Query, `025adb9` | Query, later | Write, `025adb9` | Write, later |
