@@ -76,6 +76,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [results-by-steps](results-by-steps.md): Results are cached by step, and invalidated by the times that writes touch.
 - [queries-across-a-cutover](queries-across-a-cutover.md): Cold reads are made cheap, in place of keeping caches warm.
 - [dashboards-in-the-incident](dashboards-in-the-incident.md): Why dashboards were slow beside idle cores, and what each fix gained.
+- [query-overload](query-overload.md): Which queries move to a follower and which are dropped, and a policy that collapsed.
 - [api-times-and-odd-values](api-times-and-odd-values.md): Each API reads times as its original does.
 
 ## Metrics

@@ -24,7 +24,7 @@ half in finding and decoding its chain, a fifth in matching and joining its labe
 It rests on structure, and not on times or revisions. Files never change, and a generation's chains and list of new series only grow. Each query still takes its own snapshots. If they have the files and generations that the view was built on,
 the view adds the new series and what the chains have gained, late samples included. Otherwise it is built again, which is twice for each flush.
 
-Whatever is more than a list of floats is left to the plain read: HA pairs, recorded series, native histograms, erasures, two values at one time, and unflushed samples on another node. A view that proves unfit is not tried again for 64 asks.
+Whatever is more than a list of floats is left to the plain read: HA pairs, recorded series, native histograms, erasures, two values at one time, and unflushed samples on another node, [unless their epoch has ended](query-overload.md#smaller-changes). A view that proves unfit is not tried again for 64 asks.
 The model test of the store now reads two selectors in three moving windows after every step, through late writes, flushes, promotions and cutovers.
 
 ## Which selectors

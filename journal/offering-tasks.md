@@ -19,7 +19,7 @@ Each node has one core, and the store and the clients share those three. The ver
 | With offers and replicas | 43.3, 47.1, 48.5 | 102.6, 116.1, 125.4 | 2.37, 2.46, 2.59 | 0 |
 
 So one run of three met the target of 2.5. The added nodes gave their full share in their first 5 s. Offers and replicas were not measured apart, and these runs came before
-the bounds below, so they need repeating.
+the bounds below. [Later runs](query-overload.md#one-hot-metric) are lower.
 
 The third node was then killed or stopped under that load. The longest query took 876, 904 and 826 ms. The two that were left shed 14, 9 and 0 queries in 10 s, with no idle core between them.
 
