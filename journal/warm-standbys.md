@@ -87,6 +87,7 @@ One that is already warm now watches at once.
 
 ## Still open
 
+- Every figure here is from clusters in which half of the writers owned. Up to 48 now all do, so a standby has less time to preheat, and a promotion doubles its load. Failovers and the standbys' cost must be measured again.
 - After about one handoff in seven at full size, the next standby loads the database anew. It cannot keep a table that the old owner froze and did not flush, which is my guess at the cause.
 - A replica of one database downloads its owner's whole log. Announcing each section's place would spare that.
 - When 35 of 47 nodes left together, the rest loaded each database twice, as its owner and its standby, with cold caches. Queries failed for 40 s.
