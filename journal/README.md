@@ -174,6 +174,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [load-generator](load-generator.md): Every generated record is a pure function, so answers can be recomputed.
 - [query-load](query-load.md): The benchmark asks a real company's rate and mix of queries.
 - [wide-benchmark](wide-benchmark.md): Each of the benchmark's tenants is a world of its own.
+- [nothing-slid-back](nothing-slid-back.md): Earlier outside scripts, old buckets and old commands were run again, and each that fails has its reason.
 - [trusted-tests](trusted-tests.md): Tests run under nextest in two groups, and claim their ports.
 - [outside-check](outside-check.md): A checker that shares no code with the product judges recorded histories.
 - [outside-check-followers](outside-check-followers.md): The check of standbys, summaries and deletion.
