@@ -61,6 +61,18 @@ So the default is **200 ms, and 175 above 16 nodes,** for $106 a month. **On tho
 The simulation keeps 275 ms, but for one test of the promises. At 200, two of its tests pass their limits on PUTs, and five met other draws that fail them: a read that waited 180 ms in a handoff, a false cordon under store errors, a seventh owner,
 a last batch of seeds that came late, and a run without its expected handoff or compaction. Those were not traced.
 
+The released code was run at 200 ms too: 359 of its tests, of which one did not end in time, and 300 seeds of the promises. **None showed a loss or a wrong answer, but two seeds broke the promise to recover.**
+
+| Failure | What it is, from its assertion |
+| --- | --- |
+| Seed 199 | [An opening waits 45 s](bugs/opening-waits-45-s-for-a-release.md) |
+| Seed 278 | A write fails for good, with `a damaged table's files have been replaced`. A standby that has missed a freeze gives that error at 275 ms too |
+| Two tests of PUTs a second | Their limits were set for 275 ms. The same assertions also bound the latency, and I did not check which part failed |
+| A read waits 180 ms in a handoff, in the worst of 20 seeds | Over the test's 100 ms, and under the 2 s that are promised |
+| Seven owners of twelve, where six were asked for | They were even |
+| 798,000 of 800,000 seeds had been read when the test looked | Only speed rests on seeds |
+| A run lacked the handoff, compaction or sleep that it expected | Its checks of answers had passed |
+
 ## Not built
 
 | Option | Why not |

@@ -63,6 +63,19 @@ found by probes, after 3.3 s. In the last row the standby already owned a log, a
 With 24 nodes on those 12 cores, and one killed every 20 s, four times, the acknowledgments' p99 was 0.41 to 0.50 s, against a target of 1.2. The longest query took 1.77 s and none failed.
 [Before](cheap-standbys.md#at-the-peak), it took 14 s and 78 failed.
 
+### With all writers owning
+
+Up to 48 writers now all own. One run of that build, in which each fault happened to strike the node that had just taken over. The audit was exact, and no query failed.
+
+| Fault | Longest query | Longest write |
+| --- | --- | --- |
+| An owner is killed | 0.74 s | 0.65 s |
+| An owner is paused | 0.88 s | 1.09 s |
+| The coordinator is killed | 0.89 s | 0.69 s |
+| The next is paused | **4.05 s** | 1.23 s |
+
+The miss was not profiled. A standby that also owns has less time to preheat, and a promotion adds a whole log to its load.
+
 ## At full size
 
 The first incident on 48 machines showed what the small ones had not.
@@ -87,7 +100,7 @@ One that is already warm now watches at once.
 
 ## Still open
 
-- Every figure here is from clusters in which half of the writers owned. Up to 48 now all do, so a standby has less time to preheat, and a promotion doubles its load. Failovers and the standbys' cost must be measured again.
+- The standbys' cost has not been measured with all writers owning. Twelve logs need twice the GETs of six, which alone would take it past $150.
 - After about one handoff in seven at full size, the next standby loads the database anew. It cannot keep a table that the old owner froze and did not flush, which is my guess at the cause.
 - A replica of one database downloads its owner's whole log. Announcing each section's place would spare that.
 - When 35 of 47 nodes left together, the rest loaded each database twice, as its owner and its standby, with cold caches. Queries failed for 40 s.
