@@ -31,6 +31,38 @@ A name with `.py` is a script in `experiments/outside-check/`, and any other is 
 
 `lost_zones.py` is new. No committed check had zones, query-only nodes, a tenant's retention, or backups amid faults.
 
+## Results on `654aba9e`
+
+32 runs ended, with new seeds and 3.3 hours in all, on an optimized build without LTO. **28 held and 4 failed.** No acknowledged record was found lost or doubled.
+`recovery` and `leases` had two cores to themselves. Nine to thirteen other runs shared eight, which were full.
+
+| Seeds | Run | Records acknowledged | Answers | Faults and scalings | Result |
+| --- | --- | --- | --- | --- | --- |
+| 7201, 7202 | `recovery`, `leases` | 761,688 | 100,761 | 15 | Held. Writes resumed 0.46 to 0.73 s after a kill, pause or cut |
+| 7103, 7104, 7106 to 7111, 7114 to 7116 | `promotions` with long logs, `cutovers`, `rolling-upgrade`, `mixed` with split roles and TLS, `alerts`, `zombie`, `late-records`, `frozen`, `deletion`, `exodus`, `elastic` | 532,263 | 345,964 | 141 | Held |
+| 7101, 7102, 7105 | `mixed`, `promotions` and `upgrade`, with every probe | 37,024 | 45,032 | 63 | **Failed:** `Stuck`, `UnboundedMemory` |
+| 7112 | `damage` | 98,365 | 39,629 | 5 | **Failed,** apparently by the checker's fault |
+| 7001, 7005 | `lost_zones.py`, once from `df938de` | Over 11,672 writes of 300 | 18,081 | 54 | Held, with 504 promotions, 56,475 reads on standbys or other writers and 279 on query-only nodes, 107 deletions, and 37 backups, of which 11 were killed |
+| 7002, 7004 | `late_records.py`, once from `df938de` | 3,862 writes of one | 13,590 | 32 | Held |
+| 7003 | `backlogs.py` | 4,679 writes of 300 | 4,702 | 14 | Held |
+| 7006, 7007 | `against_model.py` | About 246,000 lines, and as many spans | 1,600 | | Held |
+| 7301 | `hot_selectors.py` | | 10,264 | 12 | Held |
+| 7302 to 7307 | The six other scripts | | | | Held |
+
+**The three stalls** look like [the open bug of slow replays](bugs/cold-replays-outlast-overload.md), with a flush every 3 s too. Openings took up to 261 s, and nodes with `--memory 1GiB` reached 1,228, 1,449 and 1,789 MiB.
+In `upgrade` one probe got no answer at all. That seed was run again to find the cause, and held as the other runs ended. That does not replace its failure.
+Whether this is new is not settled. Side by side on two shared cores, `025adb94` held and a later build stalled. With a core each, both stalled. Each was one run.
+
+**`damage`** reported 1 `Lost`, 21 `Phantom` and 1 `MissingRefusal`, while a log was cut short. Four of those requests were read, all of exemplars. Each reply also refused samples, of other times, as `damaged`,
+and the checker took their count for the exemplars'. The "lost" ones had been refused as `too_new`, and the missing refusal is in its reply. The checker has not been mended, nor the history judged again.
+
+**Not checked on this commit:**
+
+- `loss` was stopped unjudged after 12 minutes. `churn`, `long-absence`, `cut-links` and `minority` did not start, for lack of time.
+- A zone that is cut off by the network, `--cross-zone-via-bucket`, and the time of a failover under heavy load.
+- Retention by selector, the deletion of a whole tenant, the cluster-wide series limit, and rules in a backup.
+- Separate machines, and any real object store.
+
 ## Would the checks have noticed?
 
 Each fault was planted in a build of `025adb94`.
@@ -55,7 +87,7 @@ The lesson of the three late catches: on a quick store, a purge or a follower ca
 | --- | --- | --- |
 | [A former retention went on erasing for 20 s](bugs/former-retention-outlasts-its-change.md) after a longer one was confirmed. It took 13 of 60 acknowledged lines | The first run of `lost_zones.py` | Fixed |
 | [Two traces with one prefix spoiled a trace index](bugs/shared-prefix-spoils-trace-index.md), so later deletions were never purged | `fsck`, in one run of it | Fixed |
-| A series whose first row was a repeat of another spelling's could store a sample before its own start | `fsck`, in one run of `promotions` | See below |
+| A series whose first row was a repeat of another spelling's could store a sample before its own start | `fsck`, in one run of `promotions` | [Fixed](bugs/sample-before-variants-first-time.md) |
 | [On starved cores, cold replays take minutes](bugs/cold-replays-outlast-overload.md), and a node passed `--memory` by 14% | `promotions` with a long flush interval, seed 303 | **Open** |
 | In a rolling upgrade, seven queries that nodes of 0.4.0 were running got 500 and not 503 | `rolling-upgrade`, seed 106 | **Open.** The reply is the old release's |
 

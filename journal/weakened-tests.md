@@ -131,3 +131,17 @@ A second reader, who wrote none of them, ran each in its earlier form where the 
 
 `6b0ad227` removed a wait of 15 minutes before an epoch is opened for memory, and rightly removed the test of that wait. But nothing tested its new rule, that one large range opens no epoch.
 `memory::series_open_an_epoch_only_if_they_fill_half_…` now does, at 40% and 60% of the budget, with series that stay active. No write fails in that cutover. It uses the toy engine.
+
+## Tests that changed from `025adb94` to `654aba9e`
+
+The same reader compared them, by reading only. Those that are not listed were as strict or stricter.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `slow_nodes::a_mildly_slow_one_is_found_too_…` | It excused one tick of late writes | **Looser, and restored** for its six seeds. Only added seeds have the excuse. |
+| A queue that holds the queries' memory is shed | It went with its rule | **Both are back.** |
+| Two of `promotion` and two of `slow_nodes`, which use `half_owning` | Up to 48 writers now all own databases. These keep the earlier rule, by which half do | The same bounds, but **no longer on the default** for their 11 to 24 nodes. The two of `promotion` need a standby that owns nothing, and fail without one. |
+| `balance::twelve_writers_own_evenly_…` | New, beside the old case | It allows four more handoffs on the way back than the old one. |
+| The simulation's tick | It stays at 275 ms, while nodes now default to 200 | The same bounds, but most of the simulation no longer runs at the default. |
+| `a_query_that_is_late_goes_behind_…` | It went with its rule | A test of the new order replaces it. |
+| `failover_under_load_holds_writes.py` | An expected failure that now passes was deleted | The simulation covers the bound, but no test in CI has that load on real processes. |
