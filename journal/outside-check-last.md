@@ -33,7 +33,7 @@ A name with `.py` is a script in `experiments/outside-check/`, and any other is 
 
 ## Results on `654aba9e`
 
-32 runs ended, with new seeds and 3.3 hours in all, on an optimized build without LTO. **28 held and 4 failed.** No acknowledged record was found lost or doubled.
+31 runs ended, with new seeds and 3.3 hours in all, on an optimized build without LTO. **27 held and 4 failed.** No acknowledged record was found lost or doubled.
 `recovery` and `leases` had two cores to themselves. Nine to thirteen other runs shared eight, which were full.
 
 | Seeds | Run | Records acknowledged | Answers | Faults and scalings | Result |
@@ -58,7 +58,7 @@ and the checker took their count for the exemplars'. The "lost" ones had been re
 
 **Not checked on this commit:**
 
-- `loss` was stopped unjudged after 12 minutes. `churn`, `long-absence`, `cut-links` and `minority` did not start, for lack of time.
+- `loss` was stopped unjudged after 12 minutes. It had recorded 75 `Stuck` events, so it would have failed, and their cause was not examined. `churn`, `long-absence`, `cut-links` and `minority` did not start, for lack of time.
 - A zone that is cut off by the network, `--cross-zone-via-bucket`, and the time of a failover under heavy load.
 - Retention by selector, the deletion of a whole tenant, the cluster-wide series limit, and rules in a backup.
 - Separate machines, and any real object store.
