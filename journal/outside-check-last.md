@@ -58,7 +58,7 @@ and the checker took their count for the exemplars'. The "lost" ones had been re
 
 **Not checked on this commit:**
 
-- `loss` was stopped unjudged after 12 minutes. It had recorded 75 `Stuck` events, so it would have failed, and their cause was not examined. `churn`, `long-absence`, `cut-links` and `minority` did not start, for lack of time.
+- `loss` was stopped unjudged after 12 minutes. It had recorded 75 `Stuck` events, so it would have failed, and their cause is not known. The first was a query that got 503 for a missing file, which the checker does not take for a report of damage. `churn`, `long-absence`, `cut-links` and `minority` did not start, for lack of time.
 - A zone that is cut off by the network, `--cross-zone-via-bucket`, and the time of a failover under heavy load.
 - Retention by selector, the deletion of a whole tenant, the cluster-wide series limit, and rules in a backup.
 - Separate machines, and any real object store.
