@@ -24,7 +24,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [shared-log](shared-log.md): Each writer has one log, in place of one for each database.
 - [log-interval](log-interval.md): The tick is as long as the latency target allows, and all writers tick together. **Partly replaced by [store-tail](store-tail.md).**
 - [store-tail](store-tail.md): A fixed tick and hedged PUTs replace three controllers.
-- [fewer-logs](fewer-logs.md): Only half of the nodes own databases, and writers never share a log.
+- [fewer-logs](fewer-logs.md): Writers never share a log. That only half of them own databases was **reversed for up to 48 writers.**
 - [all-to-all](all-to-all.md): A gateway times its messages to each writer's tick, over one connection.
 - [acknowledgment-stages](acknowledgment-stages.md): A write's time is divided along the path of its slowest part.
 - [acknowledgment-gate](acknowledgment-gate.md): Other work makes way for each burst of writes.
@@ -76,6 +76,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [results-by-steps](results-by-steps.md): Results are cached by step, and invalidated by the times that writes touch.
 - [queries-across-a-cutover](queries-across-a-cutover.md): Cold reads are made cheap, in place of keeping caches warm.
 - [dashboards-in-the-incident](dashboards-in-the-incident.md): Why dashboards were slow beside idle cores, and what each fix gained.
+- [query-overload](query-overload.md): Which queries move to a follower and which are dropped, and a policy that collapsed.
 - [api-times-and-odd-values](api-times-and-odd-values.md): Each API reads times as its original does.
 
 ## Metrics
@@ -173,6 +174,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [load-generator](load-generator.md): Every generated record is a pure function, so answers can be recomputed.
 - [query-load](query-load.md): The benchmark asks a real company's rate and mix of queries.
 - [wide-benchmark](wide-benchmark.md): Each of the benchmark's tenants is a world of its own.
+- [nothing-slid-back](nothing-slid-back.md): Earlier outside scripts, old buckets and old commands were run again, and each that fails has its reason.
 - [trusted-tests](trusted-tests.md): Tests run under nextest in two groups, and claim their ports.
 - [outside-check](outside-check.md): A checker that shares no code with the product judges recorded histories.
 - [outside-check-followers](outside-check-followers.md): The check of standbys, summaries and deletion.
