@@ -261,7 +261,8 @@ impl Fill {
         replayed.freeze_before(entry.replay_from)?;
         let has_new_files = entry.files.list() != shown.manifest().table(self.signal).files.list();
         if has_new_files && replayed.damage.is_some() || is_flushed && replayed.frozen.is_none() {
-            return Err(Error::Stale("a damaged table's files have been replaced".into()));
+            // A promotion would take `Stale` for damage to the bucket, but only this replay is spoiled.
+            return Err(Error::Unavailable("a damaged table's files have been replaced".into()));
         }
         // Readers must see the files before the table drops their records.
         shown.replace_manifest(manifest.clone());
