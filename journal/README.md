@@ -164,7 +164,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [narrow-incident](narrow-incident.md): That collapse, reproduced on one machine.
 - [incident-with-followers](incident-with-followers.md): The first incidents with standbys.
 - [full-size-on-one-machine](full-size-on-one-machine.md): The full steady load and the short incident, on one quiet machine.
-- [incident-at-full-size](incident-at-full-size.md): The full incident with standbys and credit.
+- [incident-at-full-size](incident-at-full-size.md): The full incident with standbys and credit: why it collapsed, and why all writers now own ranges.
+- [earlier-figures](earlier-figures.md): The sizing, bill and incident that the manual gave for 0.3.0 and 0.4.0.
 
 ## Testing
 

@@ -49,3 +49,34 @@ I misread a record of the unfinished run, and reported that queries had recovere
 **The question for the runs of df938de:** is this version better or worse than that one? Its only full run had another generator, with easier queries, so it must ride the same script on the same machines.
 
 **The question for the last runs:** how does the released commit ride the whole incident, with its faults, which no run with all writers owning has reached? And what does the cutover alone cost? So one run has none.
+
+## Every run
+
+Each is a single run. Cells have the acknowledgment p99 in seconds, and the failed queries. The ramp has about 120,000 queries, and the peak 50,000. Runs 3 to 6 shared their machines, and 3 to 5 were stopped at second 320, before the faults and with no audit.
+
+| Run | Build | Cold start | Steady | Ramp | Peak | Outcome |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 025adb94 | 50 | 35 | 194; 35,747 | 277; 14,934 | Never recovered |
+| 2 | The six mends | 14 | 0.75 | 29; 83,490 | 6.1; 42,744 | Exact |
+| 3 | The second run's five too | 150 | 211 | 78; 76,632 | 43; 40,554 | Spoilt: see below |
+| 4 | The same, seed 104 | 21 | 0.65 | 13.5; 48,118 | 1.5; 27,606 | |
+| 5 | The same, with all owning | 6.5 | 0.57 | 2.4; 52,180 | 1.1; 26,252 | |
+| 6 | df938de, seed 104 | 19 | 1.6 | 43; 107,121 | 2.1; 39,130 | Never recovered after the slow machine. Senders dropped records, 81% of all queries failed, and it was stopped with no audit |
+| 7 | 654aba9e, seed 105 | 10 | 0.59 | 1.5; 34,334 | 0.64; 17,002 | Exact. The p99 was 1.03 s, and 36% of all queries failed |
+| 8 | The same, with no cutover | | | | | No result: the script that chained the runs did not start the generators, for a reason that I did not find |
+
+In run 3 one node started 1.5 s before the others, and founded the cluster with one range. The first 38 s of Larkspur went to that database, and their backlog lasted for the rest of the run. The manual now says to wait for the wider epoch.
+
+## Decision: all writers own, up to 48
+
+Runs 4 and 5 differ only in that, and in their order. Late writes at the peak fell from 41% to 16%, and the CPU was the same. Queries did not gain.
+It costs 30 PUTs and 120 GETs a second at 12 writers, or about $500 a month, and so gives up most of [fewer logs](fewer-logs.md). Staying up comes before the bill.
+
+It may have a second price. When 8 of 24 nodes with no zones froze together, writes waited 5.1 s, against 0.7 s before, once each. Letting the load choose the number of owners was not tried at this size: its threshold of 65% never fires on these machines, where a full node shows 57%.
+
+## What is left
+
+**Queries fail from the cutover on.** In runs 4 and 7 next to none failed in the 15 to 30 s before it, with 48 writers and the full rate of queries, and then 35 to 55% did until the load fell. Writes were still rising then, and run 8 was to separate the two.
+The jammed nodes were about ten owners of the hot metrics, and their followers. [The suspects](query-overload.md) are that a declined task splits by range and loses its caches, and that every task still calls the owner of each ended database.
+
+**Twelve writers cannot answer the first 25 s of the surge,** before the others have joined.

@@ -48,7 +48,7 @@ These had introductions, faster takeovers and [fewer messages](all-to-all.md), e
 | 8 | The incident at three quarters, 9 to 36, a machine each | The cutover caused no retry, and the kill and the pause cost 6 and 7 s. The ramp had p99 1.1 s. Leaving at the peak put senders 44 s behind | Slow seconds in the ramp came every 6.7 s: each scrape brings that interval's new pods in a burst. Their labels were hashed, copied and compressed under the table's locks. With 36 logs at 200 ms, p50 was 390 ms, against 306 with 9 at 100 ms. When 27 nodes left, the other 9 took in up to 400 MB/s each, handoffs timed out, and a lease was lost. | New series are prepared before the lock, and compressed after it. The tick follows the whole epoch's load, not one log's. The benchmark's surge now ends before the nodes leave, which is an easier test. |
 | 9 | The ramp alone, on the same 9 | p99 612 ms | The machines still had the last run's memory, so some of the gain may be that. | |
 | 10 | The whole incident, with 11 of the 4-core machines running two writers | Collapse 5 s after the cutover, and no recovery at the peak | The shared machines reached 100%, over half of it in the kernel, while those with one writer were at 25 to 70%. Three leases were lost. Afterwards goodput only matched the load, since 10,000 retries a second filled the generators' links with bodies that were refused. | None in the product. |
-| 11 | The same binary, with the 11 extra writers on the 8-core machines | Ridden: [the figures](../docs/performance.md#the-incident) | The one 4-core machine among the first 12 drew a light range this time, and a hot one in run 10. | |
+| 11 | The same binary, with the 11 extra writers on the 8-core machines | Ridden: [the figures](earlier-figures.md#the-incident) | The one 4-core machine among the first 12 drew a light range this time, and a hot one in run 10. | |
 
 Wrong guesses. That a slow acknowledgment was the store's or the log's doing: the commonest causes were page faults under a lock, and
 other traffic on the same link. That a retry storm made takeovers slow: with the same retries, they now take 0.4 to 0.7 s.

@@ -2,7 +2,7 @@
 
 **Problem.** [The earlier runs](incident-on-separate-machines.md) asked nine queries a second. Larkspur's dashboards ask 200, and 1,000
 in an incident, and under those the release collapsed. The aim was to ride the whole incident on writers of 3 cores and 8 GiB. The
-machines and the schedule are in [the performance page](../docs/performance.md#the-incident). No run met the latency targets.
+machines and the schedule are in [the performance page](earlier-figures.md#the-incident). No run met the latency targets.
 
 ## The runs
 

@@ -1,7 +1,7 @@
 # The incident on one machine, behind a narrow link
 
 **Problem.** [The full incident](incident-with-queries.md) took 64 machines, and [collapsed](bugs/incident-collapse.md). `scripts/narrow_incident.py` keeps its 12 and 48
-writers, its faults and its cutover at the peak, at 2% of the load, on 8 cores. [The performance page](../docs/performance.md#on-one-machine) has the schedule.
+writers, its faults and its cutover at the peak, at 2% of the load, on 8 cores. [The performance page](earlier-figures.md#on-one-machine) has the schedule.
 
 All nodes share one link to the store, of 7 MB/s each way. The usual load takes 3 of that, and the peak would take 9.5. The nodes used 2 to 5 cores in most
 stretches of 10 s. Senders never give up, and an answer is checked only against what has been acknowledged.

@@ -1,4 +1,4 @@
-# A follower's reopened table missed the freeze that was under way (fixed, but for a promotion)
+# A follower's reopened table missed the freeze that was under way (fixed)
 
 **Found by** seed 4100691 of `the_promises_hold` on 025adb94, the 692nd of a run of new seeds. The follower's frozen records were not its owner's.
 
@@ -26,4 +26,4 @@ Seed 4200164 on c12c58ab, about the 165th of a further run, does go there. A sta
 | It stays due | The promotion takes the replay's error for damage. That database's writes and queries fail for 10 s, and a needless epoch begins. Another node then opens it |
 | And that error is `Unavailable`, not `Stale` | It passes, as do 150 further seeds |
 
-**Still open** in 654aba9e, which has the second row.
+654aba9e has the second row, and the commit after it the third.
