@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 pub const METRIC_NAME: &str = "__name__";
 pub const SERVICE_NAME: &str = "service_name";
+/// Added to a name that a line's stream or metadata already has.
+pub const CLASH_SUFFIX: &str = "_extracted";
 
 /// Labels in name order, with unique names. Cheap to clone.
 #[derive(Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -173,6 +175,28 @@ impl fmt::Display for Labels {
 impl fmt::Debug for Labels {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, f)
+    }
+}
+
+/// Gives one line's metadata the names by which queries and deletions know them.
+#[derive(Default)]
+pub struct MetadataNames(Vec<String>);
+
+impl MetadataNames {
+    /// The name of the line's next metadata, if its stream has a label named `key`.
+    #[inline]
+    pub fn renamed(
+        &mut self,
+        key: &str,
+        in_stream: impl Fn(&str) -> bool,
+        in_metadata: impl Fn(&str) -> bool,
+    ) -> Option<&str> {
+        let mut name = in_stream(key).then(|| key.to_owned())?;
+        while in_stream(&name) || in_metadata(&name) || self.0.contains(&name) {
+            name.push_str(CLASH_SUFFIX);
+        }
+        self.0.push(name);
+        self.0.last().map(String::as_str)
     }
 }
 

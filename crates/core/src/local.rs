@@ -347,6 +347,7 @@ impl Databases for Local {
                 let files = self.files(database.id).for_query(query);
                 snapshots.push(Snapshot {
                     erased: Default::default(),
+                    is_purged: true,
                     database: database.id,
                     bounds,
                     files,

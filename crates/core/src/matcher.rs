@@ -133,6 +133,20 @@ impl Matcher {
     }
 }
 
+/// Parses the selectors of one request, whose patterns share the limits of a [`re2::Tally`].
+pub fn parse_selectors<'a>(
+    texts: impl IntoIterator<Item = &'a str>,
+    parse: impl Fn(&str) -> Result<Vec<Matcher>>,
+) -> Result<Vec<Vec<Matcher>>> {
+    let mut tally = re2::Tally::default();
+    let counted = |text| {
+        let matchers = parse(text)?;
+        matchers.iter().try_for_each(|own| own.count_in(&mut tally)).map_err(Error::Invalid)?;
+        Ok(matchers)
+    };
+    texts.into_iter().map(counted).collect()
+}
+
 impl TryFrom<Parts> for Matcher {
     type Error = Error;
 

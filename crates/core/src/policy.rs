@@ -8,7 +8,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Erased, Erasure, Matcher, Signal, Subject, Tenant, TenantLimits, TimeRange, Timestamp,
+    Erased, Erasure, Matcher, Selection, Signal, Subject, Tenant, TenantLimits, TimeRange,
+    Timestamp,
     internal::{self, Exemplar},
     nanos,
     relabel::Relabel,
@@ -126,18 +127,26 @@ impl Policy {
 
     /// What a tenant has lost of a signal when the map has `aged` so far.
     pub fn erased(&self, tenant: &Tenant, signal: Signal, aged: Timestamp) -> Erased {
-        self.erased_unless(tenant, signal, aged, |_| false)
+        self.erased_by(tenant, signal, aged, |_| true)
     }
 
-    /// The same, but for the deletions of the versions whose records are `gone`.
-    pub fn erased_unless(
+    /// The part of that which a reader of `time` must hide in one database, and whether the
+    /// database `is_purged` of all of it.
+    ///
+    /// Hiding goes on after a purge, so that no copy which the purge did not reach can show. Only
+    /// filters of lines end with it, because each would cost every query a search of every line.
+    pub fn hidden(
         &self,
-        tenant: &Tenant,
-        signal: Signal,
+        Selection { tenant, signal, time, .. }: &Selection,
         aged: Timestamp,
-        are_gone: impl Fn(u64) -> bool,
-    ) -> Erased {
-        self.erased_by(tenant, signal, aged, |own| own.signal.is_none() || !are_gone(own.version))
+        is_purged: impl Fn(u64) -> bool,
+    ) -> (Erased, bool) {
+        let is_pending = |own: &Deletion| !is_purged(own.version);
+        let has_filter = |own: &Deletion| own.subjects.iter().any(|own| !own.fields.is_empty());
+        let hidden =
+            self.erased_by(tenant, *signal, aged, |own| is_pending(own) || !has_filter(own));
+        let pending = self.erased_by(tenant, *signal, aged, is_pending);
+        (hidden.within(*time), pending.within(*time).is_empty())
     }
 
     /// What the deletions of some versions have taken.

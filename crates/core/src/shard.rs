@@ -89,6 +89,8 @@ pub struct Snapshot {
     pub bounds: Bounds,
     /// What they must hide besides. It is nearly always empty.
     pub erased: Erased,
+    /// The files have been rewritten without those records, so their summaries count none.
+    pub is_purged: bool,
     pub files: Files,
     pub list: FileList,
     /// From [`crate::Table::unflushed`], asked only for times from the floor on, so that expired

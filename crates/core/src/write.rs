@@ -32,7 +32,7 @@ pub trait Batch: Send + Sync + 'static {
         ""
     }
 
-    /// A row's [`crate::LINE`], or one of its metadata.
+    /// A row's [`crate::LINE`], or one of its labels or metadata, named as in a query.
     fn field(&self, _row: u32, _name: &str) -> Option<&str> {
         None
     }

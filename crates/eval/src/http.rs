@@ -27,11 +27,10 @@ impl<S: Send + Sync> FromRequest<S> for Params {
 
 impl Params {
     pub fn of(head: &Parts, body: &[u8]) -> Self {
-        let content_type = head.headers.get(CONTENT_TYPE).map(|value| value.as_bytes());
-        let is_form =
-            content_type.is_some_and(|t| t.starts_with(b"application/x-www-form-urlencoded"));
-        let (form, query) =
-            (if is_form { body } else { &[] }, head.uri.query().unwrap_or_default().as_bytes());
+        let (form, query) = (
+            if is_form(head) { body } else { &[] },
+            head.uri.query().unwrap_or_default().as_bytes(),
+        );
         let pairs = form_urlencoded::parse(form).chain(form_urlencoded::parse(query));
         Self(pairs.map(|(name, value)| (name.into_owned(), value.into_owned())).collect())
     }
@@ -68,6 +67,12 @@ impl Params {
     pub fn read_as<T>(&self, name: &str, grammar: Grammar<T>) -> Result<Option<T>> {
         self.read(name, &format!("value: expected {}", grammar.expected), grammar.parse)
     }
+}
+
+/// Whether a request's body is one that [`Params`] reads.
+pub fn is_form(head: &Parts) -> bool {
+    let content_type = head.headers.get(CONTENT_TYPE).map(|value| value.as_bytes());
+    content_type.is_some_and(|own| own.starts_with(b"application/x-www-form-urlencoded"))
 }
 
 /// The time of a query that names none.

@@ -8,6 +8,7 @@ use treering_core::Timestamp;
 use crate::text::parse_duration;
 
 /// A way to write a parameter.
+#[derive(Clone, Copy)]
 pub struct Grammar<T> {
     /// Completes "expected …" in a refusal.
     pub expected: &'static str,

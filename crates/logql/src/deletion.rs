@@ -3,7 +3,10 @@
 use itertools::Itertools;
 use treering_core::{Error, LINE, MatchOp, Matcher, QueryLimits, Result, Subject, re2};
 
-use crate::syntax::{LabelFilter, LineFilter, LineOp, LogQuery, Operand, Stage, parse_selector};
+use crate::{
+    pipeline::ERROR,
+    syntax::{LabelFilter, LineFilter, LineOp, LogQuery, Operand, Stage, parse_selector},
+};
 
 /// Storage applies a deletion by itself, and so takes only what needs no parser.
 pub fn subject(text: &str, limits: &QueryLimits) -> Result<Subject> {
@@ -34,6 +37,10 @@ fn of_line(LineFilter { op, negated, operands }: &LineFilter) -> Result<Matcher>
 
 fn add_conjuncts(filter: LabelFilter, fields: &mut Vec<Matcher>) -> Result<()> {
     match filter {
+        // In a query, neither of these names stands for a label.
+        LabelFilter::Text(matcher) if [LINE, ERROR].contains(&matcher.name()) => {
+            return Err(unsupported());
+        }
         LabelFilter::Text(matcher) => fields.push(matcher),
         LabelFilter::And(all) => all.into_iter().try_for_each(|own| add_conjuncts(own, fields))?,
         _ => return Err(unsupported()),

@@ -206,7 +206,8 @@ impl Batch for LogBatch {
     }
 
     fn field(&self, row: u32, name: &str) -> Option<&str> {
-        field_of(&self.texts[self.rows[row as usize].text.clone()], name)
+        let stream = LabelsRef::from_packed(self.labels(row));
+        field_of(&stream, &self.texts[self.rows[row as usize].text.clone()], name)
     }
 
     fn encode(&self, rows: &[u32], _complete: &[u32]) -> Bytes {

@@ -4,7 +4,7 @@
 //! Neither byte occurs in UTF-8. Labels that are no part of the entry's identity, such as a detected
 //! level, come last and in the same form, after one more `FF`.
 
-use treering_core::{LINE, LabelsRef};
+use treering_core::{LINE, LabelsRef, MetadataNames};
 
 use crate::{
     batch::Line,
@@ -94,11 +94,22 @@ pub(crate) fn line_of(text: &[u8]) -> &[u8] {
     &text[..memchr::memchr(END, text).unwrap_or(text.len())]
 }
 
-/// A text's [`LINE`], or one of its metadata.
-pub(crate) fn field_of<'a>(text: &'a [u8], name: &str) -> Option<&'a str> {
+/// A text's [`LINE`], or the label of its stream or metadata that a query shows as `name`.
+pub(crate) fn field_of<'a>(stream: &LabelsRef<'a>, text: &'a [u8], name: &str) -> Option<&'a str> {
     let line = line_of(text);
-    let metadata = || labels_of(&text[line.len()..]).find(|own| own.0 == name.as_bytes());
-    str::from_utf8(if name == LINE { line } else { metadata()?.1 }).ok()
+    if name == LINE {
+        return str::from_utf8(line).ok();
+    }
+    let metadata = || {
+        labels_of(&text[line.len()..])
+            .filter_map(|(key, value)| str::from_utf8(key).ok().zip(str::from_utf8(value).ok()))
+    };
+    let in_stream = |name: &str| stream.get(name).is_some();
+    let in_metadata = |name: &str| metadata().any(|own| own.0 == name);
+    let mut names = MetadataNames::default();
+    let is_it =
+        |&(key, _): &(&str, _)| names.renamed(key, in_stream, in_metadata).unwrap_or(key) == name;
+    stream.get(name).or_else(|| Some(metadata().filter(is_it).last()?.1))
 }
 
 /// The names and values in what follows a text's line.

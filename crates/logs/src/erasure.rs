@@ -47,8 +47,7 @@ impl Piece {
         let each = runs().flat_map(|(run, holes)| run.rows().map(move |row| (run, holes, row)));
         for (at, (run, holes, row)) in each.enumerate() {
             let labels = &source.index.stream_of(run).labels;
-            let field =
-                |name: &str| labels.get(name).or_else(|| field_of(texts.as_ref()?.get(at), name));
+            let field = |name: &str| field_of(&labels.iter(), texts.as_ref()?.get(at), name);
             if holes.have(Timestamp(rows.times.nanos[row]), field) {
                 erased.push(row as u32);
             }

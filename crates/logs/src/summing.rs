@@ -58,7 +58,7 @@ impl Survey {
         let snapshot = &self.snapshots[place.database];
         let has_erased =
             |own: &FileMeta| own.sequence == file.sequence && snapshot.erased.reaches(own.time);
-        let has_erased = !snapshot.erased.is_empty() && snapshot.list.iter().any(has_erased);
+        let has_erased = !snapshot.is_purged && snapshot.list.iter().any(has_erased);
         let has_table = |page: &TotalsPage| table.is_none_or(|table| page.cells[table].is_some());
         if has_erased
             || summary.rollup.files != listed

@@ -80,7 +80,7 @@ impl Survey {
             let filter = wire::encode(&(&select, order));
             snapshots = shard.snapshots(Signal::Logs, time, filter).await?;
             // Owners and indexes would count erased lines towards a limit.
-            if snapshots.iter().any(|own| !own.erased.is_empty()) && select.limit.take().is_some() {
+            if snapshots.iter().any(|own| !own.is_purged) && select.limit.take().is_some() {
                 snapshots =
                     shard.snapshots(Signal::Logs, time, wire::encode(&(&select, order))).await?;
             }

@@ -15,6 +15,7 @@ use crate::{
     engine::LIVE_INLINE_INDEX_BYTES,
     id::Id,
     identity::unpack_stored,
+    life::is_cut_off,
     read::find_stored,
     samples::{Millis, Run},
     segment::{Merge, Segment, write::SegmentWriter},
@@ -33,20 +34,28 @@ impl ErasedSeries {
         erased: &ErasedOf<'_>,
     ) -> Result<Self> {
         let (mut by_tenant, mut found) = (HashMap::default(), BTreeMap::<_, Vec<_>>::new());
-        let sound =
-            Vec::from_iter(list.iter().filter(|own| Labels::holds(own) && own.size > 0).cloned());
-        let mut merge = Merge::<Labels>::open(files, &sound).await?;
-        while let Some(Run { id, values, .. }) = merge.next().await? {
-            let (tenant, labels) = unpack_stored(values[0].packed());
-            if !by_tenant.contains_key(tenant) {
-                by_tenant.insert(tenant.to_owned(), erased(&Tenant::from_stored(tenant)));
-            }
-            let holes = by_tenant[tenant].holes(&LabelsRef::from_packed(labels)).whole;
-            for hole in holes.into_iter().filter(|own| own.overlaps(time)) {
-                found.entry((hole.start, hole.end)).or_default().push((id.prefix(), id.ordinal));
+        let sound = list.iter().filter(|own| Labels::holds(own) && own.size > 0).cloned();
+        let (cut_off, others): (Vec<_>, Vec<_>) = sound.partition(is_cut_off);
+        // Readers join orphans to the series whose labels were once lost.
+        for (labels, has_orphans) in [(others, false), (cut_off, true)] {
+            let mut merge = Merge::<Labels>::open(files, &labels).await?;
+            while let Some(Run { id, values, .. }) = merge.next().await? {
+                let (tenant, labels) = unpack_stored(values[0].packed());
+                if !by_tenant.contains_key(tenant) {
+                    by_tenant.insert(tenant.to_owned(), erased(&Tenant::from_stored(tenant)));
+                }
+                let holes = by_tenant[tenant].holes(&LabelsRef::from_packed(labels)).whole;
+                for hole in holes.into_iter().filter(|own| own.overlaps(time)) {
+                    let ids = [id].into_iter().chain(has_orphans.then(|| id.orphaned()));
+                    let ids = ids.map(|id| (id.prefix(), id.ordinal));
+                    found.entry((hole.start, hole.end)).or_default().extend(ids);
+                }
             }
         }
-        found.values_mut().for_each(Vec::dedup);
+        for ids in found.values_mut() {
+            ids.sort_unstable();
+            ids.dedup();
+        }
         Ok(Self(
             found
                 .into_iter()

@@ -1,8 +1,8 @@
 //! One deletion in one database (`erasure.rs` in `database`, and `policy.rs` in `map` and `node`),
 //! while a gateway with an old policy keeps sending, files are compacted, and the owner is replaced.
 //!
-//! Readers hide the deleted record until the map says that it is purged. So it never shows as long as
-//! no object has it from then on.
+//! Once the map says that the deleted record is purged, readers trust summaries and stop filtering
+//! lines. So no object may have it from then on.
 
 use stateright::{Model, Property};
 

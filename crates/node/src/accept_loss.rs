@@ -6,7 +6,7 @@ use futures::future::join_all;
 use object_store::path::Path;
 use tokio::time::timeout;
 use treering_context::{Context, within};
-use treering_core::{DatabaseId, Error, Result};
+use treering_core::{DatabaseId, Error, Result, TimeRange};
 use treering_database::{
     manifest::Stored,
     repair::{check_lost, gather_losses, is_base, replace_manifest},
@@ -14,7 +14,7 @@ use treering_database::{
 };
 use treering_map::{Holding, Map, MemberId, layout, message::Request, timers::CALL_TIMEOUT};
 
-use crate::{membership::Membership, reader::is_served};
+use crate::{Node, reader::is_served};
 
 /// A database may have to be woken and opened, and a file to be read whole.
 const DEADLINE: Duration = Duration::from_secs(60);
@@ -22,11 +22,8 @@ const DEADLINE: Duration = Duration::from_secs(60);
 const OWNER_WITHIN: Duration = Duration::from_secs(10);
 
 /// Returns a line for each table that has lost records.
-pub(crate) async fn accept_loss(
-    cx: &Context,
-    membership: &Membership,
-    object: &str,
-) -> Result<Vec<String>> {
+pub(crate) async fn accept_loss(node: &Node, object: &str) -> Result<Vec<String>> {
+    let (cx, membership) = (&*node.0.cx, &node.0.membership);
     // Errors name an object by its path in the cluster's prefix, and stores by its whole key.
     let parts: Vec<_> = object.split('/').collect();
     let start = parts
@@ -39,12 +36,12 @@ pub(crate) async fn accept_loss(
         let mut losses = Vec::new();
         if let Some(id) = database {
             if object == layout::manifest(id) {
-                losses = give_up_manifest(cx, id).await?;
+                losses = give_up_manifest(node, id).await?;
             } else if let Err(error) = Stored::load(&cx.data, id, map.least_version(id)).await {
                 if !is_base(cx, id, &object).await? {
                     return Err(error);
                 }
-                losses = give_up_manifest(cx, id).await?;
+                losses = give_up_manifest(node, id).await?;
             }
             while map.holding(id).is_some_and(|holding| holding.owner().is_none()) {
                 membership.ask_to_wake(id);
@@ -79,8 +76,8 @@ async fn ask(
     join_all(addresses.map(|address| cx.call(address, &request, limit))).await
 }
 
-async fn give_up_manifest(cx: &Context, id: DatabaseId) -> Result<Vec<String>> {
-    let (path, map) = (layout::manifest(id), cx.view.map());
+async fn give_up_manifest(node: &Node, id: DatabaseId) -> Result<Vec<String>> {
+    let (cx, path, map) = (&*node.0.cx, layout::manifest(id), node.map());
     check_lost(cx, &map, id).await?;
     let owner = BTreeSet::from_iter(map.holding(id).and_then(Holding::owner));
     match ask(cx, &map, owner, &path, OWNER_WITHIN).await.pop() {
@@ -99,6 +96,8 @@ async fn give_up_manifest(cx: &Context, id: DatabaseId) -> Result<Vec<String>> {
         }
         Some(Err(_)) | None => {}
     }
+    // An older list of files may have erased records. No purge can end until it is in place.
+    node.erase_again(map.database(id).map_or(TimeRange::ALL, |own| own.bounds.time)).await?;
     let losses = replace_manifest(cx, id).await?;
 
     // Whoever opened the database before would acknowledge into a log that nothing lists.

@@ -204,7 +204,7 @@ impl Node {
 
     /// Goes on without an object that is missing or damaged, and says what is lost with it.
     pub async fn accept_loss(&self, object: &str) -> Result<Vec<String>> {
-        crate::accept_loss::accept_loss(&self.0.cx, &self.0.membership, object).await
+        crate::accept_loss::accept_loss(self, object).await
     }
 
     /// Shows every change that was made before the call, through any node.

@@ -8,7 +8,8 @@ use tokio::time::sleep;
 use treering_context::{backup, within};
 use treering_core::{
     Batch, DecodingTimes, Erased, Error, Fence, Holes, Key, LabelsRef, Reason, Refusals, Result,
-    Signal, Tenant, TimeRange, Timestamp, nanos, policy::Policy,
+    Signal, Tenant, TimeRange, Timestamp, nanos,
+    policy::{Policy, Terms},
 };
 use treering_map::{
     Map, layout,
@@ -126,6 +127,26 @@ impl Node {
         Ok(())
     }
 
+    /// Makes all that has been erased pending again in the databases of `time`, for one whose
+    /// files are about to be replaced by older ones.
+    pub(crate) async fn erase_again(&self, time: TimeRange) -> Result<()> {
+        let has_erased = |own: &Terms| !own.deletions.is_empty() || !own.expiries.is_empty();
+        if !self.current_policy().await?.0.all_terms().any(has_erased) {
+            return Ok(());
+        }
+        self.change_policy(move |Draft { policy, map, erases, .. }| {
+            let all = policy.tenants.values_mut().chain([&mut policy.defaults]);
+            for terms in all.filter(|own| has_erased(own)) {
+                terms.erased_by = policy.version;
+                terms.deletions.iter_mut().for_each(|own| own.version = policy.version);
+            }
+            // The new version also stands for the deletions that are still under way.
+            *erases = map.policy.unpurged.values().copied().fold(time, TimeRange::hull);
+            Ok(())
+        })
+        .await
+    }
+
     /// Refuses the rows that are erased, and writes the others.
     pub(crate) async fn write_unerased(&self, batch: &Arc<dyn Batch>) -> Result<Refusals> {
         let (cx, mut map) = (&self.0.cx, self.0.cx.view.map());
@@ -217,8 +238,7 @@ fn erased_rows(batch: &dyn Batch, erased: &Erased) -> Vec<u32> {
         let labels = LabelsRef::from_packed(batch.labels(row));
         last.take_if(|own| own.0 != labels.packed());
         let (_, holes) = last.get_or_insert_with(|| (labels.packed(), erased.holes(&labels)));
-        traces.contains(key)
-            || holes.have(time, |name| labels.get(name).or_else(|| batch.field(row, name)))
+        traces.contains(key) || holes.have(time, |name| batch.field(row, name))
     };
     (0..).zip(batch.places()).filter(is_erased).map(|own| own.0).collect()
 }

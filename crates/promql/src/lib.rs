@@ -16,7 +16,7 @@ mod syntax;
 mod timing;
 mod values;
 
-pub use api::{ReplicaNames, router};
+pub use api::{ReplicaNames, TIME, router};
 pub use engine::{Answer, Data, Points, evaluate};
 pub use histogram::Histogram;
 pub use inspect::{may_select, metrics_read, selector, selectors};

@@ -97,13 +97,7 @@ async fn delete_under_faults(seed: u64) {
         if is_deleted {
             reads.spawn(async move { timeout(seconds(60), host.run(spans(node, true))).await });
         } else if second >= deleted_at && command.is_empty() {
-            let change = async move {
-                node.change_policy(|draft| {
-                    delete(draft);
-                    Ok(())
-                })
-                .await
-            };
+            let change = async move { delete_through(&node).await };
             command.spawn(async move { host.run(change).await });
         }
     }
@@ -171,15 +165,55 @@ fn an_idle_writers_log_has_no_deleted_record_once_the_deletion_is_done() {
             Ok(())
         };
         node.change_policy(delete_past).await.unwrap();
-        while !world.store.map().unwrap().policy.is_done(1) {
-            assert!(world.elapsed() < seconds(600), "it is never done");
-            sleep(seconds(1)).await;
-        }
+        await_purged(&cluster).await;
+        assert!(world.elapsed() <= seconds(600));
         let left = world.store.find("/log/");
         assert!(
             slots.len() >= 2 && !slots.iter().any(|slot| left.contains(slot)),
             "a slot is left"
         );
+    });
+}
+
+/// Waits until the map says that no database has an erased record.
+async fn await_purged(cluster: &Cluster) {
+    let deadline = cluster.world.elapsed() + seconds(600);
+    while !cluster.world.store.map().unwrap().policy.unpurged.is_empty() {
+        assert!(cluster.world.elapsed() < deadline, "it is never done");
+        sleep(seconds(1)).await;
+    }
+}
+
+async fn delete_through(node: &Node) -> Result<()> {
+    node.change_policy(|draft| {
+        delete(draft);
+        Ok(())
+    })
+    .await
+}
+
+#[test]
+fn files_from_before_a_deletion_are_purged_again_once_a_repair_lists_them() {
+    simulate(async {
+        let cluster = Cluster::start(1, 1, Config::new("")).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        let mut kept = clients.records(20, 64, world.now());
+        cluster.node(0).write(ToyBatch::new(Signal::Traces, kept.clone())).await.unwrap();
+        kept.retain(|own| !DELETED.contains(own.key));
+        sleep(seconds(450)).await;
+        let copy = world.store.find("db/0-0/");
+        delete_through(&cluster.node(0)).await.unwrap();
+        await_purged(&cluster).await;
+        cluster.send_now(Signal::Logs, 1).await;
+        sleep(seconds(450)).await;
+        cluster.kill(0).await;
+        cluster.put_back(copy);
+        world.boot(0);
+        sleep(seconds(15)).await;
+        cluster.node(0).accept_loss("db/0-0/manifest").await.unwrap();
+        assert_eq!(spans(cluster.node(0), true).await.unwrap().len(), kept.len());
+        await_purged(&cluster).await;
+        assert_eq!(spans(cluster.node(0), false).await.unwrap().len(), kept.len());
     });
 }
 
@@ -254,11 +288,12 @@ fn spans_at_a_lagging_follower(seed: u64) -> usize {
         let count = async || {
             let node = follower.node().unwrap();
             let read = async move {
-                let all = selection(Signal::Traces, KeySet::all(), TimeRange::ALL);
+                // Nothing is hidden from this tenant, as a filter of lines hides nothing once it is purged.
+                let mut all = selection(Signal::Traces, KeySet::all(), TimeRange::ALL);
+                all.tenant = Tenant::from_stored("other");
                 let mut found = Vec::new();
                 for snapshot in snapshots(&node, &Query::default(), &all, true).await.unwrap() {
                     found.extend(toy::read(&snapshot, &all).await.unwrap());
-                    found.retain(|own| !own.is_erased(&snapshot.erased));
                 }
                 found.len()
             };
@@ -267,11 +302,7 @@ fn spans_at_a_lagging_follower(seed: u64) -> usize {
         assert_eq!((count().await, cluster.total(|own| own.follower_reads)), (records.len(), 1));
 
         world.store.faults.lock().unreadable = Some("manifest".into());
-        let change = |draft: Draft<'_>| {
-            delete(draft);
-            Ok(())
-        };
-        node.change_policy(change).await.unwrap();
+        delete_through(&node).await.unwrap();
         while !world.store.map().unwrap().policy.is_done(1) {
             assert!(world.elapsed() < seconds(200), "it is never done");
             sleep(seconds(1)).await;

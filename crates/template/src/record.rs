@@ -4,14 +4,13 @@
 //! line costs no call to the allocator.
 
 use bumpalo::{Bump, collections::Vec};
-use treering_core::{Error, LabelsRef, Result, Timestamp};
+pub use treering_core::CLASH_SUFFIX;
+use treering_core::{Error, LabelsRef, MetadataNames, Result, Timestamp};
 
 use super::work::Work;
 
 pub const ERROR: &str = "__error__";
 pub const ERROR_DETAILS: &str = "__error_details__";
-/// Added to a name that the stream or its metadata already has.
-pub const CLASH_SUFFIX: &str = "_extracted";
 /// What the stages may build for one line.
 const MAX_ARENA_BYTES: usize = 64 << 20;
 const USUAL_LABELS: usize = 16;
@@ -79,13 +78,14 @@ impl<'a> Record<'a> {
     }
 
     pub fn add_metadata(&mut self, metadata: LabelsRef<'a>) {
+        let mut names = MetadataNames::default();
         for (key, value) in metadata.clone() {
-            let mut name = key;
-            if self.in_stream(key) {
-                while self.is_stored(name) || metadata.get(name).is_some() {
-                    name = self.clashing(name);
-                }
-            }
+            let renamed = names.renamed(
+                key,
+                |name| self.in_stream(name),
+                |name| metadata.get(name).is_some(),
+            );
+            let name = renamed.map_or(key, |name| self.arena.alloc_str(name));
             self.put(Label { name, value, origin: Origin::Metadata, key });
         }
     }

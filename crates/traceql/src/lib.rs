@@ -10,6 +10,6 @@ pub mod syntax;
 mod task;
 mod value;
 
-pub use api::{named_traces, router};
+pub use api::{has_spans, named_traces, router};
 pub use task::{span_metrics, work};
 pub use value::Literal;

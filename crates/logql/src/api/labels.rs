@@ -35,9 +35,9 @@ pub async fn values(request: Request) -> Result<String> {
 
 pub async fn series(request: Request) -> Result<String> {
     let texts = request.params.all("match[]").chain(request.params.all("match")).unique();
-    let parse = |text| syntax::parse_matchers(text, request.query.limits());
-    let mut selectors: Vec<_> =
-        texts.filter(|text| !text.is_empty()).map(parse).collect::<Result<_>>()?;
+    let parse = |text: &str| syntax::parse_matchers(text, request.query.limits());
+    let mut selectors =
+        treering_core::parse_selectors(texts.filter(|text| !text.is_empty()), parse)?;
     if selectors.is_empty() {
         selectors.push(Vec::new());
     }

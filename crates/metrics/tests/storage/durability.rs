@@ -42,6 +42,7 @@ impl Databases for Stepped {
         let unflushed = self.table.unflushed(&selection, &Default::default()).await?;
         Ok(vec![Snapshot {
             erased: Default::default(),
+            is_purged: true,
             database: DatabaseId { epoch: 0, range: 0 },
             bounds: *self.bounds.lock(),
             files: self.files.clone(),

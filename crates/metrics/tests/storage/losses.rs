@@ -270,8 +270,8 @@ async fn no_series_is_retired_without_a_missing_mark_of_its_late_sample() {
     assert!(!files.contains(&marks));
 }
 
-#[tokio::test]
-async fn logged_samples_show_again_even_if_their_series_earlier_samples_were_lost_too() {
+/// Its logged samples were flushed while the files of half of its series were lost. Those are back.
+async fn with_orphans() -> (Bucket, Arc<Stepped>) {
     let (bucket, database, _) = with_two_flushes().await;
     let (record, mut removed) = (send(&database, PODS, 3000).await, Vec::new());
     for file in list(&database).iter().filter(|file| file.sequence == 2) {
@@ -283,6 +283,26 @@ async fn logged_samples_show_again_even_if_their_series_earlier_samples_were_los
     for (path, bytes) in removed {
         bucket.0.put(&path, bytes.into()).await.unwrap();
     }
+    (bucket, successor)
+}
+
+#[tokio::test]
+async fn a_purge_takes_the_samples_that_were_flushed_without_their_series() {
+    let (bucket, database) = with_orphans().await;
+    let (engine, files, mut list) = (MetricsEngine::default(), &database.files, list(&database));
+    let mut erased = treering_core::Erased::default();
+    erased.add(&Arc::default(), millis(3000, 3000));
+    for job in engine.plan_erasure(files, &list, &list, &|_| erased.clone()).await.unwrap() {
+        list.retain(|file| !job.inputs.contains(file));
+        let out = files.writer(format!("purged.{}", job.inputs[0].name));
+        list.extend(engine.compact(&job, files, &out).await.unwrap());
+    }
+    assert_eq!(count(&bucket.open(&list).await, 0).await.unwrap(), (PODS, PODS * 3 / 2));
+}
+
+#[tokio::test]
+async fn logged_samples_show_again_even_if_their_series_earlier_samples_were_lost_too() {
+    let (bucket, successor) = with_orphans().await;
     let merged = compacted(&successor.files, list(&successor), Phase::Closed, None).await;
     for database in [successor, bucket.open(&merged).await] {
         assert_eq!(count(&database, 0).await.unwrap(), (PODS, PODS * 5 / 2));

@@ -68,16 +68,9 @@ impl Reader {
         query.record(|stats| stats.databases.extend(databases.iter().map(|found| found.id)));
         let snapshots: Vec<Snapshot> = stream::iter(databases)
             .map(|database| {
-                let are_gone = |version| state.is_done_in(database.id, version);
-                let erased =
-                    policy.erased_unless(&selection.tenant, selection.signal, state.aged, are_gone);
-                self.snapshot(
-                    query,
-                    &selection,
-                    (database, spares_owners),
-                    retained,
-                    erased.within(selection.time),
-                )
+                let is_purged = |version| state.is_done_in(database.id, version);
+                let hidden = policy.hidden(&selection, state.aged, is_purged);
+                self.snapshot(query, &selection, (database, spares_owners), retained, hidden)
             })
             .buffered(PARALLEL_DATABASES)
             .try_collect()
@@ -93,7 +86,7 @@ impl Reader {
         selection: &Selection,
         (database, spares_owner): (Placement, bool),
         retained: TimeRange,
-        erased: Erased,
+        (erased, is_purged): (Erased, bool),
     ) -> Result<Snapshot> {
         let traces = erased.traces();
         let narrowed = (!traces.is_empty())
@@ -116,6 +109,7 @@ impl Reader {
             database: id,
             bounds,
             erased,
+            is_purged,
             files: files.for_query(query),
             list,
             unflushed,

@@ -2,7 +2,7 @@
 
 use axum::extract::Path;
 use serde::de::DeserializeOwned;
-use treering_core::{Labels, Result, re2::Tally};
+use treering_core::{Labels, Result, parse_selectors};
 use treering_eval::json::{labels_json_bytes, push_labels, push_list, push_string};
 
 use super::{
@@ -11,7 +11,6 @@ use super::{
 };
 use crate::{
     scan::{Lookup, Task, union},
-    syntax::parse_selector,
     values::label_bytes,
 };
 
@@ -85,19 +84,14 @@ impl Call {
 
     pub(super) fn lookup(&self) -> Result<Lookup> {
         let refuse = |cause: &str| Err(invalid("match[]", cause));
-        let (mut selectors, mut patterns) = (Vec::new(), Tally::default());
-        for text in self.params.all("match[]") {
-            let matchers =
-                parse_selector(text, self.query.limits()).map_err(|e| invalid("match[]", e))?;
-            if matchers.iter().all(|matcher| matcher.matches("")) {
-                return refuse("match[] must contain at least one non-empty matcher");
-            } else if selectors.len() == MAX_SELECTORS {
-                return refuse(&format!("the limit is {MAX_SELECTORS} selectors"));
-            }
-            for matcher in &matchers {
-                matcher.count_in(&mut patterns).map_err(|cause| invalid("match[]", cause))?;
-            }
-            selectors.push(matchers);
+        if self.params.all("match[]").count() > MAX_SELECTORS {
+            return refuse(&format!("the limit is {MAX_SELECTORS} selectors"));
+        }
+        let parse = |text: &str| crate::selector(text, self.query.limits());
+        let mut selectors = parse_selectors(self.params.all("match[]"), parse)
+            .map_err(|error| invalid("match[]", error))?;
+        if selectors.iter().any(|own| own.iter().all(|matcher| matcher.matches(""))) {
+            return refuse("match[] must contain at least one non-empty matcher");
         }
         if selectors.is_empty() {
             selectors.push(Vec::new());

@@ -32,6 +32,21 @@ const COMPATIBLE_VERSION: &str = "3.14.0";
 /// What Prometheus's client libraries send for "always", which RFC 3339 cannot say.
 const ALWAYS: [&str; 2] = ["-292273086-05-16T16:47:06Z", "292277025-08-18T07:12:54.999999999Z"];
 
+/// A time in this API's parameters.
+pub const TIME: Grammar<Timestamp> = Grammar {
+    expected: "seconds since 1970, or a time such as 2027-01-05T12:00:00Z",
+    parse: |text| millis(text).map(Timestamp::from_millis),
+};
+
+fn millis(text: &str) -> Option<i64> {
+    match text.parse::<f64>() {
+        Ok(seconds) => Timing::millis(seconds.clamp(-1e15, 1e15)),
+        Err(_) if text == ALWAYS[0] => Some(Timestamp::MIN.millis()),
+        Err(_) if text == ALWAYS[1] => Some(Timestamp::MAX.millis()),
+        Err(_) => (RFC_3339.parse)(text).map(Timestamp::millis),
+    }
+}
+
 /// Serves `/api/v1/…`. Each request must carry a [`Query`] as an extension.
 pub fn router(backend: Arc<dyn Backend>) -> Router {
     let fixed = |data: serde_json::Value| get(move || async move { Reply::of(&data) });
@@ -85,14 +100,7 @@ impl FromRequest<Arc<dyn Backend>> for Call {
 impl Call {
     /// A time in seconds or RFC 3339, as milliseconds.
     fn time(&self, name: &str) -> Result<Option<i64>> {
-        let parse = |text: &str| match text.parse::<f64>() {
-            Ok(seconds) => Timing::millis(seconds.clamp(-1e15, 1e15)),
-            Err(_) if text == ALWAYS[0] => Some(Timestamp::MIN.millis()),
-            Err(_) if text == ALWAYS[1] => Some(Timestamp::MAX.millis()),
-            Err(_) => (RFC_3339.parse)(text).map(Timestamp::millis),
-        };
-        let expected = "seconds since 1970, or a time such as 2027-01-05T12:00:00Z";
-        self.params.read_as(name, Grammar { expected, parse })
+        self.params.read_as(name, Grammar { expected: TIME.expected, parse: millis })
     }
 
     /// From `start` to `end`, both included and either optional.

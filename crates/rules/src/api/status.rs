@@ -143,9 +143,8 @@ async fn rules(
     let kind = params.read("type", "type, which is alert or record", |kind| {
         ["alert", "record"].into_iter().find(|known| known.eq_ignore_ascii_case(kind))
     })?;
-    let selectors =
-        params.all("match[]").map(|text| treering_promql::selector(text, query.limits()));
-    let selectors = selectors.collect::<Result<Vec<_>, _>>()?;
+    let parse = |text: &str| treering_promql::selector(text, query.limits());
+    let selectors = treering_core::parse_selectors(params.all("match[]"), parse)?;
     let passes = |filter: &str, name: &str| {
         let listed = format!("{filter}[]");
         let mut wanted = params.all(&listed).chain(params.all(filter)).peekable();

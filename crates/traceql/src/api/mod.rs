@@ -48,11 +48,12 @@ pub fn router(backend: Arc<dyn Backend>) -> Router {
         .with_state(backend)
 }
 
-/// The traces that a request names by `id`, or else up to `limit` that its `q`, `start` and `end` find.
+/// The traces that a request names by `id`, or else up to `limit` that its `q` finds in `time`.
 pub async fn named_traces(
     backend: Shared,
     query: Query,
     params: &Params,
+    time: TimeRange,
     limit: usize,
 ) -> Result<Vec<TraceId>> {
     match (params.get("id"), params.get("q")) {
@@ -62,10 +63,16 @@ pub async fn named_traces(
             if pipeline == crate::syntax::parse("{}", query.limits())?.pipeline {
                 return Err(Error::Invalid("the query needs a condition".into()));
             }
-            Querier { backend, query }.find(&pipeline, search_time_range(params)?, limit).await
+            Querier { backend, query }.find(&pipeline, time, limit).await
         }
         _ => Err(Error::Invalid("give either one or more of id, or a TraceQL query as q".into())),
     }
+}
+
+/// Whether any span of the tenant starts in `time`.
+pub async fn has_spans(backend: Shared, query: Query, time: TimeRange) -> Result<bool> {
+    let all = crate::syntax::parse("{}", query.limits())?.pipeline;
+    Ok(!Querier { backend, query }.find(&all, time, 1).await?.is_empty())
 }
 
 /// Grafana turns features on by version, so this names the Tempo whose API is served.

@@ -27,6 +27,7 @@ pub(crate) async fn count_distinct(
 ) -> Result<u64> {
     let databases = Arc::new(Stored(Snapshot {
         erased: Default::default(),
+        is_purged: true,
         database: DatabaseId { epoch: 0, range: 0 },
         bounds: Bounds::ALL,
         files: files.clone(),

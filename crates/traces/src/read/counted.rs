@@ -62,8 +62,8 @@ pub(super) fn split(
         let file = &snapshot.list[position];
         let Summary { counts, main_start, .. } = Summary::of(&snapshot.files, file)?;
         let minutes = counts.minutes.clone().unwrap_or_else(|| Minutes::of(file.time));
-        match counts.tenants.iter().find(|own| own.0 == key && !snapshot.erased.reaches(file.time))
-        {
+        let has_erased = !snapshot.is_purged && snapshot.erased.reaches(file.time);
+        match counts.tenants.iter().find(|own| own.0 == key && !has_erased) {
             None => open.push(minutes),
             Some(&(_, extents)) => {
                 open.push(counts.shared.clone());

@@ -199,7 +199,7 @@ impl Listing<'_> {
     async fn ask_lists(&self, snapshot: &Snapshot) -> Result<Listed> {
         let (visible, mut listed) = (self.time.intersect(snapshot.bounds.time), Listed::default());
         // A list may have names that only an erased trace has.
-        let is_inside = |file: &FileMeta| visible.covers(file.time) && snapshot.erased.is_empty();
+        let is_inside = |file: &FileMeta| visible.covers(file.time) && snapshot.is_purged;
         let of_kind = |is_index| {
             let all = snapshot
                 .list

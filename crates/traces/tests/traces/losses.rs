@@ -33,6 +33,7 @@ impl Databases for Database {
     async fn snapshots(&self, _: &Query, _: Selection) -> Result<Vec<Snapshot>> {
         Ok(vec![Snapshot {
             erased: Default::default(),
+            is_purged: true,
             database: DatabaseId { epoch: 0, range: 0 },
             bounds: Bounds::ALL,
             files: self.files(),

@@ -130,6 +130,8 @@ pub struct Failure(#[from] pub Error);
 
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
-        (treering_eval::http::status(&self.0), format!("{self}\n")).into_response()
+        let status = treering_eval::http::status(&self.0);
+        let retry = (status == 503).then_some([(axum::http::header::RETRY_AFTER, "1")]);
+        (status, retry, format!("{self}\n")).into_response()
     }
 }

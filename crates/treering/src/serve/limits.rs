@@ -133,8 +133,8 @@ impl Limits {
             .collect::<Result<_>>()?;
         let mut dropped_lines = Erased::default();
         for text in &own.drop_lines {
-            dropped_lines
-                .add(&treering_logql::subject(text, &Default::default())?.into(), TimeRange::ALL);
+            let subject = super::deletions::lines_named(text, &Default::default())?;
+            dropped_lines.add(&subject.into(), TimeRange::ALL);
         }
         let blocked_queries =
             own.blocked_queries.into_iter().map(Blocked::compile).collect::<Result<_>>()?;

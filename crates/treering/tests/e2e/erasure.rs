@@ -16,23 +16,23 @@ const BRISK: [(&str, &str); 2] =
     [("TREERING_FLUSH_INTERVAL", "3s"), ("TREERING_QUERY_TIMEOUT", "15s")];
 const APPS: [&str; 3] = ["a", "b", "c"];
 
-struct Team<'a> {
-    url: &'a str,
-    name: &'a str,
-    now: i64,
+pub struct Team<'a> {
+    pub url: &'a str,
+    pub name: &'a str,
+    pub now: i64,
 }
 
 impl Team<'_> {
-    fn send(&self, request: RequestBuilder) -> (u16, String) {
+    pub fn send(&self, request: RequestBuilder) -> (u16, String) {
         deliver(request.header("X-Scope-OrgID", self.name))
     }
 
-    fn post(&self, path: &str, parameters: &[(&str, &str)]) -> (u16, String) {
+    pub fn post(&self, path: &str, parameters: &[(&str, &str)]) -> (u16, String) {
         self.send(HTTP.post(format!("{}{path}", self.url)).query(parameters))
     }
 
     /// Of the last day.
-    fn get(&self, path: &str, parameters: &[(&str, &str)]) -> Value {
+    pub fn get(&self, path: &str, parameters: &[(&str, &str)]) -> Value {
         let [start, end] = [self.now / 1000 - 86_400, self.now / 1000 + 1];
         let request = HTTP.get(format!("{}{path}", self.url)).query(parameters);
         let (status, body) =
@@ -42,7 +42,7 @@ impl Team<'_> {
     }
 
     /// For each app, a sample, two lines and a trace. Gives the three replies.
-    fn write(&self, hours_ago: i64) -> [String; 3] {
+    pub fn write(&self, hours_ago: i64) -> [String; 3] {
         let millis = self.now - hours_ago * HOUR_MS;
         let samples =
             APPS.map(|app| series(&[("__name__", "load"), ("app", app)], &[(millis, 1.0)]));
@@ -59,7 +59,7 @@ impl Team<'_> {
     }
 
     /// For each signal, each app's records, as in `a2 c1`. Look-ups must list the same apps.
-    fn counts(&self) -> [String; 3] {
+    pub fn counts(&self) -> [String; 3] {
         let by_app = |path, query| {
             let reply = self.get(path, &[("query", query)]);
             APPS.map(|app| {

@@ -8,6 +8,7 @@ mod commands;
 mod coordination;
 mod copies;
 mod damage;
+mod deletion_requests;
 mod deploy;
 mod erasure;
 mod federation;

@@ -1,23 +1,34 @@
 //! Deleting lines, series, traces and whole tenants, by the APIs of Loki, Prometheus and Mimir.
 
+mod ahead;
+mod params;
+
 use std::sync::Arc;
 
 use axum::{
     Extension, Json, Router,
     extract::State,
     http::StatusCode,
+    middleware::map_response_with_state,
     response::{IntoResponse, Response},
     routing::{get, post},
 };
 use serde_json::{Value, json};
 use treering_core::{
-    Backend, Error, Key, KeyRange, Query, Result, Signal, Subject, TimeRange, Timestamp,
-    policy::Deletion, wire,
+    Backend, Error, Key, KeyRange, Query, QueryLimits, Result, Signal, Subject, Tenant, TimeRange,
+    Timestamp, nanos, parse_selectors, policy::Deletion, wire,
 };
-use treering_eval::{Grid, http::Params, text::parse_time};
+use treering_eval::{
+    Grid,
+    http::Params,
+    times::{LOKI_TIME, TEMPO_TIME},
+};
+use treering_map::timers::HORIZON_STEP;
 use treering_node::{Draft, Node};
 use treering_promql::{Data, Timing};
+use treering_query::Frontend;
 
+use self::params::StrictParams;
 use super::admin::Failure;
 
 const MAX_TRACES: usize = 10_000;
@@ -29,12 +40,18 @@ const MAX_STANDING_BYTES: usize = 1 << 20;
 struct Api {
     node: Node,
     backend: Arc<dyn Backend>,
+    queries: Frontend,
 }
+
+/// A deletion that has been checked, and is yet to be stored.
+#[derive(Clone)]
+struct Checked(Tenant, Deletion);
 
 type Reply = Result<Response, Failure>;
 
-/// Each request must carry its [`Query`] as an extension.
-pub fn routes(node: Node, backend: Arc<dyn Backend>) -> Router {
+/// Each request must carry its [`Tenant`] as an extension.
+pub fn routes(node: Node, backend: Arc<dyn Backend>, queries: Frontend) -> Router {
+    let api = Api { node, backend, queries: queries.clone() };
     let cancel =
         async || (StatusCode::BAD_REQUEST, "a deletion begins at once, and cannot be cancelled\n");
     let list = |signal| {
@@ -42,29 +59,38 @@ pub fn routes(node: Node, backend: Arc<dyn Backend>) -> Router {
             api.list(&query, signal).await.map(Json).map_err(Failure)
         }
     };
-    Router::new()
+    let as_queries = Router::new()
         .route("/loki/api/v1/delete", post(lines).put(lines).get(list(Some("logs"))).delete(cancel))
         .route("/api/v1/admin/tsdb/delete_series", post(series).put(series))
         .route("/prometheus/api/v1/admin/tsdb/delete_series", post(series).put(series))
         .route("/api/delete_traces", post(traces))
-        .route("/compactor/delete_tenant", post(tenant))
         .route("/compactor/delete_tenant_status", get(tenant_status))
         .route("/api/v1/deletions", get(list(None)))
-        .with_state(Api { node, backend })
+        .with_state(api.clone());
+    (queries.govern(as_queries))
+        .route("/compactor/delete_tenant", post(tenant).with_state(api.clone()))
+        .route_layer(map_response_with_state(api, store_if_checked))
+}
+
+/// Storing takes seconds and no query's resources, so it follows the query and its time-out.
+async fn store_if_checked(State(api): State<Api>, mut response: Response) -> Reply {
+    if let Some(Checked(tenant, deletion)) = response.extensions_mut().remove() {
+        api.store(tenant, deletion).await?;
+    }
+    Ok(response)
 }
 
 async fn lines(
     State(api): State<Api>,
     Extension(query): Extension<Query>,
-    params: Params,
+    params: StrictParams,
 ) -> Reply {
-    let is_dry = check_params(&params, &["query", "start", "end", "max_interval"])?;
-    let text = params.get("query").ok_or_else(|| Error::Invalid("query not set".into()))?;
-    let (subject, time) =
-        (treering_logql::subject(text, query.limits())?, api.time(&params).await?);
-    check_selector(&subject)?;
+    let is_dry = params.check(&["query", "start", "end", "max_interval"])?;
+    let text = params.0.get("query").ok_or_else(|| Error::Invalid("query not set".into()))?;
+    let subject = lines_named(text, query.limits())?;
+    let time = params.time(LOKI_TIME, api.node.latest_time().await?)?;
     if !is_dry {
-        return api.delete(&query, Some(Signal::Logs), text, vec![subject], time).await;
+        return api.delete(query.tenant(), Some(Signal::Logs), text, vec![subject], time);
     }
     let count = format!("sum(count_over_time({text}\n[{}ns]))", time.end.0 - time.start.0.max(0));
     let found =
@@ -76,30 +102,31 @@ async fn lines(
 async fn series(
     State(api): State<Api>,
     Extension(query): Extension<Query>,
-    params: Params,
+    params: StrictParams,
 ) -> Reply {
-    let is_dry = check_params(&params, &["match[]", "start", "end"])?;
-    let (texts, time) = (Vec::from_iter(params.all("match[]")), api.time(&params).await?);
+    let is_dry = params.check(&["match[]", "start", "end"])?;
+    let texts = Vec::from_iter(params.0.all("match[]"));
+    let time = params.time(treering_promql::TIME, api.node.latest_time().await?)?;
     if texts.is_empty() {
         return Err(Error::Invalid("no match[] parameter provided".into()).into());
     }
-    let subject = |text: &&str| {
-        let subject = Subject {
-            matchers: treering_promql::selector(text, query.limits())?,
-            ..Subject::default()
-        };
-        check_selector(&subject).map(|()| subject)
-    };
-    let subjects = texts.iter().map(subject).collect::<Result<_>>()?;
+    let parse = |text: &str| treering_promql::selector(text, query.limits());
+    let selectors = parse_selectors(texts.iter().copied(), parse)?.into_iter();
+    let subjects = selectors.map(|matchers| narrow(Subject { matchers, ..Subject::default() }));
+    let subjects = subjects.collect::<Result<_>>()?;
     if !is_dry {
-        return api
-            .delete(&query, Some(Signal::Metrics), &texts.join(" or "), subjects, time)
-            .await;
+        return api.delete(
+            query.tenant(),
+            Some(Signal::Metrics),
+            &texts.join(" or "),
+            subjects,
+            time,
+        );
     }
-    let [before_ms, last_ms] = [time.start, time.end].map(|own| own.plus_nanos(-1).millis().max(0));
+    let (window, last_ms) = window_of(time);
     let mut counts = Vec::new();
     for text in texts {
-        let count = format!("sum(count_over_time({text}\n[{}ms]))", (last_ms - before_ms).max(1));
+        let count = format!("sum(count_over_time({text}\n{window}))");
         let answer =
             treering_promql::evaluate(&*api.backend, &query, &count, Timing::instant(last_ms))
                 .await?;
@@ -117,17 +144,19 @@ async fn series(
 async fn traces(
     State(api): State<Api>,
     Extension(query): Extension<Query>,
-    params: Params,
+    params: StrictParams,
 ) -> Reply {
-    let is_dry = check_params(
-        &params,
-        if params.get("id").is_some() { &["id"] } else { &["q", "start", "end"] },
-    )?;
-    let named = async |params| {
-        treering_traceql::named_traces(api.backend.clone(), query.clone(), &params, MAX_TRACES + 1)
-            .await
+    let is_dry = params.check(if params.0.get("id").is_some() {
+        &["id"]
+    } else {
+        &["q", "start", "end"]
+    })?;
+    let named = async |params, time| {
+        let (backend, limit) = (api.backend.clone(), MAX_TRACES + 1);
+        treering_traceql::named_traces(backend, query.clone(), &params, time, limit).await
     };
-    let mut ids = named(params.clone()).await?;
+    let time = params.time(TEMPO_TIME, api.node.latest_time().await?)?;
+    let mut ids = named(params.0.clone(), time).await?;
     if ids.len() > MAX_TRACES {
         return Err(Error::Limit(format!(
             "a deletion takes at most {MAX_TRACES} traces: narrow it"
@@ -137,10 +166,10 @@ async fn traces(
     let by_id =
         || Vec::from_iter(ids.iter().map(|id| format!("trace:id = \"{}\"", hex::encode(id))));
     let text =
-        params.get("q").map_or_else(|| format!("{{ {} }}", by_id().join(" || ")), Into::into);
+        params.0.get("q").map_or_else(|| format!("{{ {} }}", by_id().join(" || ")), Into::into);
     if is_dry {
-        if params.get("id").is_some() {
-            ids = named(Params(vec![("q".into(), text)])).await?;
+        if params.0.get("id").is_some() {
+            ids = named(Params(vec![("q".into(), text)]), TimeRange::ALL).await?;
         }
         return Ok(Json(json!({"traces": ids.len()})).into_response());
     } else if ids.is_empty() {
@@ -149,20 +178,28 @@ async fn traces(
     let keys = ids.iter().map(|id| Key::trace(query.tenant().seed(), id));
     let subject =
         Subject { traces: keys.map(|key| KeyRange::new(key, key)).collect(), ..Subject::default() };
-    api.delete(&query, Some(Signal::Traces), &text, vec![subject], TimeRange::ALL).await
+    api.delete(query.tenant(), Some(Signal::Traces), &text, vec![subject], TimeRange::ALL)
 }
 
 async fn tenant(
     State(api): State<Api>,
-    Extension(query): Extension<Query>,
-    params: Params,
+    Extension(tenant): Extension<Tenant>,
+    params: StrictParams,
 ) -> Reply {
-    if check_params(&params, &[])? {
+    if params.check(&[])? {
         return Err(
             Error::Invalid("a whole tenant has no dry run: try each signal's".into()).into()
         );
     }
-    api.delete(&query, None, "", vec![Subject::default()], api.time(&params).await?).await
+    let (query, present) = (api.queries.query(tenant, false), api.node.latest_time().await?);
+    let map = api.node.map();
+    let reach = present.plus_nanos(nanos(map.max_future + HORIZON_STEP)).max(map.horizon);
+    let search =
+        ahead::end_of_records(api.backend.clone(), query.clone(), TimeRange::new(present, reach));
+    // A tenant whose queries fail must still be deleted whole.
+    let end = query.until_deadline(query.run(search)).await.flatten().flatten().unwrap_or(reach);
+    let time = TimeRange::inclusive(Timestamp::MIN, end);
+    api.delete(query.tenant(), None, "", vec![Subject::default()], time)
 }
 
 async fn tenant_status(State(api): State<Api>, Extension(query): Extension<Query>) -> Reply {
@@ -171,40 +208,31 @@ async fn tenant_status(State(api): State<Api>, Extension(query): Extension<Query
     Ok(Json(json!({"tenant_id": query.tenant(), "blocks_deleted": is_done})).into_response())
 }
 
-/// Returns whether it is a dry run. A misspelt parameter must not widen a deletion.
-fn check_params(params: &Params, known: &[&str]) -> Result<bool> {
-    if let Some((name, _)) =
-        params.0.iter().find(|own| own.0 != "dry_run" && !known.contains(&&*own.0))
-    {
-        return Err(Error::Invalid(format!("this deletion has no parameter {name:?}")));
-    }
-    Ok(params.all("dry_run").any(|value| value != "false"))
+/// The PromQL window that has the samples of `time`, and the millisecond at which it ends.
+fn window_of(time: TimeRange) -> (String, i64) {
+    let [before_ms, last_ms] = [time.start, time.end].map(|own| own.plus_nanos(-1).millis().max(0));
+    (format!("[{}ms]", (last_ms - before_ms).max(1)), last_ms)
 }
 
-fn check_selector(subject: &Subject) -> Result<()> {
+/// The lines that a query of a deletion, or of `drop_lines`, takes.
+pub fn lines_named(text: &str, limits: &QueryLimits) -> Result<Subject> {
+    narrow(treering_logql::subject(text, limits)?)
+}
+
+/// Refuses a selector that takes everything, as one does whose variable was not set.
+fn narrow(subject: Subject) -> Result<Subject> {
     if subject.matchers.iter().all(|own| own.matches("")) {
         return Err(Error::Invalid(
-            "a deletion needs a matcher that an empty label does not pass".into(),
+            "a selector that deletes needs a matcher that an empty label does not pass".into(),
         ));
     }
-    Ok(())
+    Ok(subject)
 }
 
 impl Api {
-    /// From `start` to `end`, both included, and up to the present.
-    async fn time(&self, params: &Params) -> Result<TimeRange> {
-        let [start, end] = ["start", "end"].map(|name| params.read(name, "time", parse_time));
-        let end = end?.unwrap_or(Timestamp::MAX).min(self.node.latest_time().await?);
-        let time = TimeRange::inclusive(start?.unwrap_or(Timestamp::MIN), end);
-        if time.is_empty() || end.0 <= 0 {
-            return Err(Error::Invalid("start must be before end, and in the past".into()));
-        }
-        Ok(time)
-    }
-
-    async fn delete(
+    fn delete(
         &self,
-        query: &Query,
+        tenant: &Tenant,
         signal: Option<Signal>,
         text: &str,
         subjects: Vec<Subject>,
@@ -214,16 +242,21 @@ impl Api {
         let subjects = subjects.into_iter().map(Arc::new).collect();
         let deletion =
             Deletion { id, version: 0, requested, signal, query: text.into(), subjects, time };
-        let add = |Draft { policy, erases, reach, .. }: Draft<'_>| {
-            let (version, terms) = (policy.version, policy.terms_mut(query.tenant()));
+        Ok((StatusCode::NO_CONTENT, Extension(Checked(tenant.clone(), deletion))).into_response())
+    }
+
+    async fn store(&self, tenant: Tenant, deletion: Deletion) -> Result<()> {
+        let (owner, id) = (tenant.clone(), deletion.id.clone());
+        let add = move |Draft { policy, erases, reach, .. }: Draft<'_>| {
+            let (version, terms) = (policy.version, policy.terms_mut(&owner));
             if terms.deletions.iter().all(|own| own.id != deletion.id) {
-                *erases = time.intersect(reach);
+                *erases = deletion.time.intersect(reach);
                 terms.deletions.push(Deletion { version, time: *erases, ..deletion.clone() });
                 terms.erased_by = version;
             }
             let is_full = terms.deletions.len() > MAX_STANDING
                 || wire::encode(&terms.deletions).len() > MAX_STANDING_BYTES;
-            if is_full && signal.is_some() {
+            if is_full && deletion.signal.is_some() {
                 return Err(Error::Limit(format!(
                     "a tenant may have {MAX_STANDING} deletions, of {} MiB in all, until their records expire",
                     MAX_STANDING_BYTES >> 20
@@ -233,8 +266,8 @@ impl Api {
         };
         self.node.change_policy(add).await?;
         // Not its query, which may name a secret.
-        tracing::info!(tenant = %query.tenant(), id = deletion.id, "records are deleted");
-        Ok(StatusCode::NO_CONTENT.into_response())
+        tracing::info!(%tenant, id, "records are deleted");
+        Ok(())
     }
 
     async fn list(&self, query: &Query, signal: Option<&str>) -> Result<Vec<Value>> {

@@ -1,0 +1,42 @@
+//! How far ahead of the present a tenant has records, from senders whose clocks are fast.
+//!
+//! A deletion refuses new records of its times. So that of a whole tenant reaches past the present
+//! only as far as it must, and a tenant that begins anew can usually write at once.
+
+use std::sync::Arc;
+
+use treering_core::{Backend, Query, Result, TimeRange, Timestamp};
+use treering_promql::{Data, Timing};
+
+const PRECISION_NANOS: i64 = 1_000_000_000;
+
+/// A time just after the tenant's last record in `ahead`, or its start if there is none.
+pub async fn end_of_records(
+    backend: Arc<dyn Backend>,
+    query: Query,
+    ahead: TimeRange,
+) -> Result<Timestamp> {
+    let TimeRange { mut start, mut end } = ahead;
+    let mut middle = start;
+    while end.0 - start.0 > PRECISION_NANOS {
+        match has_records(&backend, &query, TimeRange::new(middle, end)).await? {
+            true => start = middle,
+            false => end = middle,
+        }
+        middle = Timestamp(start.0.midpoint(end.0));
+    }
+    Ok(end)
+}
+
+async fn has_records(backend: &Arc<dyn Backend>, query: &Query, time: TimeRange) -> Result<bool> {
+    let (query, (window, last_ms)) = (&query.for_task(), super::window_of(time));
+    let series = format!(r#"count(last_over_time({{__name__=~".+"}}{window}))"#);
+    let (series, lines, has_spans) = tokio::try_join!(
+        treering_promql::evaluate(&**backend, query, &series, Timing::instant(last_ms)),
+        treering_logql::lines(&**backend, query, Vec::new(), time, 1),
+        treering_traceql::has_spans(backend.clone(), query.clone(), time),
+    )?;
+    Ok(has_spans
+        || !lines.is_empty()
+        || matches!(&series.data, Data::Vector(all) if !all.is_empty()))
+}
