@@ -13,7 +13,7 @@ use crate::Roster;
 
 /// A database gets a replica while those that answer for it use this share of their cores on average.
 const BUSY: f32 = 0.75;
-/// If the replica would take at least this share of its own cores, and still be less busy than they.
+/// If the replica would take at least this share of its cores or of theirs, and still be less busy than they.
 const WORTHWHILE: f32 = 0.1;
 /// It loses one when the others would have stayed below this share without it, for this long.
 const CALM: f32 = 0.5;
@@ -42,6 +42,7 @@ pub(super) struct Replicas(BTreeMap<DatabaseId, Group>);
 
 /// A node that answers queries, as it will be once the replicas that are loading do.
 struct Querier {
+    /// Those that it has, or those that it gets if its queries queue for them.
     cores: f32,
     busy: f32,
     memory: f32,
@@ -76,8 +77,13 @@ impl Replicas {
             let replicas = self.0.values().filter(|group| group.members.contains(&id)).count();
             // A node whose cores other programs take has a queue, and does not look busy.
             let queued: f32 = last.spilled_cores.iter().map(|own| own.1).sum();
-            let busy = if queued / last.cores >= WORTHWHILE { 1.0 } else { last.busy };
-            (id, Querier { cores: last.cores, busy, memory: last.memory, replicas })
+            let used =
+                last.query_cores.iter().map(|own| own.1).sum::<f32>().max(last.busy * last.cores);
+            let (cores, busy) = match queued > WORTHWHILE * used {
+                true => (used.min(last.cores), 1.0),
+                false => (last.cores, last.busy),
+            };
+            (id, Querier { cores, busy, memory: last.memory, replicas })
         }));
         let mut demands = roster.query_cores();
         self.0.keys().for_each(|&id| _ = demands.entry(id).or_default());
@@ -134,6 +140,10 @@ struct Demand<'a> {
 
 type Queriers = BTreeMap<MemberId, Querier>;
 
+fn most_cores(queriers: &Queriers, among: &[MemberId]) -> f32 {
+    among.iter().map(|id| queriers[id].cores).reduce(f32::max).unwrap_or(f32::INFINITY)
+}
+
 impl Demand<'_> {
     fn holders(&self) -> Vec<MemberId> {
         let leases = self.map.holding(self.id).into_iter().flat_map(Holding::leases);
@@ -144,6 +154,13 @@ impl Demand<'_> {
     fn servers(&self, queriers: &Queriers, replicas: &[MemberId]) -> (Vec<MemberId>, f32) {
         let mut servers = [&self.holders(), replicas].concat();
         servers.retain(|id| queriers.contains_key(id));
+        if !self.holders().iter().any(|id| queriers.contains_key(id)) {
+            let answers = |id: &&MemberId| {
+                !replicas.contains(id)
+                    && self.roster.peers[id].last.query_cores.iter().any(|own| own.0 == self.id)
+            };
+            servers.extend(queriers.keys().filter(answers));
+        }
         let busy = servers.iter().map(|id| queriers[id].busy / servers.len() as f32).sum();
         (servers, busy)
     }
@@ -167,7 +184,8 @@ impl Demand<'_> {
         let readers = BTreeSet::from_iter(same_log.flat_map(|own| map.followers(own.id)));
         let helpful = queriers.iter().filter(|(id, own)| {
             !servers.contains(id)
-                && (WORTHWHILE..busy - own.busy - WORTHWHILE).contains(&(share / own.cores))
+                && share >= WORTHWHILE * own.cores.min(most_cores(queriers, &servers))
+                && share / own.cores < busy - own.busy - WORTHWHILE
                 && own.has_room(memory)
         });
         let ranked = helpful.map(|(&id, own)| {
@@ -195,6 +213,7 @@ impl Demand<'_> {
         let Some((newest, rest)) = replicas.split_last() else { return false };
         let (servers, busy) = self.servers(queriers, rest);
         let cores = queriers.get(newest).map_or(f32::INFINITY, |own| own.cores);
+        let cores = cores.min(most_cores(queriers, &servers));
         let share = self.cores / (servers.len() + 1) as f32 / cores;
         share < WORTHWHILE / 2.0 || busy + share / (servers.len().max(1) as f32) < CALM
     }

@@ -226,6 +226,38 @@ fn a_database_whose_queries_queue_gets_a_replica_though_no_holder_looks_busy() {
 }
 
 #[test]
+fn so_does_one_whose_holders_are_left_only_a_sliver_of_their_cores() {
+    let mut bench = Bench::with_members(3);
+    bench.adjust = Box::new(|_, beat| {
+        if beat.from.0 == 3 {
+            beat.member.roles.writer = false;
+        } else {
+            (beat.query_cores, beat.spilled_cores) = (vec![(HOT, 0.1)], vec![(HOT, 0.1)]);
+        }
+    });
+    bench.join(3..4);
+    for _ in 0..12 {
+        bench.run(seconds(10));
+        assert!(bench.map().replicas[&HOT].iter().map(|member| member.0).eq([3]));
+    }
+}
+
+#[test]
+fn and_one_whose_holders_are_no_queriers() {
+    let mut bench = Bench::with_members(3);
+    bench.adjust = Box::new(|_, beat| {
+        let roles = &mut beat.member.roles;
+        (roles.writer, roles.querier) = (beat.from.0 < 3, beat.from.0 >= 3);
+        if beat.from.0 == 3 {
+            (beat.busy, beat.query_cores) = (1.0, vec![(HOT, 3.9)]);
+        }
+    });
+    bench.join(3..6);
+    bench.run(seconds(10));
+    assert!(bench.map().replicas[&HOT].iter().any(|member| member.0 > 3));
+}
+
+#[test]
 fn owners_trade_databases_until_their_queries_and_writes_are_even() {
     let mut bench = Bench::with_members(4);
     // Dealt in runs, these four have one owner.
