@@ -325,6 +325,7 @@ async fn as_the_process_fills_heavy_queries_are_stopped_first() {
 }
 
 #[tokio::test]
+#[expect(clippy::disallowed_methods, reason = "the shared downloads never end")]
 async fn a_heavy_query_fills_the_link_only_to_its_window_and_a_cheap_one_passes_it() {
     let budget = budget(Config { link_bytes: 4 * MIB, ..Config::default() });
     let started = Arc::new(AtomicUsize::new(0));

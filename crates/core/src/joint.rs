@@ -30,6 +30,7 @@ impl Drop for Leaving<'_> {
 }
 
 impl<T: Clone> Joint<T> {
+    #[expect(clippy::disallowed_methods, reason = "`wait` makes up for the lost wake-up")]
     pub fn new(work: impl Future<Output = T> + Send + 'static) -> Self {
         Self { work: work.boxed().shared(), left: Arc::default() }
     }

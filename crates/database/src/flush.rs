@@ -4,10 +4,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::FutureExt;
+use futures::{FutureExt, future::BoxFuture};
 use tokio::time::sleep;
 use treering_context::Lane;
-use treering_core::{FileMeta, Result, Signal, Table, with_flushed};
+use treering_core::{FileMeta, Joint, Result, Signal, Table, with_flushed};
 
 use super::{
     Database, State, TableState,
@@ -234,14 +234,9 @@ impl Database {
             // A failed attempt's PUT may land later, so the next one takes new names.
             let (stem, table) = (self.take_stem(), table.clone());
             let out = self.cx.files(self.target.database).writer(stem.clone());
-            let flush = async move { table.flush(sequence, &out).await }.boxed().shared();
-            let flushed = tokio::select! {
-                biased;
-                flushed = self.cx.run(Lane::Flush, flush.clone()) => flushed,
-                () = self.state.until(|state| self.is_flush_late(state)) => {
-                    self.cx.run(Lane::Takeover, flush).await
-                }
-            };
+            let flush = async move { table.flush(sequence, &out).await };
+            let is_late = self.state.until(|state| self.is_flush_late(state));
+            let flushed = escalating(flush, is_late, |lane, own| self.cx.run(lane, own)).await;
             match flushed {
                 Ok(files) => return Ok((stem, files)),
                 Err(error) if error.is_transient() => {
@@ -257,5 +252,51 @@ impl Database {
             sleep(retry_after).await;
             retry_after = (retry_after * 2).min(LAST_RETRY);
         }
+    }
+}
+
+/// Runs a flush in the lane of flushes until it is late, and then goes on in that of takeovers.
+async fn escalating<T: Clone + Send + Sync + 'static, F: Future<Output = T>>(
+    flush: impl Future<Output = T> + Send + 'static,
+    is_late: impl Future<Output = ()>,
+    run: impl Fn(Lane, BoxFuture<'static, T>) -> F,
+) -> T {
+    let flush = Joint::new(flush);
+    tokio::select! {
+        biased;
+        flushed = run(Lane::Flush, flush.clone().wait().boxed()) => flushed,
+        () = is_late => run(Lane::Takeover, flush.wait().boxed()).await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{future::poll_fn, sync::mpsc, task::Poll};
+
+    use tokio::{sync::oneshot, time::timeout};
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn a_flush_that_turns_late_in_the_middle_of_a_poll_ends() {
+        let ((turn_late, is_late), (polled, has_polled)) = (oneshot::channel(), mpsc::channel());
+        let mut turn_late = Some(turn_late);
+        let flush = poll_fn(move |context| {
+            let Some(turn_late) = turn_late.take() else { return Poll::Ready(()) };
+            // It yields, and the other lane finds it busy before this poll has returned.
+            context.waker().wake_by_ref();
+            turn_late.send(()).unwrap();
+            has_polled.recv().unwrap();
+            Poll::Pending
+        });
+        let run = |_, mut own: BoxFuture<'static, ()>| {
+            let polled = polled.clone();
+            let own = poll_fn(move |context| (own.poll_unpin(context), polled.send(())).0);
+            let (task, result) = own.remote_handle();
+            tokio::spawn(task);
+            result
+        };
+        let flushed = escalating(flush, is_late.map(drop), run);
+        timeout(Duration::from_secs(20), flushed).await.expect("the flush hangs");
     }
 }

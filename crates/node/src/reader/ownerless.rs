@@ -5,14 +5,11 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use futures::{
-    FutureExt,
-    future::{BoxFuture, Shared, join_all, try_join_all},
-};
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use treering_context::{Context, Lane};
-use treering_core::{DatabaseId, Error, Result, Signal, TimeRange, nanos};
+use treering_core::{DatabaseId, Error, Joint, Result, Signal, TimeRange, nanos};
 use treering_database::{
     lacks_a_claim,
     manifest::{LogEntry, Manifest, Stored},
@@ -41,7 +38,7 @@ type Look = Result<(Arc<Manifest>, Unflushed)>;
 #[derive(Default)]
 struct Looking {
     /// It has yet to begin, and so will see all that has been acknowledged by now.
-    next: Option<Shared<BoxFuture<'static, Look>>>,
+    next: Option<Joint<Look>>,
     began_at: Option<Duration>,
     last_found: Option<(Duration, Unflushed)>,
 }
@@ -81,9 +78,9 @@ impl Looks {
             }
             let due_at = looking.began_at.map_or(now, |at| at + LOOK_GAP);
             let start = || cx.run(Lane::Takeover, self.clone().look_at(cx.clone(), id, due_at));
-            looking.next.get_or_insert_with(|| start().boxed().shared()).clone()
+            looking.next.get_or_insert_with(|| Joint::new(start())).clone()
         };
-        let (manifest, unflushed) = look.await.ok()?;
+        let (manifest, unflushed) = look.wait().await.ok()?;
         (!is_needed(&unflushed)).then_some(manifest)
     }
 

@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{FutureExt, channel::oneshot, future::Shared};
+use futures::{FutureExt, channel::oneshot};
 use parking_lot::Mutex;
 use treering_core::{Joint, Result, Shard, Stats, TimeRange, WeakJoint, wire};
 use xxhash_rust::xxh3::xxh3_128;
@@ -38,8 +38,8 @@ struct Pass {
     run: WeakJoint<Run>,
     /// Taken as it begins.
     tasks: Arc<Mutex<Vec<(Scan, Reduce)>>>,
-    /// Is cancelled when it has ended, in whichever way.
-    ended: Shared<oneshot::Receiver<()>>,
+    /// Finishes when it has ended, in whichever way.
+    ended: Joint<()>,
 }
 
 fn is_short(time: TimeRange) -> bool {
@@ -93,7 +93,7 @@ fn join(key: u128, shard: &Shard, scan: &Scan, reduce: &Reduce) -> Option<(Joint
     let run = async move {
         let _end = end;
         if let Some(before) = before {
-            _ = tokio::time::timeout(MAX_WAIT, before).await;
+            _ = tokio::time::timeout(MAX_WAIT, before.wait()).await;
         }
         let tasks = std::mem::take(&mut *own_tasks.lock());
         let is_alone = tasks.len() == 1;
@@ -105,8 +105,8 @@ fn join(key: u128, shard: &Shard, scan: &Scan, reduce: &Reduce) -> Option<(Joint
     };
     let run = Joint::new(run);
     if newest.len() == newest.capacity() {
-        newest.retain(|_, pass| pass.ended.clone().now_or_never().is_none());
+        newest.retain(|_, pass| pass.ended.clone().wait().now_or_never().is_none());
     }
-    newest.insert(key, Pass { run: run.downgrade(), tasks, ended: ended.shared() });
+    newest.insert(key, Pass { run: run.downgrade(), tasks, ended: Joint::new(ended.map(drop)) });
     Some((run, 0))
 }
