@@ -213,6 +213,38 @@ async fn long_traces_are_ruled_out_without_reading_a_segment() {
 }
 
 #[tokio::test]
+async fn a_sum_by_the_hour_is_not_used_for_a_range_that_ends_or_begins_between_its_segments() {
+    let engine = SpanEngine { settled_bytes: 1, ..SpanEngine::default() };
+    let local = Local::new(Arc::new(engine)).await.unwrap().with_worker(treering_traceql::work);
+    let (plain, stored) = (Server::new().await, Server { local, ..Server::new().await });
+    let start = T0.next_multiple_of(6 * 3600);
+    for second in [600, 3610, 5000, 7180, 15_000] {
+        let start_nanos = (start + second) * SECOND;
+        let one = |id: u64| Span {
+            start_nanos,
+            status: 2,
+            ..span(u128::from(id + second * 1000), id, 0, "cart", "call")
+        };
+        let spans = Vec::from_iter((1..200).map(one));
+        plain.write(&spans).await;
+        stored.write(&spans).await;
+        stored.local.flush().await.unwrap();
+        stored.local.compact(Phase::Closed).await.unwrap();
+    }
+    for (from, to) in [(3630, 10_800), (3900, 10_800), (0, 6900), (0, 7170)] {
+        for q in ["{} | count_over_time()", "{} | count_over_time() by (name)"] {
+            let [from, to] = [from, to].map(|own| (start + own).to_string());
+            let (path, params) = ("/api/metrics/query", [("q", q), ("start", &from), ("end", &to)]);
+            assert_eq!(
+                stored.json(path, &params).await,
+                plain.json(path, &params).await,
+                "{params:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
 async fn sums_by_the_hour_spare_requests_and_may_be_lost_and_leave_with_their_spans() {
     use futures::TryStreamExt;
     use object_store::ObjectStoreExt;

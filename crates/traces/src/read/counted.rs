@@ -122,11 +122,12 @@ pub(super) fn split(
             let hours =
                 all.hull().step_by(60).filter(|&first| steps.last_minute(first) >= first + 59);
             let hours = hours.map(|first| Minutes::from_to(first, first + 59));
-            let mut sum = part(
-                position,
-                extents,
-                hours.filter(|own| own.without(&left).is_empty()).collect(),
-            );
+            // An hour also sums the segments beyond the search's time, which opened no minute.
+            let is_whole = |hour: &Minutes| {
+                hour.without(&left).is_empty()
+                    && hour.times().all(|own| time.covers(own.intersect(file.time)))
+            };
+            let mut sum = part(position, extents, hours.filter(is_whole).collect());
             for own in &mut counted {
                 let minutes = own.minutes.intersect(&sum.minutes);
                 if !minutes.is_empty() {
