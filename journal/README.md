@@ -95,7 +95,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [hourly-summaries](hourly-summaries.md): Blocks are summarised by the hour, for long graphs.
 - [promql-parser](promql-parser.md): PromQL has a parser of our own.
 - [promql-evaluation](promql-evaluation.md): PromQL is evaluated a column at a time, beside the data.
-- [ha-pairs](ha-pairs.md): Replicas were merged sample by sample. **Replaced by [ha-by-window](ha-by-window.md).**
+- [ha-pairs](ha-pairs.md): Replicas were merged sample by sample. **Replaced by [ha-by-window](ha-by-window.md) and [ha-order](ha-order.md).**
 - [ha-by-window](ha-by-window.md): Each window reads one replica, and fills its holes only if it must.
 
 ## OTLP

@@ -47,7 +47,9 @@ pub struct Needs {
     /// The labels to give each series. Series stay apart that differ only in others.
     pub labels: Option<Vec<String>>,
     pub windows: Option<Windows>,
-    /// How far past the end it looks to choose between replicas. Other series may reach as far.
+    /// How far before the start it looks to choose between replicas. Other series may reach as far.
+    pub history_ms: i64,
+    /// And how far past the end.
     pub lookahead_ms: i64,
 }
 
@@ -181,8 +183,8 @@ impl Slice {
                 try_join_all(opens.collect::<Vec<_>>()),
                 Joined::find(plan, &self.prefixes, &places, self.pass.clone()),
             )?;
-            if joined.has_pairs && plan.needs.lookahead_ms > 0 {
-                self.plan = plan.with_lookahead().await?;
+            if joined.has_pairs && plan.needs.history_ms + plan.needs.lookahead_ms > 0 {
+                self.plan = plan.with_margins().await?;
                 continue;
             } else if !joined.recorders.is_empty() && !plan.has_revisions {
                 self.plan = plan.with_revisions().await?;

@@ -62,6 +62,7 @@ pub struct Plan {
     pub sources: Vec<Source>,
     pub needs: Needs,
     pub merges_replicas: bool,
+    pub shows_replica_list: bool,
     /// Whether series are shown as they are stored, with every replica and revision.
     pub is_raw: bool,
     /// The time that was asked for. The sources may cover more.
@@ -72,7 +73,7 @@ pub struct Plan {
     margin_ms: i64,
     shard: Shard,
     matchers: Vec<Matcher>,
-    with_lookahead: OnceCell<Arc<Self>>,
+    with_margins: OnceCell<Arc<Self>>,
     with_revisions: OnceCell<Arc<Self>>,
 }
 
@@ -142,6 +143,7 @@ impl Plan {
         Ok(Self {
             sources,
             merges_replicas: !ReplicaLabels::default().are_named_in(&matchers),
+            shows_replica_list: matchers.iter().any(|own| own.name() == REPLICA_LIST_LABEL),
             is_raw: Recorder::is_named_in(&matchers),
             matchers,
             query: shard.query.clone(),
@@ -150,25 +152,27 @@ impl Plan {
             margin_ms: 0,
             needs,
             shard,
-            with_lookahead: OnceCell::new(),
+            with_margins: OnceCell::new(),
             with_revisions: OnceCell::new(),
         })
     }
 
-    /// The same plan, for a time that takes in [`Needs::lookahead_ms`].
-    pub async fn with_lookahead(&self) -> Result<Arc<Self>> {
-        let ahead_ms = self.needs.lookahead_ms;
+    /// The same plan, for a time that takes in [`Needs::history_ms`] and [`Needs::lookahead_ms`].
+    pub async fn with_margins(&self) -> Result<Arc<Self>> {
+        let Needs { history_ms, lookahead_ms: ahead_ms, .. } = self.needs;
         let widen = async || {
             let windows = self.needs.windows.map(|own| Windows {
                 first_end_ms: own.first_end_ms + ahead_ms,
-                width_ms: own.width_ms + ahead_ms,
+                width_ms: history_ms + own.width_ms + ahead_ms,
                 ..own.in_full()
             });
-            let time = Millis { last: self.shown.last + ahead_ms, ..self.shown }.range();
-            let needs = Needs { windows, lookahead_ms: 0, ..self.needs.clone() };
-            self.widened(time, needs, ahead_ms).await.map(Arc::new)
+            let time =
+                Millis { first: self.shown.first - history_ms, last: self.shown.last + ahead_ms }
+                    .range();
+            let needs = Needs { windows, history_ms: 0, lookahead_ms: 0, ..self.needs.clone() };
+            self.widened(time, needs, history_ms.max(ahead_ms)).await.map(Arc::new)
         };
-        self.with_lookahead.get_or_try_init(widen).await.cloned()
+        self.with_margins.get_or_try_init(widen).await.cloned()
     }
 
     /// The same plan, with sources that have every revision of the samples that rules have recorded.
@@ -349,8 +353,9 @@ impl Plan {
         (Some(recorder), buffer)
     }
 
-    /// If a series is to be merged with its replicas, writes the labels that are shown of it, and
-    /// the values of the others, which name the replica.
+    /// If some of a series' replica labels are hidden, writes the labels that are shown of it, and
+    /// the values of the others, which name the replica. A selector that sees the replicas apart hides
+    /// only the list, which no sender wrote.
     pub fn split_replica(&self, packed: &str, shown: &mut String, replica: &mut String) -> bool {
         let mut hidden = None;
         for (name, value) in LabelsRef::from_packed(packed) {
@@ -361,14 +366,14 @@ impl Plan {
                 _ => {}
             }
         }
-        let Some(hidden) = hidden.filter(|own| !self.is_raw && !own.are_named_in(&self.matchers))
-        else {
+        let Some(hidden) = hidden.filter(|_| !self.is_raw && !self.shows_replica_list) else {
             return false;
         };
+        let are_apart = hidden.are_named_in(&self.matchers);
         shown.clear();
         replica.clear();
         for (name, value) in LabelsRef::from_packed(packed) {
-            if hidden.contains(name) {
+            if name == REPLICA_LIST_LABEL || !are_apart && hidden.contains(name) {
                 replica.extend([value, "\0"]);
             } else {
                 Labels::pack(shown, name, value);

@@ -133,6 +133,7 @@ impl Engine<'_> {
             extent,
             steps,
             position,
+            is_counter: frame.is_counter && !function.looks_for_resets(),
         };
         match &input.kind {
             Kind::Selector(selector) => {
@@ -141,9 +142,7 @@ impl Engine<'_> {
             }
             Kind::Subquery(subquery) => {
                 let grid = self.subquery_grid(subquery, steps)?;
-                // Over a plain selector, the function is told of the switches between replicas.
-                let is_counter =
-                    function.looks_for_resets() && subquery.inner.bare().selector().is_none();
+                let is_counter = frame.is_counter || function.looks_for_resets();
                 let frame = Frame { grid, is_counter, ..frame.with_buckets() };
                 let inner = match grid.len {
                     0 => Flow::Vector(Vec::new()),

@@ -238,6 +238,7 @@ impl Engine<'_> {
                             extent,
                             steps,
                             position,
+                            is_counter: frame.is_counter,
                         })
                     }
                     _ if frame.is_counter => {

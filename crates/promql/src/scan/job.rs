@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use treering_core::{METRIC_NAME, Query, Result, Shard, TimeRange, budget, wire};
 use treering_metrics::{self as metrics, Needs, Part, Series};
 
-use super::{Context, Read, Reduce, Scan, replicas};
+use super::{Context, Reduce, Scan, replicas};
 use crate::{notes::Notes, values::Values};
 
 /// Enough parts to keep the cores busy.
@@ -56,9 +56,10 @@ pub async fn run(shard: &Shard, tasks: Vec<(Scan, Reduce)>) -> Result<Vec<Bytes>
         labels.map(|all| all.concat().into_iter().chain([METRIC_NAME.into()]).unique().collect());
     let windows = tasks.iter().exactly_one().ok().map(|(scan, _)| scan.source.windows());
     let time = tasks.iter().map(|(scan, _)| scan.source.time()).reduce(TimeRange::hull);
-    let is_instant = |(scan, _): &(Scan, _)| !matches!(scan.source.read, Read::Windows(_));
-    let lookahead_ms = if tasks.iter().any(is_instant) { replicas::MAX_HOLE_MS } else { 0 };
-    let (matchers, needs) = (&tasks[0].0.source.matchers, Needs { labels, windows, lookahead_ms });
+    let margins = tasks.iter().map(|(scan, _)| replicas::margins_ms(&scan.source.read));
+    let (history_ms, lookahead_ms) = margins.fold((0, 0), |a, b| (a.0.max(b.0), a.1.max(b.1)));
+    let needs = Needs { labels, windows, history_ms, lookahead_ms };
+    let matchers = &tasks[0].0.source.matchers;
     let parts = metrics::select(shard, matchers, time.unwrap_or(TimeRange::EMPTY), needs).await?;
 
     let member =
@@ -100,14 +101,13 @@ impl Job {
                 let group = seat.known_group(&series);
                 seat.context.has_checked_labels = seat.is_alone && group.is_some();
                 let Seat { member: Member { scan, .. }, values, context, .. } = seat;
-                let mut stages = &scan.stages[..];
                 if !series.others.is_empty() {
-                    stages = Box::pin(replicas::read(scan, &series, values, context)).await?;
+                    Box::pin(replicas::read(&scan.source, &series, values, context)).await?;
                 } else if !(series.never_falls && scan.source.read_rising(&series, values, context))
                 {
                     scan.source.read(&series, values, context).await?;
                 }
-                for stage in stages {
+                for stage in &scan.stages {
                     stage.apply(&series.labels, values, context).await?;
                 }
                 match group {

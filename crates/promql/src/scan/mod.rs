@@ -60,6 +60,10 @@ pub struct Scan {
 }
 
 impl Scan {
+    fn has_counter_windows(&self) -> bool {
+        matches!(&self.source.read, Read::Windows(windows) if windows.is_counter)
+    }
+
     /// The length of its longest column.
     fn most_steps(&self) -> usize {
         let subqueries = self.stages.iter().map(|stage| match &stage.1 {
@@ -95,6 +99,21 @@ pub struct Lookup {
 }
 
 impl Task {
+    /// Whether its windows are a counter's follows as one more byte, which a node of 0.5.0 ignores.
+    fn encode(&self) -> Bytes {
+        wire::encode(&(self, matches!(self, Self::Columns(scan, _) if scan.has_counter_windows())))
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        let (mut task, rest) = wire::take(bytes)?;
+        if let Self::Columns(scan, _) = &mut task
+            && let Read::Windows(windows) = &mut scan.source.read
+        {
+            windows.is_counter = rest.first() == Some(&1);
+        }
+        Ok(task)
+    }
+
     /// Runs the task on every shard that it concerns. Each reply is charged as `weigh` finds it.
     pub async fn scatter<T: DeserializeOwned>(
         &self,
@@ -114,7 +133,7 @@ impl Task {
             }
         };
         let scope = Scope { signal: Signal::Metrics, keys, time };
-        let replies = backend.scatter(query, scope, wire::encode(self)).await?;
+        let replies = backend.scatter(query, scope, self.encode()).await?;
         query.charge(replies.iter().map(Bytes::len).sum())?;
         let decode = |reply: Bytes| {
             // It decodes to at least its own size, and then is freed.
@@ -130,7 +149,7 @@ impl Task {
 
 /// A task's selectors, and the windows in which it reads samples, if it reads any.
 pub fn asked_by(task: &[u8]) -> Result<(Vec<Vec<Matcher>>, Option<metrics::Windows>)> {
-    Ok(match wire::decode(task)? {
+    Ok(match Task::decode(task)? {
         Task::Columns(scan, _) => (vec![scan.source.matchers.clone()], Some(scan.source.windows())),
         Task::Samples(matchers, extent) | Task::Raw(matchers, extent) => {
             (vec![matchers], Some(extent.stored(None)))
@@ -142,7 +161,7 @@ pub fn asked_by(task: &[u8]) -> Result<(Vec<Vec<Matcher>>, Option<metrics::Windo
 fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
     let reply = async move {
         let shard = &shard;
-        Ok(match wire::decode(&task)? {
+        Ok(match Task::decode(&task)? {
             Task::Columns(scan, reduce) => columns(shard, *scan, *reduce).await?,
             Task::Samples(matchers, extent) => {
                 wire::encode(&samples(shard, &matchers, extent).await?)

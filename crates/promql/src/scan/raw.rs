@@ -3,7 +3,7 @@
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use treering_core::{Labels, Matcher, Result, Shard};
-use treering_metrics::{self as metrics, Histogram, Needs};
+use treering_metrics::{self as metrics, Histogram, STALE_NAN};
 
 use super::{Extent, replicas};
 use crate::{Value, values::label_bytes};
@@ -30,9 +30,10 @@ impl RawSeries {
     }
 }
 
-/// An HA pair gives what a query for the same window would.
+/// An HA pair gives one series, of which a single Prometheus would make the pair's answers.
 pub async fn read(shard: &Shard, matchers: &[Matcher], extent: Extent) -> Result<Vec<RawSeries>> {
-    let mut parts = metrics::select(shard, matchers, extent.time(), Needs::default()).await?;
+    let mut parts =
+        metrics::select(shard, matchers, extent.time(), replicas::needs_to_merge()).await?;
     let (millis, mut all) = (extent.ends.start - extent.width + 1..=extent.ends.start, Vec::new());
     while let Some(part) = parts.try_next().await? {
         let mut reader = part.read();
@@ -45,10 +46,11 @@ pub async fn read(shard: &Shard, matchers: &[Matcher], extent: Extent) -> Result
                     series.histogram_times.iter().copied().zip(series.histograms.iter().cloned());
                 histograms.extend(own.filter(|own| millis.contains(&own.0)));
             } else {
-                for (time, value) in replicas::points(&series, &extent)? {
+                for (time, value) in replicas::merged(&series, &extent)? {
                     match value {
-                        Value::Float(own) => floats.push((time, own)),
-                        Value::Histogram(own) => histograms.push((time, own.to_stored())),
+                        None => floats.push((time, STALE_NAN)),
+                        Some(Value::Float(own)) => floats.push((time, own)),
+                        Some(Value::Histogram(own)) => histograms.push((time, own.to_stored())),
                     }
                 }
             }

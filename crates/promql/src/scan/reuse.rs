@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 use treering_core::{
     Result, Shard, Signal, TimeRange,
     results::{Piece, Stepped, Whole},
@@ -18,7 +18,7 @@ use crate::{notes::Notes, syntax::Position};
 /// The [`treering_core::Worker`] for metrics.
 pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
     let reply = async move {
-        let time = match wire::decode(&task)? {
+        let time = match Task::decode(&task)? {
             Task::Columns(scan, reduce) => {
                 let mut columns = Columns { scan: *scan, reduce: *reduce };
                 if columns.steps_are_alike() {
@@ -57,10 +57,17 @@ impl Scan {
     }
 }
 
-#[derive(Clone, Serialize)]
+#[derive(Clone)]
 struct Columns {
     scan: Scan,
     reduce: Reduce,
+}
+
+/// This names its cached results.
+impl Serialize for Columns {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (&self.scan, &self.reduce, self.scan.has_counter_windows()).serialize(serializer)
+    }
 }
 
 impl Columns {
@@ -157,7 +164,7 @@ impl Stepped for Columns {
     }
 
     fn encoded(self) -> Option<Bytes> {
-        Some(wire::encode(&Task::Columns(Box::new(self.scan), Box::new(self.reduce))))
+        Some(Task::Columns(Box::new(self.scan), Box::new(self.reduce)).encode())
     }
 
     fn splice(&self, pieces: &[Piece]) -> Result<Option<Bytes>> {

@@ -41,7 +41,9 @@ impl Source {
             Read::Latest(extent) | Read::LatestTime(extent) | Read::InfoTime(extent) => {
                 extent.time()
             }
-            Read::Counter(extent) => replicas::with_history(extent).time(),
+            Read::Counter(extent) | Read::Windows(Windows { extent, is_counter: true, .. }) => {
+                replicas::with_history(extent).time()
+            }
             Read::Windows(windows) => windows.extent.time(),
         }
     }
@@ -53,7 +55,9 @@ impl Source {
                 // Every summary keeps the last sample before an edge.
                 extent.stored(Some(Fidelity::Presence))
             }
-            Read::Counter(extent) => replicas::with_history(extent).stored(None),
+            Read::Counter(extent) | Read::Windows(Windows { extent, is_counter: true, .. }) => {
+                replicas::with_history(extent).stored(None)
+            }
             Read::Windows(windows) => {
                 windows.extent.stored(windows.function.and_then(|function| function.fidelity()))
             }

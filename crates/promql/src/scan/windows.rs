@@ -22,6 +22,10 @@ const WINDOW_POINTS: usize = 4;
 const MAX_UNPACED_STEPS: usize = 64;
 const COUNTER_SUFFIXES: [&str; 4] = ["_total", "_sum", "_count", "_bucket"];
 
+pub fn is_named_like_a_counter(metric: &str) -> bool {
+    COUNTER_SUFFIXES.iter().any(|suffix| metric.ends_with(suffix))
+}
+
 /// Each step's window.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Extent {
@@ -83,6 +87,10 @@ pub struct Windows {
     /// The steps' own times.
     pub steps: Grid,
     pub position: Position,
+    /// The function of a subquery around it takes a fall in its values for a reset. It is sent
+    /// after the rest of its task: see [`super::Task::encode`].
+    #[serde(skip)]
+    pub is_counter: bool,
 }
 
 impl Windows {
@@ -126,8 +134,7 @@ impl Windows {
         let evaluation = self.function.as_ref().map(|function| &function.evaluation);
         if let Some(Evaluation::Rate(Change::Rate | Change::Increase)) = evaluation
             && let metric = metric_name(labels)
-            && !(metric.is_empty()
-                || COUNTER_SUFFIXES.iter().any(|suffix| metric.ends_with(suffix)))
+            && !(metric.is_empty() || is_named_like_a_counter(metric))
             && !out.floats.iter().all(|&value| is_absent(value))
         {
             notes.at(self.position).add(Note::MaybeNotCounter(metric));

@@ -1,7 +1,7 @@
 //! Chooses the replicas to read, by the times of their samples alone.
 //!
-//! A choice rests only on the samples in one window, and for an instant selector on those of the
-//! minute after it. So it is the same in every query that has that window.
+//! A choice rests only on the samples in one window, and for an instant selector on those soon
+//! after it. So it is the same in every query that has that window.
 
 use std::{borrow::Cow, cmp::Reverse, ops::Range};
 
@@ -11,6 +11,8 @@ use treering_metrics::{Series, is_stale};
 
 /// The longest that one replica is waited for while another has samples.
 pub const MAX_HOLE_MS: i64 = 60_000;
+/// How far ahead a replica's next scrape is looked for. A slower one has left PromQL's lookback by then.
+pub const LOOKAHEAD_MS: i64 = 300_000;
 /// A replica's interval in a window is the median of this many of its steps.
 const STEPS_MEASURED: usize = 9;
 
@@ -33,6 +35,9 @@ struct Timeline<'a> {
     /// The values after which it may have missed a scrape, so that no window need look at every step.
     pauses: Vec<usize>,
 }
+
+/// A replica, and the time of one of its samples.
+pub type Pick = (usize, i64);
 
 /// Some consecutive samples of one replica.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -95,12 +100,14 @@ impl<'a> Timeline<'a> {
         &self,
         [before, after]: [Option<i64>; 2],
         (start, end): (i64, i64),
-        interval_ms: i64,
+        (interval_ms, is_counter): (i64, bool),
     ) -> impl Iterator<Item = (i64, i64)> {
         let (from, to) = (before.unwrap_or(start), after.unwrap_or(end));
         let longest_ms = with_jitter(interval_ms);
         let (hole_ms, near_ms) = (longest_ms.max(MAX_HOLE_MS), (longest_ms - interval_ms) / 2);
-        let is_hole = to - from > hole_ms || before.or(after).is_none();
+        let cuts_rate =
+            is_counter && before.and(after).is_none() && !is_reached(to - from, interval_ms);
+        let is_hole = to - from > hole_ms || before.or(after).is_none() || cuts_rate;
         // A sample that is this near to one that is read is the same scrape again.
         let (first, last) = (before.map(|own| own + near_ms), after.map(|own| own - near_ms - 1));
         let within = between(&self.values, first.unwrap_or(start), last.unwrap_or(end));
@@ -155,8 +162,9 @@ impl<'a> Timelines<'a> {
     /// The samples that a range selector reads after `start`, up to and including `end`.
     ///
     /// They are those of the first replica that missed no scrape. If each missed one, they are those
-    /// of the fullest, with its holes of over a minute filled from the others.
-    pub fn window(&self, start: i64, end: i64, out: &mut Vec<Run>) {
+    /// of the fullest, with its holes of over a minute filled from the others. A counter's shorter
+    /// holes are filled at the edges, where they would lower its rate.
+    pub fn window(&self, (start, end): (i64, i64), is_counter: bool, out: &mut Vec<Run>) {
         out.clear();
         let present = self.all.iter().map(|own| between(&own.values, start, end)).enumerate();
         let mut present = Vec::from_iter(present.filter(|(_, within)| !within.is_empty()));
@@ -179,7 +187,11 @@ impl<'a> Timelines<'a> {
             for at in 0..=known {
                 let before = at.checked_sub(1).map(|at| out[at].last_ms);
                 let after = out[..known].get(at).map(|run| run.first_ms);
-                let runs = self.all[replica].fill([before, after], (start, end), interval_ms);
+                let runs = self.all[replica].fill(
+                    [before, after],
+                    (start, end),
+                    (interval_ms, is_counter),
+                );
                 out.extend(runs.map(|(first_ms, last_ms)| Run { replica, first_ms, last_ms }));
             }
             out.sort_by_key(|run| run.first_ms);
@@ -197,7 +209,7 @@ impl<'a> Timelines<'a> {
     /// It is the first replica's latest, unless that has ended or is overdue and the next has a newer
     /// one. A stale marker ends the series for all, unless a replica is seen to carry on after it. So a
     /// series is never shown beside its successor merely because one replica has yet to see the change.
-    pub fn instant(&self, start: i64, end: i64) -> Option<(usize, i64)> {
+    pub fn instant(&self, start: i64, end: i64) -> Option<Pick> {
         let ending = |own: &Timeline<'_>| {
             let marker_ms = around(&own.markers, start, end).0?;
             (around(&own.values, start, end).0 < Some(marker_ms)).then_some(marker_ms)
@@ -205,11 +217,21 @@ impl<'a> Timelines<'a> {
         let carries_on = |own: &Timeline<'_>, ended_ms: i64| {
             let (latest_ms, next_ms) = around(&own.values, start, end);
             // Endings within a minute of each other are one ending, seen by two clocks.
-            let (own_end_ms, soon_ms) = (around(&own.markers, end, end).1, end + MAX_HOLE_MS);
-            let comes = |next| next <= soon_ms && own_end_ms.is_none_or(|own| next < own);
+            let own_end_ms = around(&own.markers, end, end).1;
+            let is_next_scrape = |latest: i64, next: i64| {
+                next <= end + LOOKAHEAD_MS
+                    && (self.interval_ms(start, end + LOOKAHEAD_MS))
+                        .is_some_and(|interval_ms| next - latest <= with_jitter(interval_ms))
+            };
+            let comes = |latest, next| {
+                own_end_ms.is_none_or(|own| next < own)
+                    && (next <= end + MAX_HOLE_MS || is_next_scrape(latest, next))
+            };
             ending(own).is_none()
                 && own_end_ms.is_none_or(|own| own > ended_ms + MAX_HOLE_MS)
-                && latest_ms.is_some_and(|own| own >= ended_ms || next_ms.is_some_and(comes))
+                && latest_ms.is_some_and(|own| {
+                    own >= ended_ms || next_ms.is_some_and(|next| comes(own, next))
+                })
         };
         if let Some(ended_ms) = self.all.iter().filter_map(ending).max()
             && !self.all.iter().any(|own| carries_on(own, ended_ms))
@@ -224,11 +246,97 @@ impl<'a> Timelines<'a> {
         })
     }
 
+    /// The shortest of the replicas' intervals after `start`, up to and including `end`.
+    fn interval_ms(&self, start: i64, end: i64) -> Option<i64> {
+        self.all.iter().filter_map(|own| own.interval_ms(&between(&own.values, start, end))).min()
+    }
+
+    /// The last sample of each other replica that [`Self::instant`] chose within `reach_ms` before
+    /// `chosen`. It looks only at samples after `start`.
+    pub fn shown_before(
+        &self,
+        chosen: Pick,
+        reach_ms: i64,
+        (start, lookback_ms): (i64, i64),
+    ) -> Vec<Pick> {
+        let since_ms = start.max(chosen.1 - reach_ms);
+        // A replica later in the order is left only as it ends, or as an earlier one begins or resumes.
+        let returns = self.all.iter().flat_map(|own| {
+            let within = between(&own.values, since_ms, chosen.1);
+            let runs = own.runs(within.start.saturating_sub(1)..within.end, 0).map(|run| run.0);
+            let slow = if self.shortest_ms > MAX_HOLE_MS { &own.values[within] } else { &[] };
+            runs.chain(slow.iter().copied())
+                .map(|time| time - 1)
+                .filter(move |&time| time >= since_ms)
+        });
+        let returns = returns.chain(self.markers(since_ms, chosen.1).map(|time| time - 1));
+        let picks =
+            returns.filter_map(|at| Some((self.instant(start.max(at - lookback_ms), at)?.0, at)));
+        let shown = picks.chain([chosen]).flat_map(|(last, at)| {
+            let others = (0..=last).filter(|&replica| replica != chosen.0);
+            others
+                .filter_map(move |own| Some((own, around(&self.all[own].values, since_ms, at).0?)))
+        });
+        let mut shown = Vec::from_iter(shown);
+        shown.sort_unstable_by_key(|&pick| Reverse(pick));
+        shown.dedup_by_key(|pick| pick.0);
+        shown
+    }
+
+    /// The samples after `start`, up to and including `end`, that stand for a scrape which no
+    /// replica before theirs has. One that lies in a hole comes with the sample that ends it.
+    ///
+    /// Scrapes that are too slow to measure within [`LOOKAHEAD_MS`] are measured within `reach_ms`.
+    pub fn fillers(
+        &self,
+        start: i64,
+        end: i64,
+        reach_ms: i64,
+    ) -> impl Iterator<Item = (Pick, Option<Pick>)> {
+        let all = self.all.iter().enumerate().flat_map(move |(replica, own)| {
+            own.values[between(&own.values, start, end)].iter().map(move |&time| (replica, time))
+        });
+        all.filter_map(move |own @ (replica, time)| {
+            if replica == 0 {
+                return Some((own, None));
+            }
+            let quick_ms = self.interval_ms(time - LOOKAHEAD_MS, time + LOOKAHEAD_MS);
+            let reach_ms = quick_ms.map_or(reach_ms, |_| LOOKAHEAD_MS);
+            let (from, to) = (time - reach_ms, time + reach_ms);
+            let interval_ms = quick_ms.or_else(|| self.interval_ms(from, to)).unwrap_or(reach_ms);
+            let near = self.all[..replica].iter().map(|own| around(&own.values, from, time));
+            let before = near.clone().filter_map(|own| own.0).max();
+            let after = near.enumerate().filter_map(|(replica, own)| Some((replica, own.1?)));
+            let after = after.filter(|own| own.1 <= to).min_by_key(|own| own.1);
+            let near_ms = (with_jitter(interval_ms) - interval_ms) / 2;
+            let is_missed = match (before, after) {
+                (Some(before), Some((_, after))) => {
+                    after - before > with_jitter(interval_ms)
+                        && (time - before).min(after - time) > near_ms
+                }
+                (Some(before), None) => time - before >= interval_ms,
+                // A series begins where any replica first has it, since its predecessor ends there.
+                (None, Some((_, after))) => reach_ms == LOOKAHEAD_MS || after - time >= interval_ms,
+                (None, None) => true,
+            };
+            is_missed.then_some((own, before.and(after)))
+        })
+    }
+
+    /// The times of all replicas' stale markers after `start`, up to and including `end`.
+    pub fn markers(&self, start: i64, end: i64) -> impl Iterator<Item = i64> {
+        self.all
+            .iter()
+            .map(move |own| &own.markers[between(&own.markers, start, end)])
+            .kmerge()
+            .copied()
+    }
+
     /// Whether a replica's latest sample is over a minute old, and its next scrape is late.
     ///
     /// The interval is the shortest of the step that led to that sample and all steps that have ended
     /// since. So a sample that is overdue stays so, and no later step goes back to it.
-    fn is_overdue(&self, (replica, time): (usize, i64), start: i64, end: i64) -> bool {
+    fn is_overdue(&self, (replica, time): Pick, start: i64, end: i64) -> bool {
         let age_ms = end - time;
         let has_shorter_step = |own: &Timeline<'_>| {
             let steps = own.values[between(&own.values, start, end)].array_windows().rev();

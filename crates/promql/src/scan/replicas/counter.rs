@@ -1,160 +1,73 @@
-//! Joins the readings of several replicas into one counter, for the functions that look for resets.
-//!
-//! Replicas' clocks may differ, so a reading that is dated later may be the older one. Only the
-//! readings of one replica are in a known order. So across a switch the counter is reset only if the
-//! new replica saw that itself, and it rises by no more than either replica saw around the switch.
-//! If the clocks agree, that is the difference between the two readings.
+//! Keeps a counter from stepping back where a window or an instant selector switches replicas.
 
-use std::sync::Arc;
-
-use crate::{
-    functions::Samples,
-    histogram::{Hint, Histogram},
-    values::Value,
+use super::{
+    choose::{Pick, Run, Timelines},
+    order::{MAX_SKEW_MS, Readings, falls, size},
 };
 
-/// How far two clocks differ if each is 90 s wrong, which is as much as Treering allows for.
-pub const MAX_SKEW_MS: i64 = 180_000;
-
-/// A sample that follows one of another replica.
-pub struct Switch {
-    /// Its position among the samples that are read.
-    at: usize,
-    /// The last reading of its own replica before the switch, with its time.
-    earlier: Option<(i64, Value)>,
-    /// The first reading of the other replica after the switch.
-    later: Option<Value>,
-}
-
-impl Switch {
-    /// Takes the two replicas' samples, each with the time of the one beside the switch, and how much
-    /// later than that the new one is dated.
-    pub fn new(
-        at: usize,
-        (old, old_ms): (Samples<'_>, i64),
-        (new, new_ms): (Samples<'_>, i64),
-        later_ms: i64,
-    ) -> Self {
-        let later = old.between(old_ms.max(new_ms - 1), i64::MAX).first().map(|own| own.1);
-        let earlier = new.between(i64::MIN, old_ms.min(new_ms - 1)).last();
-        Self { at, earlier: earlier.map(|(time, own)| (time + later_ms, own)), later }
-    }
-
-    fn earlier<R: Reading>(&self) -> Option<(i64, &R)> {
-        self.earlier.as_ref().and_then(|(time, own)| Some((*time, R::of(own)?)))
-    }
-
-    /// The least of the replicas' own steps around it that are no resets.
-    fn bound<'a, R: Reading>(&'a self, [before, now]: [&'a R; 2]) -> Option<[&'a R; 2]> {
-        let later = self.later.as_ref().and_then(R::of);
-        let steps = [self.earlier().map(|own| [own.1, now]), later.map(|own| [before, own])];
-        let rises = steps.into_iter().flatten().filter(|[from, to]| !to.is_reset_since(from));
-        rises.min_by(|one, other| size(*one).total_cmp(&size(*other)))
-    }
-
-    /// Whether its two readings are in order as they are, which they mostly are if clocks agree.
-    pub fn is_in_order(&self, floats: &[f64]) -> bool {
-        let step @ [before, now] = [&floats[self.at - 1], &floats[self.at]];
-        !now.is_reset_since(before) && self.bound(step).is_some_and(|own| size(step) <= size(own))
-    }
-}
-
-/// A float or a native histogram.
-pub trait Reading: Clone {
-    fn of(value: &Value) -> Option<&Self>;
-    fn size(&self) -> f64;
-    fn is_reset_since(&self, before: &Self) -> bool;
-    /// This, raised by the difference between two other readings, of which the first may be zero.
-    fn raised(&self, from: Option<&Self>, to: &Self) -> Self;
-    /// Notes whether it follows a reset, where a reading can say that.
-    fn mark(&mut self, _is_reset: bool) {}
-}
-
-impl Reading for f64 {
-    fn of(value: &Value) -> Option<&Self> {
-        if let Value::Float(float) = value { Some(float) } else { None }
-    }
-
-    fn size(&self) -> f64 {
-        *self
-    }
-
-    fn is_reset_since(&self, before: &Self) -> bool {
-        self < before
-    }
-
-    fn raised(&self, from: Option<&Self>, to: &Self) -> Self {
-        Some(self + (to - from.unwrap_or(&0.0))).filter(|sum| sum.is_finite()).unwrap_or(*to)
-    }
-}
-
-impl Reading for Arc<Histogram> {
-    fn of(value: &Value) -> Option<&Self> {
-        if let Value::Histogram(histogram) = value { Some(histogram) } else { None }
-    }
-
-    fn size(&self) -> f64 {
-        self.count
-    }
-
-    fn is_reset_since(&self, before: &Self) -> bool {
-        // A hint speaks of the sample before it in its own replica.
-        self.falls_from(before)
-    }
-
-    fn raised(&self, from: Option<&Self>, to: &Self) -> Self {
-        let mut sum = Histogram::clone(to);
-        match from.map(|from| sum.subtract(from)).transpose().and_then(|_| sum.add(self)) {
-            Ok(_) => Arc::new(Histogram { hint: to.hint, ..sum }),
-            Err(_) => to.clone(),
-        }
-    }
-
-    fn mark(&mut self, is_reset: bool) {
-        let hint = if is_reset { Hint::Reset } else { Hint::NotReset };
-        if self.hint != hint && self.hint != Hint::Gauge {
-            Arc::make_mut(self).hint = hint;
-        }
-    }
-}
-
-fn size<R: Reading>([from, to]: [&R; 2]) -> f64 {
-    to.size() - from.size()
-}
-
-/// Moves the readings after each switch, so that they go on from those before it.
-pub fn join<R: Reading>(times: &[i64], readings: &mut [R], switches: &[Switch]) {
-    let Some(mut before) = readings.first().cloned() else { return };
-    let mut switches = switches.iter().peekable();
-    let (mut reset_ms, mut is_moved) = (i64::MIN, false);
-    for at in 1..readings.len() {
-        let now = readings[at].clone();
-        let (mut is_reset, mut rise) = (now.is_reset_since(&before), [&before, &now]);
-        if let Some(switch) = switches.next_if(|switch| switch.at == at) {
-            let bound = switch.bound(rise);
-            // With no bound, a rise beside a reset may lead back to the count from before that reset.
-            let is_near_reset = switch.later.is_some() || reset_ms > times[at] - MAX_SKEW_MS;
-            if is_reset || bound.is_none() && is_near_reset {
-                (rise, is_moved) = ([&now, &now], true);
-            } else if let Some(bound) = bound.filter(|&bound| size(bound) < size(rise)) {
-                (rise, is_moved) = (bound, true);
+/// Has each of a window's runs begin with its first reading that is no older than those before.
+///
+/// Returns with each run how much later the clock of the first run would have dated it.
+pub fn in_order(readings: Readings<'_>, runs: &[Run]) -> Vec<(Run, i64)> {
+    let (mut ordered, mut shifts) = (Vec::<(Run, i64)>::new(), vec![None; readings.replicas.len()]);
+    let mut newest: Option<(Pick, i64)> = None;
+    for &(mut run) in runs {
+        let (from_ms, shift_ms) = newest.map_or((run.first_ms, 0), |(pick, shift_ms)| {
+            match catch_up(readings, run.replica, pick) {
+                // It has no reading that old, but the other replica may have one as new as its first.
+                (i64::MIN, behind_ms) => {
+                    let ahead_ms = catch_up(readings, pick.0, (run.replica, run.first_ms)).1;
+                    (i64::MIN, shift_ms + behind_ms.max(-ahead_ms))
+                }
+                (from_ms, behind_ms) => (from_ms, shift_ms + behind_ms),
             }
-            // The other replica may have shown the same reset since.
-            is_reset &= switch
-                .earlier()
-                .is_some_and(|(time, own)| time >= reset_ms && now.is_reset_since(own));
+        });
+        let shift_ms =
+            *shifts[run.replica].get_or_insert(shift_ms.clamp(-MAX_SKEW_MS, MAX_SKEW_MS));
+        let clocks_differ = from_ms > i64::MIN && newest.is_some_and(|own| own.1 != shift_ms);
+        run.first_ms = if clocks_differ { from_ms } else { run.first_ms.max(from_ms) };
+        if run.first_ms <= run.last_ms {
+            newest = Some(((run.replica, run.last_ms), shift_ms));
         }
-        if is_reset {
-            // What is read before it may have been moved so low that the reset would not show.
-            (reset_ms, is_reset) = (times[at], now.is_reset_since(&readings[at - 1]));
-            is_moved = !is_reset;
-            if is_moved {
-                readings[at] = readings[at - 1].raised(None, &now);
-            }
-        } else if is_moved {
-            readings[at] = readings[at - 1].raised(Some(rise[0]), rise[1]);
-        }
-        readings[at].mark(is_reset);
-        before = now;
+        ordered.push((run, shift_ms));
     }
+    ordered
+}
+
+/// From when a replica's readings are no older than another's, and by how much its clock is seen to be behind.
+fn catch_up(readings: Readings<'_>, replica: usize, other @ (_, other_ms): Pick) -> (i64, i64) {
+    let near = readings.between(other_ms - MAX_SKEW_MS, other_ms + MAX_SKEW_MS);
+    let near = Vec::from_iter(near.of(replica).iter());
+    let (older, newer) =
+        near.split_at(near.partition_point(|own| readings.is_older((replica, own.0), other)));
+    let [before, after] = [older.last(), newer.first()];
+    let mut own_ms =
+        other_ms.clamp(before.map_or(i64::MIN, |own| own.0), after.map_or(i64::MAX, |own| own.0));
+    if own_ms != other_ms
+        && let (Some(before), Some(value), Some(after)) = (before, readings.value(other), after)
+        && !falls(&before.1, &after.1)
+        && let share = (size(&value) - size(&before.1)) / (size(&after.1) - size(&before.1))
+        && 0.0 < share
+        && share < 1.0
+    {
+        own_ms = before.0 + ((after.0 - before.0) as f64 * share).round() as i64;
+    }
+    (before.map_or(i64::MIN, |own| own.0 + 1), other_ms - own_ms)
+}
+
+/// What an instant selector shows in place of the sample that it has chosen: the newest reading that
+/// it has lately shown, until the chosen replica has caught up.
+pub fn hold(
+    timelines: &Timelines<'_>,
+    readings: Readings<'_>,
+    (chosen, lookback_ms): (Pick, i64),
+    is_counter: impl FnOnce() -> bool,
+) -> Pick {
+    let shown = timelines.shown_before(chosen, MAX_SKEW_MS, (readings.start, lookback_ms));
+    if shown.is_empty() || !is_counter() {
+        return chosen;
+    }
+    shown
+        .into_iter()
+        .fold(chosen, |own, other| if readings.is_older(own, other) { other } else { own })
 }

@@ -6,28 +6,31 @@
 
 mod choose;
 mod counter;
-mod hold;
+mod merge;
+mod order;
 
 use std::sync::Arc;
 
-pub use choose::MAX_HOLE_MS;
-use choose::{Run, Timelines};
-use counter::Switch;
-use hold::{Hold, Pick};
+use choose::{LOOKAHEAD_MS, Pick, Run, Timelines};
 use itertools::Itertools;
+use order::{CONTEXT_MS, MAX_SKEW_MS, Readings};
 use treering_core::Result;
-use treering_eval::{Column, Grid};
-use treering_metrics::Series;
+use treering_eval::Column;
+use treering_metrics::{Needs, Series};
 
-use super::{Context, Extent, Read, Scan, Source, Stage, Step, Windows, source::Buffer};
+use super::{
+    Context, Extent, Read, Source, Windows, source::Buffer, windows::is_named_like_a_counter,
+};
 use crate::{
     functions::{Samples, seconds},
-    histogram::Histogram,
-    values::{Value, Values},
+    histogram::{Hint, Histogram},
+    values::{Value, Values, metric_name},
 };
 
 /// What choosing costs for one step and replica, in points.
 const CHOICE_POINTS: usize = 16;
+/// How long before a window the samples lie that decide what a counter shows in it.
+const HISTORY_MS: i64 = MAX_SKEW_MS + CONTEXT_MS;
 
 /// A series that has several replicas.
 struct Pair<'a> {
@@ -35,6 +38,7 @@ struct Pair<'a> {
     timelines: Timelines<'a>,
     /// Each replica's, without stale markers.
     samples: Vec<Samples<'a>>,
+    is_named_like_a_counter: bool,
 }
 
 /// The samples of one window, from several replicas.
@@ -44,51 +48,85 @@ struct Spliced {
     floats: Vec<f64>,
     histogram_times: Vec<i64>,
     histograms: Vec<Arc<Histogram>>,
-    switches: Vec<Switch>,
-    /// The replica and the time of the last.
-    last: Option<(usize, i64)>,
 }
 
-/// Makes the column of a scan's selector. Returns the stages that are left to apply.
-pub async fn read<'a>(
-    scan: &'a Scan,
+/// Makes the column of a selector.
+pub async fn read(
+    source: &Source,
     series: &Series<'_>,
     out: &mut Values,
     context: &mut Context,
-) -> Result<&'a [Stage]> {
-    let (source, mut buffers) = (&scan.source, Vec::new());
+) -> Result<()> {
+    let mut buffers = Vec::new();
     let pair = Pair::new(series, &mut buffers, source.totals_only)?;
     match &source.read {
-        Read::Windows(windows) => pair.read_windows(source, windows, out, context).await?,
+        Read::Windows(windows) if windows.is_counter => {
+            pair.read_merged(windows, out, context).await
+        }
+        Read::Windows(windows) => pair.read_windows(source, windows, out, context).await,
         Read::Latest(extent)
         | Read::Counter(extent)
         | Read::LatestTime(extent)
-        | Read::InfoTime(extent) => {
-            let picks = pair.read_latest(source, extent, out, context).await?;
-            if let (Read::Latest(_), [stage, rest @ ..]) = (&source.read, &scan.stages[..])
-                && let Step::Subquery(grid, windows) = &stage.1
-                && windows.looks_for_resets()
-            {
-                stage.apply(&series.labels, out, context).await?;
-                pair.redo_switches((extent, &picks), (*grid, windows), out, context).await?;
-                return Ok(rest);
-            }
-        }
+        | Read::InfoTime(extent) => pair.read_latest(source, extent, out, context).await,
     }
-    Ok(&scan.stages)
 }
 
-/// The windows of a [`Read::Counter`], with the earlier samples that it looks at.
+/// How far before and after its windows a read looks at a pair's samples.
+pub fn margins_ms(read: &Read) -> (i64, i64) {
+    match read {
+        Read::Windows(windows) if windows.looks_for_resets() => (MAX_SKEW_MS, MAX_SKEW_MS),
+        Read::Windows(windows) if !windows.is_counter => (0, 0),
+        _ => (0, LOOKAHEAD_MS),
+    }
+}
+
+/// The windows under a counter's subquery, with the earlier samples that they look at.
 pub fn with_history(extent: &Extent) -> Extent {
-    Extent { width: extent.width + hold::history_ms(extent.width), ..*extent }
+    Extent { width: extent.width + HISTORY_MS, ..*extent }
 }
 
 /// What a query for a range selector itself returns.
 pub fn points(series: &Series<'_>, extent: &Extent) -> Result<Vec<(i64, Value)>> {
     let (mut buffers, mut runs, mut spliced) = (Vec::new(), Vec::new(), Spliced::default());
     let (pair, (ends, width)) = (Pair::new(series, &mut buffers, false)?, extent.with_margins());
-    pair.timelines.window(ends.start - width, ends.start, &mut runs);
-    extent.points(pair.window(&runs, (ends.start - width, ends.start), &mut spliced, false))
+    let readings = pair.readings(ends.start - width, ends.start);
+    pair.timelines.window((readings.start, readings.end), false, &mut runs);
+    let is_counter = |run: &Run| {
+        pair.looks_like_a_counter(
+            readings.between(run.first_ms - CONTEXT_MS, run.first_ms + CONTEXT_MS),
+        )
+    };
+    for (run, (ordered, _)) in runs.iter().zip(counter::in_order(readings, &runs)) {
+        let hides_some = ordered.first_ms > run.first_ms && is_counter(run);
+        spliced.add(&pair.samples, if hides_some { ordered } else { *run }, 0);
+    }
+    extent.points(spliced.samples())
+}
+
+/// What [`merged`] looks at.
+pub fn needs_to_merge() -> Needs {
+    Needs { history_ms: HISTORY_MS, lookahead_ms: LOOKAHEAD_MS, ..Needs::default() }
+}
+
+/// A pair's samples as those of one series. `None` is a stale marker, where an instant selector ends it.
+pub fn merged(series: &Series<'_>, extent: &Extent) -> Result<Vec<(i64, Option<Value>)>> {
+    let (mut buffers, start, end) =
+        (Vec::new(), extent.ends.start - extent.width, extent.ends.start);
+    let pair = Pair::new(series, &mut buffers, false)?;
+    let is_counter = |readings: Readings<'_>| pair.looks_like_a_counter(readings);
+    let shows = |time: i64| pair.timelines.instant(time - LOOKAHEAD_MS, time).is_some();
+    let picks = merge::samples(
+        &pair.timelines,
+        &pair.samples,
+        (start, end),
+        extent.width + HISTORY_MS,
+        is_counter,
+    );
+    let values = picks.into_iter().filter(|own| shows(own.1));
+    let values = values.map(|own| (own.1, pair.readings(start, end).value(own)));
+    let markers = pair.timelines.markers(start, end).dedup();
+    let markers = markers.filter(|&time| !shows(time)).map(|time| (time, None));
+    Ok(values.merge_by(markers, |a, b| a.0 < b.0).collect())
 }
 
 impl<'a> Pair<'a> {
@@ -100,7 +138,16 @@ impl<'a> Pair<'a> {
         buffers.resize_with(1 + series.others.len(), Buffer::default);
         let samples = buffers.iter_mut().zip(series.replicas());
         let samples = samples.map(|(buffer, own)| buffer.live(&own, totals_only)).try_collect()?;
-        Ok(Self { series, timelines: Timelines::of(series), samples })
+        let is_named_like_a_counter = is_named_like_a_counter(metric_name(&series.labels));
+        Ok(Self { series, timelines: Timelines::of(series), samples, is_named_like_a_counter })
+    }
+
+    fn readings(&self, start: i64, end: i64) -> Readings<'_> {
+        Readings { replicas: &self.samples, start, end }
+    }
+
+    fn looks_like_a_counter(&self, readings: Readings<'_>) -> bool {
+        readings.look_like_a_counter(self.is_named_like_a_counter)
     }
 
     /// Makes the column of the replica that most steps read, and says which that is.
@@ -119,44 +166,58 @@ impl<'a> Pair<'a> {
         Ok(usual)
     }
 
-    /// Returns the replica and the time of each step's sample.
     async fn read_latest(
         &self,
         source: &Source,
-        Extent { ends, width, .. }: &Extent,
+        &Extent { ends, width, .. }: &Extent,
         out: &mut Values,
         context: &mut Context,
-    ) -> Result<Vec<Option<Pick>>> {
+    ) -> Result<()> {
         let mut picks = Vec::with_capacity(ends.len);
-        let is_counter = matches!(source.read, Read::Counter(_)) && ends.step > 0;
-        // Steps before the first count too, so that a step is the same in every range.
-        let earlier = if is_counter { hold::reach_ms(*width) / ends.step } else { 0 };
-        let mut hold = is_counter.then(|| Hold::new(&self.samples, *width));
-        for step in -earlier..ends.len as i64 {
-            let end = ends.start + step * ends.step;
-            let chosen = self.timelines.instant(end - width, end);
-            let shown = chosen.map(|own| hold.as_mut().map_or(own, |hold| hold.show(own)));
-            picks.extend((step >= 0).then_some(shown));
+        let is_counter = matches!(source.read, Read::Counter(_));
+        for end in ends.times() {
+            let readings = self.readings(
+                end - width - if is_counter { HISTORY_MS } else { 0 },
+                end + LOOKAHEAD_MS,
+            );
+            picks.push(self.timelines.instant(end - width, end).map(|chosen| {
+                let is_counter = || is_counter || self.looks_like_a_counter(readings);
+                (chosen, counter::hold(&self.timelines, readings, (chosen, width), is_counter))
+            }));
             context.budget.pace(CHOICE_POINTS * self.samples.len()).await?;
         }
-        let chosen = picks.iter().flatten().map(|pick| pick.0);
+        let chosen = picks.iter().flatten().map(|(chosen, _)| chosen.0);
         let usual = self.read_usual(chosen, source, out, context).await?;
-        for (step, pick) in picks.iter().enumerate() {
-            let value = match (*pick, &source.read) {
-                (None, _) => None,
-                (Some((replica, _)), _)
-                    if replica == usual && !is_counter && out.get(step).is_some() =>
-                {
-                    continue;
-                }
-                (Some((replica, time)), Read::Latest(_) | Read::Counter(_)) => {
-                    self.samples[replica].between(time - 1, time).last().map(|own| own.1)
-                }
-                (Some((_, time)), _) => Some(seconds(time).into()),
-            };
-            out.set(step, value);
+        let value = |shown: Pick| match source.read {
+            Read::Latest(_) | Read::Counter(_) => self.readings(i64::MIN, i64::MAX).value(shown),
+            _ => Some(seconds(shown.1).into()),
+        };
+        for (step, pick) in picks.into_iter().enumerate() {
+            let is_usual = pick.is_some_and(|(chosen, shown)| chosen == shown && shown.0 == usual);
+            if !(is_usual && out.has(step)) {
+                out.set(step, pick.and_then(|(_, shown)| value(shown)));
+            }
         }
-        Ok(picks)
+        Ok(())
+    }
+
+    async fn read_merged(
+        &self,
+        windows: &Windows,
+        out: &mut Values,
+        context: &mut Context,
+    ) -> Result<()> {
+        let ((ends, width), mut spliced) = (windows.extent.with_margins(), Spliced::default());
+        let time = (ends.start - width, ends.end());
+        for (replica, time) in
+            merge::samples(&self.timelines, &self.samples, time, LOOKAHEAD_MS, |_| true)
+        {
+            spliced.add(&self.samples, Run { replica, first_ms: time, last_ms: time }, 0);
+        }
+        let Context { notes, budget, frames, .. } = context;
+        budget.pace(CHOICE_POINTS * self.samples.iter().map(Samples::len).sum::<usize>()).await?;
+        out.drops_name = false;
+        windows.fill(&self.series.labels, spliced.samples(), out, notes, (budget, frames)).await
     }
 
     async fn read_windows(
@@ -176,7 +237,7 @@ impl<'a> Pair<'a> {
                 continue;
             }
             let end = ends.time(step);
-            self.timelines.window(end - width, end, &mut runs);
+            self.timelines.window((end - width, end), is_counter, &mut runs);
             // Two samples of different replicas can be a moment apart, and a skew would be all their difference.
             if let [_, .., last] = runs[..]
                 && windows.reads_last_two()
@@ -204,45 +265,34 @@ impl<'a> Pair<'a> {
         Ok(())
     }
 
-    /// Evaluates again those of a subquery's windows in which its selector switches replicas.
-    async fn redo_switches(
-        &self,
-        (inner, picks): (&Extent, &[Option<Pick>]),
-        (grid, windows): (Grid, &Windows),
-        out: &mut Values,
-        context: &mut Context,
-    ) -> Result<()> {
-        let (times, mut spliced) = (Vec::from_iter(grid.times()), Spliced::default());
-        let Extent { ends, width, .. } = windows.extent;
-        for (step, within) in ends.windows(&times, width).enumerate() {
-            context.budget.pace(within.len()).await?;
-            if picks[within.clone()].iter().flatten().map(|pick| pick.0).all_equal() {
-                continue;
-            }
-            let (first, last) = (inner.ends.time(within.start), inner.ends.time(within.end - 1));
-            spliced.clear();
-            for (at, (replica, time)) in within.filter_map(|at| Some((at, picks[at]?))) {
-                let run = Run { replica, first_ms: time, last_ms: time };
-                spliced.add(&self.samples, run, (first - inner.width, last), times[at] - time);
-            }
-            windows.redo(step, &self.series.labels, spliced.samples(true), out, context).await?;
-        }
-        Ok(())
-    }
-
+    /// The samples of a window that has several runs. A counter's are dated by the first run's clock.
     fn window<'s>(
-        &'s self,
+        &self,
         runs: &[Run],
         (start, end): (i64, i64),
         spliced: &'s mut Spliced,
         is_counter: bool,
     ) -> Samples<'s> {
-        if let [run] = runs {
-            return self.samples[run.replica].between(start, end);
-        }
         spliced.clear();
-        runs.iter().for_each(|&run| spliced.add(&self.samples, run, (start, end), 0));
-        spliced.samples(is_counter)
+        if !is_counter {
+            runs.iter().for_each(|&run| spliced.add(&self.samples, run, 0));
+            return spliced.samples();
+        }
+        let mut last_ms = start;
+        for (mut run, shift_ms) in
+            counter::in_order(self.readings(start - MAX_SKEW_MS, end + MAX_SKEW_MS), runs)
+        {
+            if runs.last().is_some_and(|last| last.last_ms == run.last_ms)
+                && self.samples[run.replica].between(run.last_ms, end).is_empty()
+            {
+                run.last_ms = i64::MAX;
+            }
+            run.first_ms = run.first_ms.max(last_ms + 1 - shift_ms);
+            run.last_ms = run.last_ms.min(end - shift_ms);
+            spliced.add(&self.samples, run, shift_ms);
+            last_ms = spliced.samples().last().map_or(last_ms, |own| own.0);
+        }
+        spliced.samples()
     }
 }
 
@@ -252,35 +302,29 @@ impl Spliced {
         self.floats.clear();
         self.histogram_times.clear();
         self.histograms.clear();
-        self.switches.clear();
-        self.last = None;
     }
 
-    /// Adds a run, dated `later_ms` later. A switch looks only at the samples within `start` and `end`.
-    fn add(&mut self, replicas: &[Samples<'_>], run: Run, (start, end): (i64, i64), later_ms: i64) {
-        if let Some((old, old_ms)) = self.last.replace((run.replica, run.last_ms))
-            && old != run.replica
-        {
-            let [old, new] = [old, run.replica].map(|own| replicas[own].between(start, end));
-            let at = self.times.len() + self.histogram_times.len();
-            self.switches.push(Switch::new(at, (old, old_ms), (new, run.first_ms), later_ms));
-        }
+    /// Adds a run, dated `later_ms` later.
+    fn add(&mut self, replicas: &[Samples<'_>], run: Run, later_ms: i64) {
         let samples = replicas[run.replica].between(run.first_ms - 1, run.last_ms);
+        let known = self.histograms.len();
         self.times.extend(samples.times.iter().map(|time| time + later_ms));
         self.floats.extend_from_slice(samples.floats);
         self.histogram_times.extend(samples.histogram_times.iter().map(|time| time + later_ms));
         self.histograms.extend_from_slice(samples.histograms);
+        // A hint speaks of the sample before it, which was one of its own replica.
+        if let ([.., before], [first, ..]) = self.histograms.split_at_mut(known)
+            && first.hint != Hint::Gauge
+        {
+            let hint = if first.falls_from(before) { Hint::Reset } else { Hint::NotReset };
+            if first.hint != hint {
+                Arc::make_mut(first).hint = hint;
+            }
+        }
     }
 
-    fn samples(&mut self, is_counter: bool) -> Samples<'_> {
-        let Self { times, floats, histogram_times, histograms, switches, .. } = self;
-        if is_counter && histograms.is_empty() {
-            if !switches.iter().all(|switch| switch.is_in_order(floats)) {
-                counter::join(times, floats, switches);
-            }
-        } else if is_counter && floats.is_empty() {
-            counter::join(histogram_times, histograms, switches);
-        }
+    fn samples(&self) -> Samples<'_> {
+        let Self { times, floats, histogram_times, histograms } = self;
         Samples { times, floats, histogram_times, histograms, ..Samples::default() }
     }
 }

@@ -1,5 +1,8 @@
 //! HA pairs against a model of their target, under generated skews, outages, restarts and label changes.
 
+mod counters;
+mod raw;
+
 use std::ops::Range;
 
 use itertools::Itertools;
@@ -102,7 +105,7 @@ impl World {
         started.map_or(FIRST_COUNT + time as f64, |start| (time - start) as f64)
     }
 
-    /// `hits_total` and `native` are the counter, `source` names the replica, and `build` the version.
+    /// `hits_total`, `hits` and `native` are the counter, `source` names the replica, and `build` the version.
     fn data(&self) -> Data {
         let mut all = Data::new();
         for (number, replica) in self.replicas.iter().enumerate() {
@@ -118,6 +121,7 @@ impl World {
                 all.push((Labels::from_pairs(labels.iter().copied().chain([name])), samples));
             };
             add(&[("__name__", "hits_total")], &|time| Some(Sample::Float(self.count(time))));
+            add(&[("__name__", "hits")], &|time| Some(Sample::Float(self.count(time))));
             add(&[("__name__", "native")], &|time| Some(native(self.count(time))));
             add(&[("__name__", "source")], &|_| Some(Sample::Float(number as f64)));
             for version in 0..=self.deploys.len() {
@@ -268,7 +272,7 @@ async fn a_switch_is_never_taken_for_a_reset() {
         let switched = all.array_windows().filter(|[a, b]| a.1 != b.1).map(|[_, b]| 0..b.0);
         for window in world.windows(seed).into_iter().chain(switched) {
             let (case, shown) =
-                (format!("{window:?} {world:?}"), over(&local, "hits_total$", &window).await);
+                (format!("{window:?} {world:?}"), over(&local, "hits$", &window).await);
             let sources = over(&local, "source$", &window).await;
             let switches = sources.array_windows().filter(|[a, b]| a.1 != b.1).count();
             if switches == 0 {
@@ -278,16 +282,9 @@ async fn a_switch_is_never_taken_for_a_reset() {
                 number(&local, "increase(hits_total$)", &window).await,
                 number(&local, "resets(hits_total$)", &window).await,
             );
-            let mut own_resets = 0.0;
-            for name in ["a", "b", "c"] {
-                own_resets += number(
-                    &local,
-                    &format!("resets(hits_total{{__replica__='{name}'}}$)"),
-                    &window,
-                )
-                .await;
-            }
-            assert!(resets <= own_resets, "{resets} resets: {case}");
+            let by_any_clock = window.start - skews.1..=window.end - skews.0;
+            let restarts = world.restarts.iter().filter(|own| by_any_clock.contains(&own.end));
+            assert!(resets <= restarts.count() as f64, "{resets} resets: {case}");
             // Where the replicas do not overlap and show no reset, a jump may be true.
             let is_bounded = |[(old_ms, old), (new_ms, new)]: &[(i64, f64); 2]| {
                 let dates = |own: f64| world.dates(&world.replicas[own as usize], &window);
@@ -356,9 +353,11 @@ async fn nor_is_it_beside_a_restart_or_where_the_target_answers_for_less_than_th
             number(&local, "resets(hits_total$)", &window).await,
             world.restarts.len() as f64
         );
-        // Each of up to three stretches that are filled may add the skew.
         let increase = number(&local, "increase(hits_total$)", &window).await / 1000.0;
-        assert!((truth - 30.0..truth + 270.0).contains(&increase), "{increase} {world:?}");
+        assert!((truth - 30.0..truth + 30.0).contains(&increase), "{increase} {world:?}");
+        let listed = over(&local, "hits_total$", &window).await;
+        let falls = listed.array_windows().filter(|[a, b]| b.1 < a.1).count();
+        assert_eq!(falls, world.restarts.len(), "{world:?}");
     }
 }
 
@@ -369,9 +368,9 @@ async fn nor_is_it_in_a_subquery_of_a_selector() {
         let world = World { restarts: Vec::new(), ..world };
         let (local, end) = (store(&world.data(), Layout::Head).await, world.end_ms);
         let step = world.interval_ms;
-        let shown = ask(&local, "hits_total", Timing::range(0, end, step)).await;
+        let shown = ask(&local, "hits", Timing::range(0, end, step)).await;
         stepped_back += usize::from(!shown.is_sorted_by_key(|own| own.1));
-        for name in ["hits_total", "native"] {
+        for name in ["hits_total", "hits", "native"] {
             let window = format!("{name}[{}ms:{step}ms]", 20 * step);
             let steps = Timing::range(0, end, 7 * step);
             let resets = ask(&local, &format!("resets({window})"), steps).await;
@@ -523,6 +522,7 @@ async fn a_step_is_the_same_in_every_range_layout_and_cached_result() {
             "increase(hits_total[$ms] smoothed)",
             "rate(hits_total[$ms:#ms] offset 1s)",
             "rate(sum(hits_total)[$ms:#ms])",
+            "rate(last_over_time(hits[$ms])[$ms:#ms])",
         ];
         let texts = texts.map(|own| {
             own.replace('$', &(30 * interval).to_string()).replace('#', &interval.to_string())
@@ -566,6 +566,11 @@ async fn a_switch_is_no_reset_in_a_subquery_of_any_expression() {
         for inner in [
             "sum(hits_total)",
             "sum(native)",
+            "sum(hits)",
+            "max_over_time(hits[2m])",
+            "min_over_time(hits[2m])",
+            "sum(last_over_time(native[5m]))",
+            "last_over_time(sum(hits)[2m:15s])",
             "histogram_count(native)",
             "(2 * hits_total > 0 and source >= 0)",
             "label_replace(hits_total, 'a', 'b', '', '')",

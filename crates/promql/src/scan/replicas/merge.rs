@@ -1,0 +1,58 @@
+//! One fixed series for a pair, for readers that slide their own windows over it.
+//!
+//! A remote read cannot choose a replica for each window, and the windows under a counter's subquery
+//! must not. So here the first replica's every missed scrape is filled from the others. Each sample
+//! is judged by those within a fixed reach of it, so every range has the same samples for a time.
+
+use std::collections::HashMap;
+
+use super::{
+    choose::{LOOKAHEAD_MS, MAX_HOLE_MS, Pick, Timelines},
+    order::{CONTEXT_MS, MAX_SKEW_MS, Readings},
+};
+use crate::functions::Samples;
+
+/// The samples after `start`, up to and including `end`. [`Timelines::fillers`] explains `reach_ms`.
+pub fn samples(
+    timelines: &Timelines<'_>,
+    replicas: &[Samples<'_>],
+    (start, end): (i64, i64),
+    reach_ms: i64,
+    is_counter: impl Fn(Readings<'_>) -> bool,
+) -> Vec<Pick> {
+    let mut known = HashMap::new();
+    let mut is_misdated = |late: Pick, early: Pick| {
+        late.0 != early.0
+            && *known.entry((late, early)).or_insert_with(|| {
+                let (start, end) = (late.1 - CONTEXT_MS, late.1 + MAX_SKEW_MS);
+                let readings = Readings { replicas, start, end };
+                is_counter(readings) && readings.is_older(late, early)
+            })
+    };
+    const { assert!(MAX_HOLE_MS + MAX_SKEW_MS <= LOOKAHEAD_MS) };
+    let mut all = Vec::new();
+    for (own, next) in timelines.fillers(start - MAX_SKEW_MS, end, reach_ms) {
+        // A reading from a clock that is behind would hide more samples than a short hole lacks.
+        if !next.is_some_and(|next| next.1 - own.1 <= MAX_HOLE_MS && is_misdated(next, own)) {
+            all.push(own);
+        }
+    }
+    all.sort_unstable_by_key(|&(replica, time)| (time, replica));
+    all.dedup_by_key(|own| own.1);
+    let (mut kept, mut switched_ms) = (Vec::new(), i64::MIN);
+    for (at, &own) in all.iter().enumerate() {
+        if at > 0 && all[at - 1].0 != own.0 {
+            switched_ms = all[at - 1].1;
+        }
+        let since_ms = own.1 - MAX_SKEW_MS;
+        let mut is_newest = || {
+            let recent = &all[all.partition_point(|other| other.1 < since_ms)..=at];
+            let newer = |newest, next| if is_misdated(next, newest) { newest } else { next };
+            recent.iter().copied().reduce(newer) == Some(own)
+        };
+        if own.1 > start && (switched_ms < since_ms || is_newest()) {
+            kept.push(own);
+        }
+    }
+    kept
+}

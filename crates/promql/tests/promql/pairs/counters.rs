@@ -1,0 +1,184 @@
+//! A pair's counter against the true one, and against one Prometheus with all its samples.
+
+use super::*;
+
+/// One server that made all the replicas' scrapes.
+fn as_one(data: &Data) -> Data {
+    let of_hits = data.iter().filter(|own| own.0.get("__name__") == Some("hits"));
+    let samples = of_hits.flat_map(|own| own.1.clone());
+    let samples = samples.filter(|own| matches!(own.1, Sample::Float(value) if !value.is_nan()));
+    let samples = samples.sorted_by_key(|own| own.0).dedup_by(|a, b| a.0 == b.0);
+    vec![(Labels::from_pairs([("__name__", "hits")]), samples.collect())]
+}
+
+/// The first replica is away from minute 10 to 20, and the second comes `late_ms` after that begins.
+fn handover(late_ms: i64, skew_ms: i64, restarts: Vec<Range<i64>>) -> World {
+    let replica = |phase_ms, skew_ms, outage| Replica {
+        phase_ms,
+        skew_ms,
+        outages: vec![outage],
+        ..Replica::default()
+    };
+    let replicas = vec![
+        replica(0, 0, 10 * MINUTE..20 * MINUTE),
+        replica(7000, skew_ms, 0..10 * MINUTE + late_ms),
+    ];
+    World { interval_ms: 15_000, end_ms: 40 * MINUTE, restarts, replicas, deploys: Vec::new() }
+}
+
+#[tokio::test]
+async fn with_right_clocks_a_restart_anywhere_in_a_handover_reads_as_in_one_prometheus() {
+    for (late_ms, second) in
+        itertools::iproduct!([-10 * MINUTE, 0, 2 * MINUTE, 5 * MINUTE], (430..1500).step_by(35))
+    {
+        let world = handover(late_ms, 0, Vec::from([second * 1000 + 500..second * 1000 + 501; 1]));
+        let (pair, one) = (
+            store(&world.data(), Layout::Head).await,
+            store(&as_one(&world.data()), Layout::Head).await,
+        );
+        for text in [
+            "increase(hits[20m])",
+            "increase(sum(hits)[20m:1m])",
+            "increase(last_over_time(hits[2m])[20m:15s])",
+        ] {
+            let steps = Timing::range(22 * MINUTE, 29 * MINUTE, MINUTE);
+            for (own, other) in
+                ask(&pair, text, steps).await.into_iter().zip_eq(ask(&one, text, steps).await)
+            {
+                // A step just after the restart may read a replica that has yet to see it.
+                assert!((own.1 - other.1).abs() <= 75_000.0, "{text} {own:?} {other:?} {world:?}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_steady_rate_stays_steady_through_a_handover_between_clocks() {
+    for skew_ms in [-180_000, -90_000, -20_000, 20_000, 90_000, 180_000] {
+        let world = handover(-MINUTE - i64::max(skew_ms, 0), skew_ms, Vec::new());
+        let local = store(&world.data(), Layout::Head).await;
+        let rates =
+            ask(&local, "rate(hits[5m])", Timing::range(6 * MINUTE, 30 * MINUTE, 5000)).await;
+        let wrong = Vec::from_iter(rates.iter().filter(|own| (own.1 - 1000.0).abs() >= 1.0));
+        assert!(rates.len() == 289 && wrong.is_empty(), "{wrong:?} {world:?}");
+    }
+}
+
+async fn check_that_no_growth_counts_twice(world: &World) {
+    let mut true_clocks = world.clone();
+    true_clocks.replicas.iter_mut().for_each(|own| own.skew_ms = 0);
+    let pair = store(&world.data(), Layout::Head).await;
+    let one = store(&as_one(&true_clocks.data()), Layout::Head).await;
+    let window = -4 * MINUTE..world.end_ms + 4 * MINUTE;
+    // Each end is extrapolated by half the mean step, which gaps lengthen.
+    for (text, slack) in [("resets(hits$)", 0), ("increase(hits$)", 3 * world.interval_ms)] {
+        let (own, truth) = (number(&pair, text, &window).await, number(&one, text, &window).await);
+        assert!(own <= truth + slack as f64, "{text} is too high, {own} for {truth}: {world:?}");
+    }
+}
+
+#[tokio::test]
+async fn no_growth_counts_twice_however_the_clocks_differ() {
+    for (_, world) in worlds(400) {
+        // The next test has a target that restarts again within what the skew leaves in doubt.
+        let is_skewed = world.replicas.iter().any(|own| own.skew_ms != 0);
+        let restarts = world.restarts.iter().cloned().sorted_by_key(|own| own.end);
+        let restarts = restarts.dedup_by(|a, b| is_skewed && b.end - a.end < 200_000).collect();
+        check_that_no_growth_counts_twice(&World { restarts, ..world }).await;
+    }
+}
+
+#[tokio::test]
+#[should_panic = "is too high"]
+async fn known_issue_nor_in_a_crash_loop_that_is_quicker_than_their_difference() {
+    let seconds =
+        |all: &[(i64, i64)]| Vec::from_iter(all.iter().map(|own| own.0 * 1000..own.1 * 1000));
+    let replicas = vec![
+        Replica {
+            phase_ms: 4316,
+            skew_ms: -55_614,
+            outages: Vec::new(),
+            failures: seconds(&[(505, 563)]),
+        },
+        Replica {
+            phase_ms: 3785,
+            skew_ms: 71_442,
+            outages: seconds(&[(555, 724)]),
+            failures: Vec::new(),
+        },
+    ];
+    let restarts = vec![
+        39_319..55_333,
+        109_828..124_691,
+        199_488..218_739,
+        368_375..384_231,
+        547_526..556_714,
+    ];
+    let world =
+        World { interval_ms: 5000, end_ms: 10 * MINUTE, restarts, replicas, deploys: Vec::new() };
+    check_that_no_growth_counts_twice(&world).await;
+}
+
+#[tokio::test]
+async fn a_raw_counter_never_steps_back_in_a_listing_or_a_graph() {
+    for (_, world) in worlds(200) {
+        let world = World { restarts: Vec::new(), ..world };
+        let local = store(&world.data(), Layout::Head).await;
+        for name in ["hits_total", "native"] {
+            let listed = over(&local, &format!("{name}$"), &(0..world.end_ms)).await;
+            // A reading is held only while it is within the lookback.
+            let name = &format!("{name} and time() - timestamp(hits) < 100");
+            let drawn = ask(&local, name, Timing::range(0, world.end_ms, world.end_ms / 300)).await;
+            assert!(
+                listed.is_sorted_by_key(|own| own.1) && drawn.is_sorted_by_key(|own| own.1),
+                "{world:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn but_a_gauge_that_is_named_like_one_shows_all_its_samples() {
+    for (period_ms, late_ms) in
+        itertools::iproduct!([50_300, 120_300, 140_700], (-45..60).step_by(15))
+    {
+        let collections = (0..40 * MINUTE).step_by(period_ms).map(|time| time..time).collect();
+        let world = handover(late_ms * 1000, 0, collections);
+        let (local, all) = (store(&world.data(), Layout::Head).await, 0..world.end_ms);
+        assert_eq!(over(&local, "hits_total$", &all).await, over(&local, "hits$", &all).await);
+        let steps = Timing::range(0, world.end_ms, 5000);
+        assert_eq!(ask(&local, "hits_total != hits", steps).await, [], "{period_ms} {late_ms}");
+    }
+}
+
+#[tokio::test]
+async fn one_replicas_failed_scrape_leaves_no_hole_however_slow_the_scrapes() {
+    for (seconds, phase, failing) in itertools::iproduct!([15, 60, 120, 240], 1..12, 0..2) {
+        let interval_ms = seconds * 1000;
+        let mut replicas = [0, interval_ms * phase / 12]
+            .map(|phase_ms| Replica { phase_ms, ..Replica::default() });
+        replicas[failing].failures.push(5 * interval_ms..6 * interval_ms);
+        let world = World {
+            interval_ms,
+            end_ms: 12 * interval_ms,
+            replicas: replicas.into(),
+            ..World::default()
+        };
+        let steps = Timing::range(interval_ms, 11 * interval_ms, interval_ms / 50);
+        let shown = ask(&store(&world.data(), Layout::Head).await, "source", steps).await;
+        assert_eq!(shown.len(), 501, "{world:?}");
+    }
+}
+
+#[tokio::test]
+#[should_panic = "the series is absent"]
+async fn known_issue_nor_before_the_other_replicas_next_sample_has_arrived() {
+    let mut world = World { end_ms: 5 * MINUTE + 1000, ..skewed(Vec::new(), Vec::new()) };
+    world.replicas[0].failures.push(5 * MINUTE..6 * MINUTE);
+    world.replicas[1].skew_ms = 0;
+    let local = store(&world.data(), Layout::Head).await;
+    assert!(
+        !ask(&local, "source", Timing::instant(world.end_ms)).await.is_empty(),
+        "the series is absent"
+    );
+}

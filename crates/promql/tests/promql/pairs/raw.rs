@@ -1,0 +1,168 @@
+//! A copy that is made of a pair by remote read answers as the pair does.
+
+use std::sync::Arc;
+
+use axum::{body::Body, http::Request};
+use prost::Message;
+use tower::ServiceExt;
+
+use super::*;
+
+#[derive(Message)]
+struct List {
+    #[prost(bytes = "vec", repeated, tag = "1")]
+    items: Vec<Vec<u8>>,
+}
+
+#[derive(Message)]
+struct ReadQuery {
+    #[prost(int64, tag = "1")]
+    first_ms: i64,
+    #[prost(int64, tag = "2")]
+    last_ms: i64,
+    #[prost(message, repeated, tag = "3")]
+    equals: Vec<Equals>,
+}
+
+#[derive(Message)]
+struct Equals {
+    #[prost(string, tag = "2")]
+    name: String,
+    #[prost(string, tag = "3")]
+    value: String,
+}
+
+#[derive(Message)]
+struct Series {
+    #[prost(btree_map = "string, string", tag = "1")]
+    labels: std::collections::BTreeMap<String, String>,
+    #[prost(message, repeated, tag = "2")]
+    samples: Vec<Point>,
+}
+
+#[derive(Message)]
+struct Point {
+    #[prost(double, tag = "1")]
+    value: f64,
+    #[prost(int64, tag = "2")]
+    millis: i64,
+}
+
+async fn remote_read(local: &Local, metric: &str, millis: Range<i64>) -> Data {
+    let equals = vec![Equals { name: "__name__".into(), value: metric.into() }];
+    let query = ReadQuery { first_ms: millis.start, last_ms: millis.end - 1, equals };
+    let body = List { items: vec![query.encode_to_vec()] }.encode_to_vec();
+    let body = Body::from(snap::raw::Encoder::new().compress_vec(&body).unwrap());
+    let request = Request::post("/api/v1/read").extension(Query::default()).body(body).unwrap();
+    let reply = treering_promql::router(Arc::new(local.clone())).oneshot(request).await.unwrap();
+    let body = axum::body::to_bytes(reply.into_body(), usize::MAX).await.unwrap();
+    let results = List::decode(&*snap::raw::Decoder::new().decompress_vec(&body).unwrap()).unwrap();
+    let series = |bytes: Vec<u8>| {
+        let Series { labels, samples } = Series::decode(&*bytes).unwrap();
+        let samples = samples.iter().map(|own| (own.millis, Sample::Float(own.value)));
+        (Labels::from_pairs(labels.iter().map(|own| (&**own.0, &**own.1))), samples.collect())
+    };
+    List::decode(&*results.items[0]).unwrap().items.into_iter().map(series).collect()
+}
+
+async fn with_copy(world: &World, metric: &str) -> [Local; 2] {
+    let pair = store(&world.data(), Layout::Head).await;
+    let copy = store(&remote_read(&pair, metric, 0..world.end_ms).await, Layout::Head).await;
+    [pair, copy]
+}
+
+#[tokio::test]
+async fn a_series_ends_in_the_copy_as_its_successor_begins() {
+    for (deploy, skew_ms) in itertools::iproduct!([299_000, 303_000, 310_000], [0, 20_000, -20_000])
+    {
+        let mut world = skewed(Vec::new(), vec![deploy]);
+        world.replicas[1].skew_ms = skew_ms;
+        let [_, copy] = with_copy(&world, "build").await;
+        let counts = ask(&copy, "count(build)", Timing::range(MINUTE, 15 * MINUTE, 1000)).await;
+        assert!(counts.len() == 841 && counts.iter().all(|own| own.1 == 1.0), "{world:?}");
+    }
+}
+
+#[tokio::test]
+async fn the_copy_has_no_hole_that_one_replica_covered() {
+    let mut world = skewed(Vec::from([5 * MINUTE..5 * MINUTE + 45_000; 1]), Vec::new());
+    world.replicas[1].skew_ms = 0;
+    world.replicas[1].outages.push(15 * MINUTE..15 * MINUTE + 45_000);
+    for local in with_copy(&world, "hits_total").await {
+        let rates =
+            ask(&local, "rate(hits_total[1m])", Timing::range(2 * MINUTE, 19 * MINUTE, 1000)).await;
+        // The steps beside a switch are uneven, and so `rate` extrapolates less far.
+        assert!(
+            rates.len() == 1021 && rates.iter().all(|own| (own.1 - 1000.0).abs() < 160.0),
+            "{rates:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn the_copy_is_the_same_in_whatever_pieces_it_is_read_and_has_no_false_reset() {
+    for (_, world) in worlds(150) {
+        let world = World { restarts: Vec::new(), ..world };
+        let local = store(&world.data(), Layout::Head).await;
+        let mut copies = [Vec::new(), Vec::new()];
+        for (copy, pieces) in copies.iter_mut().zip([1, 7]) {
+            for (from, to) in (0..=pieces).map(|own| world.end_ms * own / pieces).tuple_windows() {
+                copy.extend(
+                    remote_read(&local, "hits_total", from..to)
+                        .await
+                        .into_iter()
+                        .flat_map(|own| own.1),
+                );
+            }
+        }
+        // A scrape that is slower than the lookback is measured over the whole piece.
+        let is_same = format!("{:?}", copies[0]) == format!("{:?}", copies[1]);
+        assert!(is_same || world.interval_ms > 5 * MINUTE, "{world:?}");
+        let [_, copy] = with_copy(&world, "hits_total").await;
+        assert_eq!(
+            number(&copy, "resets(hits_total$)", &(0..world.end_ms)).await,
+            0.0,
+            "{world:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_healthy_pair_gives_each_scrape_once_however_seldom_it_scrapes() {
+    for (seconds, phase) in itertools::iproduct!([1, 15, 200, 290, 400, 3600, 86_400], 0..8) {
+        let interval_ms = seconds * 1000;
+        let replicas =
+            [0, interval_ms * phase / 8].map(|phase_ms| Replica { phase_ms, ..Replica::default() });
+        let world = World {
+            interval_ms,
+            end_ms: 40 * interval_ms,
+            replicas: replicas.into(),
+            ..World::default()
+        };
+        let copy =
+            remote_read(&store(&world.data(), Layout::Head).await, "source", 0..world.end_ms).await;
+        assert_eq!(copy[0].1.len(), 40, "{world:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_replica_that_is_asked_for_has_only_the_labels_that_it_sent() {
+    let labels = |name| {
+        [
+            ("__name__", "up"),
+            ("__replica_labels__", "prometheus_replica"),
+            ("prometheus_replica", name),
+        ]
+    };
+    let data =
+        ["a", "b"].map(|name| (Labels::from_pairs(labels(name)), vec![(0, Sample::Float(1.0))]));
+    for layout in LAYOUTS {
+        let local = store(&data.to_vec(), layout).await;
+        let text = "up{prometheus_replica='a'} + ignoring(prometheus_replica) up";
+        assert_eq!(ask(&local, text, Timing::instant(0)).await, [(0, 2.0)]);
+        assert_eq!(
+            ask(&local, "count(up{prometheus_replica=~'.+'})", Timing::instant(0)).await,
+            [(0, 2.0)]
+        );
+    }
+}
