@@ -37,6 +37,7 @@ wrong clocks, failed scrapes, and a target that restarted again within 200 s. Th
 
 `a_switch_is_never_taken_for_a_reset` had bounded resets by those that the replicas saw themselves. That bound was [the bug](bugs/ha-restart-in-handover-loses-increase.md), so it is now the target's true restarts.
 That test and the one of plain subqueries need a raw series that steps back, to show that they try something, and now take it from `hits`, which is not named like a counter.
+With `PAIRS=1500`, one seed misses that test's lower bound on `increase`, 1,585 s for 1,622. By the clock of the window's first replica nobody reached the target in its last 220 s, so the answer is that one Prometheus's. The bound was left as it is.
 
 ## Cost
 

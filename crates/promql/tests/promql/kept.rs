@@ -17,6 +17,6 @@ async fn a_kept_result_reports_how_far_around_it_a_pair_was_read() {
         let query = Query::default();
         evaluate(&keeping, &query, "x", Timing::range(600_000, 900_000, 60_000)).await.unwrap();
         let stats = query.stats();
-        assert_eq!((stats.records_scanned == 0, stats.margin_nanos), (is_kept, 60_000_000_000));
+        assert_eq!((stats.records_scanned == 0, stats.margin_nanos), (is_kept, 300_000_000_000));
     }
 }
