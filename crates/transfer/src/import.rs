@@ -43,7 +43,20 @@ pub async fn run(Args { source, source_token, scope, target }: Args) -> Result<(
     };
     let write = scope.as_tenant(write).timeout(TIMEOUT);
     let root = Client::builder().build()?.get(source);
-    let source = Source::new(source_token.iter().fold(root, RequestBuilder::bearer_auth), &scope);
+    let mut source =
+        Source::new(source_token.iter().fold(root, RequestBuilder::bearer_auth), &scope);
+    if signal != Signal::Metrics {
+        let labels = scope.as_tenant(target.request(Method::GET, "/loki/api/v1/labels")?);
+        let status = target.reach(labels).await?.status();
+        if matches!(status, StatusCode::FORBIDDEN | StatusCode::NOT_FOUND) {
+            eprintln!(
+                "--url gives {status} to a query, so {} that it has already may count twice",
+                signal.unit()
+            );
+        } else {
+            source.leave_out(Source::new(target.request(Method::GET, "")?, &scope));
+        }
+    }
     let reader = Reader::new(&source, signal).await?;
     let copy = async |window| {
         let (count, refused) = (Cell::new(0), Cell::new(0));
@@ -87,6 +100,7 @@ pub async fn run(Args { source, source_token, scope, target }: Args) -> Result<(
 /// Returns the node's words if it refuses any record.
 async fn send(target: &Target, write: &RequestBuilder, batch: Batch) -> Result<Option<String>> {
     let is_otlp = matches!(batch, Batch::Spans(_));
+    let is_lines = matches!(batch, Batch::Lines(_));
     let body: Bytes = match batch {
         Batch::Series(series) => metrics::write_body(series)?.into(),
         Batch::Lines(streams) => logs::push_body(&streams).into(),
@@ -103,8 +117,17 @@ async fn send(target: &Target, write: &RequestBuilder, batch: Batch) -> Result<O
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
     };
-    if reply.status() == StatusCode::BAD_REQUEST {
-        Ok(Some(reply.text().await?))
+    let status = reply.status();
+    if status == StatusCode::BAD_REQUEST || status == StatusCode::OK && is_lines {
+        // A line that is named as a repeat is stored.
+        let text = reply.text().await?;
+        let is_stored =
+            text.trim_start_matches(char::is_numeric).starts_with(" refused as a repeat");
+        ensure!(
+            is_stored || status != StatusCode::OK,
+            "--url gives {status}, but not a node's answer"
+        );
+        Ok((!is_stored).then_some(text))
     } else if is_otlp {
         let reply = success(reply).await?;
         let is_from_node = reply.headers().get("content-type").is_some_and(|own| own == PROTOBUF);

@@ -1,14 +1,20 @@
 //! Reads lines through Loki's API, a page at a time.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+};
 
 use anyhow::{Context, Result, ensure};
-use reqwest::Method;
+use reqwest::{Method, RequestBuilder};
 use serde::Deserialize;
 use serde_json::json;
 use treering_core::SERVICE_NAME;
 
-use super::{BATCH_BYTES, Batch, Source, Window, source::ask_json};
+use super::{
+    BATCH_BYTES, Batch, Source, Window,
+    source::{UNREAD_TARGET, ask_json},
+};
 
 /// The most that Loki gives by default.
 const PAGE_LINES: usize = 5000;
@@ -57,23 +63,44 @@ pub async fn read(
     window: Window,
     take: impl AsyncFn(Batch) -> Result<()>,
 ) -> Result<()> {
-    let time = window.nanos();
-    let get = |path, start: i64| {
-        let request = source.request(Method::GET, path)?;
-        // Fewer digits would be read as seconds.
-        let times =
-            [("start", start), ("end", time.end)].map(|(name, at)| (name, format!("{at:011}")));
-        anyhow::Ok(
-            request.query(&times).header("x-loki-response-encoding-flags", "categorize-labels"),
-        )
-    };
-    let names: Reply<_> = ask_json(get("/loki/api/v1/labels", time.start)?, "Loki").await?;
+    let names = get(source, "/loki/api/v1/labels", window.nanos())?;
+    let names: Reply<_> = ask_json(names, "Loki").await?;
     for selector in selectors(names.data.unwrap_or_default()) {
-        let (mut start, mut page, mut limit) = (time.start, PAGE_LINES, PAGE_LINES);
-        loop {
-            let request = get("/loki/api/v1/query_range", start)?.query(&[("limit", limit)]);
-            let request = request.query(&[("query", &*selector), ("direction", "forward")]);
-            let Reply { data, warnings } = match ask_json(request, "Loki").await {
+        let take_page = async |mut streams: Vec<Stream>| {
+            if let Some(target) = source.target() {
+                leave_out_held(&mut streams, target).await.context(UNREAD_TARGET)?;
+            }
+            for batch in batches(streams) {
+                take(Batch::Lines(batch)).await?;
+            }
+            Ok(())
+        };
+        read_pages(source, &selector, window.nanos(), take_page).await?;
+    }
+    Ok(())
+}
+
+fn get(source: &Source, path: &str, time: Range<i64>) -> Result<RequestBuilder> {
+    // Fewer digits would be read as seconds.
+    let times =
+        [("start", time.start), ("end", time.end)].map(|own| (own.0, format!("{:011}", own.1)));
+    let request = source.request(Method::GET, path)?.query(&times);
+    Ok(request.header("x-loki-response-encoding-flags", "categorize-labels"))
+}
+
+/// Each page has all the lines of its times.
+async fn read_pages(
+    source: &Source,
+    selector: &str,
+    time: Range<i64>,
+    mut take: impl AsyncFnMut(Vec<Stream>) -> Result<()>,
+) -> Result<()> {
+    let (mut start, mut page, mut limit) = (time.start, PAGE_LINES, PAGE_LINES);
+    loop {
+        let request =
+            get(source, "/loki/api/v1/query_range", start..time.end)?.query(&[("limit", limit)]);
+        let request = request.query(&[("query", selector), ("direction", "forward")]);
+        let Reply { data, warnings } = match ask_json(request, "Loki").await {
                 // Long lines may pass the source's limit on a reply's memory.
                 Err(error) if limit == page && page > 1 && !error.is::<reqwest::Error>() => {
                     page = page.div_ceil(8);
@@ -85,29 +112,58 @@ pub async fn read(
                     format!("{} lines or more have the time {start}: raise the source's limit, such as Loki's max_entries_limit_per_query", limit / 2)
                 })?,
             };
-            ensure!(
-                warnings.is_empty(),
-                "the source may have left out lines: {}",
-                warnings.join("; ")
-            );
-            let Page { result: mut streams } =
-                data.context("the source does not answer as Loki does")?;
-            let times = || streams.iter().flat_map(|own| &own.values).map(|line| line.nanos);
-            // A full page may end among the lines of one time, so the next begins with all of those.
-            let next = times().max().filter(|_| times().count() >= limit);
-            for stream in &mut streams {
-                stream.values.retain(|line| Some(line.nanos) != next && time.contains(&line.nanos));
-            }
-            for batch in batches(streams) {
-                take(Batch::Lines(batch)).await?;
-            }
-            let Some(next) = next else { break };
-            ensure!(
-                next >= start,
-                "the source gives lines from before the time that was asked for"
-            );
-            (start, limit) = (next, if next == start { 2 * limit } else { page });
+        ensure!(warnings.is_empty(), "the source may have left out lines: {}", warnings.join("; "));
+        let Page { result: mut streams } =
+            data.context("the source does not answer as Loki does")?;
+        let times = || streams.iter().flat_map(|own| &own.values).map(|line| line.nanos);
+        // A full page may end among the lines of one time, so the next begins with all of those.
+        let next = times().max().filter(|_| times().count() >= limit);
+        for stream in &mut streams {
+            stream.values.retain(|line| Some(line.nanos) != next && time.contains(&line.nanos));
         }
+        take(streams).await?;
+        let Some(next) = next else { return Ok(()) };
+        ensure!(next >= start, "the source gives lines from before the time that was asked for");
+        (start, limit) = (next, if next == start { 2 * limit } else { page });
+    }
+}
+
+/// Takes as many copies of each line out of a page as the target has.
+///
+/// A node could not tell these from new lines: it knows those of whole seconds by their request, and
+/// the source has translated their names and added a level.
+async fn leave_out_held(page: &mut [Stream], target: &Source) -> Result<()> {
+    let times = || page.iter().flat_map(|own| &own.values).map(|line| line.nanos);
+    let Some((first, last)) = times().min().zip(times().max()) else { return Ok(()) };
+    let key = |line: &Line| {
+        let mut metadata = line.labels.metadata.clone();
+        metadata.remove("detected_level");
+        (line.nanos, line.text.clone(), metadata)
+    };
+    let mut held = HashMap::<Labels, HashMap<_, usize>>::new();
+    for Stream { stream, values } in &*page {
+        held.entry(stream.clone()).or_default().extend(values.iter().map(|line| (key(line), 0)));
+    }
+    let count = async |streams: Vec<Stream>| {
+        for Stream { mut stream, values } in streams {
+            // The target gives this label to a stream that lacks it.
+            if !held.contains_key(&stream) {
+                stream.remove(SERVICE_NAME);
+            }
+            let Some(lines) = held.get_mut(&stream) else { continue };
+            for line in &values {
+                lines.entry(key(line)).and_modify(|copies| *copies += 1);
+            }
+        }
+        Ok(())
+    };
+    read_pages(target, &format!(r#"{{{SERVICE_NAME}=~"(?s).+"}}"#), first..last + 1, count).await?;
+    for Stream { stream, values } in page {
+        let lines = held.entry(stream.clone()).or_default();
+        values.retain(|line| {
+            let copies = lines.entry(key(line)).or_default();
+            std::mem::replace(copies, copies.saturating_sub(1)) == 0
+        });
     }
     Ok(())
 }

@@ -11,19 +11,32 @@ use serde::de::DeserializeOwned;
 use super::{BATCH_BYTES, Batch, Scope, Signal, Window, logs, metrics::Prometheus, traces};
 
 pub const TIMEOUT: Duration = Duration::from_secs(300);
+pub const UNREAD_TARGET: &str = "cannot read --url as a source, to see what it has already";
 const BUSY_ATTEMPTS: usize = 6;
 const BATCHES_AT_ONCE: usize = 16;
 
-/// A request for its root, with its credentials and tenant.
-pub struct Source(RequestBuilder);
+pub struct Source {
+    /// A request for its root, with its credentials and tenant.
+    root: RequestBuilder,
+    target: Option<Box<Self>>,
+}
 
 impl Source {
     pub fn new(root: RequestBuilder, scope: &Scope) -> Self {
-        Self(scope.as_tenant(root).timeout(TIMEOUT))
+        Self { root: scope.as_tenant(root).timeout(TIMEOUT), target: None }
+    }
+
+    /// Leaves out the lines and spans that `target` has.
+    pub fn leave_out(&mut self, target: Self) {
+        self.target = Some(Box::new(target));
+    }
+
+    pub fn target(&self) -> Option<&Self> {
+        self.target.as_deref()
     }
 
     pub fn request(&self, method: Method, path: &str) -> Result<RequestBuilder> {
-        let root = self.0.try_clone().context("the source's address or token is not valid")?;
+        let root = self.root.try_clone().context("the source's address or token is not valid")?;
         let (client, request) = root.build_split();
         let mut request = request?;
         let path = format!("{}{path}", request.url().path().trim_end_matches('/'));

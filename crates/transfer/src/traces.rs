@@ -1,17 +1,17 @@
 //! Reads spans through Tempo's API, which lists traces and then gives one at a time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, stream};
-use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, TracesData};
+use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, Span, TracesData};
 use prost::Message;
 use reqwest::Method;
 use serde::Deserialize;
 
 use super::{
     Batch, Source, Window,
-    source::{ask, ask_json, in_batches},
+    source::{UNREAD_TARGET, ask, ask_json, in_batches},
 };
 
 const PAGE_TRACES: usize = 5000;
@@ -34,8 +34,17 @@ pub async fn read(
     window: Window,
     take: impl AsyncFn(Batch) -> Result<()>,
 ) -> Result<()> {
+    let held = match source.target() {
+        Some(target) => ids(target, window).await.context(UNREAD_TARGET)?,
+        None => BTreeSet::new(),
+    };
     let fetch = async |id| {
-        spans(source, id, window).await.with_context(|| format!("cannot read trace {id:032x}"))
+        let read = spans(source, id, window).await;
+        let mut trace = read.with_context(|| format!("cannot read trace {id:032x}"))?;
+        if let Some(target) = source.target().filter(|_| held.contains(&id)) {
+            leave_out_held(&mut trace, &spans(target, id, window).await.context(UNREAD_TARGET)?);
+        }
+        Ok(trace)
     };
     let traces = stream::iter(ids(source, window).await?).map(fetch).buffered(TRACES_AT_ONCE);
     let take = async |resource_spans| take(Batch::Spans(TracesData { resource_spans })).await;
@@ -72,12 +81,29 @@ async fn spans(source: &Source, id: u128, window: Window) -> Result<Vec<Resource
     let request = source.request(Method::GET, &format!("/api/traces/{id:032x}"))?;
     let reply = ask(request.header("accept", "application/protobuf")).await?;
     let mut resources = TracesData::decode(reply)?.resource_spans;
+    retain(&mut resources, |span| window.nanos().contains(&(span.start_time_unix_nano as i64)));
+    Ok(resources)
+}
+
+/// A source may cut or drop attributes, so spans are compared by id and times. If the target has
+/// only some of those that share them, all are sent, and it drops the very same.
+fn leave_out_held(trace: &mut Vec<ResourceSpans>, held: &[ResourceSpans]) {
+    let key = |own: &Span| (own.span_id.clone(), own.start_time_unix_nano, own.end_time_unix_nano);
+    let mut lacking = HashMap::<_, i64>::new();
+    for (resources, each) in [(&trace[..], 1), (held, -1)] {
+        for span in resources.iter().flat_map(|own| &own.scope_spans).flat_map(|own| &own.spans) {
+            *lacking.entry(key(span)).or_default() += each;
+        }
+    }
+    retain(trace, |span| lacking[&key(span)] > 0);
+}
+
+fn retain(resources: &mut Vec<ResourceSpans>, keep: impl Fn(&Span) -> bool) {
     resources.retain_mut(|resource| {
         resource.scope_spans.retain_mut(|scope| {
-            scope.spans.retain(|span| window.nanos().contains(&(span.start_time_unix_nano as i64)));
+            scope.spans.retain(&keep);
             !scope.spans.is_empty()
         });
         !resource.scope_spans.is_empty()
     });
-    Ok(resources)
 }

@@ -29,6 +29,7 @@ mod queries;
 mod reads;
 mod recording;
 mod remote_write;
+mod repeated_imports;
 mod repeats;
 mod replicas;
 mod resends;
