@@ -58,3 +58,5 @@ return its probe sends a quiet stream's twin lines, and no longer avoids whole s
 one more hash of each line.
 
 **Ended** for lines with [a position or a key](../line-identity.md). Without either, this is a stated rule.
+
+**What remains** is exactly this: two requests with the same bytes, which the first table covers, and twins of a fine clock, which the second covers and which [are mostly named](joined-twins-go-unnamed.md). Of the two tests above, the first is still expected to fail.

@@ -27,3 +27,6 @@ on `.000`, with no other line of their stream in the request, are the same case.
 `an_unchanged_resend_counts_once_across_an_upgrade_in_either_order`. `known_issue_whole_seconds_that_are_batched_anew_count_once` is expected to fail.
 
 **Ended** for lines with [a position or a key](../line-identity.md). Without either, this is a stated rule.
+
+**A file that is read again is the same case.** An agent sends lines 0 to 119 in batches of 40, restarts, and sends those from 50 on. A second replica that started later and logged the same 70 lines sends the same bytes, and then 190 is right and not 120.
+An id in each line's text makes that unlikely, but a server cannot know that a word is an id. `known_issue_a_file_of_whole_seconds_counts_once_when_it_is_read_again` is expected to fail. [Imports](resumed-import-doubles-lines.md) no longer depend on this.

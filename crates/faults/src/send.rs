@@ -36,10 +36,13 @@ impl Protocol {
             }
             _ => exchange(request).await.and_then(refusals),
         }?;
+        // A line that is named as a repeat is stored, and is owed exactly once like any other.
+        if let Some((all, repeats)) = stated_count(&reason).zip(named_repeats(&reason)) {
+            return Ok((all.saturating_sub(repeats), reason));
+        }
         // OTLP counts points, and a refused exemplar leaves its point stored. Then only the message counts it.
         let stated = stated_count(&reason).filter(|_| signal == Signal::Exemplars && count == 0);
-        // A line that is named as a repeat is stored, and is owed exactly once like any other.
-        Ok((stated.unwrap_or(count) - named_repeats(&reason).unwrap_or(0).min(count), reason))
+        Ok((stated.unwrap_or(count), reason))
     }
 }
 

@@ -44,8 +44,9 @@ pub(crate) fn decode<'a>(
     body_bytes: usize,
     mut read: impl FnMut(&mut Lines<'a>) -> Result<()>,
 ) -> Result<Decoded> {
-    let current = Identity::Current { key: context.request_key };
-    let mut identities = [current, Identity::Format2];
+    let key = context.request_key;
+    let current = Identity::Current { key };
+    let mut identities = [current, Identity::Format2 { key }];
     if context.now < context.identity_switch {
         identities.reverse();
     }
@@ -102,7 +103,7 @@ impl<'a> Lines<'a> {
         batch.reserve(body_bytes);
         Self {
             context,
-            is_format_2: identity == Identity::Format2,
+            is_format_2: matches!(identity, Identity::Format2 { .. }),
             is_first,
             has_other_side: false,
             batch,
@@ -214,6 +215,7 @@ impl<'a> Lines<'a> {
             let gaps = stream.gaps.into_iter().chain(own).reduce(u64::wrapping_add);
             if self.is_format_2 {
                 self.batch.push(time, line, packed);
+                self.batch.heed_position();
                 gaps.into_iter().for_each(|gaps| self.batch.set_gaps(gaps));
             } else {
                 level = level::detect(stream.level.as_deref(), metadata, line);

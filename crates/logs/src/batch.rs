@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
     FineClocks,
-    entry::{field_of, identity_of, put_derived_text, put_text},
+    entry::{END, field_of, has_position, identity_of, put_derived_text, put_text},
     ordinal::{self, COUNT_BITS},
     origin,
     part::{EntryWriter, PartWriter},
@@ -43,8 +43,8 @@ pub struct Line<'a> {
 /// The rules by which a request's lines are told from repeats.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Identity {
-    /// Those of 0.4.0, for lines that it may have stored.
-    Format2,
+    /// Those of 0.4.0, for lines that it may have stored. Keys and positions hold all the same.
+    Format2 { key: Option<u64> },
     /// `key` is the hash of the request's `Idempotency-Key`.
     Current { key: Option<u64> },
 }
@@ -126,9 +126,9 @@ impl LogBatchBuilder {
         if texts.capacity() - texts.len() < bytes {
             texts.reserve_exact(bytes.max(texts.len() / 2));
         }
-        let mut has_position = false;
-        self.push_row(line.time, count, |texts| has_position = put_derived_text(line, texts));
-        self.has_positions |= has_position;
+        let mut is_placed = false;
+        self.push_row(line.time, count, |texts| is_placed = put_derived_text(line, texts));
+        self.has_positions |= is_placed;
     }
 
     #[inline]
@@ -145,6 +145,17 @@ impl LogBatchBuilder {
         self.batch.rows.last_mut().expect("an entry was added").gaps = (hash as u32).max(1);
     }
 
+    /// Has the entry that was last [pushed](Self::push) be known by its position, if it has one.
+    /// An empty derived part tells it from the lines whose position an earlier release ignored.
+    pub fn heed_position(&mut self) {
+        let LogBatch { rows, texts, .. } = &mut self.batch;
+        let text = &mut rows.last_mut().expect("an entry was added").text;
+        if has_position(&texts[text.clone()]) {
+            texts.push(END);
+            text.end += 1;
+        }
+    }
+
     /// Ends a request of log lines, whose clocks may have only whole seconds.
     pub fn finish_request(mut self, identity: Identity, fine_clocks: &FineClocks) -> LogBatch {
         let LogBatch { rows, texts, streams, .. } = &mut self.batch;
@@ -152,6 +163,9 @@ impl LogBatchBuilder {
         let stream_hash = |stream| streams[stream as usize].0.0;
         let key = if let Identity::Current { key } = identity { key } else { None };
         origin::set_origins(rows, texts, (key, self.has_positions, fine_clocks), stream_hash);
+        if let Identity::Format2 { key } = identity {
+            origin::set_exact_origins(rows, texts, key, stream_hash);
+        }
         self.finish()
     }
 

@@ -19,7 +19,7 @@ use crate::{
 };
 
 pub(crate) const MAX_ROWS: usize = 16 << 10;
-const MAX_TEXT_BYTES: usize = 4 << 20;
+pub(crate) const MAX_TEXT_BYTES: usize = 4 << 20;
 /// A block with more keys is mostly random text, whose keys would take half as much memory again.
 const MAX_LONG_IDS: usize = 8 * MAX_ROWS;
 

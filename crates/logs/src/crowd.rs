@@ -9,11 +9,9 @@ use hashbrown::HashSet;
 use itertools::Itertools;
 use tokio::sync::OnceCell;
 use treering_core::{Result, budget::give_way};
-use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
-    entry::identity_of,
-    ordinal::Seen,
+    ordinal::{Seen, digests},
     piece::Piece,
     rows::{Columns, Rows},
 };
@@ -65,7 +63,7 @@ impl Crowd {
                 for (&(row, stream, _), text) in ties.iter().zip(texts.iter()) {
                     let (time, ordinal) =
                         (rows.times.nanos[row as usize], rows.times.ordinal(row as usize));
-                    if !seen.insert((stream, time, xxh3_128(identity_of(text))), ordinal) {
+                    if !seen.insert((stream, time), digests(text, ordinal)) {
                         repeats[member].push(row);
                     }
                 }

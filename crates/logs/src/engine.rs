@@ -23,6 +23,7 @@ use crate::{
     summary::{Directory, Summary},
     table::LogTable,
     totals::{Cells, decode_page_streams},
+    twins::SearchMemory,
 };
 
 const TIERS: Tiers = Tiers { fan_in: 8, max_job_bytes: 4 << 30 };
@@ -32,7 +33,10 @@ const VERIFIED_AT_ONCE: usize = 32;
 
 /// The engine to register for [`Signal::Logs`].
 #[derive(Clone, Debug)]
-pub struct LogEngine(Arc<ActiveStreams>);
+pub struct LogEngine {
+    active: Arc<ActiveStreams>,
+    searches: Arc<SearchMemory>,
+}
 
 impl LogEngine {
     /// A tenant may have this many active streams in all of the engine's tables together.
@@ -44,7 +48,8 @@ impl LogEngine {
         max_streams_per_tenant: usize,
         overrides: treering_core::Overrides,
     ) -> Self {
-        Self(Arc::new(ActiveStreams::new(max_streams_per_tenant, overrides)))
+        let active = Arc::new(ActiveStreams::new(max_streams_per_tenant, overrides));
+        Self { active, searches: Arc::new(SearchMemory::new()) }
     }
 }
 
@@ -61,7 +66,7 @@ impl Engine for LogEngine {
     }
 
     async fn open(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>> {
-        Ok(Arc::new(LogTable::new(self.0.clone(), files, list)))
+        Ok(Arc::new(LogTable::new(self.active.clone(), self.searches.clone(), files, list)))
     }
 
     fn join(&self, parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {

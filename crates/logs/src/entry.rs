@@ -4,12 +4,15 @@
 //! Neither byte occurs in UTF-8. Labels that are no part of the entry's identity, such as a detected
 //! level, come last and in the same form, after one more `FF`.
 
+use std::sync::LazyLock;
+
+use memchr::memmem::{self, Finder};
 use treering_core::{LINE, LabelsRef, MetadataNames};
 
 use crate::{
     batch::Line,
     edge::Edge,
-    ordinal::Seen,
+    ordinal::{Seen, digests},
     origin::{OBSERVED, OFFSET, POSITIONS},
 };
 
@@ -68,6 +71,28 @@ fn is_number(value: &str) -> bool {
 pub(crate) fn identity_of(text: &[u8]) -> &[u8] {
     let end = memchr::memchr_iter(END, text).find(|&at| text.get(at + 1) == Some(&END));
     end.map_or(text, |end| &text[..=end])
+}
+
+/// Whether the text has one of the [`POSITIONS`].
+#[inline]
+pub(crate) fn has_position(text: &[u8]) -> bool {
+    // All of their names begin alike, so one search rules out most lines.
+    static OPENING: LazyLock<Finder<'_>> = LazyLock::new(|| Finder::new(b"\xfflog_"));
+    OPENING.find(text).is_some() && metadata_of(text, &POSITIONS).is_some()
+}
+
+/// Whether the line is known by a position. Those of format 2 have no derived part, and are not.
+pub(crate) fn is_known_by_position(text: &[u8]) -> bool {
+    has_position(text) && identity_of(text).len() < text.len()
+}
+
+/// An identity without its observed time, if it also has a position. Only lines that are dated
+/// before the identity switch have both in their identity.
+pub(crate) fn unobserved(identity: &[u8]) -> Option<Vec<u8>> {
+    let start =
+        has_position(identity).then(|| memmem::find(identity, &label_opening(OBSERVED)))??;
+    let (before, rest) = identity.split_at(start + 1);
+    Some([before, &rest[line_of(rest).len()..]].concat())
 }
 
 /// The value of the first metadata that has one of these names.
@@ -138,7 +163,7 @@ pub(crate) fn sort_and_deduplicate(all: &mut Vec<Entry<'_>>, start: usize) -> us
         if !follows && !seen.is_empty() {
             seen = Seen::default();
         }
-        if !(follows || leads) || seen.insert(identity_of(entry.text), entry.ordinal) {
+        if !(follows || leads) || seen.insert((), digests(entry.text, entry.ordinal)) {
             entries[kept] = entry;
             kept += 1;
         }

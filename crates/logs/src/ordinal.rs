@@ -8,11 +8,11 @@
 use std::hash::Hash;
 
 use hashbrown::{HashMap, HashSet, hash_map::Entry};
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use crate::{
     batch::Row,
-    entry::{identity_of, metadata_of},
-    origin::POSITIONS,
+    entry::{identity_of, is_known_by_position, unobserved},
 };
 
 pub(crate) const SECOND_NANOS: i64 = 1_000_000_000;
@@ -36,6 +36,11 @@ const PLACED_GAPS: u64 = PLACED | 3 << HASH_BITS;
 const GAPS_PLACE_SHIFT: u32 = HASH_BITS - 2;
 /// The bits of its request's hash that such an origin keeps, below its gaps' hash.
 const SHORT_BITS: u32 = 21;
+/// Set with [`GAPS`] in place of [`KEYED`] before the identity switch, where an earlier release may
+/// have stored the line without its key. Nodes of 0.5.0 thereby know most of its aliases too.
+const KEYED_EARLY: u64 = 1 << 35;
+/// The bits of such an origin by which it finds a copy that is known by the same request.
+const EARLY_MASK: u64 = (1 << 8) - 1;
 
 /// Two hashes of a request.
 #[derive(Clone, Copy, Default)]
@@ -71,6 +76,10 @@ impl Origin {
     const ANY_FORMAT_2_FIRST: Self = Self(4);
     /// Never stored: it stands for each hash of gaps.
     const ANY_GAPS: Self = Self(5);
+    /// Never stored: it stands for each origin that has no key.
+    const ANY_UNKEYED: Self = Self(6);
+    /// Never stored: it stands for each of those that is not placed.
+    const ANY_UNPLACED: Self = Self(7);
 
     pub fn of(request: Request, place: Place) -> Self {
         let order = (request.order % (1 << HASH_BITS)) & !FORMAT_2_MASK;
@@ -81,6 +90,32 @@ impl Origin {
     /// A key does not stand alone for its request, or an agent with one fixed header would lose lines.
     pub fn keyed(request: Request, key: u64) -> Self {
         Self(KEYED | ((request.lines ^ key) % KEYED))
+    }
+
+    /// The same before the identity switch. If the line's clock `is_coarse`, its twins in other
+    /// requests that have no key are no copies of it.
+    pub fn keyed_early(request: Request, key: u64, is_coarse: bool) -> Self {
+        let own = GAPS
+            | KEYED_EARLY
+            | (xxh3_64_with_seed(&key.to_le_bytes(), request.lines) % KEYED_EARLY);
+        let unkeyed = Self::of(request, Place::Unsure).0 & EARLY_MASK;
+        Self(if is_coarse { GAPS_OBSERVED | own & !EARLY_MASK | unkeyed } else { own })
+    }
+
+    fn is_keyed_early(self) -> bool {
+        self.has_gaps() && self.0 & KEYED_EARLY != 0
+    }
+
+    /// What a line with an early key, and its copy that has none, have in common.
+    fn apart_from_key(self) -> [Self; 2] {
+        let request = Self(GAPS | KEYED_EARLY | self.0 & EARLY_MASK);
+        match self.is_keyed_early() {
+            true if self.0 & GAPS_OBSERVED == 0 => [Self::ANY_UNKEYED; 2],
+            true => [Self::ANY_UNPLACED, request],
+            false => {
+                [Self::ANY_UNKEYED, if self.is_placed() { request } else { Self::ANY_UNPLACED }]
+            }
+        }
     }
 
     /// Format 2's origin for a line that has U+FFFD in place of bytes with this hash.
@@ -186,7 +221,9 @@ impl Origin {
     fn marks(self, name: Role, alias: Role) -> impl Iterator<Item = (Role, Self)> {
         let names = self.names().into_iter().flatten().map(move |own| (name, own));
         let aliases = self.aliases().into_iter().flatten().map(move |own| (alias, own));
-        [(Role::Own, self)].into_iter().chain(names).chain(aliases)
+        let role = if self.is_keyed_early() { alias } else { name };
+        let unkeyed = self.apart_from_key().map(|own| (role, own));
+        [(Role::Own, self)].into_iter().chain(names).chain(aliases).chain(unkeyed)
     }
 
     fn left(self) -> impl Iterator<Item = (Role, Self)> {
@@ -206,10 +243,25 @@ enum Role {
     Alias,
 }
 
-/// A set of lines. `K` is all of a line's identity but its ordinal.
+/// A line's identity and ordinal, and perhaps a second such pair that a copy may share instead.
+pub(crate) type Digests = [Option<(u128, u64)>; 2];
+
+pub(crate) fn digests(text: &[u8], ordinal: u64) -> Digests {
+    let identity = identity_of(text);
+    // A file that is read again is observed anew. The lines whose position an earlier release
+    // ignored stay distinct from each other, and a line that is known by it is a copy of any.
+    let reread = unobserved(identity).map(|rest| {
+        let apart = Origin::NONE.with_gaps(xxh3_64_with_seed(identity, ordinal) as u32);
+        let apart = apart.first_ordinal() | u64::from(split(ordinal).1);
+        (xxh3_128(&rest), if is_known_by_position(text) { ordinal } else { apart })
+    });
+    [Some((xxh3_128(identity), ordinal)), reread]
+}
+
+/// A set of lines. `K` is a line's stream and time.
 pub(crate) struct Seen<K> {
-    /// By key and count: the first origin, and a number for the marks of the others.
-    firsts: HashMap<(K, u32), (Origin, u32)>,
+    /// By key, digest and count: the first origin, and a number for the marks of the others.
+    firsts: HashMap<(K, u128, u32), (Origin, u32)>,
     marks: HashSet<(u32, (Role, Origin))>,
 }
 
@@ -223,9 +275,10 @@ fn split(ordinal: u64) -> (Origin, u32) {
     (Origin(ordinal >> COUNT_BITS), (ordinal % (1 << COUNT_BITS)) as u32)
 }
 
-/// Whether the line's request had an `Idempotency-Key`, so that no twin in another is taken for it.
-pub(crate) fn is_keyed(ordinal: u64) -> bool {
-    split(ordinal).0.0 & !(KEYED - 1) == KEYED
+/// Whether two copies of a line came with one `Idempotency-Key`, and so are no twins.
+pub(crate) fn share_key(first: u64, second: u64) -> bool {
+    let origin = split(first).0;
+    first == second && (origin.0 & !(KEYED - 1) == KEYED || origin.is_keyed_early())
 }
 
 /// Whether two lines that differ in nothing but these ordinals are one line.
@@ -235,20 +288,26 @@ pub(crate) fn are_copies(first: u64, second: u64) -> bool {
         && (first == second || second.sought().any(|mark| first.left().any(|own| own == mark)))
 }
 
-impl<K: Hash + Eq> Seen<K> {
+impl<K: Copy + Hash + Eq> Seen<K> {
     pub fn is_empty(&self) -> bool {
         self.firsts.is_empty()
     }
 
-    pub fn contains(&self, key: K, ordinal: u64) -> bool {
-        let (origin, count) = split(ordinal);
-        self.firsts.get(&(key, count)).is_some_and(|&group| self.has_copy(group, origin))
+    pub fn contains(&self, key: K, line: Digests) -> bool {
+        line.into_iter().flatten().any(|(digest, ordinal)| {
+            let (origin, count) = split(ordinal);
+            self.firsts.get(&(key, digest, count)).is_some_and(|&own| self.has_copy(own, origin))
+        })
     }
 
     /// Adds a line unless it is a repeat, and returns whether it did.
-    pub fn insert(&mut self, key: K, ordinal: u64) -> bool {
+    pub fn insert(&mut self, key: K, line: Digests) -> bool {
+        line.into_iter().flatten().all(|(digest, ordinal)| self.insert_one(key, digest, ordinal))
+    }
+
+    fn insert_one(&mut self, key: K, digest: u128, ordinal: u64) -> bool {
         let ((origin, count), number) = (split(ordinal), self.firsts.len() as u32);
-        let group = match self.firsts.entry((key, count)) {
+        let group = match self.firsts.entry((key, digest, count)) {
             Entry::Occupied(known) => *known.get(),
             Entry::Vacant(new) => {
                 new.insert((origin, number));
@@ -275,8 +334,8 @@ pub(crate) fn count_identical(rows: &mut [Row], texts: &[u8]) {
         let text = &texts[row.text.clone()];
         let line = (row.stream, row.time, row.ordinal, identity_of(text));
         let (before, (origin, count)) = (counts.entry(line).or_insert(0), split(row.ordinal));
-        // A collector may batch a retry beside its original. Format 2's texts have no derived part.
-        if *before > 0 && line.3.len() < text.len() && metadata_of(text, &POSITIONS).is_some() {
+        // A collector may batch a retry beside its original.
+        if *before > 0 && is_known_by_position(text) {
             continue;
         }
         row.ordinal = origin.first_ordinal() | ((u64::from(count) + *before) % (1 << COUNT_BITS));

@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::{
     FineClocks,
     batch::Row,
-    entry::{identity_of, metadata_of},
+    entry::{has_position, identity_of, is_known_by_position, metadata_of},
     ordinal::{Origin, Place, Request, SECOND_NANOS},
 };
 
@@ -32,7 +32,14 @@ pub(crate) const POSITIONS: [&str; 4] =
 
 /// Whether the line has something that a twin would not share.
 pub(crate) fn has_no_twin(text: &[u8]) -> bool {
-    metadata_of(text, &POSITIONS).is_some() || finely_observed(identity_of(text)).is_some()
+    has_position(text) || finely_observed(identity_of(text)).is_some()
+}
+
+/// When a line with a position was observed, if its clock is coarse. Another machine's line may then
+/// differ in nothing else, just like a line that is read again.
+pub(crate) fn reading_of(nanos: i64, text: &[u8]) -> Option<&[u8]> {
+    (nanos % MILLISECOND_NANOS == 0 && has_position(text))
+        .then(|| metadata_of(text, &[OBSERVED]))?
 }
 
 fn is_whole(row: &Row) -> bool {
@@ -68,7 +75,7 @@ pub(crate) fn set_origins(
             let mut hashed = || *request.get_or_insert_with(|| hash(rows, texts, &stream_hash));
             let mut of = |place| Origin::of(hashed(), place);
             let origin = match first_until.filter(|_| is_whole) {
-                _ if has_positions && metadata_of(text, &POSITIONS).is_some() => continue,
+                _ if has_positions && has_position(text) => continue,
                 _ if let Some(key) = key => Origin::keyed(hashed(), key),
                 _ if offsets > 1 && offset(text).is_some() => continue,
                 _ if is_whole && offsets == 1 && stream.len() == 1 && offset(text).is_some() => {
@@ -105,6 +112,28 @@ pub(crate) fn set_origins(
         start += stream.len();
     }
     ordinals.into_iter().for_each(|(at, ordinal)| rows[at].ordinal |= ordinal);
+}
+
+/// Replaces format 2's origins of the lines that have a position or a key, by ones that have those
+/// as aliases.
+pub(crate) fn set_exact_origins(
+    rows: &mut [Row],
+    texts: &[u8],
+    key: Option<u64>,
+    stream_hash: impl Fn(u32) -> u64,
+) {
+    let keyed = key.map(|key| (hash(rows, texts, stream_hash), key));
+    for stream in rows.chunk_by_mut(|a, b| a.stream == b.stream) {
+        let is_coarse = stream.iter().all(is_whole) || has_coarse_clock(stream);
+        for row in stream {
+            if is_known_by_position(&texts[row.text.clone()]) {
+                row.ordinal = Origin::NONE.first_ordinal();
+            } else if let Some((request, key)) = keyed {
+                let (key, is_coarse) = (key ^ u64::from(row.gaps), is_coarse && is_whole(row));
+                row.ordinal = Origin::keyed_early(request, key, is_coarse).first_ordinal();
+            }
+        }
+    }
 }
 
 /// Sums, since senders list streams in any order.

@@ -10,12 +10,10 @@ use hashbrown::HashMap;
 use itertools::Itertools;
 use treering_columns::token_hash;
 use treering_core::{Labels, Result, Tenant, TimeRange, budget::give_way};
-use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
     crowd::Crowd,
-    entry::identity_of,
-    ordinal::Seen,
+    ordinal::{Seen, digests},
     piece::{Pick, Piece, Rival},
     rows::{Columns, Rows},
     source::Source,
@@ -270,16 +268,14 @@ fn shared_rows(sides: [(&Source, &Rows); 2], mut ties: Ties) -> Result<Vec<u32>>
         let texts = rows.texts(&distinct).map_err(|error| source.blame(error))?;
         let identities =
             ties.chunk_by(|a, b| a.0 == b.0).zip(texts.iter()).flat_map(|(ties, text)| {
-                let digest = xxh3_128(identity_of(text));
-                ties.iter().map(move |&(row, run)| {
-                    let (times, at) = (&rows.times, row as usize);
-                    (row, (run, times.nanos[at], digest), times.ordinal(at))
-                })
+                let (times, at) = (&rows.times, ties[0].0 as usize);
+                let line = digests(text, times.ordinal(at));
+                ties.iter().map(move |&(row, run)| (row, (run, times.nanos[at]), line))
             });
         Result::<Vec<_>>::Ok(identities.collect())
     });
     let mut seen = Seen::default();
-    theirs?.into_iter().for_each(|(_, key, ordinal)| _ = seen.insert(key, ordinal));
-    let shared = own?.into_iter().filter(|&(_, key, ordinal)| seen.contains(key, ordinal));
+    theirs?.into_iter().for_each(|(_, key, line)| _ = seen.insert(key, line));
+    let shared = own?.into_iter().filter(|&(_, key, line)| seen.contains(key, line));
     Ok(shared.map(|own| own.0).collect())
 }

@@ -23,12 +23,13 @@ use crate::{
     id_set::IdSetWriter,
     part::Part,
     reply,
-    twins::{RecentLines, find_in_files},
+    twins::{RecentLines, SearchMemory},
 };
 
 pub(crate) struct LogTable {
     head: Mutex<Head>,
     active: Arc<ActiveStreams>,
+    searches: Arc<SearchMemory>,
     tenure: Tenure,
     files: Files,
     /// Together they have every line.
@@ -38,10 +39,15 @@ pub(crate) struct LogTable {
 }
 
 impl LogTable {
-    pub fn new(active: Arc<ActiveStreams>, files: Files, list: FileList) -> Self {
+    pub fn new(
+        active: Arc<ActiveStreams>,
+        searches: Arc<SearchMemory>,
+        files: Files,
+        list: FileList,
+    ) -> Self {
         let stored = Mutex::new((RecentLines::after(&list), list));
         let (head, tenure, was_read) = Default::default();
-        Self { head, active, tenure, files, stored, was_read }
+        Self { head, active, searches, tenure, files, stored, was_read }
     }
 
     /// Names the lines of an applied record that may be twins, and count once.
@@ -58,7 +64,7 @@ impl LogTable {
         if suspects.is_empty() {
             return Ok(());
         }
-        match Box::pin(find_in_files(&mut suspects, &self.files, &list)).await {
+        match Box::pin(self.searches.find_in_files(&mut suspects, &self.files, &list)).await {
             Err(error @ (Error::Unavailable(_) | Error::Overloaded(_))) => return Err(error),
             // A damaged file fails the queries that need it, and stops no write.
             Ok(()) | Err(_) => suspects.iter().for_each(|own| own.name_repeats(refusals)),

@@ -66,9 +66,13 @@ pub(crate) fn isolated(read: Result<()>) -> Result<Option<Refused>> {
     }
 }
 
-/// It is zero, which makes the message a warning, if no sample of a point was refused.
+/// It is zero, which makes the message a warning, if no sample of a point was refused. A line that
+/// is named as a repeat is stored, and so is not rejected either.
 fn rejected(signal: Signal, stored: &Stored) -> u64 {
-    if signal == Signal::Metrics { stored.counts.points_rejected } else { stored.refusals.count() }
+    if signal == Signal::Metrics {
+        return stored.counts.points_rejected;
+    }
+    stored.refusals.iter().filter(|own| own.reason != Reason::Repeat).map(|own| own.count).sum()
 }
 
 /// An `Export…ServiceResponse`. The three signals' differ only in the names of their fields.

@@ -136,7 +136,12 @@ impl Agent {
                     (if self.is_otlp { OTLP } else { LOKI }, self.body(places, *made_in, rng));
                 let reply = post(gateways.choose(rng).unwrap(), path, &body, key.as_deref()).await;
                 if let Some((start, _)) = reply.split_once(" refused as a repeat") {
-                    assert!(is_bare || self.marks == Marks::Position("offset"), "{reply}");
+                    let is_observed_anew = rereads
+                        && self.is_otlp
+                        && life > 0
+                        && places.iter().any(|&at| self.log[at].1 % 1_000_000 == 0);
+                    let may_be_twin = is_bare || self.marks == Marks::Position("offset");
+                    assert!(may_be_twin || is_observed_anew, "{reply}");
                     let count = start.rsplit('"').next().unwrap().parse::<usize>().unwrap();
                     let first = *named.entry(at).or_insert(if attempt == 0 { count } else { 0 });
                     assert!(count == first || life > 0, "{reply}");
@@ -163,10 +168,11 @@ impl Agent {
 /// What is read of one to three agents' logs, what they sent, and how many lines were named.
 async fn trial(
     seed: u64,
+    switch: Timestamp,
     marks: impl Fn(&mut StdRng) -> Marks,
     has_twins: bool,
 ) -> (Vec<(i64, String)>, Vec<(i64, String)>, usize) {
-    let (rng, cluster) = (&mut StdRng::seed_from_u64(seed), Cluster::new(Timestamp::MIN).await);
+    let (rng, cluster) = (&mut StdRng::seed_from_u64(seed), Cluster::new(switch).await);
     let (mut sent, mut named) = (Vec::new(), 0);
     for number in 0..rng.random_range(1..=3) {
         let agent = Agent::new(number, marks(rng), has_twins, rng);
@@ -192,7 +198,8 @@ async fn with_a_position_every_line_counts_once_however_it_is_batched_and_read_a
     ];
     for seed in 0..SEEDS {
         let (read, sent, _) =
-            trial(seed, |rng| Marks::Position(names.choose(rng).unwrap()), true).await;
+            trial(seed, Timestamp::MIN, |rng| Marks::Position(names.choose(rng).unwrap()), true)
+                .await;
         assert_eq!(read, sent, "seed {seed}");
     }
 }
@@ -200,7 +207,25 @@ async fn with_a_position_every_line_counts_once_however_it_is_batched_and_read_a
 #[tokio::test]
 async fn with_an_idempotency_key_every_line_counts_once_however_alike_the_requests_are() {
     for seed in 0..SEEDS {
-        let (read, sent, _) = trial(seed, |_| Marks::Key, true).await;
+        let (read, sent, _) = trial(seed, Timestamp::MIN, |_| Marks::Key, true).await;
+        assert_eq!(read, sent, "seed {seed}");
+    }
+}
+
+#[tokio::test]
+async fn positions_hold_for_lines_that_are_dated_before_an_upgrade() {
+    holds_before_an_upgrade(Marks::Position("log.file.record_offset")).await;
+}
+
+#[tokio::test]
+async fn keys_hold_for_lines_that_are_dated_before_an_upgrade() {
+    holds_before_an_upgrade(Marks::Key).await;
+}
+
+async fn holds_before_an_upgrade(marks: Marks) {
+    for seed in 0..SEEDS {
+        let switch = Timestamp(START + [3, 100][seed as usize % 2] * SECOND);
+        let (read, sent, _) = trial(seed, switch, |_| marks, true).await;
         assert_eq!(read, sent, "seed {seed}");
     }
 }
@@ -208,7 +233,7 @@ async fn with_an_idempotency_key_every_line_counts_once_however_alike_the_reques
 #[tokio::test]
 async fn without_either_lines_that_have_no_twin_count_once() {
     for seed in 0..SEEDS {
-        let (read, sent, _) = trial(seed, |_| Marks::Nothing, false).await;
+        let (read, sent, _) = trial(seed, Timestamp::MIN, |_| Marks::Nothing, false).await;
         assert_eq!(read, sent, "seed {seed}");
     }
 }
@@ -217,7 +242,7 @@ async fn without_either_lines_that_have_no_twin_count_once() {
 async fn without_either_a_twin_at_a_batchs_edge_counts_or_is_named() {
     let mut all_named = 0;
     for seed in 0..SEEDS {
-        let (read, sent, named) = trial(seed, |_| Marks::Nothing, true).await;
+        let (read, sent, named) = trial(seed, Timestamp::MIN, |_| Marks::Nothing, true).await;
         assert_eq!(read.len() + named, sent.len(), "seed {seed}");
         let (read, sent) = (read.iter().counts(), sent.iter().counts());
         assert!(sent.iter().all(|(line, count)| (1..=*count).contains(&read[line])), "seed {seed}");

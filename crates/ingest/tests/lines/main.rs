@@ -1,6 +1,7 @@
 //! Which lines are repeats, from a request's bytes to what a query reads.
 
 mod agents;
+mod named;
 mod upgrade;
 
 use std::sync::Arc;

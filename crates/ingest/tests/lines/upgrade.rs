@@ -1,13 +1,15 @@
 //! Lines that are dated before the switch come out as in 0.4.0, whatever else their request has.
+//! Those with a key or a position differ, and are still copies of what 0.4.0 stored.
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use treering_logs::{FineClocks, Identity, LogBatchBuilder};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::*;
 
 const SWITCH: Timestamp = Timestamp(START + 2 * SECOND);
-/// Of the rows before the switch, as the code of 0.4.0 made them of these requests.
-const HASH_IN_FORMAT_2: u64 = 12_482_816_982_784_985_993;
+/// Of the rows before the switch that have no position, as the code of 0.4.0 made them of these requests.
+const HASH_IN_FORMAT_2: u64 = 8_443_183_798_526_711_343;
 
 fn request(rng: &mut StdRng) -> Vec<u8> {
     let tick = *[SECOND, SECOND / 4, 333_333_333].choose(rng).unwrap();
@@ -37,12 +39,14 @@ fn request(rng: &mut StdRng) -> Vec<u8> {
 async fn hashes(switch: Timestamp, now: Timestamp) -> [u64; 2] {
     let (rng, cluster) = (&mut StdRng::seed_from_u64(1), Cluster::new(switch).await);
     let gateway = cluster.gateway(now);
-    for number in 0..300 {
-        post(&gateway, LOKI, &request(rng), (number % 3 == 0).then_some("key")).await;
+    for _ in 0..300 {
+        post(&gateway, LOKI, &request(rng), None).await;
     }
     let rows = cluster.rows.lock();
     [true, false].map(|is_early| {
         let own = rows.iter().filter(|row| (row.0 < SWITCH) == is_early);
+        let has_position = |row: &[u8]| String::from_utf8_lossy(row).contains("log_offset");
+        let own = own.filter(|row| !is_early || !has_position(&row.1));
         own.map(|row| xxh3_64(&row.1)).fold(0, u64::wrapping_add)
     })
 }
@@ -53,6 +57,53 @@ async fn each_line_has_the_identity_of_its_own_side_of_the_switch() {
     assert_ne!(early, HASH_IN_FORMAT_2);
     for now in [Timestamp(START), SWITCH] {
         assert_eq!(hashes(SWITCH, now).await, [HASH_IN_FORMAT_2, late]);
+    }
+}
+
+#[tokio::test]
+async fn a_request_whose_key_an_earlier_release_ignored_counts_once_when_it_is_resent() {
+    let rng = &mut StdRng::seed_from_u64(1);
+    for number in 0..300 {
+        let (cluster, body) = (Cluster::new(Timestamp::MAX).await, request(rng));
+        let mut keys = [None, Some("key")];
+        keys.rotate_left(number % 2);
+        post(&cluster.gateway(SWITCH), LOKI, &body, keys[0]).await;
+        let stored = cluster.lines().await;
+        post(&cluster.gateway(SWITCH), LOKI, &body, keys[1]).await;
+        assert_eq!(cluster.lines().await, stored, "request {number}");
+    }
+}
+
+#[tokio::test]
+async fn lines_whose_positions_an_earlier_release_ignored_all_stay_and_a_resend_adds_none() {
+    for (tick, size) in [(SECOND, 1), (SECOND, 6), (7, 6)] {
+        let cluster = Cluster::new(Timestamp::MAX).await;
+        let log = |observed: i64| {
+            (0..size).map(move |at| {
+                let [offset, observed] = [at, START + observed].map(|own| own.to_string());
+                let pairs = [
+                    ("detected_level", "info"),
+                    ("log_offset", &offset),
+                    ("observed_timestamp", &observed),
+                ];
+                (START + at / 2 * tick, Labels::from_pairs(pairs))
+            })
+        };
+        for observed in [1, 2] {
+            let mut batch = LogBatchBuilder::new(&Tenant::default());
+            batch.stream(Labels::from_pairs([("service_name", "a")]).iter());
+            log(observed).for_each(|(time, own)| batch.push(Timestamp(time), "x", own.iter()));
+            let batch =
+                batch.finish_request(Identity::Format2 { key: None }, &FineClocks::default());
+            cluster.write(Arc::new(batch)).await.unwrap();
+        }
+        for observed in [2, 3] {
+            let values = log(observed)
+                .map(|(time, own)| json!([time.to_string(), "x", Value::from_iter(own.iter())]));
+            let (path, body) = loki(json!({"service_name": "a"}), values.collect());
+            post(&cluster.gateway(SWITCH), path, &body, None).await;
+            assert_eq!(cluster.lines().await.len(), 2 * size as usize);
+        }
     }
 }
 

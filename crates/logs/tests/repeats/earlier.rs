@@ -29,7 +29,9 @@ fn builder_with(request: &[Line], set_gaps: fn(&mut LogBatchBuilder, u64)) -> Lo
 
 /// What a gateway makes today of lines that are dated before the upgrade.
 pub fn before_switch(request: &[Line]) -> Arc<dyn Batch> {
-    Arc::new(builder(request).finish_request(Identity::Format2, &FineClocks::default()))
+    Arc::new(
+        builder(request).finish_request(Identity::Format2 { key: None }, &FineClocks::default()),
+    )
 }
 
 pub fn format_1(request: &[Line]) -> Arc<dyn Batch> {
@@ -39,7 +41,8 @@ pub fn format_1(request: &[Line]) -> Arc<dyn Batch> {
 /// Of 0.4.0, which knew a line only as it is stored.
 pub fn without_gaps(request: &[Line]) -> Arc<dyn Batch> {
     Arc::new(
-        builder_with(request, |_, _| {}).finish_request(Identity::Format2, &FineClocks::default()),
+        builder_with(request, |_, _| {})
+            .finish_request(Identity::Format2 { key: None }, &FineClocks::default()),
     )
 }
 

@@ -257,6 +257,38 @@ async fn an_unchanged_request_is_a_resend_and_other_batches_of_whole_seconds_are
 }
 
 #[tokio::test]
+#[should_panic = "two lines were logged"]
+async fn known_issue_identical_lines_in_identical_requests_both_count() {
+    assert_eq!(count([&[(0, 0, 1)][..]; 2]).await, 2, "two lines were logged");
+}
+
+#[tokio::test]
+#[should_panic = "four lines were logged"]
+async fn known_issue_whole_seconds_that_are_batched_anew_count_once() {
+    let log = [(0, 0, 1), (0, 0, 2), (0, 1000, 3), (0, 1000, 4)];
+    assert_eq!(count([&log[..], &log[..2], &log[2..]]).await, 4, "four lines were logged");
+}
+
+#[tokio::test]
+#[should_panic = "120 lines were logged"]
+async fn known_issue_a_file_of_whole_seconds_counts_once_when_it_is_read_again() {
+    let log: Vec<Line> = (0..120).map(|n| (0, i64::from(n / 4) * 1000, n)).collect();
+    assert_eq!(
+        count(log.chunks(40).chain(log[50..].chunks(40))).await,
+        120,
+        "120 lines were logged"
+    );
+}
+
+#[tokio::test]
+#[should_panic = "neither counted nor named"]
+async fn known_issue_a_twin_that_looks_like_part_of_a_resend_counts_or_is_named() {
+    let requests: [&[Line]; 2] = [&[(0, 1, 0), (1, 1, 0)], &[(0, 1, 0), (1, 2, 0)]];
+    let known = count(requests).await + named(&requests, 0, false).await[1];
+    assert_eq!(known, 4, "a line was neither counted nor named");
+}
+
+#[tokio::test]
 async fn a_line_that_ends_one_request_and_begins_the_next_counts_once_and_is_named() {
     let local = Local::new(Arc::new(LogEngine::default())).await.unwrap();
     let (first, second) = ([(0, 1, 0), (0, 2, 1), (1, 2, 0)], [(1, 3, 0), (0, 2, 2), (0, 2, 1)]);
@@ -328,7 +360,9 @@ async fn a_twin_at_an_edge_is_named_in_any_order_of_requests_and_by_any_owner() 
 #[tokio::test]
 async fn a_request_of_nothing_but_twins_is_named_by_any_owner_and_so_is_its_retry() {
     let (a, x, y, z, b) = ((0, 1, 0), (0, 2, 1), (0, 2, 2), (0, 2, 3), (0, 3, 0));
-    let cases: [(&[&[Line]], u64); 8] = [
+    let cases: [(&[&[Line]], u64); 10] = [
+        (&[&[x], &[y], &[x, y]], 2),
+        (&[&[x], &[b], &[x, b]], 2),
         (&[&[a, x], &[x]], 1),
         (&[&[x, b], &[x]], 1),
         (&[&[a, x], &[(0, 99_001, 0)], &[x]], 1),

@@ -61,7 +61,10 @@ fn equal_lines_of_streams_that_translate_alike_each_count_once_in_any_requests()
     for (turn, names) in [&["a.b"][..], &["a_b"], &["a-b"], &["a_b", "a.b"]].iter().enumerate() {
         let stream = |name: &&str| json!({"stream": {"service.name": "s", *name: "1"}, "values": [[time, "x"]]});
         let push = loki_push(cluster.url(turn % 2), names.iter().map(stream).collect());
-        assert_eq!(deliver(push).0, 204);
+        // The last joins two requests of one line each, and may as well have their twins.
+        let (status, text) = deliver(push);
+        let is_named = text.starts_with("2 refused as a repeat");
+        assert_eq!([status == 204, is_named], [turn < 3, turn == 3], "{status}: {text}");
     }
     assert_eq!(lines(cluster.url(0), "s").len(), 3);
 }

@@ -6,24 +6,22 @@
 //! A table remembers its recent lines by hash, and looks for older ones in its files. So the answer
 //! is the same in any order of arrival, and under any owner.
 
-use std::{collections::BTreeMap, sync::Arc};
+mod search;
 
-use futures::future::try_join_all;
+use std::sync::OnceLock;
+
 use hashbrown::HashMap;
 use itertools::izip;
-use treering_core::{FileMeta, Files, Labels, Reason, Refusals, Result, Timestamp};
+use treering_core::{FileMeta, Labels, Reason, Refusals, Result, Timestamp};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+pub(crate) use self::search::SearchMemory;
 use crate::{
     edge::Edge,
-    entry::{Entry, identity_of, line_of},
-    ordinal::{COUNT_BITS, are_copies, is_keyed},
-    origin::has_no_twin,
+    entry::{Entry, identity_of, line_of, unobserved},
+    ordinal::{COUNT_BITS, are_copies, share_key},
+    origin::{has_no_twin, reading_of},
     part::{Body, Part, Section},
-    rows::Columns,
-    source::Source,
-    stream::service_of,
-    summary::Summary,
 };
 
 const EXAMPLE_CHARS: usize = 120;
@@ -34,7 +32,6 @@ const KEPT_LINES: usize = 16 << 10;
 const AT_EDGE: u32 = 1;
 const ALONE: u32 = 2;
 const UNFROZEN: u32 = 4;
-const BLOCKS_AT_ONCE: usize = 32;
 
 /// The first copy of each unflushed line, and of some before them.
 pub(crate) struct RecentLines {
@@ -62,7 +59,8 @@ struct Mark {
     time: i64,
     text: u32,
     ordinal: u64,
-    /// A hash of its section's lines, above [`AT_EDGE`], [`ALONE`] and [`UNFROZEN`].
+    /// A hash of its section's lines, or else of [its reading](reading_of), above
+    /// [`AT_EDGE`], [`ALONE`] and [`UNFROZEN`].
     section: u32,
 }
 
@@ -70,7 +68,9 @@ impl Mark {
     fn of(entry: &Entry<'_>) -> Self {
         // With the count in the hash, a request's many twins are not all compared with each other.
         let seed = entry.time as u64 ^ entry.ordinal << (64 - COUNT_BITS);
-        let text = xxh3_64_with_seed(identity_of(entry.text), seed) as u32;
+        let identity = identity_of(entry.text);
+        let text =
+            xxh3_64_with_seed(unobserved(identity).as_deref().unwrap_or(identity), seed) as u32;
         Self { time: entry.time, text, ordinal: entry.ordinal, section: 0 }
     }
 
@@ -92,11 +92,15 @@ impl Mark {
 /// Adds a mark for each of a section's lines, in their order.
 fn mark(section: &Section<'_>, body: Body<'_>, marks: &mut Vec<Mark>) {
     let start = marks.len();
-    marks.extend(body.flatten().map(|entry| Mark::of(&entry)));
+    marks.extend(body.flatten().map(|entry| {
+        let reading = reading_of(entry.time, entry.text);
+        let section = reading.map_or(0, |own| (xxh3_64(own) as u32) << 3 | UNFROZEN);
+        Mark { section, ..Mark::of(&entry) }
+    }));
     let texts = marks[start..].iter().map(|own| own.text);
     let hash = texts.fold(0, |all: u32, own| all.wrapping_mul(31).wrapping_add(own));
     let edge = if marks.len() == start + 1 { AT_EDGE | ALONE } else { AT_EDGE };
-    for own in &mut marks[start..] {
+    for own in marks[start..].iter_mut().filter(|own| own.section == 0) {
         let is_at_edge = [section.first.0, section.last.0].contains(&own.time);
         own.section = hash << 3 | UNFROZEN | if is_at_edge { edge } else { 0 };
     }
@@ -152,6 +156,7 @@ impl RecentLines {
             mark(&section, body.clone(), &mut marks);
             let copies = marks.iter().map(|own| match own.copy_in(&stream.lines) {
                 Some(first) if first.shares_section(own) => Stored::Now,
+                Some(first) if share_key(first.ordinal, own.ordinal) => Stored::Now,
                 Some(first) if first.section & ALONE != 0 => Stored::Alone,
                 Some(first) if first.section & AT_EDGE != 0 => Stored::AtEdge,
                 Some(_) => Stored::Inside,
@@ -168,7 +173,7 @@ impl RecentLines {
                 body,
                 first_row,
                 marks,
-                by_place: Vec::new(),
+                by_place: OnceLock::new(),
             });
         }
         Ok(suspects)
@@ -227,6 +232,15 @@ impl RecentStream {
             }
         }
         lines[unsorted..].sort_by_key(Mark::place);
+        // One section may have two readings of a line.
+        let are_readings = |pair: &&[Mark]| {
+            pair[0].place() == pair[1].place()
+                && pair[0].ordinal == pair[1].ordinal
+                && !pair[0].shares_section(&pair[1])
+        };
+        if let Some(pair) = lines[unsorted..].windows(2).rfind(are_readings) {
+            self.repeats_end = self.repeats_end.max(Timestamp(pair[0].time).plus_nanos(1));
+        }
         lines.len() - known
     }
 }
@@ -234,7 +248,7 @@ impl RecentStream {
 /// How the first copy of a line came.
 #[derive(Clone, Copy, PartialEq)]
 enum Stored {
-    /// In this very section.
+    /// In this very section, or with its key, or in its reading of a file.
     Now,
     /// At the same edge of a section, which may be this one.
     Likewise,
@@ -251,7 +265,7 @@ pub(crate) struct Suspect<'a> {
     entries: Vec<Entry<'a>>,
     marks: Vec<Mark>,
     /// Its lines in the order of [`Mark::place`], once a file has a line at the time of one.
-    by_place: Vec<usize>,
+    by_place: OnceLock<Vec<usize>>,
     stored: Vec<Stored>,
     /// The oldest file that has a line has its first copy.
     is_in_file: Vec<bool>,
@@ -265,10 +279,12 @@ impl Suspect<'_> {
         let is_old = instants.iter().map(|own| own.iter().all(|line| line.1 != Stored::Now));
         let is_old = Vec::from_iter(is_old);
         // Such a section fits between others, though it may add no line.
-        let meets_at_edges = self.stored.contains(&Stored::AtEdge)
-            && lines.iter().all(|&(entry, stored, _)| {
-                stored == Stored::Now || (stored == Stored::Inside) == (entry.edge == Edge::INSIDE)
-            });
+        let meets_at_edges =
+            self.stored.iter().any(|own| matches!(own, Stored::AtEdge | Stored::Alone))
+                && lines.iter().all(|&(entry, stored, _)| {
+                    stored == Stored::Now
+                        || (stored == Stored::Inside) == (entry.edge == Edge::INSIDE)
+                });
         for (at, instant) in instants.iter().enumerate() {
             // A batch's edge parts one instant. Several in a row, or a whole section, were sent before.
             let has_old_neighbour =
@@ -277,10 +293,12 @@ impl Suspect<'_> {
             for &(entry, stored, row) in *instant {
                 let is_named = match stored {
                     Stored::Now => false,
+                    _ if reading_of(entry.time, entry.text).is_some() => true,
+                    _ if has_no_twin(entry.text) => false,
                     Stored::AtEdge | Stored::Alone => meets_at_edges || !is_resent,
                     Stored::Likewise | Stored::Inside => !is_resent,
                 };
-                if is_named && !is_keyed(entry.ordinal) && !has_no_twin(entry.text) {
+                if is_named {
                     refusals.add_row(Reason::Repeat, self.first_row + row, || self.example(entry));
                 }
             }
@@ -291,115 +309,13 @@ impl Suspect<'_> {
         let line = String::from_utf8_lossy(line_of(entry.text));
         let line: String = line.chars().take(EXAMPLE_CHARS).collect();
         let stream = Labels::from_packed(self.body.labels.packed()).to_string();
-        format!(
-            "the line {line:?} at {} of {stream:.EXAMPLE_CHARS$} also came in another request, and \
-             counts once. If it was logged twice, give lines a position such as \
-             log.file.record_offset, or requests an Idempotency-Key",
-            entry.time
-        )
+        let cause = if reading_of(entry.time, entry.text).is_some() {
+            "was observed twice at one position, and counts once. If it is from two machines or \
+             files, tell them apart by host.name or log.file.path"
+        } else {
+            "also came in another request, and counts once. If it was logged twice, give lines a \
+             position such as log.file.record_offset, or requests an Idempotency-Key"
+        };
+        format!("the line {line:?} at {} of {stream:.EXAMPLE_CHARS$} {cause}", entry.time)
     }
-
-    /// The part of `by_place` with the time and text of `mark`. One instant may have very many lines.
-    fn alike(&mut self, mark: &Mark) -> std::ops::Range<usize> {
-        let (lines, place) = (&mut self.by_place, |line: &usize| self.marks[*line].place());
-        if lines.is_empty() {
-            lines.extend(0..self.marks.len());
-            lines.sort_unstable_by_key(place);
-        }
-        lines.partition_point(|own| place(own) < mark.place())
-            ..lines.partition_point(|own| place(own) <= mark.place())
-    }
-
-    /// The places of its lines at `time`.
-    fn at(&self, time: i64) -> std::ops::Range<usize> {
-        let marks = &self.marks;
-        marks.partition_point(|own| own.time < time)..marks.partition_point(|own| own.time <= time)
-    }
-}
-
-/// Marks the suspects' lines that files hold. Indexes rule out most, and times nearly all the rest.
-pub(crate) async fn find_in_files(
-    suspects: &mut [Suspect<'_>],
-    files: &Files,
-    list: &[FileMeta],
-) -> Result<()> {
-    let sources = list.iter().filter_map(|file| {
-        let sections = suspects.iter().filter(|own| own.may_be_in_files).map(|own| own.section);
-        let sections = sections.filter(|own| own.time().overlaps(file.time));
-        let services = Vec::from_iter(sections.map(|own| service_of(own.key)));
-        (!services.is_empty()).then_some(async move {
-            let mut partitions = Summary::of(file)?.partitions;
-            partitions.retain(|own| {
-                services
-                    .iter()
-                    .any(|service| (own.first_service..=own.last_service).contains(service))
-            });
-            Source::of_file(files, file, &partitions).await
-        })
-    });
-    for source in try_join_all(Vec::from_iter(sources)).await?.concat() {
-        find_in(suspects, &source).await?;
-    }
-    Ok(())
-}
-
-async fn find_in(suspects: &mut [Suspect<'_>], source: &Arc<Source>) -> Result<()> {
-    let (index, mut by_key) = (&source.index, HashMap::<_, Vec<usize>>::new());
-    for (at, suspect) in suspects.iter().enumerate().filter(|own| own.1.may_be_in_files) {
-        by_key.entry(suspect.section.key).or_default().push(at);
-    }
-    let by_stream = Vec::from_iter(index.streams.iter().map(|own| by_key.get(&own.id.key())));
-    let mut by_block = BTreeMap::<_, Vec<_>>::new();
-    for block in 0..index.blocks.len() {
-        for run in index.runs_of(block) {
-            for &at in by_stream[run.stream as usize].into_iter().flatten() {
-                let Suspect { section, body, .. } = &suspects[at];
-                if section.time().overlaps(run.time())
-                    && body.labels.packed() == index.stream_of(run).labels.packed()
-                {
-                    by_block.entry(block).or_default().push((run, at));
-                }
-            }
-        }
-    }
-    for blocks in Vec::from_iter(by_block.keys().copied()).chunks(BLOCKS_AT_ONCE) {
-        for (&block, rows) in blocks.iter().zip(source.open(blocks, Columns::TIMES).await?) {
-            let mut tied = BTreeMap::<u32, Vec<usize>>::new();
-            for &(run, at) in &by_block[&block] {
-                let within = rows.within(run, suspects[at].section.time());
-                for row in within.filter(|&row| !suspects[at].at(rows.times.nanos[row]).is_empty())
-                {
-                    tied.entry(row as u32).or_default().push(at);
-                }
-            }
-            if tied.is_empty() {
-                continue;
-            }
-            let rows = source.open(&[block], Columns::TEXT).await?.remove(0);
-            let texts = rows.texts(&Vec::from_iter(tied.keys().copied()))?;
-            for ((&row, tied), text) in tied.iter().zip(texts.iter()) {
-                let (time, ordinal) =
-                    (rows.times.nanos[row as usize], rows.times.ordinal(row as usize));
-                let edge = rows.times.edge(row as usize);
-                let stored = [Mark::of(&Entry { time, ordinal, text, edge })];
-                for &at in tied {
-                    let suspect = &mut suspects[at];
-                    let alike = suspect.alike(&stored[0]);
-                    for &line in &suspect.by_place[alike] {
-                        if suspect.marks[line].copy_in(&stored).is_some()
-                            && !std::mem::replace(&mut suspect.is_in_file[line], true)
-                        {
-                            suspect.stored[line] = match edge {
-                                Edge::INSIDE => Stored::Inside,
-                                _ if edge == suspect.entries[line].edge => Stored::Likewise,
-                                Edge::ALONE => Stored::Alone,
-                                _ => Stored::AtEdge,
-                            };
-                        }
-                    }
-                }
-            }
-        }
-    }
-    Ok(())
 }

@@ -1,0 +1,226 @@
+//! Looks in files for the first copies of late lines, in bounded memory.
+//!
+//! Indexes rule out most lines, and times nearly all the rest. A few late lines can overlap every
+//! file of a database, so no search holds an index for longer than it reads that partition.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use hashbrown::HashMap;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use treering_core::{FileMeta, Files, Key, Result};
+
+use super::{Mark, Stored, Suspect};
+use crate::{
+    block::{MAX_ROWS, MAX_TEXT_BYTES},
+    edge::Edge,
+    entry::Entry,
+    ordinal::share_key,
+    origin::reading_of,
+    rows::Columns,
+    source::Source,
+    stream::service_of,
+    summary::{Partition, Summary},
+};
+
+const INDEX_BYTES: usize = 32 << 20;
+const TIMES_BYTES: usize = 16 << 20;
+const TEXT_BYTES: usize = 32 << 20;
+/// A decoded row's time, ordinal and edge.
+const ROW_BYTES: usize = 24;
+const BLOCKS_AT_ONCE: usize = TIMES_BYTES / (MAX_ROWS * ROW_BYTES);
+/// One request waits for no more at a time, so that it holds up no other for long.
+const PARTITIONS_AT_ONCE: usize = 32;
+
+/// The bytes that all searches of a node may hold. Each takes them in this order, so none deadlocks.
+#[derive(Debug)]
+pub(crate) struct SearchMemory {
+    indexes: Pool<INDEX_BYTES>,
+    times: Pool<TIMES_BYTES>,
+    texts: Pool<TEXT_BYTES>,
+}
+
+#[derive(Debug)]
+struct Pool<const BYTES: usize>(Semaphore);
+
+impl<const BYTES: usize> Pool<BYTES> {
+    fn new() -> Self {
+        Self(Semaphore::new(BYTES))
+    }
+
+    /// What is larger than the pool takes all of it.
+    async fn take(&self, bytes: usize) -> SemaphorePermit<'_> {
+        self.0.acquire_many(bytes.min(BYTES) as u32).await.expect("it is never closed")
+    }
+}
+
+/// A suspect, one of its lines, and how a file's copy of that line came.
+type Found = (usize, usize, Stored);
+
+struct Search<'a> {
+    memory: &'a SearchMemory,
+    files: &'a Files,
+    suspects: &'a [Suspect<'a>],
+    by_key: HashMap<Key, Vec<usize>>,
+}
+
+impl SearchMemory {
+    pub fn new() -> Self {
+        Self { indexes: Pool::new(), times: Pool::new(), texts: Pool::new() }
+    }
+
+    /// Marks the suspects' lines that files hold.
+    pub async fn find_in_files(
+        &self,
+        suspects: &mut [Suspect<'_>],
+        files: &Files,
+        list: &[FileMeta],
+    ) -> Result<()> {
+        let mut search = Search { memory: self, files, suspects, by_key: HashMap::new() };
+        for (at, suspect) in suspects.iter().enumerate().filter(|own| own.1.may_be_in_files) {
+            search.by_key.entry(suspect.section.key).or_default().push(at);
+        }
+        let mut wanted = Vec::new();
+        for file in list {
+            wanted.extend(search.partitions(file)?.into_iter().map(|own| (file, own)));
+        }
+        let searches = stream::iter(0..wanted.len())
+            .map(|at| search.find_in(wanted[at].0, wanted[at].1))
+            .buffered(PARTITIONS_AT_ONCE);
+        let found: Vec<Found> = searches.try_concat().await?;
+        for (at, line, stored) in found {
+            if !std::mem::replace(&mut suspects[at].is_in_file[line], true) {
+                suspects[at].stored[line] = stored;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Search<'_> {
+    /// Those of a file that may have a suspect's lines, each with about what it takes decoded.
+    fn partitions(&self, file: &FileMeta) -> Result<Vec<(Partition, usize)>> {
+        let suspects = self.suspects.iter().filter(|own| own.may_be_in_files);
+        let suspects = suspects.filter(|own| own.section.time().overlaps(file.time));
+        let services = Vec::from_iter(suspects.map(|own| service_of(own.section.key)));
+        if services.is_empty() {
+            return Ok(Vec::new());
+        }
+        let Summary { mut partitions, index_memory_bytes, .. } = Summary::of(file)?;
+        let stored = |own: &Partition| u64::from(own.index.length);
+        let all = partitions.iter().map(stored).sum::<u64>().max(1);
+        partitions.retain(|own| {
+            services.iter().any(|service| (own.first_service..=own.last_service).contains(service))
+        });
+        let decoded = |own| (index_memory_bytes.max(all) * stored(own) / all) as usize;
+        Ok(partitions.iter().map(|own| (*own, decoded(own))).collect())
+    }
+
+    async fn find_in(
+        &self,
+        file: &FileMeta,
+        (partition, bytes): (Partition, usize),
+    ) -> Result<Vec<Found>> {
+        let _memory = self.memory.indexes.take(bytes).await;
+        // These threads also serve connections, and a cached index is read without any wait.
+        tokio::task::yield_now().await;
+        let source = Source::of_file(self.files, file, &[partition]).await?.remove(0);
+        let (index, suspects) = (&source.index, self.suspects);
+        let by_stream =
+            Vec::from_iter(index.streams.iter().map(|own| self.by_key.get(&own.id.key())));
+        let (mut by_block, mut found) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for block in 0..index.blocks.len() {
+            for run in index.runs_of(block) {
+                for &at in by_stream[run.stream as usize].into_iter().flatten() {
+                    let Suspect { section, body, .. } = &suspects[at];
+                    if section.time().overlaps(run.time())
+                        && body.labels.packed() == index.stream_of(run).labels.packed()
+                    {
+                        by_block.entry(block).or_default().push((run, at));
+                    }
+                }
+            }
+        }
+        for blocks in Vec::from_iter(by_block.keys().copied()).chunks(BLOCKS_AT_ONCE) {
+            let last_runs = blocks.iter().filter_map(|&block| index.runs_of(block).last());
+            let bytes = last_runs.map(|run| run.rows().end * ROW_BYTES).sum();
+            let _memory = self.memory.times.take(bytes).await;
+            for (&block, rows) in blocks.iter().zip(source.open(blocks, Columns::TIMES).await?) {
+                let mut tied = BTreeMap::<u32, Vec<usize>>::new();
+                for &(run, at) in &by_block[&block] {
+                    for row in rows.within(run, suspects[at].section.time()) {
+                        if suspects[at].has_line_at(rows.times.nanos[row]) {
+                            tied.entry(row as u32).or_default().push(at);
+                        }
+                    }
+                }
+                if !tied.is_empty() {
+                    self.compare(&source, block, &tied, &mut found).await?;
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// Compares some rows of a block, each with the suspects that have a line at its time.
+    async fn compare(
+        &self,
+        source: &Source,
+        block: usize,
+        tied: &BTreeMap<u32, Vec<usize>>,
+        found: &mut Vec<Found>,
+    ) -> Result<()> {
+        // An index knows the size of lines, but not of metadata.
+        let _memory = self.memory.texts.take(MAX_TEXT_BYTES).await;
+        let rows = source.open(&[block], Columns::TEXT).await?.remove(0);
+        let texts = rows.texts(&Vec::from_iter(tied.keys().copied()))?;
+        for ((&row, tied), text) in tied.iter().zip(texts.iter()) {
+            let (times, row) = (&rows.times, row as usize);
+            let (time, ordinal, edge) = (times.nanos[row], times.ordinal(row), times.edge(row));
+            let stored = Entry { time, ordinal, text, edge };
+            let mark = Mark::of(&stored);
+            for &at in tied {
+                let suspect = &self.suspects[at];
+                let alike = suspect.alike(&mark).iter();
+                let copies = alike.filter(|&&line| suspect.marks[line].copy_in(&[mark]).is_some());
+                found.extend(copies.map(|&line| (at, line, came(&stored, &suspect.entries[line]))));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// How a file's copy of a line came.
+fn came(stored: &Entry<'_>, line: &Entry<'_>) -> Stored {
+    let [first, second] = [stored, line].map(|own| reading_of(own.time, own.text));
+    match stored.edge {
+        _ if share_key(stored.ordinal, line.ordinal) || first.is_some() && first == second => {
+            Stored::Now
+        }
+        Edge::INSIDE => Stored::Inside,
+        edge if edge == line.edge => Stored::Likewise,
+        Edge::ALONE => Stored::Alone,
+        _ => Stored::AtEdge,
+    }
+}
+
+impl Suspect<'_> {
+    /// Its lines with the time and text of `mark`. One instant may have very many lines.
+    fn alike(&self, mark: &Mark) -> &[usize] {
+        let place = |line: &usize| self.marks[*line].place();
+        let lines = self.by_place.get_or_init(|| {
+            let mut lines = Vec::from_iter(0..self.marks.len());
+            lines.sort_unstable_by_key(place);
+            lines
+        });
+        let alike = Range {
+            start: lines.partition_point(|own| place(own) < mark.place()),
+            end: lines.partition_point(|own| place(own) <= mark.place()),
+        };
+        &lines[alike]
+    }
+
+    fn has_line_at(&self, time: i64) -> bool {
+        self.marks.binary_search_by_key(&time, |own| own.time).is_ok()
+    }
+}
