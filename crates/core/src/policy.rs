@@ -185,8 +185,9 @@ impl Policy {
             subjects.for_each(|subject| erased.add(subject, deletion.time));
         }
         match purpose {
-            None | Some(internal::DELTAS) => {}
+            None => {}
             Some(internal::EXEMPLARS) => erased.erasures.iter_mut().for_each(for_exemplars),
+            // No selector is meant for these labels. Those of a delta's claim are only hashes.
             Some(_) => erased.erasures.clear(),
         }
         erased
@@ -197,5 +198,29 @@ fn for_exemplars(Erasure { subject, .. }: &mut Erasure) {
     let Subject { matchers, unless, .. } = Arc::make_mut(subject);
     for selector in unless.iter_mut().chain([matchers]) {
         *selector = Exemplar::matchers(selector).expect("they have been compiled before");
+    }
+}
+
+#[cfg(test)]
+mod claims {
+    use super::*;
+
+    #[test]
+    fn a_claim_expires_only_with_all_samples_of_its_tenant() {
+        let expiry = |subject, seconds| Expiry {
+            signal: Signal::Metrics,
+            subject: Arc::new(subject),
+            period: Duration::from_secs(seconds),
+            until: Timestamp::MAX,
+        };
+        let unless = vec![vec![Matcher::equal("env", "prod")]];
+        let mut policy = Policy::default();
+        policy.defaults.expiries = vec![
+            expiry(Subject { unless, ..Subject::default() }, 1),
+            expiry(Subject::default(), 9),
+        ];
+        let claims = Tenant::default().internal(internal::DELTAS);
+        let erased = policy.erased(&claims, Signal::Metrics, Timestamp::from_secs(10));
+        assert_eq!(erased, Erased { floor: Timestamp::from_secs(1), ..Erased::default() });
     }
 }

@@ -15,6 +15,8 @@ pub(crate) struct Origins {
     pub points: Vec<Range<u32>>,
     /// The OTLP points of which the decoder refused a sample.
     pub refused_points: u64,
+    /// What the tenant's rules dropped, of which the sender is not told.
+    pub dropped: Counts,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -40,10 +42,11 @@ impl Origins {
         points.sort_unstable();
         points.dedup();
         Counts {
-            samples_written: (rows as u64)
-                .saturating_sub(refused.len() as u64 + histograms_written),
-            histograms_written,
-            exemplars_written: self.exemplars.saturating_sub(of_exemplars.count()),
+            samples_written: self.dropped.samples_written
+                + (rows as u64).saturating_sub(refused.len() as u64 + histograms_written),
+            histograms_written: self.dropped.histograms_written + histograms_written,
+            exemplars_written: self.dropped.exemplars_written
+                + self.exemplars.saturating_sub(of_exemplars.count()),
             points_rejected: self.refused_points + points.len() as u64,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use treering_core::{Batch, Refusals, Tenant, Timestamp};
+use treering_core::{Batch, Labels, Refusals, Tenant, Timestamp};
 use treering_logs::FineClocks;
 
 use crate::{
@@ -72,6 +72,11 @@ impl Decoded {
 }
 
 impl Context<'_> {
+    /// A series' labels after the tenant's rules, unless they drop it.
+    pub fn relabelled(&self, labels: Labels) -> Option<Labels> {
+        self.relabel.iter().try_fold(labels, |labels, rule| rule.apply(labels))
+    }
+
     pub fn check_expansion(&self, expanded_bytes: usize) -> treering_core::Result<()> {
         if expanded_bytes <= self.max_expanded_bytes {
             return self.memory.cover_text(expanded_bytes);

@@ -55,6 +55,8 @@ pub(crate) struct Samples<'a> {
     expanded_bytes: usize,
     /// Why the current series' samples are refused.
     refused: Option<Refused>,
+    /// The current series' labels as they are stored, if its tenant has rules for relabelling.
+    pub relabelled: Option<Labels>,
     /// The current series' labels with the list of its replica labels, if it has any.
     listed: String,
     /// The [`length_bit`] of each replica label.
@@ -79,6 +81,7 @@ impl<'a> Samples<'a> {
             has_refused_sample: false,
             expanded_bytes: 0,
             refused: None,
+            relabelled: None,
             listed: String::new(),
             variant: Variant::NONE,
             replica_lengths: context
@@ -123,15 +126,18 @@ impl<'a> Samples<'a> {
 
     #[cold]
     fn start_relabelled(&mut self, sent: &LabelsRef<'_>) -> Result<()> {
-        if let Some(labels) = self.relabelled(Labels::from_packed(sent.packed())) {
-            return self.start(&labels.iter(), labels.iter().count(), u64::MAX);
+        if let Some(labels) = self.context.relabelled(Labels::from_packed(sent.packed())) {
+            self.start(&labels.iter(), labels.iter().count(), u64::MAX)?;
+            self.relabelled = Some(labels);
+            return Ok(());
         }
         self.refused = Some((Reason::Dropped, "it matches metric_relabel_configs".into()));
         self.expand(sent.packed().len())
     }
 
-    fn relabelled(&self, labels: Labels) -> Option<Labels> {
-        self.context.relabel.iter().try_fold(labels, |labels, rule| rule.apply(labels))
+    /// Tells whether a rule drops the current series. Replies count its records as written.
+    fn is_dropped(&self) -> bool {
+        matches!(self.refused, Some((Reason::Dropped, _)))
     }
 
     #[inline]
@@ -239,13 +245,15 @@ impl<'a> Samples<'a> {
             self.batch.float(millis, value);
             return self.context.memory.keep(ROW_BYTES);
         }
-        self.has_refused_sample = true;
+        self.origins.dropped.samples_written += u64::from(self.is_dropped());
+        self.has_refused_sample |= !self.is_dropped();
         Ok(())
     }
 
     pub fn histogram(&mut self, millis: i64, histogram: &Histogram) -> Result<()> {
         if !self.accepts(millis) {
-            self.has_refused_sample = true;
+            self.origins.dropped.histograms_written += u64::from(self.is_dropped());
+            self.has_refused_sample |= !self.is_dropped();
             return Ok(());
         }
         self.expand(native::stored_bytes(histogram))?;
@@ -275,7 +283,7 @@ impl<'a> Samples<'a> {
             self.refuse_exemplar((Reason::Unsupported, cause));
         } else if self.accepts(millis) {
             let owned = |labels: &LabelsRef<'_>| Labels::from_packed(labels.packed());
-            let series = self.relabelled(owned(series)).unwrap_or_default();
+            let series = self.context.relabelled(owned(series)).unwrap_or_default();
             let exemplar = Exemplar { series, labels: owned(labels), value };
             let (stream, line) = (exemplar.stream(), exemplar.line());
             let new = || LogBatchBuilder::new(&self.context.tenant.internal(internal::EXEMPLARS));
@@ -285,6 +293,8 @@ impl<'a> Samples<'a> {
             self.origins.exemplars += 1;
             self.context.memory.keep(LINE_ROW_BYTES)?;
             self.expanded_bytes += stream.packed().len() + line.packed().len();
+        } else {
+            self.origins.dropped.exemplars_written += u64::from(self.is_dropped());
         }
         self.context.check_expansion(self.expanded_bytes)
     }

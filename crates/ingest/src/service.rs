@@ -15,7 +15,7 @@ use tokio::{
 };
 use treering_core::{
     Batch, Error, Headroom, Overrides, Reason, Refusals, Result, Signal, Sink, Tenant, Timestamp,
-    budget::Turns,
+    budget::Turns, policy::Policy,
 };
 use treering_logs::FineClocks;
 use xxhash_rust::xxh3::xxh3_64;
@@ -119,6 +119,13 @@ pub(crate) struct Stored {
     pub counts: Counts,
     /// How many points of each service were refused for want of a sender.
     unnamed: BTreeMap<String, u64>,
+}
+
+/// What the decodings of one request share. Its deltas' claims hold only under the same limits.
+struct Decodings {
+    policy: Arc<Policy>,
+    has_single_senders: bool,
+    moves: otlp::Moves,
 }
 
 impl Ingest {
@@ -234,7 +241,11 @@ impl Ingest {
         turn: &Mutex<Option<Turn>>,
     ) -> Result<Decoded> {
         let mut judge = Judge::new(&self.spellings, permit.tenant());
-        let mut moves = otlp::Moves::default();
+        let mut shared = Decodings {
+            policy: self.config.overrides.policy(),
+            has_single_senders: self.config.overrides.of(permit.tenant().seed()).single_senders,
+            moves: otlp::Moves::default(),
+        };
         loop {
             let plain = encodings.iter().try_fold(body.clone(), |body, encoding| {
                 encoding.decompress(body, self.config.max_request_bytes, permit)
@@ -244,8 +255,10 @@ impl Ingest {
                 turn.limit();
             }
             let decoded =
-                apart_if(is_large, || self.decode(format, plain, (&mut judge, &moves), permit))?;
-            if judge.has_read_all() && (decoded.deltas.claims.is_empty() || !moves.is_empty()) {
+                apart_if(is_large, || self.decode(format, plain, (&mut judge, &shared), permit))?;
+            if judge.has_read_all()
+                && (decoded.deltas.claims.is_empty() || !shared.moves.is_empty())
+            {
                 return Ok(decoded);
             }
             // Its turn on a core ends here, since either takes a round trip to the bucket.
@@ -255,8 +268,8 @@ impl Ingest {
                 judge.read_missed().await.map_err(|error| Error::Unavailable(error.to_string()))?;
             } else {
                 let write = |claims| self.write(Some(claims));
-                moves = otlp::settle(permit.tenant(), &decoded.deltas.claims, write).await?;
-                if moves.is_empty() {
+                shared.moves = otlp::settle(permit.tenant(), &decoded.deltas.claims, write).await?;
+                if shared.moves.is_empty() {
                     return Ok(decoded);
                 }
             }
@@ -315,7 +328,7 @@ impl Ingest {
         &self,
         (format, request_key): (Format, Option<u64>),
         body: Bytes,
-        (judge, moves): (&mut Judge<'_>, &otlp::Moves),
+        (judge, Decodings { policy, has_single_senders, moves }): (&mut Judge<'_>, &Decodings),
         permit: &mut Permit,
     ) -> Result<Decoded> {
         if matches!(format, Format::LokiJson | Format::OtlpJson) {
@@ -327,7 +340,6 @@ impl Ingest {
         let replica_labels: Vec<_> =
             replica_labels.filter(|&name| name != treering_metrics::REPLICA_LABEL).collect();
         let take_memory = |bytes| permit.borrow_mut().grow(bytes);
-        let policy = self.config.overrides.policy();
         let context = Context {
             relabel: &policy.terms(&tenant).relabel,
             tenant: &tenant,
@@ -339,7 +351,7 @@ impl Ingest {
             fine_clocks: &self.fine_clocks,
             otlp_suffixes: self.config.otlp_suffixes,
             otlp_promoted: &self.config.otlp_promoted,
-            has_single_senders: self.config.overrides.of(tenant.seed()).single_senders,
+            has_single_senders: *has_single_senders,
             moves,
             compare: &|spelled, difference| _ = judge.borrow_mut().compare(spelled, difference),
             replica_labels: &replica_labels,

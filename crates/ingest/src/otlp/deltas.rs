@@ -7,6 +7,9 @@
 //! a point ends in the same place however often and with whatever neighbours it is sent. A database
 //! refuses claims at times from which it has deleted samples.
 //!
+//! A claim is for the series that is stored. Relabelling may merge some of a point's series with
+//! other points', so it may need several claims, and takes the first millisecond where it has all.
+//!
 //! Replicas that have one resource, and export at the same times, send equal deltas that are
 //! no retries. Nothing can tell those from a resend, so such deltas are refused.
 
@@ -20,7 +23,7 @@ use treering_metrics::SampleBatch;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 use super::{
-    point::{Instrument, Shape, number},
+    point::{Instrument, Shape, number, text_of},
     source::{Rules, Source},
 };
 use crate::{
@@ -31,18 +34,25 @@ use crate::{
 const MILLISECOND: u64 = 1_000_000;
 /// How far back each attempt may move a point. Each costs a round trip to the bucket.
 const REACHES_MS: [u64; 8] = [0, 16, 128, 1024, 1024, 1024, 1024, 1024];
+/// These attempts take no account of relabelling, like all of 0.5.0's, so that a resend across the
+/// upgrade finds its place. The others part the equal points of series that were merged.
+const ATTEMPTS_AS_SENT: usize = 3;
 
 /// Its labels and its value are part of the storage format.
 #[derive(Clone, Copy)]
 pub(crate) struct Claim {
+    /// The number of its point in the request.
+    point: usize,
     /// The hash of the point's metric name, which spreads claims over databases as names do.
-    pub name: u64,
-    pub series: u128,
-    pub millis: i64,
-    pub fingerprint: u32,
+    name: u64,
+    series: u128,
+    millis: i64,
+    fingerprint: u32,
+    /// A hash of how the series differs from the one that was sent. It is zero if they are equal.
+    relabelling: u32,
 }
 
-/// The deltas that did not get their own millisecond, by their number in the request.
+/// The deltas that did not get their own millisecond, by their point's number in the request.
 #[derive(Default)]
 pub(crate) struct Moves(HashMap<usize, Result<i64, Refused>>);
 
@@ -65,6 +75,10 @@ pub(crate) struct Deltas {
     unnamed: BTreeMap<String, u64>,
     /// The number of the current `Metric` message.
     metric: u32,
+    /// The number of the current point. All points count, so that every decoding agrees on it.
+    point: usize,
+    /// The current point's claim as its series were sent, if it is a delta.
+    sent: Option<Claim>,
     /// How often each delta has come, by its series, its fingerprint and where equal ones all count.
     copies: HashMap<(u128, u32, u32), u32>,
 }
@@ -113,7 +127,11 @@ impl Deltas {
         self.metric += 1;
     }
 
-    /// Makes a delta's claim, and returns its millisecond: another if an earlier decoding's was lost.
+    pub(super) fn start_point(&mut self) {
+        (self.point, self.sent) = (self.point + 1, None);
+    }
+
+    /// Returns a delta's millisecond: another if an earlier decoding's claim was lost.
     pub(super) fn place(
         &mut self,
         context: &Context<'_>,
@@ -121,13 +139,14 @@ impl Deltas {
         delta: &Delta<'_>,
     ) -> Result<Result<i64, Refused>> {
         let [start, end] = [delta.point.number(2)?, delta.point.number(3)?];
-        if is_aligned(start, end) && !source.names_sender && !context.has_single_senders {
+        let has_sender = source.names_sender || context.has_single_senders;
+        if is_aligned(start, end) && !has_sender && !delta.is_dropped(context)? {
             let service = excerpt(&source.job);
             *self.unnamed.entry(service.to_owned()).or_default() += 1;
             return Ok(Err((Reason::NoSender, no_sender_cause(service))));
         }
         let (name, millis) = (delta.instrument.name_hash, delta.millis);
-        let series = xxh3_128(delta.labels.as_bytes()) ^ u128::from(name);
+        let series = series_hash(name, delta.labels);
         let fingerprint = delta.fingerprint(start, end)?;
         // Equal points of one metric are streams whose attributes a collector has dropped. Elsewhere
         // in a request they are a resend, unless they are events that a coarse clock has dated.
@@ -135,13 +154,56 @@ impl Deltas {
         let among = if is_event { 0 } else { self.metric };
         let copies = self.copies.entry((series, fingerprint, among)).or_default();
         let fingerprint = fingerprint.wrapping_add(std::mem::replace(copies, *copies + 1));
-        let moved = context.moves.of(self.claims.len());
-        self.claims.push(Claim { name, series, millis, fingerprint });
-        Ok(moved.cloned().unwrap_or(Ok(millis)))
+        let point = self.point;
+        self.sent = Some(Claim { point, name, series, millis, fingerprint, relabelling: 0 });
+        Ok(context.moves.of(point).cloned().unwrap_or(Ok(millis)))
+    }
+
+    /// Makes the claim for the current point's series with this suffix, if the point is a delta.
+    #[inline]
+    pub(super) fn claim(&mut self, shape: Shape, suffix: &str, relabelled: Option<&Labels>) {
+        let Some(mut claim) = self.sent else { return };
+        if let Some(stored) = relabelled {
+            let (suffixes, extra) = shape.series();
+            let name = stored.get(METRIC_NAME).unwrap_or_default();
+            let first = name.strip_suffix(suffix).map(|family| [family, suffixes[0]].concat());
+            let name = xxh3_64(first.as_deref().unwrap_or(name).as_bytes());
+            let shared = stored.retain(|label| label != METRIC_NAME && label != extra);
+            let series = series_hash(name, shared.packed());
+            claim = Claim { name, series, relabelling: (series ^ claim.series) as u32, ..claim };
+        }
+        let is_same = |last: &Claim| (last.point, last.series) == (claim.point, claim.series);
+        if !self.claims.last().is_some_and(is_same) {
+            self.claims.push(claim);
+        }
     }
 }
 
+fn series_hash(name: u64, labels: &str) -> u128 {
+    xxh3_128(labels.as_bytes()) ^ u128::from(name)
+}
+
 impl Delta<'_> {
+    /// Tells whether relabelling drops all of its series.
+    fn is_dropped(&self, context: &Context<'_>) -> Result<bool> {
+        let Instrument { name, shape, .. } = self.instrument;
+        if context.relabel.is_empty() || *shape == Shape::Summary {
+            return Ok(false);
+        }
+        let named =
+            |suffix| Labels::from_packed(self.labels).with(METRIC_NAME, &format!("{name}{suffix}"));
+        let mut bounds = Vec::new();
+        if *shape == Shape::Histogram {
+            bounds = self.point.fixed64s(7)?;
+            bounds.push(f64::INFINITY.to_bits());
+        }
+        context.check_expansion(bounds.len() * (self.labels.len() + name.len()))?;
+        let bucket = |bound| named("_bucket").with("le", &text_of(f64::from_bits(bound)));
+        let totals = shape.series().0.iter().map(|suffix| named(suffix));
+        let mut series = totals.chain(bounds.into_iter().map(bucket));
+        Ok(series.all(|labels| context.relabelled(labels).is_none()))
+    }
+
     /// Hashes the whole point but its exemplars, however it is encoded. This never changes.
     fn fingerprint(&self, start: u64, end: u64) -> Result<u32> {
         let (point, shape) = (self.point, self.instrument.shape);
@@ -180,10 +242,8 @@ impl Delta<'_> {
 }
 
 impl Claim {
-    fn millis_at(&self, attempt: usize) -> i64 {
-        let draw = xxh3_64_with_seed(&self.fingerprint.to_le_bytes(), attempt as u64);
-        let back = draw.checked_rem(REACHES_MS[attempt]).map_or(0, |back| back + 1);
-        self.millis - back as i64
+    fn value(&self) -> u32 {
+        self.fingerprint ^ self.relabelling
     }
 
     fn labels(&self) -> Labels {
@@ -192,29 +252,44 @@ impl Claim {
     }
 }
 
+/// The millisecond that all the claims of one point try.
+fn millis_at(point: &[Claim], attempt: usize) -> i64 {
+    let relabelled = point.iter().find(|own| own.relabelling != 0 && attempt >= ATTEMPTS_AS_SENT);
+    let seed = relabelled.map_or(point[0].fingerprint, Claim::value);
+    let draw = xxh3_64_with_seed(&seed.to_le_bytes(), attempt as u64);
+    let back = draw.checked_rem(REACHES_MS[attempt]).map_or(0, |back| back + 1);
+    point[0].millis - back as i64
+}
+
 /// Stores the claims, and returns the points that have to move.
 pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
     tenant: &Tenant,
     claims: &[Claim],
     write: impl Fn(Arc<dyn Batch>) -> F,
 ) -> Result<Moves> {
-    let (mut moves, mut pending) = (Moves::default(), Vec::from_iter(0..claims.len()));
+    let mut moves = Moves::default();
+    let mut pending = Vec::from_iter(claims.chunk_by(|a, b| a.point == b.point));
     for attempt in 0..REACHES_MS.len() {
         if pending.is_empty() {
             break;
         }
         let mut batch = SampleBatch::new(&tenant.internal(internal::DELTAS));
-        for claim in pending.iter().map(|&delta| &claims[delta]) {
-            batch.series(claim.labels().iter());
-            batch.float(claim.millis_at(attempt), claim.fingerprint.into());
+        let mut rows = Vec::new();
+        for &delta in &pending {
+            let millis = millis_at(delta, attempt);
+            for claim in delta {
+                batch.series(claim.labels().iter());
+                batch.float(millis, claim.value().into());
+                rows.push(delta);
+            }
+            if attempt > 0 {
+                moves.0.insert(delta[0].point, Ok(millis));
+            }
         }
         let refusals = write(Arc::new(batch)).await?;
-        if attempt > 0 {
-            moves.0.extend(pending.iter().map(|&at| (at, Ok(claims[at].millis_at(attempt)))));
-        }
         let mut lost = Vec::new();
         for (row, reason) in refusals.by_row() {
-            let delta = pending[row as usize];
+            let delta = rows[row as usize];
             // Only a conflict lasts. After any other refusal, a resend may get this millisecond.
             let cause = if reason == Reason::Conflict {
                 lost.push(delta);
@@ -223,9 +298,10 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
             } else {
                 refusals.iter().find(|own| own.reason == reason).map_or("", |own| &own.example)
             };
-            moves.0.insert(delta, Err((reason, cause.into())));
+            moves.0.insert(delta[0].point, Err((reason, cause.into())));
         }
-        lost.sort_unstable();
+        lost.sort_unstable_by_key(|delta| delta[0].point);
+        lost.dedup_by_key(|delta| delta[0].point);
         pending = lost;
     }
     Ok(moves)
@@ -237,7 +313,14 @@ mod tests {
 
     #[tokio::test]
     async fn only_a_conflict_moves_a_delta() {
-        let claim = |series| Claim { name: 0, series, millis: 5000, fingerprint: 1 };
+        let claim = |point| Claim {
+            point,
+            name: 0,
+            series: point as u128,
+            millis: 5000,
+            fingerprint: 1,
+            relabelling: 0,
+        };
         let write = async |batch: Arc<dyn Batch>| {
             let mut refusals = Refusals::default();
             if batch.places()[0].1.millis() == 5000 {
@@ -249,7 +332,7 @@ mod tests {
         };
         let moves = settle(&Tenant::default(), &[0, 1, 2, 3].map(claim), write).await.unwrap();
         let outcome = |delta| moves.of(delta).map(|own| own.clone().map_err(|refused| refused.0));
-        let moved = Ok(claim(1).millis_at(1));
+        let moved = Ok(millis_at(&[claim(1)], 1));
         let expected =
             [Some(Err(Reason::TooNew)), Some(moved), Some(Err(Reason::SeriesLimit)), None];
         assert_eq!([0, 1, 2, 3].map(outcome), expected);

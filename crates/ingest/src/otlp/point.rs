@@ -42,7 +42,7 @@ thread_local! {
     static NUMBERS: RefCell<Cache<u64, Rc<str>>> = RefCell::new(Cache::new(1 << 10));
 }
 
-fn text_of(number: f64) -> Rc<str> {
+pub(super) fn text_of(number: f64) -> Rc<str> {
     NUMBERS.with_borrow_mut(|kept| {
         kept.get(&number.to_bits()).cloned().unwrap_or_else(|| {
             let text: Rc<str> = match number {
@@ -138,6 +138,7 @@ pub(super) struct Points<'a> {
     switch_ms: i64,
     /// The milliseconds of the current resource's points.
     pub times: Vec<i64>,
+    shape: Shape,
     attributes: LabelSet,
     /// The hash of the point's metric, scope and attributes as they were sent.
     stream: u64,
@@ -169,6 +170,7 @@ impl<'a> Points<'a> {
             context,
             switch_ms: context.identity_switch.plus_nanos(999_999).millis(),
             times: Vec::new(),
+            shape: Shape::Number,
             attributes: LabelSet::default(),
             stream: 0,
             spelling: 0,
@@ -187,6 +189,8 @@ impl<'a> Points<'a> {
 
     /// An error for malformed bytes comes before any sample is added.
     pub fn push(&mut self, instrument: &Instrument, point: Fields<'_>) -> Result<()> {
+        self.deltas.start_point();
+        self.shape = instrument.shape;
         self.samples.make_room_to_read(point.0.len())?;
         let first_row = self.samples.start_point();
         if let Some(refused) = &self.source_fault {
@@ -462,7 +466,11 @@ impl<'a> Points<'a> {
         self.samples.series_of_lengths(&series, count, self.name_lengths)?;
         if let Some(hash) = self.samples.series_hash().filter(|_| !self.stale) {
             self.context.memory.keep(SERIES_BYTES)?;
-            self.collisions.note(hash, self.stream);
+            // Streams collide only by translation. Those that relabelling merges are meant to merge.
+            let relabelled = self.samples.relabelled.as_ref();
+            let sent = relabelled.map_or(hash, |_| xxh3_64(series.packed().as_bytes()));
+            self.collisions.note(sent, self.stream);
+            self.deltas.claim(self.shape, suffix, relabelled);
         }
         if self.exemplars.is_empty() {
             return Ok(());

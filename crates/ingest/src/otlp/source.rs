@@ -17,9 +17,8 @@ use crate::{
 
 /// These begin the `instance` of a resource that states none, best first.
 const PLACES: [&str; 2] = ["k8s_pod_name", "host_name"];
-/// Each of these tells a replica from all others, as `service.instance.id` does.
-const SENDERS: [&str; 5] =
-    ["k8s_pod_name", "k8s_pod_uid", "container_id", "faas_instance", "aws_ecs_task_arn"];
+/// Each of these tells a replica from all others. A pod's name does so only within its cluster.
+const SENDERS: [&str; 4] = ["k8s_pod_uid", "container_id", "faas_instance", "aws_ecs_task_arn"];
 /// A host can have several replicas, so these name a sender only with a process.
 const HOSTS: [&str; 2] = ["host_name", "host_id"];
 const INSTANCE: &str = "instance";
@@ -73,7 +72,7 @@ pub(super) struct Source {
     /// The hash of the attributes in `job` and `instance` that were not strings, unless format 2's
     /// id covers them.
     pub typed_hash: u64,
-    /// The hash of the attributes that only describe the resource, unless it names the pod that they are of.
+    /// The hash of the attributes that only describe the resource, unless it has the id of the pod that they are of.
     pub describing_hash: u64,
 }
 
@@ -131,6 +130,7 @@ impl Source {
         self.has_own_instance = !instance.is_empty();
         self.names_sender = self.has_own_instance
             || has_any(&SENDERS)
+            || has_any(&["k8s_pod_name"])
             || has_any(&HOSTS) && has_any(&["process_pid"]);
         // Where nothing else says which pod or host it is, its labels may be all that tells.
         let (describing_hash, describing) = match by_subject {

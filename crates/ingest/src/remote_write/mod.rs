@@ -123,7 +123,12 @@ pub(crate) fn decode_v2(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
                 Ok((5, Value::Bytes(metadata @ [_, ..]))) => {
                     let name = labels.get(METRIC_NAME).unwrap_or_default();
                     if !name.is_empty() && (name, metadata) != (&described.0, described.1) {
-                        describe_v2(&mut samples, (name, *is_native), Fields(metadata), &symbols)?;
+                        describe_v2(
+                            &mut samples,
+                            (&labels, *is_native),
+                            Fields(metadata),
+                            &symbols,
+                        )?;
                         name.clone_into(&mut described.0);
                         described.1 = metadata;
                     }
@@ -150,7 +155,7 @@ fn describe_v1(samples: &mut Samples<'_>, metadata: Fields<'_>) -> Result<()> {
 
 fn describe_v2(
     samples: &mut Samples<'_>,
-    (name, is_native): (&str, bool),
+    (labels, is_native): (&LabelsRef<'_>, bool),
     metadata: Fields<'_>,
     symbols: &[&[u8]],
 ) -> Result<()> {
@@ -161,8 +166,10 @@ fn describe_v2(
         samples.refuse_exemplar((Reason::Malformed, cause.into()));
         return Ok(());
     };
-    // A native histogram is one series, with its family's name.
-    let family = (matches!(kind, "histogram" | "summary") && !is_native)
+    // A native histogram, and a summary's quantile, already have their family's name.
+    let is_family = is_native || kind == "summary" && labels.get("quantile").is_some();
+    let name = labels.get(METRIC_NAME).unwrap_or_default();
+    let family = (matches!(kind, "histogram" | "summary") && !is_family)
         .then(|| ["_bucket", "_sum", "_count"].iter().find_map(|suffix| name.strip_suffix(suffix)));
     samples.expand(name.len() + help.len() + unit.len())?;
     let metric = family.flatten().unwrap_or(name);

@@ -47,6 +47,7 @@ fn world(random: &mut StdRng, has_single_senders: bool) -> (Vec<Sender>, Vec<Poi
         for replica in 0..if is_single { 1 } else { random.random_range(1..6) } {
             let mut resource = match naming {
                 0 => json!({"service.instance.id": format!("{replica}")}),
+                1 if replica % 2 == 0 => json!({"k8s.pod.name": "pod", "k8s.pod.uid": replica}),
                 1 => json!({"k8s.pod.name": format!("pod-{replica}")}),
                 2 => json!({"host.name": "web", "process.pid": replica}),
                 3 => json!({"host.name": "web"}),
@@ -95,8 +96,8 @@ fn request(random: &mut StdRng, senders: &[Sender], groups: &[&[Point]]) -> Vec<
         };
         let (metrics, mut own) =
             (messages.into_iter().map(message).collect(), senders[sender].resource.clone());
-        // A collector adds a pod's labels as they are when the request passes.
-        if own.get("k8s.pod.name").is_some() {
+        // A collector adds a pod's uid, and its labels as they are when the request passes.
+        if own.get("k8s.pod.uid").is_some() {
             own["k8s.pod.label.role"] = random.random_range(0..2).into();
         }
         resources.push(resource(&own, metrics));
@@ -105,13 +106,14 @@ fn request(random: &mut StdRng, senders: &[Sender], groups: &[&[Point]]) -> Vec<
     resources
 }
 
-async fn check(seed: u64) {
+async fn check(seed: u64, rules: Value) {
     let random = &mut StdRng::seed_from_u64(seed);
     let (gateway, has_single_senders) =
         (Gateway::new(Timestamp::MIN, 0.2, seed).await, seed.is_multiple_of(4));
     if has_single_senders {
         gateway.declare_single_senders();
     }
+    gateway.relabel(rules);
     let (senders, points) = world(random, has_single_senders);
     let all = Vec::from_iter(points.chunk_by(|a, b| a == b));
     let mut waiting = all.clone();
@@ -177,7 +179,16 @@ async fn check(seed: u64) {
 #[tokio::test]
 async fn every_delta_counts_once_or_is_refused_for_want_of_a_sender() {
     for seed in 0..60 {
-        check(seed).await;
+        check(seed, json!([])).await;
+    }
+}
+
+#[tokio::test]
+async fn every_delta_counts_once_where_relabelling_merges_some_or_all_series_of_its_senders() {
+    for seed in 0..30 {
+        let names = [".+", "orders|waits_bucket", "sizes|waits_count"][seed as usize % 3];
+        let clear = |label| json!({"source_labels": ["__name__"], "regex": names, "target_label": label, "replacement": ""});
+        check(seed, json!(["instance", "otel_resource_id"].map(clear))).await;
     }
 }
 

@@ -1,8 +1,10 @@
 //! OTLP metrics, from the endpoint to a database, against small models.
 
+mod agents;
 mod deltas;
 mod format2;
 mod names;
+mod relabelled;
 mod twins;
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -20,8 +22,8 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::{Value, json};
 use tower::ServiceExt;
 use treering_core::{
-    Batch, Error, Labels, Overrides, Query, QueryLimits, Refusals, Result, Signal, Sink, Tenant,
-    TenantLimits, TimeRange, Timestamp, local::Local,
+    Batch, Error, Labels, Overrides, Query, QueryLimits, Reason, Refusals, Result, Signal, Sink,
+    Tenant, TenantLimits, TimeRange, Timestamp, local::Local, policy::Policy,
 };
 use treering_ingest::{Config, Ingest, Ledger};
 use treering_metrics::{MetricsEngine, select};
@@ -29,6 +31,7 @@ use treering_metrics::{MetricsEngine, select};
 /// This is a whole minute.
 const START: Timestamp = Timestamp::from_secs(1_800_000_000);
 const SECOND: i64 = 1_000_000_000;
+const HORIZON: Timestamp = Timestamp::from_secs(2_000_000_000);
 
 /// Each series' samples by millisecond. A native histogram is given as its highest bucket's count.
 type Stored = BTreeMap<Labels, BTreeMap<i64, f64>>;
@@ -56,7 +59,10 @@ impl Sink for Databases {
             if is_lost { Err(Error::Unavailable("lost".into())) } else { Ok(()) }
         };
         travel().await?;
-        let refusals = self.local.write(batch).await?;
+        let mut refusals = self.local.write(batch.clone()).await?;
+        for (row, _) in (0..).zip(batch.places()).filter(|(_, place)| place.1 >= HORIZON) {
+            refusals.add_row(Reason::TooNew, row, String::new);
+        }
         travel().await.map(|()| refusals)
     }
 
@@ -90,6 +96,12 @@ impl Gateway {
         self.overrides.replace([(Tenant::default(), limits)]);
     }
 
+    fn relabel(&self, rules: Value) {
+        let mut policy = Policy::default();
+        policy.defaults.relabel = serde_json::from_value(rules).unwrap();
+        self.overrides.set_policy(Arc::new(policy));
+    }
+
     /// Returns how many points were rejected and why, or nothing if the sender must try again.
     async fn export(&self, resources: &[Value]) -> Option<(usize, String)> {
         let request = Request::post("/v1/metrics").header("content-type", "application/json");
@@ -108,7 +120,11 @@ impl Gateway {
     }
 
     async fn stored(&self) -> Stored {
-        let shard = self.local.shard(&Query::new(Tenant::default(), QueryLimits::default()));
+        self.stored_for(Tenant::default()).await
+    }
+
+    async fn stored_for(&self, tenant: Tenant) -> Stored {
+        let shard = self.local.shard(&Query::new(tenant, QueryLimits::default()));
         let mut parts = select(&shard, &[], TimeRange::ALL, Default::default()).await.unwrap();
         let mut all = Stored::new();
         while let Some(part) = parts.try_next().await.unwrap() {

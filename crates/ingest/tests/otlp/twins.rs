@@ -74,6 +74,28 @@ async fn equal_points_of_two_pods_with_one_instance_id_are_no_resend() {
 }
 
 #[tokio::test]
+async fn equal_points_of_pods_that_have_one_name_in_two_clusters_are_no_resend() {
+    for (kind, key) in [("gauge", "k8s.node.label.zone"), ("delta", "host.ip")] {
+        let pod = |value: &str| {
+            let source = json!({"k8s.pod.name": "web-0", key: value});
+            move |end| resource(&source, vec![metric(kind, "m.n", &json!({}), [end - SECOND, end])])
+        };
+        the_second_is_refused(pod("a"), pod("b")).await;
+    }
+}
+
+#[tokio::test]
+#[should_panic = "two processes counted 5 each"]
+async fn known_issue_equal_deltas_of_two_processes_of_one_pod_both_count_or_one_is_refused() {
+    let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
+    let delta = metric("delta", "m.n", &json!({}), [END - SECOND, END]);
+    let export = [resource(&json!({"k8s.pod.name": "web-0"}), vec![delta])];
+    gateway.export(&export).await.unwrap();
+    let rejected = gateway.export(&export).await.unwrap().0;
+    assert!(rejected == 1 || total(&gateway).await == 10.0, "two processes counted 5 each");
+}
+
+#[tokio::test]
 async fn equal_points_of_two_spellings_in_separate_exports_are_no_resend() {
     let gauge = |name, own| export("a", "gauge", name, own);
     the_second_is_refused(gauge("m.n", json!({})), gauge("m_n", json!({}))).await;

@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use axum::{
     Router,
     extract::Request,
-    http::StatusCode,
+    http::{StatusCode, header::RETRY_AFTER},
     response::{IntoResponse, Response},
 };
 use tower::Service;
@@ -37,7 +37,9 @@ impl Routes {
         match self.0.get() {
             Some(routes) => routes.clone().call(request).await.into_response(),
             None if request.uri().path() == "/-/healthy" => "healthy\n".into_response(),
-            None => (StatusCode::SERVICE_UNAVAILABLE, STARTING).into_response(),
+            None => {
+                (StatusCode::SERVICE_UNAVAILABLE, [(RETRY_AFTER, "1")], STARTING).into_response()
+            }
         }
     }
 }

@@ -5,7 +5,7 @@ use reqwest::blocking::RequestBuilder;
 use serde_json::json;
 
 use crate::{
-    harness::{Cluster, HTTP, get_json, now_millis, only_value, promql},
+    harness::{Cluster, HTTP, get_json, now_millis, only_value, promql, treering, write_file},
     senders::{Sample, WriteRequest, deliver, remote_write, series, snappy},
 };
 
@@ -225,6 +225,45 @@ fn a_refused_histogram_is_not_taken_off_the_samples_written() {
 }
 
 /// A length-delimited field.
+#[test]
+fn a_summary_keeps_a_name_that_ends_in_a_suffix() {
+    let cluster = Cluster::start(1, &[]);
+    let symbols = ["", "__name__", "watch_count", "watch_count_sum", "quantile", "0.5", "Watches."];
+    let of = |labels| Series {
+        labels,
+        samples: vec![Sample { value: 3.0, millis: now_millis() }],
+        metadata: Some(Metadata { kind: 5, help: 6 }),
+        ..Series::default()
+    };
+    let series = vec![of(vec![1, 2, 4, 5]), of(vec![1, 3])];
+    let request = Request { symbols: symbols.map(String::from).into(), series };
+    assert_eq!(deliver(post_as_version_two(cluster.url(0), &request)).0, 204);
+    let metadata = json!({"watch_count": [{"type": "summary", "help": "Watches.", "unit": ""}]});
+    assert_eq!(get_json(cluster.url(0), "/api/v1/metadata", &[])["data"], metadata);
+}
+
+/// Prometheus takes counts of zero for a failure.
+#[test]
+fn what_a_rule_drops_is_counted_as_written() {
+    let cluster = Cluster::start(1, &[]);
+    let rule = "{source_labels: [__name__], regex: debug, action: drop}";
+    let limits = format!("overrides: {{anonymous: {{metric_relabel_configs: [{rule}]}}}}");
+    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    treering(&["limits", &write_file(cluster.dir.path(), "limits.yaml", &limits), "--url", url]);
+    let series = vec![Series {
+        labels: vec![1, 2],
+        samples: vec![Sample { value: 3.0, millis }],
+        histogram: Some(Histogram { millis, ..Histogram::default() }),
+        exemplar: Some(Exemplar { labels: vec![2, 2], value: 0.5, millis }),
+        metadata: None,
+    }];
+    let request = Request { symbols: ["", "__name__", "debug"].map(String::from).into(), series };
+    let response = post_as_version_two(url, &request).send().unwrap();
+    let written = |kind| &response.headers()[format!("x-prometheus-remote-write-{kind}-written")];
+    assert_eq!(["samples", "histograms", "exemplars"].map(written), ["1"; 3]);
+    assert_eq!(promql(url, "debug", millis), json!([]));
+}
+
 fn field(number: u8, content: &[u8]) -> Vec<u8> {
     let mut out = vec![number << 3 | 2];
     treering_core::varint::put_bytes(&mut out, content);

@@ -43,6 +43,7 @@ fn a_starting_node_waits_out_throttling_and_dropped_connections_and_is_healthy_m
         let write = HTTP.post(format!("{url}/api/v1/write")).send().unwrap();
         for reply in [probe("/ready"), write] {
             assert_eq!(reply.status(), 503);
+            assert_eq!(reply.headers()["retry-after"], "1");
             assert!(reply.text().unwrap().contains("still starting"));
         }
     }

@@ -1,0 +1,100 @@
+//! Collisions go by the labels that were sent, and claims by those that are stored.
+
+use treering_core::internal;
+
+use super::*;
+
+fn delta(name: &str, nanos: i64, value: u32, own: Value) -> Value {
+    let point = json!({
+        "startTimeUnixNano": nanos - SECOND,
+        "timeUnixNano": nanos,
+        "asInt": value,
+        "attributes": attributes(&own),
+    });
+    json!({"name": name, "sum": {"aggregationTemporality": 1, "dataPoints": [point]}})
+}
+
+fn export(service: &str, metrics: Vec<Value>) -> Value {
+    resource(&json!({"service.name": service, "service.instance.id": "1"}), metrics)
+}
+
+async fn totals<const N: usize>(gateway: &Gateway, names: [&str; N]) -> [f64; N] {
+    let stored = gateway.stored().await;
+    names.map(|name| {
+        let own = stored.iter().filter(|own| own.0.get("__name__") == Some(name));
+        own.flat_map(|own| own.1.values()).sum()
+    })
+}
+
+#[tokio::test]
+async fn streams_that_a_dropped_label_merges_are_no_collision_but_two_spellings_are() {
+    let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
+    gateway.relabel(json!([{"action": "labeldrop", "regex": "user"}]));
+    let of_user = |user: i64| {
+        let own = json!({"user": user});
+        let point = json!({"timeUnixNano": START.0 + user * SECOND, "asInt": 2, "attributes": attributes(&own)});
+        [
+            json!({"name": "basket", "gauge": {"dataPoints": [point]}}),
+            delta("clicks", START.0, 5, own),
+        ]
+    };
+    let spelled = ["a.b", "a_b"].map(|name| delta(name, START.0, 1, json!({"user": 0})));
+    let exports = [export("cart", (0..3).flat_map(of_user).chain(spelled).collect())];
+    for _ in 0..2 {
+        assert_eq!(gateway.export(&exports).await.unwrap().0, 2);
+        assert_eq!(totals(&gateway, ["basket", "clicks", "a_b"]).await, [6.0, 15.0, 0.0]);
+    }
+}
+
+#[tokio::test]
+async fn a_delta_moves_rightly_beside_colliding_streams_and_a_refused_delta() {
+    let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
+    let plain = |name, nanos, value| delta(name, nanos, value, json!({}));
+    gateway.export(&[export("shop", vec![plain("orders", START.0 + 200, 1)])]).await.unwrap();
+    let colliding =
+        vec![delta("hits", START.0, 5, json!({"route": ""})), plain("hits", START.0, 7)];
+    let sound = [("revenue", 100), ("items", 3), ("orders", 1)];
+    let exports = [
+        export("web", colliding),
+        export("cron", vec![plain("runs", HORIZON.0, 1)]),
+        export("shop", sound.map(|(name, value)| plain(name, START.0 + 700, value)).into()),
+    ];
+    assert_eq!(gateway.export(&exports).await.unwrap().0, 3);
+    assert_eq!(gateway.export(&exports[2..]).await.unwrap().0, 0);
+    let names = ["hits", "runs", "revenue", "items", "orders"];
+    assert_eq!(totals(&gateway, names).await, [0.0, 0.0, 100.0, 3.0, 2.0]);
+}
+
+#[tokio::test]
+async fn only_stored_series_have_claims_and_no_dropped_delta_is_called_rejected() {
+    let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
+    gateway.relabel(json!([
+        {"action": "drop", "source_labels": ["__name__"], "regex": "debug"},
+        {"action": "labeldrop", "regex": "user"},
+    ]));
+    let of_users =
+        |name| (0..9).map(|user| delta(name, START.0, 1, json!({"user": user}))).collect();
+    let exports = [
+        export("cart", of_users("debug")),
+        export("cart", of_users("orders")),
+        resource(&json!({}), of_users("debug")),
+        resource(&json!({}), vec![delta("orders", START.0, 1, json!({}))]),
+    ];
+    let rejected = gateway.export(&exports).await.unwrap().0;
+    let claims = gateway.stored_for(Tenant::default().internal(internal::DELTAS)).await;
+    assert_eq!([claims.len(), rejected], [1, 1]);
+}
+
+/// 0.5.0 placed a relabelled delta as if there were no rules, and a resend may span the upgrade.
+#[tokio::test]
+async fn relabelling_that_merges_nothing_moves_no_delta_elsewhere() {
+    let mut places = Vec::new();
+    for rules in [json!([]), json!([{"action": "labeldrop", "regex": "instance"}])] {
+        let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
+        gateway.relabel(rules);
+        let crowd = (0..8).map(|value| delta("orders", START.0, value, json!({})));
+        gateway.export(&[export("cart", crowd.collect())]).await.unwrap();
+        places.extend(gateway.stored().await.into_values());
+    }
+    assert_eq!((places[0].len(), &places[0]), (8, &places[1]));
+}

@@ -1,0 +1,10 @@
+# A histogram point with no value and no bounds leaves its buckets for five minutes (as in Prometheus)
+
+**Found by** the outside test of suspected bugs.
+
+**How it showed.** A point had only its time and the flag for no recorded value. `_count`, `_sum` and `+Inf` ended, and the finite buckets showed for five more minutes.
+
+**Cause.** The point does not name those series.
+
+**Not changed.** Prometheus's translator also writes markers only for the bounds that a point lists, so the answers agree. To end the others, a gateway would have to read the stored buckets, and a point's samples would then depend on the order of arrival.
+Refusing the point would leave all its series alive. The manual now says which series end.
