@@ -89,14 +89,26 @@ impl Changes {
         later.find(|own| own.1 < removal).map_or(Timestamp::MAX, |own| own.0)
     }
 
+    /// Notes that records of any time may be gone, as from a copy that leaves out the logs. It marks
+    /// only the end of time, where nothing is written.
+    pub fn mark_loss(&mut self) {
+        self.mark(self.marked.token, TimeRange::new(Timestamp::MAX.plus_nanos(-1), Timestamp::MAX));
+        self.publish();
+    }
+
+    /// The last revision that may have taken away records of any time, if there is one.
+    pub fn last_loss(&self) -> Option<Revision> {
+        let last = self.stretches.iter().rfind(|(start, _)| *start < Timestamp::MAX)?;
+        Some(last.1).filter(|&own| own > Revision::default())
+    }
+
     /// Whether 0.3.0 has marked all times, as it did twice when it gave up a file. Its replay of
     /// a log of format 1 did so once, before any other mark.
     pub fn has_old_repair(&self) -> bool {
-        let last = self.stretches.iter().rfind(|(start, _)| *start < Timestamp::MAX);
         self.stretches
             .first()
             .is_some_and(|(start, own)| *start == Timestamp::MIN && own.writes > 1)
-            && last.is_some_and(|last| last.1 > Revision::default())
+            && self.last_loss().is_some()
     }
 
     /// Every record time stays marked as it was.

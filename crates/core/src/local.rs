@@ -18,10 +18,10 @@ use object_store::{ObjectStore, memory::InMemory, path::Path};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    Backend, Batch, Bounds, Cache, Changes, DatabaseId, Databases, Engine, FileList, FileMeta,
-    FileWriter, Files, Job, Key, KeyRange, KeySet, Log, Phase, Query, Refusals, Result, Scope,
-    Selection, Shard, Sink, Snapshot, Survey, Table, TimeRange, Timestamp, Worker,
-    results::Results,
+    Backend, Batch, Bounds, Cache, Changes, Cutoffs, DatabaseId, Databases, Engine, Erased,
+    Erasure, FileList, FileMeta, FileWriter, Files, Job, Key, KeyRange, KeySet, Log, Phase, Query,
+    Refusals, Result, Scope, Selection, Shard, Sink, Snapshot, Survey, Table, TimeRange, Timestamp,
+    Worker, results::Results,
 };
 
 const CACHE_BYTES: u64 = 4 << 30;
@@ -38,6 +38,7 @@ pub struct Local {
     first_own_epoch: u32,
     is_helped: bool,
     epochs: Arc<RwLock<Vec<Epoch>>>,
+    hidden: Arc<Mutex<Erased>>,
 }
 
 struct Epoch {
@@ -93,6 +94,7 @@ impl Local {
             first_own_epoch: 0,
             is_helped: false,
             epochs: Arc::default(),
+            hidden: Arc::default(),
         };
         local.scale(Timestamp::MIN, 1).await?;
         Ok(local)
@@ -209,6 +211,21 @@ impl Local {
     /// Rewrites files until none has a record from before `floor`.
     pub async fn expire(&self, floor: Timestamp) -> Result<()> {
         self.run_jobs(|list| self.engine.plan_expiry(list, floor)).await
+    }
+
+    /// Hides some records from readers, as a deletion does.
+    pub fn hide(&self, erasure: Erasure) {
+        self.hidden.lock().erasures.push(erasure);
+    }
+
+    /// Gives up the records of some times, as `accept-loss` does.
+    pub fn give_up(&self, time: TimeRange) {
+        self.hide(Erasure { subject: Arc::default(), time });
+        for (database, _) in self.databases() {
+            let mut changes = database.changes.lock();
+            changes.mark(0, TimeRange::ALL);
+            changes.publish();
+        }
     }
 
     async fn run_jobs(&self, plan: impl Fn(&[FileMeta]) -> Vec<Job>) -> Result<()> {
@@ -345,9 +362,10 @@ impl Databases for Local {
                 };
                 let list = database.list.read().clone();
                 let files = self.files(database.id).for_query(query);
+                let erased = self.hidden.lock().within(selection.time);
                 snapshots.push(Snapshot {
-                    erased: Default::default(),
-                    is_purged: true,
+                    is_purged: erased.is_empty(),
+                    erased,
                     database: database.id,
                     bounds,
                     files,
@@ -369,7 +387,7 @@ impl Databases for Local {
         Ok(Some(Survey {
             floor: Timestamp::MIN,
             first_epoch: 0,
-            cutoffs: Default::default(),
+            cutoffs: Cutoffs { erased_by: self.hidden.lock().erasures.len() as u64, ends: vec![] },
             databases: databases.collect(),
         }))
     }

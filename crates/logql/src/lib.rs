@@ -65,7 +65,13 @@ pub async fn streams_read(
     text: &str,
     time: TimeRange,
 ) -> Result<BTreeSet<Labels>> {
-    let (mut unseen, mut selectors) = (vec![metric_query(text, query.limits())?], Vec::new());
+    let selectors = selectors(text, query.limits())?;
+    Streams { selectors, time, shape: Shape::Whole }.fetch(Source { backend, query }).await
+}
+
+/// The matchers of each of a metric query's selectors.
+pub fn selectors(text: &str, limits: &QueryLimits) -> Result<Vec<Vec<Matcher>>> {
+    let (mut unseen, mut selectors) = (vec![metric_query(text, limits)?], Vec::new());
     while let Some(metric) = unseen.pop() {
         match metric {
             Metric::Scalar(_) | Metric::Vector(_) => {}
@@ -76,7 +82,7 @@ pub async fn streams_read(
             Metric::Binary { operands, .. } => unseen.extend(*operands),
         }
     }
-    Streams { selectors, time, shape: Shape::Whole }.fetch(Source { backend, query }).await
+    Ok(selectors)
 }
 
 /// The series of a metric query at each step.

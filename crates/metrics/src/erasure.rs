@@ -44,7 +44,8 @@ impl ErasedSeries {
                 if !by_tenant.contains_key(tenant) {
                     by_tenant.insert(tenant.to_owned(), erased(&Tenant::from_stored(tenant)));
                 }
-                let holes = by_tenant[tenant].holes(&LabelsRef::from_packed(labels)).whole;
+                let holes =
+                    crate::recorded::holes(&by_tenant[tenant], &LabelsRef::from_packed(labels));
                 for hole in holes.into_iter().filter(|own| own.overlaps(time)) {
                     let ids = [id].into_iter().chain(has_orphans.then(|| id.orphaned()));
                     let ids = ids.map(|id| (id.prefix(), id.ordinal));

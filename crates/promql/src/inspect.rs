@@ -1,10 +1,12 @@
 //! What can be told of a query without running it.
 
 use treering_core::{Error, METRIC_NAME, MatchOp, Matcher, QueryLimits, Result};
+use treering_eval::SetOp;
 
 use crate::{
     Timing,
-    syntax::{self, Expr, Selector},
+    functions::Evaluation,
+    syntax::{self, Expr, Kind, Link, Operator, Reduction, Selector, Type},
 };
 
 /// Checks a query that must give a vector or a scalar. Returns the metrics that it selects, or
@@ -41,6 +43,37 @@ pub fn selectors(text: &str, limits: &QueryLimits) -> Result<Vec<Vec<Matcher>>> 
     let expr = syntax::parse(text, Timing::instant(0), limits)
         .map_err(|error| Error::Invalid(error.to_string()))?;
     Ok(expr.walk().filter_map(Expr::selector).map(|own| own.matchers.clone()).collect())
+}
+
+/// Tells whether a series may have the label of some name.
+pub type MayHave = Box<dyn Fn(&str) -> bool + Send + Sync>;
+
+/// The labels that the series of a query's result may have, other than their names.
+pub fn labels_given(text: &str, limits: &QueryLimits) -> MayHave {
+    let expr = syntax::parse(text, Timing::instant(0), limits).ok();
+    Box::new(move |name| expr.as_ref().is_none_or(|expr| may_give(expr, name)))
+}
+
+fn may_give(expr: &Expr, name: &str) -> bool {
+    let inherits = || expr.children().into_iter().any(|own| may_give(own, name));
+    let names_it =
+        |own: &Expr| matches!(&own.bare().kind, Kind::String(text) if text == name.as_bytes());
+    match &expr.kind {
+        _ if expr.returns == Type::Scalar => false,
+        Kind::Selector(_) => true,
+        Kind::Call(function, _) if matches!(function.evaluation, Evaluation::Info) => true,
+        Kind::Aggregate(_, Reduction::Fold(_) | Reduction::Quantile, grouping, _) => {
+            grouping.keeps(name) && inherits()
+        }
+        Kind::Chain(first, links) => {
+            let gives =
+                |own: &&Link| !matches!(own.operator, Operator::Set(SetOp::And | SetOp::Unless));
+            may_give(first, name)
+                || links.iter().filter(gives).any(|own| may_give(&own.operand, name))
+        }
+        // All that makes a label takes its name as a string.
+        _ => expr.children().into_iter().any(names_it) || inherits(),
+    }
 }
 
 /// The matchers of a series selector.

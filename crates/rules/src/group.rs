@@ -124,6 +124,11 @@ impl Group {
         Some(millis(&self.interval)).filter(|&millis| millis > 0).unwrap_or(DEFAULT_INTERVAL_MS)
     }
 
+    /// It is no part of a [`Self::recipe`], but a change of it begins new versions too.
+    pub fn limit(&self) -> usize {
+        self.limit.filter(|&limit| limit > 0).unwrap_or(usize::MAX)
+    }
+
     pub fn sources(&self) -> Result<Option<Tenant>> {
         let names = self.source_tenants.iter().map(String::as_str);
         (!self.source_tenants.is_empty()).then(|| Tenant::federation(names)).transpose()
@@ -179,8 +184,8 @@ impl Group {
     /// Its rules that `next` does not have as they are, without their annotations.
     pub fn rules_lost_to(&self, next: &Self) -> Self {
         let identity = |group: &Self, rule: &Definition| match rule.record.is_empty() {
-            true => group.fingerprint(rule),
-            false => group.recipe(rule),
+            true => (group.fingerprint(rule), 0),
+            false => (group.recipe(rule), group.limit()),
         };
         let kept = BTreeSet::from_iter(next.rules.iter().map(|rule| identity(next, rule)));
         let lost = (self.rules.iter())

@@ -23,6 +23,7 @@ mod recorder;
 mod rule;
 mod schedule;
 mod text;
+mod unseen;
 mod upload;
 mod watermark;
 mod yaml;
@@ -37,7 +38,9 @@ use futures::future::BoxFuture;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use treering_core::{Backend, Error, Query, Result, Scope, Sink, Survey, Tenant, Timestamp};
+use treering_core::{
+    Backend, Error, Query, Result, Scope, Sink, Survey, Tenant, Timestamp, policy::Policy,
+};
 
 pub use self::catalog::{GROUPS_FOLDER, check_groups, missing_groups};
 use self::{alerts::Turns, catalog::Catalog, notifier::Notifier, watermark::Watermark};
@@ -60,13 +63,25 @@ pub trait Host: Send + Sync + 'static {
     /// When each database that the scope overlaps has been written.
     async fn changes(&self, query: &Query, scope: &Scope) -> Result<Survey>;
 
+    /// The tenants' policy, no older than any that [`Self::changes`] has gone by.
+    async fn policy(&self) -> Result<Arc<Policy>>;
+
+    /// Tells why an [`Author`] may not have a tenant's rules read some sources. If the author is not
+    /// known, any credentials will do.
+    fn may_read(
+        &self,
+        author: Option<&str>,
+        tenant: &Tenant,
+        sources: &Tenant,
+    ) -> Result<(), String>;
+
     /// Runs a job as a query, ahead of those that are not rules.
     async fn run(&self, tenant: Tenant, job: Job) -> Result<()>;
 }
 
-/// Among the extensions of a request that stores rules, it tells why its sender may not read a tenant.
+/// Among the extensions of a request that stores rules, it names the credentials. It holds no secret.
 #[derive(Clone)]
-pub struct MayRead(pub Arc<dyn Fn(Tenant) -> Result<(), String> + Send + Sync>);
+pub struct Author(pub String);
 
 pub struct Config {
     pub host: Arc<dyn Host>,

@@ -1,6 +1,10 @@
 //! One rule, compiled, and what it gives at one time.
 
-use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
+use std::{
+    cell::LazyCell,
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use foldhash::{HashMap, HashSet};
 use treering_core::{
@@ -8,19 +12,20 @@ use treering_core::{
     Timestamp, budget::give_way,
 };
 use treering_eval::{Grid, Pacer};
-use treering_promql::{Data, Points, Timing, Value};
-use treering_template::alert::{AlertTemplate, Expansion, Queried, Subject};
+use treering_promql::{Data, MayHave, Points, Timing, Value};
+use treering_template::alert::{AlertTemplate, Expansion, Subject};
 
 use crate::{
     Config,
     alerts::NAME_LABEL,
+    catalog::Stored,
     group::{Definition, Group, Language, millis},
     text::Texts,
 };
 
 /// Whatever its group's limit. Each alert is in every checkpoint.
 const MAX_ALERTS: usize = 50_000;
-/// Different ones, by the templates of one rule in one evaluation.
+/// Different ones, by one template for one alert.
 const MAX_TEMPLATE_QUERIES: usize = 100;
 const MAX_TEMPLATE_BYTES: usize = 1 << 20;
 /// The most that a byte of a template takes once parsed.
@@ -33,6 +38,7 @@ pub struct Rule {
     /// Present if it is an alerting rule.
     pub alerting: Option<Alerting>,
     reads: Option<Vec<String>>,
+    labels_given: OnceLock<MayHave>,
     sources: Option<Tenant>,
     /// A template's `query` may read anything.
     pub may_query: bool,
@@ -92,13 +98,14 @@ impl Rule {
             AlertTemplate::new(text).map_err(|cause| format!("{name}: {cause}"))?;
             may_query |= text.contains("query");
         }
-        let limit = group.limit.filter(|&limit| limit > 0).unwrap_or(usize::MAX);
+        let limit = group.limit();
         Ok(Self {
             name: rule.name().into(),
             expr: rule.expr.clone(),
             language,
             alerting: is_alerting.then_some(Alerting { hold_ms, keep_firing_ms }),
             reads,
+            labels_given: OnceLock::new(),
             sources: group.sources().map_err(|error| format!("source_tenants: {error}"))?,
             may_query,
             labels,
@@ -117,6 +124,13 @@ impl Rule {
         self.sources.clone().map_or_else(|| query.clone(), |own| query.reading(own, false))
     }
 
+    /// Fails once the credentials that stored its group may no longer read its sources.
+    pub fn check_right(&self, config: &Config, Stored { key, author, .. }: &Stored) -> Result<()> {
+        let check = |sources| config.host.may_read(author.as_deref(), &key.tenant, sources);
+        let verdict = self.sources.iter().try_for_each(check);
+        verdict.map_err(|cause| Error::Invalid(format!("source_tenants: {cause}")))
+    }
+
     pub fn may_read(&self, metric: &str) -> bool {
         self.may_query
             || self.reads.as_ref().is_none_or(|names| names.iter().any(|name| name == metric))
@@ -127,16 +141,47 @@ impl Rule {
         output(&self.name, [&self.labels[0], &self.labels[1]])
     }
 
+    /// The matchers of each selector in its expression.
+    pub fn selectors(&self) -> Vec<Vec<Matcher>> {
+        let find = match self.language {
+            Language::Promql => treering_promql::selectors,
+            Language::Logql => treering_logql::selectors,
+        };
+        find(&self.expr, &QueryLimits::default()).expect("it has been parsed before")
+    }
+
     /// Tells whether its expression may select series of the rule that has an [`output`].
     pub fn may_select(&self) -> impl Fn(&Labels) -> bool {
-        let selectors =
-            LazyCell::new(|| treering_promql::selectors(&self.expr, &Default::default()));
-        move |output| {
-            let passes = |own: &Matcher| output.get(own.name()).is_none_or(|set| own.matches(set));
+        let may_select = self.may_select_having();
+        move |output| may_select(output, &|_| true)
+    }
+
+    /// The same, given which other labels those series may have.
+    pub fn may_select_having(&self) -> impl Fn(&Labels, &dyn Fn(&str) -> bool) -> bool {
+        let selectors = LazyCell::new(|| self.selectors());
+        move |output, may_have| {
+            let finds = |own: &Matcher| {
+                output.get(own.name()).is_some() || own.matches("") || may_have(own.name())
+            };
             let metric = output.get(METRIC_NAME).unwrap_or_default();
             self.reads.as_ref().is_none_or(|names| names.iter().any(|name| name == metric))
-                && selectors.iter().flatten().any(|own| own.iter().all(passes))
+                && selectors.iter().any(|own| may_pass(own, output) && own.iter().all(finds))
         }
+    }
+
+    /// Whether the result of its expression may have a label.
+    pub fn may_have(&self, name: &str) -> bool {
+        let find = || treering_promql::labels_given(&self.expr, &QueryLimits::default());
+        // The store adds some hidden labels.
+        self.language == Language::Logql
+            || name.starts_with("__")
+            || self.labels_given.get_or_init(find)(name)
+    }
+
+    /// Whether one query for several times may differ from one for each, as with `@ end()`.
+    pub fn needs_instants(&self) -> bool {
+        let text = String::from_iter(self.expr.to_lowercase().split_whitespace());
+        ["start()", "end()", "step()", "range()"].iter().any(|own| text.contains(own))
     }
 
     pub fn may_give(&self, alert: &Labels) -> bool {
@@ -178,15 +223,15 @@ impl Rule {
             config,
             query,
             millis,
-            queried: Vec::new(),
+            queried: HashMap::default(),
             parsed: HashMap::default(),
         };
         let (mut outcomes, mut seen, mut pacer) =
             (Vec::new(), HashSet::default(), Pacer::default());
         let texts = [merged(&self.labels), self.annotations.iter().collect()];
         for (labels, value) in series {
-            let added = expander.expand(&texts[0], &labels, &value).await?;
-            let annotations = expander.expand(&texts[1], &labels, &value).await?;
+            let added = expander.expand((&texts[0], true), &labels, &value).await?;
+            let annotations = expander.expand((&texts[1], false), &labels, &value).await?;
             let own = labels.iter().filter(|(name, _)| *name != METRIC_NAME);
             let added = added.iter().map(|(name, value)| (*name, value.as_str()));
             let labels = Labels::from_pairs(own.chain(added).chain([(name_label, &*self.name)]));
@@ -259,6 +304,11 @@ pub fn output(metric: &str, labels: [&Texts; 2]) -> Labels {
     Labels::from_pairs(set.chain([(METRIC_NAME, metric)]))
 }
 
+/// Whether a selector may select series that all have the labels of an [`output`].
+pub fn may_pass(selector: &[Matcher], output: &Labels) -> bool {
+    selector.iter().all(|own| output.get(own.name()).is_none_or(|set| own.matches(set)))
+}
+
 fn merged(labels: &[Texts; 2]) -> BTreeMap<&str, &Arc<str>> {
     labels.iter().flat_map(Texts::iter).collect()
 }
@@ -287,14 +337,15 @@ struct Expander<'a> {
     config: &'a Config,
     query: &'a Query,
     millis: i64,
-    queried: Vec<Queried>,
+    /// The results of the queries that any alert has made.
+    queried: HashMap<String, Vec<(Labels, f64)>>,
     parsed: HashMap<Arc<str>, Arc<AlertTemplate>>,
 }
 
 impl Expander<'_> {
     async fn expand<'t>(
         &mut self,
-        texts: &BTreeMap<&'t str, &Arc<str>>,
+        (texts, are_labels): (&BTreeMap<&'t str, &Arc<str>>, bool),
         labels: &Labels,
         value: &Value,
     ) -> Result<Vec<(&'t str, String)>> {
@@ -302,7 +353,7 @@ impl Expander<'_> {
         for (&name, text) in texts {
             let text = match self.rule.alerting.is_some() && is_template(text) {
                 false => text.to_string(),
-                true => (self.run(text, labels, number(value)).await?)
+                true => (self.run(text, are_labels, labels, number(value)).await?)
                     .unwrap_or_else(|cause| format!("<error expanding template: {cause}>")),
             };
             charge.add(text.len())?;
@@ -326,28 +377,40 @@ impl Expander<'_> {
     async fn run(
         &mut self,
         source: &Arc<str>,
+        is_label: bool,
         labels: &Labels,
         value: f64,
     ) -> Result<Result<String, String>> {
         let (time, external_url) = (Timestamp::from_millis(self.millis), &self.config.external_url);
-        let template = self.parse(source)?;
+        let (template, mut queried) = (self.parse(source)?, Vec::new());
         loop {
             give_way().await;
-            let subject = Subject { labels, value, time, external_url, queried: &self.queried };
+            let subject = Subject { labels, value, time, external_url, queried: &queried };
             let text = match template.expand(&subject) {
                 Expansion::Text(text) => return Ok(Ok(text)),
                 Expansion::Failed(cause) => return Ok(Err(cause)),
-                Expansion::Needs(_) if self.queried.len() == MAX_TEMPLATE_QUERIES => {
-                    return Ok(Err(format!("a rule may make {MAX_TEMPLATE_QUERIES} queries")));
+                Expansion::Needs(_) if queried.len() == MAX_TEMPLATE_QUERIES => {
+                    return Ok(Err(format!("a template may make {MAX_TEMPLATE_QUERIES} queries")));
                 }
                 Expansion::Needs(text) => text,
             };
-            let series = match self.rule.ask(self.config, self.query, &text, self.millis).await {
-                Ok(series) => series.into_iter().map(|(labels, value)| (labels, number(&value))),
-                Err(error) if error.is_transient() => return Err(error),
-                Err(error) => return Ok(Err(error.to_string())),
-            };
-            self.queried.push((text, series.collect()));
+            if !self.queried.contains_key(&text) {
+                let task = self.query.for_task();
+                let found = match self.rule.ask(self.config, &task, &text, self.millis).await {
+                    Err(fault @ (Error::Invalid(_) | Error::Execution(_))) => {
+                        return Ok(Err(fault.to_string()));
+                    }
+                    // As a label's text, any other error would make another alert of one that holds.
+                    Err(error) if is_label || error.is_transient() => return Err(error),
+                    Err(error) => return Ok(Err(error.to_string())),
+                    Ok(found) => found,
+                };
+                self.query.charge(found.iter().map(|own| own.0.packed().len()).sum())?;
+                let series = found.into_iter().map(|(labels, value)| (labels, number(&value)));
+                self.queried.insert(text.clone(), series.collect());
+            }
+            let series = self.queried[&text].clone();
+            queried.push((text, series));
         }
     }
 }

@@ -7,7 +7,7 @@
 
 use std::{fmt, str::FromStr};
 
-use treering_core::{LabelsRef, Matcher};
+use treering_core::{Erased, Erasure, LabelsRef, MatchOp, Matcher, Subject, TimeRange, Timestamp};
 
 /// Its value is a [`Recorder`]. Senders may not use it.
 pub const RECORDED_BY: &str = "__recorded_by__";
@@ -51,6 +51,41 @@ impl Recorder {
     pub fn is_named_in(matchers: &[Matcher]) -> bool {
         matchers.iter().any(|matcher| matcher.name() == RECORDED_BY)
     }
+}
+
+/// No series has this label, so a node that does not know of it lets all pass.
+const UNSEEN: &str = "__unseen__";
+
+/// Has a selector see no sample from `millis` on, of the series that have a label. A rule that is
+/// evaluated late so reads what it would have read in its turn.
+pub fn unseen_from(millis: i64, name: &str, value: &str) -> Matcher {
+    Matcher::new(UNSEEN, MatchOp::NotEqual, format!("{millis} {name} {value}"))
+        .expect("it is no pattern")
+}
+
+/// The samples that a selector is not to see: see [`unseen_from`].
+pub fn unseen_by(matchers: &[Matcher]) -> impl Iterator<Item = Erasure> {
+    matchers.iter().filter(|own| own.name() == UNSEEN).filter_map(|own| {
+        let (millis, label) = own.value().split_once(' ')?;
+        let (name, value) = label.split_once(' ')?;
+        let subject = Subject { matchers: vec![Matcher::equal(name, value)], ..Subject::default() };
+        let time = TimeRange::new(Timestamp::from_millis(millis.parse().ok()?), Timestamp::MAX);
+        Some(Erasure { subject: subject.into(), time })
+    })
+}
+
+/// The stored times that a series has lost. A recorded sample goes or stays with all its revisions.
+pub fn holes(erased: &Erased, labels: &LabelsRef<'_>) -> Vec<TimeRange> {
+    let mut holes = erased.holes(labels).whole;
+    if let Some(Ok(recorder)) = Recorder::label_of(labels).map(str::parse::<Recorder>) {
+        let edges = holes.iter_mut().flat_map(|own| [&mut own.start, &mut own.end]);
+        for edge in edges.filter(|own| **own > Timestamp::MIN) {
+            let revised_ms = recorder.time_at(edge.plus_nanos(-1).millis());
+            *edge = Timestamp::from_millis(revised_ms + MAX_REVISIONS).max(*edge);
+        }
+    }
+    holes.retain(|own| !own.is_empty());
+    holes
 }
 
 impl fmt::Display for Recorder {

@@ -18,7 +18,7 @@ use crate::{
     id::Id,
     identity::{Hasher, ids_of, unpack_stored, whole_families},
     life::is_cut_off,
-    recorded::{MAX_REVISIONS, RECORDED_BY, Recorder},
+    recorded::{MAX_REVISIONS, RECORDED_BY, Recorder, unseen_by},
     replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels},
     samples::Millis,
     table::{Detail, Unflushed},
@@ -53,7 +53,15 @@ impl Selector {
         if shard.keys.is_empty() || time.is_empty() {
             return Ok(Vec::new());
         }
-        shard.snapshots(Signal::Metrics, *time, Unflushed::request(matchers, detail)).await
+        let request = Unflushed::request(matchers, detail);
+        let mut all = shard.snapshots(Signal::Metrics, *time, request).await?;
+        for erasure in unseen_by(matchers) {
+            for snapshot in &mut all {
+                snapshot.erased.erasures.push(erasure.clone());
+                snapshot.is_purged = false;
+            }
+        }
+        Ok(all)
     }
 }
 

@@ -85,7 +85,8 @@ impl Source {
         if self.erased.is_empty() {
             return Vec::new();
         }
-        let holes = self.erased.holes(&LabelsRef::from_packed(unpack_stored(stored).1)).whole;
+        let holes =
+            crate::recorded::holes(&self.erased, &LabelsRef::from_packed(unpack_stored(stored).1));
         holes.into_iter().map(Millis::within).filter(|own| own.overlaps(self.window)).collect()
     }
 

@@ -158,6 +158,18 @@ pub fn asked_by(task: &[u8]) -> Result<(Vec<Vec<Matcher>>, Option<metrics::Windo
     })
 }
 
+/// The same task, with `more` matchers in the selector whose samples it reads.
+pub fn with_matchers(task: &[u8], more: impl FnOnce(&[Matcher]) -> Vec<Matcher>) -> Result<Bytes> {
+    let mut task = Task::decode(task)?;
+    let matchers = match &mut task {
+        Task::Columns(scan, _) => &mut scan.source.matchers,
+        Task::Samples(matchers, _) | Task::Raw(matchers, _) => matchers,
+        Task::Series(_) | Task::Labels(..) | Task::Cardinality(_) => &mut Vec::new(),
+    };
+    matchers.extend(more(matchers));
+    Ok(task.encode())
+}
+
 fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
     let reply = async move {
         let shard = &shard;

@@ -10,7 +10,16 @@ use crate::rule::{Alerting, Outcome, number};
 /// An alert's entries in its rule's state, its announcer and the queues.
 const OVERHEAD_BYTES: usize = 400;
 pub const NAME_LABEL: &str = "alertname";
+const STATE_LABEL: &str = "alertstate";
 pub const ALERT_METRICS: [&str; 2] = ["ALERTS", "ALERTS_FOR_STATE"];
+
+/// Whether an expression asks for the series of alerts.
+///
+/// Any selector without a name may find them too. If that counted, all such rules would wait for each
+/// other's checkpoints at every time, and hardly catch up after an outage.
+pub fn reads_alerts(expr: &str) -> bool {
+    [ALERT_METRICS[0], NAME_LABEL, STATE_LABEL].iter().any(|own| expr.contains(own))
+}
 
 /// One rule's alerts, by their labels.
 pub type Alerts = BTreeMap<Labels, Alert>;
@@ -70,7 +79,7 @@ impl Alert {
     /// Its samples of `ALERTS` and `ALERTS_FOR_STATE`.
     pub fn samples(&self, labels: &Labels) -> [(Labels, f64); 2] {
         let [state, start] = ALERT_METRICS.map(|metric| labels.with(METRIC_NAME, metric));
-        [(state.with("alertstate", self.state()), 1.0), (start, (self.active_at / 1000) as f64)]
+        [(state.with(STATE_LABEL, self.state()), 1.0), (start, (self.active_at / 1000) as f64)]
     }
 }
 

@@ -5,19 +5,20 @@ use std::{
     time::Duration,
 };
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use metrics::{counter, histogram};
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep},
 };
-use treering_core::{Error, Result};
+use treering_core::{Error, Labels, Result};
 use treering_eval::Grid;
 
 use super::{
+    alert::reads_alerts,
     family::Member,
-    inputs::{Inputs, Progress},
+    inputs::{Inputs, Progress, series_of, unseen},
     nap,
     shared::Shared,
     state::RuleState,
@@ -28,6 +29,7 @@ use crate::{
     lines::OUTAGE_TOLERANCE_MS,
     output::Output,
     rule::{Alerting, Found, Outcome, Rule},
+    unseen::{Hiding, Unseen},
 };
 
 const TIMES_PER_QUERY: i64 = 60;
@@ -65,6 +67,7 @@ pub struct Evaluator {
     group_id: u64,
     rule: Arc<Rule>,
     alerting: Alerting,
+    unseen: Arc<[Unseen]>,
     turns: Arc<Semaphore>,
     /// The revision of the catalog, and by that the earlier and all inputs, once they have been needed.
     inputs: (u64, [Option<Arc<Inputs>>; 2]),
@@ -95,6 +98,7 @@ impl Evaluator {
             group_id: key.id(),
             turns: ruler.turns.of_group(key.id()),
             alerting: rule.alerting.expect("a family has only alerting rules"),
+            unseen: unseen(&member, &rule),
             inputs: Default::default(),
             is_changing: false,
             held_since_ms: None,
@@ -166,6 +170,11 @@ impl Evaluator {
         let [unsettled, due] = self.next_times(&self.shared.state(id), now);
         // Other groups are many, and are as a rule on time. They are asked only when it matters.
         let asks_all = self.is_changing || unsettled < due.max(self.time_at(now));
+        let inputs = self.inputs(asks_all);
+        if let Some(first) = inputs.begin_after(&self.ruler, &self.member, &self.rule, unsettled) {
+            self.skip(unsettled, first - 1);
+            return Ok(None);
+        }
         // It is read first, so that the queries see all that it stands for.
         let watermark = self.ruler.watermark();
         let progress = self.progress(asks_all, unsettled).await;
@@ -173,7 +182,9 @@ impl Evaluator {
             (self.time_at(now.min(progress.recorded_ms)), watermark.min(progress.settled_ms));
         let mut newest = None;
         if time >= due {
-            let Some(outcomes) = self.preview(time, asks_all).await? else { return Ok(None) };
+            let Some(outcomes) = self.preview(unsettled, time, asks_all).await? else {
+                return Ok(None);
+            };
             newest = Some((time, outcomes));
         }
         let state = self.shared.state(id);
@@ -226,7 +237,12 @@ impl Evaluator {
 
     /// Evaluates the newest time, and sends the alerts that fire. It gives `None` if nothing is to be
     /// settled on the strength of that.
-    async fn preview(&mut self, time: i64, has_all_inputs: bool) -> Result<Option<Vec<Outcome>>> {
+    async fn preview(
+        &mut self,
+        unsettled: i64,
+        time: i64,
+        has_all_inputs: bool,
+    ) -> Result<Option<Vec<Outcome>>> {
         let (id, turns) = (self.member.id, self.turns.clone());
         let (turn, started) = (turns.acquire().await, Instant::now());
         let found = self.ask(time, 1).await.map(|mut found| found.remove(0));
@@ -246,8 +262,11 @@ impl Evaluator {
             self.is_changing = true;
             return Ok(None);
         }
+        let firing = before.about_to_fire(self.alerting, &outcomes, time);
+        let returns = self.returns(firing, unsettled, time).await?;
+        let before = self.shared.state(id);
         let mut state = RuleState { seconds: took.as_secs_f32(), ..before.clone() };
-        state.preview(self.alerting, &outcomes, time);
+        state.preview(self.alerting, &outcomes, time, &returns);
         if let Err(error) = self.shared.check_room(&before, &state) {
             return self.fail(error, time).await.map(|()| None);
         }
@@ -260,6 +279,38 @@ impl Evaluator {
         Ok((self.overruns != 1).then_some(outcomes))
     }
 
+    /// Looks for a lapse in the `for` of some alerts, at the times that are not settled. For each that
+    /// had one, it gives the time from which its condition has held again.
+    async fn returns(
+        &self,
+        alerts: Vec<&Labels>,
+        unsettled: i64,
+        time: i64,
+    ) -> Result<HashMap<Labels, i64>> {
+        let (interval, mut returns) = (self.interval_ms(), HashMap::default());
+        let mut next = unsettled.max(self.time_at(time - self.alerting.hold_ms));
+        while next < time && !alerts.is_empty() && self.overruns <= 1 {
+            let _turn = self.turns.acquire().await;
+            let all = match self
+                .ask(next, ((time - next) / interval).min(self.times_per_query()))
+                .await
+            {
+                Ok(all) => all,
+                Err(error) if self.is_worth_retrying(&error).await => return Err(error),
+                // As in Prometheus, a time that fails leaves `for` counting.
+                Err(_) => break,
+            };
+            for found in all {
+                next += interval;
+                let Found::All(outcomes) = found else { continue };
+                let held = HashSet::from_iter(outcomes.iter().map(|own| &own.labels));
+                let lapsed = alerts.iter().filter(|own| !held.contains(**own));
+                returns.extend(lapsed.map(|&own| (own.clone(), next)));
+            }
+        }
+        Ok(returns)
+    }
+
     /// Settles times from `first` on, as many up to `last` as one query takes.
     async fn settle(
         &mut self,
@@ -270,8 +321,7 @@ impl Evaluator {
         let (id, interval) = (self.member.id, self.interval_ms());
         // A rule that is too slow for its interval skips times, as in Prometheus.
         let start = if self.overruns > 1 { last } else { first };
-        // In a query of many times, `@ end()` would mean the last of them.
-        let most = if self.rule.expr.contains('@') { 1 } else { TIMES_PER_QUERY };
+        let most = self.times_per_query();
         let count = ((last - start) / interval + 1 - i64::from(newest.is_some())).min(most);
         let mut times = Vec::new();
         if count > 0 {
@@ -350,12 +400,30 @@ impl Evaluator {
         }
     }
 
+    /// A rule that reads its own alerts must find each time's samples at the next.
+    fn times_per_query(&self) -> i64 {
+        let reads_itself = || {
+            reads_alerts(&self.rule.expr)
+                && series_of(self.member.definition()).iter().any(self.rule.may_select())
+        };
+        let is_alone = !self.unseen.is_empty() || self.rule.needs_instants() || reads_itself();
+        if is_alone { 1 } else { TIMES_PER_QUERY }
+    }
+
     async fn ask(&self, first: i64, count: i64) -> Result<Vec<Found>> {
+        self.rule.check_right(&self.ruler.config, &self.member.stored)?;
         let start = first - self.member.stored.group.query_offset_ms();
         let (rule, times) =
             (self.rule.clone(), Grid { start, step: self.interval_ms(), len: count as usize });
+        let (backend, unseen) = (self.ruler.config.backend.clone(), self.unseen.clone());
         let evaluate = move |ruler: Arc<Ruler>, query| async move {
-            rule.evaluate_steps(&ruler.config, &*ruler.config.backend, &query, times).await
+            rule.evaluate_steps(
+                &ruler.config,
+                &Hiding { backend, unseen, from_ms: start },
+                &query,
+                times,
+            )
+            .await
         };
         self.ruler.query(&self.shared.name.tenant, evaluate).await
     }

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use treering_core::Tenant;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::alert::ALERT_METRICS;
+use super::alert::reads_alerts;
 use crate::{
     catalog::Stored,
     group::{DEFAULT_INTERVAL_MS, Definition, Group, millis},
@@ -72,8 +72,7 @@ impl Family {
                 let name = Name { tenant: stored.key.tenant.clone(), alert: rule.alert.clone() };
                 (!name.alert.is_empty() && wanted(&name)).then_some(name)
             };
-            let reads_alerts = |rule: &Definition| rule.expr.contains(ALERT_METRICS[0]);
-            let last_reader = stored.group.rules.iter().rposition(reads_alerts);
+            let last_reader = stored.group.rules.iter().rposition(|own| reads_alerts(&own.expr));
             for (place, rule) in stored.group.rules.iter().enumerate() {
                 let Some(name) = name_of(rule) else { continue };
                 let first = first_id(&stored.group, rule);

@@ -1,24 +1,28 @@
 //! How far the rules have got whose output an alerting rule reads.
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
 use treering_core::{Labels, METRIC_NAME, Query, Result};
+use treering_metrics::RECORDED_BY;
 
 use super::{
-    alert::{ALERT_METRICS, NAME_LABEL},
+    alert::{ALERT_METRICS, NAME_LABEL, reads_alerts},
     checkpoint::Checkpoint,
     family::{Family, Member, Name},
+    state::RuleState,
 };
 use crate::{
     Ruler,
-    catalog::Stored,
+    catalog::{Former, Stored},
     group::Definition,
     lines::Stream,
-    recorder,
+    recorder::{self, Beginning, LOOKBACK_MS, recorders},
     rule::{Rule, output},
+    unseen::Unseen,
 };
 
 /// The last times at which a reader has its inputs.
@@ -39,12 +43,33 @@ struct Producer {
     stored: Arc<Stored>,
     /// The id of an alerting rule. Without one, this stands for the group's recording rules.
     alert: Option<u64>,
+    /// Those of the recording rules that are read, with their places.
+    records: Vec<(usize, Beginning)>,
     stream: Stream,
     /// Whether it comes before the reader in their group. The reader then sees what it gives at the
     /// same time. It waits for no other's same time, so rules that read each other never deadlock.
     is_earlier: bool,
     /// Otherwise only a template's `query` may read it.
     is_selected: bool,
+}
+
+impl Producer {
+    /// Its last times with nothing left to record, and to revise.
+    fn recorded(&self, checkpoint: &recorder::Checkpoint) -> [i64; 2] {
+        let each = self.records.iter().map(|own| checkpoint.progress(&own.1));
+        each.fold([i64::MAX; 2], |a, b| [0, 1].map(|at| a[at].min(b[at])))
+    }
+
+    /// The last time for which an alerting rule has nothing left to write.
+    fn settled(&self, state: Option<&RuleState>, now: i64) -> i64 {
+        let done = state.and_then(|own| own.settled_ms.max(own.skipped_ms));
+        match state {
+            // A rule that fails keeps back no other, as in Prometheus.
+            Some(own) if own.error.is_some() => now,
+            Some(own) if own.evaluated_ms > done => done.unwrap_or(0),
+            _ => done.unwrap_or(0).max(self.stored.changed_ms.max(self.stored.created_ms) - 1),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -69,10 +94,10 @@ impl Inputs {
         groups: impl IntoIterator<Item = (&'a Arc<Stored>, &'a [Definition])>,
     ) -> Self {
         let (may_select, mut producers, mut alerts) = (rule.may_select(), vec![], BTreeMap::new());
-        let reads_alerts = rule.expr.contains(ALERT_METRICS[0]);
+        let reads_alerts = reads_alerts(&rule.expr);
         for (stored, others) in groups {
             let earlier = if stored.key == reader.stored.key { reader.place } else { 0 };
-            let (mut is_earlier, mut is_selected) = (false, false);
+            let (mut is_earlier, mut is_selected, mut records) = (false, false, Vec::new());
             for (place, other) in others.iter().enumerate() {
                 if other.record.is_empty() {
                     let is_other = reads_alerts && other.alert != rule.name;
@@ -82,13 +107,23 @@ impl Inputs {
                 } else if rule.may_read(&other.record) {
                     let labels = [&stored.group.labels, &other.labels];
                     let is_read = may_select(&output(&other.record, labels));
-                    is_earlier |= place < earlier && (is_read || rule.may_query);
-                    is_selected |= is_read;
+                    if is_read || place < earlier && rule.may_query {
+                        records.push((place, Beginning::of(stored, other)));
+                        is_earlier |= place < earlier;
+                        is_selected |= is_read;
+                    }
                 }
             }
-            if is_earlier || is_selected {
+            if !records.is_empty() {
                 let (stored, stream) = (stored.clone(), recorder::stream(stored));
-                producers.push(Producer { stored, alert: None, stream, is_earlier, is_selected });
+                producers.push(Producer {
+                    stored,
+                    alert: None,
+                    records,
+                    stream,
+                    is_earlier,
+                    is_selected,
+                });
             }
         }
         if !alerts.is_empty() {
@@ -104,6 +139,7 @@ impl Inputs {
                     producers.push(Producer {
                         stored,
                         alert,
+                        records: Vec::new(),
                         stream,
                         is_earlier,
                         is_selected: true,
@@ -122,6 +158,39 @@ impl Inputs {
         self.0.iter().all(|own| !own.is_selected)
     }
 
+    /// If the reader has no input at a time before its group's last change, this tells when it has.
+    ///
+    /// Such a time belongs to former rules, which may have recorded another metric, or at times that are
+    /// too far off to show.
+    pub fn begin_after(
+        &self,
+        ruler: &Ruler,
+        reader: &Member,
+        rule: &Rule,
+        time: i64,
+    ) -> Option<i64> {
+        let (may_select, Stored { key, changed_ms, .. }) = (rule.may_select(), &*reader.stored);
+        let known =
+            LazyCell::new(|| ruler.catalog.with_deleted(|own| own.key.tenant == key.tenant));
+        let was_recorded = |metric: &str| {
+            let mut former = known.iter().flat_map(|own| &own.former);
+            former.any(|Former { group, until_ms, .. }| {
+                let gives = |own: &Definition| {
+                    own.record == metric
+                        && may_select(&output(metric, [&group.labels, &own.labels]))
+                };
+                time < until_ms + LOOKBACK_MS
+                    && group.interval_ms() <= LOOKBACK_MS
+                    && group.rules.iter().any(gives)
+            })
+        };
+        let selected = self.0.iter().filter(|own| own.is_selected);
+        let starts = selected.flat_map(|Producer { stored, records, .. }| {
+            records.iter().map(|own| (own.1.start_ms.min(*changed_ms), &stored.group.rules[own.0]))
+        });
+        starts.filter(|own| time < own.0 && !was_recorded(&own.1.record)).map(|own| own.0).max()
+    }
+
     pub async fn progress(self: Arc<Self>, ruler: Arc<Ruler>, query: Query) -> Result<Progress> {
         let (backend, now) = (&*ruler.config.backend, ruler.now_millis());
         let [groups, names] = [false, true].map(|of_alerts| {
@@ -131,15 +200,20 @@ impl Inputs {
         let groups = Stream::current::<recorder::Checkpoint>(groups, backend, &query, now).await?;
         let names = Stream::current::<Checkpoint>(names, backend, &query, now).await?;
         let mut all = Progress::COMPLETE;
-        for Producer { stored, alert, stream, is_earlier, .. } in &self.0 {
-            let done = match alert {
-                None => groups.get(&stream.name).map(|own| [own.recorded_ms, own.settled_ms]),
-                // A rule that fails keeps back no other, as in Prometheus.
-                Some(id) => (names.get(&stream.name).and_then(|own| own.rules.get(id)))
-                    .map(|own| [own.error.as_ref().map_or(own.settled_ms, |_| Some(now)); 2]),
+        for producer @ Producer { stored, alert, stream, is_earlier, .. } in &self.0 {
+            let done = match (alert, groups.get(&stream.name)) {
+                // The reader may have changed in the same edit, which this node has yet to learn of.
+                (None, Some(own)) if own.changed_ms > stored.changed_ms => {
+                    ruler.catalog.check_since(own.changed_ms, now).await?;
+                    return Ok(Progress::UNKNOWN);
+                }
+                (None, checkpoint) => producer.recorded(checkpoint.unwrap_or(&Default::default())),
+                (Some(id), _) => {
+                    let state = names.get(&stream.name).and_then(|own| own.rules.get(id));
+                    [producer.settled(state, now); 2]
+                }
             };
-            let [recorded_ms, settled_ms] = done.unwrap_or_default().map(|done| {
-                let done = done.unwrap_or(0).max(stored.created_ms.max(stored.revived_ms) - 1);
+            let [recorded_ms, settled_ms] = done.map(|done| {
                 let next = stored.group.time_at(stored.key.id(), done) + stored.group.interval_ms();
                 next - i64::from(*is_earlier)
             });
@@ -150,12 +224,38 @@ impl Inputs {
     }
 }
 
+/// What a rule may select of its own alerts, and of the rules after it in its group.
+pub fn unseen(Member { stored, place, .. }: &Member, rule: &Rule) -> Arc<[Unseen]> {
+    let (may_select, mut all) = (rule.may_select(), Vec::new());
+    let (earlier, others) = stored.group.rules.split_at(*place);
+    let reads_alerts = reads_alerts(&rule.expr);
+    for other in others {
+        if other.record.is_empty() {
+            let series = reads_alerts.then(|| series_of(other)).into_iter().flatten();
+            // Namesakes share their series, and the reader must see those of an earlier one.
+            let series = series.filter(|own| {
+                may_select(own) && earlier.iter().all(|own| own.alert != other.alert)
+            });
+            all.extend(
+                series.map(|output| Unseen { output, label: (NAME_LABEL, other.alert.clone()) }),
+            );
+        } else if rule.may_read(&other.record) {
+            let output = output(&other.record, [&stored.group.labels, &other.labels]);
+            if may_select(&output) {
+                let labels = recorders(stored, other).map(|own| (RECORDED_BY, own.to_string()));
+                all.extend(labels.map(|label| Unseen { output: output.clone(), label }));
+            }
+        }
+    }
+    all.into()
+}
+
 fn tenants_groups(ruler: &Ruler, reader: &Member) -> Vec<Arc<Stored>> {
     ruler.catalog.groups(|other| other.key.tenant == reader.stored.key.tenant)
 }
 
 /// The labels that all series of an alerting rule have.
-fn series_of(rule: &Definition) -> [Labels; 2] {
+pub fn series_of(rule: &Definition) -> [Labels; 2] {
     let series = |metric| Labels::from_pairs([(METRIC_NAME, metric), (NAME_LABEL, &*rule.alert)]);
     ALERT_METRICS.map(series)
 }

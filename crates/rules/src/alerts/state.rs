@@ -6,6 +6,7 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use treering_core::Labels;
 
@@ -108,13 +109,42 @@ impl RuleState {
         Arc::make_mut(&mut self.previewed).remove(labels);
     }
 
-    pub fn preview(&mut self, rule: Alerting, outcomes: &[Outcome], time: i64) {
+    /// The alert that a preview goes on from. Settled times may have shown that it began earlier.
+    fn earliest(&self, labels: &Labels) -> Option<&Alert> {
+        let both = [&self.previewed, &self.settled].map(|own| own.get(labels));
+        both.into_iter().flatten().min_by_key(|own| own.active_at)
+    }
+
+    /// The alerts that a preview would send, if they have held at all times that are not settled.
+    pub fn about_to_fire<'a>(
+        &self,
+        rule: Alerting,
+        outcomes: &'a [Outcome],
+        time: i64,
+    ) -> Vec<&'a Labels> {
+        let is_due = |labels: &&Labels| {
+            !self.get(labels).is_some_and(Alert::is_announced)
+                && self.earliest(labels).is_some_and(|own| time - own.active_at >= rule.hold_ms)
+        };
+        outcomes.iter().map(|own| &own.labels).filter(is_due).collect()
+    }
+
+    /// Some alerts have lapsed, and `returns` tells when they began again.
+    pub fn preview(
+        &mut self,
+        rule: Alerting,
+        outcomes: &[Outcome],
+        time: i64,
+        returns: &HashMap<Labels, i64>,
+    ) {
         let fired = self.previewed.iter().filter(|own| own.1.fired_at.is_some());
         let mut previewed = Alerts::from_iter(fired.map(|own| (own.0.clone(), own.1.clone())));
         for outcome in outcomes {
-            // Settled times may have shown that it began earlier.
             let both = [&self.previewed, &self.settled].map(|own| own.get(&outcome.labels));
-            let before = both.into_iter().flatten().min_by_key(|own| own.active_at);
+            let again = returns
+                .get(&outcome.labels)
+                .map(|&own| Alert { active_at: own, ..Alert::default() });
+            let before = again.as_ref().or_else(|| self.earliest(&outcome.labels));
             // It may come from a rule that had got further.
             let time = both.into_iter().flatten().map(|own| own.found_at).fold(time, i64::max);
             previewed.insert(outcome.labels.clone(), Alert::found(before, rule, outcome, time));
@@ -130,11 +160,11 @@ impl RuleState {
         let kept = |(labels, own): (&Labels, &Alert)| Some((labels.clone(), own.kept(rule, time)?));
         let mut settled = Alerts::from_iter(self.settled.iter().filter_map(kept));
         for outcome in outcomes {
-            // An alert that has fired and holds again is not taken back for a gap in the past.
+            // Only previews know of the times that were skipped.
             let previewed = self
                 .previewed
                 .get(&outcome.labels)
-                .filter(|own| own.active_at <= time && (has_skipped || own.fired_at.is_some()));
+                .filter(|own| own.active_at <= time && has_skipped);
             let before = self.settled.get(&outcome.labels).into_iter().chain(previewed);
             let alert = Alert::found(before.min_by_key(|own| own.active_at), rule, outcome, time);
             settled.insert(outcome.labels.clone(), alert);

@@ -1,32 +1,40 @@
 //! Reading, storing and deleting rule groups, as YAML.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::{
     Extension, Json, Router,
-    extract::{DefaultBodyLimit, Path, State},
+    body::Body,
+    extract::{Path, State},
     http::{StatusCode, header},
     response::{IntoResponse, Response},
     routing::{MethodRouter, delete, get, post},
 };
+use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tokio::sync::Semaphore;
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::timeout,
+};
 use treering_core::{Error, Tenant};
 
 use super::Failure;
 use crate::{
-    MayRead, Ruler,
+    Author, Ruler,
     catalog::Stored,
     group::{Group, GroupKey, Language, check_name, check_tenant_bytes},
     upload::Upload,
 };
 
 const MAX_BODY_BYTES: usize = 16 << 20;
+/// A connection's own buffers may take as much.
+const FREE_BODY_BYTES: usize = 64 << 10;
+const READ_TIMEOUT: Duration = Duration::from_secs(60);
 /// Every node that answers queries holds all of them.
 const MAX_TENANT_RULES: usize = 100_000;
 
-/// The bytes of the requests that wait to be read.
+/// The bytes of the requests that are arriving, or wait to be read.
 static WAITING: Semaphore = Semaphore::const_new(4 * MAX_BODY_BYTES);
 
 const PREFIXES: [(&str, Language); 4] = [
@@ -54,7 +62,7 @@ impl Ruler {
     /// Those that change them.
     pub fn writing_routes(self: &Arc<Self>) -> Router {
         let routes = [("/{namespace}", post(store).delete(remove)), (GROUP, delete(remove))];
-        self.under_each_prefix(&routes).layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+        self.under_each_prefix(&routes)
     }
 
     fn under_each_prefix(self: &Arc<Self>, routes: &[(&str, MethodRouter<Api>)]) -> Router {
@@ -72,20 +80,27 @@ impl Ruler {
 const GROUP: &str = "/{namespace}/{group}";
 
 impl Api {
-    /// Shows every change that was made before, through any node.
-    async fn find(&self, tenant: &Tenant, place: &Place) -> Result<Vec<Arc<Stored>>, Failure> {
-        self.0.catalog.refresh().await?;
+    fn is_in(&self, tenant: &Tenant, place: &Place, key: &GroupKey) -> bool {
         let is = |wanted: &Option<String>, name: &str| wanted.as_ref().is_none_or(|w| w == name);
-        Ok(self.0.catalog.groups(|Stored { key, .. }| {
-            (&key.tenant, key.language) == (tenant, self.1)
-                && is(&place.namespace, &key.namespace)
-                && is(&place.group, &key.name)
-        }))
+        (&key.tenant, key.language) == (tenant, self.1)
+            && is(&place.namespace, &key.namespace)
+            && is(&place.group, &key.name)
     }
 
-    async fn change(&self, changes: Vec<(GroupKey, Option<Group>)>) -> Result<Response, Failure> {
+    /// Shows every change that was made before, through any node, and none in part.
+    async fn find(&self, tenant: &Tenant, place: &Place) -> Result<Vec<Arc<Stored>>, Failure> {
+        self.0.catalog.refresh().await?;
+        self.0.catalog.finish_changes(|key| self.is_in(tenant, place, key)).await?;
+        Ok(self.0.catalog.groups(|own| self.is_in(tenant, place, &own.key)))
+    }
+
+    async fn change(
+        &self,
+        changes: Vec<(GroupKey, Option<Group>)>,
+        author: Option<String>,
+    ) -> Result<Response, Failure> {
         if !changes.is_empty() {
-            self.0.catalog.change(changes, self.0.now_millis()).await?;
+            self.0.catalog.change(changes, author, self.0.now_millis()).await?;
         }
         let body = json!({"status": "success", "data": null, "errorType": "", "error": ""});
         Ok((StatusCode::ACCEPTED, Json(body)).into_response())
@@ -135,34 +150,64 @@ async fn apart<T: Send + 'static>(
     Ok(tokio::task::spawn_blocking(work).await.map_err(Error::from)?)
 }
 
+/// Counts a body as it arrives. One that is refused is still read, or its sender would not see why.
+async fn receive(body: Body) -> Result<(String, SemaphorePermit<'static>), Failure> {
+    let busy = |_| Error::Unavailable("too many rule files are waiting to be read".into());
+    let read = async {
+        let mut kept = WAITING.try_acquire_many(0).map(|place| (Vec::new(), place));
+        let (mut chunks, mut length) = (body.into_data_stream(), 0);
+        let broken = |error| Error::Unavailable(format!("cannot read the body: {error}"));
+        while let Some(chunk) = chunks.try_next().await.map_err(broken)? {
+            length += chunk.len();
+            if length > MAX_BODY_BYTES {
+                let cause = format!("a rule file may have {} MiB", MAX_BODY_BYTES >> 20);
+                return Err(Failure(StatusCode::PAYLOAD_TOO_LARGE, cause));
+            }
+            kept = kept.and_then(|(mut bytes, mut place)| {
+                // Slow senders of large files must not keep out the usual, small ones.
+                let counted = chunk.len().min(length.saturating_sub(FREE_BODY_BYTES));
+                place.merge(WAITING.try_acquire_many(counted as u32)?);
+                bytes.extend_from_slice(&chunk);
+                Ok((bytes, place))
+            });
+        }
+        Ok(kept.map_err(busy)?)
+    };
+    let late =
+        |_| Failure(StatusCode::REQUEST_TIMEOUT, format!("the body took over {READ_TIMEOUT:?}"));
+    let (bytes, place) = timeout(READ_TIMEOUT, read).await.map_err(late)??;
+    let text = String::from_utf8(bytes);
+    Ok((text.map_err(|error| Error::Invalid(format!("the rules are not UTF-8: {error}")))?, place))
+}
+
 async fn store(
     State(api): State<Api>,
     Extension(tenant): Extension<Tenant>,
-    may_read: Option<Extension<MayRead>>,
+    author: Option<Extension<Author>>,
     Path(namespace): Path<String>,
-    body: String,
+    body: Body,
 ) -> Result<Response, Failure> {
     check_name(&namespace).map_err(|cause| Error::Invalid(format!("the namespace: {cause}")))?;
     let language = api.1;
-    let busy = |_| Error::Unavailable("too many rule files are waiting to be read".into());
-    let place = WAITING.try_acquire_many(body.len() as u32).map_err(busy)?;
+    let (body, place) = receive(body).await?;
     let Upload { groups, is_file, .. } =
         apart(&api.0, move || Upload::parse(&body, language)).await??;
     drop(place);
+    let author = author.map(|own| own.0.0);
     for group in &groups {
         if let Some(sources) = group.sources()? {
-            let verdict = may_read
-                .as_ref()
-                .map_or(Err("it is unknown who asks".into()), |own| own.0.0(sources));
+            let verdict = api.0.config.host.may_read(author.as_deref(), &tenant, &sources);
             verdict.map_err(|cause| {
                 Failure(StatusCode::FORBIDDEN, format!("source_tenants: {cause}"))
             })?;
         }
     }
     let mut changes = BTreeMap::new();
+    let place = Place { namespace: Some(namespace.clone()), group: None };
     if is_file {
-        let place = Place { namespace: Some(namespace.clone()), group: None };
         changes.extend(api.find(&tenant, &place).await?.iter().map(|old| (old.key.clone(), None)));
+    } else {
+        api.0.catalog.prepare(|key| api.is_in(&tenant, &place, key)).await?;
     }
     for group in groups {
         let (tenant, namespace, name) = (tenant.clone(), namespace.clone(), group.name.clone());
@@ -178,7 +223,7 @@ async fn store(
         return Err(Error::Invalid(cause).into());
     }
     // An unchanged group is written too, or a delayed write of an earlier request could still land.
-    api.change(changes.into_iter().collect()).await
+    api.change(changes.into_iter().collect(), author).await
 }
 
 async fn remove(
@@ -188,6 +233,8 @@ async fn remove(
 ) -> Result<Response, Failure> {
     match &api.find(&tenant, &place).await?[..] {
         [] => Err(absent(&place)),
-        found => api.change(found.iter().map(|stored| (stored.key.clone(), None)).collect()).await,
+        found => {
+            api.change(found.iter().map(|stored| (stored.key.clone(), None)).collect(), None).await
+        }
     }
 }

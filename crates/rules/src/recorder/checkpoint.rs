@@ -1,12 +1,18 @@
 //! What a group stores after each pass, for its successor, for alerts that read it, and for the API.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 
 use super::{
-    Recording,
+    Beginning, RETRY_MS, Recording,
+    removals::Noticed,
     track::Track,
     upgrade::{OldCheckpoint, Upgrade},
 };
@@ -31,13 +37,18 @@ pub struct Checkpoint {
     /// By [`crate::group::Group::rule_ids`].
     pub rules: BTreeMap<u64, RuleState>,
     /// [`Stored::changed_ms`] of those rules.
-    pub(super) changed_ms: i64,
+    pub changed_ms: i64,
     /// By the id of each version's recorder: every sample before this time is recorded.
     pub(super) next_ms: BTreeMap<u64, i64>,
     /// The first time of a sample that is known to need a revision.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(super) unrevised_ms: Option<i64>,
+    /// If there are any, only these recorders keep the group's times back.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub(super) blocked: BTreeSet<u64>,
     pub(super) upgrade: Upgrade,
+    #[serde(skip_serializing_if = "Noticed::is_empty")]
+    pub(super) noticed: Noticed,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -54,6 +65,17 @@ pub fn stream(stored: &Stored) -> Stream {
 }
 
 impl Checkpoint {
+    /// The last times at which a rule's metric has nothing left to be recorded, and to be revised.
+    pub fn progress(&self, rule: &Beginning) -> [i64; 2] {
+        let is_known = self.next_ms.contains_key(&rule.recorder);
+        if is_known && !self.blocked.is_empty() && !self.blocked.contains(&rule.recorder) {
+            return [self.time_ms.unwrap_or(0); 2];
+        }
+        let last_ms = if is_known { i64::MAX } else { rule.start_ms - 1 };
+        [self.recorded_ms, self.settled_ms]
+            .map(|own| own.unwrap_or(0).max(rule.first_ms - 1).min(last_ms))
+    }
+
     /// The group's newest from `since_ms` on, or else one made from an earlier release's. Without
     /// either, a successor only has more to evaluate.
     pub(super) async fn recover(ruler: &Arc<Ruler>, stored: &Arc<Stored>, since_ms: i64) -> Self {
@@ -71,6 +93,21 @@ impl Checkpoint {
         found.await.unwrap_or_else(|| Self::upgraded(stored, OldCheckpoint::default()))
     }
 
+    /// Returns the group once the catalog's is no older than the one that made this checkpoint.
+    pub(super) async fn catch_up(&self, ruler: &Ruler, mut stored: Arc<Stored>) -> Arc<Stored> {
+        while stored.changed_ms < self.changed_ms {
+            let next_ms = self.changed_ms.max(self.time_ms.unwrap_or(0)) + 1;
+            if let Err(error) = ruler.catalog.begin_anew(&stored, next_ms).await {
+                tracing::warn!(%error, group = stored.key.name, "a group of rules has gone back");
+            }
+            match ruler.catalog.get(&stored.key).filter(|own| *own != stored) {
+                Some(current) => stored = current,
+                None => sleep(Duration::from_millis(RETRY_MS[1] as u64)).await,
+            }
+        }
+        stored
+    }
+
     fn upgraded(stored: &Stored, old: OldCheckpoint) -> Self {
         Self { time_ms: old.time_ms, upgrade: Upgrade::new(stored, old), ..Self::default() }
     }
@@ -83,6 +120,7 @@ impl Recording {
         if std::mem::replace(&mut self.is_checkpoint_stored, true) || !self.has_rules() {
             return;
         }
+        self.checkpoint.blocked = self.blocked();
         let (ruler, Stored { key, group, changed_ms, .. }) = (&self.ruler, &*self.stored);
         let places = self
             .tracks
@@ -108,6 +146,7 @@ impl Recording {
             self.tracks.iter().map(|own| (own.version.recorder.id, own.next_ms)).collect();
         checkpoint.unrevised_ms = self.tracks.iter().filter_map(Track::unrevised_ms).min();
         checkpoint.changed_ms = *changed_ms;
+        checkpoint.noticed.clone_from(&self.watch.removals.noticed);
         checkpoint.evaluator.clone_from(&ruler.config.address);
         // Dated first, so that a pause from here on cannot put it after a successor's.
         let date = ruler.config.host.time();

@@ -2,7 +2,9 @@
 //!
 //! After an outage, samples are recorded before senders have resent. An alert must not end on those.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
+
+use foldhash::HashSet;
 
 use super::{Recording, track::Track};
 
@@ -18,11 +20,13 @@ pub struct Doubt {
     complete_ms: Option<i64>,
     /// Whether the round under way ends it.
     is_ending: bool,
+    /// Whether senders may have been held up. Otherwise some rules have only missed times.
+    has_outage: bool,
 }
 
 impl Doubt {
     pub fn after(settled_ms: i64) -> Self {
-        Self { settled_ms, complete_ms: None, is_ending: false }
+        Self { settled_ms, complete_ms: None, is_ending: false, has_outage: true }
     }
 }
 
@@ -53,6 +57,22 @@ impl Recording {
         self.checkpoint.seconds * 1e3 > self.stored.group.interval_ms() as f64
     }
 
+    /// The recorders that have missed times, and those that read them, unless all are in doubt.
+    pub(super) fn blocked(&self) -> BTreeSet<u64> {
+        let (mut blocked, mut metrics) = (BTreeSet::new(), HashSet::default());
+        let mut has_grown = self.doubt.is_some_and(|own| !own.has_outage)
+            && self.tracks.iter().any(|own| own.is_failing);
+        while std::mem::take(&mut has_grown) {
+            for track @ Track { version, .. } in &self.tracks {
+                if track.missing_ms().is_some() || version.reads_any(&metrics) {
+                    has_grown |= blocked.insert(version.recorder.id);
+                    metrics.insert(version.metric.clone());
+                }
+            }
+        }
+        blocked
+    }
+
     /// Works out the checkpoint's times.
     pub(super) fn note_progress(&mut self) {
         let Some(time_ms) = self.checkpoint.time_ms else { return };
@@ -65,7 +85,9 @@ impl Recording {
         let complete_ms = recorded_ms.min(self.ruler.watermark());
         if complete_ms < time_ms {
             let settled_ms = self.doubt.map_or(complete_ms, |own| own.settled_ms.min(complete_ms));
-            self.doubt = Some(Doubt::after(settled_ms));
+            let has_outage =
+                self.ruler.watermark() < time_ms || self.doubt.is_some_and(|own| own.has_outage);
+            self.doubt = Some(Doubt { has_outage, ..Doubt::after(settled_ms) });
         } else if let Some(doubt) = &mut self.doubt {
             doubt.complete_ms.get_or_insert(self.ruler.now_millis());
         }

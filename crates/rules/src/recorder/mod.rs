@@ -10,6 +10,7 @@ mod doubt;
 mod neighbours;
 mod pass;
 mod reconcile;
+mod removals;
 mod round;
 mod succession;
 mod times;
@@ -25,27 +26,30 @@ use std::{
 };
 
 use foldhash::{HashMap, HashSet};
+use futures::{FutureExt, future::join_all};
 use metrics::counter;
-use tokio::time::sleep;
-use treering_core::{Error, Query, Result, Scope, Tenant};
+use tokio::time::{Instant, sleep, timeout};
+use treering_core::{Error, Query, Result, Signal};
 use treering_eval::Grid;
 
 pub use self::{
     checkpoint::{Checkpoint, RuleState, stream},
+    reconcile::LOOKBACK_MS,
     round::ROUNDS_AT_ONCE,
     succession::moved_starts,
-    versions::{Spans, Starts},
+    versions::{Beginning, Spans, Starts, recorders},
 };
 use self::{
     doubt::Doubt,
-    reconcile::{LOOKBACK_MS, Reconciler, Revisions},
-    succession::Predecessors,
+    reconcile::{Reconciler, Revisions, last_of},
+    removals::Removals,
+    succession::{Predecessors, is_replaced},
     track::Track,
     versions::{Version, edited_ms, versions},
-    watch::{Noting, Pace, Reach, Watch},
+    watch::{Noting, Pace, Read, Watch},
     writes::Writes,
 };
-use crate::{Ruler, catalog::Stored};
+use crate::{Ruler, catalog::Stored, unseen::Hiding};
 
 /// A write revises the times that are at most this old: an hour, and some slack for clocks.
 const REVISED_FOR_MS: i64 = 3_900_000;
@@ -88,13 +92,14 @@ struct Recording {
     retry: (i64, i64),
 }
 
-/// With what the query read, and by how many nanoseconds it may have reached beyond that.
-type Evaluated = (Result<Revisions>, Vec<(Tenant, Scope)>, i64);
+/// With what the query read.
+type Evaluated = (Result<Revisions>, Vec<Read>);
 
 impl Recording {
     async fn resume(ruler: Arc<Ruler>, stored: Arc<Stored>) -> Self {
         let since_ms = ruler.now_millis() - backfilled_for_ms(&stored) - LOOKBACK_MS;
         let checkpoint = Checkpoint::recover(&ruler, &stored, since_ms).await;
+        let stored = checkpoint.catch_up(&ruler, stored).await;
         let settled_ms =
             checkpoint.settled_ms.filter(|_| checkpoint.settled_ms < checkpoint.time_ms);
         let mut this = Self {
@@ -109,6 +114,7 @@ impl Recording {
             checkpoint,
             ruler,
         };
+        this.watch.removals = Arc::new(Removals::new(this.checkpoint.noticed.clone()));
         this.replace(stored);
         this
     }
@@ -166,7 +172,10 @@ impl Recording {
         match self.ruler.catalog.get(&self.stored.key) {
             Some(current) if Arc::ptr_eq(&current, &self.stored) => {}
             Some(current) if current == self.stored => self.stored = current,
-            Some(current) if current.created_ms == self.stored.created_ms => self.replace(current),
+            Some(current) if current.created_ms == self.stored.created_ms => {
+                let current = self.checkpoint.catch_up(&self.ruler, current).await;
+                self.replace(current);
+            }
             _ => {}
         }
         let mut is_busy = false;
@@ -208,15 +217,23 @@ impl Recording {
 
     /// Marks the times that writes may have changed. An evaluation that begins after this has them all.
     async fn look(&mut self) -> Result<()> {
-        let now_ms = self.ruler.now_millis();
+        self.look_from(i64::MAX).await
+    }
+
+    /// The same, and learns what the input of the times from `first_ms` on has lost.
+    async fn look_from(&mut self, first_ms: i64) -> Result<()> {
+        let (now_ms, noticed_ms) = (self.ruler.now_millis(), self.watch.removals.noticed.at_ms);
         let interval_ms = self.stored.group.interval_ms();
         // What was written during an outage is as old as it was when the outage began.
         let oldest_ms = self.sample_ms(self.watch.looked_ms.unwrap_or(now_ms))
             - REVISED_FOR_MS.max(interval_ms);
         self.watch.due_ms = now_ms + LONGEST_PERIOD_MS + WAKE_EVERY_MS;
-        let written =
-            self.watch.look(&self.ruler, &self.stored.key.tenant, oldest_ms..now_ms).await?;
+        let times = oldest_ms.min(first_ms)..now_ms;
+        let written = self.watch.look(&self.ruler, &self.stored.key.tenant, times).await?;
         for track in &mut self.tracks {
+            if self.watch.removals.noticed.at_ms != noticed_ms {
+                track.note_removal(oldest_ms);
+            }
             written.iter().for_each(|&(signal, time)| track.touch(signal, time, oldest_ms));
         }
         self.watch.looked_ms = Some(now_ms);
@@ -226,7 +243,9 @@ impl Recording {
     fn give_up_old_times(&mut self) {
         let now_ms = self.sample_ms(self.ruler.now_millis());
         let oldest_ms = now_ms - backfilled_for_ms(&self.stored);
-        self.tracks.iter_mut().for_each(|own| own.give_up_before(oldest_ms, self.watch.floor_ms));
+        let floor_ms =
+            self.watch.removals.floor_ms(&(self.stored.key.tenant.clone(), Signal::Metrics));
+        self.tracks.iter_mut().for_each(|own| own.give_up_before(oldest_ms.max(floor_ms)));
         let is_done = |own: &mut Track| match own.version.rule {
             Some(_) => own.end_ms().is_some_and(|end_ms| {
                 end_ms < oldest_ms
@@ -247,8 +266,54 @@ impl Recording {
     }
 
     async fn ask(&mut self, at: usize, times: Grid) -> Result<Revisions> {
-        let found = self.evaluate(at, times, Arc::default()).await;
-        self.note_reads(at, times, found?)
+        self.ask_all(&[(at, times)], &Arc::default(), Duration::MAX).await.remove(0).0
+    }
+
+    /// Evaluates some times of several tracks at once, and tells how long each took.
+    ///
+    /// Records may go at any moment, so only a look after the queries can allow a recorded time to change.
+    async fn ask_all(
+        &mut self,
+        asked: &[(usize, Grid)],
+        confirmed: &Arc<OnceLock<u64>>,
+        look_timeout: Duration,
+    ) -> Vec<(Result<Revisions>, Duration)> {
+        let (started, removals) = (Instant::now(), self.watch.removals.clone());
+        let evaluate = |&(at, times): &(usize, Grid)| {
+            self.evaluate(at, times, confirmed.clone(), Some(removals.clone()))
+                .map(move |found| (found, started.elapsed()))
+        };
+        let all = join_all(Vec::from_iter(asked.iter().map(evaluate))).await;
+        let note = |(&(at, _), (found, took))| (self.note_reads(at, found), took);
+        let mut answers = Vec::from_iter(asked.iter().zip(all).map(note));
+        let changed_ms = answers.iter().flat_map(|own| &own.0).flat_map(|own| &own.changed_ms);
+        let has_looked = match changed_ms.min().copied() {
+            Some(first_ms) => timeout(look_timeout, self.look_from(first_ms)).await == Ok(Ok(())),
+            None => false,
+        };
+        for (&(at, times), (answer, _)) in asked.iter().zip(&mut answers) {
+            let is_allowed = |own| has_looked && self.has_whole_input(at, own);
+            if answer.as_ref().is_ok_and(|own| !own.changed_ms.is_empty() && !is_allowed(own)) {
+                let found = self.evaluate(at, times, confirmed.clone(), None).await;
+                *answer = self.note_reads(at, found);
+            }
+            if let Ok(Revisions { kept, unread: None, .. }) = answer
+                && self.watch.removals.noticed.at_ms == removals.noticed.at_ms
+            {
+                self.tracks[at].verify(times, kept);
+            }
+        }
+        answers
+    }
+
+    /// Whether, by the last look, none of the times that some revisions change has lost input.
+    fn has_whole_input(&self, at: usize, Revisions { inputs, changed_ms, .. }: &Revisions) -> bool {
+        let Track { version, verified, .. } = &self.tracks[at];
+        version.rule.as_ref().is_none_or(|rule| {
+            let eroded =
+                self.watch.removals.eroded(rule, inputs, verified, self.ruler.now_millis());
+            !changed_ms.iter().any(|&own| eroded.contains(own))
+        })
     }
 
     /// Queries with the same `confirmed` generation see all that was acknowledged before the first began.
@@ -257,6 +322,7 @@ impl Recording {
         at: usize,
         times: Grid,
         confirmed: Arc<OnceLock<u64>>,
+        removals: Option<Arc<Removals>>,
     ) -> impl Future<Output = Result<Evaluated>> + use<> {
         let (version, known) = (self.tracks[at].version.clone(), self.tracks[at].known());
         let predecessors = match times.start == version.recorder.first_ms {
@@ -265,29 +331,42 @@ impl Recording {
         };
         counter!("treering_rule_times_evaluated_total").increment(times.len as u64);
         let (ruler, tenant) = (self.ruler.clone(), self.stored.key.tenant.clone());
+        let is_ending = last_of(times) >= version.span.end;
+        let may_move = is_ending && !is_replaced(&self.ruler.catalog, &self.stored, &version);
+        let (group, verified) = (self.stored.clone(), self.tracks[at].verified.clone());
         let work = async move |ruler: Arc<Ruler>, query: Query| {
             confirmed.get().inspect(|&&known| _ = query.confirmed_generation().set(known));
-            let (config, backend) = (&ruler.config, Noting::new(ruler.config.backend.clone()));
+            let (backend, unseen) = (ruler.config.backend.clone(), version.unseen.clone());
+            let hiding =
+                Arc::new(Hiding { backend: backend.clone(), unseen, from_ms: times.start });
+            let [backend, input] = [backend, hiding].map(Noting::new);
             let reconciler = Reconciler {
-                config,
+                config: &ruler.config,
                 backend: &backend,
+                input: &input,
+                removals: removals.as_deref(),
+                verified: &verified,
                 query: &query,
+                group: &group,
                 version: &version,
                 predecessors: &predecessors,
+                may_move,
             };
             let revisions = reconciler.reconcile(times, known).await;
             query.confirmed_generation().get().inspect(|&&own| _ = confirmed.set(own));
-            Ok((revisions, backend.into_scopes(), query.stats().margin_nanos))
+            Ok((
+                revisions,
+                [backend, input].iter().flat_map(|own| own.reads(&query, times)).collect(),
+            ))
         };
         async move { ruler.query(&tenant, work).await }
     }
 
-    fn note_reads(&mut self, at: usize, times: Grid, found: Evaluated) -> Result<Revisions> {
-        let (revisions, scopes, margin_nanos) = found;
-        for (tenant, scope) in scopes {
-            let reach = Reach::of(scope.time.widened(margin_nanos), times);
-            self.watch.note((tenant, scope.signal), &scope.keys, reach);
-            self.tracks[at].note_reach(scope.signal, reach);
+    fn note_reads(&mut self, at: usize, found: Result<Evaluated>) -> Result<Revisions> {
+        let (revisions, reads) = found?;
+        for read in reads {
+            self.tracks[at].note_reach(read.source.1, read.reach);
+            self.watch.note(read);
         }
         revisions
     }
@@ -300,10 +379,16 @@ impl Recording {
         answer: Result<Revisions>,
         writes: &mut Writes,
     ) -> bool {
+        if self.tracks[at].version.is_recursive
+            && answer.as_ref().is_ok_and(|own| !own.changed_ms.is_empty())
+        {
+            let ring = self.tracks.iter_mut().enumerate().filter(|own| own.1.version.is_recursive);
+            ring.for_each(|(own, track)| track.revise_from(times.start + i64::from(own <= at)));
+        }
         let track = &mut self.tracks[at];
         match answer {
-            Ok(Revisions { series, series_count, fault, unread }) => {
-                let is_right = unread.is_none();
+            Ok(Revisions { series, series_count, fault, unread, is_deferred, .. }) => {
+                let is_right = unread.is_none() && !is_deferred;
                 track.note_answer(times, series_count, fault.as_ref());
                 writes.add((at, track), (times, is_right), series);
                 true

@@ -6,7 +6,6 @@ use std::{
 };
 
 use foldhash::HashSet;
-use futures::{FutureExt, future::join_all};
 use metrics::{counter, histogram};
 use tokio::time::{Instant, timeout};
 use treering_eval::Grid;
@@ -98,14 +97,9 @@ impl Recording {
     }
 
     async fn evaluate_batch(&mut self, pass: &mut Pass) {
-        let (rules, started) = (std::mem::take(&mut pass.batch).rules, Instant::now());
-        let evaluate = |&(at, times): &(usize, Grid)| {
-            self.evaluate(at, times, pass.confirmed.clone())
-                .map(move |found| (found, started.elapsed()))
-        };
-        let all = join_all(Vec::from_iter(rules.iter().map(evaluate))).await;
-        for ((at, mut times), (found, took)) in rules.into_iter().zip(all) {
-            let mut answer = found.and_then(|found| self.note_reads(at, times, found));
+        let rules = std::mem::take(&mut pass.batch).rules;
+        let all = self.ask_all(&rules, &pass.confirmed, LOOK_TIMEOUT).await;
+        for ((at, mut times), (mut answer, took)) in rules.into_iter().zip(all) {
             if needs_dividing(&answer, times) {
                 times = self.tracks[at].keep_last(times);
                 answer = self.ask(at, times).await;

@@ -12,10 +12,18 @@ use treering_eval::{Grid, Pacer};
 use treering_metrics::{ENDED_NAN, MAX_REVISIONS, RECORDED_BY, Recorder, WITHDRAWN_NAN};
 use treering_promql::{Data, Points, Timing, Value};
 
-use super::{succession::Predecessor, versions::Version};
+use super::{
+    removals::{Removals, Source},
+    succession::Predecessor,
+    times::Times,
+    versions::Version,
+    watch::{Noting, Reach, Read},
+};
 use crate::{
     Config,
+    lines::OUTAGE_TOLERANCE_MS,
     rule::{Found, selector_text},
+    unseen::Unseen,
 };
 
 /// How long PromQL shows a series that has no end.
@@ -89,6 +97,14 @@ pub struct Revisions {
     pub fault: Option<Error>,
     /// Why the stored samples could not be read. Only new times' first revisions are given then.
     pub unread: Option<Error>,
+    /// What the rule has read.
+    pub inputs: Vec<(Source, Reach)>,
+    /// The times that had been recorded, and that these revisions change.
+    pub changed_ms: Vec<i64>,
+    /// Those that stay as they were recorded, although the rule now gives something else.
+    pub kept: Times,
+    /// Whether those are kept only until it is known what their input has lost.
+    pub is_deferred: bool,
 }
 
 /// What earlier evaluations tell of a rule.
@@ -102,11 +118,20 @@ pub struct Known {
 
 pub struct Reconciler<'a> {
     pub config: &'a Config,
+    /// For recorded samples.
     pub backend: &'a dyn Backend,
+    /// For the rule's input.
+    pub input: &'a Noting,
+    /// Without them, no recorded time is changed.
+    pub removals: Option<&'a Removals>,
+    pub verified: &'a Times,
     pub query: &'a Query,
+    pub group: &'a crate::catalog::Stored,
     pub version: &'a Version,
     /// Empty unless the times begin with the version's first.
     pub predecessors: &'a [Predecessor],
+    /// Whether a rule that begins just after the version's end may be the same rule, moved.
+    pub may_move: bool,
 }
 
 impl Reconciler<'_> {
@@ -129,14 +154,23 @@ impl Reconciler<'_> {
             };
         let taken_over = self.series_of_predecessors(times.start).await?;
         let mut results = self.evaluate(times).await?.into_iter();
+        out.inputs = self.inputs(times);
+        // Other nodes may have hidden records by a later time than this one's.
+        let now_ms = self.config.host.time().millis() + KNOWN_WITHIN_MS;
+        let eroded = (self.removals.zip(version.rule.as_ref()))
+            .map(|(removals, rule)| removals.eroded(rule, &out.inputs, self.verified, now_ms));
         let mut living =
             stored.range(..times.start).next_back().map(|own| own.1.living()).unwrap_or(taken_over);
         for time_ms in (times.start..=last_ms).step_by(times.step as usize) {
             let (stored, is_over) =
                 (stored.remove(&time_ms).unwrap_or_default(), time_ms >= version.span.end);
+            let is_final = version.is_recursive
+                && !is_over
+                && !stored.own.is_empty()
+                && !self.is_hidden_from_itself(time_ms).await?;
             let mut wanted = HashMap::default();
             match results.next().unwrap_or_else(|| Ok(Vec::new())) {
-                _ if version.is_recursive && !is_over && !stored.own.is_empty() => {
+                _ if is_final => {
                     living = stored.living();
                     continue;
                 }
@@ -160,6 +194,7 @@ impl Reconciler<'_> {
                     wanted.entry(labels.clone()).or_insert(Sample::Withdrawn);
                 }
             }
+            let mut changes = Vec::new();
             for (labels, sample) in wanted {
                 pacer.series(labels.packed().len()).await;
                 let place_ms = match stored.own.get(&labels) {
@@ -168,12 +203,56 @@ impl Reconciler<'_> {
                     None => time_ms,
                 };
                 if place_ms - time_ms < MAX_REVISIONS {
-                    out.series.entry(labels).or_default().push((place_ms, sample));
+                    changes.push((labels, (place_ms, sample)));
                 }
             }
+            let is_recorded = time_ms < known.next_ms || !stored.own.is_empty();
+            if is_recorded && !is_over && !changes.is_empty() {
+                if eroded.as_ref().is_none_or(|own| own.contains(time_ms)) {
+                    out.kept.add(time_ms..time_ms + times.step);
+                    (living, out.fault, out.is_deferred) =
+                        (stored.living(), None, eroded.is_none());
+                    continue;
+                }
+                out.changed_ms.push(time_ms);
+            }
+            changes.into_iter().for_each(|own| out.series.entry(own.0).or_default().push(own.1));
         }
         out.series_count = if out.fault.is_some() { 0 } else { living.len() };
         Ok(out)
+    }
+
+    /// Whether a recursive rule that is evaluated again is sure not to build on its last result.
+    ///
+    /// A node of an earlier release hides nothing. And at its first time the rule may find the end of a
+    /// predecessor that the catalog has forgotten.
+    async fn is_hidden_from_itself(&self, time_ms: i64) -> Result<bool> {
+        let Version { recorder, unseen, is_ordered, .. } = self.version;
+        let is_old =
+            time_ms + OUTAGE_TOLERANCE_MS - recorder.interval_ms < self.config.host.time().millis();
+        if !is_ordered || time_ms == recorder.first_ms && is_old {
+            return Ok(false);
+        }
+        for Unseen { output, label: (name, value) } in unseen.iter() {
+            let labels = output.with(name, value);
+            let selector = Vec::from_iter(labels.iter().map(|own| Matcher::equal(own.0, own.1)));
+            let (text, timing) = (selector_text(&selector) + "[1ms]", Timing::instant(time_ms));
+            let found = treering_promql::evaluate(self.input, self.query, &text, timing).await?;
+            if !matches!(found.data, Data::Matrix(all) if all.is_empty()) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn inputs(&self, times: Grid) -> Vec<(Source, Reach)> {
+        // With `@`, any of the times may have read any of the records.
+        let is_pinned = self.version.rule.as_ref().is_some_and(|rule| rule.expr.contains('@'));
+        let more_ms = if is_pinned { last_of(times) - times.start } else { 0 };
+        let input = |Read { source, reach: Reach { before_ms, after_ms }, .. }| {
+            (source, Reach { before_ms: before_ms + more_ms, after_ms: after_ms + more_ms })
+        };
+        self.input.reads(self.query, times).into_iter().map(input).collect()
     }
 
     /// What the rule gives at those of the times that are in its span. The inner errors are its own.
@@ -183,13 +262,15 @@ impl Reconciler<'_> {
         let Some(rule) = self.version.rule.as_ref().filter(|_| times.len > 0) else {
             return Ok(Vec::new());
         };
+        // It is no fault of the rule at these times, so their samples stay.
+        rule.check_right(self.config, self.group)?;
         let result = |found| match found {
             Found::All(all) => {
                 Ok(Vec::from_iter(all.into_iter().map(|own| (own.labels, own.value))))
             }
             Found::TooMany(cause) => Err(Error::Execution(cause)),
         };
-        match rule.evaluate_steps(self.config, self.backend, self.query, times).await {
+        match rule.evaluate_steps(self.config, self.input, self.query, times).await {
             Ok(all) => Ok(all.into_iter().map(result).collect()),
             Err(fault @ (Error::Execution(_) | Error::Invalid(_))) if times.len == 1 => {
                 Ok(vec![Err(fault)])
@@ -250,12 +331,13 @@ impl Reconciler<'_> {
         end_ms: i64,
     ) -> Result<()> {
         let any = Matcher::new(RECORDED_BY, MatchOp::NotEqual, "")?;
+        let grace_ms = if self.may_move { KNOWN_WITHIN_MS } else { 0 };
         let after_ms = end_ms - self.version.recorder.interval_ms + 1;
         for Points { labels, points } in self.read(any, after_ms, end_ms + LOOKBACK_MS).await? {
             let other = labels.get(RECORDED_BY).and_then(|text| text.parse::<Recorder>().ok());
             let Some(other) = other else { continue };
             let next_ms = other.time_from(after_ms.max(other.first_ms));
-            let is_in_time = next_ms - other.interval_ms < self.version.span.end + KNOWN_WITHIN_MS;
+            let is_in_time = next_ms - other.interval_ms < self.version.span.end + grace_ms;
             let newest = points.into_iter().rfind(|own| other.time_at(own.0) == next_ms);
             let is_taken = match newest.map(|own| Sample::stored(own.1)) {
                 Some(Sample::Value(_)) => next_ms != end_ms,

@@ -13,7 +13,7 @@ use treering_metrics::Recorder;
 
 use super::{
     reconcile::{KNOWN_WITHIN_MS, LOOKBACK_MS},
-    versions::{Spans, Starts, edited_ms, recorder},
+    versions::{Spans, Starts, Version, edited_ms, recorder},
 };
 use crate::{
     catalog::{Catalog, Stored},
@@ -144,6 +144,20 @@ pub fn moved_starts(
         group.iter().flat_map(each).collect()
     };
     changes.iter().map(starts).collect()
+}
+
+/// Whether the catalog shows that a version did not end by a move in two requests: the edit that ended
+/// it began another of its metric, or its own group had one again just after.
+pub fn is_replaced(catalog: &Catalog, stored: &Stored, version: &Version) -> bool {
+    let end_ms = version.span.end;
+    catalog.with_deleted(|other| other.key.tenant == stored.key.tenant).iter().any(|other| {
+        let has_stayed = other.key == stored.key && other.revived_ms < end_ms;
+        let starts = end_ms..=end_ms + if has_stayed { KNOWN_WITHIN_MS } else { 0 };
+        editions(other).any(|(group, spans, _)| {
+            let mut namesakes = records(group).filter(|own| own.record == version.metric);
+            namesakes.any(|own| starts.contains(&spans.start_ms(group.recipe(own))))
+        })
+    })
 }
 
 /// A version that is over, and that would end its series only after its successor's first time.

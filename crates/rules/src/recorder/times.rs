@@ -30,6 +30,14 @@ impl Times {
         other.0.into_iter().for_each(|own| self.add(own));
     }
 
+    pub fn contains(&self, millis: i64) -> bool {
+        self.overlaps(&(millis..millis + 1))
+    }
+
+    pub fn remove(&mut self, other: &Self) {
+        other.0.iter().for_each(|own| _ = self.take(own.clone()));
+    }
+
     /// Removes and returns the times that are `within` a stretch.
     pub fn take(&mut self, within: Range<i64>) -> Self {
         let mut taken = Self::default();

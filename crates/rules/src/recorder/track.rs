@@ -34,6 +34,8 @@ pub struct Track {
     stale: Times,
     /// Those that the round under way has yet to evaluate.
     round: Times,
+    /// Those that it has found or made right since the last deletion or repair.
+    pub verified: Times,
     reaches: BTreeMap<Signal, Reach>,
     series_count: usize,
     /// Falls while queries of many times fail.
@@ -54,6 +56,7 @@ impl Track {
             is_failing: false,
             stale: Times::default(),
             round: Times::default(),
+            verified: Times::default(),
             reaches: BTreeMap::new(),
             series_count: 0,
             most_times: MAX_TIMES,
@@ -112,13 +115,17 @@ impl Track {
         self.stale.overlaps(within)
     }
 
-    /// Marks those of these times for revision that have been reached. A recursive rule has none.
+    /// Marks those of these times for revision that have been reached.
     fn distrust(&mut self, times: Range<i64>) {
         let version = &self.version;
-        if !version.is_recursive {
-            let start = version.recorder.time_from(times.start.max(version.span.start));
-            self.stale.add(start..version.recorder.time_at(self.reached_ms.min(times.end - 1)) + 1);
-        }
+        let start = version.recorder.time_from(times.start.max(version.span.start));
+        self.stale.add(start..version.recorder.time_at(self.reached_ms.min(times.end - 1)) + 1);
+    }
+
+    /// Has the round under way take all times from `millis` on, which build on one that has changed.
+    pub fn revise_from(&mut self, millis: i64) {
+        self.distrust(millis..i64::MAX);
+        self.round.extend(self.stale.take(millis..self.last_ms() + 1));
     }
 
     /// Notes a write. Times before `oldest_ms` stay as they are.
@@ -128,11 +135,26 @@ impl Track {
         }
     }
 
-    /// Gives up the times before `oldest_ms`, and revises none whose input has partly expired.
-    pub fn give_up_before(&mut self, oldest_ms: i64, floor_ms: i64) {
-        let before_ms = self.reaches.values().map(|own| own.before_ms).max().unwrap_or(0);
-        self.next_ms = self.next_ms.max(oldest_ms).max(floor_ms);
-        self.stale.take(i64::MIN..oldest_ms.max(floor_ms + before_ms));
+    /// Notes a deletion or a repair. The times that it has left alone are verified before a late record
+    /// can make that impossible.
+    pub fn note_removal(&mut self, oldest_ms: i64) {
+        self.verified = Times::default();
+        self.distrust(oldest_ms..i64::MAX);
+    }
+
+    /// Notes that some times are what the rule gives, but for those that were `kept`.
+    pub fn verify(&mut self, times: Grid, kept: &Times) {
+        let mut right = Times::default();
+        right.add(times.start..last_of(times) + times.step);
+        right.remove(kept);
+        self.verified.extend(right);
+    }
+
+    pub fn give_up_before(&mut self, oldest_ms: i64) {
+        self.next_ms = self.next_ms.max(oldest_ms);
+        for times in [&mut self.stale, &mut self.round, &mut self.verified] {
+            times.take(i64::MIN..oldest_ms);
+        }
     }
 
     /// The times of a pass: the last that it has reached, and those that need it from `from_ms` on.
@@ -214,7 +236,9 @@ impl Track {
             self.most_times = (2 * self.most_times).min(MAX_TIMES);
         }
         // A recursive rule does not come to the present while an earlier time fails.
-        if last_of(times) == self.last_ms() || self.version.is_recursive {
+        if last_of(times) == self.last_ms()
+            || self.version.is_recursive && times.start >= self.next_ms
+        {
             self.state.error = error.map(Error::to_string);
         }
     }

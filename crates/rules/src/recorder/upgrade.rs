@@ -87,6 +87,8 @@ impl Unended {
             span: sampled_ms + 1..sampled_ms + 1,
             places: Vec::new(),
             is_recursive: false,
+            unseen: Default::default(),
+            is_ordered: false,
         }
     }
 }

@@ -4,15 +4,22 @@
 //! what should be recorded follows from the catalog and the records alone, whenever an evaluator
 //! learns of either. All times here are those of samples, which `query_offset` puts earlier.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{collections::BTreeMap, iter::successors, ops::Range, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use treering_core::{Labels, METRIC_NAME};
-use treering_metrics::Recorder;
+use treering_metrics::{RECORDED_BY, Recorder};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{catalog::Stored, group::Group, lines::to_json, rule::Rule};
+use crate::{
+    catalog::{Former, Stored},
+    group::{Definition, Group},
+    lines::to_json,
+    rule::Rule,
+    unseen::Unseen,
+};
 
 /// Stands for the start of a rule that an earlier release stored.
 const BEFORE_UPGRADE: i64 = 0;
@@ -27,25 +34,32 @@ pub struct Spans {
     /// Of rules that a group has lost, unless an earlier release stored them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) end_ms: Option<i64>,
+    /// The recipe that came next after each of those, which keeps their order among the others.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    followers: BTreeMap<u64, Option<u64>>,
 }
 
 impl Spans {
     /// Those of `next`, if it is stored `now` in place of `old`. Some rules have `moved` from other groups.
     pub fn after(old: Option<&Stored>, next: &Group, moved: &Starts, now: i64) -> Self {
         let old = old.filter(|old| !old.is_deleted);
-        let kept = HashSet::from_iter(old.iter().flat_map(|old| recipes(&old.group)));
+        let alike = old.filter(|old| old.group.limit() == next.limit());
+        let kept = HashSet::from_iter(alike.iter().flat_map(|old| recipes(&old.group)));
         let edited_ms = old.map_or(now - next.query_offset_ms(), |old| edited_ms(old, now));
         let start = |recipe| match old.filter(|_| kept.contains(&recipe)) {
             Some(old) => (recipe, old.spans.start_ms(recipe)),
             None => (recipe, moved.get(&recipe).copied().unwrap_or(edited_ms)),
         };
-        Self { starts_ms: recipes(next).map(start).collect(), end_ms: None }
+        Self { starts_ms: recipes(next).map(start).collect(), ..Self::default() }
     }
 
     /// Those of the rules that `old` has `lost` `now`.
     pub fn ended(old: &Stored, lost: &Group, now: i64) -> Self {
-        let starts_ms = recipes(lost).map(|recipe| (recipe, old.spans.start_ms(recipe))).collect();
-        Self { starts_ms, end_ms: Some(edited_ms(old, now)) }
+        let starts_ms = Starts::from_iter(recipes(lost).map(|own| (own, old.spans.start_ms(own))));
+        let order = recipes(&old.group).unique().map(Some).chain([None]).tuple_windows();
+        let followers = order.filter_map(|(own, next)| Some((own?, next)));
+        let followers = followers.filter(|own| starts_ms.contains_key(&own.0)).collect();
+        Self { starts_ms, end_ms: Some(edited_ms(old, now)), followers }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -74,6 +88,48 @@ pub fn recorder(group_id: u64, group: &Group, recipe: u64, start_ms: i64) -> Rec
     Recorder { first_ms: times.time_from(start_ms), ..times }
 }
 
+/// That of one of a group's rules, and those of its former rules with the same metric and labels.
+pub fn recorders<'a>(stored: &'a Stored, rule: &'a Definition) -> impl Iterator<Item = Recorder> {
+    let former = stored.former.iter().flat_map(move |Former { group, spans, .. }| {
+        let is_alike =
+            move |own: &&Definition| own.record == rule.record && own.labels == rule.labels;
+        group.rules.iter().filter(is_alike).map(move |own| (group, spans, own))
+    });
+    former.chain([(&stored.group, &stored.spans, rule)]).map(|(group, spans, rule)| {
+        let recipe = group.recipe(rule);
+        recorder(stored.key.id(), group, recipe, spans.start_ms(recipe))
+    })
+}
+
+/// How the present version of a recording rule began. Its times are the group's.
+pub struct Beginning {
+    pub recorder: u64,
+    pub start_ms: i64,
+    /// The group has nothing to record of that metric before this, by any version.
+    pub first_ms: i64,
+}
+
+impl Beginning {
+    pub fn of(stored: &Stored, rule: &Definition) -> Self {
+        let (group, recipe) = (&stored.group, stored.group.recipe(rule));
+        let (sample_ms, made_ms) =
+            (stored.spans.start_ms(recipe), stored.created_ms.max(stored.revived_ms));
+        let is_predecessor = |own: &Former| {
+            own.spans.end_ms == Some(sample_ms)
+                && own.group.rules.iter().any(|own| own.record == rule.record)
+        };
+        let start_ms = match sample_ms {
+            BEFORE_UPGRADE => made_ms,
+            _ => sample_ms + group.query_offset_ms(),
+        };
+        Self {
+            recorder: recorder(stored.key.id(), group, recipe, sample_ms).id,
+            start_ms,
+            first_ms: if stored.former.iter().any(is_predecessor) { made_ms } else { start_ms },
+        }
+    }
+}
+
 #[derive(Clone)]
 pub struct Version {
     pub recorder: Recorder,
@@ -84,8 +140,12 @@ pub struct Version {
     pub span: Range<i64>,
     /// Its positions among the group's rules, if it is still there.
     pub places: Vec<usize>,
-    /// Whether it reads what it records, even through others. Evaluating a time again would then build on the last result.
+    /// Whether it reads what it records, even through others. Each of its times then builds on the one before.
     pub is_recursive: bool,
+    /// What it may read of itself and of the rules after it.
+    pub unseen: Arc<[Unseen]>,
+    /// Whether that is known. An earlier release has not stored the order of the rules that a group lost.
+    pub is_ordered: bool,
 }
 
 impl Version {
@@ -101,12 +161,11 @@ impl Version {
         })
     }
 
-    /// Whether one query for several times may differ from one for each, as with `@ end()`.
+    /// Whether one query for several times may differ from one for each.
     pub fn needs_instants(&self) -> bool {
-        let text = self.rule.as_ref().map(|rule| rule.expr.to_lowercase()).unwrap_or_default();
-        let text = String::from_iter(text.split_whitespace());
         self.is_recursive
-            || ["start()", "end()", "step()", "range()"].iter().any(|own| text.contains(own))
+            || !self.unseen.is_empty()
+            || self.rule.as_ref().is_some_and(|rule| rule.needs_instants())
     }
 
     /// The labels that all its series have.
@@ -123,6 +182,7 @@ pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
     let former =
         stored.former.iter().filter_map(|own| Some((&own.group, &own.spans, own.spans.end_ms?)));
     let (mut all, mut positions) = (Vec::<Version>::new(), HashMap::default());
+    let (ranks, mut order) = (ranks(stored), Vec::new());
     for (group, spans, end_ms) in former.chain([(&stored.group, &stored.spans, i64::MAX)]) {
         let records = group.rules.iter().enumerate().filter(|own| !own.1.record.is_empty());
         for (place, definition) in records {
@@ -138,26 +198,47 @@ pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
                 span: start_ms.min(end_ms)..end_ms,
                 places: Vec::new(),
                 is_recursive: false,
+                unseen: Arc::default(),
+                is_ordered: false,
             };
             // Copies of one rule are one version, as is a rule that comes back where it ended.
             let position = *positions.entry(recorder.id).or_insert(all.len());
             match all.get_mut(position) {
-                Some(copy) => copy.span = version.span,
-                None => all.push(version),
+                Some(copy) => (copy.span, copy.rule) = (version.span, version.rule),
+                None => {
+                    all.push(version);
+                    order.push(ranks.get(&recipe).copied());
+                }
             }
             all[position].places.extend((end_ms == i64::MAX).then_some(place));
         }
     }
-    mark_recursive(&mut all);
+    mark_inputs(&mut all, &order);
     all
 }
 
-/// Marks the rules that read their own samples, directly or through others of their group.
-fn mark_recursive(all: &mut [Version]) {
+/// The places of the recipes of a group's present and former rules, in one order.
+fn ranks(stored: &Stored) -> HashMap<u64, usize> {
+    let mut order = Vec::from_iter(recipes(&stored.group).unique());
+    for Former { spans, .. } in stored.former.iter().rev() {
+        let known = HashSet::from_iter(order.iter().copied());
+        let lost = spans.followers.iter().filter(|own| !known.contains(own.0));
+        let before = HashMap::from_iter(lost.map(|(&own, &next)| (next, own)));
+        let with_lost = |next| successors(Some(next), |own| before.get(own).map(|&own| Some(own)));
+        let backwards = order.into_iter().map(Some).chain([None]).rev();
+        order = backwards.flat_map(with_lost).flatten().collect();
+        order.reverse();
+    }
+    order.into_iter().zip(0..).collect()
+}
+
+/// Finds what each rule reads of those that do not come before it, and the rules that so read their
+/// own samples.
+fn mark_inputs(all: &mut [Version], order: &[Option<usize>]) {
     let outputs = Vec::from_iter(all.iter().map(Version::output));
     let mut by_metric = HashMap::<_, Vec<_>>::default();
     (0..all.len()).for_each(|at| by_metric.entry(&*all[at].metric).or_default().push(at));
-    let inputs = |reader: usize| {
+    let selected = |reader: usize| {
         let Some(rule) = &all[reader].rule else { return Vec::new() };
         let mut inputs = match rule.metrics_read() {
             Some(names) => Vec::from_iter(
@@ -165,11 +246,39 @@ fn mark_recursive(all: &mut [Version]) {
             ),
             None => Vec::from_iter(0..all.len()),
         };
-        let may_select = rule.may_select();
-        inputs
-            .retain(|&own| all[own].span.end >= all[reader].span.end && may_select(&outputs[own]));
+        let may_select = rule.may_select_having();
+        inputs.retain(|&own| {
+            let may_have = |name: &str| all[own].rule.as_ref().is_none_or(|own| own.may_have(name));
+            may_select(&outputs[own], &may_have)
+        });
         inputs
     };
+    let inputs = |reader: usize| {
+        let mut inputs = selected(reader);
+        inputs.retain(|&own| all[own].span.end >= all[reader].span.end);
+        inputs
+    };
+    let unseen = |reader: usize| {
+        let (span, selected) = (&all[reader].span, selected(reader));
+        let is_beside = |&own: &usize| {
+            own == reader || all[own].span.start.max(span.start) < all[own].span.end.min(span.end)
+        };
+        let is_later = |own: usize| order[reader].is_some() && order[own] >= order[reader];
+        let mut metrics = HashMap::default();
+        for own in selected.iter().copied().filter(is_beside) {
+            *metrics.entry(&all[own].metric).or_insert(true) &= is_later(own);
+        }
+        // A version from before the reader's own ends its series in the turn of what has replaced it.
+        let is_unseen = |own: &usize| match is_beside(own) {
+            true => is_later(*own),
+            false => metrics.get(&all[*own].metric) == Some(&true),
+        };
+        Arc::from_iter(selected.into_iter().filter(is_unseen).unique().map(|own| Unseen {
+            output: outputs[own].clone(),
+            label: (RECORDED_BY, all[own].recorder.to_string()),
+        }))
+    };
+    let unseen = Vec::from_iter((0..all.len()).map(unseen));
     let is_in_ring = |reader: usize, mut pending: Vec<usize>| {
         let mut seen = HashSet::default();
         while !pending.is_empty() && !pending.contains(&reader) {
@@ -183,5 +292,9 @@ fn mark_recursive(all: &mut [Version]) {
     if (0..all.len()).any(|own| is_in_ring(own, later(own))) {
         let marks = Vec::from_iter((0..all.len()).map(|own| is_in_ring(own, inputs(own))));
         all.iter_mut().zip(marks).for_each(|(version, mark)| version.is_recursive = mark);
+    }
+    let is_ordered = order.iter().all(Option::is_some);
+    for (version, unseen) in all.iter_mut().zip(unseen) {
+        (version.unseen, version.is_ordered) = (unseen, is_ordered);
     }
 }

@@ -16,7 +16,10 @@ use treering_core::{
 
 use treering_eval::Grid;
 
-use super::reconcile::last_of;
+use super::{
+    reconcile::last_of,
+    removals::{Removals, Source},
+};
 use crate::Ruler;
 
 /// A level reaches back so many of its periods.
@@ -39,8 +42,15 @@ impl Noting {
         Self { backend, scopes: Mutex::default() }
     }
 
-    pub fn into_scopes(self) -> Vec<(Tenant, Scope)> {
-        self.scopes.into_inner()
+    /// What a query of some times has read so far.
+    pub fn reads(&self, query: &Query, times: Grid) -> Vec<Read> {
+        let margin_nanos = query.stats().margin_nanos;
+        let read = |(tenant, scope): &(Tenant, Scope)| Read {
+            source: (tenant.clone(), scope.signal),
+            keys: scope.keys.clone(),
+            reach: Reach::of(scope.time.widened(margin_nanos), times),
+        };
+        self.scopes.lock().iter().map(read).collect()
     }
 }
 
@@ -52,6 +62,12 @@ impl Backend for Noting {
         self.scopes.lock().extend(query.tenant().members().map(|own| (own, read.clone())));
         self.backend.scatter(query, scope, task).await
     }
+}
+
+pub struct Read {
+    pub source: Source,
+    pub keys: KeySet,
+    pub reach: Reach,
 }
 
 /// How far before and after one of its times a rule reads records.
@@ -90,9 +106,8 @@ struct Watched {
 
 #[derive(Default)]
 pub struct Watch {
-    signals: BTreeMap<(Tenant, Signal), Watched>,
-    /// Records before this are past retention.
-    pub floor_ms: i64,
+    signals: BTreeMap<Source, Watched>,
+    pub removals: Arc<Removals>,
     /// When the last look that succeeded began.
     pub looked_ms: Option<i64>,
     /// When to look next, unless a pass does so first.
@@ -100,11 +115,11 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn note(&mut self, source: (Tenant, Signal), keys: &KeySet, reach: Reach) {
+    pub fn note(&mut self, Read { source, keys, reach }: Read) {
         let watched = self.signals.entry(source).or_default();
         watched.reach.widen(reach);
-        if watched.keys.intersect(keys) != *keys {
-            (watched.keys, self.due_ms) = (watched.keys.union(keys), 0);
+        if watched.keys.intersect(&keys) != keys {
+            (watched.keys, self.due_ms) = (watched.keys.union(&keys), 0);
         }
     }
 
@@ -132,7 +147,10 @@ impl Watch {
             futures::future::try_join_all(Vec::from_iter(surveys)).await
         });
         let (mut written, surveys) = (Vec::new(), surveys.await?);
-        self.floor_ms = surveys.iter().map(|own| own.floor.millis()).max().unwrap_or(self.floor_ms);
+        let (policy, surveyed) =
+            (ruler.config.host.policy().await?, self.signals.keys().zip(&surveys));
+        self.removals =
+            Arc::new(self.removals.after(surveyed, policy, [times.start, ruler.now_millis()]));
         for ((&(_, signal), watched), survey) in self.signals.iter_mut().zip(surveys) {
             for (id, changes) in &survey.databases {
                 let seen = watched.seen.get(id).copied().unwrap_or_default();

@@ -14,14 +14,16 @@ use axum::{
     body::{Body, Bytes},
     http::Request,
 };
-use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory};
+use object_store::{ObjectStore, ObjectStoreExt, memory::InMemory, throttle::ThrottledStore};
 use parking_lot::Mutex;
 use serde_json::Value;
 use tokio::{task::JoinHandle, time::Instant};
 use tower::ServiceExt;
 use treering_core::{
     Backend, Batch, Databases, Error, Labels, Query, QueryLimits, Reason, Refusals, Result, Scope,
-    Signal, Sink, Survey, Tenant, Timestamp, local::Local,
+    Signal, Sink, Survey, Tenant, Timestamp,
+    local::Local,
+    policy::{Policy, Terms},
 };
 use treering_eval::Grid;
 use treering_logs::LogBatchBuilder;
@@ -71,6 +73,7 @@ struct World {
     /// How often those have changed.
     fence: Arc<AtomicU64>,
     faults: Arc<Faults>,
+    policy: Mutex<Arc<Policy>>,
     log_reads: AtomicUsize,
     sample_reads: Mutex<(usize, i64)>,
 }
@@ -112,6 +115,14 @@ impl Host for World {
         Ok(self.local(scope.signal).changes(query, scope).await?.unwrap())
     }
 
+    async fn policy(&self) -> Result<Arc<Policy>> {
+        Ok(self.policy.lock().clone())
+    }
+
+    fn may_read(&self, _: Option<&str>, _: &Tenant, _: &Tenant) -> Result<(), String> {
+        Ok(())
+    }
+
     async fn run(&self, tenant: Tenant, job: Job) -> Result<()> {
         unless(&self.faults.reads)?;
         job(self.limited_query(tenant)).await;
@@ -141,6 +152,14 @@ impl Host for Node {
 
     async fn changes(&self, query: &Query, scope: &Scope) -> Result<Survey> {
         self.0.changes(query, scope).await
+    }
+
+    async fn policy(&self) -> Result<Arc<Policy>> {
+        self.0.policy().await
+    }
+
+    fn may_read(&self, _: Option<&str>, _: &Tenant, _: &Tenant) -> Result<(), String> {
+        Ok(())
     }
 
     async fn run(&self, tenant: Tenant, job: Job) -> Result<()> {
@@ -234,7 +253,7 @@ impl Backend for World {
 pub struct Cluster {
     world: Arc<World>,
     nodes: Vec<(String, Arc<Ruler>, JoinHandle<()>)>,
-    store: Arc<InMemory>,
+    store: Arc<ThrottledStore<InMemory>>,
     calls: AtomicUsize,
     pub faults: Arc<Faults>,
     pub alertmanager: Alertmanager,
@@ -257,11 +276,13 @@ impl Cluster {
             members: Mutex::new(addresses.iter().map(|&address| address.into()).collect()),
             fence: Arc::default(),
             faults: Arc::default(),
+            policy: Mutex::default(),
             log_reads: AtomicUsize::default(),
             sample_reads: Mutex::default(),
         });
         let alertmanager = Alertmanager::start(world.clone()).await;
-        let (nodes, store, calls, tenant) = Default::default();
+        let (nodes, calls, tenant) = Default::default();
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), Default::default()));
         let faults = world.faults.clone();
         let mut this = Self { nodes, store, calls, faults, world, alertmanager, tenant };
         addresses.iter().for_each(|address| this.start_node(address));
@@ -282,6 +303,41 @@ impl Cluster {
             alert_bytes: 64 << 20,
         });
         self.nodes.push((address.into(), ruler.clone(), tokio::spawn(ruler.run())));
+    }
+
+    /// Changes the tenant's terms. It is for the test to hide what they erase.
+    pub fn change_terms(&self, edit: impl FnOnce(&mut Terms)) {
+        let mut policy = self.world.policy.lock();
+        let terms = Arc::make_mut(&mut policy).terms_mut(&self.tenant);
+        terms.erased_by += 1;
+        edit(terms);
+    }
+
+    pub async fn restart(&mut self, address: &str, after_secs: u64) {
+        self.stop(address);
+        self.wait(after_secs).await;
+        self.start_node(address);
+    }
+
+    /// Has each GET and PUT of the rules' objects take so long.
+    pub fn delay_rules(&self, wait: Duration) {
+        self.store.config_mut(|own| (own.wait_get_per_call, own.wait_put_per_call) = (wait, wait));
+    }
+
+    /// Copies the objects of groups now, and puts the copies back once it is awaited again.
+    pub async fn back_up_rules(&self) -> impl Future<Output = ()> + use<> {
+        let (store, mut copies) =
+            (self.store.clone(), vec![("rules/changed".into(), Bytes::new())]);
+        for object in store.list_with_delimiter(Some(&"rules/groups".into())).await.unwrap().objects
+        {
+            let bytes = store.get(&object.location).await.unwrap().bytes().await.unwrap();
+            copies.push((object.location, bytes));
+        }
+        async move {
+            for (path, bytes) in copies {
+                store.put(&path, bytes.into()).await.unwrap();
+            }
+        }
     }
 
     /// Damages an object of groups that holds none.
@@ -343,13 +399,17 @@ impl Cluster {
 
     /// Goes to each node in turn.
     pub async fn call(&self, method: &str, path: &str, body: &str) -> (u16, String) {
+        self.send(method, path, body.to_owned().into()).await
+    }
+
+    pub async fn send(&self, method: &str, path: &str, body: Body) -> (u16, String) {
         let ruler = &self.nodes[self.calls.fetch_add(1, Relaxed) % self.nodes.len()].1;
         let routes =
             ruler.reading_routes().merge(ruler.writing_routes()).merge(ruler.status_routes(false));
         let routes = routes
             .layer(Extension(self.tenant.clone()))
             .layer(Extension(self.world.limited_query(self.tenant.clone())));
-        let request = Request::builder().method(method).uri(path).body(Body::from(body.to_owned()));
+        let request = Request::builder().method(method).uri(path).body(body);
         let (head, body) = routes.oneshot(request.unwrap()).await.unwrap().into_parts();
         let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
         (head.status.as_u16(), String::from_utf8(body.into()).unwrap())

@@ -1,5 +1,7 @@
 //! What the YAML of a rule file means, and how much it may hold.
 
+use axum::body::Body;
+use futures::{StreamExt, future::join_all, stream};
 use serde_json::{Value, json};
 
 use crate::cluster::Cluster;
@@ -127,4 +129,25 @@ async fn a_resource_whose_spec_is_null_has_no_groups() {
     let head = "kind: PrometheusRule\nspec:";
     cluster.store("ns", &format!("{head}\n---\n{head} {{groups: [{{name: g}}]}}")).await;
     assert_eq!(cluster.call("GET", "/config/v1/rules/ns/g", "").await.0, 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_that_are_still_arriving_count_towards_those_that_wait() {
+    let cluster = Cluster::start(1).await;
+    let slow = || {
+        let start = stream::iter([Ok::<_, std::io::Error>(vec![b' '; 16 << 20])]);
+        cluster.send(
+            "POST",
+            "/config/v1/rules/ns",
+            Body::from_stream(start.chain(stream::pending())),
+        )
+    };
+    let others = async {
+        cluster.wait(1).await;
+        let large = format!("name: g{}", " ".repeat(1 << 20));
+        assert_eq!(cluster.call("POST", "/config/v1/rules/ns", &large).await.0, 503);
+        cluster.store("ns", "name: g").await;
+    };
+    let (replies, ()) = tokio::join!(join_all([(); 4].map(|()| slow())), others);
+    assert!(replies.iter().all(|own| own.0 == 408), "{replies:?}");
 }

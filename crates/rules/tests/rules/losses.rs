@@ -197,3 +197,48 @@ async fn nor_is_one_that_moves_in_from_another_group() {
     assert!(first_ms >= moved_ms - 1000, "{} ms before the move", moved_ms - first_ms);
     assert_eq!(steps(&cluster.samples("copy").await), [1000]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_needs_a_lost_file_holds_back_only_the_alerts_that_rest_on_it() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([
+        {"record": "long", "expr": "rate(x[2d]) or vector(1)"},
+        {"record": "copy", "expr": "last_over_time(long[5s])"},
+        {"record": "sound", "expr": between(50, 80)},
+        {"alert": "OnCopy", "expr": "copy"},
+        {"alert": "OnSound", "expr": "sound"},
+    ]);
+    cluster.store("ns", &group("g", "5s", rules).to_string()).await;
+    cluster.wait(30).await;
+    *cluster.faults.lost.lock() = Some((Signal::Metrics, START_MS - 3_600_000));
+    for (second, is_firing) in [(70, true), (100, false)] {
+        cluster.wait_until(second).await;
+        assert_eq!(
+            ["OnCopy", "OnSound"].map(|own| cluster.alertmanager.is_firing(own)),
+            [true, is_firing]
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_older_copy_of_a_group_applies_only_from_its_return() {
+    for is_running in [true, false] {
+        let mut cluster = Cluster::start(1).await;
+        let giving =
+            |value, interval| group("g", interval, json!([{"record": "r", "expr": value}]));
+        cluster.store("ns", &giving(1, "2s").to_string()).await;
+        cluster.wait(20).await;
+        let restore = cluster.back_up_rules().await;
+        cluster.store("ns", &giving(2, "3s").to_string()).await;
+        cluster.wait(30).await;
+        let before = cluster.samples("r").await;
+        restore.await;
+        if !is_running {
+            cluster.restart("a", 0).await;
+        }
+        cluster.wait(120).await;
+        let after = cluster.samples("r").await;
+        assert!(after.starts_with(&before) && after.last().unwrap().1 == 1.0, "{after:?}");
+        assert!(steps(&after).iter().all(|&own| own < 5000), "{after:?}");
+    }
+}

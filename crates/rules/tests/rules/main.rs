@@ -4,9 +4,11 @@ mod alertmanager;
 mod alerts;
 mod backfill;
 mod cluster;
+mod erasures;
 mod files;
 mod losses;
 mod model;
+mod order;
 mod outages;
 mod removals;
 mod revisions;
@@ -29,6 +31,10 @@ const NONE: [String; 0] = [];
 
 fn group(name: &str, interval: &str, rules: Value) -> Value {
     json!({"name": name, "interval": interval, "rules": rules})
+}
+
+fn record(name: &str, expr: &str) -> Value {
+    json!({"record": name, "expr": expr})
 }
 
 fn file(groups: impl IntoIterator<Item = Value>) -> String {

@@ -6,19 +6,15 @@ use std::{
 };
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use serde_json::{Value, json};
+use serde_json::json;
 use treering_core::{Labels, Phase, Signal, Sink, Timestamp};
 use treering_eval::Grid;
 use treering_metrics::{Histogram, SampleBatch, Span};
 
-use crate::{START_MS, cluster::Cluster, file, group, steps};
+use crate::{START_MS, cluster::Cluster, file, group, record, steps};
 
 const LOOKBACK_MS: i64 = 300_000;
 const SENDERS: usize = 3;
-
-fn record(name: &str, expr: &str) -> Value {
-    json!({"record": name, "expr": expr})
-}
 
 /// What an edit can change of the first group.
 #[derive(Clone, Copy)]
@@ -422,5 +418,56 @@ async fn a_late_time_is_evaluated_as_an_instant_and_a_right_one_is_not_written_a
         let count = |matchers| format!("count_over_time({name}{{{matchers}}}[1h] offset 5s)");
         let text = format!("sum({}) - sum({} > 40) <= 1", count("__recorded_by__!=''"), count(""));
         assert_eq!(cluster.now(&text).await, 1, "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_whose_result_lacks_a_label_that_it_selects_by_is_revised() {
+    let cluster = Cluster::start(1).await;
+    let rules = [
+        record("all", "count({sender=~'.+'})"),
+        record("load", "sum without (sender) (load{sender!=''})"),
+    ];
+    send(&cluster, "prompt", 0).await;
+    cluster.store("ns", &group("g", "5s", json!(rules)).to_string()).await;
+    cluster.wait(30).await;
+    send(&cluster, "late", 30).await;
+    cluster.wait(60).await;
+    for name in ["all", "load{sender=''}"] {
+        let samples = cluster.samples(name).await;
+        assert!(samples.len() > 15 && samples.iter().all(|own| own.1 == 2.0), "{samples:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_series_stays_ended_between_two_quick_edits() {
+    for between in [record("r", "vector(1) > 2"), record("other", "vector(1)")] {
+        let mut cluster = Cluster::start(1).await;
+        let one = record("r", "vector(1)");
+        for (rule, secs) in [(&one, 20), (&between, 7), (&one, 25)] {
+            cluster.store("ns", &group("g", "1s", json!([rule])).to_string()).await;
+            cluster.wait(secs).await;
+        }
+        cluster.restart("a", 0).await;
+        cluster.wait(60).await;
+        assert_eq!(cluster.now(&format!("r @ {}", START_MS / 1000 + 24)).await, 0, "{between}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_record_revises_rules_that_read_themselves() {
+    let cluster = Cluster::start(1).await;
+    let total =
+        |of| format!("(sum({of}) or vector(0)) + (sum(sum_over_time(load[5s])) or vector(0))");
+    let rules =
+        [record("own", &total("own")), record("ring", &total("copy")), record("copy", "ring")];
+    cluster.store("ns", &group("g", "5s", json!(rules)).to_string()).await;
+    cluster.wait(100).await;
+    send(&cluster, "late", 80).await;
+    cluster.wait(90).await;
+    for name in ["own", "copy"] {
+        let samples = cluster.samples(name).await;
+        let is_right = |own: &(i64, f64)| own.1 == f64::from(own.0 >= START_MS + 20_000);
+        assert!(samples.len() > 35 && samples.iter().all(is_right), "{name}: {samples:?}");
     }
 }

@@ -20,7 +20,7 @@ use serde::Deserialize;
 use sha2::{Digest, Sha256};
 use treering_core::Tenant;
 use treering_logql::Permission;
-use treering_rules::MayRead;
+use treering_rules::Author;
 
 pub const TENANT_HEADER: &str = "x-scope-orgid";
 /// Set by the page, since browsers send `Sec-Fetch-Mode` only over TLS and to loopback.
@@ -55,6 +55,8 @@ struct Credential {
 }
 
 struct Grant {
+    /// Stands for the credentials where they must be stored: see [`Author`].
+    author: String,
     tenants: Vec<String>,
     rights: Vec<Right>,
 }
@@ -103,13 +105,16 @@ impl Access {
         for (number, Credential { token, user, password, tenants, rights }) in
             (1..).zip(file.credential)
         {
-            let fingerprint = match (token, user, password) {
+            let (fingerprint, author) = match (token, user, password) {
                 (Some(token), None, None) if !token.is_empty() => {
-                    fingerprint("bearer", token.as_bytes())
+                    let digest =
+                        BASE64_STANDARD.encode(&fingerprint("author", token.as_bytes())[..9]);
+                    (fingerprint("bearer", token.as_bytes()), format!("token {digest}"))
                 }
-                (None, Some(user), Some(password)) if !password.is_empty() => {
-                    fingerprint("basic", format!("{user}:{password}").as_bytes())
-                }
+                (None, Some(user), Some(password)) if !password.is_empty() => (
+                    fingerprint("basic", format!("{user}:{password}").as_bytes()),
+                    format!("user {user}"),
+                ),
                 _ => bail!("credential {number} needs either a token, or a user and a password"),
             };
             ensure!(
@@ -119,7 +124,7 @@ impl Access {
             for tenant in &tenants {
                 Tenant::new(tenant).with_context(|| format!("credential {number}"))?;
             }
-            grants.entry(fingerprint).or_default().push(Grant { tenants, rights });
+            grants.entry(fingerprint).or_default().push(Grant { author, tenants, rights });
         }
         Ok(grants)
     }
@@ -151,15 +156,10 @@ impl Access {
                     }
                 };
                 request.extensions_mut().insert(tenant.clone());
-                if rights == [Right::Read, Right::Write] {
-                    let access = access.clone();
-                    let may_read = move |other| {
-                        access
-                            .check(&[Right::Read], secret, Some(other))
-                            .map(drop)
-                            .map_err(|own| own.1)
-                    };
-                    request.extensions_mut().insert(MayRead(Arc::new(may_read)));
+                if rights == [Right::Read, Right::Write]
+                    && let Some(author) = access.author(secret)
+                {
+                    request.extensions_mut().insert(author);
                 }
                 if outlives {
                     request.extensions_mut().insert(Permission::new(move || {
@@ -170,6 +170,30 @@ impl Access {
                 next.run(request).await
             }
         }))
+    }
+
+    fn author(&self, secret: Option<Fingerprint>) -> Option<Author> {
+        let known = self.0.as_ref()?.read();
+        // Credentials that have just been removed get a name that has no rights.
+        Some(Author(known.get(&secret?).map(|own| own[0].author.clone()).unwrap_or_default()))
+    }
+
+    /// See [`treering_rules::Host::may_read`].
+    pub fn may_have_rules_read(
+        &self,
+        author: Option<&str>,
+        tenant: &Tenant,
+        sources: &Tenant,
+    ) -> Result<(), String> {
+        let Some(known) = &self.0 else { return Ok(()) };
+        let is_authors = |own: &(_, &Vec<Grant>)| author.is_none_or(|name| name == own.1[0].author);
+        let secrets = Vec::from_iter(known.read().iter().filter(is_authors).map(|own| *own.0));
+        let verdicts = secrets.into_iter().map(|secret| {
+            self.check(&[Right::Read, Right::Write], Some(secret), Some(tenant.clone()))?;
+            self.check(&[Right::Read], Some(secret), Some(sources.clone())).map(drop)
+        });
+        let gone = || Err("the credentials that stored the group are gone: store it again".into());
+        verdicts.reduce(Result::or).map_or_else(gone, |own| own.map_err(|own| own.1))
     }
 
     fn check(

@@ -179,8 +179,14 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
             budget: threads.budget.clone(),
             registry,
         };
-        let ruler =
-            args.rules.ruler(&url, &node, &queries, scatter.clone(), env.store.clone(), shares)?;
+        let ruler = args.rules.ruler(
+            &url,
+            &node,
+            (&queries, &access),
+            scatter.clone(),
+            env.store.clone(),
+            shares,
+        )?;
         threads.rules.spawn(ruler.clone().run());
         let prometheus = treering_promql::router(scatter.clone())
             .layer(Extension(ReplicaNames::new(&args.replica_labels)));

@@ -8,13 +8,14 @@ use object_store::ObjectStore;
 use sha2::{Digest, Sha256};
 use treering_core::{
     Backend, Batch, Databases, Error, Query, Refusals, Scope, Sink, Survey, Tenant, Timestamp,
+    policy::Policy,
 };
 use treering_node::Node;
 use treering_query::Frontend;
 use treering_rules::{Config, Host, Job, Ruler};
 use url::Url;
 
-use super::args::Shares;
+use super::{access::Access, args::Shares};
 use crate::client::parse_url;
 
 #[derive(clap::Args)]
@@ -31,6 +32,7 @@ pub struct RuleArgs {
 struct Querier {
     node: Node,
     frontend: Frontend,
+    access: Access,
 }
 
 /// Rules learn from their own writes whether senders can write, so those fail with no gateway too.
@@ -55,7 +57,7 @@ impl RuleArgs {
         &self,
         address: &str,
         node: &Node,
-        frontend: &Frontend,
+        (frontend, access): (&Frontend, &Access),
         backend: Arc<dyn Backend>,
         store: Arc<dyn ObjectStore>,
         shares: &Shares,
@@ -63,7 +65,11 @@ impl RuleArgs {
         let external_url = self.external_url.as_ref().map_or(address, Url::as_str);
         let digest = Sha256::new().chain_update("alerts").chain_update(node.secret()).finalize();
         Ok(Ruler::new(Config {
-            host: Arc::new(Querier { node: node.clone(), frontend: frontend.clone() }),
+            host: Arc::new(Querier {
+                node: node.clone(),
+                frontend: frontend.clone(),
+                access: access.clone(),
+            }),
             backend,
             sink: Arc::new(BesideSenders(node.clone())),
             store,
@@ -98,6 +104,19 @@ impl Host for Querier {
 
     async fn changes(&self, query: &Query, scope: &Scope) -> treering_core::Result<Survey> {
         Ok(self.node.changes(query, scope).await?.expect("a node's databases track their changes"))
+    }
+
+    async fn policy(&self) -> treering_core::Result<Arc<Policy>> {
+        self.node.policy().await
+    }
+
+    fn may_read(
+        &self,
+        author: Option<&str>,
+        tenant: &Tenant,
+        sources: &Tenant,
+    ) -> Result<(), String> {
+        self.access.may_have_rules_read(author, tenant, sources)
     }
 
     async fn run(&self, tenant: Tenant, job: Job) -> treering_core::Result<()> {

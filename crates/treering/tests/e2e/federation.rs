@@ -1,10 +1,11 @@
 //! Queries and rules across tenants.
 
 use reqwest::blocking::RequestBuilder;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, HTTP, eventually, now_millis, write_file},
+    harness::{Cluster, HTTP, eventually, now_millis, signal, write_file},
     senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, span},
 };
 
@@ -111,16 +112,24 @@ fn queries_and_rules_span_the_tenants_that_their_credentials_may_read() {
     assert_eq!(send("all", "a|b", load("x", 1.0)).0, 400);
     assert_eq!(send("all", "a", HTTP.post(format!("{url}/compactor/delete_tenant"))).0, 403);
 
-    let store = |sources| {
+    let store = |token, sources| {
         let group = format!(
             "{{name: g, interval: 1s, source_tenants: {sources}, rules: [{{record: total, expr: sum(load)}}]}}"
         );
-        send("some", "sre", HTTP.post(format!("{url}/config/v1/rules/ns")).body(group)).0
+        send(token, "sre", HTTP.post(format!("{url}/config/v1/rules/ns")).body(group)).0
     };
-    assert_eq!([store("[a, c]"), store("[a, b]")], [403, 202]);
+    assert_eq!([store("some", "[a, c]"), store("some", "[a, b]")], [403, 202]);
     let least = |value| (values("sre", promql, "min_over_time(total[1h])") == value).then_some(());
     eventually("the recorded sum", || least("=3"));
     assert_eq!(send("some", "b", load("late", 10.0)).0, 204);
     eventually("its revision", || least("=13"));
     check();
+
+    std::fs::write(&file, CREDENTIALS.replace(r#""b", "#, "")).unwrap();
+    cluster.nodes.iter().for_each(|own| signal(own.pid, Signal::HUP));
+    let rules = || send("all", "sre", HTTP.get(format!("{url}/api/v1/rules"))).1;
+    eventually("the rule's refusal", || rules().contains("read right for tenant b").then_some(()));
+    assert_eq!(least("=13"), Some(()));
+    assert_eq!(store("all", "[a, b]"), 202);
+    eventually("the rule's new right", || rules().contains(r#""health":"ok""#).then_some(()));
 }

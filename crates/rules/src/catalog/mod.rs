@@ -3,9 +3,10 @@
 //! Groups are spread over a few objects, so that one LIST checks them all and a change rewrites a
 //! small share. Nodes poll only a tiny object that every change touches.
 
+mod change;
+
 use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     io::{BufReader, BufWriter},
     sync::Arc,
     time::Duration,
@@ -20,13 +21,14 @@ use serde::{
     de::{DeserializeOwned, IgnoredAny},
 };
 use tokio::time::{Instant, sleep, timeout};
-use treering_bucket::{Bucket, Object, Swap};
+use treering_bucket::{Bucket, Object};
 use treering_core::{Error, Result};
 
+use self::change::Intent;
 use crate::{
-    group::{Definition, Group, GroupKey},
+    group::{Group, GroupKey},
     lines::OUTAGE_TOLERANCE_MS,
-    recorder::{Spans, Starts, moved_starts},
+    recorder::Spans,
 };
 
 pub const GROUPS_FOLDER: &str = "rules/groups";
@@ -36,11 +38,8 @@ const FORMAT: u32 = 1;
 const POLL_EVERY: Duration = Duration::from_secs(10);
 /// Finds a change whose writer died before it could touch `rules/changed`.
 const LIST_EVERY: Duration = Duration::from_secs(300);
-const RETRY_AFTER: Duration = Duration::from_millis(300);
 const PATIENCE: Duration = Duration::from_secs(20);
 const MARK_PATIENCE: Duration = Duration::from_secs(2);
-/// Of one tenant in one object, beside its limit on rules.
-const MAX_FORMER_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stored {
@@ -50,11 +49,15 @@ pub struct Stored {
     /// When it was last stored in place of a deleted one. Earlier times are not evaluated.
     #[serde(default)]
     pub revived_ms: i64,
+    /// It rises with each change, whatever the nodes' clocks say.
     #[serde(default)]
     pub changed_ms: i64,
     pub group: Group,
     #[serde(default, skip_serializing_if = "Spans::is_empty")]
     pub spans: Spans,
+    /// Names the credentials that stored it, if it reads other tenants.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub author: Option<String>,
     /// Oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former: Vec<Former>,
@@ -87,7 +90,8 @@ impl Stored {
             group,
             spans: Spans::default(),
             former,
-            changed_ms: now,
+            changed_ms: now.max(self.changed_ms + 1),
+            author: self.author.clone(),
             is_deleted: true,
             ..*self
         }
@@ -100,24 +104,23 @@ impl Stored {
 
 pub type Groups = BTreeMap<GroupKey, Arc<Stored>>;
 
-/// A group to store or delete, and when those of its rules begin that come from other groups.
-type Change = (GroupKey, Option<Group>, Starts);
-
 #[derive(Default)]
 struct Shard {
     /// `None` if the object does not exist.
     version: Option<UpdateVersion>,
     groups: Groups,
+    intents: Vec<Arc<Intent>>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Contents<T> {
+struct Contents<T, I> {
     format: u32,
     /// No two writes have the same bytes, or a delayed one could find its ETag again.
     #[serde(default)]
     nonce: u64,
     groups: T,
     deleted: Option<T>,
+    intents: Option<I>,
 }
 
 pub struct Catalog {
@@ -201,7 +204,7 @@ impl Catalog {
     /// Keeps this node's copy up to date.
     pub async fn follow(&self) {
         loop {
-            if let Err(error) = self.check().await {
+            if let Err(error) = self.check_and_finish().await {
                 tracing::warn!(%error, "cannot read the rules");
             }
             sleep(POLL_EVERY).await;
@@ -213,21 +216,28 @@ impl Catalog {
         let changed = patiently(self.bucket.get(&changed_path())).await?;
         let (tag, listed) = (changed.map(|object| object.bytes), self.listed.lock().clone());
         if listed.is_none_or(|(old, at)| old != tag || at.elapsed() > LIST_EVERY) {
-            // A node that cannot list is not cordoned, and so still has its share of the groups.
-            let listed = timeout(POLL_EVERY / 2, self.bucket.list(&folder())).await;
-            self.reload_changed(listed.ok().and_then(Result::ok)).await?;
+            self.refresh_even_unlisted().await?;
             *self.listed.lock() = Some((tag, Instant::now()));
         }
         Ok(())
     }
 
-    /// Like [`Self::check`], but callers share one that began at `since_ms` or later.
+    /// After this, the copy has no change in part. It fails with damage only if all else was done.
+    async fn check_and_finish(&self) -> Result<()> {
+        let checked = self.check().await;
+        if matches!(checked, Ok(()) | Err(Error::Corrupt(_))) {
+            self.finish_changes(|_| true).await?;
+        }
+        checked
+    }
+
+    /// Like [`Self::check_and_finish`], but callers share one that began at `since_ms` or later.
     pub async fn check_since(&self, since_ms: i64, now: i64) -> Result<()> {
         let mut checked = self.checked.lock().await;
         if let Some((_, outcome)) = checked.as_ref().filter(|own| own.0 >= since_ms) {
             return outcome.clone();
         }
-        let outcome = self.check().await;
+        let outcome = self.check_and_finish().await;
         if matches!(outcome, Ok(()) | Err(Error::Corrupt(_))) {
             *checked = Some((now, outcome.clone()));
         }
@@ -237,6 +247,12 @@ impl Catalog {
     /// Learns of every change that was made before the call. One bad object keeps back no other.
     pub async fn refresh(&self) -> Result<()> {
         self.reload_changed(Some(patiently(self.bucket.list(&folder())).await?)).await
+    }
+
+    /// A node that cannot list is not cordoned, and so still has its share of the groups.
+    async fn refresh_even_unlisted(&self) -> Result<()> {
+        let listed = timeout(POLL_EVERY / 2, self.bucket.list(&folder())).await;
+        self.reload_changed(listed.ok().and_then(Result::ok)).await
     }
 
     /// Without a listing, any object may have changed. It fails with damage only if all else was read.
@@ -267,65 +283,14 @@ impl Catalog {
         _ = timeout(MARK_PATIENCE, self.bucket.try_put(&mark_of(shard), "made".into())).await;
     }
 
-    /// Stores or deletes groups. Each object changes at once, and after an error only some may have.
-    pub async fn change(&self, changes: Vec<(GroupKey, Option<Group>)>, now_ms: i64) -> Result<()> {
-        // Another node may just have deleted the group from which a rule moves here.
-        if let Err(error) = self.check().await
-            && !matches!(error, Error::Corrupt(_) | Error::Newer(_))
-        {
-            return Err(error);
-        }
-        let tenants = BTreeSet::from_iter(changes.iter().map(|own| &own.0.tenant));
-        let known = self.with_deleted(|stored| tenants.contains(&stored.key.tenant));
-        let starts = moved_starts(&known, &changes, now_ms);
-        let mut by_shard = BTreeMap::<_, Vec<_>>::new();
-        for ((key, group), moved) in changes.into_iter().zip(starts) {
-            by_shard.entry(shard_of(&key)).or_default().push((key, group, moved));
-        }
-        let swaps = by_shard.iter().map(|(&shard, own)| patiently(self.swap(shard, own, now_ms)));
-        let swapped: Result<()> = join_all(swaps).await.into_iter().collect();
-        // Whoever wins a race for it has written it after these changes too.
-        let touch = async {
-            let (path, nonce) = (changed_path(), rand::random::<u64>().to_string());
-            let version = self.bucket.get(&path).await?.map(|object| object.version);
-            self.bucket.swap(&path, version.as_ref(), nonce.into()).await.map(drop)
-        };
-        swapped.and(patiently(touch).await)
-    }
-
-    async fn swap(&self, shard: usize, changes: &[Change], now: i64) -> Result<()> {
-        let (_turn, path) = (self.turns[shard].lock().await, path_of(shard));
-        // A new object must not hide the loss of a former one.
-        if self.shard(shard).version.is_none() {
-            self.reload(shard).await?;
-        }
-        for attempt in 0u32.. {
-            let old = self.shard(shard);
-            let groups = changed(&old.groups, changes, now);
-            match self.bucket.swap(&path, old.version.as_ref(), encode(&groups).into()).await {
-                Ok(Swap::Done(version)) => {
-                    self.install(shard, Shard { version: Some(version), groups });
-                    if old.version.is_none() {
-                        self.mark(shard).await;
-                    }
-                    break;
-                }
-                Ok(Swap::Lost(_)) | Err(Error::Stale(_)) => {}
-                Err(error) => return Err(error),
-            }
-            sleep(RETRY_AFTER.mul_f64(rand::random::<f64>()) * attempt.min(5)).await;
-            self.reload(shard).await?;
-        }
-        Ok(())
-    }
-
     /// The caller has the shard's turn.
     async fn reload(&self, shard: usize) -> Result<()> {
         let path = path_of(shard);
         let found = match self.fetch(shard).await? {
             None => Shard::default(),
             Some(Object { bytes, version, .. }) => {
-                let mut groups = decode(&bytes).map_err(|error| error.in_object(&path))?;
+                let Shard { mut groups, intents, .. } =
+                    decode(&bytes).map_err(|error| error.in_object(&path))?;
                 // Tasks tell by its address that a group has not changed.
                 for (key, old) in &self.shard(shard).groups {
                     groups
@@ -334,7 +299,7 @@ impl Catalog {
                         .into_iter()
                         .for_each(|new| *new = old.clone());
                 }
-                Shard { version: Some(version), groups }
+                Shard { version: Some(version), groups, intents }
             }
         };
         self.install(shard, found);
@@ -364,51 +329,6 @@ impl Catalog {
     }
 }
 
-fn changed(groups: &Groups, changes: &[Change], now: i64) -> Groups {
-    let mut groups = groups.clone();
-    groups.retain(|_, stored| !stored.is_forgotten(now));
-    for (key, group, moved) in changes.iter().cloned() {
-        let stored = match (groups.get(&key), group) {
-            (Some(old), None) if !old.is_deleted => old.deleted(now),
-            (_, None) => continue,
-            (Some(old), Some(group)) if !old.is_deleted && old.group == group => continue,
-            (old, Some(group)) => Stored {
-                key: key.clone(),
-                created_ms: old.map_or(now, |old| old.created_ms),
-                revived_ms: old.map_or(0, |old| if old.is_deleted { now } else { old.revived_ms }),
-                changed_ms: now,
-                former: old.map_or_else(Vec::new, |old| old.former_after(&group, now)),
-                spans: Spans::after(old.map(|old| &**old), &group, &moved, now),
-                group,
-                is_deleted: false,
-            },
-        };
-        groups.insert(key, Arc::new(stored));
-    }
-    trim_former(&mut groups, now);
-    groups
-}
-
-/// Keeps each tenant's newest former rules, for an hour and within [`MAX_FORMER_BYTES`].
-fn trim_former(groups: &mut Groups, now: i64) {
-    let mut owners = Vec::from_iter(groups.values_mut().filter(|own| !own.former.is_empty()));
-    owners.sort_by_key(|stored| Reverse(stored.changed_ms));
-    let mut used = BTreeMap::<_, usize>::new();
-    for stored in owners {
-        let used = used.entry(stored.key.tenant.clone()).or_default();
-        let mut fits = |former: &Former| {
-            let bytes = former.group.bytes() + former.group.rules.len() * size_of::<Definition>();
-            let fits =
-                now <= former.until_ms + OUTAGE_TOLERANCE_MS && *used + bytes <= MAX_FORMER_BYTES;
-            *used += if fits { bytes } else { 0 };
-            fits
-        };
-        if let Some(last) = stored.former.iter().rposition(|former| !fits(former)) {
-            Arc::make_mut(stored).former.drain(..=last);
-        }
-    }
-}
-
 /// Some stores quote a tag in a header and not in a listing.
 fn bare(tag: &Option<String>) -> Option<&str> {
     tag.as_deref().map(|tag| tag.trim_matches('"'))
@@ -419,9 +339,15 @@ async fn patiently<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     timeout(PATIENCE, work).await.map_err(late)?
 }
 
-fn encode(groups: &Groups) -> Vec<u8> {
+fn encode(Shard { groups, intents, .. }: &Shard) -> Vec<u8> {
     let (deleted, groups): (Vec<_>, _) = groups.values().partition(|stored| stored.is_deleted);
-    let object = Contents { format: FORMAT, nonce: rand::random(), groups, deleted: Some(deleted) };
+    let object = Contents {
+        format: FORMAT,
+        nonce: rand::random(),
+        groups,
+        deleted: Some(deleted),
+        intents: Some(intents),
+    };
     let compress = || {
         let mut encoder = zstd::Encoder::new(Vec::new(), 1)?;
         encoder.include_checksum(true)?;
@@ -451,11 +377,11 @@ pub fn check_groups(bytes: &[u8]) -> Result<()> {
 }
 
 /// The text is never whole in memory, since it repeats what groups share.
-fn decode(bytes: &[u8]) -> Result<Groups> {
-    fn read<T: DeserializeOwned>(bytes: &[u8]) -> Result<Contents<T>> {
+fn decode(bytes: &[u8]) -> Result<Shard> {
+    fn read<T: DeserializeOwned, I: DeserializeOwned>(bytes: &[u8]) -> Result<Contents<T, I>> {
         let damaged = |error: &dyn std::error::Error| Error::Corrupt(error.to_string());
         let json = zstd::Decoder::new(bytes).map_err(|error| damaged(&error))?;
-        let contents: Contents<T> =
+        let contents: Contents<T, I> =
             serde_json::from_reader(BufReader::new(json)).map_err(|error| damaged(&error))?;
         match contents.format {
             FORMAT => Ok(contents),
@@ -463,15 +389,15 @@ fn decode(bytes: &[u8]) -> Result<Groups> {
         }
     }
     // Groups that cannot be read may be those of a newer format.
-    let Contents { groups, deleted, .. } =
-        read::<Vec<Stored>>(bytes).or_else(|error| read::<IgnoredAny>(bytes).and(Err(error)))?;
+    let Contents { groups, deleted, intents, .. } = read::<Vec<Stored>, _>(bytes)
+        .or_else(|error| read::<IgnoredAny, IgnoredAny>(bytes).and(Err(error)))?;
     let mut all = Groups::new();
     for (list, is_deleted) in [(groups, false), (deleted.unwrap_or_default(), true)] {
         for stored in list {
             all.insert(stored.key.clone(), Arc::new(Stored { is_deleted, ..stored }));
         }
     }
-    Ok(all)
+    Ok(Shard { version: None, groups: all, intents: intents.unwrap_or_default() })
 }
 
 #[cfg(test)]
@@ -487,7 +413,8 @@ mod tests {
         let group = json!({"name": "g", "rules": rules});
         let object =
             json!({"format": 1, "groups": [{"key": key, "created_ms": 1, "group": group}]});
-        let groups = decode(&zstd::encode_all(object.to_string().as_bytes(), 1).unwrap()).unwrap();
+        let groups =
+            decode(&zstd::encode_all(object.to_string().as_bytes(), 1).unwrap()).unwrap().groups;
         let rules = &groups.values().next().unwrap().group.rules;
         [0, 1].map(|place| rules[place].annotations.clone())
     }
@@ -508,19 +435,6 @@ mod tests {
         let places = |texts: &Texts| Vec::from_iter(texts.iter().map(|own| own.1.as_ptr()));
         let (a, b) = (places(&a), places(&b));
         assert!(a.iter().filter(|own| b.contains(own)).count() > 2700);
-    }
-
-    #[test]
-    fn a_tenant_that_keeps_changing_its_rules_has_only_the_newest_kept_as_former() {
-        let key = json!({"tenant": "t", "language": "promql", "namespace": "n", "name": "g"});
-        let (key, mut groups): (GroupKey, _) =
-            (serde_json::from_value(key).unwrap(), Groups::new());
-        for now in 0..50 {
-            let rules = json!([{"alert": "A", "expr": format!("{now}{}", " ".repeat(100_000))}]);
-            let group = serde_json::from_value(json!({"name": "g", "rules": rules})).unwrap();
-            groups = changed(&groups, &[(key.clone(), Some(group), Starts::new())], now);
-        }
-        assert_eq!(Vec::from_iter(groups[&key].former.iter().map(|own| own.until_ms)), [48, 49]);
     }
 
     #[test]

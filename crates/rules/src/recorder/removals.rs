@@ -1,0 +1,152 @@
+//! Learns which records have been taken away, so that no revision takes them for records that never were.
+//!
+//! A recorded sample stays as it is if its input may have lost records since it was evaluated. A
+//! retention takes records all the time. A deletion or a repair takes them once, and so cannot concern
+//! a time that comes after the group has noticed it, or that has been found right since.
+
+use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use treering_core::{
+    MatchOp, Matcher, Signal, Subject, Survey, Tenant, TimeRange, Timestamp, policy::Policy,
+};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{times::Times, watch::Reach};
+use crate::{lines::to_json, rule::Rule};
+
+/// The records of one tenant and signal.
+pub type Source = (Tenant, Signal);
+
+/// The deletions and repairs that a group knows of. Its checkpoints hold them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Noticed {
+    /// When it learned of the last. A repair does not say when it was made.
+    pub at_ms: i64,
+    /// By a hash of each tenant or table: a hash of its last one, and when the group last saw that.
+    last: BTreeMap<u64, (u64, i64)>,
+}
+
+impl Noticed {
+    pub fn is_empty(&self) -> bool {
+        self.last.is_empty()
+    }
+
+    fn note(&mut self, place: impl Serialize, removal: impl Serialize, now_ms: i64) {
+        let [place, removal] =
+            [to_json(&place), to_json(&removal)].map(|own| xxh3_64(own.as_bytes()));
+        if self.last.insert(place, (removal, now_ms)).is_none_or(|old| old.0 != removal) {
+            self.at_ms = now_ms.max(self.at_ms + 1);
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Floors {
+    retention: Timestamp,
+    /// Databases may have given up or deleted records before this.
+    removed: Timestamp,
+}
+
+/// What a group's sources had lost at its last look.
+#[derive(Default)]
+pub struct Removals {
+    pub noticed: Noticed,
+    policy: Arc<Policy>,
+    floors: BTreeMap<Source, Floors>,
+    looked_ms: i64,
+}
+
+impl Removals {
+    pub fn new(noticed: Noticed) -> Self {
+        Self { noticed, ..Self::default() }
+    }
+
+    /// What is known after some surveys. It forgets what it has not seen since `oldest_ms`.
+    #[must_use]
+    pub fn after<'a>(
+        &self,
+        surveys: impl Iterator<Item = (&'a Source, &'a Survey)>,
+        policy: Arc<Policy>,
+        [oldest_ms, now_ms]: [i64; 2],
+    ) -> Self {
+        let (mut noticed, mut floors) = (self.noticed.clone(), BTreeMap::new());
+        for (source @ (tenant, signal), survey) in surveys {
+            if let version @ 1.. = policy.terms(tenant).erased_by {
+                noticed.note(tenant, version, now_ms);
+            }
+            let mut removed = Timestamp::MIN;
+            for (id, changes) in &survey.databases {
+                let loss = changes.last_loss();
+                let end = loss.map_or(changes.removed_below(), |_| Timestamp::MAX);
+                if end > Timestamp::MIN {
+                    noticed.note((id, signal), (changes.last_removal(), loss), now_ms);
+                    removed = removed.max(end);
+                }
+            }
+            floors.insert(source.clone(), Floors { retention: survey.floor, removed });
+        }
+        noticed.last.retain(|_, own| own.1 >= oldest_ms);
+        Self { noticed, policy, floors, looked_ms: now_ms }
+    }
+
+    /// Records before this are past retention.
+    pub fn floor_ms(&self, source: &Source) -> i64 {
+        self.floors.get(source).map_or(0, |own| own.retention.millis())
+    }
+
+    /// The times of a rule that may have lost input by `now_ms`. It has found the `verified` ones
+    /// right since the last deletion or repair.
+    pub fn eroded(
+        &self,
+        rule: &Rule,
+        inputs: &[(Source, Reach)],
+        verified: &Times,
+        now_ms: i64,
+    ) -> Times {
+        let (selectors, all) = (LazyCell::new(|| rule.selectors()), Subject::default());
+        let before = |end| TimeRange::new(Timestamp::MIN, end);
+        let (mut ongoing, mut past) = (Times::default(), Times::default());
+        for (source @ (tenant, signal), reach) in inputs {
+            let add = |times: &mut Times, subject: &Subject, time: TimeRange| {
+                if !time.is_empty() && selectors.iter().any(|own| may_share(subject, own)) {
+                    times.add(reach.touched_by(time));
+                }
+            };
+            if let Some(Floors { retention, removed }) = self.floors.get(source) {
+                let risen = Timestamp::from_millis(now_ms - self.looked_ms).0;
+                ongoing.add(reach.touched_by(before(retention.plus_nanos(risen))));
+                add(&mut past, &all, before(*removed));
+            }
+            let terms = self.policy.terms(tenant);
+            for expiry in terms.expiries.iter().filter(|own| own.signal == *signal) {
+                let times = if expiry.is_current() { &mut ongoing } else { &mut past };
+                add(times, &expiry.subject, before(expiry.cutoff(Timestamp::from_millis(now_ms))));
+            }
+            for deletion in &terms.deletions {
+                if deletion.signal.is_none_or(|own| own == *signal) {
+                    deletion.subjects.iter().for_each(|own| add(&mut past, own, deletion.time));
+                }
+            }
+        }
+        past.remove(verified);
+        ongoing.extend(past.take(i64::MIN..self.noticed.at_ms + 1));
+        ongoing
+    }
+}
+
+/// Whether a series or stream may belong to a subject and pass a selector too.
+fn may_share(subject: &Subject, selector: &[Matcher]) -> bool {
+    /// Whether `known` lists the values of the label that `test` is on, and all give this outcome.
+    fn always(known: &[Matcher], test: &Matcher, outcome: bool) -> bool {
+        let lists = |own: &&Matcher| {
+            own.name() == test.name() && matches!(own.op(), MatchOp::Equal | MatchOp::Regex)
+        };
+        let mut lists = known.iter().filter(lists).filter_map(Matcher::literals);
+        lists.any(|values| values.iter().all(|own| test.matches(own) == outcome))
+    }
+    let is_implied = |own| selector.contains(own) || always(selector, own, true);
+    !subject.matchers.iter().any(|own| always(selector, own, false))
+        && !selector.iter().any(|own| always(&subject.matchers, own, false))
+        && !subject.unless.iter().any(|own| own.iter().all(is_implied))
+}

@@ -1,0 +1,148 @@
+//! A recorded sample outlasts its input, and late records still revise all other samples.
+
+use std::{sync::Arc, time::Duration};
+
+use serde_json::json;
+use treering_core::{
+    Erasure, Matcher, Signal, Subject, TimeRange, Timestamp,
+    policy::{Deletion, Expiry},
+};
+
+use crate::{START_MS, cluster::Cluster, group, record, steps};
+
+#[derive(Clone, Copy, Debug)]
+enum Removal {
+    Deletion,
+    Retention,
+    Loss,
+}
+
+/// Takes away the samples that have a label, up to the present. A loss takes all others too.
+fn remove(cluster: &Cluster, removal: Removal, (name, value): (&str, &str)) {
+    let now = Timestamp::from_millis(cluster.now_ms());
+    let matchers = vec![Matcher::equal(name, value)];
+    let subject = Arc::new(Subject { matchers, ..Subject::default() });
+    let (time, signal) = (TimeRange::new(Timestamp::MIN, now), Signal::Metrics);
+    cluster.databases()[0].hide(Erasure { subject: subject.clone(), time });
+    match removal {
+        Removal::Deletion => cluster.change_terms(|terms| {
+            terms.deletions.push(Deletion {
+                id: String::new(),
+                version: terms.erased_by,
+                requested: now,
+                signal: Some(signal),
+                query: String::new(),
+                subjects: vec![subject],
+                time,
+            });
+        }),
+        Removal::Retention => cluster.change_terms(|terms| {
+            terms.expiries.push(Expiry { signal, subject, period: Duration::ZERO, until: now });
+        }),
+        Removal::Loss => cluster.databases()[0]
+            .give_up(TimeRange::new(Timestamp::MIN, Timestamp::from_millis(START_MS))),
+    }
+}
+
+async fn send(cluster: &Cluster, pod: &str, second: i64) {
+    cluster.write(&[("__name__", "raw"), ("pod", pod)], &[(START_MS + 1000 * second, 1.0)]).await;
+}
+
+async fn recording_for_a_minute() -> Cluster {
+    let cluster = Cluster::start(1).await;
+    send(&cluster, "a", -1).await;
+    let rules = json!([record("total", "sum(raw)"), record("silent", "absent(raw)")]);
+    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+    cluster.wait(61).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn samples_stay_as_they_are_once_their_input_is_gone() {
+    for removal in [Removal::Deletion, Removal::Retention, Removal::Loss] {
+        for is_running in [true, false] {
+            let mut cluster = recording_for_a_minute().await;
+            let before = cluster.samples("total").await;
+            remove(&cluster, removal, ("__name__", "raw"));
+            cluster.wait(if is_running { 30 } else { 0 }).await;
+            cluster.restart("a", 0).await;
+            cluster.wait(120).await;
+            let (total, silent) = (cluster.samples("total").await, cluster.samples("silent").await);
+            assert!(before.len() >= 30 && total.starts_with(&before), "{removal:?}: {total:?}");
+            assert_eq!(steps(&[total, silent].concat()), [2000], "{removal:?}");
+            assert_eq!(cluster.now("total").await, 0, "{removal:?}: the series has no end");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn late_records_revise_the_times_after_a_removal_even_across_a_restart() {
+    for removal in [Removal::Deletion, Removal::Retention, Removal::Loss] {
+        let mut cluster = recording_for_a_minute().await;
+        remove(&cluster, removal, ("__name__", "raw"));
+        cluster.wait(40).await;
+        send(&cluster, "b", 70).await;
+        cluster.restart("a", 0).await;
+        cluster.wait(120).await;
+        let mut total = cluster.samples("total").await;
+        let later = total.split_off(total.partition_point(|own| own.0 < START_MS + 70_000));
+        assert!(total.len() >= 30 && later[0].0 < START_MS + 72_000, "{removal:?}: {later:?}");
+        assert_eq!(steps(&later), [2000], "{removal:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_removal_of_other_series_keeps_back_no_revision() {
+    let other = ("__name__", "other");
+    // Only an evaluation shows that the rule has read nothing of that pod.
+    let cases = [
+        (Removal::Deletion, other, 0),
+        (Removal::Retention, other, 0),
+        (Removal::Deletion, ("pod", "z"), 30),
+    ];
+    for (removal, label, secs) in cases {
+        let cluster = recording_for_a_minute().await;
+        remove(&cluster, removal, label);
+        cluster.wait(secs).await;
+        send(&cluster, "b", -1).await;
+        cluster.wait(120).await;
+        let total = cluster.samples("total").await;
+        assert!(total.len() > 80 && total.iter().all(|own| own.1 == 2.0), "{label:?}: {total:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn earlier_times_keep_their_groups_earlier_limit() {
+    let cluster = Cluster::start(1).await;
+    for pod in ["a", "b"] {
+        send(&cluster, pod, -1).await;
+    }
+    let mut rules = group("g", "2s", json!([record("copy", "raw")]));
+    for limit in [0, 1, 5] {
+        rules["limit"] = json!(limit);
+        cluster.store("ns", &rules.to_string()).await;
+        cluster.wait(30).await;
+    }
+    send(&cluster, "c", -1).await;
+    cluster.wait(90).await;
+    for pod in ["a", "c"] {
+        let copy = cluster.samples(&format!("copy{{pod='{pod}'}}")).await;
+        assert_eq!(steps(&copy), [2000, 32_000, 2000], "{pod}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_goes_by_a_recorded_samples_time_whatever_its_revisions() {
+    let mut cluster = recording_for_a_minute().await;
+    send(&cluster, "b", -1).await;
+    cluster.wait(60).await;
+    cluster.stop("a");
+    let mut left = cluster.samples("total").await;
+    for ends in [[left[1].0; 2], [left[3].0 + 1, left[4].0 - 1]] {
+        let [first, last] = ends.map(Timestamp::from_millis);
+        let time = TimeRange::inclusive(first, last);
+        cluster.databases()[0].hide(Erasure { subject: Arc::default(), time });
+    }
+    left.remove(1);
+    assert_eq!(cluster.samples("total").await, left);
+}
