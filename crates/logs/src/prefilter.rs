@@ -230,7 +230,9 @@ impl Test {
     }
 
     pub fn tests_only_labels(&self) -> bool {
+        // A filter such as `!= ""` has no leaf, and passes no line.
         self.leaves.iter().all(|leaf| leaf.label.is_some())
+            && self.root.verdict(&|_| Verdict::Maybe) != Verdict::No
     }
 
     pub fn for_stream(&self, labels: &LabelsRef<'_>) -> StreamTest<'_> {

@@ -14,6 +14,8 @@ pub const ERROR_DETAILS: &str = "__error_details__";
 /// What the stages may build for one line.
 const MAX_ARENA_BYTES: usize = 64 << 20;
 const USUAL_LABELS: usize = 16;
+/// The key of a label that a parser was asked for, and did not find.
+const MISSING: &str = "\0missing";
 
 /// Where a label came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +50,8 @@ pub struct Record<'a> {
     stream: &'a StreamLabels<'a>,
     /// Names of stream labels that were dropped or overwritten.
     hidden: Vec<'a, &'a str>,
+    /// Those that were dropped, which a parser may use again.
+    freed: Vec<'a, &'a str>,
     added: Vec<'a, Label<'a>>,
     /// One bit for each name that was ever in `stream` or `added`, so most misses cost no search.
     seen: [u64; 4],
@@ -70,6 +74,7 @@ impl<'a> Record<'a> {
             work: Work::default(),
             stream,
             hidden: Vec::new_in(arena),
+            freed: Vec::new_in(arena),
             added: Vec::with_capacity_in(USUAL_LABELS, arena),
             seen: [0; 4],
         };
@@ -118,6 +123,11 @@ impl<'a> Record<'a> {
         self.set_field(name, name, value);
     }
 
+    /// Gives a label the empty value, until a later parser finds one.
+    pub fn set_missing(&mut self, name: &'a str) {
+        self.set_field(name, MISSING, "");
+    }
+
     #[inline]
     pub fn set_field(&mut self, name: &'a str, key: &'a str, value: &'a str) {
         if self.in_stream(name) {
@@ -133,6 +143,7 @@ impl<'a> Record<'a> {
             _ if self.may_have(name) => {
                 self.added.retain(|label| label.name != name);
                 self.hidden.push(name);
+                self.freed.push(name);
             }
             _ => {}
         }
@@ -141,8 +152,10 @@ impl<'a> Record<'a> {
     /// Removes the labels that fail `keep`. A failure stays.
     pub fn retain(&mut self, keep: impl Fn(&str, &str) -> bool) {
         self.added.retain(|label| keep(label.name, label.value));
-        let dropped = self.stream.iter().filter(|(name, value)| !keep(name, value));
-        self.hidden.extend(dropped.map(|(name, _)| *name));
+        for &(name, _) in self.stream.iter().filter(|(name, value)| !keep(name, value)) {
+            self.hidden.push(name);
+            self.freed.push(name);
+        }
     }
 
     /// The name under which a parser stores its field `name`.
@@ -159,12 +172,14 @@ impl<'a> Record<'a> {
     }
 
     fn is_stored(&self, name: &str) -> bool {
-        self.in_stream(name) || self.has(name, Origin::Metadata)
+        self.in_stream(name) && !self.freed.contains(&name) || self.has(name, Origin::Metadata)
     }
 
     #[inline]
     pub fn parsed(&self, name: &str) -> Option<Label<'a>> {
-        let is_it = |label: &&Label<'_>| label.origin == Origin::Parsed && label.name == name;
+        let is_it = |label: &&Label<'_>| {
+            label.origin == Origin::Parsed && label.name == name && label.key != MISSING
+        };
         self.may_have(name).then(|| self.added.iter().find(is_it).copied())?
     }
 

@@ -1,5 +1,6 @@
 //! Loki's HTTP query API.
 
+mod buckets;
 mod fields;
 mod labels;
 mod patterns;

@@ -9,12 +9,11 @@ use serde_json::json;
 use treering_core::Result;
 use treering_eval::{Aggregation, Aggregator, Column, Grouping, Series};
 
-use super::Request;
+use super::{Request, buckets};
 use crate::{
     convert::SECOND,
-    evaluate::evaluate,
     pipeline::outline::{WILDCARD, words},
-    syntax::{Metric, RangeOp, RangeQuery, Stage},
+    syntax::{RangeOp, Stage},
 };
 
 const OUTLINE: &str = "__outline__";
@@ -25,11 +24,11 @@ const MAX_PATTERNS: usize = 300;
 const MAX_VARIANTS: usize = 3;
 
 pub async fn mined(request: Request) -> Result<String> {
-    let (mut logs, grid) = (request.selector()?, request.bucket_ends()?);
+    let mut logs = request.selector()?;
     logs.stages.push(Stage::Outline(OUTLINE.into()));
     let grouping = Grouping::By(vec![OUTLINE.into(), LEVEL.into()]);
-    let count = RangeQuery::by_bucket(RangeOp::Count, logs, grouping.clone(), grid);
-    let mut outlines = evaluate(request.source(), &Metric::Range(count), grid).await?;
+    let (grid, mut outlines) =
+        buckets::measure(&request, RangeOp::Count, logs, grouping.clone()).await?;
     generalise(&mut outlines);
     let mut sums = Aggregator::new(Aggregation::Sum, grouping, grid.len);
     outlines.iter().try_for_each(|series| sums.add(&request.query, series))?;

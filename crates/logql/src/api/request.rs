@@ -110,13 +110,6 @@ impl Request {
         self.params.get("step").map(|_| self.grid()).transpose().and_then(|_| self.time())
     }
 
-    /// The ends of the whole steps that cover the time range.
-    pub fn bucket_ends(&self) -> Result<Grid> {
-        let starts = self.grid()?;
-        let len = starts.len - usize::from(starts.len > 1 && starts.end() == self.time()?.end.0);
-        Ok(Grid { start: starts.time(1), len, ..starts })
-    }
-
     /// A number of lines to return.
     pub fn entry_limit(&self, name: &str) -> Result<usize> {
         match self.params.number::<i64>(name)?.unwrap_or(100) {

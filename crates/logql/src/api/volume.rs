@@ -6,10 +6,9 @@ use serde_json::json;
 use treering_core::{Error, Labels, MatchOp, Matcher, Result};
 use treering_eval::{Aggregation, Aggregator, Grouping, Order, Series, sort_by_value, top_k};
 
-use super::{Request, query};
+use super::{Request, buckets, query};
 use crate::{
-    evaluate::evaluate,
-    syntax::{LogQuery, Metric, RangeOp, RangeQuery, Stage},
+    syntax::{LogQuery, RangeOp, Stage},
     worker::{Shape, Streams, Volumes},
 };
 
@@ -42,8 +41,7 @@ pub async fn instant(request: Request) -> Result<String> {
 
 /// Each point holds the step that ends at it.
 pub async fn range(request: Request) -> Result<String> {
-    let (breakdown, time, grid) =
-        (Breakdown::new(&request)?, request.time()?, request.bucket_ends()?);
+    let (breakdown, time) = (Breakdown::new(&request)?, request.time_with_step()?);
     let matchers = breakdown.matchers.clone();
     let names = match &breakdown.names {
         Some(names) => names.clone(),
@@ -57,8 +55,8 @@ pub async fn range(request: Request) -> Result<String> {
     let is_required = |name: &String| matchers.iter().any(|m| m.name() == name && !m.matches(""));
     let stages = Vec::from_iter((!names.iter().all(is_required)).then_some(Stage::DropMetadata));
     let logs = LogQuery { matchers, stages };
-    let range = RangeQuery::by_bucket(RangeOp::Bytes, logs, Grouping::By(names), grid);
-    let groups = evaluate(request.source(), &Metric::Range(range), grid).await?;
+    let (grid, groups) =
+        buckets::measure(&request, RangeOp::Bytes, logs, Grouping::By(names)).await?;
     query::matrix(&request, &breakdown.apply(&request, groups.into_iter(), grid.len)?, grid)
 }
 

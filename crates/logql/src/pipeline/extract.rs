@@ -3,7 +3,7 @@
 use bumpalo::{Bump, collections::String as ArenaString};
 use itertools::Itertools;
 
-use super::record::{CLASH_SUFFIX, ERROR, ERROR_DETAILS, Origin, Record};
+use super::record::{CLASH_SUFFIX, ERROR, ERROR_DETAILS, Record};
 
 /// A line with more labels than this fails to parse, which bounds the search for repeated names.
 const MAX_LABELS: usize = 4096;
@@ -33,10 +33,6 @@ impl Wanted {
         first.is_none() || self.any(|wanted| wanted.as_bytes().first() == first)
     }
 
-    pub fn includes_prefix(&self, prefix: &str) -> bool {
-        self.any(|wanted| wanted.starts_with(prefix))
-    }
-
     /// The metadata that can matter, or `None` for all. It cannot take a name that the stream has.
     pub fn metadata(&self, in_stream: impl Fn(&str) -> bool) -> Option<Vec<String>> {
         let Self::Only(names) = self else { return None };
@@ -49,7 +45,7 @@ impl Wanted {
     /// after a field of its name.
     pub fn is_met(&self, record: &Record<'_>) -> bool {
         let is_found = |name: &String| {
-            record.has(name, Origin::Parsed) && !matches!(&**name, ERROR | ERROR_DETAILS)
+            record.parsed(name).is_some() && !matches!(&**name, ERROR | ERROR_DETAILS)
         };
         matches!(self, Self::Only(names) if names.iter().all(is_found))
     }

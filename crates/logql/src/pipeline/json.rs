@@ -33,7 +33,9 @@ fn flatten<'a>(
     }
     let arena = record.arena;
     scanner.object(arena, |scanner, key| {
-        if prefix.is_empty() && !wanted.may_start_with(key) {
+        // Even an object that gives no wanted label is entered, since a fault in it ends the line.
+        let is_object = scanner.peek() == Some(b'{');
+        if !is_object && prefix.is_empty() && !wanted.may_start_with(key) {
             return scanner.value().map(drop);
         }
         // Each key's name repeats the prefix, even if it gives no label.
@@ -41,7 +43,7 @@ fn flatten<'a>(
             return Err(TOO_DEEP);
         }
         let name = label_name(arena, prefix, key);
-        if scanner.peek() == Some(b'{') && wanted.includes_prefix(name) {
+        if is_object {
             let (mut opening, count) = (*scanner, record.added_count());
             return flatten(scanner, record, wanted, name, depth + 1).map_err(|stop| {
                 // As in Loki, an object that is cut short gives none of its fields.
@@ -142,7 +144,7 @@ pub fn chosen_fields<'a>(record: &mut Record<'a>, fields: &'a [(String, Path)]) 
             missing => {
                 finish(record, FAILURE, missing.map(drop));
                 if record.get(name).is_none() {
-                    record.set(name, "");
+                    record.set_missing(name);
                 }
             }
         }

@@ -83,7 +83,8 @@ impl LabelTest {
     pub fn labels_read<'t>(&'t self, names: &mut Vec<&'t str>) {
         match self {
             Self::Text(matcher) => names.push(matcher.name()),
-            Self::Number { label, .. } | Self::Ip { label, .. } => names.push(label),
+            Self::Number { label, .. } => names.push(label),
+            Self::Ip { label, .. } => names.extend([label, ERROR]),
             Self::And(tests) | Self::Or(tests) => tests.iter().for_each(|t| t.labels_read(names)),
         }
     }

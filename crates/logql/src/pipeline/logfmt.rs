@@ -23,7 +23,7 @@ impl Logfmt {
     pub fn apply<'a>(&'a self, record: &mut Record<'a>, wanted: &Wanted) {
         for (name, _) in &self.fields {
             if record.parsed_name(name) == name {
-                record.set(name, "");
+                record.set_missing(name);
             }
         }
         let outcome = self.read(record, wanted);

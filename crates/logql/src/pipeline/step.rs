@@ -200,6 +200,11 @@ impl Step {
         match self {
             Self::Filter(test) => test.labels_read(names),
             Self::Unwrap(label, _) => names.push(label),
+            Self::Drop(choices) | Self::Keep(choices) => {
+                names.extend(
+                    choices.iter().filter(|own| own.condition.is_some()).map(|own| &*own.name),
+                );
+            }
             Self::LabelFormat(assignments) => {
                 for (_, assignment) in assignments {
                     if let Assignment::Rename(source) = assignment {

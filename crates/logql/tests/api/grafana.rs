@@ -214,3 +214,24 @@ async fn a_look_up_of_streams_refuses_stages_and_does_not_answer_without_them() 
         }
     }
 }
+
+#[tokio::test]
+async fn a_last_step_that_passes_the_end_counts_only_the_lines_before_it() {
+    let line =
+        |minute: i64| Line::new(r#"app="a""#, START + minute * 60 * SECOND, "ten bytes!", "");
+    let store = Store::new(Layout::Flushed, &Vec::from_iter((0..120).map(line))).await;
+    for (minutes, counts) in [(90, vec![60, 30]), (20, vec![20])] {
+        let [start, end] = [0, minutes].map(|own| (START + own * 60 * SECOND).to_string());
+        let params = [("query", "{app=`a`}"), ("start", &start), ("end", &end), ("step", "1h")];
+        let second = |list: &Value| {
+            Vec::from_iter(list.as_array().unwrap().iter().map(|own| own[1].clone()))
+        };
+        let volumes = store.call("index/volume_range", &params).await.unwrap();
+        let bytes = Vec::from_iter(counts.iter().map(|own| (own * 10).to_string()));
+        assert_eq!(second(&volumes["data"]["result"][0]["values"]), bytes);
+        assert_eq!(
+            second(&store.call("patterns", &params).await.unwrap()["data"][0]["samples"]),
+            counts
+        );
+    }
+}

@@ -355,3 +355,59 @@ async fn a_missing_or_null_field_has_no_order() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_fault_in_an_object_that_nobody_reads_counts_as_it_lists() {
+    let (whole, faulty) = (r#"{"stats":{"loss":1},"b":2}"#, r#"{"stats":{"loss":NaN},"b":2}"#);
+    for filter in ["__error__=``", "b=`2`"] {
+        counts_only_whole_lines(whole, faulty, filter).await;
+    }
+}
+
+/// Checks how many of some lines a pipeline lists and counts, in each layout.
+async fn lists_and_counts(texts: &[&str], stages: &str, expected: usize) {
+    let line = |(text, n)| Line::new(r#"app="a" zone="outer""#, START + 1 + n, text, "");
+    let lines = Vec::from_iter(texts.iter().copied().zip(0_i64..).map(line));
+    for layout in Layout::ALL {
+        let (store, logs) = (Store::new(layout, &lines).await, format!("{{app=`a`}} {stages}"));
+        let listed = store.range(&logs, &[]).await.unwrap();
+        let listed: usize = items(&listed).iter().map(|own| items(&own["values"]).len()).sum();
+        let counted = values_by(&store, "", &format!("sum(count_over_time({logs} [1m]))")).await;
+        assert_eq!((listed, counted), (expected, json!({"": expected.to_string()})), "{stages}");
+    }
+}
+
+#[tokio::test]
+async fn an_ip_filter_counts_the_cut_lines_that_it_lists() {
+    let texts = [r#"{"addr":"10.0.0.1"}"#, r#"{"addr":"192.0.2.1","b":"cu"#];
+    lists_and_counts(&texts, "| json | addr = ip(`10.0.0.0/8`) | drop __error__", 2).await;
+}
+
+#[tokio::test]
+async fn a_field_that_one_parser_missed_is_found_by_the_next() {
+    let texts = ["status=500", "[main] status=500", r#"{"status":500}"#, "status=200"];
+    for parsers in ["json status=`status` | logfmt", "logfmt status | json"] {
+        lists_and_counts(&texts, &format!("| {parsers} | status=`500` | drop __error__"), 3).await;
+    }
+}
+
+#[tokio::test]
+async fn a_field_takes_the_name_of_a_stream_label_that_was_dropped() {
+    for stage in ["drop zone", "keep app", "label_format was=zone"] {
+        let stages = format!("| {stage} | logfmt | zone=`inner`");
+        lists_and_counts(&["zone=inner", "zone=other", "a=b"], &stages, 1).await;
+    }
+}
+
+#[tokio::test]
+async fn a_condition_of_drop_or_keep_sees_each_lines_own_number() {
+    let line = |n: i64| Line::new(r#"app="a""#, START + 1 + n, &format!("done took={}", n % 4), "");
+    for layout in Layout::ALL {
+        let store = Store::new(layout, &Vec::from_iter((0..400).map(line))).await;
+        for stage in ["drop took=`1`", "keep took!=`1`"] {
+            let sum =
+                format!("sum(sum_over_time({{app=`a`}} | logfmt | {stage} | unwrap took [1m]))");
+            assert_eq!(values_by(&store, "", &sum).await, json!({"": "500"}), "{stage} {layout:?}");
+        }
+    }
+}

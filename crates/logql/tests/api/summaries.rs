@@ -288,3 +288,11 @@ async fn quiet_streams_keep_their_totals_by_the_hour_although_finer_ones_have_no
         assert!(stats.records_scanned <= resent as u64, "{stats:?}");
     }
 }
+
+#[tokio::test]
+async fn a_filter_that_no_line_passes_counts_none_of_a_compaction() {
+    let [_, stored] = stores(&mut StdRng::seed_from_u64(1), 12, 30, 0.0).await;
+    let found =
+        stored.range("sum(count_over_time({pod=~`.+`} != `` [1m]))", &[("step", "60")]).await;
+    assert_eq!(items(&found.unwrap()).len(), 0);
+}
