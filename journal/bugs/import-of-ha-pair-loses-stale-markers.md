@@ -6,7 +6,7 @@
 
 **Cause.** An import uses [remote read](ha-remote-read-revives-ended-series.md), as does an export.
 
-**Fix.** That of remote read. A copy that was made earlier gains its markers when the import is run again.
+**Fix.** That of remote read. An import now also [copies each replica](import-of-ha-pair-drops-samples-in-short-holes.md), with its markers.
 
 **Test.** `a_series_ends_in_the_copy_as_its_successor_begins`, which failed before.
 

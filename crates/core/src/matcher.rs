@@ -79,6 +79,10 @@ impl Matcher {
         Self { name: name.into(), op: MatchOp::Equal, value: value.into(), test: Test::Equal }
     }
 
+    pub fn renamed(self, name: String) -> Self {
+        Self { name, ..self }
+    }
+
     pub fn name(&self) -> &str {
         &self.name
     }

@@ -1,7 +1,8 @@
 //! One running query: whose it is, what it may use, and what it has used.
 
 use std::{
-    collections::BTreeSet,
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
@@ -14,6 +15,12 @@ use serde::{Deserialize, Serialize};
 use treering_budget::{Account, Rank, Task};
 
 use crate::{DatabaseId, Error, Labels, Matcher, Result, TENANT_LABEL, Tenant, Timestamp};
+
+const DISPLACED: &str = "original_";
+
+fn names_a_tenant(label: &str) -> bool {
+    label.trim_start_matches(DISPLACED) == TENANT_LABEL
+}
 
 /// Other nodes, also older ones, name this limit only in their error's text.
 const OVER_MEMORY: &str = "(--query-memory)";
@@ -241,19 +248,32 @@ impl Query {
 
     /// What a selector asks of stored labels, or `None` if it rules out this member.
     pub fn stored_matchers(&self, matchers: &[Matcher]) -> Option<Vec<Matcher>> {
-        let (on_tenant, others): (Vec<_>, _) =
+        let (on_tenant, others): (Vec<_>, Vec<_>) =
             matchers.iter().cloned().partition(|own| self.is_member && own.name() == TENANT_LABEL);
-        on_tenant.iter().all(|own| own.matches(self.tenant.owner())).then_some(others)
+        let stored = |own: Matcher| {
+            let name = self.stored_name(own.name()).to_owned();
+            own.renamed(name)
+        };
+        let is_read = on_tenant.iter().all(|own| own.matches(self.tenant.owner()));
+        is_read.then(|| others.into_iter().map(stored).collect())
     }
 
     /// The labels that a member shows. As in Mimir, a stored [`TENANT_LABEL`] gets a prefix.
     pub fn member_labels(&self, stored: &Labels) -> Labels {
-        fn displacing(labels: &Labels, name: &str, value: &str) -> Labels {
-            let moved =
-                labels.get(name).map(|old| displacing(labels, &format!("original_{name}"), old));
-            moved.as_ref().unwrap_or(labels).with(name, value)
-        }
-        displacing(stored, TENANT_LABEL, self.tenant.owner())
+        let shown = stored.iter().map(|(name, value)| match names_a_tenant(name) {
+            true => (Cow::from(format!("{DISPLACED}{name}")), value),
+            false => (name.into(), value),
+        });
+        let all = BTreeMap::from_iter(shown.chain([(TENANT_LABEL.into(), self.tenant.owner())]));
+        Labels::from_sorted(all)
+    }
+
+    /// The stored label that this query shows under a name.
+    pub fn stored_name<'a>(&self, shown: &'a str) -> &'a str {
+        shown
+            .strip_prefix(DISPLACED)
+            .filter(|own| self.is_member && names_a_tenant(own))
+            .unwrap_or(shown)
     }
 
     /// Set once its querier knows which map holds all that was acknowledged before it came.

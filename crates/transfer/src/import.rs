@@ -57,7 +57,10 @@ pub async fn run(Args { source, source_token, scope, target }: Args) -> Result<(
             source.leave_out(Source::new(target.request(Method::GET, "")?, &scope));
         }
     }
-    let reader = Reader::new(&source, signal).await?;
+    let mut reader = Reader::new(&source, signal).await?;
+    if let Reader::Metrics(prometheus) = &mut reader {
+        prometheus.keeps_replicas_apart = true;
+    }
     let copy = async |window| {
         let (count, refused) = (Cell::new(0), Cell::new(0));
         let take = async |batch: Batch| {

@@ -238,10 +238,7 @@ pub async fn label_values(
         let has_any = !texts(shard, None, matchers, time).await?.is_empty();
         return Ok(Vec::from_iter(has_any.then(|| shard.query.tenant().owner().into())));
     }
-    let stored = name
-        .strip_prefix("original_")
-        .filter(|own| shard.query.is_member() && *own == TENANT_LABEL);
-    texts(shard, stored.or(Some(name)), matchers, time).await
+    texts(shard, Some(shard.query.stored_name(name)), matchers, time).await
 }
 
 /// The values of `label`, or else the label names, of the series that are present.

@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use treering_core::{Error, Labels, METRIC_NAME, MatchOp, Matcher, Result, re2::MatchPacer};
+use treering_core::{
+    Error, Labels, METRIC_NAME, MatchOp, Matcher, Result, TENANT_LABEL, re2::MatchPacer,
+};
 use treering_eval::{Column, Grid, Grouping, Groups, Pacer, merge_duplicates};
 use treering_metrics::RESOURCE_ID;
 
@@ -59,9 +61,15 @@ impl Engine<'_> {
         let optional = wanted.iter().all(|matcher| matcher.matches(""));
         let mut pacer = Pacer::default();
         for base in bases {
-            let of_identity = by_identity.matches(&base);
+            let tenant =
+                base.labels.get(TENANT_LABEL).filter(|_| self.query.tenant().is_federation());
             let own = if has_resource(&base) { by_resource.matches(&base) } else { &[] };
-            let mut with_own = of_identity.to_vec();
+            let [of_identity, own] = &[by_identity.matches(&base), own].map(|infos| {
+                let is_own =
+                    |info: &&Series| tenant.is_none() || info.labels.get(TENANT_LABEL) == tenant;
+                Vec::from_iter(infos.iter().copied().filter(is_own))
+            });
+            let mut with_own = of_identity.clone();
             with_own.retain(|info| metric_name(&info.labels.iter()) != TARGET_INFO);
             for &info in own {
                 with_own

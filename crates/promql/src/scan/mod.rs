@@ -2,6 +2,7 @@
 
 mod budget;
 mod cardinality;
+mod edges;
 mod job;
 pub mod keep;
 mod ranked;
@@ -17,6 +18,7 @@ mod windows;
 use budget::Budget;
 use bytes::Bytes;
 pub use cardinality::Cardinality;
+pub use edges::edges_of;
 use futures::{FutureExt, TryStreamExt, future::BoxFuture, future::try_join_all};
 use itertools::Itertools;
 pub use keep::{Keep, Top};

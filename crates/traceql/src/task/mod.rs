@@ -22,7 +22,7 @@ pub use metrics::{Series, Steps};
 pub use reuse::work;
 pub use search::{Hit, ShownSet, ShownSpan};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-pub use span_metrics::span_metrics;
+pub use span_metrics::{SpanSeries, span_metrics};
 pub use tags::ODD_SERVICE;
 use treering_core::{
     Backend, Key, KeyRange, KeySet, Query, Result, Scope, Shard, Signal, TimeRange, wire,

@@ -118,11 +118,25 @@ impl Querier {
         let keys = self.keys_of(&ids);
         let task = Task::Describe(Describe { pipeline, ids, spans_per_set });
         let replies: Vec<Vec<Hit>> = self.scatter(keys, TimeRange::ALL, task).await?;
-        Ok(replies
-            .into_iter()
-            .flatten()
-            .sorted_by_key(|hit| Reverse((hit.start, hit.id)))
-            .collect())
+        let hits = replies.into_iter().flatten().into_grouping_map_by(|hit| hit.id);
+        let hits = hits.reduce(|hit, _, other| hit.joined(other)).into_values();
+        Ok(hits.sorted_by_key(|hit| Reverse((hit.start, hit.id))).collect())
+    }
+}
+
+impl Hit {
+    /// With another tenant's part of the same trace.
+    fn joined(mut self, other: Self) -> Self {
+        let start = self.start.min(other.start);
+        let since_start =
+            |own: &Self| own.start.0.abs_diff(start.0).saturating_add(own.duration_nanos);
+        let duration_nanos = since_start(&self).max(since_start(&other));
+        self.sets.extend(other.sets);
+        for (service, (spans, errors)) in other.services {
+            let counts = self.services.entry(service).or_default();
+            *counts = (counts.0 + spans, counts.1 + errors);
+        }
+        Self { root: self.root.or(other.root), start, duration_nanos, ..self }
     }
 }
 

@@ -343,14 +343,29 @@ impl Derive {
     }
 }
 
-/// Shows `visit` each series that matches any selector, with its value at each of the rising `edges`.
+/// One series of the span metrics, which takes little room until its values are asked for.
+pub struct SpanSeries {
+    pub labels: Labels,
+    cells: Arc<Cells>,
+    reading: Reading,
+}
+
+impl SpanSeries {
+    /// Its value at each of the edges for which it was derived.
+    pub fn values(&self, edges: usize) -> Vec<f64> {
+        counter(&self.cells, self.reading, edges)
+    }
+}
+
+/// The series that match any selector, counted up to each of the rising `edges`, and charged to `held`.
 pub async fn span_metrics(
     backend: Arc<dyn Backend>,
     query: &Query,
     selectors: &[Vec<Matcher>],
     edges: &[Timestamp],
-    mut visit: impl FnMut(Labels, &[f64]) -> Result<()>,
-) -> Result<()> {
+    held: &mut Charge,
+) -> Result<Vec<SpanSeries>> {
+    let mut found = Vec::new();
     let (querier, mut pacer) = (Querier { backend, query: query.clone() }, MatchPacer::default());
     for family in Family::ALL {
         let mut series = family.series();
@@ -379,20 +394,25 @@ pub async fn span_metrics(
         let replies =
             querier.scatter(KeySet::all(), TimeRange::around(edges.iter().copied()), task);
         replies.await?.into_iter().try_for_each(|part: Vec<_>| total.add(part))?;
-        for ((labels, cells), (name, le, reading)) in itertools::iproduct!(&total.groups, &series) {
-            let labels =
-                Labels::from_pairs(labels.iter().chain([(METRIC_NAME, &**name), ("le", le)]));
-            let mut is_selected = false;
-            for matchers in selectors {
-                is_selected = is_selected || pacer.all_match(matchers, &labels.iter()).await;
+        for (labels, cells) in total.groups {
+            held.add(CELL_BYTES * cells.len())?;
+            let cells = Arc::new(cells);
+            for (name, le, reading) in &series {
+                let labels =
+                    Labels::from_pairs(labels.iter().chain([(METRIC_NAME, &**name), ("le", le)]));
+                let mut is_selected = false;
+                for matchers in selectors {
+                    is_selected = is_selected || pacer.all_match(matchers, &labels.iter()).await;
+                }
+                if is_selected {
+                    held.add(2 * size_of::<SpanSeries>() + labels.packed().len())?;
+                    found.push(SpanSeries { labels, cells: cells.clone(), reading: *reading });
+                }
             }
-            if is_selected {
-                visit(labels, &counter(cells, *reading, edges.len()))?;
-                give_way().await;
-            }
+            give_way().await;
         }
     }
-    Ok(())
+    Ok(found)
 }
 
 /// Whether no other value of `service.name` than this text is shown as it, arrays aside.

@@ -311,13 +311,10 @@ async fn span_metrics_come_from_counts_as_they_do_from_unflushed_spans() {
             let mut answers = [Vec::new(), Vec::new()];
             for (at, server) in servers.iter().enumerate() {
                 let (backend, query) = (Arc::new(server.local.cold()), Query::default());
-                let visit = |labels, values: &[f64]| {
-                    answers[at].push((labels, values.to_vec()));
-                    Ok(())
-                };
-                treering_traceql::span_metrics(backend, &query, &selectors, &edges, visit)
-                    .await
-                    .unwrap();
+                let held = &mut treering_core::Charge::new(&query);
+                let all = treering_traceql::span_metrics(backend, &query, &selectors, &edges, held);
+                let all = all.await.unwrap().into_iter();
+                answers[at].extend(all.map(|own| (own.values(edges.len()), own.labels)));
                 scanned += query.stats().records_scanned;
             }
             assert!(

@@ -29,6 +29,10 @@ pub const BLOCK_MS: i64 = 2 * HOUR_MS;
 /// A read that fails is cut in two, as for the source's limit on samples, down to this.
 const LEAST_READ_MS: i64 = 60_000;
 const READS_AT_ONCE: usize = 4;
+const EQUAL: u32 = 0;
+const REGEX: u32 = 2;
+/// Treering gives each replica of an HA pair as it is stored to a selector that names this.
+const REPLICA_LIST_LABEL: &str = "__replica_labels__";
 const CHUNKS_REPLY: i32 = 1;
 const READ_BY_CHUNKS: [&str; 4] = ["2.40.", "2.41.", "2.42.", "2.43."];
 const NOT_PROMETHEUS: &str = "the source does not answer as Prometheus does";
@@ -49,11 +53,13 @@ struct ReadQuery {
     #[prost(int64, tag = "2")]
     last_ms: i64,
     #[prost(message, repeated, tag = "3")]
-    equals: Vec<Equal>,
+    matchers: Vec<Matcher>,
 }
 
 #[derive(Message)]
-struct Equal {
+struct Matcher {
+    #[prost(uint32, tag = "1")]
+    operator: u32,
     #[prost(string, tag = "2")]
     name: String,
     #[prost(string, tag = "3")]
@@ -69,6 +75,7 @@ struct List {
 
 pub struct Prometheus<'a> {
     source: &'a Source,
+    pub keeps_replicas_apart: bool,
     reads_chunks: bool,
     /// In a range, Prometheus does not list a name that it has only out of order.
     all_names: BTreeSet<String>,
@@ -90,7 +97,8 @@ pub fn write_body(series: Vec<Bytes>) -> Result<Vec<u8>> {
 impl<'a> Prometheus<'a> {
     pub async fn new(source: &'a Source) -> Result<Self> {
         let (reads_chunks, all_names, failed_reads) = Default::default();
-        let mut own = Self { source, reads_chunks, all_names, failed_reads };
+        let mut own =
+            Self { source, keeps_replicas_apart: false, reads_chunks, all_names, failed_reads };
         let version = own.version().await.context("cannot learn the source's version")?;
         own.reads_chunks = READ_BY_CHUNKS.iter().any(|release| version.starts_with(release));
         own.all_names = own.names(&[]).await?;
@@ -159,9 +167,17 @@ impl<'a> Prometheus<'a> {
     }
 
     async fn ask_for(&self, name: &str, first_ms: i64, last_ms: i64) -> Result<Bytes> {
-        let equals = vec![Equal { name: METRIC_NAME.into(), value: name.into() }];
+        let mut matchers =
+            vec![Matcher { operator: EQUAL, name: METRIC_NAME.into(), value: name.into() }];
+        if self.keeps_replicas_apart {
+            matchers.push(Matcher {
+                operator: REGEX,
+                name: REPLICA_LIST_LABEL.into(),
+                value: ".*".into(),
+            });
+        }
         let query = ReadRequest {
-            queries: vec![ReadQuery { first_ms, last_ms, equals }],
+            queries: vec![ReadQuery { first_ms, last_ms, matchers }],
             reply_types: self.reads_chunks.then_some(CHUNKS_REPLY).into_iter().collect(),
         };
         let request =

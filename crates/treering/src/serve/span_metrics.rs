@@ -5,14 +5,17 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use axum::Router;
 use bytes::Bytes;
-use treering_core::{Backend, Charge, Error, Query, Result, Scope, Sink, Timestamp, local::Local};
-use treering_metrics::{MetricsEngine, SampleBatch, Windows};
+use treering_core::{
+    Backend, Charge, Error, Query, Result, Scope, Signal, Sink, TimeRange, Timestamp, local::Local,
+};
+use treering_metrics::{MetricsEngine, SampleBatch};
+use treering_traceql::SpanSeries;
 
-/// A look-up of labels reads the spans of this much of the end of its range.
-const LOOKUP_MS: i64 = 5 * 60 * 1000;
 /// What a sample takes in its batch, its part and the table, and a series beside its labels.
 const SAMPLE_BYTES: usize = 96;
 const SERIES_BYTES: usize = 512;
+/// A table takes about this share of the query's memory.
+const TABLE_SHARE: usize = 8;
 
 pub fn routes(spans: Arc<dyn Backend>) -> Router {
     Router::new().nest("/span-metrics", treering_promql::router(Arc::new(SpanMetrics(spans))))
@@ -22,45 +25,72 @@ struct SpanMetrics(Arc<dyn Backend>);
 
 #[async_trait]
 impl Backend for SpanMetrics {
-    /// Runs the task on a table of its own, which has a sample at each end of each of its windows.
     async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
-        let (selectors, windows) = treering_promql::asked_by(&task)?;
-        let now = Timestamp::from_millis(jiff::Timestamp::now().as_millisecond());
-        let Windows { first_end_ms, step_ms, count, width_ms, .. } = windows.unwrap_or(Windows {
-            first_end_ms: scope.time.end.plus_nanos(-1).min(now).millis(),
-            step_ms: 1,
-            count: 1,
-            width_ms: LOOKUP_MS,
-            fidelity: None,
-        });
-        // Each is a sample's time, and the time up to which it counts. A window is open at its start.
-        let ends = (0..count as i64).map(|step| first_end_ms + step * step_ms);
-        let mut samples =
-            Vec::from_iter(ends.flat_map(|end| [(end - width_ms + 1, end - width_ms), (end, end)]));
-        samples.sort_unstable();
-        samples.dedup_by_key(|own| own.0);
-        let edges = Vec::from_iter(samples.iter().map(|own| Timestamp::from_millis(own.1)));
-
-        let (mut batch, mut held) = (SampleBatch::new(query.tenant()), Charge::new(query));
-        let derived = treering_traceql::span_metrics(
-            self.0.clone(),
-            query,
-            &selectors,
-            &edges,
-            |labels, values| {
-                held.add(SERIES_BYTES + 3 * labels.packed().len() + SAMPLE_BYTES * values.len())?;
-                batch.series(labels.iter());
-                samples.iter().zip(values).for_each(|(own, &value)| batch.float(own.0, value));
-                Ok(())
-            },
-        );
-        derived.await?;
-        let local = Local::new(Arc::new(MetricsEngine::default())).await?;
-        match local.write(Arc::new(batch)).await? {
-            refusals if refusals.is_empty() => {
-                Ok(vec![treering_promql::work(local.shard(query), task).await?])
-            }
-            refusals => Err(Error::Limit(format!("spans make too many series: {refusals}"))),
+        // Metadata and exemplars are asked for as lines, and these series have none.
+        if scope.signal != Signal::Metrics {
+            return Ok(Vec::new());
+        } else if !query.tenant().is_federation() {
+            return self.of_one_tenant(query, scope.time, task).await;
         }
+        let mut replies = Vec::new();
+        for tenant in query.tenant().members() {
+            replies.extend(
+                self.of_one_tenant(&query.reading(tenant, true), scope.time, task.clone()).await?,
+            );
+        }
+        Ok(replies)
+    }
+}
+
+impl SpanMetrics {
+    /// Runs the task on some of the series at a time, as if those were shards.
+    async fn of_one_tenant(
+        &self,
+        query: &Query,
+        time: TimeRange,
+        task: Bytes,
+    ) -> Result<Vec<Bytes>> {
+        let (selectors, _) = treering_promql::asked_by(&task)?;
+        let selectors =
+            Vec::from_iter(selectors.iter().filter_map(|own| query.stored_matchers(own)));
+        let samples = treering_promql::edges_of(&task)?;
+        let (times, edges): (Vec<_>, Vec<_>) = match samples {
+            Some(all) => all.into_iter().map(|own| (own.0, Timestamp::from_millis(own.1))).unzip(),
+            None if time.is_empty() => return Ok(Vec::new()),
+            None => {
+                let [before, last] = [time.start, time.end].map(|own| own.plus_nanos(-1));
+                let now_ms = jiff::Timestamp::now().as_millisecond();
+                (vec![now_ms.max(time.start.millis()).min(last.millis())], vec![before, last])
+            }
+        };
+        let (mut held, mut replies) = (Charge::new(query), Vec::new());
+        let all =
+            treering_traceql::span_metrics(self.0.clone(), query, &selectors, &edges, &mut held)
+                .await?;
+        let table_bytes = query.limits().memory_bytes as usize / TABLE_SHARE;
+        for some in all.chunks(1 + table_bytes / (SERIES_BYTES + SAMPLE_BYTES * times.len())) {
+            let reply = run_on(query, some, &times, task.clone()).await?;
+            held.add(reply.len())?;
+            replies.push(reply);
+        }
+        Ok(replies)
+    }
+}
+
+/// Runs a task on a table of its own, in which some series have a sample at each of `times`.
+async fn run_on(query: &Query, all: &[SpanSeries], times: &[i64], task: Bytes) -> Result<Bytes> {
+    let (mut batch, mut held) = (SampleBatch::new(query.tenant()), Charge::new(query));
+    for series in all {
+        held.add(SERIES_BYTES + 3 * series.labels.packed().len() + SAMPLE_BYTES * times.len())?;
+        batch.series(series.labels.iter());
+        times
+            .iter()
+            .zip(series.values(times.len()))
+            .for_each(|(&time, value)| batch.float(time, value));
+    }
+    let local = Local::new(Arc::new(MetricsEngine::default())).await?;
+    match local.write(Arc::new(batch)).await? {
+        refusals if refusals.is_empty() => treering_promql::work(local.shard(query), task).await,
+        refusals => Err(Error::Limit(format!("spans make too many series: {refusals}"))),
     }
 }

@@ -133,3 +133,63 @@ fn queries_and_rules_span_the_tenants_that_their_credentials_may_read() {
     assert_eq!(store("all", "[a, b]"), 202);
     eventually("the rule's new right", || rules().contains(r#""health":"ok""#).then_some(()));
 }
+
+#[test]
+fn tenants_that_share_names_and_trace_ids_are_neither_mixed_nor_repeated() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, now) = (cluster.url(0), now_millis());
+    for (tenant, region, spans) in [("a", "east", 3), ("b", "west", 5)] {
+        let of_api = |name, label| {
+            series(&[("__name__", name), ("instance", "0"), ("job", "api"), label], &[(now, 1.0)])
+        };
+        let all = vec![
+            of_api("up", ("zone", "1")),
+            of_api("target_info", ("region", region)),
+            series(&[("__name__", "total"), ("__tenant_id__", region)], &[(now, 1.0)]),
+        ];
+        let spans = otlp_spans(url, (1..=spans).map(|id| span("api", id, now)).collect());
+        for request in [remote_write(url, all), spans] {
+            assert!(deliver(request.header("X-Scope-OrgID", tenant)).0 < 300);
+        }
+    }
+    let get = |path: &str, query: &str| {
+        let [start, end] = [-60, 60].map(|own| (now / 1000 + own).to_string());
+        let parameters =
+            [("query", query), ("q", query), ("start", &start), ("end", &end), ("time", &end)];
+        let request = HTTP.get(format!("{url}{path}")).query(&parameters);
+        serde_json::from_str::<Value>(&deliver(request.header("X-Scope-OrgID", "a|b")).1).unwrap()
+    };
+    let mut wrong = Vec::new();
+    for (prefix, query, expected) in [
+        ("", "count(total{original___tenant_id__='east'})", "1"),
+        ("", "count(total{original___tenant_id__!='east'})", "1"),
+        ("", "count(info(up) and on (__tenant_id__, region) target_info)", "2"),
+        ("/span-metrics", "sum(traces_spanmetrics_calls_total{__tenant_id__='a'})", "3"),
+        ("/span-metrics", "sum(traces_spanmetrics_calls_total{__tenant_id__!='a'})", "5"),
+        ("/span-metrics", "count(sum by (__tenant_id__) (traces_spanmetrics_calls_total))", "2"),
+    ] {
+        let reply = get(&format!("{prefix}/api/v1/query"), query);
+        wrong
+            .extend((reply["data"]["result"][0]["value"][1] != expected).then_some((query, reply)));
+    }
+    let reply = get("/api/search", "{trace:id = `1`}");
+    let is_whole =
+        reply["traces"][0]["serviceStats"]["api"]["spanCount"] == 2 && reply["traces"][1].is_null();
+    wrong.extend((!is_whole).then_some(("a search", reply)));
+    assert_eq!(wrong, []);
+}
+
+#[test]
+#[should_panic = "the trace is not found"]
+fn known_issue_a_search_sees_a_parent_in_another_tenant() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, mut child) = (cluster.url(0), span("back", 1, now_millis() - 1000));
+    let own = &mut child["scopeSpans"][0]["spans"][0];
+    own["parentSpanId"] = std::mem::replace(&mut own["spanId"], json!("00000000000000bb"));
+    for (tenant, own) in [("a", span("front", 1, now_millis() - 2000)), ("b", child)] {
+        assert_eq!(deliver(otlp_spans(url, vec![own]).header("X-Scope-OrgID", tenant)).0, 200);
+    }
+    let request = HTTP.get(format!("{url}/api/search")).query(&[("q", "{} > {}")]);
+    let (_, reply) = deliver(request.header("X-Scope-OrgID", "a|b"));
+    assert!(reply.contains("traceID"), "the trace is not found: {reply}");
+}

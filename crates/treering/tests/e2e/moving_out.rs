@@ -236,3 +236,20 @@ fn an_export_takes_more_long_lines_than_a_query_can_and_keeps_an_earlier_runs_pa
         assert_eq!(std::fs::read_dir(folder.join("logs")).unwrap().count(), 1);
     }
 }
+
+#[test]
+fn a_pair_is_imported_with_both_replicas_and_so_gives_the_same_rates() {
+    let old = Cluster::start(1, &[("TREERING_REPLICA_LABELS", "twin")]);
+    let (new, start) = (Cluster::start(1, &[]), now_millis() / HOUR_MS * HOUR_MS - HOUR_MS);
+    let replica = |name, phase: i64, hole: std::ops::Range<i64>| {
+        let seconds = (phase..1200).step_by(15).filter(|second| !hole.contains(second));
+        let samples = Vec::from_iter(seconds.map(|second| (start + second * 1000, second as f64)));
+        series(&[("__name__", "jobs_total"), ("twin", name)], &samples)
+    };
+    let pair = vec![replica("a", 0, 300..345), replica("b", 7, 900..945)];
+    assert_eq!(deliver(remote_write(old.url(0), pair)).0, 204);
+    transfer(&["import", old.url(0)], "metrics", [start, start + HOUR_MS], new.url(0));
+    let query = "round(min_over_time(rate(jobs_total[1m])[17m:1s]), 0.001)";
+    let rates = promql(new.url(0), query, start + 1_140_000);
+    assert_eq!((&rates[0]["metric"], &rates[0]["value"][1]), (&json!({}), &json!("1")));
+}

@@ -82,3 +82,58 @@ fn the_service_graph_counts_a_resent_span_once_and_a_late_one_at_once() {
     );
     assert_eq!(promql(cluster.url(1), "traces_service_graph_request_total", end), json!([]));
 }
+
+/// A cluster with some spans, its address for span metrics, and the time from which they are dated.
+fn with_spans(
+    variables: &[(&str, &str)],
+    spans: impl Fn(i64) -> Vec<Value>,
+) -> (Cluster, String, i64) {
+    let (cluster, end) = (Cluster::start(1, variables), now_millis() / 1000 * 1000);
+    assert_eq!(deliver(otlp_spans(cluster.url(0), spans(end))).0, 200);
+    let url = format!("{}/span-metrics", cluster.url(0));
+    (cluster, url, end)
+}
+
+#[test]
+fn look_ups_cover_their_whole_range() {
+    let (_cluster, url, end) =
+        with_spans(&[], |end| vec![span("old", 1, end - 600_000), span("new", 2, end)]);
+    for (seconds, expected) in [(3600, json!(["new", "old"])), (60, json!(["new"]))] {
+        let start = (end / 1000 - seconds).to_string();
+        assert_eq!(
+            get_json(&url, "/api/v1/label/service/values", &[("start", &start)])["data"],
+            expected
+        );
+    }
+}
+
+#[test]
+fn there_are_no_metadata_and_no_exemplars() {
+    let (_cluster, url, _) = with_spans(&[], |end| vec![span("cart", 1, end)]);
+    assert_eq!(get_json(&url, "/api/v1/metadata", &[])["data"], json!({}));
+    let query = [("query", "traces_spanmetrics_calls_total")];
+    assert_eq!(get_json(&url, "/api/v1/query_exemplars", &query)["data"], json!([]));
+}
+
+#[test]
+fn anchored_and_smoothed_windows_count_only_their_own_spans() {
+    let spans =
+        |end| (1..=120).map(|id| span("cart", id, end - id as i64 * 10_000 + 5000)).collect();
+    let (_cluster, url, end) = with_spans(&[], spans);
+    for edges in ["", "anchored", "smoothed"] {
+        let query = format!("round(increase(traces_spanmetrics_calls_total[5m] {edges}))");
+        assert_eq!(promql(&url, &query, end)[0]["value"][1], "30", "{edges}");
+    }
+}
+
+#[test]
+fn a_latency_panel_holds_only_a_few_of_its_series_at_a_time() {
+    let spans = |end| (1..=400).map(|id| span(&format!("s{id}"), id, end - 1000)).collect();
+    let (_cluster, url, end) = with_spans(&[("TREERING_MEMORY", "1GiB")], spans);
+    let query = "sum by (le) (increase(traces_spanmetrics_latency_bucket[1m]))";
+    let [first, last] = [end / 1000 - 3600, end / 1000].map(|own| own.to_string());
+    let query = format!("round(max({query}))");
+    let params = [("query", &*query), ("start", &first), ("end", &last), ("step", "15")];
+    let reply = get_json(&url, "/api/v1/query_range", &params);
+    assert_eq!(reply["data"]["result"][0]["values"][240][1], "400");
+}

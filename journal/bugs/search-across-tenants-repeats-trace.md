@@ -1,0 +1,15 @@
+# A search across tenants listed a trace once for each
+
+**Found by** the outside test of clients.
+
+**How it showed.** `limit=1` gave two hits with one id. An earlier test had seen it once.
+
+**Cause.** The tenants' hits were put in one list, and not joined.
+
+**Fix.** Hits with one id are joined.
+
+**Test.** `tenants_that_share_names_and_trace_ids_are_neither_mixed_nor_repeated`, which failed before.
+
+**Cost.** None.
+
+**Still open.** Each tenant's part of a trace is searched by itself. So `{front} > {back}` finds nothing if the two spans are in two tenants, and a hit lacks the tenants in which no span matched: `known_issue_a_search_sees_a_parent_in_another_tenant`. A trace's key depends on its tenant, so its parts lie in different shards. No fix has been tried.
