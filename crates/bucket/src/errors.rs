@@ -73,6 +73,7 @@ mod tests {
             let body = if request.method() == "HEAD" { "" } else { self.1 };
             let mut reply = HttpResponse::new(body.to_owned().into());
             *reply.status_mut() = self.0.try_into().unwrap();
+            reply.headers_mut().insert("content-length", self.1.len().into());
             Ok(reply)
         }
     }
@@ -118,6 +119,20 @@ mod tests {
         let known = Object { bytes: "known".into(), version, modified: Timestamp(7) };
         assert_eq!(bucket.get_again(&path, &known).await.unwrap().unwrap().bytes, known.bytes);
         assert!(matches!(bucket.get(&path).await, Err(Error::Unavailable(_))));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_conflict_that_stored_nothing_is_no_success() {
+        let bucket = bucket(Always(409, "<Error><Code>ConditionalRequestConflict</Code></Error>"));
+        assert!(bucket.put_if_absent(&"a".into(), "b".into()).await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_error_under_a_status_of_success_is_no_object() {
+        let (bucket, path) = (bucket(Always(200, "<Error></Error>")), Path::from("a"));
+        assert!(matches!(bucket.get(&path).await, Err(Error::Unavailable(_))));
+        let files = FileStore::new(&bucket);
+        assert!(files.get(&path).await.is_err() && files.head(&path).await.is_err());
     }
 
     #[tokio::test(start_paused = true)]

@@ -67,11 +67,11 @@ impl ObjectStore for FileStore {
         };
         // The body is read here, so that a connection that drops midway is retried too.
         let attempt = || async {
-            let reply = match self.0.store.get_opts(path, options.clone()).await {
+            let reply = match self.0.open(path, options.clone()).await {
                 // The reply to a HEAD has no body to say what was not found.
                 Err(Error::NotFound { .. }) if options.head => {
                     let whole = GetOptions { head: false, ..options.clone() };
-                    self.0.store.get_opts(path, whole).await?
+                    self.0.open(path, whole).await?
                 }
                 reply => reply?,
             };

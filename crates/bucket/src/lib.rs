@@ -19,8 +19,8 @@ pub use files::FileStore;
 use futures::{StreamExt, TryStreamExt, stream};
 use hedge::Hedger;
 use object_store::{
-    Error as StoreError, GetOptions, ObjectMeta, ObjectStore, PutMode, PutPayload, UpdateVersion,
-    path::Path,
+    Error as StoreError, GetOptions, GetResult, ObjectMeta, ObjectStore, PutMode, PutPayload,
+    UpdateVersion, path::Path,
 };
 pub use progress::{Direction, Progress};
 use retry::{Effort, Transfer};
@@ -153,6 +153,17 @@ impl Bucket {
         found.map(|object| object.bytes).ok_or_else(missing)
     }
 
+    /// Begins a read. An error or a proxy's page may come under a status of success, and the
+    /// library would take it for an object that has no ETag and dates from 1970.
+    async fn open(&self, path: &Path, options: GetOptions) -> object_store::Result<GetResult> {
+        let reply = self.store.get_opts(path, options).await?;
+        if reply.meta.e_tag.is_none() || reply.meta.last_modified.timestamp() == 0 {
+            let source = format!("the answer for {path} lacks an ETag or Last-Modified").into();
+            return Err(StoreError::Generic { store: "HTTP", source });
+        }
+        Ok(reply)
+    }
+
     async fn get_once(
         &self,
         path: &Path,
@@ -162,7 +173,7 @@ impl Bucket {
         let if_none_match = known.and_then(|known| known.version.e_tag.clone());
         let options =
             GetOptions { range: range.map(Into::into), if_none_match, ..GetOptions::default() };
-        let reply = match self.store.get_opts(path, options).await {
+        let reply = match self.open(path, options).await {
             Err(StoreError::NotModified { .. }) if known.is_some() => return Ok(known.cloned()),
             Err(error) if is_absent(&error) => return Ok(None),
             Err(error) if is_past_end(&error) => {
@@ -217,9 +228,30 @@ impl Bucket {
         swap
     }
 
-    /// Writes `body` unless the object exists, and does not say which it was. After a conflict
-    /// with another write in flight, neither may have been stored.
+    /// Writes `body` unless the object exists.
     pub async fn put_if_absent(&self, path: &Path, body: PutPayload) -> Result<()> {
+        self.swap(path, None, body).await.map(drop)
+    }
+
+    /// Writes `body` unless the object exists with bytes that `will_do`.
+    pub async fn put_unless(
+        &self,
+        path: &Path,
+        body: PutPayload,
+        will_do: impl Fn(&[u8]) -> bool,
+    ) -> Result<UpdateVersion> {
+        let mut over = None;
+        loop {
+            match self.swap(path, over.as_ref(), body.clone()).await? {
+                Swap::Lost(found) if !will_do(&found.bytes) => over = Some(found.version),
+                Swap::Done(version) | Swap::Lost(Object { version, .. }) => return Ok(version),
+            }
+        }
+    }
+
+    /// Like [`Self::put_if_absent`], but it reads nothing back. After a conflict with another write
+    /// in flight neither may have been stored, so the caller must look.
+    pub async fn offer(&self, path: &Path, body: PutPayload) -> Result<()> {
         let attempt = || async {
             match self.store.put_opts(path, body.clone(), PutMode::Create.into()).await {
                 Ok(_) | Err(StoreError::AlreadyExists { .. }) => Ok(()),

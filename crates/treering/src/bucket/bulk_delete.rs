@@ -3,8 +3,8 @@
 
 use std::collections::HashSet;
 
-use axum::http::{Method, Response};
-use object_store::client::{HttpError, HttpErrorKind, HttpRequest, HttpResponse};
+use axum::http::Method;
+use object_store::client::{HttpError, HttpErrorKind, HttpRequest};
 use serde::Deserialize;
 
 /// A request or its reply.
@@ -34,16 +34,11 @@ pub fn keys(request: &HttpRequest) -> Option<HashSet<String>> {
     Some(sent.object.into_iter().map(|entry| entry.key).collect())
 }
 
-pub async fn check(keys: &HashSet<String>, reply: HttpResponse) -> Result<HttpResponse, HttpError> {
-    if !reply.status().is_success() {
-        return Ok(reply);
-    }
-    let (head, body) = reply.into_parts();
-    let body = body.bytes().await?;
-    let answer: Deletion = quick_xml::de::from_reader(&body[..])
+pub fn check(keys: &HashSet<String>, reply: &[u8]) -> Result<(), HttpError> {
+    let answer: Deletion = quick_xml::de::from_reader(reply)
         .map_err(|error| HttpError::new(HttpErrorKind::Decode, error))?;
     match answer.error.into_iter().find(|entry| !keys.contains(&entry.key)) {
         Some(entry) => Err(HttpError::new(HttpErrorKind::Decode, StrangeKey(entry.key))),
-        None => Ok(Response::from_parts(head, body.into())),
+        None => Ok(()),
     }
 }

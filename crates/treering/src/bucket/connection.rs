@@ -49,43 +49,53 @@ impl HttpService for Connection {
         }
         let deletion = bulk_delete::keys(&request);
         let is_read = request.method() == Method::GET;
-        let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type=2"));
+        let root = if deletion.is_some() { Some("DeleteResult") } else { listing_root(&request) };
         let reply = self.0.call(request).await?;
-        // It would be read as an empty listing. GCS gives its empty replies to writes this type.
+        if !reply.status().is_success() {
+            return Ok(reply);
+        }
+        // A static page has an object's headers. GCS gives its empty replies to writes this type.
         let kind = reply.headers().get(CONTENT_TYPE);
-        let is_page = kind.is_some_and(|kind| kind.as_bytes().starts_with(b"text/html"));
-        if is_read && is_page && reply.status().is_success() {
+        if is_read && kind.is_some_and(|kind| kind.as_bytes().starts_with(b"text/html")) {
             return Err(HttpError::new(HttpErrorKind::Decode, WebPage));
         }
-        match deletion {
-            Some(keys) => bulk_delete::check(&keys, reply).await,
-            None if is_listing && reply.status().is_success() => check_listing(reply).await,
-            None => Ok(reply),
+        let Some(root) = root else { return Ok(reply) };
+        let (head, body) = reply.into_parts();
+        let body = body.bytes().await?;
+        if !has_root(&body, root) {
+            return Err(HttpError::new(HttpErrorKind::Decode, OtherDocument(root)));
         }
+        deletion.map_or(Ok(()), |keys| bulk_delete::check(&keys, &body))?;
+        Ok(Response::from_parts(head, body.into()))
     }
 }
 
-/// The library ignores the root's name, so it would read an error as an empty listing.
-async fn check_listing(reply: HttpResponse) -> Result<HttpResponse, HttpError> {
-    let (head, body) = reply.into_parts();
-    let body = body.bytes().await?;
-    let mut reader = quick_xml::Reader::from_reader(&body[..]);
-    let is_error = loop {
+/// The root element of the reply, if this asks S3 or GCS, or Azure, for a listing.
+fn listing_root(request: &HttpRequest) -> Option<&'static str> {
+    request.uri().query()?.split('&').find_map(|parameter| match parameter {
+        "list-type=2" => Some("ListBucketResult"),
+        "comp=list" => Some("EnumerationResults"),
+        _ => None,
+    })
+}
+
+/// The library ignores the root's name, so it would read any other document as an empty listing.
+fn has_root(body: &[u8], name: &str) -> bool {
+    let mut reader = quick_xml::Reader::from_reader(body);
+    loop {
         match reader.read_event() {
-            Ok(Event::Start(root) | Event::Empty(root)) => break root.name().as_ref() == "Error",
-            Ok(Event::Eof) | Err(_) => break false,
+            Ok(Event::Start(root) | Event::Empty(root)) => {
+                return root.local_name().as_ref() == name;
+            }
+            Ok(Event::Eof) | Err(_) => return false,
             Ok(_) => {}
         }
-    };
-    if is_error {
-        return Err(HttpError::new(HttpErrorKind::Decode, FailedListing));
     }
-    Ok(Response::from_parts(head, body.into()))
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("the store answered a listing with an error, under a status of success")]
-struct FailedListing;
+#[error("the store answered with a status of success, but with no {0}")]
+struct OtherDocument(&'static str);
 
 #[derive(Debug, thiserror::Error)]
 #[error("the answer is a web page, such as a proxy's, and not the store's")]
@@ -230,6 +240,16 @@ mod tests {
             let body = format!(r#"<?xml version="1.0"?><{root}><Code>No</Code></{root}>"#);
             let store = store_that_answers("application/xml", body).await;
             assert_eq!(store.list(None).try_collect::<Vec<_>>().await.is_ok(), is_listing);
+        }
+    }
+
+    #[tokio::test]
+    async fn only_the_stores_own_document_is_a_listing_or_confirms_a_deletion() {
+        for body in ["<Status>down</Status>", "<html><p>Back soon</p></html>", "<Error/>", "ok", ""]
+        {
+            let store = store_that_answers("text/plain", body.into()).await;
+            assert!(store.list(None).try_collect::<Vec<_>>().await.is_err(), "{body}");
+            assert!(store.delete(&"a".into()).await.is_err(), "{body}");
         }
     }
 

@@ -22,6 +22,9 @@ const WAIT_FOR_CONNECTION: Duration = Duration::from_secs(15);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// How S3 and GCS, and Azure, say that there is no such bucket.
 const NO_SUCH_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
+/// These come with status 400, but say that a request was slow, throttled or damaged on its way.
+const PASSING_FAULTS: [&str; 5] =
+    ["RequestTimeout", "Throttling", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch"];
 
 impl Bucket {
     /// Fails, with the fix, if the bucket is absent, closed to these credentials or out of reach.
@@ -31,6 +34,7 @@ impl Bucket {
         };
         let cause = error.to_string();
         let fix = match http_status(&cause) {
+            Some(status) if is_transient(status, &cause) => "the store is throttling or failing",
             Some(301) => "the bucket is in another region: set AWS_REGION",
             Some(400) => {
                 "the store refused the request: check the region, and whether the credentials \
@@ -45,7 +49,6 @@ impl Bucket {
                  AWS_SECRET_ACCESS_KEY on S3), and that they may list, read, write and delete \
                  under the prefix"
             }
-            Some(status) if is_transient(status) => "the store is throttling or failing",
             _ => "the store did not answer: check its address (AWS_ENDPOINT and AWS_REGION on S3)",
         };
         let message = format!("cannot use {self}: {fix}\n{cause}");
@@ -71,7 +74,7 @@ impl Bucket {
             if !error.is::<NoConnection>() && !is_no_store(&cause) {
                 connected_at = Instant::now();
             }
-            if http_status(&cause).is_some_and(|status| !is_transient(status))
+            if http_status(&cause).is_some_and(|status| !is_transient(status, &cause))
                 && !is_no_store(&cause)
                 || connected_at.elapsed() >= WAIT_FOR_CONNECTION
                 || began.elapsed() >= WAIT_FOR_HEALTH
@@ -107,6 +110,7 @@ fn is_no_store(error: &str) -> bool {
     http_status(error) == Some(404) && !NO_SUCH_BUCKET.iter().any(|code| error.contains(code))
 }
 
-fn is_transient(status: u16) -> bool {
+fn is_transient(status: u16, error: &str) -> bool {
     matches!(status, 408 | 409 | 429 | 500 | 502..)
+        || PASSING_FAULTS.iter().any(|code| error.contains(&format!("<Code>{code}")))
 }

@@ -256,7 +256,7 @@ fn write_routes(
         otlp_promoted: args.otlp_promote.clone(),
         replica_labels: args.replica_labels.clone(),
         cores: args.cores(),
-        store,
+        store: treering_bucket::FileStore::new(&treering_bucket::Bucket::data(store)),
         now: Arc::new(move || dating.time()),
     };
     Ingest::router(Arc::new(node.clone()), config)

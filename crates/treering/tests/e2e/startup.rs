@@ -90,13 +90,23 @@ fn a_bucket_in_another_region_stops_a_node_at_once_with_the_fix() {
 
 #[test]
 fn a_starting_node_waits_for_a_proxy_with_no_backend_but_not_for_a_missing_bucket() {
+    assert_waits_after((404, "404 page not found"));
+}
+
+#[test]
+fn so_it_does_after_a_400_that_asks_for_a_retry() {
+    assert_waits_after((400, "<Error><Code>RequestTimeout</Code></Error>"));
+}
+
+/// The store's next answer is that the bucket does not exist.
+fn assert_waits_after(answer: (u16, &'static str)) {
     let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = format!("http://{}", proxy.local_addr().unwrap());
     thread::spawn(move || {
-        for body in ["404 page not found", "<Error><Code>NoSuchBucket</Code></Error>"] {
+        for (status, body) in [answer, (404, "<Error><Code>NoSuchBucket</Code></Error>")] {
             let mut socket = proxy.accept().unwrap().0;
             assert!(socket.read(&mut [0; 4096]).unwrap() > 0);
-            write!(socket, "HTTP/1.1 404 Not Found\r\nconnection: close\r\n\r\n{body}").unwrap();
+            write!(socket, "HTTP/1.1 {status} No\r\nconnection: close\r\n\r\n{body}").unwrap();
         }
     });
     let said = last_words(&endpoint);
