@@ -8,7 +8,10 @@ use reqwest::Method;
 use treering_client::{Target, print};
 use treering_eval::http::now;
 
-use super::{Scope, Source, Window, parquet_file::ParquetFile, rows, show_millis, source::Reader};
+use super::{
+    Scope, Source, Window, earlier_rows::EarlierRows, parquet_file::ParquetFile, rows, show_millis,
+    source::Reader,
+};
 
 /// Senders may still be sending the records of a window that ended less long ago.
 const SETTLED_AFTER_MS: i64 = 600_000;
@@ -16,7 +19,7 @@ const PART: &str = "-part.parquet";
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Files go to FOLDER/SIGNAL, or with --tenant to FOLDER/tenant=NAME/SIGNAL. Whole ones that are there are kept.
+    /// Files go to FOLDER/SIGNAL, or with --tenant to FOLDER/tenant=NAME/SIGNAL. Those that are there are added to.
     folder: PathBuf,
     #[command(flatten)]
     scope: Scope,
@@ -35,11 +38,15 @@ pub async fn run(Args { mut folder, scope, target }: Args) -> Result<()> {
     let names = fs::read_dir(&folder)?.map(|own| Ok(own?.file_name().display().to_string()));
     let names = names.collect::<Result<Vec<_>>>()?;
 
-    let export = async |Window { mut first_ms, mut last_ms }| {
-        let from_ms = first_ms - first_ms.rem_euclid(length);
+    let place_of = |window: &Window| {
+        let from_ms = window.first_ms - window.first_ms.rem_euclid(length);
         let stem = show_millis(from_ms).replace(':', "");
-        let earlier = names.iter().find_map(|name| Some((name, offsets_of(name, &stem)?)));
-        // The file that replaces a part has that one's times too.
+        let earlier = names.iter().find_map(|name| Some((name, offsets_of(name, &stem, length)?)));
+        (from_ms, stem, earlier)
+    };
+    let export = async |window @ Window { mut first_ms, mut last_ms }| {
+        let (from_ms, stem, earlier) = place_of(&window);
+        // The file that replaces another has that one's times too.
         if let Some((_, [first, last])) = earlier {
             (first_ms, last_ms) = (first_ms.min(from_ms + first), last_ms.max(from_ms + last));
         }
@@ -49,22 +56,32 @@ pub async fn run(Args { mut folder, scope, target }: Args) -> Result<()> {
             [".parquet", &part, ".tmp"].map(|end| folder.join(format!("{stem}{end}")));
         let is_whole =
             last_ms - first_ms + 1 == length && last_ms + SETTLED_AFTER_MS < now().millis();
-        if whole.exists() {
-            return Ok(format!("{}: there already", whole.display()));
-        }
-        let file = ParquetFile::create(&unfinished, rows::schema(scope.signal));
+        let read = |path: PathBuf| {
+            EarlierRows::read(&path, rows::key_columns(scope.signal))
+                .with_context(|| format!("cannot read {}: restore or remove it", path.display()))
+        };
+        let kept = earlier.map(|(name, _)| read(folder.join(name))).transpose()?;
+        let file = ParquetFile::create(&unfinished, rows::schema(scope.signal), kept);
         let file =
             RefCell::new(file.with_context(|| format!("cannot write {}", unfinished.display()))?);
         reader.read(window, async |batch| rows::write(batch, &mut file.borrow_mut())).await?;
-        let rows = file.into_inner().finish()?;
-        let path = if is_whole { &whole } else { &part };
+        let (rows, differs) = file.into_inner().finish()?;
+        if whole.exists() && !differs {
+            fs::remove_file(&unfinished)?;
+            return Ok(format!("{}: there already", whole.display()));
+        }
+        let path = if is_whole || whole.exists() { &whole } else { &part };
         // By way of the earlier part's name, so that no record is ever in two files.
         let replaced = earlier.map_or(path.clone(), |(name, _)| folder.join(name));
         fs::rename(&unfinished, &replaced)?;
         fs::rename(&replaced, path)?;
         anyhow::Ok(format!("{}: {rows} rows", path.display()))
     };
-    let total = windows.clone().count();
+    // Any window may have had late records. But a run that resumes does the new work first.
+    let mut windows = Vec::from_iter(windows);
+    windows
+        .sort_by_cached_key(|own| place_of(own).2.is_some_and(|(name, _)| !name.ends_with(PART)));
+    let total = windows.len();
     let mut files =
         pin!(stream::iter(windows).map(export).buffered(scope.windows_at_once()).enumerate());
     while let Some((done, outcome)) = files.next().await {
@@ -74,9 +91,12 @@ pub async fn run(Args { mut folder, scope, target }: Args) -> Result<()> {
     Ok(())
 }
 
-/// A part's first and last millisecond, counted from the time that `stem` names.
-fn offsets_of(name: &str, stem: &str) -> Option<[i64; 2]> {
-    let offsets = name.strip_prefix(stem)?.strip_prefix('-')?.strip_suffix(PART)?;
+/// A file's first and last millisecond, counted from the time that `stem` names.
+fn offsets_of(name: &str, stem: &str, length: i64) -> Option<[i64; 2]> {
+    let offsets = match name.strip_prefix(stem)? {
+        ".parquet" => return Some([0, length - 1]),
+        part => part.strip_prefix('-')?.strip_suffix(PART)?,
+    };
     let (first, last) = offsets.split_once('-')?;
     Some([first.parse::<u32>().ok()?, last.parse().ok()?].map(i64::from))
 }

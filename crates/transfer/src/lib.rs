@@ -3,6 +3,7 @@
 //! Both read a [`Source`] through the APIs of Prometheus, Loki and Tempo, one [`Window`] at a time.
 //! Treering serves all three, so it is a source like the others.
 
+mod earlier_rows;
 pub mod export;
 pub mod import;
 mod logs;

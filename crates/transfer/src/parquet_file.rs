@@ -2,7 +2,7 @@
 
 use std::{fs::File, path::Path};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use parquet::{
     basic::Compression,
     column::writer::ColumnWriter,
@@ -10,6 +10,8 @@ use parquet::{
     file::{properties::WriterProperties, writer::SerializedFileWriter},
     schema::parser::parse_message_type,
 };
+
+use super::earlier_rows::EarlierRows;
 
 /// A row group is held in memory until it is this large.
 const GROUP_BYTES: usize = 64 << 20;
@@ -43,20 +45,25 @@ pub struct ParquetFile {
     columns: Vec<Column>,
     held_bytes: usize,
     rows: u64,
+    /// Those of them that are not pushed again are added at the end.
+    earlier: Option<EarlierRows>,
 }
 
 impl ParquetFile {
-    pub fn create(path: &Path, schema: &str) -> Result<Self> {
+    pub fn create(path: &Path, schema: &str, earlier: Option<EarlierRows>) -> Result<Self> {
         let schema = parse_message_type(schema)?;
         let columns = vec![Column::default(); schema.get_fields().len()];
         let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
         let writer =
             SerializedFileWriter::new(File::create(path)?, schema.into(), properties.into())?;
-        Ok(Self { writer, columns, held_bytes: 0, rows: 0 })
+        Ok(Self { writer, columns, held_bytes: 0, rows: 0, earlier })
     }
 
-    pub fn push<const N: usize>(&mut self, row: [Cell; N]) -> Result<()> {
-        assert_eq!(N, self.columns.len());
+    pub fn push(&mut self, row: impl AsRef<[Cell]> + IntoIterator<Item = Cell>) -> Result<()> {
+        ensure!(row.as_ref().len() == self.columns.len(), "a row has other columns than its file");
+        if let Some(earlier) = &mut self.earlier {
+            earlier.note(row.as_ref());
+        }
         for (column, cell) in self.columns.iter_mut().zip(row) {
             column.levels.push(i16::from(!matches!(cell, Cell::Null)));
             self.held_bytes += size_of::<Cell>();
@@ -94,12 +101,14 @@ impl ParquetFile {
         Ok(())
     }
 
-    /// Returns how many rows it has, once they are on disk.
-    pub fn finish(mut self) -> Result<u64> {
+    /// Returns how many rows it has, once they are on disk, and whether they differ from the earlier ones.
+    pub fn finish(mut self) -> Result<(u64, bool)> {
+        let differs =
+            self.earlier.take().map_or(Ok(true), |own| own.complete(|row| self.push(row)))?;
         if self.held_bytes > 0 {
             self.write_group()?;
         }
         self.writer.into_inner()?.sync_all()?;
-        Ok(self.rows)
+        Ok((self.rows, differs))
     }
 }

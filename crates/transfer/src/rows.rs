@@ -61,6 +61,16 @@ pub fn schema(signal: Signal) -> &'static str {
     }
 }
 
+/// How many of the first columns say which record a row is. A recorded sample's value may be revised,
+/// and a span's attributes have no fixed order.
+pub fn key_columns(signal: Signal) -> usize {
+    match signal {
+        Signal::Metrics => 3,
+        Signal::Logs => 4,
+        Signal::Traces => 11,
+    }
+}
+
 pub fn write(batch: Batch, file: &mut ParquetFile) -> Result<()> {
     match batch {
         Batch::Series(all) => all.into_iter().try_for_each(|own| samples(own, file)),

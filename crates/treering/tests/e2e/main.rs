@@ -29,6 +29,7 @@ mod queries;
 mod reads;
 mod recording;
 mod remote_write;
+mod repeated_exports;
 mod repeated_imports;
 mod repeats;
 mod replicas;

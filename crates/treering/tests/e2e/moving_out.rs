@@ -58,7 +58,7 @@ fn write_history(url: &str, traces: u64) -> i64 {
     start
 }
 
-fn transfer(words: &[&str], signal: &str, times: [i64; 2], url: &str) -> String {
+pub fn transfer(words: &[&str], signal: &str, times: [i64; 2], url: &str) -> String {
     let [start, end] = times.map(|millis| (millis / 1000).to_string());
     treering(
         &[words, &["--signal", signal, "--start", &start, "--end", &end, "--url", url]].concat(),

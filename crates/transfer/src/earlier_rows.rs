@@ -1,0 +1,99 @@
+//! The rows of a file that an export is about to replace. The cluster may no longer have them.
+
+use std::{
+    fs::File,
+    hash::{DefaultHasher, Hash, Hasher},
+    num::Wrapping,
+    path::Path,
+};
+
+use anyhow::{Result, bail};
+use parquet::{
+    file::reader::{FileReader, SerializedFileReader},
+    record::Field,
+};
+
+use super::parquet_file::Cell;
+
+/// The lowest bit of a row's hash. Clearing it in the first of equal hashes keeps them sorted.
+const IS_DUE: u64 = 1;
+
+pub struct EarlierRows {
+    file: SerializedFileReader<File>,
+    due: Due,
+    /// The sum of the new rows' hashes, less that of the earlier ones.
+    difference: Wrapping<u64>,
+}
+
+struct Due {
+    /// How many of a row's first columns say which record it is.
+    key_columns: usize,
+    sorted_hashes: Vec<u64>,
+}
+
+impl EarlierRows {
+    pub fn read(path: &Path, key_columns: usize) -> Result<Self> {
+        let file = SerializedFileReader::new(File::open(path)?)?;
+        let (mut sorted_hashes, mut difference) = (Vec::new(), Wrapping(0));
+        for row in rows(&file)? {
+            let row = row?;
+            sorted_hashes.push(hash(&row, key_columns));
+            difference -= hash(&row, row.len());
+        }
+        sorted_hashes.sort_unstable();
+        Ok(Self { file, due: Due { key_columns, sorted_hashes }, difference })
+    }
+
+    /// The new file has this row, which stands for one earlier row of the same record.
+    pub fn note(&mut self, row: &[Cell]) {
+        self.due.take(row);
+        self.difference += hash(row, row.len());
+    }
+
+    /// Passes on the rows that the new file lacks. Returns whether the two files differ even then.
+    pub fn complete(mut self, mut keep: impl FnMut(Vec<Cell>) -> Result<()>) -> Result<bool> {
+        if self.due.sorted_hashes.iter().any(|hash| hash & IS_DUE != 0) {
+            for row in rows(&self.file)? {
+                let row = row?;
+                if self.due.take(&row) {
+                    self.difference += hash(&row, row.len());
+                    keep(row)?;
+                }
+            }
+        }
+        Ok(self.difference.0 != 0)
+    }
+}
+
+impl Due {
+    fn take(&mut self, row: &[Cell]) -> bool {
+        let hash = hash(row, self.key_columns);
+        let first = self.sorted_hashes.partition_point(|&own| own < hash);
+        let found = self.sorted_hashes.get_mut(first).filter(|own| **own == hash);
+        found.map(|own| *own &= !IS_DUE).is_some()
+    }
+}
+
+fn hash(row: &[Cell], key_columns: usize) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    for cell in row.iter().take(key_columns) {
+        match cell {
+            Cell::Null => hasher.write_u8(0),
+            Cell::Integer(own) => own.hash(&mut hasher),
+            Cell::Float(own) => own.to_bits().hash(&mut hasher),
+            Cell::Text(own) => own.data().hash(&mut hasher),
+        }
+    }
+    hasher.finish() | IS_DUE
+}
+
+fn rows(file: &SerializedFileReader<File>) -> Result<impl Iterator<Item = Result<Vec<Cell>>>> {
+    let cell = |(name, field)| match field {
+        Field::Null => Ok(Cell::Null),
+        Field::Long(own) | Field::TimestampMillis(own) => Ok(Cell::Integer(own)),
+        Field::Double(own) => Ok(Cell::Float(own)),
+        Field::Str(own) => Ok(Cell::Text(own.into_bytes().into())),
+        _ => bail!("its column {name} has a type that no export writes"),
+    };
+    Ok(file.get_row_iter(None)?.map(move |row| row?.into_columns().into_iter().map(cell).collect()))
+}

@@ -1,0 +1,45 @@
+//! An export that is run again, after the cluster has dropped some of what it had exported.
+
+use serde_json::json;
+
+use crate::{
+    harness::{Cluster, HTTP, now_millis},
+    moving_out::transfer,
+    senders::{deliver, loki_push, nanos, write_all_signals},
+};
+
+#[test]
+fn a_repeated_export_keeps_the_rows_that_the_cluster_no_longer_has_and_doubles_none() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, start) = (cluster.url(0), (now_millis() / 7_200_000 - 1) * 7_200_000);
+    let folder = cluster.dir.path().join("out").display().to_string();
+    let assert_exports = |signal, rows: u32| {
+        let said = transfer(&["export", &folder], signal, [start, start + 600_000], url);
+        assert!(said.contains(&format!("-part.parquet: {rows} rows")), "{signal}: {said}");
+    };
+    let twins = vec![json!([nanos(start + 1000), "again"]); 3];
+    let streams = json!([{"stream": {"app": "debug"}, "values": twins}]);
+    assert_eq!(deliver(loki_push(url, streams)).0, 204);
+    assert_exports("logs", 3);
+
+    let deletion = HTTP.post(format!("{url}/loki/api/v1/delete"));
+    assert_eq!(deliver(deletion.query(&[("query", "{app=`debug`}")])).0, 204);
+    for (numbers, rows) in [(0..5, 5), (5..9, 9)] {
+        write_all_signals(url, numbers, start + 300_000);
+        assert_exports("logs", rows + 3);
+        assert_exports("traces", rows);
+        assert_exports("metrics", rows);
+    }
+}
+
+#[test]
+fn a_repeated_export_adds_late_records_to_a_whole_hours_file() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, start) = (cluster.url(0), (now_millis() / 3_600_000 - 3) * 3_600_000);
+    let folder = cluster.dir.path().join("out").display().to_string();
+    for (numbers, outcome) in [(0..5, "5 rows"), (5..9, "9 rows"), (5..9, "there already")] {
+        write_all_signals(url, numbers, start + 1000);
+        let said = transfer(&["export", &folder], "traces", [start, start + 3_600_000], url);
+        assert!(said.contains(&format!("Z.parquet: {outcome}")), "{said}");
+    }
+}
