@@ -18,7 +18,7 @@ use treering_context::{
 use treering_core::{DatabaseId, Error, Result, Timestamp, nanos};
 use treering_map::{Epoch, Map, Token, check_ranges, layout};
 
-use crate::{Newcomer, manifest::Stored, upgrade};
+use crate::{Newcomer, copy::is_unused_copy, manifest::Stored, upgrade};
 
 /// A history may reach this far past the store's clock.
 const CLOCK_SLACK: Duration = Duration::from_secs(120);
@@ -75,6 +75,12 @@ impl Evidence {
         let newest_token =
             if backups.has_one_put_back() { newest_token(bucket).await? } else { Token::default() };
         Ok(Self { newest_epoch, backups, newest_token })
+    }
+
+    /// For those who only read. An interrupted run may have left files of later epochs in a copy.
+    pub fn check_for_reading(mut self, map: &Map) -> Result<()> {
+        self.newest_epoch.take_if(|_| is_unused_copy(map));
+        self.check(map).map(drop)
     }
 
     /// Returns the backups of a later run over which a copy of the prefix has been put back.

@@ -39,7 +39,7 @@ pub use backups::add_missing_backups;
 pub use bootstrap::init;
 pub use collect::{keep_collecting_logs, keep_unpinning, seal_abandoned_logs, seal_dropped_logs};
 pub use compaction::Compactor;
-pub use copy::{Copied, copy_cluster};
+pub use copy::{Copied, OtherObjects, copy_cluster};
 pub(crate) use fill::is_sequential;
 pub use follower::Follower;
 use manifest::{Backup, Manifest, Position, Stored};

@@ -8,6 +8,7 @@
 
 mod archive;
 mod audits;
+mod backup_runs;
 mod backups;
 mod balance;
 mod bases;

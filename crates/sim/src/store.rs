@@ -128,7 +128,7 @@ impl Store {
         let mut objects = self.objects.lock();
         objects.remove(path);
         if let Some(bytes) = bytes {
-            objects.insert(path.clone(), (bytes.clone(), describe(path, &bytes, 0)));
+            objects.insert(path.clone(), (bytes.clone(), describe(path, &bytes, 1)));
         }
         if *path == layout::map() {
             let map = objects.get(path).and_then(|(bytes, _)| decode_map(&objects, bytes, None));

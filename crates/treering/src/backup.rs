@@ -2,11 +2,12 @@
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
-use treering_database::{Copied, copy_cluster};
+use treering_database::{Copied, OtherObjects, copy_cluster};
 use treering_ingest::SPELLINGS_FOLDER;
 use treering_map::Secret;
+use treering_rules::missing_groups;
 
-use crate::bucket::{Bucket, Traffic};
+use crate::bucket::{Bucket, Traffic, fsck::CHECKS};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -23,8 +24,10 @@ pub async fn run(Args { from, to }: Args) -> Result<()> {
     for bucket in [&from, &to] {
         bucket.probe(&bucket.connect(Traffic::Command)?).await?;
     }
+    let lost = missing_groups(stores[0].clone()).await?;
+    let others = OtherObjects { folders: &["rules", SPELLINGS_FOLDER], checks: &CHECKS, lost };
     let Copied { files, new_files, new_bytes, open_databases } =
-        copy_cluster(stores, &["rules", SPELLINGS_FOLDER], Secret(rand::random())).await?;
+        copy_cluster(stores, others, Secret(rand::random())).await?;
     println!("{to} has {files} files: copied {new_files}, of {}", ByteSize(new_bytes));
     if open_databases > 0 {
         println!("{open_databases} databases were open: their unflushed records are left out");

@@ -89,6 +89,10 @@ impl FileSet {
         self.list.iter().map(|file| &file.name).chain(&self.base_names).map(String::as_str)
     }
 
+    pub fn base_names(&self) -> &[String] {
+        &self.base_names
+    }
+
     pub fn needs_new_base(&self) -> bool {
         self.delta.bytes() > MAX_DELTA_BYTES
     }
@@ -136,6 +140,10 @@ impl FileSet {
         }
         Ok(())
     }
+}
+
+pub(crate) fn check_base(bytes: &[u8]) -> Result<()> {
+    layout::unframe(BASE_MAGIC, bytes).map(drop)
 }
 
 async fn read_base(bucket: &Bucket, folder: &Path, name: &str) -> Result<FileList> {

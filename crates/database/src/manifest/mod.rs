@@ -8,6 +8,7 @@ mod stored;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+pub(crate) use file_set::check_base;
 pub use file_set::{Delta, FileSet};
 pub use gap::Gap;
 pub(crate) use gap::advise;
@@ -162,8 +163,11 @@ impl Manifest {
 
     /// The name of every object in the folder of files that must be kept.
     pub fn needed_files(&self) -> impl Iterator<Item = &str> {
-        let sets = self.tables.iter().map(|table| &table.files);
-        sets.chain(self.gaps().map(|gap| &gap.files)).flat_map(FileSet::objects)
+        self.sets().flat_map(FileSet::objects)
+    }
+
+    pub fn sets(&self) -> impl Iterator<Item = &FileSet> {
+        self.tables.iter().map(|table| &table.files).chain(self.gaps().map(|gap| &gap.files))
     }
 
     pub fn files(&self) -> impl Iterator<Item = &FileMeta> {

@@ -1,0 +1,151 @@
+//! Copies a running cluster's flushed records into another prefix, as a cluster at rest.
+//!
+//! The target's map defines the copy. A run first checks everything and adds the files, which that map
+//! does not name. Only then does it replace anything, and it deletes after the new map is stored.
+
+mod source;
+mod target;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStore;
+use treering_bucket::Bucket;
+use treering_context::backup;
+use treering_core::{DatabaseId, Error, Result};
+use treering_map::{Dormant, Holding, Map, Secret};
+
+use self::{
+    source::{Copier, read_map},
+    target::Target,
+};
+use crate::{bootstrap::Evidence, manifest::Manifest, repair::Check};
+
+const STORE_TIMEOUT: Duration = Duration::from_secs(60);
+const AT_ONCE: usize = 8;
+/// The first node to run on a copy replaces this.
+const UNUSED_NONCE: u64 = u64::from_le_bytes(*b"a backup");
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Copied {
+    pub files: usize,
+    pub new_files: usize,
+    pub new_bytes: u64,
+    /// These may have had records that were only in a log.
+    pub open_databases: usize,
+}
+
+/// The objects of gateways and rules. A cluster replaces them, but never deletes one.
+pub struct OtherObjects<'a> {
+    pub folders: &'a [&'a str],
+    /// For those folders, or folders in them, whose objects can be checked.
+    pub checks: &'a [(&'a str, Check)],
+    /// Each names an object that the source is known to have lost.
+    pub lost: Vec<String>,
+}
+
+/// Whether this is the map of a copy on which no node has run.
+pub(crate) fn is_unused_copy(map: &Map) -> bool {
+    map.nonce == UNUSED_NONCE
+}
+
+/// Whether all that a database's folder may hold was left by an interrupted run.
+pub(crate) fn is_outside_copy(map: &Map, id: DatabaseId) -> bool {
+    is_unused_copy(map) && map.least_version(id) == 0
+}
+
+/// Only reads `from`. `to` must be empty, or an earlier copy of it. Only an empty one takes `secret`.
+///
+/// Damage in the source fails the run. An earlier copy then stays as it was, and an empty target gets
+/// all that is sound, or one bad file would keep a whole backup from being restored.
+pub async fn copy_cluster(
+    [from, to]: [Arc<dyn ObjectStore>; 2],
+    others: OtherObjects<'_>,
+    secret: Secret,
+) -> Result<Copied> {
+    let [from, to] = [from, to].map(|store| Bucket::data(store).giving_up_after(STORE_TIMEOUT));
+    let evidence = Evidence::gather(&from).await?;
+    let first = read_map(&from).await?;
+    evidence.check_for_reading(&first)?;
+    let target = Target::open(to, &first).await?;
+    let copier = Copier::new(&from, &target, others.lost.clone());
+
+    let small = copier.small_objects(&first, &others).await?;
+    let ids = first.databases().map(|own| own.id).filter(|&id| !is_outside_copy(&first, id));
+    let all = each(ids, async |id| Ok((id, copier.database(id, &first).await?))).await?;
+    // A copy of this copy knows its source by the secret.
+    let secret = target.earlier.as_ref().map_or(secret, |earlier| earlier.secret.clone());
+    // Only a later map has every token, and a horizon past every record. But its purges may be too new.
+    let last = Map { policy: first.policy.clone(), secret, ..read_map(&from).await? };
+    let all = BTreeMap::from_iter(all.into_iter().filter(|(id, _)| last.holding(*id).is_some()));
+    let (copied, damage) = copier.finish();
+    let damaged = |outcome| {
+        Error::Corrupt(format!("the source is damaged, so {outcome}:\n{}", damage.join("\n")))
+    };
+    if !damage.is_empty() && target.has_a_copy {
+        return Err(damaged("the target keeps its earlier copy"));
+    }
+
+    let mut kept = BTreeSet::new();
+    for objects in small {
+        each(&objects, async |(path, bytes)| target.replace(path, bytes.clone()).await).await?;
+        kept.extend(objects.into_iter().map(|(path, _)| path));
+    }
+    let manifests = all.iter().filter_map(|(&id, own)| Some((id, own.as_ref()?)));
+    let manifests = BTreeMap::from_iter(manifests.filter(|(_, own)| own.version > 0));
+    // Queries of a database without a manifest must fail, and not find it empty.
+    let lost = Dormant { manifest_version: 1, expires: None };
+    let dormant = |id| {
+        all.get(&id).map_or(Dormant::default(), |own| own.as_ref().map_or(lost, Manifest::dormant))
+    };
+    if let Some(earlier) = &target.earlier {
+        // This one accepts both the earlier manifests and the new ones.
+        let of_both = |id| {
+            let expires = earlier.holding(id).and_then(|own| own.dormant()?.expires);
+            Dormant {
+                manifest_version: earlier.least_version(id).min(dormant(id).manifest_version),
+                expires: expires.into_iter().chain(dormant(id).expires).min(),
+            }
+        };
+        let between = Map { policy: earlier.policy.clone(), ..last.clone() };
+        target.commit(&at_rest(between, of_both)).await?;
+    }
+    let stored = each(&manifests, async |(&id, own)| target.store_manifest(id, own).await).await?;
+    kept.extend(stored.into_iter().flatten());
+    let map = at_rest(last, dormant);
+    // The spare that is there may have the same name. It goes first, so that no map is without one.
+    let (spare, bytes) = backup::encode(&map);
+    target.replace(&spare, bytes).await?;
+    kept.insert(spare);
+    target.commit(&map).await?;
+    target.finish(&kept).await?;
+
+    if !damage.is_empty() {
+        return Err(damaged("the target has everything but what depends on these"));
+    }
+    let files = manifests.values().map(|own| own.needed_files().count()).sum();
+    Ok(Copied { files, ..copied })
+}
+
+async fn each<I, T>(
+    items: impl IntoIterator<Item = I>,
+    work: impl AsyncFn(I) -> Result<T>,
+) -> Result<Vec<T>> {
+    stream::iter(items).map(|item| work(item)).buffer_unordered(AT_ONCE).try_collect().await
+}
+
+/// The map with no members and no archive, in which every database is dormant.
+fn at_rest(mut map: Map, dormant: impl Fn(DatabaseId) -> Dormant) -> Map {
+    for epoch in map.epochs.iter_mut().map(|epoch| &mut **epoch) {
+        for (range, own) in (0..).zip(&mut epoch.holdings) {
+            *own = Holding::Dormant(dormant(DatabaseId { epoch: epoch.id, range }));
+        }
+        epoch.woken_from.fill(0);
+    }
+    let (coordinator, deputy, members, unheard, replicas, ended) = Default::default();
+    Map { nonce: UNUSED_NONCE, coordinator, deputy, members, unheard, replicas, ended, ..map }
+}

@@ -1,0 +1,188 @@
+//! Reading and checking the source of a copy. Nothing here changes what the target's map names,
+//! unless that is damaged.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use object_store::path::Path;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use treering_bucket::Bucket;
+use treering_context::archive::{decode_map, read_either};
+use treering_core::{DatabaseId, Error, FileMeta, Result};
+use treering_map::{Map, Token, layout, policy};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{AT_ONCE, Copied, OtherObjects, Target, each};
+use crate::manifest::{Manifest, Stored, check_base};
+
+type Objects = Vec<(Path, Bytes)>;
+
+pub(super) struct Copier<'a> {
+    from: &'a Bucket,
+    to: &'a Target,
+    turns: Semaphore,
+    copied: Mutex<Copied>,
+    /// Each names an object of the source.
+    damage: Mutex<Vec<String>>,
+}
+
+impl<'a> Copier<'a> {
+    pub fn new(from: &'a Bucket, to: &'a Target, damage: Vec<String>) -> Self {
+        let (turns, damage) = (Semaphore::new(AT_ONCE), Mutex::new(damage));
+        Self { from, to, turns, copied: Mutex::default(), damage }
+    }
+
+    /// What it has copied, and the damage that it has met.
+    pub fn finish(self) -> (Copied, Vec<String>) {
+        (self.copied.into_inner(), self.damage.into_inner())
+    }
+
+    /// The objects to write first, and then the marks that say that those exist.
+    pub async fn small_objects(
+        &self,
+        map: &Map,
+        others: &OtherObjects<'_>,
+    ) -> Result<[Objects; 2]> {
+        let [mut objects, mut marks] = <[Objects; 2]>::default();
+        if map.policy.id.version > 0 {
+            let checked = |bytes: &[u8]| policy::decode(bytes).map(|_| bytes.to_vec().into());
+            let bytes: Bytes = read_either(self.from, map.policy.id.paths(), checked).await?;
+            objects.extend(map.policy.id.paths().map(|path| (path, bytes.clone())));
+        }
+        let mut paths = BTreeSet::from([layout::upgrade_marker()]);
+        for folder in others.folders.iter().map(|&own| Path::from(own)) {
+            paths.extend(self.from.list(&folder).await?.into_iter().map(|own| own.location));
+            paths.extend(self.to.paths_in(&folder));
+        }
+        let read = async |path| Ok((self.from.get(&path).await?, path));
+        for (found, path) in each(paths, read).await? {
+            let check = others.checks.iter().find(|own| path.prefix_matches(&own.0.into()));
+            match (found, check.map(|own| own.1)) {
+                (Some(found), Some(check)) => match check(&found.bytes) {
+                    Ok(()) => objects.push((path, found.bytes)),
+                    Err(error) => self.damage.lock().push(as_damage(error.in_object(path))?),
+                },
+                (None, Some(check)) => {
+                    if self.to.bucket.get(&path).await?.is_some_and(|own| check(&own.bytes).is_ok())
+                    {
+                        let cure = "put it back from the target, or delete it there too";
+                        self.damage.lock().push(format!("object {path} is missing: {cure}"));
+                    }
+                }
+                (found, None) => marks.extend(found.map(|found| (path, found.bytes))),
+            }
+        }
+        Ok([objects, marks])
+    }
+
+    /// Copies a database's sound files, and returns its manifest for the target, unless that is lost.
+    pub async fn database(&self, id: DatabaseId, map: &Map) -> Result<Option<Manifest>> {
+        // One that has been copied cannot turn out never to have been written.
+        let copied = self.to.earlier.as_ref().map_or(0, |own| own.least_version(id).min(1));
+        let (mut least_version, mut failed) = (map.least_version(id), None);
+        loop {
+            let (manifest, damage) =
+                match Stored::load(self.from, id, least_version.max(copied)).await {
+                    Ok(found) => (Some(found.manifest.clone()), self.files(id, found).await?),
+                    Err(error) => (None, vec![as_damage(error)?]),
+                };
+            // A compaction may have replaced a file meanwhile, or the epoch may have expired.
+            if !damage.is_empty() {
+                let (map, version) =
+                    (read_map(self.from).await?, manifest.as_ref().map(|own| own.version));
+                if map.holding(id).is_none() {
+                    return Ok(None);
+                }
+                least_version = map.least_version(id);
+                if failed.replace(version) != Some(version) {
+                    continue;
+                }
+            }
+            self.damage.lock().extend(damage);
+            return Ok(manifest.map(|own| self.without_logs(Manifest::clone(&own))));
+        }
+    }
+
+    /// An open database's copy also gives up its version and its claim. Otherwise, if it were put
+    /// back, the source would take it for the last manifest of an owner that had flushed everything.
+    fn without_logs(&self, manifest: Manifest) -> Manifest {
+        if manifest.logs.is_empty() {
+            return manifest;
+        }
+        self.copied.lock().open_databases += 1;
+        Manifest { version: 1, token: Token::default(), logs: Vec::new(), ..manifest }
+    }
+
+    /// Returns the damage that it meets.
+    async fn files(&self, id: DatabaseId, stored: Stored) -> Result<Vec<String>> {
+        let (Stored { manifest, damage, .. }, folder) = (stored, layout::segments(id));
+        // An open database's backup manifest may lack files that the target has already.
+        let damage = damage.filter(|_| !manifest.logs.is_empty());
+        let damage = damage.into_iter().chain(manifest.gaps().map(|gap| gap.error()));
+        let mut damage = Vec::from_iter(damage.map(|error| error.to_string()));
+        let path = |name: &String| folder.clone().join(name.as_str());
+        for set in manifest.sets() {
+            let copy = async |file: &FileMeta| {
+                let path = path(&file.name);
+                let is_sound = |bytes: &[u8]| xxh3_64(bytes) == file.checksum;
+                let read = async {
+                    let differs = Error::Corrupt("it differs from its manifest entry".into());
+                    let bytes = self.from.download(&path, None).await?;
+                    is_sound(&bytes).then_some(bytes).ok_or_else(|| differs.in_object(&path))
+                };
+                self.file(&path, file.checksum, is_sound, read).await
+            };
+            let files = set.list().iter().filter(|file| file.size > 0);
+            damage.extend(each(files, copy).await?.into_iter().flatten());
+
+            let [first, second] = set.base_names() else { continue };
+            let copies = [first, second].map(path);
+            for path in &copies {
+                let checked = |bytes: &[u8]| check_base(bytes).map(|()| bytes.to_vec().into());
+                let read = read_either(self.from, copies.clone(), checked);
+                damage.extend(self.file(path, 0, |own| check_base(own).is_ok(), read).await?);
+            }
+        }
+        Ok(damage)
+    }
+
+    /// Does `read` only if the target has no sound copy. Returns the damage if that fails too.
+    async fn file(
+        &self,
+        path: &Path,
+        checksum: u64,
+        is_sound: impl Fn(&[u8]) -> bool,
+        read: impl Future<Output = Result<Bytes>>,
+    ) -> Result<Option<String>> {
+        let _turn = self.turns.acquire().await;
+        if self.to.has_file(path, checksum, is_sound).await? {
+            return Ok(None);
+        }
+        let bytes = match read.await {
+            Ok(bytes) => bytes,
+            Err(error) => return as_damage(error).map(Some),
+        };
+        self.to.put_file(path, checksum, bytes.clone()).await?;
+        let mut copied = self.copied.lock();
+        copied.new_files += 1;
+        copied.new_bytes += bytes.len() as u64;
+        Ok(None)
+    }
+}
+
+/// Any other error ends the run.
+fn as_damage(error: Error) -> Result<String> {
+    match error {
+        Error::Corrupt(cause) | Error::Stale(cause) => Ok(cause),
+        other => Err(other),
+    }
+}
+
+pub(super) async fn read_map(bucket: &Bucket) -> Result<Map> {
+    let none = || Error::Invalid("the source has no map: check the bucket and prefix".into());
+    let object = bucket.get(&layout::map()).await?.ok_or_else(none)?;
+    let map = decode_map(bucket, &object.bytes, None).await?;
+    let old = || Error::Invalid("the source is from before 0.5.0: upgrade it first".into());
+    map.is_upgraded().then_some(map).ok_or_else(old)
+}

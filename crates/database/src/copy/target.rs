@@ -1,0 +1,187 @@
+//! The prefix that a copy is written to, which may also hold objects of others.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use object_store::{UpdateVersion, path::Path};
+use parking_lot::Mutex;
+use treering_bucket::{Bucket, Swap};
+use treering_context::{archive::decode_map, backup::is_leap};
+use treering_core::{DatabaseId, Error, Result};
+use treering_map::{Map, layout, policy};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::is_unused_copy;
+use crate::manifest::{Manifest, backup_version};
+
+const MARK_MAGIC: &layout::Magic = b"TRCOPY\x01\x00";
+
+pub(super) struct Target {
+    pub bucket: Bucket,
+    /// The map that the last run left.
+    pub earlier: Option<Map>,
+    /// This holds even if that copy has lost its map.
+    pub has_a_copy: bool,
+    map_version: Mutex<Option<UpdateVersion>>,
+    /// Its name says whose copy this is. It holds the [`receipt`] of each file that a run found sound.
+    mark: Path,
+    earlier_receipts: BTreeSet<u64>,
+    receipts: Mutex<BTreeSet<u64>>,
+    /// Every object under the prefix, with its ETag.
+    present: Mutex<BTreeMap<Path, Option<String>>>,
+}
+
+impl Target {
+    /// Fails unless it is empty, or an unused copy of `source` as that is now or once was.
+    pub async fn open(bucket: Bucket, source: &Map) -> Result<Self> {
+        let (earlier, map_version) = match bucket.get(&layout::map()).await? {
+            Some(own) => (Some(decode_map(&bucket, &own.bytes, None).await?), Some(own.version)),
+            None => (None, None),
+        };
+        let listed = bucket.list(&Path::default()).await?.into_iter();
+        let present = BTreeMap::from_iter(listed.map(|own| (own.location, own.e_tag)));
+        let mark = layout::scratch().join(format!("backup-of-{:016x}", xxh3_64(&source.secret.0)));
+        let is_own = present.is_empty() || present.contains_key(&mark);
+        if !(is_own && earlier.as_ref().is_none_or(is_unused_copy)) {
+            return Err(Error::Invalid(
+                "the target must be empty, or a backup of this cluster on which no node has run"
+                    .into(),
+            ));
+        }
+        let copied = earlier.as_ref().map_or(0, |own| own.generation);
+        if source.generation < copied && !is_leap(source.generation, copied) {
+            return Err(Error::Invalid(
+                "the source is older than the backup in the target: use another target".into(),
+            ));
+        }
+        let earlier_receipts = match bucket.swap(&mark, None, "backup".into()).await? {
+            Swap::Lost(found) => {
+                layout::decode(MARK_MAGIC, &found.bytes, &mark).unwrap_or_default()
+            }
+            Swap::Done(_) => BTreeSet::new(),
+        };
+        let has_a_copy =
+            earlier.is_some() || present.keys().any(|own| own.prefix_matches(&layout::backups()));
+        let (map_version, present, receipts) =
+            (Mutex::new(map_version), Mutex::new(present), Mutex::default());
+        Ok(Self {
+            bucket,
+            earlier,
+            has_a_copy,
+            map_version,
+            mark,
+            earlier_receipts,
+            receipts,
+            present,
+        })
+    }
+
+    pub fn paths_in(&self, folder: &Path) -> Vec<Path> {
+        self.present.lock().keys().filter(|path| path.prefix_matches(folder)).cloned().collect()
+    }
+
+    /// Reads the file, unless it has not changed since it was found sound.
+    pub async fn has_file(
+        &self,
+        path: &Path,
+        checksum: u64,
+        is_sound: impl Fn(&[u8]) -> bool,
+    ) -> Result<bool> {
+        let receipt = self.present.lock().get(path).map(|tag| receipt(path, checksum, tag));
+        let Some(receipt) = receipt else { return Ok(false) };
+        let is_known =
+            self.earlier_receipts.contains(&receipt) || self.receipts.lock().contains(&receipt);
+        let is_sound = is_known || is_sound(&self.bucket.download(path, None).await?);
+        self.receipts.lock().extend(is_sound.then_some(receipt));
+        Ok(is_sound)
+    }
+
+    pub async fn put_file(&self, path: &Path, checksum: u64, bytes: Bytes) -> Result<()> {
+        let tag = self.bucket.put_unless(path, bytes.into(), |_| false).await?.e_tag;
+        self.receipts.lock().insert(receipt(path, checksum, &tag));
+        self.present.lock().insert(path.clone(), tag);
+        Ok(())
+    }
+
+    /// Returns the paths of all of the database's objects.
+    pub async fn store_manifest(&self, id: DatabaseId, manifest: &Manifest) -> Result<Vec<Path>> {
+        let mut paths = [layout::manifest(id), layout::backup_manifest(id)];
+        // A manifest with a lower version than its backup's would count as rolled back.
+        match backup_version(&self.bucket, id).await {
+            Ok(found) if found > manifest.version => paths.reverse(),
+            Ok(_) | Err(Error::Corrupt(_)) => {}
+            Err(error) => return Err(error),
+        }
+        for path in &paths {
+            self.replace(path, manifest.encode()).await?;
+        }
+        let files = manifest.needed_files().map(|name| layout::segments(id).join(name));
+        Ok(files.chain(paths).collect())
+    }
+
+    pub async fn replace(&self, path: &Path, bytes: Bytes) -> Result<()> {
+        let found = self.bucket.get(path).await?;
+        if found.as_ref().is_none_or(|own| own.bytes != bytes) {
+            let over = found.as_ref().map(|own| &own.version);
+            unless_lost(self.bucket.swap(path, over, bytes.into()).await?)?;
+        }
+        Ok(())
+    }
+
+    pub async fn commit(&self, map: &Map) -> Result<()> {
+        let over = self.map_version.lock().clone();
+        let swap = self.bucket.swap(&layout::map(), over.as_ref(), map.encode().into()).await?;
+        *self.map_version.lock() = Some(unless_lost(swap)?);
+        Ok(())
+    }
+
+    /// Deletes what runs have written and the committed map no longer needs.
+    pub async fn finish(&self, kept: &BTreeSet<Path>) -> Result<()> {
+        let receipts = layout::encode(MARK_MAGIC, &*self.receipts.lock());
+        self.replace(&self.mark, receipts).await?;
+        let is_unneeded = |path: &&Path| is_droppable(path) && !kept.contains(path);
+        let unneeded = self.present.lock().keys().filter(is_unneeded).cloned().collect();
+        match self.bucket.delete(unneeded).await.first() {
+            Some(path) => {
+                Err(Error::Unavailable(format!("all is copied, but {path} cannot be deleted")))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+/// Some stores quote a tag in a header and not in a listing.
+fn receipt(path: &Path, checksum: u64, tag: &Option<String>) -> u64 {
+    let tag = tag.as_deref().unwrap_or_default().trim_matches('"');
+    xxh3_64_with_seed(format!("{path} {tag}").as_bytes(), checksum)
+}
+
+/// Whether it has the very place and name of a manifest, a file, a policy or a backup map.
+fn is_droppable(path: &Path) -> bool {
+    let name = path.filename().unwrap_or_default();
+    let is_in = |folder: Path| folder.join(name) == *path;
+    let is_number = |text: &str| text.parse::<u64>().is_ok();
+    let is_hex = |text: &str, digits| text.len() == digits && u64::from_str_radix(text, 16).is_ok();
+    match (layout::parse_database(path), &Vec::from_iter(name.split('-'))[..]) {
+        (Some(id), &[token, stem, last]) => {
+            let authored = last.split_once('.').filter(|(_, author)| is_hex(author, 8));
+            let number = authored.map_or(last, |(number, _)| number);
+            is_in(layout::segments(id)) && [token, stem, number].into_iter().all(is_number)
+        }
+        (Some(id), _) => [layout::manifest(id), layout::backup_manifest(id)].contains(path),
+        (None, &["map", _, generation]) => {
+            generation.parse().is_ok_and(|own| layout::backup(own) == *path)
+        }
+        (None, &[version, nonce, "a" | "b"]) => {
+            is_in(policy::FOLDER.into()) && is_number(version) && is_hex(nonce, 16)
+        }
+        (None, _) => false,
+    }
+}
+
+fn unless_lost(swap: Swap) -> Result<UpdateVersion> {
+    match swap {
+        Swap::Done(version) => Ok(version),
+        Swap::Lost(_) => Err(Error::Invalid("something else is writing to the target".into())),
+    }
+}
