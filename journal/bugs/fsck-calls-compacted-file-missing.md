@@ -13,5 +13,14 @@ it says that the database could not be checked to the end, and names no object.
 
 **Cost.** One more read of the manifest after a third attempt.
 
-**What is left.** Files of samples, or of spans, are decoded together, to count repeats once. If that outlasts the deletion of one of them three times, `fsck` fails with those words until the database takes no writes.
-`known_issue_a_long_check_of_live_spans_ends` is expected to fail.
+## Samples and spans
+
+Their files were decoded together, so every attempt began anew, and `fsck` could not finish while the database took writes.
+
+**Fix.** A check that starts over decodes each file on its own, against the labels or indexes of the manifest in hand, and keeps what it has done. Only an attempt that leaves no less to do counts towards the three.
+
+**Test.** `sim::lifecycle::a_long_check_of_live_spans_ends` was an expected failure.
+
+**Cost.** Such a check reads the labels once for each file of samples, and counts a span twice if two files have it. A check that is slower than the database's writes still cannot finish, and says so.
+
+Holding the newest files in memory was considered. Within `fsck`'s budget it would have covered only flushes of a few megabytes.

@@ -12,7 +12,7 @@ about every 2 s. A scan reads that beside its listing, and takes it for one more
 nodes of 0.2 ignore it.
 
 **Test.** In `sim::gaps`, `the_loss_of_an_idle_logs_last_slots_is_noticed` and `a_busy_log_that_is_lost_whole_hides_nothing_and_can_be_restored` fail without
-it. `known_issue_the_loss_of_a_slot_just_before_its_writers_death_is_noticed` shows what is left, and is expected to fail.
+it. `known_issue_the_loss_of_a_slot_as_its_writer_dies_is_noticed` shows what is left, and is expected to fail.
 
 **Cost.** A busy log makes 0.5 more PUTs a second, beside its 3.6. A trickle makes up to twice as many as before, and never more than a
 busy log. Each look at a log takes one more GET, in parallel.
@@ -72,4 +72,10 @@ A copy that lands without its slot can stand in for it, so it makes no false gap
 Any fix must store two objects for each acknowledgment, and a tick of over 300 ms misses the 500. So none makes under 6.7 PUTs a second. Other nodes could remember the end instead,
 but while any runs, an heir reads the log within seconds. The loss comes when all are down.
 
-**Closed as a rule:** [the bucket is assumed to be durable](../../docs/repair.md#the-one-loss-that-goes-unnoticed).
+## Why no fix is complete
+
+Take any protocol, and the objects that it creates between a record's arrival and its acknowledgment. Let every node die just after the acknowledgment, and let the store lose those objects, and undo any overwrites of that time.
+The bucket is then, byte for byte, that of a cluster which died just before the record arrived. Nodes keep nothing else, so the next one must act alike in both histories. In the second it must answer, since that is an ordinary crash.
+So in the first it answers without the record. More copies raise the number of objects that must go, from one, at the prices above. The same holds for a whole log that is lost together with its note, beside a writer that died idle.
+
+**Still open.** [The manual](../../docs/repair.md#the-one-loss-that-goes-unnoticed) states the loss.

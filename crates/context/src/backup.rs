@@ -8,7 +8,7 @@
 use bytes::Bytes;
 use object_store::path::Path;
 use treering_bucket::Bucket;
-use treering_core::Result;
+use treering_core::{Error, Result};
 use treering_map::{Holding, Map, layout};
 
 /// More generations than a century has seconds.
@@ -39,7 +39,8 @@ pub fn encode(map: &Map) -> (Path, Bytes) {
 /// Stores the backup of a map that has been committed. Any node may.
 pub async fn write(bucket: &Bucket, map: &Map) -> Result<Path> {
     let (path, bytes) = encode(map);
-    bucket.swap(&path, None, bytes.into()).await?;
+    let is_sound = |found: &[u8]| !matches!(Map::unframe(found), Err(Error::Corrupt(_)));
+    bucket.put_unless(&path, bytes.into(), is_sound).await?;
     Ok(path)
 }
 

@@ -11,7 +11,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::try_join_all, stream};
-use object_store::path::Path;
+use object_store::{ObjectMeta, path::Path};
 use tokio::{sync::Semaphore, time::sleep};
 use treering_context::{Context, Lane};
 use treering_core::{DatabaseId, Error, Result};
@@ -33,14 +33,18 @@ const SWEEP_EVERY: Duration = Duration::from_secs(60);
 /// For an epoch that could not be summarized.
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(3600);
 
+type Listed = BTreeMap<Path, ObjectMeta>;
+
 struct Archiver {
     coordinator: Arc<Coordinator>,
     backed_up: BackedUp,
     /// Each epoch that could not be summarized, as it then was.
     failed_at: BTreeMap<u32, (Duration, SharedEpoch)>,
-    /// The filters that the map named at the last sweep, and those of them that were not there.
+    /// The filters that the map named at the last sweep, and those of them that were missing or cut short.
     swept: Option<(Duration, BTreeSet<Path>)>,
     lost: BTreeSet<Path>,
+    /// The ETag that each copy of a volume had when it was found sound.
+    checked: BTreeMap<Path, Option<String>>,
 }
 
 pub(super) async fn keep_archiving(
@@ -48,8 +52,8 @@ pub(super) async fn keep_archiving(
     backed_up: BackedUp,
     first_after: Duration,
 ) {
-    let (cx, (failed_at, swept, lost)) = (coordinator.cx.clone(), Default::default());
-    let mut archiver = Archiver { coordinator, backed_up, failed_at, swept, lost };
+    let (cx, (failed_at, swept, lost, checked)) = (coordinator.cx.clone(), Default::default());
+    let mut archiver = Archiver { coordinator, backed_up, failed_at, swept, lost, checked };
     sleep(first_after).await;
     loop {
         let began_at = cx.now();
@@ -162,24 +166,38 @@ impl Archiver {
         let cx = self.coordinator.cx.clone();
         let list = async |folder| {
             let objects = cx.data.list(&folder).await?.into_iter();
-            Result::<BTreeSet<_>>::Ok(objects.map(|own| own.location).collect())
+            Result::<Listed>::Ok(objects.map(|own| (own.location.clone(), own)).collect())
         };
-        let unneeded = |stored: &BTreeSet<Path>, named: &BTreeSet<Path>| {
+        let unneeded = |stored: &Listed, named: &BTreeSet<Path>| {
             let is_older = |path: &&Path| {
                 layout::leading_number(path).is_some_and(|begun_at| begun_at < map.generation)
             };
-            Vec::from_iter(stored.difference(named).filter(is_older).cloned())
+            Vec::from_iter(
+                stored.keys().filter(|path| !named.contains(path)).filter(is_older).cloned(),
+            )
         };
         // At once, since a query can do without a filter.
         let (stored, filters) = (list(layout::summaries()).await?, filters_of(map));
         let is_clean = cx.delete(unneeded(&stored, &filters)).await;
-        self.lost = &filters - &stored;
+        let if_lost = |epoch: &SharedEpoch| {
+            let size = epoch.summary.as_ref()?.filter.size;
+            filter_of(epoch).filter(|path| stored.get(path).is_none_or(|own| own.size != size))
+        };
+        self.lost = map.epochs.iter().filter_map(if_lost).collect();
 
         let (stored, volumes) = (list(layout::archive()).await?, map.volumes());
+        self.checked.retain(|path, tag| stored.get(path).is_some_and(|own| own.e_tag == *tag));
         for &id in &volumes {
-            if id.paths().iter().any(|path| !stored.contains(path)) {
-                let own = map.epochs.iter().filter(|epoch| epoch.volume == Some(id));
-                store_volume(&cx, id, &Vec::from_iter(own.cloned())).await?;
+            for path in id.paths() {
+                if self.checked.contains_key(&path) {
+                    continue;
+                }
+                if cx.data.get(&path).await?.is_some_and(|own| is_sound_volume(&own.bytes)) {
+                    self.checked.extend(stored.get(&path).map(|own| (path, own.e_tag.clone())));
+                } else {
+                    let own = map.epochs.iter().filter(|epoch| epoch.volume == Some(id));
+                    store_volume(&cx, id, &Vec::from_iter(own.cloned())).await?;
+                }
             }
         }
         let garbage = unneeded(&stored, &volumes.into_iter().flat_map(VolumeId::paths).collect());
@@ -214,6 +232,11 @@ async fn write_volume(
 
 async fn store_volume(cx: &Context, id: VolumeId, epochs: &[SharedEpoch]) -> Result<()> {
     let (paths, body) = (id.paths(), archive::encode(epochs));
-    let writes = paths.iter().map(|path| cx.data.swap(path, None, body.clone().into()));
+    let writes =
+        paths.iter().map(|path| cx.data.put_unless(path, body.clone().into(), is_sound_volume));
     try_join_all(writes).await.map(drop)
+}
+
+fn is_sound_volume(bytes: &[u8]) -> bool {
+    !matches!(archive::decode(bytes), Err(Error::Corrupt(_)))
 }

@@ -129,6 +129,17 @@ pub trait Engine: Send + Sync + 'static {
         self.verify(files, list, bounds).await
     }
 
+    /// The same for one file of `list`. Its count includes records that other files repeat.
+    async fn verify_one(
+        &self,
+        files: &Files,
+        (file, _list): (&FileMeta, &[FileMeta]),
+        bounds: Bounds,
+        floor: Timestamp,
+    ) -> Result<u64> {
+        self.verify_at(files, std::slice::from_ref(file), bounds, floor).await
+    }
+
     /// Hashes of all that a selection can ask of the records in `list`, such as their labels, if those
     /// can be listed.
     async fn terms(&self, _files: &Files, _list: &[FileMeta]) -> Result<Option<Vec<u64>>> {

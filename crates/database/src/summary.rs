@@ -76,7 +76,7 @@ async fn read(cx: Arc<Context>, id: DatabaseId, holding: Holding) -> Result<(Usa
     let dormant = holding.dormant().ok_or_else(awake)?;
     let manifest = Stored::at_least(&cx.data, id, dormant.manifest_version).await?;
     manifest.gaps().next().map_or(Ok(()), |gap| Err(gap.error()))?;
-    if !manifest.logs.is_empty() {
+    if !manifest.is_at_rest(dormant) {
         return Err(awake());
     }
     let (files, mut terms) = (cx.files(id).passing(), Signal::ALL.map(|_| Some(Vec::new())));

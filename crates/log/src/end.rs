@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::{sleep, timeout};
 use treering_bucket::Bucket;
-use treering_core::Result;
+use treering_core::{Error, Result, wire};
 use treering_map::layout;
 
 use super::{Log, LogId, slot::Footer};
@@ -59,11 +59,21 @@ impl Log {
     }
 }
 
-pub(super) async fn read(bucket: &Bucket, log: LogId) -> Result<Option<End>> {
-    let decode = |bytes: &[u8]| {
-        let (is_idle, footer): (_, Bytes) = layout::decode(MAGIC, bytes, &log.end()).ok()?;
-        let footer = Footer::decode_any(&footer).ok().filter(|footer| footer.log == log)?;
-        Some(End { footer, is_idle })
+fn decode(bytes: &[u8]) -> Result<End> {
+    let (is_idle, footer): (_, Bytes) = wire::decode(layout::unframe(MAGIC, bytes)?)?;
+    Ok(End { footer: Footer::decode_any(&footer)?, is_idle })
+}
+
+/// Fails unless the note of a log's end can be read.
+pub fn check_end(bytes: &[u8]) -> Result<()> {
+    decode(bytes).map(drop)
+}
+
+/// The inner error names a damaged note, which may have vouched for any number of slots.
+pub(super) async fn read(bucket: &Bucket, log: LogId) -> Result<Option<Result<End>>> {
+    let of_this_log = |end: End| {
+        (end.footer.log == log).then_some(end).ok_or(Error::Corrupt("it is another log's".into()))
     };
-    Ok(bucket.get(&log.end()).await?.and_then(|found| decode(&found.bytes)))
+    let found = bucket.get(&log.end()).await?.map(|own| decode(&own.bytes).and_then(of_this_log));
+    Ok(found.map(|end| end.map_err(|error| error.in_object(log.end()))))
 }

@@ -7,7 +7,7 @@ use treering_bucket::Bucket;
 use treering_core::{Error, Result, budget};
 
 use super::{
-    Record, Slot, Source, format1,
+    Record, Slot, Source, end, format1,
     slot::{Footer, Span, cut_short},
 };
 
@@ -39,7 +39,13 @@ async fn fetch_sections(
         budget::download(bytes, async move { bucket.download(&path, range).await }).await
     };
     if slot.cut_at.is_some() {
-        return Err(Error::Stale(format!("object {} is missing, with any after it", slot.path())));
+        let mut cause = format!("object {} is missing, with any after it", slot.path());
+        if let Some(log) = slot.source.log()
+            && let Some(Err(note)) = end::read(bucket, log).await?
+        {
+            cause += &format!(", unless the log ended there ({note})");
+        }
+        return Err(Error::Stale(cause));
     }
     if let Some(spans) = &slot.spans {
         if let Some(whole) = &slot.whole {

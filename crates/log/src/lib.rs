@@ -17,6 +17,7 @@ mod tails;
 
 use std::{fmt, ops::Range, sync::Arc, time::Duration};
 
+pub use end::check_end;
 pub use fetch::fetch;
 use log::Log;
 pub use log::MAX_SLOTS_IN_FLIGHT;

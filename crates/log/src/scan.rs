@@ -238,7 +238,7 @@ impl Scanner {
             }
             if self.is_at_tail {
                 let paths = (self.next..self.next + seals).map(|n| layout::slot(&self.folder, n));
-                let put = async |path| self.bucket.put_if_absent(&path, slot::seal()).await;
+                let put = async |path| self.bucket.offer(&path, slot::seal()).await;
                 try_join_all(paths.map(put)).await?;
                 seals = (seals * 4).min(MOST_SEALS);
             }
@@ -337,9 +337,12 @@ impl Scanner {
         if let Some((last, _)) = index.sizes.last_key_value() {
             index.stored_below = last.saturating_sub(MAX_SLOTS_IN_FLIGHT as u64 - 1);
         }
-        if let Some(End { footer: last, is_idle }) =
-            end.filter(|_| !index.seals.contains(&COLLECTED))
-        {
+        let end = end.filter(|_| !index.seals.contains(&COLLECTED));
+        if let (Some(Err(_)), false) = (&end, self.has_listed) {
+            index.cut_at =
+                (self.next.max(index.stored_below)..).find(|own| !index.sizes.contains_key(own));
+        }
+        if let Some(Ok(End { footer: last, is_idle })) = end {
             index.add(&last);
             index.stored_below = index.stored_below.max(last.slot + 1);
             // A writer never trims its last slot. An earlier call has looked for it already.

@@ -136,7 +136,8 @@ async fn seal(bucket: Bucket, log: LogId, next: u64) -> Sealed {
     let last = last.and_then(|object| layout::parse_slot(&object.location));
     Ok(slots.filter(|slots| {
         let seal = next + slots.len() as u64;
-        last.is_some_and(|last| last < seal) && noted.is_none_or(|own| own.footer.slot < seal)
+        last.is_some_and(|last| last < seal)
+            && noted.is_none_or(|own| own.is_ok_and(|own| own.footer.slot < seal))
     }))
 }
 

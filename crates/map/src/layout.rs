@@ -70,6 +70,11 @@ pub fn newcomer() -> Path {
     scratch().join("newcomer")
 }
 
+/// Holds a line of text for each loss that an operator has accepted.
+pub fn given_up() -> Path {
+    Path::from("given-up")
+}
+
 pub fn databases() -> Path {
     Path::from("db")
 }

@@ -213,6 +213,18 @@ impl Engine for MetricsEngine {
         files.check_kinds(list, KINDS)?;
         verify(files, list, bounds, floor).await
     }
+
+    async fn verify_one(
+        &self,
+        files: &Files,
+        (file, list): (&FileMeta, &[FileMeta]),
+        bounds: Bounds,
+        floor: Timestamp,
+    ) -> Result<u64> {
+        let explains_samples = |own: &FileMeta| self.is_dictionary(own) || own.size == 0;
+        let needed = list.iter().filter(|own| !self.is_dictionary(file) && explains_samples(own));
+        self.verify_at(files, &Vec::from_iter(needed.chain([file]).cloned()), bounds, floor).await
+    }
 }
 
 fn plan_samples<V: Value>(list: &[FileMeta], phase: Phase) -> Vec<Vec<FileMeta>> {

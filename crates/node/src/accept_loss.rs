@@ -9,7 +9,7 @@ use treering_context::{Context, within};
 use treering_core::{DatabaseId, Error, Result, TimeRange};
 use treering_database::{
     manifest::Stored,
-    repair::{check_lost, gather_losses, is_base, replace_manifest},
+    repair::{check_lost, gather_losses, is_base, noted_losses, replace_manifest},
     seal_abandoned_logs,
 };
 use treering_map::{Holding, Map, MemberId, layout, message::Request, timers::CALL_TIMEOUT};
@@ -36,12 +36,12 @@ pub(crate) async fn accept_loss(node: &Node, object: &str) -> Result<Vec<String>
         let mut losses = Vec::new();
         if let Some(id) = database {
             if object == layout::manifest(id) {
-                losses = give_up_manifest(node, id).await?;
+                losses = give_up_manifest(node, id, &object).await?;
             } else if let Err(error) = Stored::load(&cx.data, id, map.least_version(id)).await {
                 if !is_base(cx, id, &object).await? {
                     return Err(error);
                 }
-                losses = give_up_manifest(node, id).await?;
+                losses = give_up_manifest(node, id, &object).await?;
             }
             while map.holding(id).is_some_and(|holding| holding.owner().is_none()) {
                 membership.ask_to_wake(id);
@@ -61,7 +61,25 @@ pub(crate) async fn accept_loss(node: &Node, object: &str) -> Result<Vec<String>
         }
         Ok(losses)
     };
-    within(DEADLINE, "the databases' owners", accept).await?
+    let outcome = within(DEADLINE, "the databases' owners", accept).await.flatten();
+    // If the store fails this too, the next command tells.
+    let noted = within(OWNER_WITHIN, "the store", noted_losses(&cx.data, &object)).await.flatten();
+    with_noted(outcome, noted.unwrap_or_default())
+}
+
+/// Adds the losses that the outcome leaves out, since a command can fail after its commit.
+fn with_noted(outcome: Result<Vec<String>>, mut noted: Vec<String>) -> Result<Vec<String>> {
+    let said = outcome.as_ref().map_or_else(Error::to_string, |losses| losses.concat());
+    noted.retain(|loss| !said.contains(loss));
+    if noted.is_empty() {
+        return outcome;
+    }
+    let noted = format!("already accepted as lost: {}", noted.join("; "));
+    match outcome {
+        Ok(losses) => Ok([losses, vec![noted]].concat()),
+        Err(Error::Invalid(_)) => Err(Error::Invalid(format!("{said}; {noted}"))),
+        Err(_) => Err(Error::Unavailable(format!("{said}; {noted}"))),
+    }
 }
 
 async fn ask(
@@ -76,7 +94,7 @@ async fn ask(
     join_all(addresses.map(|address| cx.call(address, &request, limit))).await
 }
 
-async fn give_up_manifest(node: &Node, id: DatabaseId) -> Result<Vec<String>> {
+async fn give_up_manifest(node: &Node, id: DatabaseId, lost: &Path) -> Result<Vec<String>> {
     let (cx, path, map) = (&*node.0.cx, layout::manifest(id), node.map());
     check_lost(cx, &map, id).await?;
     let owner = BTreeSet::from_iter(map.holding(id).and_then(Holding::owner));
@@ -98,7 +116,7 @@ async fn give_up_manifest(node: &Node, id: DatabaseId) -> Result<Vec<String>> {
     }
     // An older list of files may have erased records. No purge can end until it is in place.
     node.erase_again(map.database(id).map_or(TimeRange::ALL, |own| own.bounds.time)).await?;
-    let losses = replace_manifest(cx, id).await?;
+    let losses = replace_manifest(cx, id, lost).await?;
 
     // Whoever opened the database before would acknowledge into a log that nothing lists.
     let mut map = cx.view.refreshed().await;

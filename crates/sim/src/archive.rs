@@ -199,6 +199,54 @@ fn no_node_starts_without_a_volume_until_a_running_one_has_put_it_back() {
 }
 
 #[test]
+fn volumes_and_filters_that_are_cut_short_are_named_and_written_again() {
+    simulate(async {
+        let cluster = with_history(5, 2, 0).await;
+        for folder in ["archive/", "summaries/"] {
+            let (path, bytes) = cluster.world.store.find(folder).pop().unwrap();
+            cluster.world.store.faults.lock().unwritable = Some(folder);
+            cluster.world.store.tamper(&path, Some(bytes.slice(..3)));
+            assert!(cluster.problems().await.contains(path.as_ref()));
+            cluster.world.store.faults.lock().unwritable = None;
+            sleep(seconds(150)).await;
+            assert_eq!(cluster.problems().await, "");
+        }
+    });
+}
+
+#[test]
+fn a_dormant_manifest_that_still_lists_its_log_of_format_1_is_summarized() {
+    simulate(async {
+        let cluster = with_history(5, 2, 0).await;
+        cluster.send_late(3.7).await;
+        sleep(seconds(200)).await;
+        let id = layout::parse_database(&cluster.world.store.find("segments")[0].0).unwrap();
+        let mut manifest = cluster.manifest(id).await;
+        let source = treering_log::Source::Format1 { end: None };
+        manifest.logs.push(treering_database::manifest::LogEntry { token: manifest.token, source });
+        cluster.world.store.tamper(&layout::manifest(id), Some(manifest.encode()));
+        let filters = cluster.take_away("summaries/").len();
+        sleep(seconds(150)).await;
+        assert_eq!(cluster.objects_with("summaries/"), filters);
+    });
+}
+
+#[test]
+fn a_rolled_back_map_is_named_although_its_volume_has_been_deleted() {
+    simulate(async {
+        let cluster = with_history(5, 2, 0).await;
+        let older = cluster.world.store.map().unwrap().encode();
+        cluster.send_late(3.7).await;
+        sleep(seconds(200)).await;
+        cluster.world.hosts().iter().for_each(|host| host.kill());
+        sleep(seconds(1)).await;
+        cluster.world.store.tamper(&layout::map(), Some(older));
+        assert_eq!(cluster.problems().await, layout::outdated_map().to_string());
+        cluster.assert_no_node_starts().await;
+    });
+}
+
+#[test]
 #[should_panic(expected = "is missing: restore it")]
 fn known_issue_a_node_starts_although_a_volume_was_lost_while_none_ran() {
     simulate(async {

@@ -51,7 +51,10 @@ fn a_base_that_is_given_up_takes_only_its_own_signal() {
         boot(&cluster).await;
         cluster.assert_queries_name(&base).await;
         let losses = cluster.node(0).accept_loss(base.as_ref()).await.unwrap();
-        assert_eq!(losses, ["all logs of database 0-0"]);
+        assert_eq!(
+            losses,
+            ["all logs of database 0-0 (with any exemplars, metric metadata and state of rules)"]
+        );
         sleep(seconds(20)).await;
         for (signal, left) in Signal::ALL.into_iter().zip([15, 0, 15]) {
             assert_eq!(count(&cluster, signal).await, left);

@@ -529,3 +529,20 @@ fn so_it_is_after_a_flush_for_size() {
     let config = Config { flush_bytes: 10, ..Config::new("") };
     assert_eq!(simulate(resend_after_losing_the_flush(config)), 5, "the resend is gone");
 }
+
+#[test]
+fn the_retry_of_a_command_that_failed_says_what_that_gave_up() {
+    simulate(async {
+        let cluster = Cluster::start(20, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 4).await;
+        sleep(seconds(450)).await;
+        let (file, _) = cluster.take_away("segments").remove(0);
+        cluster.world.store.faults.lock().unwritable = Some("manifest-spare");
+        cluster.node(0).accept_loss(file.as_ref()).await.unwrap_err();
+        cluster.world.store.faults.lock().unwritable = None;
+        cluster.world.boot(0);
+        sleep(seconds(15)).await;
+        let said = format!("{:?}", cluster.node(0).accept_loss(file.as_ref()).await);
+        assert!(said.contains("logs of database 0-0") && said.contains("exemplars"), "{said}");
+    });
+}

@@ -155,7 +155,8 @@ fn so_is_the_loss_of_a_busy_logs_last_three_seconds() {
 
 /// The bucket is the same in both cases, and every crash under load is of the second kind.
 #[test]
-fn a_slot_that_is_lost_as_its_writer_dies_passes_for_one_that_was_never_stored() {
+#[should_panic = "the answer is short"]
+fn known_issue_the_loss_of_a_slot_as_its_writer_dies_is_noticed() {
     simulate(async {
         let cluster = Cluster::start(52, 1, Config::new("")).await;
         cluster.send_now(Signal::Logs, 12).await;
@@ -163,11 +164,37 @@ fn a_slot_that_is_lost_as_its_writer_dies_passes_for_one_that_was_never_stored()
         cluster.world.store.tamper(&cluster.world.store.find("/log/").remove(11).0, None);
         cluster.world.boot(0);
         sleep(seconds(15)).await;
-        assert_eq!(
-            (count(&cluster, Signal::Logs).await, cluster.problems().await),
-            (55, "".into())
-        );
+        if cluster.problems().await.is_empty() {
+            let lines = count(&cluster, Signal::Logs).await;
+            assert!(lines == 55 || lines == 60, "other slots' records have gone too");
+            assert_eq!(lines, 60, "the answer is short");
+        }
     });
+}
+
+#[test]
+fn a_log_whose_note_is_damaged_is_not_taken_to_be_whole() {
+    for lost in [0, 3, 12] {
+        simulate(async {
+            let cluster = Cluster::start(52, 1, Config::new("")).await;
+            cluster.send_now(Signal::Logs, 12).await;
+            sleep(seconds(8)).await;
+            cluster.kill(0).await;
+            let mut slots = cluster.take_away("/log/");
+            slots.truncate(12 - lost);
+            let (note, bytes) = cluster.take_away("ends/").remove(0);
+            cluster.put_back([slots, vec![(note.clone(), bytes.slice(..20))]].concat());
+            assert!(cluster.problems().await.contains(note.as_ref()));
+            cluster.world.boot(0);
+            sleep(seconds(600)).await;
+            cluster.assert_queries_name(&note).await;
+            let gap = cluster.manifest(FIRST).await.gaps().next().unwrap().object.clone();
+            cluster.node(0).accept_loss(&gap).await.unwrap();
+            sleep(seconds(600)).await;
+            assert_eq!(count(&cluster, Signal::Logs).await as usize, 60 - 5 * lost);
+            assert_eq!(cluster.problems().await, "");
+        });
+    }
 }
 
 /// Its last slots were stored after its end was noted, and perhaps after a flush.

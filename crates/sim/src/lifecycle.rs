@@ -377,17 +377,11 @@ async fn problems_after_a_long_check(signal: Signal, after_seconds: u64) -> Stri
 
 #[test]
 fn nor_does_it_call_a_file_missing_that_was_replaced_during_a_long_check() {
-    let outrun = "database 0-0 could not be checked to the end";
-    for (signal, said) in [(Signal::Logs, None), (Signal::Traces, Some(outrun))] {
-        let problems = problems_after_long_checks(signal);
-        let causes = BTreeSet::from_iter(problems.iter().filter_map(|own| own.split(',').next()));
-        assert_eq!(causes, BTreeSet::from_iter(said));
-    }
+    assert_eq!(problems_after_long_checks(Signal::Logs), BTreeSet::new());
 }
 
 #[test]
-#[should_panic(expected = "could not be checked to the end")]
-fn known_issue_a_long_check_of_live_spans_ends() {
+fn a_long_check_of_live_spans_ends() {
     assert_eq!(problems_after_long_checks(Signal::Traces), BTreeSet::new());
 }
 

@@ -104,6 +104,23 @@ fn a_database_without_files_is_not_taken_for_new() {
     }
 }
 
+#[test]
+fn a_folder_that_is_lost_before_the_map_knows_of_it_is_made_again_from_the_log() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let world = World::new(seed, Config::new(""), 20..200);
+            world.add_machines(1);
+            let cluster = Cluster { clients: Clients::new(&world), world };
+            cluster.send_now(Signal::Logs, 1).await;
+            cluster.kill(0).await;
+            cluster.take_away("db/0-0/");
+            let id = DatabaseId { epoch: 0, range: 0 };
+            assert_eq!(cluster.world.store.map().unwrap().least_version(id), 0);
+            cluster.assert_a_start_has_all_or_names_the_manifest(0, 5).await;
+        });
+    }
+}
+
 /// Whenever the node dies, an older copy either gives every record or is refused.
 #[test]
 fn an_older_copy_of_a_live_manifest_hides_nothing() {
@@ -537,4 +554,30 @@ fn nor_is_its_log_deleted_if_it_wakes_while_the_other_manifests_are_read() {
             assert_eq!(clients.query_any_node(old).await, Ok(10), "seed {seed}");
         });
     }
+}
+
+#[test]
+fn giving_up_a_manifest_prints_the_records_whose_files_its_older_copy_no_longer_finds() {
+    simulate(async {
+        let cluster = Cluster::start(42, 1, hurried(DAY)).await;
+        cluster.send_now(Signal::Logs, 4).await;
+        while cluster.manifest(DatabaseId { epoch: 0, range: 0 }).await.files().count() == 0 {}
+        let [older, files] = ["0-0/manifest", "segments"].map(|own| cluster.world.store.find(own));
+        while cluster.objects_with(files[0].0.as_ref()) > 0 {
+            cluster.send_now(Signal::Logs, 1).await;
+        }
+        cluster.kill(0).await;
+        cluster.put_back(older);
+        cluster.world.boot(0);
+        sleep(seconds(15)).await;
+        let said = cluster.node(0).accept_loss(manifest().as_ref()).await.unwrap().concat();
+        assert!(
+            said.contains("logs of database 0-0") && said.contains(files[0].0.as_ref()),
+            "{said}"
+        );
+        cluster.put_back(files);
+        sleep(seconds(160)).await;
+        assert!(count(&cluster, Signal::Logs).await > 0);
+        assert_eq!(cluster.problems().await, "");
+    });
 }

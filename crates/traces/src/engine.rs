@@ -223,24 +223,37 @@ impl Engine for SpanEngine {
         let mut tenants = BTreeSet::new();
         // The indexes come first, so that no segment is blamed for their faults.
         for file in list.iter().sorted_by_key(|file| file.kind != INDEX) {
-            let summary = Summary::of(files, file)?;
-            if let Some(pages) = &summary.pages {
-                index::lifetimes::read(files, file, 0..pages.count()).await?;
-            }
-            Names::read(files, file).await?;
-            for (_, extents) in &summary.counts.tenants {
-                files.blocks(file, extents).await?;
-            }
-            if is_spare(file) {
-                Directory::read(files, file).await?;
-            }
+            self.verify_one(files, (file, list), bounds, floor).await?;
             if has_spans(file) {
-                verify_file(files, list, file, bounds, floor).await?;
                 let directory = Directory::read(files, file).await?;
                 tenants.extend(directory.sections.iter().map(|section| section.tenant.clone()));
             }
         }
         count_distinct(files, list, tenants).await
+    }
+
+    async fn verify_one(
+        &self,
+        files: &Files,
+        (file, list): (&FileMeta, &[FileMeta]),
+        bounds: Bounds,
+        floor: Timestamp,
+    ) -> Result<u64> {
+        let summary = Summary::of(files, file)?;
+        if let Some(pages) = &summary.pages {
+            index::lifetimes::read(files, file, 0..pages.count()).await?;
+        }
+        Names::read(files, file).await?;
+        for (_, extents) in &summary.counts.tenants {
+            files.blocks(file, extents).await?;
+        }
+        if is_spare(file) {
+            Directory::read(files, file).await?;
+        }
+        if !has_spans(file) {
+            return Ok(0);
+        }
+        verify_file(files, list, file, bounds, floor).await.map(|()| file.records)
     }
 
     fn tombstone(&self, lost: &FileMeta) -> Option<FileMeta> {

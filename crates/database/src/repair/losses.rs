@@ -8,7 +8,7 @@ use treering_map::layout;
 use crate::{
     Database,
     manifest::{FileSet, Gap, Manifest, Stored, TableEntry},
-    repair::gaps::reopen_if_sequential,
+    repair::{gaps::reopen_if_sequential, given_up::note_loss},
 };
 
 /// Whether a database's own objects are at fault. An outdated map must open no epoch.
@@ -90,6 +90,13 @@ impl Database {
         outcome.inspect_err(|error| self.fail(error.clone()))
     }
 
+    /// Comes before the commit that gives records up.
+    async fn prepare_loss(&self, signal: Signal, object: &Path, time: TimeRange) -> Result<()> {
+        note_loss(&self.cx.data, object, &describe_loss(signal, self.target.database, time))
+            .await?;
+        self.or_fail(self.announce_loss(signal, time.end).await)
+    }
+
     /// Whatever can be read of its gap is kept.
     async fn give_up_slot(&self, signal: Signal, object: &Path) -> Result<Option<Verdict>> {
         let (manifest, database) = (self.manifest(), self.target.database);
@@ -121,7 +128,7 @@ impl Database {
         };
         let written = self.write_salvage(salvage).await?;
         if let Verdict::GivenUp(time) = verdict {
-            self.or_fail(self.announce_loss(signal, time.end).await)?;
+            self.prepare_loss(signal, object, time).await?;
         }
         self.or_fail(self.close_gap(signal, gap, written).await)?;
         Ok(Some(verdict))
@@ -157,7 +164,7 @@ impl Database {
         };
         let gaps = table.gaps.iter().filter(needs_it);
         let time = gaps.fold(file.time, |all, gap| all.hull(gap.time));
-        self.or_fail(self.announce_loss(signal, time.end).await)?;
+        self.prepare_loss(signal, object, time).await?;
         self.or_fail(self.commit_repair(signal, Timestamp::MAX, let_go).await)?;
         Ok(Some(Verdict::GivenUp(time)))
     }
@@ -233,8 +240,16 @@ pub fn gather_losses(answers: Vec<Result<Vec<String>>>) -> Result<Vec<String>> {
 }
 
 pub(super) fn describe_loss(signal: Signal, id: DatabaseId, time: TimeRange) -> String {
-    let (signal, [from, to]) = (signal.as_str(), [time.start, time.end].map(Timestamp::millis));
-    format!("{signal} of database {id}, between {from} and {to} ms")
+    let [from, to] = [time.start, time.end].map(Timestamp::millis);
+    format!("{}, between {from} and {to} ms", describe_table(signal, id))
+}
+
+pub(super) fn describe_table(signal: Signal, id: DatabaseId) -> String {
+    let others = match signal {
+        Signal::Logs => " (with any exemplars, metric metadata and state of rules)",
+        Signal::Metrics | Signal::Traces => "",
+    };
+    format!("{} of database {id}{others}", signal.as_str())
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! Giving up a lost manifest, or the lost base of one of its lists, when no owner has it in memory.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use futures::future::try_join_all;
 use object_store::path::Path;
@@ -9,7 +9,10 @@ use treering_context::Context;
 use treering_core::{DatabaseId, Error, Result, Signal, TimeRange, Timestamp};
 use treering_map::{Map, Token, layout};
 
-use super::losses::{describe_loss, is_sound};
+use super::{
+    given_up::note_loss,
+    losses::{describe_loss, describe_table, is_sound},
+};
 use crate::manifest::{FileSet, Manifest, Position, Stored, is_backup_whole};
 
 /// Whether an object is the base of one of a manifest's lists.
@@ -31,7 +34,7 @@ pub async fn check_lost(cx: &Context, map: &Map, id: DatabaseId) -> Result<()> {
 }
 
 /// Writes a manifest and backup with what can be read of the newest copy. It keeps no log unless that is up to date.
-pub async fn replace_manifest(cx: &Context, id: DatabaseId) -> Result<Vec<String>> {
+pub async fn replace_manifest(cx: &Context, id: DatabaseId, lost: &Path) -> Result<Vec<String>> {
     let paths = [layout::manifest(id), layout::backup_manifest(id)];
     // Before the last look, so that a copy that is restored after it is not overwritten.
     let found = try_join_all(paths.iter().map(|path| cx.data.get(path))).await?;
@@ -59,10 +62,12 @@ pub async fn replace_manifest(cx: &Context, id: DatabaseId) -> Result<Vec<String
             }
             None => format!("every record of database {id}"),
         });
+        losses.extend(describe_replaced_files(cx, id, &next).await?);
     }
     if losses.is_empty() {
         return Err(is_sound(&paths[0]));
     }
+    try_join_all(losses.iter().map(|loss| note_loss(&cx.data, lost, loss))).await?;
     let version = Token(map.generation + 1).first_version();
     next.version = version;
     for table in &mut next.tables {
@@ -80,6 +85,29 @@ pub async fn replace_manifest(cx: &Context, id: DatabaseId) -> Result<Vec<String
     Ok(losses)
 }
 
+/// An older manifest may list files that were merged since, into ones that only the lost manifest
+/// described. They stay listed, so that they can still be put back from a backup.
+async fn describe_replaced_files(
+    cx: &Context,
+    id: DatabaseId,
+    older: &Manifest,
+) -> Result<Vec<String>> {
+    let (files, listed) = (cx.files(id), cx.data.list(&layout::segments(id)).await?);
+    let present = BTreeSet::from_iter(listed.into_iter().map(|own| own.location));
+    let describe = |signal| {
+        let stored = older.table(signal).files.list().iter().filter(|own| own.size > 0);
+        let gone = Vec::from_iter(stored.filter(|own| !present.contains(&files.path(own))));
+        let time = gone.iter().map(|file| file.time).reduce(TimeRange::hull)?;
+        Some(format!(
+            "{}, unless you restore the {} missing files that `treering fsck` names, such as {}",
+            describe_loss(signal, id, time),
+            gone.len(),
+            files.path(gone[0])
+        ))
+    };
+    Ok(Signal::ALL.into_iter().filter_map(describe).collect())
+}
+
 /// Empties each table whose list has lost its base, and drops each such gap. Returns what went.
 async fn drop_lost_lists(cx: &Context, id: DatabaseId, next: &mut Manifest) -> Result<Vec<String>> {
     let is_lost = async |set: &mut FileSet| match set.resolve(&cx.data, &layout::segments(id)).await
@@ -94,7 +122,7 @@ async fn drop_lost_lists(cx: &Context, id: DatabaseId, next: &mut Manifest) -> R
         if is_lost(&mut table.files).await? {
             // Its records in the log may build on those files.
             (table.files, table.replay_from) = (FileSet::default(), Position::after(next.token));
-            losses.push(format!("all {} of database {id}", signal.as_str()));
+            losses.push(format!("all {}", describe_table(signal, id)));
         } else {
             for mut gap in gaps {
                 match is_lost(&mut gap.files).await? {

@@ -6,13 +6,15 @@
 mod closed;
 mod fsck;
 mod gaps;
+mod given_up;
 mod losses;
 mod lost_claims;
 mod manifests;
 mod rest;
 
 pub(crate) use closed::Closed;
-pub use fsck::{FsckReport, fsck};
+pub use fsck::{Check, FsckReport, fsck};
+pub use given_up::noted_losses;
 pub use losses::{gather_losses, is_damage};
 pub(crate) use lost_claims::restore_claims_before;
 pub use lost_claims::{keep_noting_leases, lacks_a_claim, restore_lost_claims};

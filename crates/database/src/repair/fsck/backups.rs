@@ -1,7 +1,7 @@
 //! Checks for the second copies, whose loss no query shows.
 
 use treering_bucket::Bucket;
-use treering_core::{DatabaseId, Result, Signal};
+use treering_core::{DatabaseId, Result};
 use treering_map::{Map, Token, layout};
 
 use super::FsckReport;
@@ -35,10 +35,8 @@ impl FsckReport {
             self.problems.push(format!("object {backup} is missing (copy its manifest to it)"));
         }
         let folder = layout::segments(id);
-        for table in Signal::ALL.map(|signal| stored.manifest.table(signal)) {
-            for set in table.gaps.iter().map(|gap| &gap.files).chain([&table.files]) {
-                self.note(set.check_base(bucket, &folder).await)?;
-            }
+        for set in stored.manifest.sets() {
+            self.note(set.check_base(bucket, &folder).await)?;
         }
         Ok(())
     }

@@ -18,6 +18,7 @@ use treering_map::{Holding, Map, Placement, archive, layout, policy};
 use self::files::Passed;
 use crate::{
     bootstrap::{Evidence, STORE_TIMEOUT},
+    copy::is_outside_copy,
     is_sequential,
     manifest::{Manifest, Stored, listed_logs},
 };
@@ -27,10 +28,11 @@ const PARALLEL_DATABASES: u64 = 8;
 const DATABASE_BYTES: u64 = 64 << 20;
 const PARALLEL_SMALL_OBJECTS: usize = 64;
 /// A running owner may delete what the manifest in hand lists, and then the check starts over.
+/// It gives up after this many attempts that have left no less to do than an earlier one.
 const ATTEMPTS: usize = 3;
 
 /// Fails unless an object's bytes are sound.
-type Check = fn(&[u8]) -> Result<()>;
+pub type Check = fn(&[u8]) -> Result<()>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FsckReport {
@@ -65,6 +67,26 @@ impl FsckReport {
         let mut checks = stream::iter(paths).map(read).buffered(PARALLEL_SMALL_OBJECTS);
         while let Some(checked) = checks.next().await {
             self.note(checked)?;
+        }
+        Ok(())
+    }
+
+    /// A missing one is no damage: a late record deletes its epoch's, and queries do without.
+    async fn check_filters(&mut self, bucket: &Bucket, map: &Map) -> Result<()> {
+        let files = &Files::new(FileStore::new(bucket), Cache::new(0), layout::summaries());
+        let filters =
+            map.epochs.iter().filter_map(|own| Some(own.summary.as_ref()?.filter.clone()));
+        let mut checks = stream::iter(Vec::from_iter(filters))
+            .map(|filter| async move { files.verify(&filter).await })
+            .buffered(files::PARALLEL_OBJECTS);
+        while let Some(checked) = checks.next().await {
+            match checked {
+                Err(Error::Corrupt(cause)) => {
+                    self.problems.push(format!("{cause} (delete it, and it is rebuilt)"));
+                }
+                Err(Error::Stale(_)) => {}
+                checked => checked?,
+            }
         }
         Ok(())
     }
@@ -110,21 +132,21 @@ pub async fn fsck(
     let map = decode_map(&bucket, &object.bytes, None).await;
     let Some(map) = report.note(map)? else { return Ok(report) };
     report.generation = map.generation;
-    report.note(evidence.check(&map))?;
+    report.note(evidence.check_for_reading(&map))?;
     report.check_backup_map(&bucket, &map).await?;
 
-    report.check_each(&bucket, &layout::backups(), |bytes| Map::unframe(bytes).map(drop)).await?;
-    for &(folder, check) in others {
-        report.check_each(&bucket, &folder.into(), check).await?;
+    let own: [(Path, Check); 4] = [
+        (layout::backups(), |bytes| Map::unframe(bytes).map(drop)),
+        (policy::FOLDER.into(), |bytes| policy::decode(bytes).map(drop)),
+        (layout::archive(), |bytes| archive::decode(bytes).map(drop)),
+        (layout::log_ends(), treering_log::check_end),
+    ];
+    for (folder, check) in own.into_iter().chain(others.iter().map(|own| (own.0.into(), own.1))) {
+        report.check_each(&bucket, &folder, check).await?;
     }
+    report.check_filters(&bucket, &map).await?;
 
     let id = map.policy.id;
-    report
-        .check_each(&bucket, &policy::FOLDER.into(), |bytes| policy::decode(bytes).map(drop))
-        .await?;
-    report
-        .check_each(&bucket, &layout::archive(), |bytes| archive::decode(bytes).map(drop))
-        .await?;
     let volumes = map.volumes().into_iter().map(archive::VolumeId::paths);
     for path in Vec::from_iter(volumes.chain((id.version > 0).then(|| id.paths())).flatten()) {
         if bucket.get(&path).await?.is_none() {
@@ -138,7 +160,8 @@ pub async fn fsck(
     let cache = Cache::new(at_once * DATABASE_BYTES / 2);
     let checker =
         Checker { map: map.clone(), policy, bucket, engines, cache, replaying: Mutex::default() };
-    let mut checks = stream::iter(map.databases().collect::<Vec<_>>())
+    let databases = map.databases().filter(|own| !is_outside_copy(&map, own.id));
+    let mut checks = stream::iter(Vec::from_iter(databases))
         .map(|database| checker.check(database, map.least_version(database.id)))
         .buffered(at_once as usize);
     while let Some(found) = checks.try_next().await? {
@@ -169,8 +192,8 @@ impl Checker<'_> {
     async fn check(&self, database: Placement, least_version: u64) -> Result<FsckReport> {
         let mut stored = Stored::load(&self.bucket, database.id, least_version).await;
         let (mut attempts, mut passed) = (0, Passed::default());
+        let mut least_left = u64::MAX;
         loop {
-            attempts += 1;
             let mut report = FsckReport { databases: 1, ..FsckReport::default() };
             let Some(found) = report.note(stored)? else { return Ok(report) };
             report.check_copies(&self.bucket, (database.id, least_version), &found).await?;
@@ -190,8 +213,11 @@ impl Checker<'_> {
             if stored.as_ref().is_ok_and(|stored| stored.version == version) {
                 return Ok(report);
             }
+            let newest = stored.as_ref().map_or(&manifest, |stored| &stored.manifest);
+            let left = passed.start_over(newest);
+            attempts += usize::from(left >= least_left);
+            least_left = least_left.min(left);
             if attempts == ATTEMPTS {
-                let newest = stored.as_ref().map_or(&manifest, |stored| &stored.manifest);
                 report.blame_no_replaced_file(database.id, &manifest, newest);
                 return Ok(report);
             }
