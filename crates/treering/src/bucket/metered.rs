@@ -175,7 +175,9 @@ mod tests {
         let endpoint = format!("http://{}", listener.local_addr().unwrap());
         let stall = async || {
             let start = stream::iter([Ok::<_, std::io::Error>("a")]);
-            ([("content-length", "2")], Body::from_stream(start.chain(stream::pending())))
+            let modified = ("last-modified", "Sat, 09 Jan 2027 09:00:00 GMT");
+            let headers = [("content-length", "2"), ("etag", "tag"), modified];
+            (headers, Body::from_stream(start.chain(stream::pending())))
         };
         tokio::spawn(axum::serve(listener, Router::new().fallback(stall)).into_future());
         let variables =
