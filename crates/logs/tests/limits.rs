@@ -113,3 +113,16 @@ async fn known_issue_a_runaway_that_has_not_yet_shown_itself_displaces_no_establ
     let refused = send(&local, "anonymous", &[("wild", 0..400), ("api", 0..490)]).await;
     assert_eq!(refused, 0, "known issue: a new owner cannot tell which service is established");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "streams of the past take room"]
+async fn known_issue_streams_whose_lines_are_days_apart_do_not_share_the_limit() {
+    let local = Local::new(Arc::new(LogEngine::new(10))).await.unwrap();
+    for day in 1..20 {
+        let mut builder = LogBatchBuilder::new(&Tenant::default());
+        builder.stream(Labels::from_pairs([("pod", day.to_string())]).iter());
+        builder.push(Timestamp::from_secs(day * 86_400), "line", LabelsRef::default());
+        let refusals = local.write(Arc::new(builder.finish())).await.unwrap();
+        assert!(refusals.is_empty(), "streams of the past take room");
+    }
+}

@@ -45,17 +45,13 @@ pub async fn run(Args { source, source_token, scope, target }: Args) -> Result<(
     let root = Client::builder().build()?.get(source);
     let mut source =
         Source::new(source_token.iter().fold(root, RequestBuilder::bearer_auth), &scope);
-    if signal != Signal::Metrics {
-        let labels = scope.as_tenant(target.request(Method::GET, "/loki/api/v1/labels")?);
-        let status = target.reach(labels).await?.status();
-        if matches!(status, StatusCode::FORBIDDEN | StatusCode::NOT_FOUND) {
-            eprintln!(
-                "--url gives {status} to a query, so {} that it has already may count twice",
-                signal.unit()
-            );
-        } else {
-            source.leave_out(Source::new(target.request(Method::GET, "")?, &scope));
-        }
+    let labels = scope.as_tenant(target.request(Method::GET, "/loki/api/v1/labels")?);
+    let status = target.reach(labels).await?.status();
+    if !matches!(status, StatusCode::FORBIDDEN | StatusCode::NOT_FOUND) {
+        source.leave_out(Source::new(target.request(Method::GET, "")?, &scope));
+    } else {
+        let records = if signal == Signal::Metrics { "OTLP deltas" } else { signal.unit() };
+        eprintln!("--url gives {status} to a query, so {records} that it has may count twice");
     }
     let mut reader = Reader::new(&source, signal).await?;
     if let Reader::Metrics(prometheus) = &mut reader {

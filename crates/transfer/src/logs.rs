@@ -1,7 +1,8 @@
 //! Reads lines through Loki's API, a page at a time.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
+    fmt,
     ops::Range,
 };
 
@@ -88,8 +89,56 @@ fn get(source: &Source, path: &str, time: Range<i64>) -> Result<RequestBuilder> 
     Ok(request.header("x-loki-response-encoding-flags", "categorize-labels"))
 }
 
-/// Each page has all the lines of its times.
+/// Each page has all the lines of its streams and times.
 async fn read_pages(
+    source: &Source,
+    selector: &str,
+    mut time: Range<i64>,
+    mut take: impl AsyncFnMut(Vec<Stream>) -> Result<()>,
+) -> Result<()> {
+    while !time.is_empty()
+        && let Err(error) = read_by_time(source, selector, time.clone(), &mut take).await
+    {
+        let Some(&Crowded { nanos, .. }) = error.downcast_ref() else { return Err(error) };
+        time.start = nanos + 1;
+        let listing = get(source, "/loki/api/v1/series", nanos..time.start)?;
+        let listing: Reply<Vec<Labels>> =
+            ask_json(listing.query(&[("match[]", selector)]), "Loki").await?;
+        let streams = BTreeSet::from_iter(listing.data.unwrap_or_default());
+        if streams.len() < 2 || !listing.warnings.is_empty() {
+            return Err(error);
+        }
+        let names = BTreeSet::from_iter(streams.iter().flat_map(Labels::keys));
+        for stream in &streams {
+            let value = |name| json!(stream.get(name).map_or("", String::as_str));
+            let matchers =
+                Vec::from_iter(names.iter().map(|&name| format!("{name}={}", value(name))));
+            let selector = format!("{{{}, {}", matchers.join(", "), &selector[1..]);
+            read_by_time(source, &selector, nanos..time.start, &mut take).await?;
+        }
+    }
+    Ok(())
+}
+
+/// One time has more lines than the source gives in a reply.
+#[derive(Debug)]
+struct Crowded {
+    nanos: i64,
+    lines: usize,
+}
+
+impl fmt::Display for Crowded {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "{} lines or more of one stream have the time {}, which is past the source's limit, \
+             such as Loki's max_entries_limit_per_query",
+            self.lines, self.nanos
+        )
+    }
+}
+
+async fn read_by_time(
     source: &Source,
     selector: &str,
     time: Range<i64>,
@@ -101,17 +150,15 @@ async fn read_pages(
             get(source, "/loki/api/v1/query_range", start..time.end)?.query(&[("limit", limit)]);
         let request = request.query(&[("query", selector), ("direction", "forward")]);
         let Reply { data, warnings } = match ask_json(request, "Loki").await {
-                // Long lines may pass the source's limit on a reply's memory.
-                Err(error) if limit == page && page > 1 && !error.is::<reqwest::Error>() => {
-                    page = page.div_ceil(8);
-                    limit = page;
-                    continue;
-                }
-                reply if limit == page => reply.with_context(|| format!("cannot read {selector}"))?,
-                reply => reply.with_context(|| {
-                    format!("{} lines or more have the time {start}: raise the source's limit, such as Loki's max_entries_limit_per_query", limit / 2)
-                })?,
-            };
+            // Long lines may pass the source's limit on a reply's memory.
+            Err(error) if limit == page && page > 1 && !error.is::<reqwest::Error>() => {
+                page = page.div_ceil(8);
+                limit = page;
+                continue;
+            }
+            reply if limit == page => reply.with_context(|| format!("cannot read {selector}"))?,
+            reply => reply.context(Crowded { nanos: start, lines: limit / 2 })?,
+        };
         ensure!(warnings.is_empty(), "the source may have left out lines: {}", warnings.join("; "));
         let Page { result: mut streams } =
             data.context("the source does not answer as Loki does")?;

@@ -26,7 +26,7 @@ impl Source {
         Self { root: scope.as_tenant(root).timeout(TIMEOUT), target: None }
     }
 
-    /// Leaves out the lines and spans that `target` has.
+    /// Leaves out the lines, spans and deltas that `target` has.
     pub fn leave_out(&mut self, target: Self) {
         self.target = Some(Box::new(target));
     }

@@ -5,9 +5,13 @@
 //! such a reply, so those releases are asked for their chunks instead.
 
 mod chunks;
+mod deltas;
 mod streamed;
 
-use std::{cell::Cell, collections::BTreeSet};
+use std::{
+    cell::Cell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -21,7 +25,7 @@ use treering_core::METRIC_NAME;
 
 use super::{
     Batch, HOUR_MS, Source, Window, show_millis,
-    source::{ask, body, excerpt, in_batches, reach},
+    source::{UNREAD_TARGET, ask, body, excerpt, in_batches, reach},
 };
 
 /// As long as one of Prometheus's smallest blocks.
@@ -79,6 +83,8 @@ pub struct Prometheus<'a> {
     reads_chunks: bool,
     /// In a range, Prometheus does not list a name that it has only out of order.
     all_names: BTreeSet<String>,
+    /// The metrics of which both this and the target, as two Treerings, may have moved deltas.
+    deltas: BTreeSet<String>,
     failed_reads: Cell<u64>,
 }
 
@@ -96,23 +102,43 @@ pub fn write_body(series: Vec<Bytes>) -> Result<Vec<u8>> {
 
 impl<'a> Prometheus<'a> {
     pub async fn new(source: &'a Source) -> Result<Self> {
-        let (reads_chunks, all_names, failed_reads) = Default::default();
-        let mut own =
-            Self { source, keeps_replicas_apart: false, reads_chunks, all_names, failed_reads };
-        let version = own.version().await.context("cannot learn the source's version")?;
+        let mut own = Self::unasked(source);
+        let build = own.build().await.context("cannot learn the source's version")?;
+        let version = build["version"].as_str().unwrap_or_default();
+        if let Some(target) = source.target().filter(|_| build["application"] == "Treering") {
+            own.deltas = Self::unasked(target).untyped().await.context(UNREAD_TARGET)?;
+        }
         own.reads_chunks = READ_BY_CHUNKS.iter().any(|release| version.starts_with(release));
         own.all_names = own.names(&[]).await?;
         Ok(own)
     }
 
-    /// Empty for a source that does not give one as Prometheus does.
-    async fn version(&self) -> Result<String> {
+    fn unasked(source: &'a Source) -> Self {
+        let (reads_chunks, all_names, deltas, failed_reads) = Default::default();
+        Self { source, keeps_replicas_apart: false, reads_chunks, all_names, deltas, failed_reads }
+    }
+
+    /// The names of the series whose metadata has no type, like that of deltas.
+    async fn untyped(&self) -> Result<BTreeSet<String>> {
+        #[derive(Deserialize)]
+        struct Metadata {
+            data: BTreeMap<String, Vec<Value>>,
+        }
+        let reply = ask(self.source.request(Method::GET, "/api/v1/metadata")?).await?;
+        let Metadata { mut data } = serde_json::from_slice(&reply).context(NOT_PROMETHEUS)?;
+        data.retain(|_, all| all.iter().any(|own| own["type"] == "unknown"));
+        let series = |family| ["", "_bucket", "_count", "_sum"].map(|own| format!("{family}{own}"));
+        Ok(data.keys().flat_map(series).collect())
+    }
+
+    /// Null for a source that does not describe its build as Prometheus does.
+    async fn build(&self) -> Result<Value> {
         let reply = reach(self.source.request(Method::GET, "/api/v1/status/buildinfo")?).await?;
         if reply.status() == StatusCode::NOT_FOUND {
-            return Ok(String::new());
+            return Ok(Value::Null);
         }
         let info: Value = serde_json::from_slice(&body(reply).await?).context(NOT_PROMETHEUS)?;
-        Ok(info["data"]["version"].as_str().unwrap_or_default().into())
+        Ok(info["data"].clone())
     }
 
     async fn names(&self, range: &[(&str, i64)]) -> Result<BTreeSet<String>> {
@@ -137,10 +163,21 @@ impl<'a> Prometheus<'a> {
     ) -> Result<u64> {
         let (Window { first_ms, last_ms }, mut names) = (window, self.all_names.clone());
         names.extend(self.names(&[("start", first_ms / 1000), ("end", last_ms / 1000 + 1)]).await?);
-        let reads = stream::iter(names).map(|name| self.read_metric(name, first_ms, last_ms));
+        let reads = stream::iter(names).map(|name| self.read_unheld(name, first_ms, last_ms));
         let take = async |series| take(Batch::Series(series)).await;
         in_batches(reads.buffer_unordered(READS_AT_ONCE), Bytes::len, take).await?;
         Ok(self.failed_reads.take())
+    }
+
+    async fn read_unheld(&self, name: String, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {
+        let Some(target) = self.source.target().filter(|_| self.deltas.contains(&name)) else {
+            return self.read_metric(name, first_ms, last_ms).await;
+        };
+        let (from, to) = (first_ms - deltas::REACH_MS, last_ms + deltas::REACH_MS);
+        let all = self.read_metric(name.clone(), from, to).await?;
+        let target = Self { keeps_replicas_apart: true, ..Self::unasked(target) };
+        let held = target.read_metric(name, from, to).await;
+        deltas::unless_held(all, held.context(UNREAD_TARGET)?, first_ms..=last_ms)
     }
 
     async fn read_metric(&self, name: String, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde_json::json;
 
 use crate::{
-    harness::{Cluster, get_json, now_millis, only_value, treering},
+    harness::{Cluster, HTTP, get_json, now_millis, only_value, promql, treering},
     senders::{deliver, loki_push, nanos, otlp_spans, span},
 };
 
@@ -58,4 +58,38 @@ fn a_span_that_was_sent_to_both_counts_once_although_the_source_has_changed_it()
     import(&old, &new, "traces", [start - 5000, start + 5000]);
     let trace = get_json(new.url(0), "/api/traces/1", &[]).to_string();
     assert_eq!(trace.matches("\"spanId\"").count(), 2, "{trace}");
+}
+
+#[test]
+fn deltas_that_two_clusters_gave_other_milliseconds_count_once() {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let start = now_millis() - 60_000;
+    let send = |cluster: &Cluster, millis: i64, values: &[i64]| {
+        let point = |value| json!({"timeUnixNano": millis * 1_000_000 + value, "asInt": value});
+        let sum = json!({"aggregationTemporality": 1, "dataPoints": Vec::from_iter(values.iter().map(point))});
+        let body = json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": [{"name": "d", "sum": sum}]}]}]});
+        let request = HTTP.post(format!("{}/v1/metrics", cluster.url(0))).json(&body);
+        assert_eq!(deliver(request), (200, "{}".into()));
+    };
+    send(&old, start - 500, &[6]);
+    send(&old, start, &[5, 6]);
+    send(&new, start, &[6, 5]);
+    import(&old, &new, "metrics", [start - 5000, start + 5000]);
+    assert_eq!(only_value(&promql(new.url(0), "sum_over_time(d[1m])", start)), 17.0);
+}
+
+#[test]
+fn a_second_with_more_lines_than_a_reply_may_have_is_copied_stream_by_stream() {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let start = now_millis() / 1000 * 1000 - 60_000;
+    for stream in [json!({"app": "a"}), json!({"app": "a", "zone": "\"é\"\n"}), json!({"app": "b"})]
+    {
+        let values = (0..30_001).map(|at| json!([nanos(start + at / 30_000 * 1000), "GET /"]));
+        let streams = json!([{"stream": stream, "values": Vec::from_iter(values)}]);
+        assert_eq!(deliver(loki_push(old.url(0), streams)).0, 204);
+    }
+    import(&old, &new, "logs", [start, start + 5000]);
+    let query = [("query", r#"sum(count_over_time({app=~".+"}[1h]))"#)];
+    let reply = get_json(new.url(0), "/loki/api/v1/query", &query);
+    assert_eq!(only_value(&reply["data"]["result"]), 90_003.0);
 }
