@@ -6,11 +6,11 @@
 
 **Cause.** Attributes that only describe a resource were left out of its [variant](../otlp-variants.md) if it named a pod, since a collector may give a resend the pod's new labels. But a name is unique only in its cluster.
 
-**Fix.** Only an id exempts them: of the pod, container, function or task. Otherwise the second point is refused as a `conflict`, with the cure.
+**Fix.** Only an id exempts them: of the pod, container, function or task. Otherwise the second point is refused as a `conflict`, with the cure. This holds for points dated from the start of cluster version 4, so that a resend across the upgrade is acknowledged.
 
 **Test.** `equal_points_of_pods_that_have_one_name_in_two_clusters_are_no_resend` failed before. In the model of deltas, the pods that are relabelled at random now have a uid, and others have only a name.
 
-**Cost.** If a resource has such attributes, and a pod's name but no id, a resend is called a `conflict` once those attributes change, or across the upgrade from 0.5.0. It counts once all the same.
+**Cost.** If a resource has such attributes, and a pod's name but no id, a resend is called a `conflict` once those attributes change. It counts once all the same.
 Such pods still write one series, as do pods that share a `service.instance.id`: points at different times are what one relabelled pod sends.
 
 **Equal deltas of processes with the very same resource still count once.** They have a resend's bytes. Nor does the rest of their exports tell: `{a=3, b=5}` and `{a=3, b=4}` are also what a collector sends that dropped an attribute of `b`, and resent

@@ -90,6 +90,12 @@ pub trait Sink: Send + Sync + 'static {
     fn identity_switch(&self) -> Timestamp {
         Timestamp::MIN
     }
+
+    /// The time from which records take the identity of cluster version 4. It is [`Timestamp::MAX`]
+    /// until this node knows of that version, which it does before it routes a record of such a time.
+    fn finer_identity_from(&self) -> Timestamp {
+        Timestamp::MIN
+    }
 }
 
 /// Why a record is refused for good.

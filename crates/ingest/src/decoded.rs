@@ -31,6 +31,8 @@ pub(crate) struct Context<'a> {
     pub now: Timestamp,
     /// See [`treering_core::Sink::identity_switch`].
     pub identity_switch: Timestamp,
+    /// See [`treering_core::Sink::finer_identity_from`].
+    pub finer_identity_from: Timestamp,
     /// The hash of the request's `Idempotency-Key`.
     pub request_key: Option<u64>,
     pub seen_metadata: &'a SeenMetadata,

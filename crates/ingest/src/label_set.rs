@@ -150,6 +150,23 @@ impl LabelSet {
         self.pairs.iter().map(of_pair).fold(0, u64::wrapping_add)
     }
 
+    /// The same for what only finer identities cover: attributes that have no value, and which
+    /// ones were of a scope or resource.
+    #[inline]
+    pub fn also_dropped(&self) -> u64 {
+        let is_lossy = |pair: &&Pair| pair.value.is_empty() || pair.origin != Origin::Record;
+        // A protocol's own fields have one origin, and an encoding may leave out an empty one.
+        let attributes = self.pairs.iter().filter(|pair| pair.key != pair.name).filter(is_lossy);
+        let of_pair = |pair: &Pair| {
+            let form = 1 + 2 * pair.origin as u64 + u64::from(pair.value.is_empty());
+            xxh3_64_with_seed(
+                &self.text.as_bytes()[pair.key.clone()],
+                form << 32 | u64::from(pair.kind),
+            )
+        };
+        attributes.map(of_pair).fold(0, u64::wrapping_add)
+    }
+
     /// The labels as they were last packed.
     pub fn packed(&self) -> LabelsRef<'_> {
         LabelsRef::from_packed(&self.packed)

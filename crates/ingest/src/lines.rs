@@ -90,6 +90,8 @@ struct Stream {
     gaps: Option<u64>,
     /// See [`LabelSet::dropped`].
     dropped: u64,
+    /// See [`LabelSet::also_dropped`].
+    also_dropped: u64,
 }
 
 impl<'a> Lines<'a> {
@@ -119,9 +121,13 @@ impl<'a> Lines<'a> {
         // protocol. The rotation keeps a label's spelling apart from that of metadata.
         let dropped = labels.dropped(is_label).rotate_left(1);
         let mut added = [None; 2];
+        let service = labels.first_of(&SERVICE_LABELS).unwrap_or("unknown_service");
+        // Of a name that is added and the same one that is sent, the rarer bears the mark.
+        let is_redundant = labels.get(SERVICE_NAME) == Some(service);
+        let also_dropped =
+            labels.also_dropped().rotate_left(1).wrapping_add(u64::from(is_redundant) << 23);
         if labels.get(SERVICE_NAME).is_none() {
-            let service = labels.first_of(&SERVICE_LABELS);
-            let service = service.unwrap_or("unknown_service").to_owned();
+            let service = service.to_owned();
             labels.push(SERVICE_NAME, &service);
             added[0] = Some(SERVICE_NAME);
         }
@@ -134,7 +140,8 @@ impl<'a> Lines<'a> {
         let level = labels.first_of(&level::FIELDS).map(|given| level::named(given).to_owned());
         let packed = labels.pack(Clash::Rename);
         self.expanded_bytes += packed.packed().len();
-        let stream = Stream { level, gaps: shows_gaps(packed.packed()).then(gaps), dropped };
+        let stream =
+            Stream { level, gaps: shows_gaps(packed.packed()).then(gaps), dropped, also_dropped };
         let added = added.into_iter().flatten();
         let count = packed.clone().count() - added.clone().count();
         let added_bytes: usize = added.map(|name| label_bytes(&packed, name)).sum();
@@ -220,13 +227,18 @@ impl<'a> Lines<'a> {
             } else {
                 level = level::detect(stream.level.as_deref(), metadata, line);
                 let forms = u64::from(kind) << 17 | u64::from(metadata.has_clash()) << 16;
-                let dropped = [stream.dropped, metadata.dropped(|_| false), gaps.unwrap_or(0)];
+                let finer = (time >= self.context.finer_identity_from)
+                    .then(|| stream.also_dropped.wrapping_add(metadata.also_dropped()));
+                let dropped = [stream.dropped, metadata.dropped(|_| false)]
+                    .into_iter()
+                    .chain(gaps)
+                    .chain(finer);
                 self.batch.push_line(&Line {
                     time,
                     text: line,
                     metadata: packed,
                     derived: level.map(|level| (level::LABEL, level)),
-                    dropped: dropped.into_iter().fold(forms, u64::wrapping_add),
+                    dropped: dropped.fold(forms, u64::wrapping_add),
                 });
             }
         }

@@ -194,6 +194,8 @@ impl Ingest {
         turn: &Mutex<Option<Turn>>,
     ) -> Result<Stored> {
         let started = Instant::now();
+        let upgrading =
+            (self.sink.finer_identity_from() == Timestamp::MAX).then(|| self.sink.clone());
         let decoded = self.decode_settled(format, encodings, body, &mut permit, turn).await?;
         let Decoded { records, exemplars, metadata, mut refusals, origins, expanded_bytes, deltas } =
             decoded;
@@ -208,7 +210,8 @@ impl Ingest {
         let parts = PartsMemory::new(permit, expanded_bytes + rows * ROW_BYTES);
 
         let (metadata, described) = metadata.unzip();
-        let write = |batch: Option<_>| self.write(batch.map(|batch| parts.charging(batch)));
+        let charging = |batch| parts.charging(batch, upgrading.clone());
+        let write = |batch: Option<_>| self.write(batch.map(charging));
         let (of_records, of_exemplars, of_metadata) =
             tokio::try_join!(write(Some(records)), write(exemplars), write(metadata))
                 .map_err(|error| parts.refusal().unwrap_or(error))?;
@@ -346,6 +349,7 @@ impl Ingest {
             memory: Memory::new(&take_memory),
             now: (self.config.now)(),
             identity_switch: self.sink.identity_switch(),
+            finer_identity_from: self.sink.finer_identity_from(),
             request_key,
             seen_metadata: &self.seen_metadata,
             fine_clocks: &self.fine_clocks,

@@ -399,4 +399,8 @@ impl Sink for Node {
     fn identity_switch(&self) -> Timestamp {
         self.map().identity_switch()
     }
+
+    fn finer_identity_from(&self) -> Timestamp {
+        self.map().start_of(treering_map::version::FINER_IDENTITY)
+    }
 }

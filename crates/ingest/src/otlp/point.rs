@@ -352,7 +352,8 @@ impl<'a> Points<'a> {
             // Values are left out where the labels have them whole, so that few variants are stored.
             let is_lossy = self.attributes.has_clash() || !self.common.is_ascii();
             let sent = if is_lossy { self.stream } else { self.spelling };
-            self.samples.variant = Variant::of(sent ^ self.source.describing_hash.rotate_left(2));
+            let is_finer = self.millis > self.context.finer_identity_from.millis();
+            self.samples.variant = Variant::of(sent ^ self.source.variant_hash(is_finer));
         } else {
             self.samples.variant = Variant::NONE;
             let (labels, is_joined) = (&self.common, self.attributes.has_clash());

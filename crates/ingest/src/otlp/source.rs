@@ -73,7 +73,8 @@ pub(super) struct Source {
     /// id covers them.
     pub typed_hash: u64,
     /// The hash of the attributes that only describe the resource, unless it has the id of the pod that they are of.
-    pub describing_hash: u64,
+    describing_hash: u64,
+    has_pod_name: bool,
 }
 
 #[derive(Default)]
@@ -128,9 +129,10 @@ impl Source {
         }
         let has_any = |names: &[&str]| self.attributes.first_of(names).is_some();
         self.has_own_instance = !instance.is_empty();
+        self.has_pod_name = has_any(&["k8s_pod_name"]);
         self.names_sender = self.has_own_instance
             || has_any(&SENDERS)
-            || has_any(&["k8s_pod_name"])
+            || self.has_pod_name
             || has_any(&HOSTS) && has_any(&["process_pid"]);
         // Where nothing else says which pod or host it is, its labels may be all that tells.
         let (describing_hash, describing) = match by_subject {
@@ -236,6 +238,11 @@ impl Source {
         let (attributes, own) = (self.attributes.pack(Clash::Join), self.scratch.pack(Clash::Join));
         merge(&attributes, &own, |name| name == "job", |_| false, out);
         !attributes.packed().is_empty()
+    }
+
+    /// The resource's part in a point's variant. Before finer identities, a pod's name passed for its id.
+    pub fn variant_hash(&self, is_finer: bool) -> u64 {
+        if self.has_pod_name && !is_finer { 0 } else { self.describing_hash.rotate_left(2) }
     }
 
     /// Tells whether the resource had another id in format 2.

@@ -26,6 +26,8 @@ const OTLP: &str = "/v1/logs";
 struct Cluster {
     local: Local,
     switch: Timestamp,
+    /// When finer identities start, as the gateway knows it now and after its next write.
+    finer: Mutex<[Timestamp; 2]>,
     /// Each row that was written, as a part of its own.
     rows: Mutex<Vec<(Timestamp, Bytes)>>,
 }
@@ -33,6 +35,8 @@ struct Cluster {
 #[async_trait]
 impl Sink for Cluster {
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
+        self.finer.lock().copy_within(1.., 0);
+        batch.hold(0)?;
         let rows = (0..).zip(batch.places()).map(|(row, own)| (own.1, batch.encode(&[row], &[])));
         self.rows.lock().extend(rows);
         self.local.write(batch).await
@@ -41,12 +45,21 @@ impl Sink for Cluster {
     fn identity_switch(&self) -> Timestamp {
         self.switch
     }
+
+    fn finer_identity_from(&self) -> Timestamp {
+        self.finer.lock()[0]
+    }
 }
 
 impl Cluster {
     async fn new(switch: Timestamp) -> Arc<Self> {
         let local = Local::new(Arc::new(LogEngine::default())).await.unwrap();
-        Arc::new(Self { local, switch, rows: Mutex::default() })
+        Arc::new(Self {
+            local,
+            switch,
+            finer: Mutex::new([Timestamp::MIN; 2]),
+            rows: Mutex::default(),
+        })
     }
 
     fn gateway(self: &Arc<Self>, now: Timestamp) -> Router {

@@ -119,3 +119,24 @@ async fn a_request_that_is_read_twice_refuses_each_line_once() {
         assert_eq!(cluster.lines().await, [(START, "a".into()), (SWITCH.0, "b".into())]);
     }
 }
+
+#[tokio::test]
+async fn a_resend_counts_once_on_either_side_of_the_start_of_finer_identities() {
+    let cluster = Cluster::new(Timestamp::MIN).await;
+    let gateway = cluster.gateway(SWITCH);
+    let [early, late] = [START + 1, SWITCH.0 + 1]
+        .map(|time| loki(json!({"app": "a"}), json!([[time.to_string(), "x", {"user": ""}]])).1);
+    *cluster.finer.lock() = [Timestamp::MAX; 2];
+    post(&gateway, LOKI, &early, None).await;
+
+    // The gateway learns of the start only as it routes a line that it has already decoded.
+    cluster.finer.lock()[1] = SWITCH;
+    let request = Request::post(LOKI).header("content-type", "application/json");
+    let request = request.extension(Tenant::default()).body(Body::from(late.clone())).unwrap();
+    assert_eq!(gateway.clone().oneshot(request).await.unwrap().status(), 503);
+
+    for body in [&early, &late, &late] {
+        post(&gateway, LOKI, body, None).await;
+    }
+    assert_eq!(cluster.lines().await.len(), 2);
+}

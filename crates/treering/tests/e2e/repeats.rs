@@ -4,8 +4,8 @@ use reqwest::blocking::Client;
 use serde_json::json;
 
 use crate::{
-    harness::{Cluster, get_json, now_millis, only_value},
-    senders::{deliver, nanos},
+    harness::{Cluster, HTTP, get_json, now_millis, only_value},
+    senders::{deliver, loki_push, nanos},
 };
 
 #[test]
@@ -50,4 +50,35 @@ fn a_twin_at_a_batchs_edge_is_named_in_the_reply_or_counts_if_requests_have_keys
         assert_eq!(push(&agent, node, "keyed", lines, key).0, 204);
     }
     assert_eq!(count("keyed"), 6.0);
+}
+
+#[test]
+fn lines_that_differ_in_an_empty_attribute_its_origin_or_an_added_service_name_all_count() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, time) = (cluster.url(0), (now_millis() * 1_000_000 - 1).to_string());
+    let push =
+        |stream, own| loki_push(url, json!([{"stream": stream, "values": [[time, "x", own]]}]));
+    let export = |place: usize| {
+        let mut lists = [json!([]), json!([]), json!([])];
+        lists[place] = json!([{"key": "zone", "value": {"stringValue": "b"}}]);
+        let [resource, scope, mut record] = lists.map(|own| json!({"attributes": own}));
+        record["timeUnixNano"] = json!(time);
+        let logs =
+            json!({"resource": resource, "scopeLogs": [{"scope": scope, "logRecords": [record]}]});
+        HTTP.post(format!("{url}/v1/logs")).json(&json!({"resourceLogs": [logs]}))
+    };
+    for _ in 0..2 {
+        let pushes = [
+            push(json!({"app": "a"}), json!({})),
+            push(json!({"app": "a"}), json!({"user": ""})),
+            push(json!({"app": "a", "user": ""}), json!({})),
+            push(json!({"app": "a", "service_name": "a"}), json!({})),
+        ];
+        for request in pushes.into_iter().chain((0..3).map(export)) {
+            assert!(deliver(request).0 < 300);
+        }
+    }
+    let query = r#"sum(count_over_time({service_name=~".+"}[5m]))"#;
+    let reply = get_json(url, "/loki/api/v1/query", &[("query", query)]);
+    assert_eq!(only_value(&reply["data"]["result"]), 7.0);
 }
