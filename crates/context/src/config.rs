@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use treering_core::Headroom;
+use treering_core::{Headroom, Workspace};
 use treering_map::{Roles, Settings};
 
 #[derive(Clone, Debug)]
@@ -33,6 +33,8 @@ pub struct Config {
     pub headroom: Headroom,
     /// How many compactions this node computes at once.
     pub compactions: usize,
+    /// What each of them may hold, and each flush beside its table.
+    pub workspace: Workspace,
     /// How long a file outlives its manifest entry. Longer than any query may run.
     pub delete_after: Duration,
     /// How long a table goes without writes before it is compacted as if closed. A database of
@@ -75,6 +77,7 @@ impl Config {
             memory_bytes: 2 << 30,
             headroom: Headroom::default(),
             compactions: 2,
+            workspace: Workspace::default(),
             delete_after: Duration::from_secs(150),
             quiet_after: Duration::from_secs(120),
             listed_dormant_databases: 512,

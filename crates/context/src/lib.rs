@@ -107,6 +107,7 @@ impl Context {
 
     pub fn files(&self, id: DatabaseId) -> Files {
         Files::new(self.segments.clone(), self.env.cache.clone(), layout::segments(id))
+            .within(self.config.workspace)
     }
 
     /// Tries once to delete garbage, and returns whether all of it went.

@@ -25,7 +25,7 @@ use tokio::sync::Notify;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64, xxh3_128_with_seed};
 
 use crate::{
-    Cache, Disk, Error, Extent, FileBuilder, FileMeta, Query, Result, Weigh, budget,
+    Cache, Disk, Error, Extent, FileBuilder, FileMeta, Query, Result, Weigh, Workspace, budget,
     file::{CHECKSUM_BYTES, open_block, strip_checksum},
 };
 
@@ -70,11 +70,30 @@ pub struct Files {
     fills_cache: bool,
     /// While it lives, no read is given up.
     insistence: Weak<Notify>,
+    workspace: Workspace,
 }
 
 impl Files {
     pub fn new(store: Arc<dyn ObjectStore>, cache: Cache, folder: Path) -> Self {
-        Self { store, cache, folder, query: None, fills_cache: true, insistence: Weak::new() }
+        Self {
+            store,
+            cache,
+            folder,
+            query: None,
+            fills_cache: true,
+            insistence: Weak::new(),
+            workspace: Workspace::default(),
+        }
+    }
+
+    /// A handle for flushes and compactions that may each hold this much.
+    #[must_use]
+    pub fn within(self, workspace: Workspace) -> Self {
+        Self { workspace, ..self }
+    }
+
+    pub fn workspace(&self) -> Workspace {
+        self.workspace
     }
 
     /// A handle that counts its requests in the query's statistics.
@@ -467,6 +486,10 @@ pub struct FileWriter {
 }
 
 impl FileWriter {
+    pub fn workspace(&self) -> Workspace {
+        self.files.workspace
+    }
+
     /// Stores a file, and returns `meta` with its name, size and checksum filled in.
     pub async fn put(&self, file: FileBuilder, meta: FileMeta) -> Result<FileMeta> {
         let bytes = file.finish();

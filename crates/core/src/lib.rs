@@ -37,6 +37,7 @@ pub mod tiers;
 mod time;
 pub mod varint;
 pub mod wire;
+mod workspace;
 mod write;
 
 pub use cache::{Authors, Cache, Disk, Shelf, Weigh};
@@ -61,4 +62,5 @@ pub use table::{
 pub use tenant::{TENANT_LABEL, Tenant};
 pub use time::{TimeRange, Timestamp, nanos};
 pub use treering_budget::{self as budget, Headroom};
+pub use workspace::Workspace;
 pub use write::{Batch, DecodingTimes, Fence, Reason, Refusal, Refusals, Sink};

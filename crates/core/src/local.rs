@@ -21,7 +21,7 @@ use crate::{
     Backend, Batch, Bounds, Cache, Changes, Cutoffs, DatabaseId, Databases, Engine, Erased,
     Erasure, FileList, FileMeta, FileWriter, Files, Job, Key, KeyRange, KeySet, Log, Phase, Query,
     Refusals, Result, Scope, Selection, Shard, Sink, Snapshot, Survey, Table, TimeRange, Timestamp,
-    Worker, results::Results,
+    Worker, Workspace, results::Results,
 };
 
 const CACHE_BYTES: u64 = 4 << 30;
@@ -37,6 +37,7 @@ pub struct Local {
     /// The epochs before this are read as if other nodes owned them.
     first_own_epoch: u32,
     is_helped: bool,
+    workspace: Workspace,
     epochs: Arc<RwLock<Vec<Epoch>>>,
     hidden: Arc<Mutex<Erased>>,
 }
@@ -93,6 +94,7 @@ impl Local {
             cache,
             first_own_epoch: 0,
             is_helped: false,
+            workspace: Workspace::default(),
             epochs: Arc::default(),
             hidden: Arc::default(),
         };
@@ -104,6 +106,12 @@ impl Local {
     #[must_use]
     pub fn with_worker(self, worker: Worker) -> Self {
         Self { worker: Some(worker), ..self }
+    }
+
+    /// The same databases, flushed and compacted in this much memory.
+    #[must_use]
+    pub fn within(&self, workspace: Workspace) -> Self {
+        Self { workspace, ..self.clone() }
     }
 
     /// The same databases, read as another node would: through an empty cache, and with no view.
@@ -205,7 +213,7 @@ impl Local {
 
     /// Compacts until the engine plans nothing more.
     pub async fn compact(&self, phase: Phase) -> Result<()> {
-        self.run_jobs(|list| self.engine.plan(list, phase)).await
+        self.run_jobs(|list| self.engine.plan_within(list, phase, self.workspace)).await
     }
 
     /// Rewrites files until none has a record from before `floor`.
@@ -299,6 +307,7 @@ impl Local {
 
     fn files(&self, id: DatabaseId) -> Files {
         Files::new(self.store.clone(), self.cache.clone(), Path::from(id.to_string()))
+            .within(self.workspace)
     }
 
     fn writer(&self, database: &Database) -> (u64, FileWriter) {

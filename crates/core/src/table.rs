@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Batch, Erased, Error, FileList, FileMeta, FileWriter, Files, Key, KeyRange, Query, Refusals,
-    Result, Selection, Tenant, TimeRange, Timestamp,
+    Result, Selection, Tenant, TimeRange, Timestamp, Workspace,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -89,7 +89,17 @@ pub trait Engine: Send + Sync + 'static {
 
     /// The compactions that are due, most urgent first, with no input in two of them. Running
     /// them and asking again must end in none. Damaged files are left out of `list`.
-    fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job>;
+    fn plan_within(&self, list: &[FileMeta], phase: Phase, workspace: Workspace) -> Vec<Job>;
+
+    /// The same, on a node with plenty of memory.
+    fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {
+        self.plan_within(list, phase, Workspace::LARGEST)
+    }
+
+    /// Whether a job that another node has planned can be computed in this much memory.
+    fn fits(&self, _job: &Job, _workspace: Workspace) -> bool {
+        true
+    }
 
     /// The jobs that rewrite files without their records from before `floor`. Running them and
     /// asking again must end in none.
@@ -112,7 +122,7 @@ pub trait Engine: Send + Sync + 'static {
         list.iter().filter(|file| file.time.end > floor).cloned().collect()
     }
 
-    /// Writes the files that replace a job's inputs, in bounded memory, on any node.
+    /// Writes the files that replace a job's inputs, within the workspace of `files`, on any node.
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>>;
 
     /// Decodes every file, checks that each record lies within `bounds`, and counts the records.

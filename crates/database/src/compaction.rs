@@ -10,7 +10,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::sleep};
 use treering_context::{Context, Lane};
-use treering_core::{DatabaseId, Engine, Error, FileMeta, Job, Phase, Result, Signal};
+use treering_core::{DatabaseId, Engine, Error, FileMeta, Job, Phase, Result, Signal, Workspace};
 use treering_map::{
     Map, MemberId,
     message::{Compaction, Request},
@@ -28,7 +28,7 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// that dies is noticed sooner, through the map.
 const REMOTE_SILENCE: Duration = Duration::from_secs(300);
 const ASK_COMPACTOR_EVERY: Duration = Duration::from_secs(30);
-/// About the most that an engine holds during one job.
+/// What a job usually holds. It needs this much headroom to start, or half its workspace if that is more.
 const JOB_BYTES: u64 = 256 << 20;
 
 /// This node's capacity for computing compactions, its own and others'.
@@ -44,8 +44,19 @@ impl Compactor {
         Self { permits: Semaphore::new(cx.config.compactions.max(1)), jobs: Mutex::default(), cx }
     }
 
-    /// Computes a compaction here, or gives `None` if there is no room for one.
-    pub async fn try_here(&self, work: Compaction) -> Result<Option<Vec<FileMeta>>> {
+    /// Computes another node's compaction, or gives `None` if there is no room for one now. It fails
+    /// with [`Error::Limit`], before it writes anything, if there never will be.
+    pub async fn try_for_another(&self, work: Compaction) -> Result<Option<Vec<FileMeta>>> {
+        if !self.cx.engine(work.signal).fits(&work.job, self.cx.config.workspace) {
+            let address = &self.cx.config.address;
+            return Err(Error::Limit(format!(
+                "the job is too large for the --memory of {address}"
+            )));
+        }
+        self.try_here(work).await
+    }
+
+    async fn try_here(&self, work: Compaction) -> Result<Option<Vec<FileMeta>>> {
         let Ok(_permit) = self.permits.try_acquire() else { return Ok(None) };
         if !self.has_room() {
             return Ok(None);
@@ -56,7 +67,8 @@ impl Compactor {
     /// A small node settles for less memory, or it would never compact.
     fn has_room(&self) -> bool {
         let config = &self.cx.config;
-        config.headroom.bytes() >= JOB_BYTES.min(config.memory_bytes)
+        config.headroom.bytes()
+            >= JOB_BYTES.clamp(config.workspace.bytes / 2, config.workspace.bytes)
     }
 
     pub fn is_computing(&self, database: DatabaseId, stem: String) -> bool {
@@ -76,8 +88,21 @@ impl Compactor {
         self.cx.run(Lane::Compaction, task).await
     }
 
-    /// Prefers a node that takes no writes, then this one, then any other with room.
+    /// A job is planned for this node's memory, so it stays here if a compactor has too little.
     async fn compute_anywhere(&self, work: Compaction) -> Result<Vec<FileMeta>> {
+        match self.compute_on_a_compactor(work.clone()).await {
+            Err(Error::Limit(_)) => {}
+            computed => return computed,
+        }
+        let _permit = self.permits.acquire().await;
+        while !self.has_room() {
+            sleep(ASK_AGAIN_AFTER).await;
+        }
+        self.compute(work).await
+    }
+
+    /// Prefers a node that takes no writes, then this one, then any other with room.
+    async fn compute_on_a_compactor(&self, work: Compaction) -> Result<Vec<FileMeta>> {
         loop {
             let map = self.cx.view.map();
             let (idle, busy) = self.other_compactors(&map);
@@ -168,7 +193,12 @@ impl Database {
             let is_withheld =
                 |file: &FileMeta| withheld.get(&file.name).is_some_and(|own| now < own.0);
             let list = manifest.table(signal).files.list();
-            let jobs = plan_around(&**self.cx.engine(signal), list, phase, is_withheld);
+            let jobs = plan_around(
+                &**self.cx.engine(signal),
+                list,
+                (phase, self.cx.config.workspace),
+                is_withheld,
+            );
             let is_settled = phase == Phase::Closed && jobs.is_empty() && running.is_empty();
             self.state.update(|state| {
                 let inputs = jobs.iter().flat_map(|job| &job.inputs);
@@ -258,13 +288,13 @@ impl Database {
 fn plan_around(
     engine: &dyn Engine,
     list: &[FileMeta],
-    phase: Phase,
+    (phase, workspace): (Phase, Workspace),
     is_withheld: impl Fn(&FileMeta) -> bool,
 ) -> Vec<Job> {
     let withheld = list.iter().filter(|file| is_withheld(file));
     let barriers: BTreeSet<_> = withheld.map(|file| file.sequence).collect();
     if barriers.is_empty() {
-        return engine.plan(list, phase);
+        return engine.plan_within(list, phase, workspace);
     }
     let plan = |stretch| {
         let seen = |file: &FileMeta| {
@@ -272,7 +302,7 @@ fn plan_around(
                 && barriers.range(..file.sequence).count() == stretch;
             if is_within { Some(file.clone()) } else { engine.tombstone(file) }
         };
-        engine.plan(&Vec::from_iter(list.iter().filter_map(seen)), phase)
+        engine.plan_within(&Vec::from_iter(list.iter().filter_map(seen)), phase, workspace)
     };
     (0..=barriers.len()).rev().flat_map(plan).collect()
 }

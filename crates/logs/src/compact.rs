@@ -80,10 +80,12 @@ pub(crate) async fn merge(
     let expected_bytes = pieces.iter().map(stored_bytes).sum();
     let (mut writer, mut repeats) = (SegmentWriter::new(out, meta, ids, expected_bytes), 0);
     let (mut pending, mut rest) = (Pending { floor, ..Pending::default() }, pieces.as_slice());
+    let [window_bytes, window_rows, pending_bytes] =
+        [WINDOW_BYTES, WINDOW_ROWS, MAX_PENDING_BYTES].map(|size| out.workspace().scaled(size));
     while !rest.is_empty() {
         let (mut bytes, mut rows) = (0, 0);
         let count = rest.iter().take_while(|piece| {
-            let fits = bytes < WINDOW_BYTES && rows < WINDOW_ROWS;
+            let fits = bytes < window_bytes && rows < window_rows;
             if piece.is_contested() || !piece.source.index.blocks[piece.block].settled {
                 rows += piece.runs().map(|run| run.count as usize).sum::<usize>();
             }
@@ -93,7 +95,7 @@ pub(crate) async fn merge(
         let window;
         (window, rest) = rest.split_at(count.count());
         for (piece, fetched) in window.iter().zip(fetch(window, floor).await?) {
-            let is_crowded = pending.bytes > MAX_PENDING_BYTES;
+            let is_crowded = pending.bytes > pending_bytes;
             pending
                 .write_before(if is_crowded { u32::MAX } else { first_service(piece) }, &mut writer)
                 .await?;

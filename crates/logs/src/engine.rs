@@ -8,7 +8,8 @@ use hashbrown::HashMap;
 use treering_columns::LANES;
 use treering_core::{
     Bounds, Engine, ErasedByTenant, ErasedOf, Error, FileList, FileMeta, FileWriter, Files, Job,
-    Phase, Result, Signal, Table, Timestamp, budget::give_way, tiers, tiers::Tiers, wire,
+    Phase, Result, Signal, Table, Timestamp, Workspace, budget::give_way, tiers, tiers::Tiers,
+    wire,
 };
 
 use crate::{
@@ -28,7 +29,7 @@ use crate::{
 
 const TIERS: Tiers = Tiers { fan_in: 8, max_job_bytes: 4 << 30 };
 /// A compaction holds all its inputs' indexes, which are large where streams are many.
-const MAX_JOB_INDEX_BYTES: u64 = 96 << 20;
+const MAX_JOB_INDEX_BYTES: usize = 96 << 20;
 const VERIFIED_AT_ONCE: usize = 32;
 
 /// The engine to register for [`Signal::Logs`].
@@ -73,13 +74,17 @@ impl Engine for LogEngine {
         crate::part::join(parts)
     }
 
-    fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {
+    fn plan_within(&self, list: &[FileMeta], phase: Phase, workspace: Workspace) -> Vec<Job> {
         let by_name: HashMap<_, _> = list.iter().map(|file| (&file.name, file)).collect();
         let job = |group: Vec<FileMeta>| {
             let inputs = group.iter().map(|file| by_name[&file.name].clone()).collect();
             Job { inputs, detail: Bytes::new() }
         };
-        TIERS.plan(&as_planned(list), phase).into_iter().map(job).collect()
+        TIERS.plan(&as_planned(list, workspace), phase).into_iter().map(job).collect()
+    }
+
+    fn fits(&self, job: &Job, workspace: Workspace) -> bool {
+        job.inputs.iter().map(index_bytes).sum::<u64>() <= most_index_bytes(workspace)
     }
 
     fn plan_expiry(&self, list: &[FileMeta], floor: Timestamp) -> Vec<Job> {
@@ -156,19 +161,28 @@ impl Engine for LogEngine {
     }
 }
 
+fn index_bytes(file: &FileMeta) -> u64 {
+    Summary::of(file).map_or(0, |summary| summary.index_memory_bytes)
+}
+
+fn most_index_bytes(workspace: Workspace) -> u64 {
+    workspace.scaled(MAX_JOB_INDEX_BYTES) as u64
+}
+
 /// The files as the planner must see them, for no job to hold too much of indexes: each counts as
 /// large as its index is, and a flush that is too much by itself counts as compacted.
-fn as_planned(list: &[FileMeta]) -> Vec<FileMeta> {
+fn as_planned(list: &[FileMeta], workspace: Workspace) -> Vec<FileMeta> {
+    let most_bytes = most_index_bytes(workspace);
     let (mut planned, mut by_run) = (list.to_vec(), HashMap::<u64, u64>::new());
     for file in &mut planned {
-        let index_bytes = Summary::of(file).map_or(0, |summary| summary.index_memory_bytes);
-        file.size = file.size.max(index_bytes * (TIERS.max_job_bytes / MAX_JOB_INDEX_BYTES));
+        let index_bytes = index_bytes(file);
+        file.size = file.size.max(index_bytes * (TIERS.max_job_bytes / most_bytes));
         *by_run.entry(file.sequence).or_default() += index_bytes;
     }
-    if by_run.values().sum::<u64>() <= MAX_JOB_INDEX_BYTES {
+    if by_run.values().sum::<u64>() <= most_bytes {
         return list.to_vec();
     }
-    for file in planned.iter_mut().filter(|file| by_run[&file.sequence] > MAX_JOB_INDEX_BYTES) {
+    for file in planned.iter_mut().filter(|file| by_run[&file.sequence] > most_bytes) {
         file.level = file.level.max(1);
     }
     planned

@@ -14,7 +14,8 @@ use treering_columns::{
     decode_integers, decode_strings,
 };
 use treering_core::{
-    Extent, FileBuilder, Labels, LabelsRef, Result, TimeRange, Timestamp, budget::give_way,
+    Extent, FileBuilder, Labels, LabelsRef, Result, TimeRange, Timestamp, Workspace,
+    budget::give_way,
 };
 
 use crate::{
@@ -31,6 +32,9 @@ const PAGE_CELLS: usize = 128 << 10;
 /// A compaction holds no more cells than this. At that, it gives up its finest table.
 const MAX_CELLS: usize = 3 << 20;
 const CELLS_PER_STREAM: usize = 16;
+const CELLS_PER_SERIES: usize = 10;
+/// A level's text is held once as a key, and about twice more while it is encoded.
+const LEVEL_BYTES_PER_CELL: usize = size_of::<Cell>() / 3;
 /// The finest tables are left out while all take over this share of the files, and over [`ALWAYS_BYTES`].
 const MAX_SHARE: usize = 25;
 const ALWAYS_BYTES: usize = 16 << 10;
@@ -92,13 +96,20 @@ struct StreamCells {
 pub(crate) struct TotalsWriter {
     streams: HashMap<Stream, StreamCells>,
     cells: usize,
+    /// The memory of its series and their levels, in cells. No coarser table frees it.
+    series_cells: usize,
     /// The first of [`CELL_MINUTES`] that it can still make.
     finest: usize,
 }
 
 impl TotalsWriter {
     /// Adds a block, given its column of levels. `None` if the files can have no totals.
-    pub fn with(mut self, runs: &[(Stream, RunEntry)], mut stored: &[u8]) -> Option<Self> {
+    pub fn with(
+        mut self,
+        runs: &[(Stream, RunEntry)],
+        mut stored: &[u8],
+        workspace: Workspace,
+    ) -> Option<Self> {
         let entries = runs.iter().map(|own| own.1).collect_vec();
         let times = Times::decode_rounded(&mut stored, &entries).ok()?;
         let (levels, mut cells) =
@@ -120,14 +131,22 @@ impl TotalsWriter {
             own.time = own.time.hull(run.time());
             cells.sort_by_key(|own| own.0.kind);
             for cells in cells.chunk_by(|a, b| a.0.kind == b.0.kind) {
-                let series = own.series.entry(names[cells[0].0.kind].clone()).or_default();
+                let series =
+                    own.series.entry(names[cells[0].0.kind].clone()).or_insert_with_key(|level| {
+                        self.series_cells += CELLS_PER_SERIES + level.len() / LEVEL_BYTES_PER_CELL;
+                        Vec::new()
+                    });
                 series.extend(
                     cells.iter().map(|(own, size)| (own.minute as i32, own.sum, *size as u32)),
                 );
             }
         }
         self.cells += cells.len();
-        while self.cells + CELLS_PER_STREAM * self.streams.len() > MAX_CELLS {
+        let most_cells = workspace.scaled(MAX_CELLS);
+        if self.series_cells > 2 * most_cells {
+            return None;
+        }
+        while self.cells + CELLS_PER_STREAM * self.streams.len() > most_cells {
             self = self.coarsened()?;
         }
         Some(self)

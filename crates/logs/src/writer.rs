@@ -9,7 +9,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use treering_columns::{long_id_keys, token_hash};
 use treering_core::{
-    FileBuilder, FileMeta, FileWriter, KeyRange, Result, TimeRange, Weigh,
+    FileBuilder, FileMeta, FileWriter, KeyRange, Result, TimeRange, Weigh, Workspace,
     budget::{self, give_way},
 };
 
@@ -58,11 +58,11 @@ struct OpenFile {
 }
 
 impl OpenFile {
-    fn is_full(&self) -> bool {
+    fn is_full(&self, workspace: Workspace) -> bool {
         let index_bytes = self.partitions.iter().map(|own| own.index.weight_bytes()).sum::<usize>();
-        self.bytes.size() + self.column_bytes >= FILE_BYTES
+        self.bytes.size() + self.column_bytes >= workspace.scaled(FILE_BYTES)
             || self.partitions.len() >= FILE_PARTITIONS
-            || index_bytes >= FILE_INDEX_BYTES
+            || index_bytes >= workspace.scaled(FILE_INDEX_BYTES)
     }
 }
 
@@ -128,12 +128,15 @@ impl<'a> SegmentWriter<'a> {
     }
 
     pub async fn add_block(&mut self, block: Encoded) -> Result<()> {
-        if self.file.is_full() {
+        if self.file.is_full(self.out.workspace()) {
             self.close_file(false).await?;
         }
         let (Finished { mut entry, runs, content: [columns @ .., text] }, file) =
             (block, &mut self.file);
-        self.totals = self.totals.take().and_then(|own| own.with(&runs, &columns[LEVELS]));
+        self.totals = self
+            .totals
+            .take()
+            .and_then(|own| own.with(&runs, &columns[LEVELS], self.out.workspace()));
         self.escapes |= entry.escapes;
         match (entry.long_ids.take(), &mut self.ids) {
             (Some(own), IdSetWriter::Fresh(all)) => all.extend_from_slice(&own),
@@ -141,7 +144,7 @@ impl<'a> SegmentWriter<'a> {
             _ => {}
         }
         if file.columns.is_empty() {
-            let bytes = self.expected_bytes.min(FILE_BYTES);
+            let bytes = self.expected_bytes.min(self.out.workspace().scaled(FILE_BYTES));
             self.expected_bytes -= bytes;
             file.bytes.reserve(bytes + bytes / 8);
         }

@@ -12,7 +12,7 @@ use rand::{
 };
 use treering_core::{
     Labels, MatchOp, Matcher, Phase, Query, QueryLimits, SERVICE_NAME, Shard, Sink, Tenant,
-    TimeRange, Timestamp, local::Local,
+    TimeRange, Timestamp, Workspace, local::Local,
 };
 use treering_logs::{
     LogBatchBuilder, LogEngine, Order, Prefilter, Select, each_stream, scan, volumes,
@@ -306,6 +306,9 @@ async fn every_read_agrees_with_a_set_of_identities() {
     for seed in 0..seeds {
         println!("seed {seed}");
         let local = Local::new(Arc::new(LogEngine::default())).await.unwrap();
+        // So little memory cuts runs into many files, and leaves some without totals.
+        let local =
+            if seed % 5 == 4 { local.within(Workspace { bytes: 256 << 10 }) } else { local };
         let ticks = [3, 200, 10_000_000][seed as usize % 3];
         if seed % 2 == 1 {
             local.scale(Timestamp(START + ticks / 2 * TICK), 3).await.unwrap();
@@ -317,7 +320,7 @@ async fn every_read_agrees_with_a_set_of_identities() {
             world.check().await;
         }
         world.local.flush().await.unwrap();
-        world.local.compact(Phase::Closed).await.unwrap();
+        world.local.within(Workspace::LARGEST).compact(Phase::Closed).await.unwrap();
         let distinct: usize = world.model.values().map(BTreeSet::len).sum();
         assert_eq!(world.local.verify().await.unwrap(), distinct as u64);
     }

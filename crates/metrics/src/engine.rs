@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{
     Bounds, Engine, ErasedOf, FileList, FileMeta, FileWriter, Files, Job, Labels, Phase, Result,
-    Selection, Signal, Table, TimeRange, Timestamp, tiers::Tiers, wire,
+    Selection, Signal, Table, TimeRange, Timestamp, Workspace, tiers::Tiers, wire,
 };
 
 use crate::{
@@ -106,7 +106,7 @@ impl Engine for MetricsEngine {
         crate::part::ParsedPart::parse(joined, Bounds::ALL).ok()?.without(rows)
     }
 
-    fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {
+    fn plan_within(&self, list: &[FileMeta], phase: Phase, _: Workspace) -> Vec<Job> {
         let tier = |tiers: Tiers, member: fn(&FileMeta) -> bool| {
             tiers.plan(list.iter().filter(|file| member(file) && file.size > 0), phase)
         };

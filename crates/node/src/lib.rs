@@ -300,7 +300,7 @@ impl Parts {
                 reply_with_tail(Ok((checksum, found.unwrap_or_default())))
             }
             Request::Compact(_) if self.membership.is_leaving() => reply(Ok(None::<()>)),
-            Request::Compact(work) => reply(writer.shared.compactor.try_here(work).await),
+            Request::Compact(work) => reply(writer.shared.compactor.try_for_another(work).await),
             Request::IsCompacting { database, stem } => {
                 reply(Ok(writer.shared.compactor.is_computing(database, stem)))
             }

@@ -15,7 +15,7 @@ use treering_context::Engines;
 use treering_core::{
     Batch, Bounds, Engine, Erased, ErasedOf, Fence, FileBuilder, FileList, FileMeta, FileWriter,
     Files, Job, Key, Log, Outcome, Phase, Result, Selection, Signal, Snapshot, Table, Tenant,
-    TimeRange, Timestamp, wire,
+    TimeRange, Timestamp, Workspace, wire,
 };
 use treering_map::safeguard::{self, Safeguard};
 
@@ -214,7 +214,7 @@ impl Engine for ToyEngine {
             .then(|| wire::encode(&rows.collect::<Vec<_>>()))
     }
 
-    fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {
+    fn plan_within(&self, list: &[FileMeta], phase: Phase, _: Workspace) -> Vec<Job> {
         let job = |inputs: Vec<FileMeta>| Job { inputs, detail: Bytes::new() };
         if phase == Phase::Closed {
             return Vec::from_iter((list.len() > 1).then(|| job(list.to_vec())));

@@ -89,15 +89,18 @@ pub(crate) async fn merge_files(
         names: Names::default(),
         dictionary_bytes: 0,
         traces: Vec::new(),
+        workspace: files.workspace(),
     };
     let mut directory = Directory::default();
-    let (mut copies, mut counted) = (Copies::new(neighbours), Vec::new());
+    let (mut copies, mut counted) = (Copies::new(neighbours, segment.workspace), Vec::new());
     for (tenant, sections) in tenants {
         let blocks = sections.iter().flat_map(|stored| &stored.section().blocks);
         let is_large = COUNTED_TENANTS * blocks.map(|block| u64::from(block.spans)).sum::<u64>()
             >= inputs.iter().map(|file| file.records).sum();
-        let (mut counts, start) =
-            (if is_large { CountsWriter::both() } else { Vec::new() }, segment.file.size());
+        let (mut counts, start) = (
+            if is_large { CountsWriter::both(segment.workspace) } else { Vec::new() },
+            segment.file.size(),
+        );
         let late_before = main_start.plus_nanos(-LATE_NANOS);
         let traces = erased.get(&tenant).map(|own| own.traces()).unwrap_or_default();
         directory.sections.extend(
@@ -157,6 +160,9 @@ async fn merge_sections(
     segment: &mut SegmentWriter,
     (copies, counts): (&mut Copies, &mut Vec<CountsWriter>),
 ) -> Result<Option<Section>> {
+    let [fetch_bytes, batch_bytes, service_bytes, pool_bytes, catalog_bytes] =
+        [FETCH_BYTES, BATCH_BYTES, MAX_HELD_BYTES, MAX_POOL_BYTES, MAX_CATALOG_BYTES]
+            .map(|size| segment.workspace.scaled(size));
     let steps = inputs.iter().enumerate().flat_map(|(input, stored)| {
         (0..).zip(&stored.section().blocks).map(move |(block, entry)| Step {
             input,
@@ -180,7 +186,7 @@ async fn merge_sections(
     let (mut census, mut has_spans) = (Census::default(), false);
     let mut own: Vec<_> =
         inputs.iter().map(|stored| stored.traces().map(|_| Census::default())).collect();
-    let mut blocks = Blocks::new(inputs, &trace_ids, &steps, false);
+    let mut blocks = Blocks::new(inputs, &trace_ids, &steps, false, fetch_bytes);
     while let Some((step, decoded, named)) = blocks.next().await? {
         let frame = named.as_ref().unwrap_or(decoded.frame());
         if frame.time.start >= floor && erased.is_empty() {
@@ -213,8 +219,10 @@ async fn merge_sections(
         waiting: Vec::new(),
         copies,
         counts,
+        service_bytes,
     };
-    let (mut blocks, mut ahead) = (Blocks::new(inputs, &trace_ids, &steps, true), &steps[..]);
+    let (mut blocks, mut ahead) =
+        (Blocks::new(inputs, &trace_ids, &steps, true, fetch_bytes), &steps[..]);
     let (mut fresh, mut held_bytes) = (0, 0);
     while let Some((step, decoded, named)) = blocks.next().await? {
         let rows: Vec<_> = (0..decoded.frame().len() as u32).collect();
@@ -231,12 +239,10 @@ async fn merge_sections(
         let frontier = ahead.first().map(position).filter(|next| next.0 == step.late);
         if frontier.is_none()
             || fresh >= BATCH_SPANS
-            || pool.memory_bytes() >= held_bytes + BATCH_BYTES
+            || pool.memory_bytes() >= held_bytes + batch_bytes
         {
             pool.write(step.late, frontier.map(|(_, service, _)| service)).await;
-            if pool.memory_bytes() > MAX_POOL_BYTES
-                || pool.all.catalog.memory_bytes() > MAX_CATALOG_BYTES
-            {
+            if pool.memory_bytes() > pool_bytes || pool.all.catalog.memory_bytes() > catalog_bytes {
                 pool.empty(step.late).await;
             }
             (fresh, held_bytes) = (0, pool.memory_bytes());
@@ -251,6 +257,7 @@ struct Blocks<'a> {
     ids: &'a [Option<TraceIds>],
     steps: &'a [Step],
     wants_values: bool,
+    fetch_bytes: usize,
     fetched: Vec<std::vec::IntoIter<Fetched>>,
     dictionaries: Vec<LastDictionary>,
 }
@@ -261,9 +268,18 @@ impl<'a> Blocks<'a> {
         ids: &'a [Option<TraceIds>],
         steps: &'a [Step],
         wants_values: bool,
+        fetch_bytes: usize,
     ) -> Self {
         let fetched = inputs.iter().map(|_| Default::default()).collect();
-        Self { inputs, ids, steps, wants_values, fetched, dictionaries: vec![None; inputs.len()] }
+        Self {
+            inputs,
+            ids,
+            steps,
+            wants_values,
+            fetch_bytes,
+            fetched,
+            dictionaries: vec![None; inputs.len()],
+        }
     }
 
     /// With a block that numbers its traces comes a copy of its frame that names them.
@@ -292,7 +308,7 @@ impl<'a> Blocks<'a> {
             let entry = self.inputs[step.input].entry(step.block);
             blocks[step.input].push(step.block);
             bytes += entry.front.length as usize + entry.values.length as usize;
-            if bytes >= FETCH_BYTES {
+            if bytes >= self.fetch_bytes {
                 break;
             }
         }
@@ -317,6 +333,8 @@ struct Pool<'a> {
     waiting: Vec<(u64, Row)>,
     copies: &'a mut Copies,
     counts: &'a mut Vec<CountsWriter>,
+    /// Past this, a service is written in pieces.
+    service_bytes: usize,
 }
 
 impl Pool<'_> {
@@ -359,7 +377,7 @@ impl Pool<'_> {
         let of_frontier =
             self.waiting.iter().filter(|(order, _)| Some(service(*order)) == frontier);
         let is_large =
-            of_frontier.map(|(_, row)| row.length as usize).sum::<usize>() > MAX_HELD_BYTES;
+            of_frontier.map(|(_, row)| row.length as usize).sum::<usize>() > self.service_bytes;
         let end = frontier.map_or(u64::MAX, |frontier| u64::from(frontier) + u64::from(is_large));
         let mut ready = self.waiting.extract_if(.., |(order, _)| *order >> 32 < end).collect_vec();
         ready.sort_unstable_by_key(|&(order, _)| order);

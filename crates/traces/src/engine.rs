@@ -8,7 +8,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use treering_core::{
     Bounds, Engine, ErasedByTenant, ErasedOf, FileList, FileMeta, FileWriter, Files, Job, Phase,
-    Result, Signal, Table, TimeRange, Timestamp,
+    Result, Signal, Table, TimeRange, Timestamp, Workspace,
     tiers::{Tiers, successor},
     wire,
 };
@@ -27,10 +27,18 @@ use crate::{
     verify::{is_unindexed, verify_file},
 };
 
-/// What a merge holds of each span, counted as its size where that is less.
-const MERGE_BYTES_PER_SPAN: u64 = 64;
+/// The least that a span weighs. A merge holds twice this for one that is a trace of its own.
+const SPAN_WEIGHT: u64 = 128;
 
-const SEGMENT_TIERS: Tiers = Tiers { fan_in: 16, max_job_bytes: 384 << 20 };
+/// A merge holds about twice its inputs' weight, and its buffers take the rest of the workspace.
+fn segment_tiers(workspace: Workspace) -> Tiers {
+    Tiers { fan_in: 16, max_job_bytes: workspace.bytes / 8 * 3 }
+}
+
+/// The most spans that a flush puts in one file, since no job can take less than a file.
+pub(crate) fn most_file_spans(workspace: Workspace) -> usize {
+    segment_tiers(workspace).max_job_bytes.div_ceil(SPAN_WEIGHT) as usize
+}
 
 /// Each run of indexes costs every look-up a request, and merging them is cheap.
 const INDEX_TIERS: Tiers = Tiers { fan_in: 4, max_job_bytes: 8 << 30 };
@@ -96,7 +104,7 @@ impl Engine for SpanEngine {
         crate::part::join(parts)
     }
 
-    fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {
+    fn plan_within(&self, list: &[FileMeta], phase: Phase, workspace: Workspace) -> Vec<Job> {
         // Files of format 1 stay as they are until they expire.
         let mut segments: Vec<_> =
             list.iter().filter(|file| matches!(file.kind, FLUSHED | SEGMENT)).collect();
@@ -110,7 +118,7 @@ impl Engine for SpanEngine {
                 each.map(|(file, sequence)| FileMeta { sequence, ..weighed(file) }).collect_vec();
             // No flush will ever join a stretch that lies before a settled segment.
             let phase = if position == 0 { phase } else { Phase::Closed };
-            for group in SEGMENT_TIERS.plan(&weighed, phase) {
+            for group in segment_tiers(workspace).plan(&weighed, phase) {
                 let chosen =
                     stretch.iter().rev().filter(|f| group.iter().any(|g| g.name == f.name));
                 groups.push(with_spares(&chosen.copied().collect_vec(), list));
@@ -146,6 +154,12 @@ impl Engine for SpanEngine {
         jobs
     }
 
+    fn fits(&self, job: &Job, workspace: Workspace) -> bool {
+        let weights =
+            job.inputs.iter().filter(|file| has_spans(file)).map(|file| weighed(file).size);
+        weights.sum::<u64>() <= segment_tiers(workspace).max_job_bytes
+    }
+
     fn plan_expiry(&self, list: &[FileMeta], floor: Timestamp) -> Vec<Job> {
         expiry::plan(list, floor)
     }
@@ -166,7 +180,8 @@ impl Engine for SpanEngine {
 
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
         let mut time = job.inputs.iter().fold(TimeRange::EMPTY, |hull, file| hull.hull(file.time));
-        let (mut next, entries) = (successor(&job.inputs), self.index_file_entries);
+        let (mut next, entries) =
+            (successor(&job.inputs), files.workspace().scaled(self.index_file_entries));
         let JobDetail { deletes, neighbours, sums } =
             if job.detail.is_empty() { JobDetail::default() } else { wire::decode(&job.detail)? };
         if let Some(period) = sums {
@@ -291,11 +306,11 @@ fn neighbours(inputs: &[FileMeta], list: &[FileMeta]) -> Vec<FileMeta> {
     nearest.cloned().collect()
 }
 
-/// A segment's entry with the size that it takes to merge.
+/// A segment's entry with its weight for its size.
 fn weighed(file: &FileMeta) -> FileMeta {
     let dictionary_bytes = Summary::decode(file).map_or(0, |summary| summary.dictionary_bytes);
     FileMeta {
-        size: file.size.max(dictionary_bytes).max(file.records * MERGE_BYTES_PER_SPAN),
+        size: file.size.max(dictionary_bytes).max(file.records * SPAN_WEIGHT),
         ..file.clone()
     }
 }

@@ -12,6 +12,7 @@ use treering_core::{
 
 use crate::{
     Field,
+    engine::most_file_spans,
     index::{self, Entry, Pages},
     minutes::SeenMinutes,
     names::{Names, TenantNames},
@@ -50,7 +51,10 @@ pub(crate) async fn flush(
     sequence: u64,
     out: &FileWriter,
 ) -> Result<Vec<FileMeta>> {
-    if !shares::is_crowded(tenants.values()).await {
+    let most_spans = most_file_spans(out.workspace());
+    if tenants.values().map(|all| all.rows.len()).sum::<usize>() <= most_spans
+        && !shares::is_crowded(tenants.values()).await
+    {
         let Some((file, meta, entries)) = encode(tenants, sequence).await else {
             return Ok(Vec::new());
         };
@@ -63,7 +67,7 @@ pub(crate) async fn flush(
     for (tenant, all) in tenants {
         let mut first = 0;
         while first < all.rows.len() {
-            let share = shares::share(&all, first);
+            let share = shares::share(&all, first, most_spans);
             first += share.rows.len();
             if let Some((file, meta, _)) = encode([(tenant, share)].into(), sequence).await {
                 written.push(out.put(file, meta).await?);

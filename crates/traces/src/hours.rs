@@ -99,7 +99,7 @@ pub(crate) async fn write(
     }
     let (mut file, mut tenants) = (FileBuilder::default(), Vec::new());
     for (key, parts) in by_tenant {
-        let mut sum = CountsWriter::default();
+        let mut sum = CountsWriter::new(false, files.workspace());
         let added = async {
             for (file, extents) in parts {
                 let stored = files.blocks(file, &extents).await?;

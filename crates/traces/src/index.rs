@@ -32,6 +32,8 @@ const PAGE_ENTRIES: usize = 8 << 10;
 /// Each page costs every manifest write about three bytes.
 const MAX_PAGES: usize = 64;
 
+/// What a merge holds of all its runs together, and at most of each.
+const HELD_PAGES: usize = 128;
 const PAGES_PER_FETCH: usize = 8;
 /// Set in a spare's sequence, so that no run of indexes shares it.
 const SPARE: u64 = 1 << 63;
@@ -273,8 +275,10 @@ pub(crate) async fn merge(
         runs.push(Run { files: run, next_page: 0, entries: Vec::new() });
     }
     let (mut merged, mut outputs) = (Vec::new(), Vec::new());
+    let pages =
+        (files.workspace().scaled(HELD_PAGES) / runs.len().max(1)).clamp(1, PAGES_PER_FETCH);
     loop {
-        try_join_all(runs.iter_mut().map(|run| run.fill(files))).await?;
+        try_join_all(runs.iter_mut().map(|run| run.fill(files, pages))).await?;
         // Pages split between prefixes, so up to here no run has an unread entry.
         let frontier = runs.iter().filter_map(|run| Some(prefix(run.entries.last()?.key))).min();
         let Some(frontier) = frontier else { break };
@@ -335,11 +339,11 @@ struct Run<'a> {
 }
 
 impl Run<'_> {
-    async fn fill(&mut self, files: &Files) -> Result<()> {
+    async fn fill(&mut self, files: &Files, most_pages: usize) -> Result<()> {
         while let ([file, rest @ ..], true) = (self.files, self.entries.is_empty()) {
             let pages = Summary::of(files, file)?.pages;
             let pages = pages.ok_or_else(|| files.blame(file, damaged("its trace index")))?;
-            let end = pages.count().min(self.next_page + PAGES_PER_FETCH);
+            let end = pages.count().min(self.next_page + most_pages);
             self.entries = lifetimes::read(files, file, self.next_page..end).await?;
             (self.files, self.next_page) =
                 if end < pages.count() { (self.files, end) } else { (rest, 0) };

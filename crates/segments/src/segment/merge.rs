@@ -143,9 +143,11 @@ impl<V: Value> Merge<V> {
             let (reader, heavy) = Default::default();
             Input { segment, unfetched, fetched, reader, heavy, next_id: None }
         };
+        let workspace = segments.first().map(|own| own.0.files.workspace()).unwrap_or_default();
         Self {
             inputs: segments.into_iter().map(input).collect(),
-            request_bytes: (READ_AHEAD_BYTES / runs.max(4)).max(MIN_REQUEST_BYTES),
+            request_bytes: (workspace.scaled(READ_AHEAD_BYTES) / runs.max(4))
+                .max(MIN_REQUEST_BYTES),
             window,
             pieces: Pieces::default(),
             long: None,

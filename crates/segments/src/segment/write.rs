@@ -163,7 +163,8 @@ impl<'a, V: Value> SegmentWriter<'a, V> {
         *records += self.slab.times.len() as u64;
         self.slab.clear();
         (self.slab_weight, self.has_worked) = (0, true);
-        if file.size() >= FILE_BYTES || (!postings.is_empty() && blocks.len() == terms::EVERY_BLOCK)
+        if file.size() >= self.out.workspace().scaled(FILE_BYTES)
+            || (!postings.is_empty() && blocks.len() == terms::EVERY_BLOCK)
         {
             self.close_file();
         }

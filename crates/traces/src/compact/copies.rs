@@ -8,7 +8,7 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use itertools::Itertools;
 use treering_columns::{cursor::take_bytes, decode_bytes};
-use treering_core::{Extent, FileMeta, Files, Result, TimeRange};
+use treering_core::{Extent, FileMeta, Files, Result, TimeRange, Workspace};
 
 use crate::{
     minutes::{Minutes, SeenMinutes},
@@ -34,13 +34,14 @@ pub(crate) struct Copies {
     times: HashMap<u32, TimeRange>,
     own: SeenMinutes,
     shared: SeenMinutes,
+    workspace: Workspace,
 }
 
 impl Copies {
-    pub fn new(neighbours: &[FileMeta]) -> Self {
+    pub fn new(neighbours: &[FileMeta], workspace: Workspace) -> Self {
         let each = neighbours.iter().filter_map(|file| Summary::decode(file).ok()?.counts.minutes);
         let their_times = neighbours.iter().map(|file| file.time).collect();
-        Self { theirs: each.collect(), their_times, ..Self::default() }
+        Self { theirs: each.collect(), their_times, workspace, ..Self::default() }
     }
 
     /// Notes a span that is written. `has_twin` says that the inputs have its id more than once.
@@ -100,7 +101,7 @@ impl Copies {
         *room = left;
         let fills = |front: &(Extent, u32)| {
             bytes += size(front);
-            bytes >= FETCH_BYTES && std::mem::take(&mut bytes) > 0
+            bytes >= self.workspace.scaled(FETCH_BYTES) && std::mem::take(&mut bytes) > 0
         };
         for fronts in fronts.split_inclusive(fills) {
             let stored = files.blocks(file, &fronts.iter().map(|own| own.0).collect_vec()).await?;

@@ -1,4 +1,4 @@
-//! Cuts a flush whose spans have very many distinct keys into several files. A key takes ten bytes in
+//! Cuts a flush with very many spans or distinct keys into several files. A key takes ten bytes in
 //! the log, and hundreds in whatever writes or merges a file's directory and indexes.
 
 use foldhash::HashSet;
@@ -27,9 +27,9 @@ pub(super) async fn is_crowded(tenants: impl Iterator<Item = &Rows>) -> bool {
 }
 
 /// The rows from `first` on that one file takes.
-pub(super) fn share(all: &Rows, first: usize) -> Rows {
+pub(super) fn share(all: &Rows, first: usize, most_spans: usize) -> Rows {
     let (mut fields, mut rows, mut most) = (Fields::default(), Vec::new(), None);
-    for (position, row) in (0..).zip(&all.rows).skip(first) {
+    for (position, row) in (0..).zip(&all.rows).skip(first).take(most_spans) {
         let [resource, scope] =
             [row.shared.resource, row.shared.scope].map(|id| all.catalog.origin_values(id).0);
         [resource, scope, row.shared.layout].into_iter().for_each(|layout| fields.add(all, layout));

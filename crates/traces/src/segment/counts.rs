@@ -9,7 +9,7 @@ use foldhash::{HashMap, HashSet};
 use itertools::{Itertools, izip};
 use serde::{Deserialize, Serialize};
 use treering_columns::{Encoder, cursor::damaged};
-use treering_core::{Query, Result, Timestamp, wire};
+use treering_core::{Query, Result, Timestamp, Workspace, wire};
 
 use crate::{
     Column, Field, Place, Spans, TraceId, Values,
@@ -87,11 +87,16 @@ pub(crate) struct CountsWriter {
     service: u32,
     cells: Vec<(u64, u32)>,
     listed: Vec<Listed>,
+    workspace: Workspace,
 }
 
 impl CountsWriter {
-    pub fn both() -> Vec<Self> {
-        [false, true].map(|by_name| Self { by_name, ..Self::default() }).into()
+    pub fn new(by_name: bool, workspace: Workspace) -> Self {
+        Self { by_name, workspace, ..Self::default() }
+    }
+
+    pub fn both(workspace: Workspace) -> Vec<Self> {
+        [false, true].map(|by_name| Self::new(by_name, workspace)).into()
     }
 
     /// Names the service of the next spans, given its resource's values for that.
@@ -105,8 +110,8 @@ impl CountsWriter {
 
     fn is_full(&self) -> bool {
         self.cells.len() + self.open.len() + 4 * (self.listed.len() + self.series.len())
-            >= MAX_CELLS
-            || self.names.values.memory_bytes() >= MAX_NAME_BYTES
+            >= self.workspace.scaled(MAX_CELLS)
+            || self.names.values.memory_bytes() >= self.workspace.scaled(MAX_NAME_BYTES)
     }
 
     #[inline]

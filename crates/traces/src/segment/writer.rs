@@ -6,7 +6,7 @@ use treering_columns::{
     Encoder,
     cursor::{put_bytes, put_varint},
 };
-use treering_core::{FileBuilder, Key, Tenant, wire};
+use treering_core::{FileBuilder, Key, Tenant, Workspace, wire};
 
 use super::{
     MAX_BLOCK_SPANS,
@@ -46,6 +46,7 @@ pub(crate) struct SegmentWriter {
     pub names: Names,
     pub dictionary_bytes: u64,
     pub traces: Vec<(Key, Lifetime)>,
+    pub workspace: Workspace,
 }
 
 /// All spans of one dictionary must be of the same catalog.
@@ -122,7 +123,7 @@ impl<'a> SectionWriter<'a> {
             }
             let is_full = self.section.blocks.len() - self.first_block >= MAX_DICTIONARY_BLOCKS;
             let grown_bytes = self.model.writing_bytes() - self.first_piece_bytes.unwrap_or(0);
-            if is_full || grown_bytes > MAX_DICTIONARY_BYTES {
+            if is_full || grown_bytes > self.segment.workspace.scaled(MAX_DICTIONARY_BYTES) {
                 self.end_dictionary();
             }
             let mut piece_bytes = 0;

@@ -8,7 +8,7 @@ use std::{
 use opentelemetry_proto::tonic::common::v1::{AnyValue, KeyValue, any_value::Value};
 use prost::Message;
 use treering_core::{
-    Key, KeyRange, KeySet, MatchOp, Matcher, Phase, Shard, Tenant, TimeRange, Timestamp,
+    Key, KeyRange, KeySet, MatchOp, Matcher, Phase, Shard, Tenant, TimeRange, Timestamp, Workspace,
     local::Local,
 };
 use treering_traces::{Field, Filter, Place, Reader, Search, SpanEngine, Spans, Test, TraceId};
@@ -322,6 +322,12 @@ async fn run(seed: u64) {
     let small = SpanEngine { settled_bytes: 20_000, index_file_entries: 10 };
     let engine = if seed.is_multiple_of(3) { small } else { SpanEngine::default() };
     let (mut random, local) = (Random::new(seed), Local::new(Arc::new(engine)).await.unwrap());
+    // So little memory cuts flushes, jobs and dictionaries into many pieces.
+    let local = if seed % 4 == 1 {
+        local.within(Workspace { bytes: 4 << 10 << (seed % 7) })
+    } else {
+        local
+    };
     for epoch in 1..=random.below(3) {
         let start = Timestamp((START + epoch * TIME_SPAN / 3) as i64);
         local.scale(start, 1 + random.below(3) as u32).await.unwrap();

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use clap::builder::NonEmptyStringValueParser;
 use clap::{ArgAction, ValueEnum};
 use humantime::parse_duration;
-use treering_core::{Headroom, QueryLimits};
+use treering_core::{Headroom, QueryLimits, Workspace};
 use treering_map::Roles;
 
 use super::{caches::DiskArgs, default_memory_bytes};
@@ -184,13 +184,13 @@ pub struct Args {
     pub clock_skew_secs: i64,
 }
 
-/// How a node's memory is shared out, in bytes. What is left is for flushes, compactions and the
-/// allocator.
+/// How a node's memory is shared out, in bytes. What is left is for flushes and the allocator.
 pub struct Shares {
     pub total: u64,
     pub headroom: Headroom,
     pub requests: u64,
     pub tables: u64,
+    pub compactions: u64,
     pub cache: u64,
     pub results: u64,
     pub queries: u64,
@@ -227,6 +227,7 @@ impl Args {
             headroom: Headroom::default(),
             requests: total * 15 / 100,
             tables: total * 25 / 100,
+            compactions: total / 4,
             cache: caches - caches / RESULTS_SHARE,
             results: caches / RESULTS_SHARE,
             queries,
@@ -259,6 +260,7 @@ impl Args {
     ) -> Result<treering_context::Config> {
         let defaults = treering_context::Config::new(self.own_url(bound)?);
         let affordable_compactions = (shares.total / BYTES_PER_COMPACTION).max(1) as usize;
+        let compactions = self.cores().div_ceil(2).min(4).min(affordable_compactions);
         Ok(treering_context::Config {
             roles: self.roles(),
             zone: self.zone.clone(),
@@ -275,7 +277,10 @@ impl Args {
             headroom: shares.headroom.clone(),
             // So that one table can fill while the last is being flushed.
             flush_bytes: defaults.flush_bytes.min(shares.tables / 4),
-            compactions: self.cores().div_ceil(2).min(4).min(affordable_compactions),
+            compactions,
+            workspace: Workspace {
+                bytes: (shares.compactions / compactions as u64).min(Workspace::LARGEST.bytes),
+            },
             delete_after: self.query_timeout + DELETION_MARGIN,
             ..defaults
         })
