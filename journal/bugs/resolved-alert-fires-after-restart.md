@@ -1,4 +1,4 @@
-# A resolved alert fired again after a restart (partly open)
+# A resolved alert fired again after a restart
 
 **Found by.** The outside check of alerts, in a run of 10 minutes with `--seed 4 --nodes 3 --rate 2`.
 
@@ -17,3 +17,5 @@ had resolved the alert since.
 **Cost.** A query for each rule with firing alerts when a group that is behind moves, and one every 4 s for a removed rule that waits.
 
 **Still open.** An alert that was sent while its group waited has no samples, so nothing shows that it has been ended. It can fire again, and then [lingers](ended-alerts-linger-after-outage.md).
+
+**Closed** by [alerts.md](../alerts.md), since an end is now sent only after its checkpoint. `an_alert_that_was_sent_in_an_outage_and_has_ended_stays_so_after_a_restart` checks this case.

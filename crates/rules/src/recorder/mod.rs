@@ -21,6 +21,7 @@ mod watch;
 mod writes;
 
 use std::{
+    ops::Range,
     sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -29,7 +30,7 @@ use foldhash::{HashMap, HashSet};
 use futures::{FutureExt, future::join_all};
 use metrics::counter;
 use tokio::time::{Instant, sleep, timeout};
-use treering_core::{Error, Query, Result, Signal};
+use treering_core::{Error, Query, Result, Signal, TimeRange};
 use treering_eval::Grid;
 
 pub use self::{
@@ -46,13 +47,15 @@ use self::{
     succession::{Predecessors, is_replaced},
     track::Track,
     versions::{Version, edited_ms, versions},
-    watch::{Noting, Pace, Read, Watch},
+    watch::{Depth, Noting, Pace, Read, Watch},
     writes::Writes,
 };
 use crate::{Ruler, catalog::Stored, unseen::Hiding};
 
-/// A write revises the times that are at most this old: an hour, and some slack for clocks.
+/// Any write revises the times that are at most this old: an hour, and some slack for clocks.
 const REVISED_FOR_MS: i64 = 3_900_000;
+/// One that is made while the group's evaluator runs revises its present rules so far back.
+const WATCHED_FOR_MS: i64 = 24 * 3_600_000;
 /// Missed times are recorded for so many intervals longer.
 const BACKFILLED_INTERVALS: i64 = 120;
 /// A group looks for writes at each of its times, and at least this often.
@@ -222,22 +225,56 @@ impl Recording {
 
     /// The same, and learns what the input of the times from `first_ms` on has lost.
     async fn look_from(&mut self, first_ms: i64) -> Result<()> {
-        let (now_ms, noticed_ms) = (self.ruler.now_millis(), self.watch.removals.noticed.at_ms);
+        let now_ms = self.ruler.now_millis();
         let interval_ms = self.stored.group.interval_ms();
         // What was written during an outage is as old as it was when the outage began.
         let oldest_ms = self.sample_ms(self.watch.looked_ms.unwrap_or(now_ms))
             - REVISED_FOR_MS.max(interval_ms);
         self.watch.due_ms = now_ms + LONGEST_PERIOD_MS + WAKE_EVERY_MS;
-        let times = oldest_ms.min(first_ms)..now_ms;
-        let written = self.watch.look(&self.ruler, &self.stored.key.tenant, times).await?;
+        let written = self.survey(oldest_ms.min(first_ms)..now_ms, Depth::Recent).await?;
         for track in &mut self.tracks {
-            if self.watch.removals.noticed.at_ms != noticed_ms {
-                track.note_removal(oldest_ms);
-            }
-            written.iter().for_each(|&(signal, time)| track.touch(signal, time, oldest_ms));
+            written
+                .iter()
+                .for_each(|&(signal, time)| track.touch(signal, time, oldest_ms..i64::MAX));
         }
         self.watch.looked_ms = Some(now_ms);
         Ok(())
+    }
+
+    /// Marks the times that writes may have changed, and that [`Self::look`] leaves out as too old.
+    async fn look_at_distant_times(&mut self) -> Result<()> {
+        let now_ms = self.ruler.now_millis();
+        self.watch.distant_due_ms = now_ms + LONGEST_PERIOD_MS;
+        let [start_ms, end_ms] =
+            [WATCHED_FOR_MS, REVISED_FOR_MS].map(|age| self.sample_ms(now_ms) - age);
+        let edited_ms = self.sample_ms(self.stored.changed_ms);
+        // The catalog has forgotten which rules came after one before the last edit.
+        let first_ms = |Track { version, .. }: &Track| {
+            let ordered_ms = if version.unseen.is_empty() { 0 } else { edited_ms };
+            version.is_current().then(|| start_ms.max(version.span.start).max(ordered_ms))
+        };
+        let Some(oldest_ms) = self.tracks.iter().filter_map(first_ms).min() else { return Ok(()) };
+        for (signal, time) in self.survey(oldest_ms.min(end_ms)..now_ms, Depth::Distant).await? {
+            for track in &mut self.tracks {
+                track.touch(signal, time, first_ms(track).unwrap_or(end_ms)..end_ms);
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes any new removal, and returns the times of the records that have been written.
+    async fn survey(
+        &mut self,
+        times: Range<i64>,
+        depth: Depth,
+    ) -> Result<Vec<(Signal, TimeRange)>> {
+        let noticed_ms = self.watch.removals.noticed.at_ms;
+        let oldest_ms = self.sample_ms(times.end) - REVISED_FOR_MS;
+        let written = self.watch.look(&self.ruler, &self.stored.key.tenant, times, depth).await?;
+        if self.watch.removals.noticed.at_ms != noticed_ms {
+            self.tracks.iter_mut().for_each(|own| own.note_removal(oldest_ms));
+        }
+        Ok(written)
     }
 
     fn give_up_old_times(&mut self) {
@@ -245,7 +282,10 @@ impl Recording {
         let oldest_ms = now_ms - backfilled_for_ms(&self.stored);
         let floor_ms =
             self.watch.removals.floor_ms(&(self.stored.key.tenant.clone(), Signal::Metrics));
-        self.tracks.iter_mut().for_each(|own| own.give_up_before(oldest_ms.max(floor_ms)));
+        let watched_ms = oldest_ms.min(now_ms - WATCHED_FOR_MS).max(floor_ms);
+        self.tracks
+            .iter_mut()
+            .for_each(|own| own.give_up_before(oldest_ms.max(floor_ms), watched_ms));
         let is_done = |own: &mut Track| match own.version.rule {
             Some(_) => own.end_ms().is_some_and(|end_ms| {
                 end_ms < oldest_ms

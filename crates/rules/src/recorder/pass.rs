@@ -13,7 +13,7 @@ use treering_eval::Grid;
 use super::{Recording, needs_dividing, writes::Writes};
 
 /// A slower look does not hold up a pass.
-const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
+pub const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
 const RULES_AT_ONCE: usize = 8;
 
 /// The rules that are evaluated together next. None reads or records the metric of one before it.

@@ -188,9 +188,10 @@ impl Reconciler<'_> {
                     out.fault = None;
                 }
             }
+            let is_first = time_ms == version.recorder.first_ms;
             for (labels, (_, sample)) in &stored.own {
                 // An end may be that of a sample which lies further back than was read.
-                if is_over || time_ms == version.recorder.first_ms || sample.is_value() {
+                if is_over || is_first && self.knows_predecessors() || sample.is_value() {
                     wanted.entry(labels.clone()).or_insert(Sample::Withdrawn);
                 }
             }
@@ -222,15 +223,18 @@ impl Reconciler<'_> {
         Ok(out)
     }
 
+    /// The catalog forgets them an hour after the edit.
+    fn knows_predecessors(&self) -> bool {
+        self.config.host.time().millis() < self.version.span.start + OUTAGE_TOLERANCE_MS
+    }
+
     /// Whether a recursive rule that is evaluated again is sure not to build on its last result.
     ///
     /// A node of an earlier release hides nothing. And at its first time the rule may find the end of a
     /// predecessor that the catalog has forgotten.
     async fn is_hidden_from_itself(&self, time_ms: i64) -> Result<bool> {
         let Version { recorder, unseen, is_ordered, .. } = self.version;
-        let is_old =
-            time_ms + OUTAGE_TOLERANCE_MS - recorder.interval_ms < self.config.host.time().millis();
-        if !is_ordered || time_ms == recorder.first_ms && is_old {
+        if !is_ordered || time_ms == recorder.first_ms && !self.knows_predecessors() {
             return Ok(false);
         }
         for Unseen { output, label: (name, value) } in unseen.iter() {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 
-use super::{RETRY_MS, Recording, WAKE_EVERY_MS, needs_dividing, track::Track};
+use super::{RETRY_MS, Recording, WAKE_EVERY_MS, needs_dividing, pass::LOOK_TIMEOUT, track::Track};
 
 /// So many of a node's groups query the past at once. Rules go before dashboards.
 pub const ROUNDS_AT_ONCE: usize = 8;
@@ -60,6 +60,9 @@ impl Recording {
         let now_ms = self.ruler.now_millis();
         if self.watch.due_ms <= now_ms {
             _ = self.look().await;
+        }
+        if self.watch.distant_due_ms <= now_ms {
+            _ = timeout(LOOK_TIMEOUT, self.look_at_distant_times()).await;
         }
         self.give_up_old_times();
         let (retry_ms, wait_ms) = self.retry;

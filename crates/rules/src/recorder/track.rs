@@ -128,10 +128,10 @@ impl Track {
         self.round.extend(self.stale.take(millis..self.last_ms() + 1));
     }
 
-    /// Notes a write. Times before `oldest_ms` stay as they are.
-    pub fn touch(&mut self, signal: Signal, written: TimeRange, oldest_ms: i64) {
+    /// Notes a write. Only the times `within` a stretch are revised.
+    pub fn touch(&mut self, signal: Signal, written: TimeRange, within: Range<i64>) {
         if let Some(touched) = self.reaches.get(&signal).map(|reach| reach.touched_by(written)) {
-            self.distrust(touched.start.max(oldest_ms)..touched.end);
+            self.distrust(touched.start.max(within.start)..touched.end.min(within.end));
         }
     }
 
@@ -150,10 +150,10 @@ impl Track {
         self.verified.extend(right);
     }
 
-    pub fn give_up_before(&mut self, oldest_ms: i64) {
-        self.next_ms = self.next_ms.max(oldest_ms);
+    pub fn give_up_before(&mut self, backfilled_ms: i64, revised_ms: i64) {
+        self.next_ms = self.next_ms.max(backfilled_ms);
         for times in [&mut self.stale, &mut self.round, &mut self.verified] {
-            times.take(i64::MIN..oldest_ms);
+            times.take(i64::MIN..revised_ms);
         }
     }
 

@@ -102,6 +102,16 @@ struct Watched {
     reach: Reach,
     /// A database that is not here counts as changed wherever it has ever been written.
     seen: BTreeMap<DatabaseId, Revision>,
+    /// The same for [`Depth::Distant`], where such a database counts as unchanged. Otherwise each new
+    /// evaluator would go through a whole day.
+    seen_distant: BTreeMap<DatabaseId, Revision>,
+}
+
+/// Which times a look is for. Distant ones need more databases, and are looked at less often.
+#[derive(Clone, Copy)]
+pub enum Depth {
+    Recent,
+    Distant,
 }
 
 #[derive(Default)]
@@ -112,6 +122,7 @@ pub struct Watch {
     pub looked_ms: Option<i64>,
     /// When to look next, unless a pass does so first.
     pub due_ms: i64,
+    pub distant_due_ms: i64,
 }
 
 impl Watch {
@@ -119,7 +130,7 @@ impl Watch {
         let watched = self.signals.entry(source).or_default();
         watched.reach.widen(reach);
         if watched.keys.intersect(&keys) != keys {
-            (watched.keys, self.due_ms) = (watched.keys.union(&keys), 0);
+            (watched.keys, self.due_ms, self.distant_due_ms) = (watched.keys.union(&keys), 0, 0);
         }
     }
 
@@ -130,6 +141,7 @@ impl Watch {
         ruler: &Arc<Ruler>,
         tenant: &Tenant,
         times: Range<i64>,
+        depth: Depth,
     ) -> Result<Vec<(Signal, TimeRange)>> {
         let scopes = Vec::from_iter(self.signals.iter().map(
             |((tenant, signal), Watched { keys, reach, .. })| {
@@ -152,11 +164,15 @@ impl Watch {
         self.removals =
             Arc::new(self.removals.after(surveyed, policy, [times.start, ruler.now_millis()]));
         for ((&(_, signal), watched), survey) in self.signals.iter_mut().zip(surveys) {
+            let (seen, unknown) = match depth {
+                Depth::Recent => (&mut watched.seen, Some(Revision::default())),
+                Depth::Distant => (&mut watched.seen_distant, None),
+            };
             for (id, changes) in &survey.databases {
-                let seen = watched.seen.get(id).copied().unwrap_or_default();
-                written.extend(changes.since(seen).map(|time| (signal, time)));
+                let last = seen.get(id).copied().or(unknown).into_iter();
+                written.extend(last.flat_map(|own| changes.since(own)).map(|time| (signal, time)));
             }
-            watched.seen = survey.databases.iter().map(|own| (own.0, own.1.revision())).collect();
+            *seen = survey.databases.iter().map(|own| (own.0, own.1.revision())).collect();
         }
         Ok(written)
     }

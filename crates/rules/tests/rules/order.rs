@@ -1,6 +1,6 @@
 //! Alerts go as if one loop ran each group's rules in order, through edits and outages.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -165,4 +165,64 @@ async fn a_rename_whose_node_fails_at_any_point_leaves_no_gap_and_doubles_nothin
         assert!(is_whole, "after {tenths} requests: {beat:?}");
         assert_eq!(cluster.alertmanager.ended(), NONE, "after {tenths} requests");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_that_was_sent_in_an_outage_and_has_ended_stays_so_after_a_restart() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.store("ns", &group("g", "2s", json!([alert("A", &between(30, 50))])).to_string()).await;
+    fail_writes(&cluster, 20..60).await;
+    assert!(cluster.alertmanager.is_firing("A"));
+    cluster.wait_until(130).await;
+    cluster.restart("a", 0).await;
+    for _ in 0..120 {
+        assert_eq!(cluster.alertmanager.firing(), NONE);
+        cluster.wait(1).await;
+    }
+}
+
+async fn fail_writes(cluster: &Cluster, seconds: std::ops::Range<i64>) {
+    for (second, fails) in [(seconds.start, true), (seconds.end, false)] {
+        cluster.wait_until(second).await;
+        cluster.faults.writes.store(fails, Relaxed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "known issue"]
+async fn known_issue_an_alert_on_a_recorded_series_fires_while_writes_fail() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([record("level", &between(30, 1000)), alert("A", "level")]);
+    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+    fail_writes(&cluster, 20..90).await;
+    assert!(cluster.alertmanager.is_firing("A"), "known issue");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "known issue"]
+async fn known_issue_an_alert_outlasts_a_sender_that_resends_two_minutes_after_an_outage() {
+    let cluster = Cluster::start(1).await;
+    let send = async |seconds: std::ops::Range<i64>| {
+        let samples = Vec::from_iter(seconds.map(|own| (START_MS + 1000 * own, 1.0)));
+        cluster.write(&[("__name__", "up")], &samples).await;
+    };
+    send(0..20).await;
+    let rules = json!([alert("A", "max_over_time(up[10s])")]);
+    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+    fail_writes(&cluster, 20..60).await;
+    cluster.wait_until(180).await;
+    send(20..180).await;
+    assert_eq!(cluster.alertmanager.ended(), NONE, "known issue");
+}
+
+/// The node sees just what it would if the store were down for all, and the alert still held.
+#[tokio::test(start_paused = true)]
+#[should_panic = "known issue"]
+async fn known_issue_a_node_that_reaches_only_the_alertmanager_renews_no_ended_alert() {
+    let cluster = Cluster::start(1).await;
+    cluster.store("ns", &group("g", "10s", json!([alert("A", &between(0, 60))])).to_string()).await;
+    cluster.wait(30).await;
+    cluster.faults.reads.store(true, Relaxed);
+    fail_writes(&cluster, 30..600).await;
+    assert_eq!(cluster.alertmanager.firing(), NONE, "known issue");
 }

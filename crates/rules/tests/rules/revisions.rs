@@ -471,3 +471,28 @@ async fn a_late_record_revises_rules_that_read_themselves() {
         assert!(samples.len() > 35 && samples.iter().all(is_right), "{name}: {samples:?}");
     }
 }
+
+/// Sends a record that is two hours late, and tells whether the sum of that time comes to have it.
+async fn is_revised_after_hours(is_running: bool) -> bool {
+    let mut cluster = Cluster::start(1).await;
+    let rules = [record("sum", "sum(load) or vector(0)"), record("twice", "2 * sum")];
+    cluster.store("ns", &group("g", "1m", json!(rules)).to_string()).await;
+    cluster.wait(7500).await;
+    if !is_running {
+        cluster.restart("a", 0).await;
+    }
+    send(&cluster, "late", 7200).await;
+    cluster.wait(600).await;
+    cluster.now(&format!("twice @ {} == 2", START_MS / 1000 + 400)).await == 1
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_that_is_hours_late_revises_chained_rules() {
+    assert!(is_revised_after_hours(true).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "known issue"]
+async fn known_issue_so_does_one_that_arrives_while_its_group_changes_evaluators() {
+    assert!(is_revised_after_hours(false).await, "known issue");
+}
