@@ -8,3 +8,5 @@
 
 **Not changed.** Prometheus's translator also writes markers only for the bounds that a point lists, so the answers agree. To end the others, a gateway would have to read the stored buckets, and a point's samples would then depend on the order of arrival.
 Refusing the point would leave all its series alive. The manual now says which series end.
+
+**Test.** `known_issue_a_histogram_point_with_no_value_and_no_bounds_ends_every_bucket` is expected to fail.

@@ -206,3 +206,19 @@ async fn across_the_identity_switch_no_stream_is_found_twice_or_missed() {
         }
     }
 }
+
+#[tokio::test]
+#[should_panic = "has not ended"]
+async fn known_issue_a_histogram_point_with_no_value_and_no_bounds_ends_every_bucket() {
+    let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
+    let points = json!([
+        {"timeUnixNano": START.0, "count": 3, "bucketCounts": [1, 2], "explicitBounds": [1]},
+        {"timeUnixNano": START.0 + SECOND, "flags": 1},
+    ]);
+    let metric =
+        json!({"name": "wait", "histogram": {"aggregationTemporality": 2, "dataPoints": points}});
+    gateway.export(&[resource(&json!({}), vec![metric])]).await.unwrap();
+    for (labels, samples) in gateway.stored().await {
+        assert!(samples.values().any(|own| own.is_nan()), "{labels} has not ended");
+    }
+}

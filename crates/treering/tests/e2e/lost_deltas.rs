@@ -87,8 +87,8 @@ fn after_files_are_given_up_the_deltas_of_their_times_are_refused_through_a_rest
     check_accepted(cluster.url(0), now_millis() + 300_000);
 }
 
-#[test]
-fn after_a_slot_is_given_up_the_deltas_of_its_times_are_refused() {
+/// A cluster that has given up a slot of its log, and the time of that slot's deltas.
+fn without_a_slot() -> (Cluster, i64) {
     let (cluster, at) = (Cluster::start(1, &[]), now_millis() - DAY_MS);
     check_accepted(cluster.url(0), at);
     signal(cluster.nodes[0].pid, Signal::KILL);
@@ -97,8 +97,21 @@ fn after_a_slot_is_given_up_the_deltas_of_its_times_are_refused() {
     let first = |dir: &_| Vec::from_iter(slots(dir).into_iter().find(has_records));
     let (cluster, lost) = restart_without(cluster, first);
     treering(&["accept-loss", &object(&lost[0]), "--url", cluster.url(0)]);
+    (cluster, at)
+}
+
+#[test]
+fn after_a_slot_is_given_up_the_deltas_of_its_times_are_refused() {
+    let (cluster, at) = without_a_slot();
     check_refused(cluster.url(0), at);
     check_accepted(cluster.url(0), now_millis() - 1000);
+}
+
+#[test]
+#[should_panic = "too_old"]
+fn known_issue_a_new_delta_from_before_a_loss_is_accepted() {
+    let (cluster, at) = without_a_slot();
+    check_accepted(cluster.url(0), at - DAY_MS);
 }
 
 #[test]
