@@ -4,6 +4,7 @@
 //! [`Batch`] and a [`Table`], and keeps lists of [`FileMeta`]. The query languages know nothing
 //! of nodes: they hand a task to a [`Backend`], which runs it on each [`Shard`].
 
+mod asks;
 mod cache;
 mod changes;
 mod erasure;
@@ -40,6 +41,7 @@ pub mod wire;
 mod workspace;
 mod write;
 
+pub use asks::Asks;
 pub use cache::{Authors, Cache, Disk, Shelf, Weigh};
 pub use changes::{Changes, Cutoffs, Revision, Survey};
 pub use erasure::{Erased, ErasedByTenant, Erasure, Holes, LINE, Subject};

@@ -250,12 +250,9 @@ pub struct Placement {
 }
 
 impl Placement {
-    /// Whether senders that keep up are writing to it. The map's time and theirs both lag.
+    /// Whether senders that keep up are writing to it.
     pub fn is_current(&self, map: &Map) -> bool {
-        const SECOND: i64 = 1_000_000_000;
-        let present =
-            TimeRange::new(map.time.plus_nanos(-10 * SECOND), map.time.plus_nanos(8 * SECOND));
-        self.bounds.time.overlaps(present)
+        self.bounds.time.overlaps(map.present())
     }
 }
 
@@ -294,6 +291,12 @@ impl Map {
     /// Whether a coordinator has met its peers, and set the time.
     pub fn is_founded(&self) -> bool {
         self.time > Timestamp::MIN
+    }
+
+    /// The times that senders who keep up are writing. The map's time and theirs both lag.
+    pub fn present(&self) -> TimeRange {
+        const SECOND: i64 = 1_000_000_000;
+        TimeRange::new(self.time.plus_nanos(-10 * SECOND), self.time.plus_nanos(8 * SECOND))
     }
 
     /// Where the floor falls to after the retention was raised, as far as the epochs reach back.

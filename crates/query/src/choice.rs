@@ -35,6 +35,8 @@ pub struct Tried {
     pub busy: Vec<(MemberId, f32)>,
     /// Why a worker shed it.
     pub refusal: Option<Error>,
+    /// It is not to be [gathered](super::gathering) again.
+    pub is_spread: bool,
 }
 
 impl Tried {

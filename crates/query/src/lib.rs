@@ -4,6 +4,7 @@
 
 mod choice;
 mod frontend;
+mod gathering;
 mod placement;
 mod registry;
 mod reuse;

@@ -10,7 +10,10 @@ use treering_map::{Holding, MemberId, Placement};
 use treering_node::Node;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::choice::{Choice, Tried};
+use super::{
+    choice::{Choice, Tried},
+    gathering::{Gathered, gathered},
+};
 
 /// A query is about history when it meets this many dormant databases for each of its shards.
 const HISTORY_DATABASES_PER_SHARD: usize = 2;
@@ -27,21 +30,23 @@ pub struct Share {
     pub keys: KeySet,
     pub choice: Choice,
     pub helpers: Vec<MemberId>,
+    pub is_gathered: bool,
 }
 
 impl Share {
     pub fn new(keys: KeySet, choice: Choice) -> Self {
-        Self { keys, choice, helpers: Vec::new() }
+        Self { keys, choice, helpers: Vec::new(), is_gathered: false }
     }
 }
 
-/// One for each worker that should be tried next. They follow the scope's newest epoch.
+/// One for each worker that should be tried next. They follow the scope's newest epoch, unless they are [gathered](super::gathering).
 pub fn shares(node: &Node, scope: &Scope, tried: &Tried) -> Vec<Share> {
     let map = node.map();
     if map.epochs.is_empty() {
         return Vec::new();
     }
-    let newest = map.epoch_at(scope.time.end.plus_nanos(-1).min(map.time)).unwrap_or(0);
+    // The map's time lags, and until it reached a cutover the old owners would have every new sample copied.
+    let newest = map.epoch_at(scope.time.end.min(map.present().end).plus_nanos(-1)).unwrap_or(0);
     let mut ranges: Vec<_> = map.databases_of(newest).collect();
     for range in ranges.iter_mut().filter(|own| scope.keys.overlaps(own.bounds.keys)) {
         // A standby serves some seconds before the map says so.
@@ -64,7 +69,13 @@ pub fn shares(node: &Node, scope: &Scope, tried: &Tried) -> Vec<Share> {
     let dormant = map.overlapping(&scope.keys, scope.time).filter(|d| d.holding.owner().is_none());
     let is_in_files = scope.time.end < map.time.plus_nanos(-UNFLUSHED_NANOS);
     let mut by_worker = BTreeMap::<_, Vec<KeyRange>>::new();
-    for (range, usual) in place(&scope.keys, &ranges, &workers, dormant) {
+    let reader = |range: &Placement| usual_worker(&workers, range).map(|own| own.1);
+    let gathered = match tried.is_spread {
+        true => Vec::new(),
+        false => gathered(&map, scope, (newest, &ranges), reader),
+    };
+    let rest = scope.keys.without(&gathered.iter().map(|own| own.keys).collect());
+    for (range, usual) in place(&rest, &ranges, &workers, dormant) {
         let mut followers = Vec::from_iter(map.followers(range.id));
         // A follower may first have to unpack lines and spans, for seconds in which its own queries would spill.
         let standby = range.holding.standby().filter(|_| scope.signal != Signal::Metrics);
@@ -72,7 +83,7 @@ pub fn shares(node: &Node, scope: &Scope, tried: &Tried) -> Vec<Share> {
         // Copying unflushed records for another node costs their holder more than the task would.
         let others = workers.iter().filter(|own| is_in_files || followers.contains(&own.1));
         let mut others = Vec::from_iter(others.filter(|own| Some(own.1) != usual));
-        others.sort_by_cached_key(|(address, _)| Reverse(score(address, range)));
+        others.sort_by_cached_key(|(address, _)| Reverse(score(address, range.bounds.keys)));
         let others = Vec::from_iter(others.into_iter().map(|own| own.1));
         let mut choice = usual.map(|usual| tried.choose(usual, &others));
         if let Some(moved) =
@@ -80,15 +91,29 @@ pub fn shares(node: &Node, scope: &Scope, tried: &Tried) -> Vec<Share> {
         {
             moved.most_backlog = Some(0);
         }
-        let keys = scope.keys.clip(range.bounds.keys);
+        let keys = rest.clip(range.bounds.keys);
         by_worker.entry(choice.unwrap_or(Choice::QUERIER)).or_default().extend(keys.ranges());
     }
     let share = |(worker, keys)| Share::new(KeySet::from_iter(keys), worker);
     let mut shares: Vec<_> = by_worker.into_iter().map(share).collect();
+    shares.extend(gathered.iter().map(|own| gathered_share(own, &workers, tried)));
     if scope.time.start < map.time.plus_nanos(-RECENT_NANOS) {
         deal_helpers(&mut shares, &workers);
     }
     shares
+}
+
+/// Any worker may take it from a busy one, since all need copies.
+fn gathered_share(gathered: &Gathered<'_>, workers: &[Worker<'_>], tried: &Tried) -> Share {
+    let mut ranked = workers.to_vec();
+    ranked.sort_by_cached_key(|&(address, id)| {
+        Reverse((gathered.fitness(id), score(address, gathered.keys)))
+    });
+    let ranked = Vec::from_iter(ranked.into_iter().map(|own| own.1));
+    let choice = ranked
+        .split_first()
+        .map_or(Choice::QUERIER, |(&usual, others)| tried.choose(usual, others));
+    Share { is_gathered: true, ..Share::new(KeySet::from_iter([gathered.keys]), choice) }
 }
 
 /// Deals out the workers that have no share, the same way each time, so that their caches serve again.
@@ -130,12 +155,12 @@ fn place<'a>(
 fn usual_worker<'a>(workers: &'a [Worker<'a>], database: &Placement) -> Option<&'a Worker<'a>> {
     workers.iter().max_by_key(|&&(address, id)| {
         let holds = database.holding.leases().any(|lease| lease.member == id);
-        (database.holding.owner() == Some(id), holds, score(address, database))
+        (database.holding.owner() == Some(id), holds, score(address, database.bounds.keys))
     })
 }
 
-fn score(address: &str, database: &Placement) -> u64 {
-    xxh3_64_with_seed(address.as_bytes(), database.bounds.keys.first.0)
+fn score(address: &str, keys: KeyRange) -> u64 {
+    xxh3_64_with_seed(address.as_bytes(), keys.first.0)
 }
 
 #[cfg(test)]

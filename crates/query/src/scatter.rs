@@ -75,6 +75,9 @@ impl Job<'_> {
             basis: self.basis,
             most_backlog,
             was_declined: !tried.busy.is_empty(),
+            unless_hot: (share.is_gathered && self.may_reuse_results)
+                .then(|| (self.here.hot_selector)(&self.task))
+                .flatten(),
             addressee: None,
         };
         let worker = worker.unwrap_or(node.id());
@@ -104,6 +107,11 @@ impl Job<'_> {
                 return Ok(vec![(reply, charge)]);
             }
             Ok(Answer::Declined(backlog)) => tried.busy.push((worker, backlog)),
+            Ok(Answer::Hot) => tried.is_spread = true,
+            // The copies of other nodes' samples count against its memory, as they would not at their owners.
+            Err(error) if share.is_gathered && Query::is_over_memory(&error) => {
+                tried.is_spread = true
+            }
             Err(refusal @ Error::Overloaded(_)) if is_remote && tried.refusal.is_none() => {
                 (tried.busy, tried.refusal) = (vec![(worker, 0.0)], Some(refusal));
             }

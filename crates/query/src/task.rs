@@ -32,6 +32,9 @@ pub struct Assignment {
     /// Its usual worker has passed it on.
     #[serde(default)]
     pub was_declined: bool,
+    /// The selector of a task that [is gathered](super::gathering). The worker hands it back if that is hot.
+    #[serde(default)]
+    pub unless_hot: Option<u64>,
     /// The node at its address may by now be another, even one on a copy of the bucket.
     #[serde(default)]
     pub addressee: Option<MemberId>,
@@ -42,6 +45,8 @@ pub enum Answer {
     Done(Bytes),
     /// With the queries that wait for each of the worker's cores.
     Declined(f32),
+    /// See [`Assignment::unless_hot`].
+    Hot,
 }
 
 #[derive(Serialize, Deserialize)]

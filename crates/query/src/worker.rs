@@ -6,14 +6,15 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use scopeguard::defer;
 use treering_core::{
-    Cache, Databases, Error, Query, Result, Scope, Selection, Shard, Signal, Snapshot, Stats,
-    Survey,
+    Asks, Cache, Databases, Error, Extent, Query, Result, Scope, Selection, Shard, Signal,
+    Snapshot, Stats, Survey,
     budget::{Account, Budget},
     results::{Helpers, Results},
     wire,
 };
 use treering_node::{Node, Reading};
 use treering_rpc::Client;
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
     choice::USUAL_BACKLOG,
@@ -40,6 +41,8 @@ pub struct Worker {
     pub results: Arc<Results>,
     /// Gives the code that runs a signal's tasks.
     pub language: fn(Signal) -> treering_core::Worker,
+    /// Gives a hash of the selector of a task about samples, if that may turn hot.
+    pub hot_selector: fn(&[u8]) -> Option<u64>,
 }
 
 /// What a task sees of its node.
@@ -62,10 +65,24 @@ impl Worker {
     }
 
     pub(super) fn decline_at_once(&self, assignment: &Assignment) -> Option<Answer> {
+        if assignment.unless_hot.is_some_and(|selector| self.is_hot(selector, assignment)) {
+            return Some(Answer::Hot);
+        }
         let (most, Assignment { was_declined, keys, .. }) = (assignment.most_backlog?, assignment);
         let is_cold = *was_declined && self.node.is_catching_up(keys);
         let backlog = if is_cold { f32::MAX } else { self.budget.backlog() };
         decline(backlog, if *was_declined { most } else { JAMMED_BACKLOG })
+    }
+
+    /// Counts an ask. No querier could, since each sees only its own share of them.
+    fn is_hot(&self, selector: u64, Assignment { tenant, keys, .. }: &Assignment) -> bool {
+        let (cx, key) = (self.node.context(), xxh3_128(&wire::encode(&(selector, tenant, keys))));
+        let asks = cx.env.cache.get(key, Extent::default()).unwrap_or_else(|| {
+            let new = Arc::<Asks>::default();
+            cx.env.cache.insert(key, Extent::default(), new.clone());
+            new
+        });
+        asks.is_hot()
     }
 
     /// Runs a task that another node sent, on the current account.
@@ -178,6 +195,7 @@ impl Helpers for Surroundings {
             basis: reading.basis(),
             most_backlog: Some(0),
             was_declined: true,
+            unless_hot: None,
             ..assignment.clone()
         };
         let helper = assignment.helpers[helper];
@@ -188,7 +206,9 @@ impl Helpers for Surroundings {
         };
         match answer {
             Answer::Done(reply) => Ok(reply),
-            Answer::Declined(_) => Err(Error::Unavailable("a helper is busy or silent".into())),
+            Answer::Declined(_) | Answer::Hot => {
+                Err(Error::Unavailable("a helper is busy or silent".into()))
+            }
         }
     }
 }

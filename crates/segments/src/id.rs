@@ -35,6 +35,12 @@ impl Id {
         u64::from(self.family) << 32 | u64::from(self.group)
     }
 
+    /// The key of a series with this hash, unless it is a replica's or a rule's.
+    #[inline]
+    pub fn key(self, hash: u128) -> Key {
+        Key(Self { group: hash as u32, ..self }.prefix())
+    }
+
     #[inline]
     pub fn with_prefix(prefix: u64, ordinal: u32) -> Self {
         Self { family: (prefix >> 32) as u32, group: prefix as u32, ordinal }

@@ -132,6 +132,9 @@ impl Joined {
                     let known = joiner.joined.hits.len();
                     match page {
                         Page::Stored(block) => {
+                            let copied = plan.sources[place.source as usize].copied.as_ref();
+                            let narrow = copied.map(|own| prefixes.intersect(own));
+                            let prefixes = narrow.as_ref().unwrap_or(prefixes);
                             let rows =
                                 plan.matching(place.source, &block, prefixes, &mut pacer).await;
                             joiner.add_block(place.source, &block, rows);

@@ -24,6 +24,7 @@ use futures::{
 };
 use treering_core::{KeySet, METRIC_NAME, Matcher, Result, Shard, Tenant, TimeRange, budget};
 
+pub use hot::MAX_HOT_SPAN_MS;
 use hot::{Found, HotPart, HotReader};
 use join::{Joined, Pass};
 pub use labels::{label_names, label_values, series};
@@ -31,6 +32,7 @@ use load::Load;
 pub use part::{Replica, Series};
 use part::{StoredPart, StoredReader};
 use plan::{Plan, Selector};
+pub(crate) use plan::{SPECIAL_LABELS, takes_hashes};
 pub(crate) use presence::stored as find_stored;
 use source::Scope;
 pub use windows::Windows;

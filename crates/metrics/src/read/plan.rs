@@ -332,8 +332,7 @@ impl Plan {
     /// [`Self::is_own`] for a series with none of the [`SPECIAL_LABELS`].
     #[inline]
     pub fn has_key_of(&self, id: Id, hash: u128) -> bool {
-        // A key is the family, and the low end of the hash.
-        self.shard.keys.contains(Key(Id { group: hash as u32, ..id }.prefix()))
+        self.shard.keys.contains(id.key(hash))
     }
 
     /// Whether a series has one of this shard's keys.

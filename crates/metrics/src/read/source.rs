@@ -28,11 +28,16 @@ pub struct Scope {
     pub has_stored: bool,
     /// Of the others, only those at these places of each generation.
     pub rows: Option<Vec<Range<u32>>>,
+    /// The reader has the samples of these files already, and the snapshot has a copy and no view.
+    pub read: Option<FileList>,
 }
 
 impl Scope {
     pub fn all_of(snapshots: Vec<Snapshot>) -> Vec<(Snapshot, Self)> {
-        snapshots.into_iter().map(|own| (own, Self { has_stored: true, rows: None })).collect()
+        snapshots
+            .into_iter()
+            .map(|own| (own, Self { has_stored: true, rows: None, read: None }))
+            .collect()
     }
 }
 
@@ -49,6 +54,8 @@ pub struct Source {
     pub new_series: Vec<NewSeries>,
     /// The shard's families of which this database has series that other shards read.
     pub shared_families: KeySet,
+    /// If only a copy has samples to read, the prefixes of its series.
+    pub copied: Option<KeySet>,
     /// See [`segment::index::Notes::has_ungrouped`].
     pub has_ungrouped: bool,
     /// Some samples in the window may lie under `crate::Id::orphaned` ids.
@@ -124,6 +131,10 @@ impl Source {
         let (mut sample_files, mut label_files): (Vec<_>, Vec<_>) =
             needed.partition(|&position| holds_samples(&list[position]));
         label_files.retain(|_| scope.has_stored);
+        let copied = scope.read.and_then(|read| {
+            sample_files.retain(|&at| holds_orphans(&list[at]) || !read.contains(&list[at]));
+            sample_files.is_empty().then(|| prefixes.intersect(&unflushed.copied_prefixes()))
+        });
         let read = (sample_files.len() + label_files.len()) as u64;
         query.record(|stats| {
             stats.files_read += read;
@@ -143,10 +154,12 @@ impl Source {
         let label_files: Vec<_> = label_files.filter(|file| Labels::holds(file)).collect();
         let has_ungrouped = new_series.iter().any(|series| series.has_ungrouped)
             || label_files.iter().any(|file| segment::notes(file).has_ungrouped);
-        let labels = Segment::open_labels(&files, label_files, (&prefixes, lives), wanted).await?;
+        let prefixes = copied.as_ref().unwrap_or(&prefixes);
+        let labels = Segment::open_labels(&files, label_files, (prefixes, lives), wanted).await?;
         Ok(Some(Self {
             database,
             shared_families,
+            copied,
             window,
             erased,
             lives,

@@ -23,6 +23,7 @@ use crate::{
     id::Id,
     identity::{ShortHash, ids_of, whole_families},
     life::lives_for,
+    read::takes_hashes,
     samples::Millis,
     segment::{Segment, terms::Wanted},
 };
@@ -72,7 +73,7 @@ fn in_window(list: &[FileMeta], window: Millis) -> Vec<&FileMeta> {
     list.iter().filter(|file| window.range().overlaps(file.time)).collect()
 }
 
-/// The series in files that a selector matches, in rising order.
+/// The series in files that a selector matches, in rising order. Some may have other keys of the same families.
 pub async fn matching(
     files: &Files,
     list: &[FileMeta],
@@ -93,9 +94,13 @@ pub async fn matching(
             let mut pacer = MatchPacer::default();
             for extents in extents.chunks(WAVE_BLOCKS) {
                 for block in segment.decoded(extents, Dictionary::decode).await? {
-                    let rows = block
+                    let mut rows = block
                         .matching(query.tenant(), (matchers, &mut pacer), prefixes, window)
                         .await;
+                    if prefixes != keys && !rows.is_empty() && takes_hashes(&block, rows.len()) {
+                        let key = |row: usize| block.ids[row].key(block.hashes()[row]);
+                        rows.retain(|&row| keys.contains(key(row as usize)));
+                    }
                     ids.extend(rows.into_iter().map(|row| block.ids[row as usize]));
                 }
                 treering_core::budget::give_way().await;

@@ -17,8 +17,9 @@ use treering_core::{Charge, Files, Key, Query, Result, Selection, wire};
 use super::{
     WARM_AT_ONCE,
     generation::{Generation, Generations, new_series},
+    postings::Postings,
     record::{put_id, take_id},
-    unflushed::{Detail, NewLabels, NewSeries, Request},
+    unflushed::{Detail, NewLabels, NewSeries, ONLY_WITHIN, Request},
 };
 use crate::{
     codec::{
@@ -27,7 +28,9 @@ use crate::{
         deflate, inflate,
     },
     id::Id,
-    identity::{ids_of, series_id},
+    identity::{Hasher, ids_of, series_id, unpack_stored},
+    read::SPECIAL_LABELS,
+    row::Decoder,
     samples::Millis,
     stored,
 };
@@ -45,15 +48,21 @@ pub async fn encode(
     selection: &Selection,
     query: &Query,
 ) -> Result<Bytes> {
-    let Request { matchers, detail } = wire::decode(&selection.filter)?;
+    let (Request { matchers, detail }, rest) = wire::take(&selection.filter)?;
     let (families, window) = (ids_of(&selection.keys), Millis::within(selection.time));
     let (tenant, mut charge) = (selection.tenant.as_str(), Charge::new(query));
     let is_wanted =
         |own: &&Generation| detail != Detail::None && own.chunks.time().overlaps(window);
 
     let (mut out, mut plain, mut frame, mut stored) = <(Vec<_>, Vec<_>, Vec<_>, String)>::default();
-    let all_postings: Vec<_> = generations.iter().map(|own| &own.postings).collect();
-    let new = new_series(generations.iter(), None, (tenant, &matchers, &families)).await;
+    let all_postings: Vec<_> = generations.iter().map(|own| &*own.postings).collect();
+    let mut new = new_series(generations.iter(), None, (tenant, &matchers, &families)).await;
+    if families != selection.keys {
+        keep_selected(&mut new, &all_postings, selection).await;
+    }
+    if rest == ONLY_WITHIN {
+        keep_within(&mut new, |own| own.0, generations, window).await;
+    }
     out.put_varint(new.len().div_ceil(TURN_SERIES) as u64);
     for some in new.chunks(TURN_SERIES) {
         for (id, generation, place) in some {
@@ -73,7 +82,7 @@ pub async fn encode(
         tokio::task::yield_now().await;
     }
 
-    let mut ids: Vec<_> = new.into_iter().map(|(id, ..)| id).collect();
+    let mut ids = Vec::new();
     let chains = || generations.iter().filter(is_wanted).map(|own| own.chunks.reader());
     if chains().map(|own| own.chunks.series_count()).sum::<usize>() <= FEW_SERIES {
         chains().for_each(|own| ids.extend(own.series().map(|(id, _)| id)));
@@ -86,7 +95,11 @@ pub async fn encode(
             stored::matching(&files, list, query, &selection.keys, &matchers, window).await?,
         );
     }
-    ids.sort_unstable();
+    if rest == ONLY_WITHIN {
+        keep_within(&mut ids, |&id| id, generations, window).await;
+    }
+    ids.extend(new.into_iter().map(|(id, ..)| id));
+    ids.sort();
     ids.dedup();
 
     if ids.is_empty() {
@@ -97,6 +110,55 @@ pub async fn encode(
     }
     out.extend(PADDING);
     Ok(out.into())
+}
+
+/// Keeps the new series with one of the selection's keys. After a cutover that may be a small part of a family.
+async fn keep_selected(new: &mut Vec<(Id, u32, u32)>, all: &[&Postings], selection: &Selection) {
+    let is_plain = all.iter().all(|own| !SPECIAL_LABELS.iter().any(|name| own.has_name(name)));
+    let (mut hasher, mut stored) = (Hasher::new(selection.tenant.as_str()), String::new());
+    retain_in_turns(new, |&(id, generation, place)| {
+        let postings = all[generation as usize];
+        selection.keys.contains(if is_plain {
+            id.key(postings.row(place).hash())
+        } else {
+            postings.stored(postings.row(place), &mut stored);
+            hasher.identify(unpack_stored(&stored).1).key
+        })
+    })
+    .await;
+}
+
+/// Keeps the series that may have a sample in the window.
+async fn keep_within<T: Copy + Send + Sync>(
+    series: &mut Vec<T>,
+    id: fn(&T) -> Id,
+    generations: &Generations,
+    window: Millis,
+) {
+    let readers = Vec::from_iter(generations.iter().map(|own| own.chunks.reader()));
+    let (mut codes, mut times, mut values) = <(Vec<_>, Vec<_>, Vec<_>)>::default();
+    retain_in_turns(series, |own| {
+        readers.iter().any(|reader| {
+            let Some(tail) = reader.find(id(own)) else { return false };
+            reader.chunks.copy(tail, &mut codes);
+            times.clear();
+            values.clear();
+            let (base_ms, out) = (reader.chunks.base_ms(), (&mut times, &mut values));
+            let has_histograms = Decoder::default().append(&codes, base_ms, window, out);
+            has_histograms || !times.is_empty()
+        })
+    })
+    .await;
+}
+
+async fn retain_in_turns<T: Copy + Send + Sync>(
+    all: &mut Vec<T>,
+    mut keeps: impl FnMut(&T) -> bool,
+) {
+    for some in std::mem::take(all).chunks(TURN_SERIES) {
+        all.extend(some.iter().filter(|own| keeps(own)));
+        treering_core::budget::give_way().await;
+    }
 }
 
 async fn put_chains(
@@ -204,6 +266,11 @@ pub fn visit_frame(frame: &[u8], mut visit: impl FnMut(Id, &str)) -> Result<()> 
 }
 
 impl Chains {
+    pub fn ids(&self) -> impl Iterator<Item = Id> {
+        let mut cursor = Cursor(&self.bytes[..self.length]);
+        std::iter::from_fn(move || take_id(&mut cursor).ok().filter(|_| cursor.bytes().is_ok()))
+    }
+
     /// A series' codes, and padding. It is fastest if ids rise from one search to the next.
     #[inline]
     pub fn codes(&self, id: Id, place: &mut Place) -> Option<&[u8]> {

@@ -64,7 +64,9 @@ use series::SeriesSet;
 use survey::Survey;
 pub use tailer::Tailer;
 pub(crate) use unflushed::Request;
-pub use unflushed::{Detail, NewSeries, Reader, Unflushed, generations_of, has_copy};
+pub use unflushed::{
+    Detail, NewSeries, Reader, Unflushed, copies_within, generations_of, has_copy,
+};
 
 /// Few enough that what is asked for is still in the first-level cache when it is used.
 const WARM_AT_ONCE: usize = 64;

@@ -5,12 +5,15 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use treering_core::{KeyRange, KeySet, LabelsRef, Matcher, Result, Snapshot, Tenant, wire};
+use treering_core::{
+    KeyRange, KeySet, LabelsRef, Matcher, Result, Selection, Shard, Signal, Snapshot, Tenant,
+    TimeRange, wire,
+};
 
 use super::{
     chunks::{ChunkReader, decode},
     generation::{Generation, Generations, new_series},
-    message::{Chains, Message, Place, TURN_SERIES, visit_frame},
+    message::{self, Chains, Message, Place, TURN_SERIES, visit_frame},
     postings::{Picker, Postings},
 };
 use crate::{
@@ -36,6 +39,10 @@ pub struct Request {
     pub matchers: Vec<Matcher>,
     pub detail: Detail,
 }
+
+/// After a [`Request`], this asks for only the series with a sample in the selection's time. That costs the
+/// owner a decoding of each. Version 0.5.0 ignores it, and sends the others too.
+pub(super) const ONLY_WITHIN: &[u8] = &[1];
 
 /// Some thousands of series, in rising order of id, whose labels may be in no file yet.
 pub struct NewSeries {
@@ -75,6 +82,25 @@ pub fn has_copy(snapshot: &Snapshot) -> bool {
     !Message::decode(&snapshot.unflushed).is_ok_and(|own| own.is_empty())
 }
 
+/// Snapshots with no view, whose copies have few series besides those with a sample in `time`.
+pub async fn copies_within(
+    shard: &Shard,
+    matchers: &[Matcher],
+    time: TimeRange,
+) -> Result<Vec<Snapshot>> {
+    let filter = [&Unflushed::request(matchers, Detail::All), ONLY_WITHIN].concat().into();
+    let (tenant, keys) = (shard.query.tenant().clone(), shard.keys.clone());
+    let selection = Selection { signal: Signal::Metrics, tenant, keys, time, filter };
+    let mut snapshots = shard.databases.snapshots(&shard.query, selection.clone()).await?;
+    for snapshot in &mut snapshots {
+        if let Some(own) = snapshot.view.take().and_then(|own| own.downcast::<Generations>().ok()) {
+            snapshot.unflushed =
+                message::encode(&own, &snapshot.files, &selection, &shard.query).await?;
+        }
+    }
+    Ok(snapshots)
+}
+
 impl Unflushed {
     /// The filter of a selection.
     pub fn request(matchers: &[Matcher], detail: Detail) -> Bytes {
@@ -96,6 +122,11 @@ impl Unflushed {
 
     pub fn is_empty(&self) -> bool {
         self.generations.iter().all(Generation::is_empty) && self.message.is_empty()
+    }
+
+    pub fn copied_prefixes(&self) -> KeySet {
+        let ids = self.message.generations.iter().flat_map(Chains::ids);
+        ids.map(|id| id.up_to(id)).collect()
     }
 
     /// What the reader holds for it, and counts against its query.

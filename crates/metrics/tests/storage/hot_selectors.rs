@@ -2,7 +2,11 @@
 
 use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 
-use treering_core::{Matcher, Phase, Tenant, Timestamp};
+use futures::TryStreamExt;
+use treering_core::{
+    Key, KeyRange, KeySet, Matcher, Phase, Signal, Tenant, TimeRange, Timestamp, wire,
+};
+use treering_metrics::{Needs, Part, select};
 
 use crate::{Answer, Row, float, labels, local, millis, read, shard, write};
 
@@ -93,4 +97,49 @@ async fn readers_on_other_threads_see_all_that_was_acknowledged_before_they_bega
         tokio::time::sleep(std::time::Duration::from_millis(1)).await;
     }
     futures::future::try_join_all(readers.into_iter().chain([keeping])).await.unwrap();
+}
+
+fn scrape(pods: std::ops::Range<i64>, time_ms: i64) -> Vec<Row> {
+    pods.map(|pod| (labels(&format!("hot,pod={pod}")), time_ms, float(pod as f64))).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_view_outlasts_late_writes_to_an_ended_epoch_on_another_node() {
+    let (local, matchers) = (local().await.reusing_results(), [Matcher::equal("__name__", "hot")]);
+    local.scale(Timestamp::from_secs(100), 2).await.unwrap();
+    write(&local, &[scrape(0..1000, 50_000), scrape(0..1000, 110_000)].concat()).await;
+    let (shard, time) = (shard(&local.after_a_move(), &Tenant::default()), millis(0, 120_000));
+    for ask in 1..=12 {
+        // Some of these pods are new, and some have their labels in a file.
+        write(&local, &scrape(990 + ask..1000 + ask, 40_000 + ask)).await;
+        if ask % 5 == 0 {
+            local.flush().await.unwrap();
+        }
+        let mut parts = select(&shard, &matchers, time, Needs::default()).await.unwrap();
+        let is_hot = matches!(parts.try_next().await.unwrap(), Some(Part::Hot(_)));
+        assert!(is_hot || ask == 1, "ask {ask}");
+        let found = read(&shard, &matchers, time).await.unwrap();
+        assert_eq!(found.values().map(|own| own.len() as i64).sum::<i64>(), 2000 + 10 * ask);
+    }
+}
+
+#[tokio::test]
+async fn an_owner_copies_only_the_series_with_a_readers_keys() {
+    let (local, tenant) = (local().await, Tenant::default());
+    let whole = KeySet::named(&tenant, "hot");
+    let eighth = |own: &KeyRange| KeyRange::new(own.first, Key(own.first.0 + (1 << 29)));
+    let eighth = KeySet::from_iter(whole.ranges().iter().map(eighth));
+    let copied_bytes = async |keys| {
+        let every_sample = wire::encode(&(Vec::<Matcher>::new(), 2u8));
+        let shard = shard(&local.cold(), &tenant).within(keys);
+        shard.snapshots(Signal::Metrics, TimeRange::ALL, every_sample).await.unwrap()[0]
+            .unflushed
+            .len()
+    };
+    // At first the series are new, and then their labels are in a file.
+    for time_ms in [1000, 2000] {
+        write(&local, &scrape(0..4000, time_ms)).await;
+        assert!(6 * copied_bytes(&eighth).await < copied_bytes(&whole).await);
+        local.flush().await.unwrap();
+    }
 }

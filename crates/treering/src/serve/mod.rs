@@ -143,6 +143,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         budget: threads.budget.clone(),
         results: caches.results.clone(),
         language: signals::worker,
+        hot_selector: treering_promql::hot_selector,
     };
     let scatter = Arc::new(Scatter(worker.clone()));
     let admin =

@@ -7,6 +7,7 @@ mod clients;
 mod commands;
 mod coordination;
 mod copies;
+mod cutovers;
 mod damage;
 mod deletion_requests;
 mod deploy;

@@ -20,9 +20,9 @@ use std::{
 use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedMutexGuard, oneshot},
-    time::{Instant, timeout},
+    time::timeout,
 };
-use treering_core::{Cache, Extent, Result, Snapshot, TimeRange, Timestamp, Weigh, wire};
+use treering_core::{Asks, Cache, Extent, Result, Snapshot, TimeRange, Timestamp, Weigh, wire};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::plan::Selector;
@@ -34,13 +34,10 @@ pub use decoded::{HotPart, HotReader};
 use past::Past;
 use view::View;
 
-/// Asked for less often, a selector's memory would cost more than the CPU that it saves.
-const MAX_GAP: Duration = Duration::from_secs(5);
-const ASKS_UNTIL_HOT: i32 = 3;
 /// A view that proved unfit was work lost, which so many plain reads then share.
 const ASKS_AFTER_FAILURE: i32 = 64;
 /// Five minutes of a graph, with its first step's window.
-const MAX_SPAN_MS: i64 = 10 * 60_000;
+pub const MAX_HOT_SPAN_MS: i64 = 10 * 60_000;
 /// Another query's update may be held up for far longer, as a heavy query. But on busy cores, plain
 /// reads that came sooner would take them from that update, and each would cost as much.
 const MAX_WAIT: Duration = Duration::from_secs(3);
@@ -52,21 +49,15 @@ pub enum Found {
 }
 
 struct Entry {
-    /// How often it has been asked for with no long gap, and when last.
-    asks: Mutex<(i32, Instant)>,
+    asks: Asks,
     /// The end of the last epoch of which other nodes sent samples.
     copied_until: Mutex<Timestamp>,
     held: Arc<tokio::sync::Mutex<Held>>,
     bytes: AtomicUsize,
 }
 
-#[derive(Default)]
-struct Held {
-    /// With the past that it has read, and does not follow.
-    view: Option<(View, Option<Past>)>,
-    /// As the last ask found it.
-    past: Option<Past>,
-}
+/// A view, with the past that it has read from other nodes.
+type Held = Option<(View, Option<Past>)>;
 
 impl Weigh for Entry {
     const MAY_BE_LARGE: bool = true;
@@ -78,7 +69,7 @@ impl Weigh for Entry {
 
 impl Entry {
     fn new() -> Self {
-        let (asks, (held, bytes)) = ((0, Instant::now()).into(), Default::default());
+        let (asks, held, bytes) = Default::default();
         Self { asks, copied_until: Timestamp::MIN.into(), held, bytes }
     }
 
@@ -89,21 +80,14 @@ impl Entry {
     /// Follows a change of the view, which is dropped unless it `fits`.
     fn weigh(self: &Arc<Self>, held: &mut Held, fits: bool, (cache, key): (&Cache, u128)) {
         if !fits {
-            (held.view, self.asks.lock().0) = (None, -ASKS_AFTER_FAILURE);
+            *held = None;
+            self.asks.hold_off(ASKS_AFTER_FAILURE);
         }
-        let bytes = held.view.as_ref().map_or(0, |own| own.0.memory_bytes());
+        let bytes = held.as_ref().map_or(0, |own| own.0.memory_bytes());
         if bytes.abs_diff(self.bytes.load(Relaxed)) > bytes / 16 {
             self.bytes.store(bytes, Relaxed);
             cache.insert(key, Extent::default(), self.clone());
         }
-    }
-
-    /// Counts an ask.
-    fn is_hot(&self) -> bool {
-        let ((count, last), now) = (&mut *self.asks.lock(), Instant::now());
-        let is_in_a_row = now - std::mem::replace(last, now) <= MAX_GAP;
-        *count = (*count + 1).min(if is_in_a_row { ASKS_UNTIL_HOT } else { 1 });
-        *count == ASKS_UNTIL_HOT
     }
 }
 
@@ -120,7 +104,7 @@ pub async fn select(selector: &Selector, labels: Option<&[String]>) -> Result<Fo
     let (Selector { shard, matchers, .. }, window) = (selector, Millis::within(selector.time));
     // A query that takes no cached result wants to be timed alone.
     let may_be_hot = shard.databases.results().is_some()
-        && window.last.saturating_sub(window.first) <= MAX_SPAN_MS;
+        && window.last.saturating_sub(window.first) <= MAX_HOT_SPAN_MS;
     let Some(cache) = shard.databases.cache().filter(|_| may_be_hot) else {
         return selector.snapshots(Detail::All).await.map(Found::Cold);
     };
@@ -143,7 +127,7 @@ impl Ask<'_> {
             return Ok(Found::Cold(snapshots));
         }
         let entry = cache.get_or_load(*key, Extent::default(), async { Ok(Entry::new()) }).await?;
-        let (is_hot, copied) = (entry.is_hot(), snapshots.iter().rfind(|own| has_copy(own)));
+        let (is_hot, copied) = (entry.asks.is_hot(), snapshots.iter().rfind(|own| has_copy(own)));
         if copied.is_some() || selector.time.start < *entry.copied_until.lock() {
             *entry.copied_until.lock() = copied.map_or(Timestamp::MIN, |own| own.bounds.time.end);
         }
@@ -160,11 +144,11 @@ impl Ask<'_> {
         Ok(Found::Cold(snapshots))
     }
 
-    /// Answers with no further copy of other nodes' samples, if their epochs have ended and are quiet.
+    /// Answers with no further copy of other nodes' samples but the late ones, if their epochs have ended.
     async fn after_past(&self, entry: &Arc<Entry>) -> Result<Option<HotPart>> {
         let (selector @ &Selector { time, .. }, until) =
             (self.selector, *entry.copied_until.lock());
-        let Some(past) = Past::survey(selector, until).await? else { return Ok(None) };
+        let Some(mut past) = Past::survey(selector, until).await? else { return Ok(None) };
         let snapshots_from = async |start| {
             Selector { time: TimeRange::new(start, time.end), ..selector.clone() }
                 .snapshots(Detail::All)
@@ -172,24 +156,27 @@ impl Ask<'_> {
         };
         let mut snapshots = snapshots_from(until).await?;
         let Some(mut held) = entry.hold().await else { return Ok(None) };
-        let is_kept = held.view.as_ref().is_some_and(|(view, read)| {
-            read.as_ref().is_some_and(|read| past.is_as(read)) && view.covers(&snapshots, time)
-        });
-        if !is_kept {
-            held.view = None;
-            let is_quiet = held.past.as_ref().is_some_and(|last| past.is_as(last));
-            if !is_quiet || entry.asks.lock().0 < ASKS_UNTIL_HOT - 1 {
-                held.past = Some(past);
+        let is_kept = match &mut *held {
+            Some((view, Some(read))) if view.covers(&snapshots, time) => {
+                read.catch_up(&past, selector, view).await
+            }
+            _ => Ok(false),
+        };
+        if !matches!(is_kept, Ok(true)) {
+            *held = None;
+            entry.weigh(&mut held, is_kept.is_ok(), (&self.cache, self.key));
+            if !entry.asks.is_nearly_hot() {
                 return Ok(None);
             }
             snapshots = snapshots_from(past.time.start).await?;
+            past.note_read(&snapshots);
         }
         let is_elsewhere = |own: &Snapshot| own.bounds.time.end > until && has_copy(own);
         if has_erasures(&snapshots) || snapshots.iter().any(is_elsewhere) {
             return Ok(None);
         }
         Ok(self
-            .read(entry, held, (&snapshots, Some(past)), Millis::within(time), entry.is_hot())
+            .read(entry, held, (&snapshots, Some(past)), Millis::within(time), entry.asks.is_hot())
             .await)
     }
 
@@ -203,8 +190,8 @@ impl Ask<'_> {
         may_build: bool,
     ) -> Option<HotPart> {
         let Self { selector, cache, key, .. } = self;
-        held.view.take_if(|(view, _)| !view.covers(snapshots, selector.time));
-        let fits = match &mut held.view {
+        held.take_if(|(view, _)| !view.covers(snapshots, selector.time));
+        let fits = match &mut *held {
             Some((view, _)) => view.update(selector, snapshots).await.is_ok(),
             None if may_build => {
                 held = self.build(entry.clone(), held, snapshots.to_vec(), past).await?;
@@ -213,7 +200,7 @@ impl Ask<'_> {
             None => true,
         };
         entry.weigh(&mut held, fits, (cache, *key));
-        Some(held.view.as_ref()?.0.decoded.part(&selector.shard.query, window))
+        Some(held.as_ref()?.0.decoded.part(&selector.shard.query, window))
     }
 
     /// Many queries wait for a build, so it is a query of its own, with a rule's place. On its asker's
@@ -236,7 +223,7 @@ impl Ask<'_> {
             let build = View::build(&selector, (&snapshots, from), labels.as_deref(), most_bytes);
             let view = selector.shard.query.until_deadline(build).await.ok().and_then(Result::ok);
             let fits = view.is_some();
-            held.view = view.map(|view| (view, past));
+            *held = view.map(|view| (view, past));
             entry.weigh(&mut held, fits, (&cache, key));
             _ = done.send(held);
         };

@@ -1,18 +1,38 @@
 //! The ended epochs of a hot selector, while other nodes hold their unflushed samples.
 //!
 //! After a cutover those nodes would copy every series for each query, until they have flushed. But
-//! ended epochs take few writes, so a view reads them once, and stays true while they have no [`Changes`].
+//! ended epochs take few writes, so a view reads them once, and then only what their
+//! [`treering_core::Changes`] say has been written since.
 
-use treering_core::{Changes, Result, Scope, Signal, Survey, TimeRange, Timestamp};
+use std::collections::BTreeMap;
 
-use super::view::SLACK_MS;
-use crate::read::plan::Selector;
+use treering_core::{
+    DatabaseId, FileList, Result, Scope, Signal, Snapshot, Survey, TimeRange, Timestamp,
+};
+
+use super::{
+    decoded::Unfit,
+    view::{SLACK_MS, View},
+};
+use crate::{
+    read::{plan::Selector, source},
+    table::copies_within,
+};
 
 /// What had been written to the databases before some time, from the earliest that a view would keep.
 pub struct Past {
     /// It ends with an epoch.
     pub time: TimeRange,
     survey: Survey,
+    lists: BTreeMap<DatabaseId, Lists>,
+}
+
+#[derive(Default)]
+struct Lists {
+    /// The view has every sample of these files.
+    read: FileList,
+    /// These were listed after the last survey, and so may have samples that only the next one shows.
+    seen: FileList,
 }
 
 impl Past {
@@ -25,14 +45,69 @@ impl Past {
         let time = TimeRange::new(start.plus_nanos(-(SLACK_MS + 1) * 1_000_000), until);
         let scope = Scope { signal: Signal::Metrics, keys: shard.keys.clone(), time };
         let survey = shard.databases.changes(&shard.query, &scope).await?;
-        Ok(survey.filter(|own| own.floor <= time.start).map(|survey| Self { time, survey }))
+        let survey = survey.filter(|own| own.floor <= time.start);
+        Ok(survey.map(|survey| Self { time, survey, lists: BTreeMap::new() }))
     }
 
-    /// Whether nothing has been written or erased there since `earlier`.
-    pub fn is_as(&self, earlier: &Self) -> bool {
-        let is_unchanged = |own: &(_, Changes)| earlier.survey.databases.contains(own);
-        self.time.end == earlier.time.end
-            && self.survey.cutoffs == earlier.survey.cutoffs
-            && self.survey.databases.iter().all(is_unchanged)
+    /// Takes the snapshots that a view is built from.
+    pub fn note_read(&mut self, snapshots: &[Snapshot]) {
+        for Snapshot { database, list, .. } in snapshots {
+            self.lists.insert(*database, Lists { read: list.clone(), seen: list.clone() });
+        }
+    }
+
+    /// Covers the times of each database that a `later` survey has further samples at. It is `None` if
+    /// samples may have gone, or a database is new to this one.
+    fn written_since(&self, later: &Self) -> Option<BTreeMap<DatabaseId, TimeRange>> {
+        if self.time.end != later.time.end || self.survey.cutoffs != later.survey.cutoffs {
+            return None;
+        }
+        let mut written = BTreeMap::new();
+        for (id, changes) in &later.survey.databases {
+            let read = self.survey.databases.iter().find(|own| own.0 == *id)?.1.revision();
+            if changes.last_removal() > read {
+                return None;
+            }
+            written.extend(changes.since(read).reduce(TimeRange::hull).map(|time| (*id, time)));
+        }
+        Some(written)
+    }
+
+    /// Gives the view that has read this past all that a query's own survey stands for. Returns false if
+    /// it must be built again. If it is cancelled, the next call starts over.
+    pub async fn catch_up(
+        &mut self,
+        wanted: &Self,
+        selector: &Selector,
+        view: &mut View,
+    ) -> Result<bool, Unfit> {
+        match self.written_since(wanted) {
+            Some(written) if !written.is_empty() => {}
+            other => return Ok(other.is_some()),
+        }
+        // The query's own may be older than the lists that were last seen.
+        let Some(now) = Self::survey(selector, self.time.end).await? else { return Ok(false) };
+        let Some(written) = self.written_since(&now) else { return Ok(false) };
+        let kept = TimeRange::new(Timestamp::from_millis(view.decoded.from_ms), self.time.end);
+        let time = written.values().copied().reduce(TimeRange::hull).unwrap_or(TimeRange::EMPTY);
+        let selector = Selector { time: time.intersect(kept), ..selector.clone() };
+        if !selector.time.is_empty() {
+            let mut copies =
+                copies_within(&selector.shard, &selector.matchers, selector.time).await?;
+            copies.retain(|own| written.contains_key(&own.database));
+            let scoped = copies.iter().map(|own| {
+                let read = self.lists.entry(own.database).or_default().read.clone();
+                (own.clone(), source::Scope { has_stored: true, rows: None, read: Some(read) })
+            });
+            view.add_found(selector, scoped.collect()).await?;
+            for Snapshot { database, list, .. } in copies {
+                let lists = self.lists.entry(database).or_default();
+                lists.read = std::mem::replace(&mut lists.seen, list);
+            }
+        }
+        self.survey.databases.retain(|own| !written.contains_key(&own.0));
+        let newer = now.survey.databases.into_iter().filter(|own| written.contains_key(&own.0));
+        self.survey.databases.extend(newer);
+        Ok(true)
     }
 }

@@ -192,12 +192,28 @@ impl View {
             let both = self.databases[at].tailers.iter().zip(generations_of(snapshot));
             let rows = Vec::from_iter(both.map(|(own, new)| own.rows_seen..new.postings.end()));
             if has_stored || rows.iter().any(|own| !own.is_empty()) {
-                scoped.push((snapshot.clone(), Scope { has_stored, rows: Some(rows) }));
+                scoped.push((snapshot.clone(), Scope { has_stored, rows: Some(rows), read: None }));
             }
         }
+        self.add_found(selector, scoped.clone()).await?;
+        for (snapshot, Scope { rows, .. }) in scoped {
+            let at = self.position(snapshot.database);
+            let both = self.databases[at].tailers.iter_mut().zip(rows.into_iter().flatten());
+            both.for_each(|(own, rows)| own.rows_seen = rows.end);
+        }
+        Ok(())
+    }
+
+    /// Adds what files and copies have. The series of a database that it follows are tailed from then on.
+    pub async fn add_found(
+        &mut self,
+        selector: Selector,
+        scoped: Vec<(Snapshot, Scope)>,
+    ) -> Result<(), Unfit> {
         let needs = Needs { labels: self.labels.clone(), ..Needs::default() };
-        let plan = Arc::new(Plan::of(selector, scoped.clone(), Detail::All, needs).await?);
-        let places = Vec::from_iter(plan.sources.iter().map(|own| self.position(own.database)));
+        let plan = Arc::new(Plan::of(selector, scoped, Detail::All, needs).await?);
+        let place = |id| self.databases.iter().position(|own| own.id == id);
+        let places = Vec::from_iter(plan.sources.iter().map(|own| place(own.database)));
         let mut parts = parts(plan);
         while let Some(part) = parts.try_next().await? {
             let mut reader = part.read_files().ok_or(Unfit)?;
@@ -208,7 +224,8 @@ impl View {
                 let series = self.decoded.series(found.hash, found.labels.packed());
                 self.decoded.add_samples(series, found.times, found.values)?;
                 for hit in found.hits {
-                    let tailers = &mut self.databases[places[hit.source as usize]].tailers;
+                    let Some(at) = places[hit.source as usize] else { continue };
+                    let tailers = &mut self.databases[at].tailers;
                     tailers.iter_mut().for_each(|own| own.add(hit.id, series));
                 }
                 if series.is_multiple_of(64) {
@@ -216,11 +233,6 @@ impl View {
                     treering_core::budget::give_way().await;
                 }
             }
-        }
-        for (snapshot, Scope { rows, .. }) in scoped {
-            let at = self.position(snapshot.database);
-            let both = self.databases[at].tailers.iter_mut().zip(rows.into_iter().flatten());
-            both.for_each(|(own, rows)| own.rows_seen = rows.end);
         }
         Ok(())
     }

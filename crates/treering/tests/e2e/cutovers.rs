@@ -1,0 +1,72 @@
+//! What a query costs once a cutover has spread its metric over more nodes.
+
+use serde_json::Value;
+use treering_core::{Batch, KeySet, Labels, Stats, Tenant};
+use treering_metrics::SampleBatch;
+
+use crate::{
+    harness::{Cluster, HTTP, eventually, now_millis, only_value, promql, treering},
+    senders::{deliver, remote_write, series},
+};
+
+const SERIES: usize = 4000;
+const SUM: &str = "sum(sum_over_time(large[5m]))";
+
+/// Pods whose series all lie in the first of the metric's four intervals of keys.
+fn pods_of_one_family() -> Vec<String> {
+    let family = KeySet::named(&Tenant::default(), "large").ranges()[0];
+    let is_in_it = |pod: &String| {
+        let mut batch = SampleBatch::new(&Tenant::default());
+        batch.series(Labels::from_pairs([("__name__", "large"), ("pod", pod)]).iter());
+        batch.float(0, 0.0);
+        family.contains(batch.places()[0].0)
+    };
+    (0..usize::MAX).map(|pod| pod.to_string()).filter(is_in_it).take(SERIES).collect()
+}
+
+fn cold_read(cluster: &Cluster, millis: i64) -> Stats {
+    for node in &cluster.nodes {
+        let emptied = HTTP.post(format!("{}/admin/empty-caches", node.url)).send();
+        emptied.unwrap().error_for_status().unwrap();
+    }
+    let time = (millis as f64 / 1000.0).to_string();
+    let request = HTTP.get(format!("{}/api/v1/query", cluster.url(0)));
+    let request = request.query(&[("query", SUM), ("time", &time)]).header("x-treering-stats", 1);
+    let response = request.send().unwrap().error_for_status().unwrap();
+    serde_json::from_slice(response.headers()["x-treering-stats"].as_bytes()).unwrap()
+}
+
+#[test]
+fn the_files_of_a_metric_that_a_cutover_has_spread_are_read_once() {
+    let cluster =
+        Cluster::start(4, &[("TREERING_MAX_FUTURE", "10s"), ("TREERING_FLUSH_INTERVAL", "2s")]);
+    let (url, pods) = (cluster.url(0), pods_of_one_family());
+    let scrape = |millis| {
+        for some in pods.chunks(200) {
+            let one =
+                |pod: &String| series(&[("__name__", "large"), ("pod", pod)], &[(millis, 1.0)]);
+            assert_eq!(deliver(remote_write(url, some.iter().map(one).collect())).0, 204);
+        }
+    };
+    scrape(now_millis());
+    treering(&["scale", "8", "--url", url]);
+    let status: Value =
+        serde_json::from_str(&treering(&["status", "--json", "--url", url])).unwrap();
+    let epoch = status["epochs"].as_array().unwrap().last().unwrap();
+    assert_eq!(epoch["databases"][7]["first_key"].as_u64().unwrap() >> 62, 0, "{epoch}");
+    let cutover = epoch["start"].as_i64().unwrap() / 1_000_000;
+    eventually("the cutover", || (now_millis() > cutover).then_some(()));
+    eventually("a flush", || (cold_read(&cluster, cutover - 1).bytes_fetched > 0).then_some(()));
+    let [after, before] = [1, -1].map(|offset| cold_read(&cluster, cutover + offset).bytes_fetched);
+    assert!(after < 2 * before, "{before} bytes before the cutover, and {after} after it");
+
+    // The selector turns hot, and so goes to the owners, while both epochs are written.
+    for round in 1..=2 {
+        scrape(cutover + round);
+        scrape(cutover - round);
+        for ask in 0..8 {
+            let sum = promql(cluster.url(ask % 4), SUM, cutover + 100 * round + ask as i64);
+            assert_eq!(only_value(&sum) as i64, SERIES as i64 * (1 + 2 * round));
+        }
+    }
+}
