@@ -34,6 +34,10 @@ pub async fn run(Args { mut folder, scope, target }: Args) -> Result<()> {
     folder.extend(scope.tenant.iter().map(|own| format!("tenant={own}")));
     folder.push(["metrics", "logs", "traces"][scope.signal as usize]);
     fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    // Two runs would write to one unfinished file, and each replace rows that the other has added.
+    let lock = fs::File::open(&folder)?;
+    lock.try_lock()
+        .with_context(|| format!("another export is writing to {}", folder.display()))?;
 
     let names = fs::read_dir(&folder)?.map(|own| Ok(own?.file_name().display().to_string()));
     let names = names.collect::<Result<Vec<_>>>()?;

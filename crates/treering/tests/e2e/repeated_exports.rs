@@ -1,9 +1,11 @@
 //! An export that is run again, after the cluster has dropped some of what it had exported.
 
+use std::{fs::File, process::Command};
+
 use serde_json::json;
 
 use crate::{
-    harness::{Cluster, HTTP, now_millis},
+    harness::{Cluster, HTTP, TREERING, now_millis},
     moving_out::transfer,
     senders::{deliver, loki_push, nanos, write_all_signals},
 };
@@ -42,4 +44,17 @@ fn a_repeated_export_adds_late_records_to_a_whole_hours_file() {
         let said = transfer(&["export", &folder], "traces", [start, start + 3_600_000], url);
         assert!(said.contains(&format!("Z.parquet: {outcome}")), "{said}");
     }
+}
+
+#[test]
+fn an_export_refuses_a_folder_that_another_is_writing_to() {
+    let cluster = Cluster::start(1, &[]);
+    let logs = cluster.dir.path().join("logs");
+    std::fs::create_dir(&logs).unwrap();
+    let other = File::open(logs).unwrap();
+    other.lock().unwrap();
+    let (mut export, start) = (Command::new(TREERING), (now_millis() / 1000 - 60).to_string());
+    export.args(["export", "--signal", "logs", "--start", &start, "--url", cluster.url(0)]);
+    let said = String::from_utf8(export.arg(cluster.dir.path()).output().unwrap().stderr).unwrap();
+    assert!(said.contains("another export"), "{said}");
 }
