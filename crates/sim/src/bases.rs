@@ -65,6 +65,28 @@ fn a_base_that_is_given_up_takes_only_its_own_signal() {
 }
 
 #[test]
+fn each_of_two_lost_bases_is_named_and_given_up_on_its_own() {
+    simulate(async {
+        let (cluster, base) = with_a_base(true).await;
+        let mut manifest = cluster.manifest(ID).await;
+        let files = &mut manifest.tables[Signal::Traces as usize].files;
+        files.write_base(&cluster.bucket(), &layout::segments(ID), "other").await.unwrap();
+        for (path, _) in cluster.take_away("manifest") {
+            cluster.world.store.tamper(&path, Some(manifest.encode()));
+        }
+        cluster.take_away("segments/base");
+        let (other, problems) = (cluster.take_away("segments/other"), cluster.problems().await);
+        boot(&cluster).await;
+        assert_eq!(cluster.node(0).accept_loss(base.as_ref()).await.unwrap().len(), 1);
+        assert!(problems.contains("/base-") && problems.contains("/other-"), "{problems}");
+        cluster.put_back(other);
+        sleep(seconds(160)).await;
+        assert_eq!(count(&cluster, Signal::Traces).await, 15);
+        assert_eq!(cluster.problems().await, "");
+    });
+}
+
+#[test]
 fn nothing_is_given_up_while_the_backup_has_the_list() {
     simulate(async {
         let (cluster, base) = with_a_base(false).await;

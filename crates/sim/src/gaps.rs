@@ -23,7 +23,7 @@ const FIRST: DatabaseId = DatabaseId { epoch: 0, range: 0 };
 const QUIET: DatabaseId = DatabaseId { epoch: 1, range: 1 };
 
 impl Cluster {
-    fn bucket(&self) -> Bucket {
+    pub(super) fn bucket(&self) -> Bucket {
         Bucket::data(Client::new(&self.world, None, false))
     }
 

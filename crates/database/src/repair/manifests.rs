@@ -52,7 +52,7 @@ pub async fn replace_manifest(cx: &Context, id: DatabaseId, lost: &Path) -> Resu
         Err(Error::Corrupt(_) | Error::Stale(_)) => Manifest::default(),
         older => Arc::unwrap_or_clone(older?.manifest),
     };
-    let mut losses = drop_lost_lists(cx, id, &mut next).await?;
+    let mut losses = drop_lost_lists(cx, id, lost, &mut next).await?;
     if next.version < least_version {
         next.lose_samples_below(map.horizon);
         next.logs.clear();
@@ -109,12 +109,19 @@ async fn describe_replaced_files(
 }
 
 /// Empties each table whose list has lost its base, and drops each such gap. Returns what went.
-async fn drop_lost_lists(cx: &Context, id: DatabaseId, next: &mut Manifest) -> Result<Vec<String>> {
-    let is_lost = async |set: &mut FileSet| match set.resolve(&cx.data, &layout::segments(id)).await
-    {
-        Err(Error::Corrupt(_) | Error::Stale(_)) => Ok(true),
-        resolved => resolved.map(|()| false),
-    };
+/// If the `lost` object is a base, the lists of other bases stay, since those may yet be restored.
+async fn drop_lost_lists(
+    cx: &Context,
+    id: DatabaseId,
+    lost: &Path,
+    next: &mut Manifest,
+) -> Result<Vec<String>> {
+    let is_lost =
+        async |set: &mut FileSet| match set.resolve(&cx.data, &layout::segments(id)).await {
+            Err(Error::Corrupt(_) | Error::Stale(_)) => Ok(*lost == layout::manifest(id)
+                || set.objects().any(|own| Some(own) == lost.filename())),
+            resolved => resolved.map(|()| false),
+        };
     let (mut losses, mut loses_samples) = (Vec::new(), false);
     for (table, signal) in next.tables.iter_mut().zip(Signal::ALL) {
         let before = losses.len();

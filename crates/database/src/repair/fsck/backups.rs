@@ -24,6 +24,17 @@ impl FsckReport {
         Ok(())
     }
 
+    /// A manifest that does not load names only the first list whose base is lost.
+    pub(super) async fn check_every_list(&mut self, bucket: &Bucket, id: DatabaseId) -> Result<()> {
+        let Ok(stored) = Stored::unresolved(bucket, id).await else { return Ok(()) };
+        for mut set in Vec::from_iter(stored.manifest.sets().cloned()) {
+            self.note(set.resolve(bucket, &layout::segments(id)).await)?;
+        }
+        self.problems.sort();
+        self.problems.dedup();
+        Ok(())
+    }
+
     pub(super) async fn check_copies(
         &mut self,
         bucket: &Bucket,

@@ -195,7 +195,10 @@ impl Checker<'_> {
         let mut least_left = u64::MAX;
         loop {
             let mut report = FsckReport { databases: 1, ..FsckReport::default() };
-            let Some(found) = report.note(stored)? else { return Ok(report) };
+            let Some(found) = report.note(stored)? else {
+                report.check_every_list(&self.bucket, database.id).await?;
+                return Ok(report);
+            };
             report.check_copies(&self.bucket, (database.id, least_version), &found).await?;
             let Stored { manifest, version, damage, .. } = found;
             let cure = |damage| format!("{damage} (its backup will do until it is next opened)");
