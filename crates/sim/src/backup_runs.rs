@@ -163,6 +163,9 @@ fn a_damaged_source_fails_the_run_by_name_and_changes_nothing_of_the_backup() {
                 assert!(good.iter().all(|(path, bytes)| after.get(path) == Some(bytes)), "{name}");
             }
         }
+        // Either copy of the policy gives both.
+        cluster.world.store.tamper(&cluster.world.store.find("policy/")[0].0, None);
+        assert_eq!(sound_lines(&backup_of(&cluster.world).await).await, 40);
         let newer = backup_of(&cluster.world).await;
         assert!(copy(&prefix(&older), &newer).await.unwrap_err().to_string().contains("older"));
     });

@@ -217,6 +217,11 @@ async fn expired_samples_may_outlast_the_labels_that_were_given_up() {
     let (files, kept) = (&successor.files, engine.expire(&merged, floor));
     assert!(engine.verify(files, &kept, Bounds::ALL).await.is_err());
     assert_eq!(engine.verify_at(files, &kept, Bounds::ALL, floor).await, Ok(PODS as u64 * 9 / 2));
+    let mut apart = 0;
+    for file in kept.iter().filter(|file| file.size > 0) {
+        apart += engine.verify_one(files, (file, &kept), Bounds::ALL, floor).await.unwrap();
+    }
+    assert_eq!(apart, PODS as u64 * 9 / 2);
 }
 
 #[tokio::test]
@@ -413,6 +418,19 @@ async fn an_owner_that_never_read_a_lost_file_defers_the_samples_of_its_times_un
     flush(&successor, 2).await;
     let merged = compacted(&successor.files, list(&successor), Phase::Closed, None).await;
     assert_eq!(count(&bucket.open(&merged).await, 0).await.unwrap(), (3, 5));
+}
+
+#[tokio::test]
+#[should_panic = "a sound sample is deferred"]
+async fn known_issue_a_lagging_senders_new_sample_is_stored_beside_a_lost_file() {
+    let (bucket, database, _) = with_two_flushes().await;
+    send_of(&database, 0..1, 3000).await;
+    send_of(&database, 1..2, 9000).await;
+    flush(&database, 3).await;
+    let lost = list(&database).into_iter().rfind(|file| file.records > 0).unwrap();
+    bucket.remove(&lost).await;
+    let (successor, lagging) = (bucket.open(&list(&database)).await, scrape(0..1, 4000, 1.0));
+    assert!(deferred(&successor, &lagging, &lost).await.is_empty(), "a sound sample is deferred");
 }
 
 #[tokio::test]

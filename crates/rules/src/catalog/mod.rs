@@ -437,6 +437,19 @@ mod tests {
         assert!(a.iter().filter(|own| b.contains(own)).count() > 2700);
     }
 
+    #[tokio::test]
+    #[should_panic = "nothing names the folder"]
+    async fn known_issue_the_loss_of_the_whole_folder_is_named() {
+        let store = Arc::new(object_store::memory::InMemory::new());
+        let key = json!({"tenant": "t", "language": "promql", "namespace": "n", "name": "g"});
+        let change = json!([[key, {"name": "g", "rules": [{"alert": "A", "expr": "up"}]}]]);
+        let catalog = Catalog::new(store.clone());
+        catalog.change(serde_json::from_value(change).unwrap(), None, 1).await.unwrap();
+        let listed = catalog.bucket.list(&folder()).await.unwrap();
+        catalog.bucket.delete(listed.into_iter().map(|own| own.location).collect()).await;
+        assert!(!missing_groups(store).await.unwrap().is_empty(), "nothing names the folder");
+    }
+
     #[test]
     fn a_newer_format_is_not_taken_for_damage() {
         let object = zstd::encode_all(&br#"{"groups":{"a":1},"format":2}"#[..], 1).unwrap();
