@@ -311,6 +311,7 @@ fn fsck_names_any_object_that_is_damaged_or_missing() {
         }
         let map = world.store.map().unwrap();
         let mut needed = vec![layout::map(), world.store.find("spare/").remove(0).0];
+        needed.extend(world.store.find("ends/").into_iter().map(|(path, _)| path));
         for database in map.databases() {
             let (id, path) = (database.id, layout::manifest(database.id));
             let bucket = Bucket::data(Client::new(world, None, false));
