@@ -24,7 +24,7 @@ floor. They are now owed those that are also within the retention.
 The first calls for hiding every record and refusing any that is a year old. In the second that would give empty answers, and final refusals that make
 senders drop current data. Showing expired records for longer is the least harm. An operator can tell the two apart: `treering settings --retention` with the
 present value and `--delete-older` moves the floor at once.
-`known_issue_what_expired_during_a_long_stop_is_hidden_within_seconds_of_the_start` is expected to fail.
+`known_issue_what_expired_during_a_very_long_stop_is_hidden_at_the_start` is expected to fail.
 
 **An attempt that was undone** let hiding lead the floor by any amount. That test then passed, and nothing was deleted early. But in the second history, which is
 `clocks_that_are_all_a_year_fast_delete_nothing_and_hide_half_at_most`, a query returned none of 20 acknowledged records, with no error. That they are returned is promised whatever the clocks say.
@@ -34,4 +34,4 @@ present value and `--delete-older` moves the floor at once.
 - Failing the queries that reach into the doubtful times. After a real stop, most queries of history would fail for as long as it lasted.
 - Taking a sender's record of the new present as a witness. One sender on the machine with the wrong clock would hide everyone's records.
 
-**Closed as a rule:** [the manual](../../docs/retention.md) says what shows after a very long stop, and the command that removes it.
+[The manual](../../docs/retention.md) says what shows after a very long stop, and the command that removes it.

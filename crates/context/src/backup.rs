@@ -90,6 +90,11 @@ impl Backups {
     }
 }
 
+/// A generation without its single steps. It is higher after each restore of a backup.
+pub fn leaps_in(generation: u64) -> u64 {
+    generation - generation % GENERATION_LEAP
+}
+
 /// Whether a backup has been restored between two generations.
 pub fn is_leap(from: u64, to: u64) -> bool {
     to.saturating_sub(from) > GENERATION_LEAP / 2

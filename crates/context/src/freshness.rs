@@ -14,7 +14,7 @@ use futures::{
     future::{join4, try_join},
 };
 use tokio::time::timeout;
-use treering_core::{Error, Result, Timestamp, nanos};
+use treering_core::{Error, Result, Timestamp, nanos, policy::Age};
 use treering_map::{
     Map, MemberId, layout,
     message::Request,
@@ -41,7 +41,6 @@ const CLOCK_PROBES: Spacing = spacing(500, 500, 4);
 /// So many members share one's reads of the map, which bounds the calls that it gets.
 const MEMBERS_PER_SHARER: usize = 64;
 const POLICY_PACE: (Duration, Duration) = (Duration::from_millis(2), Duration::from_secs(1));
-const LEAST_FLOOR_LEAD: Duration = Duration::from_secs(3600);
 const CONFIRMATION: &str = "the object store to confirm the map";
 
 /// What reads and final refusals ask the bucket.
@@ -67,10 +66,16 @@ impl Context {
     }
 
     /// Records below this are hidden and refused. After a stop it is above the floor, which deletes
-    /// and so never jumps. In case every clock is wrong, it leads that only so far.
+    /// and so never jumps.
     pub fn retained_from(&self, map: &Map) -> Timestamp {
-        let due = map.time.min(self.surely_reached()).plus_nanos(-nanos(map.retention));
-        due.clamp(map.floor, map.floor.plus_nanos(nanos(LEAST_FLOOR_LEAD.max(map.retention / 2))))
+        let present = self.age(map).present.plus_nanos(-nanos(map.retention));
+        Age { stored: map.floor, present }.for_period(map.retention)
+    }
+
+    /// By this, tenants' retentions hide and refuse records.
+    pub fn age(&self, map: &Map) -> Age {
+        let cluster_time = map.time.plus_nanos(self.view.nanos_since_written());
+        Age { stored: map.policy.aged, present: cluster_time.min(self.surely_reached()) }
     }
 
     /// A map that holds every change committed before this call, whatever this node's clock says.

@@ -115,6 +115,15 @@ impl Context {
         self.delete_some(paths).await.is_empty()
     }
 
+    /// Deletes the scratch objects whose names have a `prefix`, once they are so old. Returns whether all went.
+    pub async fn delete_scratch(&self, prefix: &str, age: Duration) -> Result<bool> {
+        let old_ms = self.view.store_time().start.millis() - age.as_millis() as i64;
+        let mut all = self.data.list(&treering_map::layout::scratch()).await?;
+        all.retain(|own| own.last_modified.timestamp_millis() < old_ms);
+        all.retain(|own| own.location.filename().is_some_and(|name| name.starts_with(prefix)));
+        Ok(self.delete(all.into_iter().map(|own| own.location).collect()).await)
+    }
+
     /// Tries once to delete garbage, and returns what may be left.
     pub async fn delete_some(&self, paths: Vec<Path>) -> Vec<Path> {
         let wanted = paths.len();

@@ -1,4 +1,4 @@
-//! This node's copy of the tenants' policy, which it fetches when its map names a later one.
+//! This node's copy of the tenants' policy, which it fetches when its map names another.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -16,9 +16,24 @@ use crate::{Context, archive::read_either, within};
 
 #[derive(Default)]
 pub(crate) struct Known {
-    /// With the `erased_by` of each tenant that it names, by seed.
-    newest: Mutex<(Arc<Policy>, BTreeMap<u64, u64>)>,
+    newest: Mutex<Fetched>,
     pub(crate) fetches: crate::rounds::Rounds<Result<()>>,
+}
+
+#[derive(Default)]
+struct Fetched {
+    policy: Arc<Policy>,
+    id: PolicyId,
+    /// That of a map which named it. Versions do not order policies, since a restored map names an earlier one.
+    generation: u64,
+    /// The `erased_by` of each tenant that it names, by seed.
+    erased_by: BTreeMap<u64, u64>,
+}
+
+impl Fetched {
+    fn as_of(&self, map: &Map) -> Option<Arc<Policy>> {
+        (self.id == map.policy.id || self.generation > map.generation).then(|| self.policy.clone())
+    }
 }
 
 /// Reads either copy. Deleted records would show without it, so its absence is an error.
@@ -33,17 +48,17 @@ impl Context {
     /// The policy that `map` names, or a later one.
     pub async fn policy(&self, map: &Map) -> Result<Arc<Policy>> {
         let known = &self.inquiries.policy;
-        let policy = known.newest.lock().0.clone();
-        if policy.version >= map.policy.id.version {
+        if let Some(policy) = known.newest.lock().as_of(map) {
             return Ok(policy);
         }
         within(WRITE_DEADLINE, "the tenants' policy", known.fetches.next()).await??;
-        Ok(known.newest.lock().0.clone())
+        Ok(known.newest.lock().policy.clone())
     }
 
     pub(crate) async fn fetch_policy(&self) -> Result<()> {
-        let (newest, id) = (&self.inquiries.policy.newest, self.view.map().policy.id);
-        if newest.lock().0.version < id.version {
+        let (newest, map) = (&self.inquiries.policy.newest, self.view.map());
+        if newest.lock().as_of(&map).is_none() {
+            let (id, generation) = (map.policy.id, map.generation);
             // A sender must keep its records until the object is back.
             let policy = fetch(&self.control, id)
                 .await
@@ -52,9 +67,9 @@ impl Context {
                 let others = internal::PURPOSES.map(|own| tenant.internal(own).seed());
                 others.into_iter().chain([tenant.seed()]).map(|seed| (seed, terms.erased_by))
             });
-            let (seeds, mut newest) = (seeds.collect(), newest.lock());
-            if newest.0.version < policy.version {
-                *newest = (Arc::new(policy), seeds);
+            let (erased_by, mut newest) = (seeds.collect(), newest.lock());
+            if newest.as_of(&map).is_none() {
+                *newest = Fetched { policy: Arc::new(policy), id, generation, erased_by };
             }
         }
         Ok(())
@@ -63,8 +78,8 @@ impl Context {
     /// The version that last erased records of the tenant with this seed, as of `map` or later.
     pub async fn erased_by(&self, map: &Map, tenant_seed: u64) -> Result<u64> {
         self.policy(map).await?;
-        let (policy, seeds) = &*self.inquiries.policy.newest.lock();
-        Ok(seeds.get(&tenant_seed).copied().unwrap_or(policy.defaults.erased_by))
+        let Fetched { policy, erased_by, .. } = &*self.inquiries.policy.newest.lock();
+        Ok(erased_by.get(&tenant_seed).copied().unwrap_or(policy.defaults.erased_by))
     }
 
     /// Sends a request to whichever node coordinates, until the map shows that it `is_over`.

@@ -44,6 +44,11 @@ impl StoreClock {
         (self.last, self.last_asked_at) = (time, asked_at);
     }
 
+    /// The least time that has passed since the last timestamp.
+    pub fn nanos_since_last(&self, now: Duration) -> i64 {
+        self.at(now).start.0.saturating_sub(self.last.0).max(0)
+    }
+
     pub fn at(&self, now: Duration) -> TimeRange {
         let lower = self.lower_offsets.iter().copied().fold(Timestamp::MIN, Timestamp::max);
         let [start, end] = [lower, lower.max(self.upper_offset)].map(|o| o.plus_nanos(nanos(now)));

@@ -118,6 +118,11 @@ impl View {
         self.clock.monotonic().saturating_sub(confirmed_at)
     }
 
+    /// How long the map has gone unwritten, by the store's clock.
+    pub fn nanos_since_written(&self) -> i64 {
+        self.store_clock.lock().nanos_since_last(self.clock.monotonic())
+    }
+
     /// Waits for a map on which reads may be answered.
     pub async fn fresh(&self) -> Arc<Map> {
         self.younger_than(FRESH_FOR).await

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use treering_context::Context;
-use treering_core::{Result, Timestamp, nanos};
+use treering_core::Result;
 use treering_map::{layout, timers::WRITABLE_FOR};
 use treering_planner::TRUSTED_DRIFT;
 
@@ -43,10 +43,7 @@ pub(super) async fn keep_tidying(
 
 /// Returns whether everything went.
 async fn tidy(cx: &Context, first_epoch: u32) -> Result<bool> {
-    let old = cx.view.store_time().start.plus_nanos(-nanos(SCRATCH_LIFETIME));
-    let mut scratch = cx.data.list(&layout::scratch()).await?;
-    scratch.retain(|object| Timestamp::from_millis(object.last_modified.timestamp_millis()) < old);
-    let mut is_clean = delete(cx, scratch).await;
+    let mut is_clean = cx.delete_scratch("", SCRATCH_LIFETIME).await?;
     for folder in cx.data.subfolders(&layout::databases()).await? {
         if layout::leading_number(&folder).is_some_and(|epoch| epoch < u64::from(first_epoch)) {
             is_clean &= delete(cx, cx.data.list(&folder).await?).await;

@@ -6,13 +6,14 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{KeySet, LabelsRef, Matcher, Tenant, TimeRange, Timestamp};
+use crate::{KeySet, LabelsRef, Matcher, Tenant, TimeRange, Timestamp, matcher::Parts};
 
 /// The name by which a [`Subject`] tests the text of a line.
 pub const LINE: &str = "";
 
 /// Some of one tenant's records of one signal. The default is all of them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredSubject")]
 pub struct Subject {
     /// On the labels of a series or stream.
     pub matchers: Vec<Matcher>,
@@ -24,7 +25,29 @@ pub struct Subject {
     pub traces: KeySet,
 }
 
+/// Every node holds every tenant's subjects, and a regex takes hundreds of times its text. So
+/// they are compiled only for the query, write or purge that needs them.
+#[derive(Deserialize)]
+struct StoredSubject {
+    matchers: Vec<Parts>,
+    unless: Vec<Vec<Parts>>,
+    fields: Vec<Parts>,
+    traces: KeySet,
+}
+
+impl From<StoredSubject> for Subject {
+    fn from(StoredSubject { matchers, unless, fields, traces }: StoredSubject) -> Self {
+        let each = |all: Vec<Parts>| all.into_iter().map(Matcher::stored).collect();
+        let unless = unless.into_iter().map(each).collect();
+        Self { matchers: each(matchers), unless, fields: each(fields), traces }
+    }
+}
+
 impl Subject {
+    pub fn all_matchers(&self) -> impl Iterator<Item = &Matcher> {
+        self.unless.iter().chain([&self.matchers, &self.fields]).flatten()
+    }
+
     pub fn is_all(&self) -> bool {
         *self == Self::default()
     }
@@ -79,7 +102,20 @@ impl Erased {
     #[must_use]
     pub fn within(&self, time: TimeRange) -> Self {
         let erasures = self.erasures.iter().filter(|own| own.reaches(time)).cloned().collect();
-        Self { erasures, ..Self::default() }
+        Self { erasures, ..Self::default() }.compiled()
+    }
+
+    /// Makes it ready to be tried on many records.
+    #[must_use]
+    pub fn compiled(mut self) -> Self {
+        for Erasure { subject, .. } in &mut self.erasures {
+            if subject.all_matchers().any(Matcher::is_deferred) {
+                let Subject { matchers, unless, fields, .. } = Arc::make_mut(subject);
+                let all = unless.iter_mut().chain([matchers, fields]).flatten();
+                all.for_each(|own| *own = own.compiled());
+            }
+        }
+        self
     }
 
     pub fn is_empty(&self) -> bool {
@@ -107,7 +143,7 @@ impl Erased {
 }
 
 impl Erasure {
-    fn reaches(&self, time: TimeRange) -> bool {
+    pub(crate) fn reaches(&self, time: TimeRange) -> bool {
         self.time.overlaps(time) || !self.subject.traces.is_empty()
     }
 }

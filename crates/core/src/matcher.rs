@@ -46,12 +46,17 @@ enum Test {
     Prefix(String),
     NotEmpty,
     Regex(Regex),
+    /// A stored pattern that needs a regex. See [`Matcher::stored`].
+    Deferred,
 }
 
 impl Test {
-    fn of_pattern(pattern: &str) -> Result<Self> {
+    fn of(op: MatchOp, pattern: &str) -> Self {
+        if matches!(op, MatchOp::Equal | MatchOp::NotEqual) {
+            return Self::Equal;
+        }
         let prefix = pattern.strip_suffix(".*").and_then(re2::alternatives);
-        Ok(match (re2::alternatives(pattern), prefix) {
+        match (re2::alternatives(pattern), prefix) {
             (Some(mut texts), _) => {
                 texts.sort_unstable();
                 texts.dedup();
@@ -59,20 +64,43 @@ impl Test {
             }
             (_, Some(mut prefix)) if prefix.len() == 1 => Self::Prefix(prefix.remove(0)),
             _ if pattern == ".+" => Self::NotEmpty,
-            _ => Self::Regex(re2::compile_test(pattern)?),
-        })
+            _ => Self::Deferred,
+        }
     }
 }
 
-type Parts = (String, MatchOp, String);
+pub(crate) type Parts = (String, MatchOp, String);
 
 impl Matcher {
     /// A regular expression must match the whole value, and its `.` matches newlines.
     pub fn new(name: impl Into<String>, op: MatchOp, value: impl Into<String>) -> Result<Self> {
-        let (name, value) = (name.into(), value.into());
-        let is_pattern = matches!(op, MatchOp::Regex | MatchOp::NotRegex);
-        let test = if is_pattern { Test::of_pattern(&value)? } else { Test::Equal };
-        Ok(Self { name, op, value, test })
+        Self::stored((name.into(), op, value.into())).compile()
+    }
+
+    /// One that has been compiled before, and takes no more memory than its text until it is
+    /// [`Self::compiled`] again.
+    pub(crate) fn stored((name, op, value): Parts) -> Self {
+        Self { test: Test::of(op, &value), name, op, value }
+    }
+
+    fn compile(mut self) -> Result<Self> {
+        if self.is_deferred() {
+            self.test = Test::Regex(re2::compile_test(&self.value)?);
+        }
+        Ok(self)
+    }
+
+    pub(crate) fn is_deferred(&self) -> bool {
+        matches!(self.test, Test::Deferred)
+    }
+
+    pub(crate) fn compiled(&self) -> Self {
+        self.clone().compile().expect("it has been compiled before")
+    }
+
+    /// What its regex takes, if it has one.
+    pub fn compiled_bytes(&self) -> usize {
+        if let Test::Regex(regex) = &self.test { regex.memory_bytes() } else { 0 }
     }
 
     pub fn equal(name: impl Into<String>, value: impl Into<String>) -> Self {
@@ -103,6 +131,7 @@ impl Matcher {
             Test::Prefix(prefix) => value.starts_with(prefix),
             Test::NotEmpty => !value.is_empty(),
             Test::Regex(regex) => regex.is_match(value),
+            Test::Deferred => return self.compiled().matches(value),
         };
         found == matches!(self.op, MatchOp::Equal | MatchOp::Regex)
     }

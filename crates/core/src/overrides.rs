@@ -5,7 +5,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
-use crate::{QueryLimits, Signal, Tenant, internal, policy::Policy};
+use crate::{Error, Matcher, QueryLimits, Result, Signal, Tenant, internal, policy::Policy};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -60,6 +60,27 @@ impl Overrides {
 
     pub fn policy(&self) -> Arc<Policy> {
         self.0.read().policy.clone()
+    }
+
+    /// Changes when a deletion, a new retention or `accept-loss` may have taken a tenant's records.
+    /// What a node remembers of stored records holds only while this stays.
+    pub fn last_removal(&self, tenant: &Tenant) -> u64 {
+        let policy = &self.0.read().policy;
+        tenant.members().map(|own| policy.terms(&own).erased_by).fold(policy.lost_by, u64::max)
+    }
+
+    /// Fails if the tenant has a blocked query that `is_asked`.
+    pub fn check_blocked(
+        &self,
+        tenant: &Tenant,
+        is_asked: impl Fn(&Matcher) -> bool,
+    ) -> Result<()> {
+        let policy = self.policy();
+        let mut blocked = tenant.members().flat_map(|own| &policy.terms(&own).blocked_queries);
+        let Some((_, reason)) = blocked.find(|own| is_asked(&own.0)) else { return Ok(()) };
+        let cause =
+            format!("the query is blocked by the cluster's operator (blocked_queries) {reason}");
+        Err(Error::Invalid(cause.trim_end().into()))
     }
 
     pub fn set_gateways(&self, count: usize) {

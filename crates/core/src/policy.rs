@@ -17,11 +17,36 @@ use crate::{
 
 /// Rules find their state after a stop even if their tenant keeps lines only briefly.
 const RULE_STATE_GRACE: Duration = Duration::from_secs(24 * 3600);
+const LEAST_LEAD: Duration = Duration::from_secs(3600);
+
+/// The time from which retentions count back.
+#[derive(Clone, Copy, Debug)]
+pub struct Age {
+    /// As the map has it. Records are deleted by this, so it never jumps.
+    pub stored: Timestamp,
+    /// As the clocks have it. That is later after a stop, and while the map cannot be written.
+    pub present: Timestamp,
+}
+
+impl Age {
+    /// In case every clock is wrong, hiding leads deleting by only a part of the `period`.
+    pub fn for_period(self, period: Duration) -> Timestamp {
+        self.present.clamp(self.stored, self.stored.plus_nanos(nanos(LEAST_LEAD.max(period / 2))))
+    }
+}
+
+impl From<Timestamp> for Age {
+    fn from(stored: Timestamp) -> Self {
+        Self { stored, present: stored }
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Policy {
     pub version: u64,
+    /// The version that followed the last `accept-loss`.
+    pub lost_by: u64,
     /// The file of limits, as it was given.
     pub text: String,
     /// For the tenants that are not named.
@@ -76,7 +101,7 @@ impl Expiry {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Deletion {
     pub id: String,
-    /// The first version that had it.
+    /// The version whose purge removes its records.
     pub version: u64,
     pub requested: Timestamp,
     /// `None` for the whole tenant.
@@ -84,6 +109,9 @@ pub struct Deletion {
     /// As it was asked for.
     pub query: String,
     pub subjects: Vec<Arc<Subject>>,
+    /// What their patterns take while they are in use.
+    #[serde(default)]
+    pub compiled_bytes: usize,
     pub time: TimeRange,
 }
 
@@ -125,9 +153,9 @@ impl Policy {
         self.tenants.values().chain([&self.defaults])
     }
 
-    /// What a tenant has lost of a signal when the map has `aged` so far.
-    pub fn erased(&self, tenant: &Tenant, signal: Signal, aged: Timestamp) -> Erased {
-        self.erased_by(tenant, signal, aged, |_| true)
+    /// What a tenant has lost of a signal at that `age`.
+    pub fn erased(&self, tenant: &Tenant, signal: Signal, age: impl Into<Age>) -> Erased {
+        self.erased_by(tenant, signal, age.into(), |_| true)
     }
 
     /// The part of that which a reader of `time` must hide in one database, and whether the
@@ -138,15 +166,15 @@ impl Policy {
     pub fn hidden(
         &self,
         Selection { tenant, signal, time, .. }: &Selection,
-        aged: Timestamp,
+        age: Age,
         is_purged: impl Fn(u64) -> bool,
     ) -> (Erased, bool) {
         let is_pending = |own: &Deletion| !is_purged(own.version);
         let has_filter = |own: &Deletion| own.subjects.iter().any(|own| !own.fields.is_empty());
         let hidden =
-            self.erased_by(tenant, *signal, aged, |own| is_pending(own) || !has_filter(own));
-        let pending = self.erased_by(tenant, *signal, aged, is_pending);
-        (hidden.within(*time), pending.within(*time).is_empty())
+            self.erased_by(tenant, *signal, age, |own| is_pending(own) || !has_filter(own));
+        let pending = self.erased_by(tenant, *signal, age, is_pending);
+        (hidden.within(*time), !pending.erasures.iter().any(|own| own.reaches(*time)))
     }
 
     /// What the deletions of some versions have taken.
@@ -156,26 +184,27 @@ impl Policy {
         signal: Signal,
         is_meant: impl Fn(u64) -> bool,
     ) -> Erased {
-        self.erased_by(tenant, signal, Timestamp::MIN, |own| is_meant(own.version))
+        self.erased_by(tenant, signal, Timestamp::MIN.into(), |own| is_meant(own.version))
     }
 
     fn erased_by(
         &self,
         tenant: &Tenant,
         signal: Signal,
-        aged: Timestamp,
+        age: Age,
         counts: impl Fn(&Deletion) -> bool,
     ) -> Erased {
         let purpose = tenant.as_str().split_once('/').map(|own| own.1);
-        let (signal, aged) = match purpose {
+        let (signal, grace) = match purpose {
             Some(internal::EXEMPLARS | internal::METADATA | internal::DELTAS) => {
-                (Signal::Metrics, aged)
+                (Signal::Metrics, Duration::ZERO)
             }
-            Some(_) => (signal, aged.plus_nanos(-nanos(RULE_STATE_GRACE))),
-            None => (signal, aged),
+            Some(_) => (signal, RULE_STATE_GRACE),
+            None => (signal, Duration::ZERO),
         };
         let (terms, mut erased) = (self.terms(tenant), Erased::default());
         for expiry in terms.expiries.iter().filter(|own| own.signal == signal) {
+            let aged = age.for_period(expiry.period).plus_nanos(-nanos(grace));
             erased.add(&expiry.subject, TimeRange::new(Timestamp::MIN, expiry.cutoff(aged)));
         }
         for deletion in

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Key, Result, Signal, Tenant, Timestamp, budget::Turns};
+use crate::{Error, Key, Result, Signal, Tenant, Timestamp, budget::Turns, policy::Policy};
 
 /// One tenant's records of one signal, as numbered rows that a gateway can split by database.
 pub trait Batch: Send + Sync + 'static {
@@ -66,11 +66,31 @@ pub struct Fence {
     pub policy: u64,
 }
 
+/// How a gateway shows that it has missed no change of the policy.
+#[derive(Clone, Copy, Debug)]
+pub enum Proof {
+    /// Its map is fresh by its own clock, which normally takes no time.
+    Clock,
+    /// The bucket confirms its map, which also holds if the machine was paused with its clock.
+    Bucket,
+}
+
 /// Where decoded requests go.
 #[async_trait]
 pub trait Sink: Send + Sync + 'static {
     /// Returns once every row is durable or refused for good. After an error, any may be stored.
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals>;
+
+    /// Fails, so that the sender retries, unless the tenant's rules for relabelling and dropping
+    /// are still those of the policy that was `applied`.
+    async fn confirm_rules(
+        &self,
+        _tenant: &Tenant,
+        _applied: &Policy,
+        _proof: Proof,
+    ) -> Result<()> {
+        Ok(())
+    }
 
     /// Fails while the writers have given no credit for more such records, so that they wait undecoded.
     fn check_room(&self, _tenant: &Tenant, _signal: Signal) -> Result<()> {
@@ -246,6 +266,10 @@ impl Refusals {
     /// Leaves a reason out of the reply.
     pub fn hide(&mut self, reason: Reason) {
         self.by_reason.retain(|own| own.reason != reason);
+    }
+
+    pub fn has(&self, reason: Reason) -> bool {
+        self.iter().any(|own| own.reason == reason)
     }
 
     pub fn is_empty(&self) -> bool {

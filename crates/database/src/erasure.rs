@@ -9,9 +9,10 @@ use tokio::time::sleep;
 use treering_context::Lane;
 use treering_core::{Error, FileMeta, Result, Signal, TimeRange, Timestamp, policy::Policy};
 use treering_map::{
-    Map,
+    Map, layout,
     message::PartHead,
     policy::{PolicyRequest, Purged},
+    timers::WRITE_DEADLINE,
 };
 
 use super::Database;
@@ -75,6 +76,10 @@ impl Database {
         // A node that has taken over on an older map would by then have the new one, and the manifest.
         tokio::join!(biased; sleep(self.cx.config.delete_after), self.stream.expunge());
         self.state.until(|state| !dead.iter().any(|name| state.dead.contains_key(name))).await;
+        // A gateway that was killed may have left records on their way to another zone.
+        while self.cx.delete_scratch(layout::STAGED, WRITE_DEADLINE).await != Ok(true) {
+            sleep(RETRY_AFTER).await;
+        }
         self.commit(|_| {}, None).await?;
         let is_known = |map: &Map| map.policy.purged(self.target.database) >= reached;
         self.cx.request_policy(PolicyRequest::Purged(self.target, reached), is_known).await;
@@ -138,7 +143,7 @@ impl Database {
             let plan = async move {
                 engine
                     .plan_erasure(&files, &list, &asked, &|tenant| {
-                        policy.erased(tenant, signal, aged)
+                        policy.erased(tenant, signal, aged).compiled()
                     })
                     .await
             };

@@ -36,6 +36,8 @@ pub(crate) struct Context<'a> {
     /// The hash of the request's `Idempotency-Key`.
     pub request_key: Option<u64>,
     pub seen_metadata: &'a SeenMetadata,
+    /// See [`treering_core::Overrides::last_removal`].
+    pub last_removal: u64,
     pub fine_clocks: &'a FineClocks,
     pub relabel: &'a [treering_core::relabel::Relabel],
     pub otlp_suffixes: bool,

@@ -70,7 +70,11 @@ impl<'a> Samples<'a> {
         let period = context.now.millis() / internal::METADATA_PERIOD.as_millis() as i64;
         Self {
             context,
-            metadata_seed: context.seen_metadata.hasher.hash_one((context.tenant, period)),
+            metadata_seed: context.seen_metadata.hasher.hash_one((
+                context.tenant,
+                period,
+                context.last_removal,
+            )),
             batch: SampleBatch::new(context.tenant),
             exemplars: None,
             metadata: None,

@@ -352,6 +352,7 @@ impl Ingest {
             finer_identity_from: self.sink.finer_identity_from(),
             request_key,
             seen_metadata: &self.seen_metadata,
+            last_removal: self.config.overrides.last_removal(&tenant),
             fine_clocks: &self.fine_clocks,
             otlp_suffixes: self.config.otlp_suffixes,
             otlp_promoted: &self.config.otlp_promoted,

@@ -121,6 +121,7 @@ impl Engine for LogEngine {
             // The rest of its run stays at its level.
             (next.level, (floor, erased)) = (job.inputs[0].level, wire::decode(&job.detail)?);
         }
+        let erased = erased.into_iter().map(|(tenant, own)| (tenant, own.compiled())).collect();
         compact(&job.inputs, (next, floor), &erased, files, out).await
     }
 

@@ -56,13 +56,16 @@ pub fn scratch() -> Path {
     Path::from("scratch")
 }
 
+/// How the name of a [`staged`] object begins.
+pub const STAGED: &str = "staged-";
+
 pub fn probe(nonce: u64) -> Path {
     scratch().join(format!("probe-{nonce:016x}"))
 }
 
 /// Parts on their way to other zones.
 pub fn staged(nonce: u64) -> Path {
-    scratch().join(format!("staged-{nonce:016x}"))
+    scratch().join(format!("{STAGED}{nonce:016x}"))
 }
 
 /// The address of the last newcomer that a lone coordinator has not answered.

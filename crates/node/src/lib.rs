@@ -34,7 +34,9 @@ use treering_context::{
     Config, Context, Env, Lane, Links, Transport, store_clock::StoreClock, view::View, within,
 };
 use treering_coordinator::{Candidate, Coordinator, time_probe};
-use treering_core::{Batch, Query, Refusals, Result, Signal, Sink, Tenant, Timestamp, wire};
+use treering_core::{
+    Batch, Proof, Query, Refusals, Result, Signal, Sink, Tenant, Timestamp, policy::Policy, wire,
+};
 use treering_database::{
     Newcomer,
     bootstrap::{self, STORE_TIMEOUT},
@@ -65,6 +67,7 @@ struct Parts {
     gateway: Arc<Gateway>,
     reader: Arc<Reader>,
     quotas: Mutex<quota::Quotas>,
+    edits: Arc<policy::Edits>,
     relay: news::Relay,
     was_ready: AtomicBool,
     _stop_on_drop: DropGuard,
@@ -115,6 +118,7 @@ impl Node {
             gateway: gateway.clone(),
             reader,
             quotas: Mutex::default(),
+            edits: Arc::default(),
             relay: Default::default(),
             was_ready: AtomicBool::new(false),
             _stop_on_drop: cx.stop.clone().drop_guard(),
@@ -204,7 +208,14 @@ impl Node {
 
     /// Goes on without an object that is missing or damaged, and says what is lost with it.
     pub async fn accept_loss(&self, object: &str) -> Result<Vec<String>> {
-        crate::accept_loss::accept_loss(self, object).await
+        let outcome = crate::accept_loss::accept_loss(self, object).await;
+        // What was given up must be printed, whether or not the other nodes can be told.
+        if !matches!(outcome, Err(treering_core::Error::Invalid(_)))
+            && let Err(error) = self.note_loss().await
+        {
+            tracing::warn!(%error, "cannot tell the gateways and tails of a loss");
+        }
+        outcome
     }
 
     /// Shows every change that was made before the call, through any node.
@@ -386,6 +397,10 @@ impl Transport for Parts {
 impl Sink for Node {
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
         self.write_unerased(&batch).await
+    }
+
+    async fn confirm_rules(&self, tenant: &Tenant, applied: &Policy, proof: Proof) -> Result<()> {
+        self.check_rules(tenant, applied, proof).await
     }
 
     fn check_room(&self, tenant: &Tenant, signal: Signal) -> Result<()> {

@@ -24,7 +24,7 @@ use treering_eval::http::Params;
 use crate::Registry;
 
 /// The parameters that hold a query in any language.
-const TEXT_PARAMETERS: [&str; 4] = ["query", "q", "match[]", "tags"];
+const TEXT_PARAMETERS: [&str; 5] = ["query", "q", "match[]", "match", "tags"];
 /// A request with this header gets it back, holding its [`treering_core::Stats`] as JSON.
 pub const STATS_HEADER: &str = "x-treering-stats";
 /// Grafana sets this to `true` on its alert rules' queries.
@@ -45,7 +45,7 @@ pub struct Frontend {
 }
 
 impl Frontend {
-    /// Gives each of the routes' requests a [`Query`].
+    /// Gives each of the routes' requests a [`Query`], and the [`Overrides`].
     pub fn govern(self, routes: Router) -> Router {
         routes.route_layer(middleware::from_fn_with_state(self, govern))
     }
@@ -73,17 +73,8 @@ impl Frontend {
         // That of a deletion may be a secret.
         let names = TEXT_PARAMETERS.iter().filter(|_| !head.uri.path().contains("/delete"));
         let texts = Vec::from_iter(names.flat_map(|name| params.all(name)).map(str::trim));
-        let policy = self.overrides.policy();
-        let blocked =
-            || query.tenant().members().flat_map(|own| &policy.terms(&own).blocked_queries);
-        if let Some((_, reason)) =
-            blocked().find(|own| texts.iter().any(|text| own.0.matches(text)))
-        {
-            let cause = format!(
-                "the query is blocked by the cluster's operator (blocked_queries) {reason}"
-            );
-            return Err(Error::Invalid(cause.trim_end().into()));
-        }
+        self.overrides
+            .check_blocked(query.tenant(), |own| texts.iter().any(|text| own.matches(text)))?;
         let running = self.registry.begin(query, &head, &texts.join(" "));
         let mut status = guard(CLIENT_LEFT, |status| self.registry.end(&running, status));
         let outcome = tokio::select! {
@@ -97,6 +88,7 @@ impl Frontend {
 
     async fn run(&self, query: &Query, mut request: Request, next: Next) -> Result<Response> {
         request.extensions_mut().insert(query.clone());
+        request.extensions_mut().insert(self.overrides.clone());
         let response = query.until_deadline(query.run(next.run(request))).await??;
         // Its other tasks free their memory only when next scheduled, which can be after the client's next query.
         if response.status() >= StatusCode::BAD_REQUEST {

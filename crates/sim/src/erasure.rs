@@ -67,6 +67,7 @@ fn delete_within(policy: &mut Policy, erases: &mut TimeRange, time: TimeRange) {
             signal,
             query,
             subjects,
+            compiled_bytes: 0,
             time: *erases,
         });
     }
@@ -160,7 +161,7 @@ fn an_idle_writers_log_has_no_deleted_record_once_the_deletion_is_done() {
                 .unwrap();
         }
         let slots = world.store.find("/log/");
-        let delete_past = |Draft { policy, erases, .. }: Draft<'_>| {
+        let delete_past = move |Draft { policy, erases, .. }: Draft<'_>| {
             delete_within(policy, erases, TimeRange::inclusive(past, past));
             Ok(())
         };
@@ -176,7 +177,7 @@ fn an_idle_writers_log_has_no_deleted_record_once_the_deletion_is_done() {
 }
 
 /// Waits until the map says that no database has an erased record.
-async fn await_purged(cluster: &Cluster) {
+pub async fn await_purged(cluster: &Cluster) {
     let deadline = cluster.world.elapsed() + seconds(600);
     while !cluster.world.store.map().unwrap().policy.unpurged.is_empty() {
         assert!(cluster.world.elapsed() < deadline, "it is never done");
@@ -184,7 +185,7 @@ async fn await_purged(cluster: &Cluster) {
     }
 }
 
-async fn delete_through(node: &Node) -> Result<()> {
+pub async fn delete_through(node: &Node) -> Result<()> {
     node.change_policy(|draft| {
         delete(draft);
         Ok(())
@@ -217,10 +218,10 @@ fn files_from_before_a_deletion_are_purged_again_once_a_repair_lists_them() {
     });
 }
 
-async fn keep_for(node: &Node, period: Duration) {
+pub async fn keep_for(node: &Node, period: Duration) {
     let (signal, subject) = (Signal::Traces, Arc::default());
     let expiry = [Expiry { signal, subject, period, until: Timestamp::MAX }];
-    let edit = |Draft { policy, until, .. }: Draft<'_>| {
+    let edit = move |Draft { policy, until, .. }: Draft<'_>| {
         let version = policy.version;
         policy.terms_mut(&Tenant::default()).set_expiries(&expiry, until, version);
         Ok(())

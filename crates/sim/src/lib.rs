@@ -38,6 +38,7 @@ mod memory;
 mod mistakes;
 mod openings;
 mod overload;
+mod policy;
 mod promotion;
 mod rate_limits;
 mod recovery;

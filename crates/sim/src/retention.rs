@@ -218,16 +218,29 @@ fn what_expired_during_a_stop_is_hidden_within_seconds_of_the_start() {
     });
 }
 
+async fn after_a_very_long_stop() -> Cluster {
+    let cluster = Cluster::start(6, 1, hurried(DAY)).await;
+    cluster.send_aged(seconds(60)).await;
+    cluster.kill(0).await;
+    sleep(2 * DAY).await;
+    cluster.world.boot(0);
+    sleep(seconds(30)).await;
+    cluster
+}
+
+#[test]
+#[should_panic = "expired records are shown"]
+fn known_issue_what_expired_during_a_very_long_stop_is_hidden_at_the_start() {
+    simulate(async {
+        assert_eq!(after_a_very_long_stop().await.audit(0).await, 0, "expired records are shown");
+    });
+}
+
 /// Such a stop looks like the clocks of the next test, so only an operator can say that it was one.
 #[test]
 fn what_expired_during_a_very_long_stop_shows_until_a_command_removes_it() {
     simulate(async {
-        let cluster = Cluster::start(6, 1, hurried(DAY)).await;
-        cluster.send_aged(seconds(60)).await;
-        cluster.kill(0).await;
-        sleep(2 * DAY).await;
-        cluster.world.boot(0);
-        sleep(seconds(30)).await;
+        let cluster = after_a_very_long_stop().await;
         assert_eq!(cluster.audit(0).await, 10);
         cluster.node(0).configure(retention(DAY, Some(cluster.ago(DAY)))).await.unwrap();
         assert_eq!(cluster.audit(0).await, 0);

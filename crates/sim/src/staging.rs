@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use treering_context::Config;
+use treering_core::Signal;
+use treering_map::layout;
 
 use super::{
     chaos,
     cluster::{Cluster, seconds},
+    erasure::{await_purged, delete_through},
     simulate,
     world::ONE_OF_THREE,
 };
@@ -42,6 +45,25 @@ fn they_take_under_a_second_and_hardly_any_bytes_cross() {
 fn they_take_the_network_when_their_objects_cannot_be_written() {
     let bar = |cluster: &Cluster| cluster.world.store.faults.lock().unwritable = Some("staged");
     assert!(under_load(Some(0), bar).0 < Duration::from_millis(1500));
+}
+
+#[test]
+fn they_take_the_network_when_their_objects_cannot_be_read() {
+    let bar =
+        |cluster: &Cluster| cluster.world.store.faults.lock().unreadable = Some("staged".into());
+    assert!(under_load(Some(0), bar).0 < seconds(2));
+}
+
+#[test]
+fn no_object_that_a_killed_gateway_has_left_outlives_a_deletion() {
+    simulate(async {
+        let cluster = Cluster::start(0, 1, Config::new("")).await;
+        cluster.send_now(Signal::Traces, 1).await;
+        cluster.world.store.tamper(&layout::staged(1), Some("records".into()));
+        delete_through(&cluster.node(0)).await.unwrap();
+        await_purged(&cluster).await;
+        assert_eq!(cluster.objects_with("staged"), 0);
+    });
 }
 
 #[test]

@@ -62,7 +62,7 @@ struct ByMemory;
 
 impl Weighter<(Form, String), Regex> for ByMemory {
     fn weight(&self, (_, pattern): &(Form, String), regex: &Regex) -> u64 {
-        (OVERHEAD_BYTES + 2 * pattern.len() + regex.0.engine.memory_usage()) as u64
+        (2 * pattern.len() + regex.memory_bytes()) as u64
     }
 }
 
@@ -121,6 +121,10 @@ impl Regex {
     /// The pattern in the syntax of `regex_syntax`.
     pub fn translated(&self) -> &str {
         &self.0.translated
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        OVERHEAD_BYTES + self.0.engine.memory_usage()
     }
 
     /// About how many comparisons a search may make for each byte of its text.

@@ -2,7 +2,7 @@
 //!
 //! Lines arrive late and in any database, so a cursor in time would miss some. Instead each poll
 //! counts the stored lines of every recent second, which needs little more than the indexes.
-//! Lines are only ever added, so a second whose count is unchanged holds nothing new. The others
+//! Unless lines have been removed, a second whose count is unchanged holds nothing new. The others
 //! are read again, and the lines that were not sent before go out. Each poll also counts a
 //! stretch of older seconds, in turn, so that no line is too late to be noticed. What is dated over
 //! an hour before the tail opened is counted less often, in longer stretches that each stand for a second.
@@ -30,7 +30,7 @@ use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
-use treering_core::{Error, Result, TimeRange, Timestamp};
+use treering_core::{Error, Overrides, Result, TimeRange, Timestamp};
 use treering_eval::times::{Grammar, LOKI_TIME, PROMETHEUS_DURATION};
 use treering_eval::{
     Column, Grid, Grouping,
@@ -95,11 +95,12 @@ pub async fn open(
     upgrade: WebSocketUpgrade,
     permission: Option<Extension<Permission>>,
     tails: Option<Extension<Tails>>,
+    overrides: Option<Extension<Overrides>>,
     request: Request,
 ) -> Result<Response, Response> {
     let stopping = tails.unwrap_or_default().0.0.subscribe();
     let permission = permission.map_or_else(|| Permission::new(|| Ok(())), |given| given.0);
-    let mut tail = Tail::new(request).map_err(failure)?;
+    let mut tail = Tail::new(request, overrides.unwrap_or_default().0).map_err(failure)?;
     let history = tail.poll_patiently().await.map_err(failure)?;
     Ok(upgrade.on_upgrade(|socket| tail.serve(socket, history, permission, stopping)))
 }
@@ -111,6 +112,8 @@ type LineId = (Timestamp, u64);
 struct Second {
     /// The count that was taken before it was last read.
     stored: f64,
+    /// The [`Overrides::last_removal`] before that count.
+    removal: u64,
     seen: BTreeSet<LineId>,
     /// Its lines before this were counted but are not in `seen`, so new ones cannot be told apart.
     known_from: Option<Timestamp>,
@@ -126,6 +129,9 @@ struct News {
 
 struct Tail {
     request: Request,
+    overrides: Overrides,
+    /// The [`Overrides::last_removal`] before this poll.
+    removal: u64,
     logs: LogQuery,
     /// How many earlier lines the first poll sends. `None` once it has.
     history: Option<usize>,
@@ -144,7 +150,7 @@ struct Tail {
 }
 
 impl Tail {
-    fn new(request: Request) -> Result<Self> {
+    fn new(request: Request, overrides: Overrides) -> Result<Self> {
         let Expr::Logs(logs) = syntax::parse(request.text(), request.query.limits())? else {
             return Err(Error::Invalid("only log queries can be tailed".into()));
         };
@@ -162,6 +168,8 @@ impl Tail {
         let (floor, distant_end) = (start.max(Timestamp(0)), now().0 / SECOND - PAST_COUNTS);
         Ok(Self {
             request,
+            overrides,
+            removal: 0,
             logs,
             history,
             asked_at: now(),
@@ -249,6 +257,7 @@ impl Tail {
         let started = Instant::now();
         loop {
             self.request.query = self.request.query.renewed();
+            self.removal = self.overrides.last_removal(self.request.query.tenant());
             match timeout(self.request.query.limits().timeout, self.poll()).await {
                 Ok(Err(error)) if error.is_transient() && started.elapsed() < PATIENCE => {}
                 Ok(outcome) => return outcome,
@@ -324,7 +333,7 @@ impl Tail {
         }
         for (number, stored) in changed {
             let second = self.seconds.entry(number).or_default();
-            second.stored = stored;
+            (second.stored, second.removal) = (stored, self.removal);
             if self.floor.max(Timestamp::from_secs(number)) < read_from {
                 second.known_from = Some(read_from);
             }
@@ -442,16 +451,14 @@ impl Tail {
             LogQuery { matchers: self.logs.matchers.clone(), stages: self.counted(first).into() };
         let count =
             Metric::Range(RangeQuery::by_bucket(RangeOp::Count, logs, Grouping::default(), grid));
-        let Some(series) = evaluate(self.request.source(), &count, grid).await?.pop() else {
-            return Ok(Vec::new());
+        let series = evaluate(self.request.source(), &count, grid).await?.pop();
+        let count_at = |step| series.as_ref().and_then(|own| own.values.float(step)).unwrap_or(0.0);
+        let counts = (0..grid.len).map(|step| (first + step as i64 * width, count_at(step)));
+        let has_changed = |&(second, count): &(i64, f64)| match self.seconds.get(&second) {
+            Some(known) => (known.stored, known.removal) != (count, self.removal),
+            None => count > 0.0,
         };
-        let counts = (0..grid.len)
-            .filter_map(|step| Some((first + step as i64 * width, series.values.float(step)?)));
-        Ok(counts
-            .filter(|(second, count)| {
-                self.seconds.get(second).is_none_or(|known| known.stored != *count)
-            })
-            .collect())
+        Ok(counts.filter(has_changed).collect())
     }
 
     /// The newest lines of `time`, in whole instants, which it then loses.

@@ -18,8 +18,8 @@ use super::bundle::{Bundle, Parcel};
 
 /// An object is begun this long before a tick, which is enough for nearly any PUT and GET.
 const LEAD: Duration = Duration::from_millis(400);
-/// After this, its parts go over the network.
-const STORED_WITHIN: Duration = Duration::from_millis(600);
+/// If its PUT or a GET takes longer, its parts go over the network.
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(600);
 
 #[derive(Default)]
 pub(super) struct Staging(Mutex<State>);
@@ -73,7 +73,7 @@ impl Staging {
 /// Stores the bundles' parts as `object`, and tells each where its own are. They stay as they are on failure.
 pub(super) async fn store(cx: &Context, object: u64, bundles: &mut [Bundle]) {
     let body = bundles.iter().flat_map(|bundle| bundle.parts.iter().cloned()).collect();
-    let stored = timeout(STORED_WITHIN, cx.data.swap(&layout::staged(object), None, body)).await;
+    let stored = timeout(REQUEST_TIMEOUT, cx.data.swap(&layout::staged(object), None, body)).await;
     let (Ok(Ok(Swap::Done(_))), mut end) = (stored, 0) else { return };
     for bundle in bundles {
         let (start, mut hasher) = (end, Box::new(Xxh3::new()));
@@ -91,7 +91,8 @@ pub(crate) async fn fetch(
     Staged { object, range, checksum }: Staged,
 ) -> Result<Bytes> {
     let path = layout::staged(object);
-    let bytes = cx.data.download(&path, Some(range)).await.ok();
+    let bytes = timeout(REQUEST_TIMEOUT, cx.data.download(&path, Some(range))).await;
+    let bytes = bytes.ok().and_then(Result::ok);
     let unreadable = || Error::Stale(format!("object {path} cannot be read"));
     bytes.filter(|bytes| xxh3_64(bytes) == checksum).ok_or_else(unreadable)
 }

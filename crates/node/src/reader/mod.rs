@@ -58,7 +58,8 @@ impl Reader {
     ) -> Result<Vec<Snapshot>> {
         let map = self.cx.fresh_map().await?;
         let (policy, state) = (self.cx.policy(&map).await?, &map.policy);
-        let floor = policy.erased(&selection.tenant, selection.signal, state.aged).floor;
+        let age = self.cx.age(&map);
+        let floor = policy.erased(&selection.tenant, selection.signal, age).floor;
         let retained = TimeRange::new(self.cx.retained_from(&map).max(floor), Timestamp::MAX);
         query.record(|stats| stats.note_floor(retained.start));
         // An owner may send only some of the records that match, and none of those may be expired.
@@ -69,7 +70,7 @@ impl Reader {
         let snapshots: Vec<Snapshot> = stream::iter(databases)
             .map(|database| {
                 let is_purged = |version| state.is_done_in(database.id, version);
-                let hidden = policy.hidden(&selection, state.aged, is_purged);
+                let hidden = policy.hidden(&selection, age, is_purged);
                 self.snapshot(query, &selection, (database, spares_owners), retained, hidden)
             })
             .buffered(PARALLEL_DATABASES)
@@ -131,7 +132,7 @@ impl Reader {
         let first_epoch = map.epochs.first().map_or(0, |epoch| epoch.id);
         let policy = self.cx.policy(&map).await?;
         let Erased { floor, erasures } =
-            policy.erased(query.tenant(), scope.signal, map.policy.aged);
+            policy.erased(query.tenant(), scope.signal, self.cx.age(&map));
         let ends = erasures.iter().map(|own| own.time.end).collect();
         let cutoffs = Cutoffs { erased_by: policy.terms(query.tenant()).erased_by, ends };
         Ok(Survey {

@@ -5,7 +5,9 @@ use std::{ops::RangeInclusive, sync::Arc};
 use axum::{Extension, extract::State, http::header, response::IntoResponse};
 use bytes::Bytes;
 use prost::Message;
-use treering_core::{Backend, Error, MatchOp, Matcher, Query, Result, Timestamp, re2::Tally};
+use treering_core::{
+    Backend, Error, METRIC_NAME, MatchOp, Matcher, Overrides, Query, Result, Timestamp, re2::Tally,
+};
 use treering_eval::{Grid, Pacer};
 
 use super::{lookup::MAX_SELECTORS, reply::Failure};
@@ -119,6 +121,7 @@ struct Span {
 pub(super) async fn read(
     State(backend): State<Arc<dyn Backend>>,
     Extension(query): Extension<Query>,
+    overrides: Option<Extension<Overrides>>,
     body: Bytes,
 ) -> Result<impl IntoResponse, Failure> {
     let (mut results, mut patterns, mut pacer) =
@@ -131,7 +134,10 @@ pub(super) async fn read(
             matcher.count_in(&mut patterns).map_err(Error::Invalid)?;
             Ok(matcher)
         };
-        let matchers = matchers.into_iter().map(compile).collect::<Result<_>>()?;
+        let matchers: Vec<_> = matchers.into_iter().map(compile).collect::<Result<_>>()?;
+        if let Some(overrides) = &overrides {
+            overrides.check_blocked(query.tenant(), |own| is_blocked_by(own, &matchers, &query))?;
+        }
         let mut all = select(&*backend, &query, matchers, first_ms..=last_ms).await?;
         all.sort_unstable_by(|a, b| a.labels.iter().cmp(b.labels.iter()));
         let mut result = List::default();
@@ -149,6 +155,23 @@ pub(super) async fn read(
     let headers =
         [(header::CONTENT_TYPE, "application/x-protobuf"), (header::CONTENT_ENCODING, "snappy")];
     Ok((headers, snap::raw::Encoder::new().compress_vec(&plain).map_err(too_large)?))
+}
+
+/// A remote read has no text, so a pattern is tried on both usual spellings of its selector.
+fn is_blocked_by(pattern: &Matcher, matchers: &[Matcher], query: &Query) -> bool {
+    if pattern.op() == MatchOp::Equal {
+        let is_same = |own: Vec<Matcher>| {
+            own.iter().all(|own| matchers.contains(own))
+                && matchers.iter().all(|other| own.contains(other))
+        };
+        return crate::selector(pattern.value(), query.limits()).is_ok_and(is_same);
+    }
+    let name = matchers.iter().find(|own| (own.name(), own.op()) == (METRIC_NAME, MatchOp::Equal));
+    [None, name].into_iter().any(|name| {
+        let others = matchers.iter().filter(|&own| Some(own) != name).map(Matcher::to_string);
+        let (name, others) = (name.map_or("", Matcher::value), Vec::from_iter(others).join(","));
+        pattern.matches(format!("{name}{{{others}}}").trim_end_matches("{}"))
+    })
 }
 
 pub(super) async fn select(

@@ -1,6 +1,6 @@
 //! The file of tenants' limits, which lies in the bucket. Its names are those of Mimir, Loki and Tempo.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use axum::{
     Extension, Json, Router,
@@ -9,7 +9,10 @@ use axum::{
     response::IntoResponse,
     routing::get,
 };
-use serde::Deserialize;
+use serde::{
+    Deserialize, Deserializer,
+    de::{MapAccess, Visitor},
+};
 use serde_norway::Mapping;
 use treering_core::{
     Erased, Error, MatchOp, Matcher, Overrides, Result, Signal, Subject, Tenant, TenantLimits,
@@ -33,7 +36,32 @@ struct File {
     /// For all tenants.
     #[serde(alias = "limits_config")]
     limits: Mapping,
-    overrides: BTreeMap<String, Mapping>,
+    overrides: Blocks,
+}
+
+/// Each tenant's name and limits. A map would keep only the last of a name, in silence.
+#[derive(Default)]
+struct Blocks(Vec<(String, Mapping)>);
+
+impl<'de> Deserialize<'de> for Blocks {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        from.deserialize_map(Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for Blocks {
+    type Value = Self;
+
+    fn expecting(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        out.write_str("a map of tenants")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<Self, A::Error> {
+        while let Some(block) = map.next_entry()? {
+            self.0.push(block);
+        }
+        Ok(self)
+    }
 }
 
 #[derive(Default, Deserialize)]
@@ -218,9 +246,13 @@ impl Parsed {
             Limits::read(&limits, own).map_err(|error| invalid(format!("{place}: {error}")))
         };
         let defaults = read("limits", Mapping::new())?;
-        let tenants =
-            overrides.into_iter().map(|(name, own)| Ok((Tenant::new(&name)?, read(&name, own)?)));
-        Ok(Self { defaults, tenants: tenants.collect::<Result<_>>()?, text })
+        let mut tenants = BTreeMap::new();
+        for (name, own) in overrides.0 {
+            if tenants.insert(Tenant::new(&name)?, read(&name, own)?).is_some() {
+                return Err(invalid(format!("overrides: tenant {name} is there twice")));
+            }
+        }
+        Ok(Self { text, defaults, tenants })
     }
 
     fn apply(
@@ -273,19 +305,28 @@ pub fn routes(node: Node) -> Router {
 
 /// Each request must carry its [`Tenant`] as an extension.
 pub fn tenant_routes(node: Node) -> Router {
-    Router::new().route("/api/v1/user_limits", get(show_own)).with_state(node)
+    Router::new().route("/api/v1/user_limits", get(show_own)).with_state((node, Arc::default()))
 }
 
+/// The stored file's text as it was last parsed, and the result. Parsing takes 15 times its size.
+type LastParsed = Arc<tokio::sync::Mutex<(String, File)>>;
+
 async fn show_own(
-    State(node): State<Node>,
+    State((node, last)): State<(Node, LastParsed)>,
     Extension(tenant): Extension<Tenant>,
 ) -> Result<Json<Mapping>, Failure> {
     let policy = node.policy().await?;
-    let file =
-        tokio::task::spawn_blocking(move || serde_norway::from_str(&policy.text).map_err(invalid));
-    let File { mut limits, mut overrides } = file.await.map_err(Error::from)??;
-    limits.extend(overrides.remove(tenant.as_str()).unwrap_or_default());
-    Ok(Json(limits))
+    let mut last = last.lock_owned().await;
+    let look_up = move || {
+        if last.0 != policy.text {
+            *last = (policy.text.clone(), serde_norway::from_str(&policy.text).map_err(invalid)?);
+        }
+        let File { limits, overrides } = &last.1;
+        let own = overrides.0.iter().rfind(|own| own.0 == tenant.as_str());
+        let all = [limits].into_iter().chain(own.map(|own| &own.1));
+        Ok(Json(all.flat_map(Mapping::clone).collect()))
+    };
+    tokio::task::spawn_blocking(look_up).await.map_err(Error::from)?
 }
 
 async fn show(State(node): State<Node>) -> Result<impl IntoResponse, Failure> {
@@ -298,7 +339,7 @@ async fn store(
     text: String,
 ) -> Result<StatusCode, Failure> {
     let parsed = tokio::task::spawn_blocking(|| Parsed::new(text)).await.map_err(Error::from)??;
-    node.change_limits(|draft| parsed.apply(draft, consent.delete_older)).await?;
+    node.change_limits(move |draft| parsed.apply(draft, consent.delete_older)).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -309,7 +350,7 @@ pub async fn keep_following(node: Node, overrides: Overrides, samples: MetricsEn
         overrides.set_gateways(map.members.values().filter(|own| own.roles.gateway).count());
         if let Ok(policy) = node.policy().await {
             let has_quotas = policy.all_terms().any(|own| own.limits.global_series.is_some());
-            if policy.version > overrides.policy().version {
+            if !Arc::ptr_eq(&policy, &overrides.policy()) {
                 overrides.set_policy(policy);
             }
             if has_quotas && let Ok(grants) = node.ask_for_quotas(|| samples.limit().uses()).await {

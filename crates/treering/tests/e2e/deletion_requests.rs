@@ -24,11 +24,11 @@ const TRACES: &str = "/api/delete_traces";
 const TENANT: &str = "/compactor/delete_tenant";
 const ONE_WRITE: [&str; 3] = ["a1 b1 c1", "a2 b2 c2", "a1 b1 c1"];
 
-fn shop(cluster: &Cluster) -> Team<'_> {
+pub fn shop(cluster: &Cluster) -> Team<'_> {
     Team { url: cluster.url(0), name: "shop", now: now_millis() }
 }
 
-fn load_limits(team: &Team<'_>, text: &str) -> (u16, String) {
+pub fn load_limits(team: &Team<'_>, text: &str) -> (u16, String) {
     team.send(HTTP.put(format!("{}/admin/limits", team.url)).body(text.to_owned()))
 }
 

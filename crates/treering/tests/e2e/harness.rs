@@ -60,6 +60,12 @@ pub struct Process {
 }
 
 impl Process {
+    /// The most memory that it has had.
+    pub fn peak_kib(&self) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).unwrap();
+        status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap().parse().unwrap()
+    }
+
     pub fn start_again(&self) -> Running {
         Running::start(
             Command::new(&self.argv[0]).args(&self.argv[1..]).envs(&self.env).stderr(Stdio::null()),

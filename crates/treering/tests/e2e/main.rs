@@ -25,6 +25,7 @@ mod otlp_sources;
 mod otlp_transports;
 mod overload;
 mod page;
+mod policy;
 mod proxied_commands;
 mod queries;
 mod reads;

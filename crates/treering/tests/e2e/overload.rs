@@ -66,9 +66,8 @@ fn assert_within_memory(cluster: &Cluster) {
 
 fn assert_peak_below(cluster: &Cluster, kibibytes: u64) {
     for node in cluster.nodes.iter().filter(|_| cfg!(target_os = "linux")) {
-        let status = fs::read_to_string(format!("/proc/{}/status", node.pid)).unwrap();
-        let peak = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
-        assert!(peak.parse::<u64>().unwrap() < kibibytes, "a node peaked at {peak} KiB");
+        let peak = node.peak_kib();
+        assert!(peak < kibibytes, "a node peaked at {peak} KiB");
     }
 }
 

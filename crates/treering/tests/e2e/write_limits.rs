@@ -16,7 +16,7 @@ use crate::{
 
 const MIB: usize = 1 << 20;
 
-fn field(number: u32, content: impl Into<Vec<u8>>) -> Vec<u8> {
+pub fn field(number: u32, content: impl Into<Vec<u8>>) -> Vec<u8> {
     let mut out = Vec::new();
     bytes::encode(number, &content.into(), &mut out);
     out

@@ -260,7 +260,9 @@ impl Checker<'_> {
             let list = table.files.list();
             if self.policy.all_terms().any(|terms| !terms.deletions.is_empty()) {
                 let gone = |tenant: &Tenant| {
-                    self.policy.deleted(tenant, signal, |own| self.map.policy.is_done_in(id, own))
+                    self.policy
+                        .deleted(tenant, signal, |own| self.map.policy.is_done_in(id, own))
+                        .compiled()
                 };
                 let jobs = report.note(engine.plan_erasure(&files, list, list, &gone).await)?;
                 let paths = jobs

@@ -2,6 +2,7 @@
 
 mod ahead;
 mod params;
+mod quota;
 
 use std::sync::Arc;
 
@@ -15,8 +16,8 @@ use axum::{
 };
 use serde_json::{Value, json};
 use treering_core::{
-    Backend, Error, Key, KeyRange, Query, QueryLimits, Result, Signal, Subject, Tenant, TimeRange,
-    Timestamp, nanos, parse_selectors, policy::Deletion, wire,
+    Backend, Error, Key, KeyRange, Matcher, Query, QueryLimits, Result, Signal, Subject, Tenant,
+    TimeRange, Timestamp, nanos, parse_selectors, policy::Deletion,
 };
 use treering_eval::{
     Grid,
@@ -32,9 +33,6 @@ use self::params::StrictParams;
 use super::admin::Failure;
 
 const MAX_TRACES: usize = 10_000;
-/// Every node holds them all, and tries a tenant's on each of its late records.
-const MAX_STANDING: usize = 1000;
-const MAX_STANDING_BYTES: usize = 1 << 20;
 
 #[derive(Clone)]
 struct Api {
@@ -239,9 +237,19 @@ impl Api {
         time: TimeRange,
     ) -> Reply {
         let (id, requested) = (format!("{:016x}", rand::random::<u64>()), self.node.time());
+        let matchers = subjects.iter().flat_map(Subject::all_matchers);
+        let compiled_bytes = matchers.map(Matcher::compiled_bytes).sum();
         let subjects = subjects.into_iter().map(Arc::new).collect();
-        let deletion =
-            Deletion { id, version: 0, requested, signal, query: text.into(), subjects, time };
+        let deletion = Deletion {
+            id,
+            version: 0,
+            requested,
+            signal,
+            query: text.into(),
+            subjects,
+            compiled_bytes,
+            time,
+        };
         Ok((StatusCode::NO_CONTENT, Extension(Checked(tenant.clone(), deletion))).into_response())
     }
 
@@ -254,15 +262,8 @@ impl Api {
                 terms.deletions.push(Deletion { version, time: *erases, ..deletion.clone() });
                 terms.erased_by = version;
             }
-            let is_full = terms.deletions.len() > MAX_STANDING
-                || wire::encode(&terms.deletions).len() > MAX_STANDING_BYTES;
-            if is_full && deletion.signal.is_some() {
-                return Err(Error::Limit(format!(
-                    "a tenant may have {MAX_STANDING} deletions, of {} MiB in all, until their records expire",
-                    MAX_STANDING_BYTES >> 20
-                )));
-            }
-            Ok(())
+            // A whole tenant can always be deleted.
+            deletion.signal.map_or(Ok(()), |_| quota::check(policy, &owner))
         };
         self.node.change_policy(add).await?;
         // Not its query, which may name a secret.

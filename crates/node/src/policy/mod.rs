@@ -1,0 +1,106 @@
+//! Reading and changing the tenants' policy.
+
+mod edits;
+mod writes;
+
+use std::sync::Arc;
+
+pub(crate) use edits::Edits;
+use edits::LAPSES_AFTER;
+use tokio::time::sleep;
+use treering_context::within;
+use treering_core::{
+    Result, TimeRange, Timestamp,
+    policy::{Policy, Terms},
+};
+use treering_map::{Map, timers::KNOWN_AFTER};
+
+use super::Node;
+
+/// One attempt at a change of the policy.
+pub struct Draft<'a> {
+    /// It already has its new version.
+    pub policy: &'a mut Policy,
+    pub map: &'a Map,
+    /// No map with the former policy is later than this.
+    pub until: Timestamp,
+    /// Covers the time of every record that such a map admits.
+    pub reach: TimeRange,
+    /// To be widened over the times of the records that the change erases at once.
+    pub erases: &'a mut TimeRange,
+}
+
+impl Node {
+    /// The policy with every change that was made before this call, and the map that names it.
+    pub async fn current_policy(&self) -> Result<(Arc<Policy>, Arc<Map>)> {
+        let map = self.0.cx.current_map().await?;
+        Ok((self.0.cx.policy(&map).await?, map))
+    }
+
+    /// A time that had not passed at this call, whatever this node's clock says.
+    pub async fn latest_time(&self) -> Result<Timestamp> {
+        self.0.cx.latest_store_time().await
+    }
+
+    /// The policy as of this node's map.
+    pub async fn policy(&self) -> Result<Arc<Policy>> {
+        self.0.cx.policy(&self.map()).await
+    }
+
+    /// Returns once every node follows the change. `edit` runs again if another change came first,
+    /// and must do nothing if its own is already there.
+    pub async fn change_policy(
+        &self,
+        edit: impl Fn(Draft<'_>) -> Result<()> + Send + Sync + 'static,
+    ) -> Result<()> {
+        self.0.edits.make(&self.0.cx, Box::new(edit)).await
+    }
+
+    /// The same for a change that may lengthen a retention. The former one goes on until
+    /// [`Draft::until`], and would take records that were sent after an earlier return.
+    pub async fn change_limits(
+        &self,
+        edit: impl Fn(Draft<'_>) -> Result<()> + Send + Sync + 'static,
+    ) -> Result<()> {
+        self.change_policy(edit).await?;
+        let policy = self.policy().await?;
+        let expiries = policy.all_terms().flat_map(|terms| &terms.expiries);
+        let ends = expiries.filter(|own| !own.is_current()).map(|own| own.until).max();
+        if let Some(end) = ends {
+            let awaited = "a former retention to end. The limits are stored: load them again to go on waiting";
+            within(3 * LAPSES_AFTER, awaited, self.0.cx.view.until(|map| map.policy.aged >= end))
+                .await?;
+            sleep(KNOWN_AFTER).await;
+        }
+        Ok(())
+    }
+
+    /// Makes all that has been erased pending again in the databases of `time`, for one whose
+    /// files are about to be replaced by older ones.
+    pub(crate) async fn erase_again(&self, time: TimeRange) -> Result<()> {
+        let has_erased = |own: &Terms| !own.deletions.is_empty() || !own.expiries.is_empty();
+        if !self.current_policy().await?.0.all_terms().any(has_erased) {
+            return Ok(());
+        }
+        self.change_policy(move |Draft { policy, map, erases, .. }| {
+            let all = policy.tenants.values_mut().chain([&mut policy.defaults]);
+            for terms in all.filter(|own| has_erased(own)) {
+                terms.erased_by = policy.version;
+                terms.deletions.iter_mut().for_each(|own| own.version = policy.version);
+            }
+            // The new version also stands for the deletions that are still under way.
+            *erases = map.policy.unpurged.values().copied().fold(time, TimeRange::hull);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Tells every node that records may have gone, so that none takes them for stored.
+    pub(crate) async fn note_loss(&self) -> Result<()> {
+        self.change_policy(|Draft { policy, .. }| {
+            policy.lost_by = policy.version;
+            Ok(())
+        })
+        .await
+    }
+}

@@ -1,0 +1,170 @@
+//! Keeping what the tenants' policy erases out of writes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join;
+use treering_context::within;
+use treering_core::{
+    Batch, DecodingTimes, Erased, Error, Fence, Holes, Key, LabelsRef, Proof, Reason, Refusals,
+    Result, Signal, Tenant, TimeRange, Timestamp,
+    policy::{Age, Policy},
+};
+use treering_map::timers::WRITE_DEADLINE;
+
+use crate::Node;
+
+impl Node {
+    /// See [`treering_core::Sink::confirm_rules`]. Owners cannot check this, since they never see
+    /// what was dropped.
+    pub(crate) async fn check_rules(
+        &self,
+        tenant: &Tenant,
+        applied: &Policy,
+        proof: Proof,
+    ) -> Result<()> {
+        let cx = &self.0.cx;
+        let current = async {
+            let map = match proof {
+                Proof::Clock => cx.fresh_map().await?,
+                Proof::Bucket => cx.confirmed_map().await?,
+            };
+            cx.policy(&map).await
+        };
+        let current =
+            within(WRITE_DEADLINE, "the bucket to confirm the tenant's limits", current).await??;
+        let [applied, current] = [applied, &current].map(|own| own.terms(tenant));
+        if applied.relabel != current.relabel || applied.dropped_lines != current.dropped_lines {
+            return Err(Error::Unavailable("the tenant's limits have just changed".into()));
+        }
+        Ok(())
+    }
+
+    /// Refuses the rows that are erased, and writes the others.
+    pub(crate) async fn write_unerased(&self, batch: &Arc<dyn Batch>) -> Result<Refusals> {
+        let (cx, mut map) = (&self.0.cx, self.0.cx.view.map());
+        loop {
+            let policy = cx.policy(&map).await?;
+            let (passed, mut refusals) = Passed::of(batch, &policy, cx.age(&map));
+            let write = async {
+                match passed.places().is_empty() && !refusals.is_empty() {
+                    true => Ok(Refusals::default()),
+                    false => self.0.gateway.write(&passed).await,
+                }
+            };
+            let outcome = if refusals.has(Reason::Dropped) {
+                let confirm = Box::pin(self.check_rules(batch.tenant(), &policy, Proof::Bucket));
+                try_join(write, confirm).await.map(|own| own.0)
+            } else {
+                write.await
+            };
+            if let Err(Error::Invalid(_)) = outcome {
+                // An owner may know of a later policy.
+                map = cx.current_map().await?;
+                if cx.policy(&map).await?.version > passed.policy {
+                    continue;
+                }
+            }
+            let Some((rows, _)) = &passed.some else { return outcome };
+            refusals.merge_part(outcome?, rows);
+            return Ok(refusals);
+        }
+    }
+}
+
+/// The rows of a batch that a policy lets pass.
+struct Passed {
+    batch: Arc<dyn Batch>,
+    policy: u64,
+    /// The rows and their places, unless they are all.
+    some: Option<(Vec<u32>, Vec<Place>)>,
+}
+
+type Place = (Key, Timestamp);
+
+impl Passed {
+    fn of(whole: &Arc<dyn Batch>, policy: &Policy, age: Age) -> (Self, Refusals) {
+        let batch = &**whole;
+        let (tenant, signal, places) = (batch.tenant(), batch.signal(), batch.places());
+        let mut passed = Self { batch: whole.clone(), policy: policy.version, some: None };
+        let mut refusals = Refusals::default();
+        let mut erased = erased_rows(batch, &policy.erased(tenant, signal, age));
+        let has_lines = signal == Signal::Logs && !tenant.is_internal();
+        let mut dropped = if has_lines {
+            erased_rows(batch, &policy.terms(tenant).dropped_lines)
+        } else {
+            Vec::new()
+        };
+        if erased.is_empty() && dropped.is_empty() {
+            return (passed, refusals);
+        }
+        erased.retain(|row| dropped.binary_search(row).is_err());
+        for &row in &dropped {
+            refusals.add_row(Reason::Dropped, row, || "it matches drop_lines".into());
+        }
+        let deleted = erased_rows(batch, &policy.deleted(tenant, signal, |_| true));
+        for &row in &erased {
+            let (reason, cause) = match deleted.binary_search(&row) {
+                Ok(_) => (Reason::Deleted, "matches a deletion"),
+                Err(_) => (Reason::TooOld, "is past its retention in the limits"),
+            };
+            let millis = places[row as usize].1.millis();
+            refusals.add_row(reason, row, || {
+                format!("the record at {millis} ms {cause} of tenant {tenant}")
+            });
+        }
+        erased.append(&mut dropped);
+        erased.sort_unstable();
+        let rows = (0..places.len() as u32).filter(|row| erased.binary_search(row).is_err());
+        passed.some = Some(rows.map(|row| (row, places[row as usize])).unzip());
+        (passed, refusals)
+    }
+}
+
+fn erased_rows(batch: &dyn Batch, erased: &Erased) -> Vec<u32> {
+    let time = || TimeRange::around(batch.places().iter().map(|place| place.1));
+    if erased.is_empty() || !erased.reaches(time()) {
+        return Vec::new();
+    }
+    let erased = Erased { floor: erased.floor, ..erased.within(time()) };
+    let (traces, mut last) = (erased.traces(), None::<(&str, Holes)>);
+    let is_erased = |&(row, &(key, time)): &(u32, &Place)| {
+        let labels = LabelsRef::from_packed(batch.labels(row));
+        last.take_if(|own| own.0 != labels.packed());
+        let (_, holes) = last.get_or_insert_with(|| (labels.packed(), erased.holes(&labels)));
+        traces.contains(key) || holes.have(time, |name| batch.field(row, name))
+    };
+    (0..).zip(batch.places()).filter(is_erased).map(|own| own.0).collect()
+}
+
+impl Batch for Passed {
+    fn signal(&self) -> Signal {
+        self.batch.signal()
+    }
+
+    fn tenant(&self) -> &Tenant {
+        self.batch.tenant()
+    }
+
+    fn places(&self) -> &[Place] {
+        self.some.as_ref().map_or_else(|| self.batch.places(), |own| &own.1)
+    }
+
+    fn encode(&self, rows: &[u32], complete: &[u32]) -> Bytes {
+        let Some((own, _)) = &self.some else { return self.batch.encode(rows, complete) };
+        self.batch.encode(&Vec::from_iter(rows.iter().map(|&row| own[row as usize])), complete)
+    }
+
+    fn fence(&self) -> Option<Fence> {
+        let fence = Fence { policy: self.policy, ..self.batch.fence().unwrap_or_default() };
+        (fence != Fence::default()).then_some(fence)
+    }
+
+    fn decoding_times(&self) -> DecodingTimes {
+        self.batch.decoding_times()
+    }
+
+    fn hold(&self, bytes: usize) -> Result<()> {
+        self.batch.hold(bytes)
+    }
+}

@@ -1,0 +1,121 @@
+//! The tenants' policy under contention, after a restore of the map, and while the map stands still.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+use treering_context::Config;
+use treering_core::{Error, Result, Signal, Sink, Tenant};
+use treering_map::layout;
+use treering_node::{Draft, Node};
+
+use super::{
+    cluster::{Cluster, seconds},
+    erasure::{keep_for, spans},
+    settings::retention,
+    simulate,
+    toy::ToyBatch,
+};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// The edit fails halfway if the tenant's name ends in 7.
+async fn add_tenant(node: Node, name: String) -> Result<()> {
+    node.change_policy(move |Draft { policy, .. }| {
+        policy.terms_mut(&Tenant::new(&name)?);
+        if name.ends_with('7') { Err(Error::Invalid(name.clone())) } else { Ok(()) }
+    })
+    .await
+}
+
+async fn tenants(node: Node) -> Vec<String> {
+    node.current_policy().await.unwrap().0.tenants.keys().map(Tenant::to_string).collect()
+}
+
+#[test]
+fn hundreds_of_changes_at_once_take_few_versions_and_one_that_fails_leaves_nothing() {
+    simulate(async {
+        let cluster = Cluster::start(1, 3, Config::new("")).await;
+        let names = Vec::from_iter((100..300).map(|own| own.to_string()));
+        let add = |at: usize| add_tenant(cluster.node(at % 3), names[at].clone());
+        let outcomes = join_all((0..names.len()).map(add)).await;
+        let stored = Vec::from_iter(
+            names.into_iter().zip(outcomes).filter_map(|own| own.1.ok().and(Some(own.0))),
+        );
+        assert_eq!(stored.len(), 180);
+        assert_eq!(tenants(cluster.node(0)).await, stored);
+        assert!(cluster.objects_with("policy/") <= 12);
+    });
+}
+
+#[test]
+fn all_nodes_follow_one_policy_after_a_restore_has_undone_a_change() {
+    simulate(async {
+        let cluster = Cluster::start(2, 3, Config::new("")).await;
+        let store = &cluster.world.store;
+        add_tenant(cluster.node(0), "earlier".into()).await.unwrap();
+        store.faults.lock().unwritable = Some("spare/");
+        add_tenant(cluster.node(0), "undone".into()).await.unwrap_err();
+        let undone = cluster.node(1).current_policy().await.unwrap().0.version;
+        store.tamper(&layout::map(), None);
+        sleep(seconds(20)).await;
+        store.tamper(&layout::map(), Some(store.find("spare/").pop().unwrap().1));
+        store.faults.lock().unwritable = None;
+        cluster.world.boot(2);
+        sleep(seconds(20)).await;
+        for machine in 0..3 {
+            assert_eq!(tenants(cluster.node(machine)).await, ["earlier"]);
+        }
+        add_tenant(cluster.node(2), "later".into()).await.unwrap();
+        for machine in 0..3 {
+            assert_eq!(tenants(cluster.node(machine)).await, ["earlier", "later"]);
+        }
+        assert!(store.map().unwrap().policy.id.version > undone);
+    });
+}
+
+/// Writes five spans of that age, and returns how many were refused.
+async fn write_aged(cluster: &Cluster, age: Duration) -> u64 {
+    let records = cluster.clients.records(5, 64, cluster.ago(age));
+    cluster.node(0).write(ToyBatch::new(Signal::Traces, records)).await.unwrap().count()
+}
+
+#[test]
+fn what_a_tenants_retention_took_during_a_stop_is_hidden_and_refused_at_the_start() {
+    simulate(async {
+        let cluster = Cluster::start(3, 1, Config::new("")).await;
+        keep_for(&cluster.node(0), HOUR).await;
+        for age in [2000, 3500] {
+            assert_eq!(write_aged(&cluster, seconds(age)).await, 0);
+        }
+        cluster.kill(0).await;
+        sleep(seconds(1200)).await;
+        cluster.world.boot(0);
+        sleep(seconds(20)).await;
+        assert_eq!(spans(cluster.node(0), true).await.unwrap().len(), 5);
+        assert_eq!(write_aged(&cluster, seconds(3605)).await, 5);
+        assert_eq!(write_aged(&cluster, seconds(3595)).await, 0);
+    });
+}
+
+#[test]
+fn records_expire_while_the_store_takes_no_writes() {
+    for is_tenants in [false, true] {
+        simulate(async {
+            let cluster = Cluster::start(4, 3, Config::new("")).await;
+            let node = cluster.node(0);
+            match is_tenants {
+                true => keep_for(&node, HOUR).await,
+                false => {
+                    _ = node.configure(retention(HOUR, Some(cluster.ago(HOUR)))).await.unwrap()
+                }
+            }
+            for age in [3500, 3580] {
+                assert_eq!(write_aged(&cluster, seconds(age)).await, 0);
+            }
+            cluster.world.store.faults.lock().is_read_only = true;
+            sleep(seconds(30)).await;
+            assert_eq!(spans(node, true).await.unwrap().len(), 5, "{is_tenants}");
+        });
+    }
+}

@@ -1,0 +1,152 @@
+//! What nodes remember of the tenants' limits and deletions, and of the records that those take.
+
+use serde_json::{Value, json};
+
+use crate::{
+    deletion_requests::{load_limits, shop},
+    erasure::Team,
+    harness::{Cluster, HTTP, eventually, treering},
+    reads::await_flushed,
+    senders::{loki_push, nanos, snappy},
+    write_limits::field,
+};
+
+const LINES: &str = "/loki/api/v1/delete";
+
+fn post_protobuf(team: &Team<'_>, path: &str, body: &[u8]) -> u16 {
+    let request = HTTP.post(format!("{}{path}", team.url)).body(snappy(body));
+    team.send(request.header("content-type", "application/x-protobuf")).0
+}
+
+#[test]
+fn a_limits_file_that_says_anything_twice_is_refused() {
+    let cluster = Cluster::start(1, &[]);
+    for text in [
+        "overrides: {audit: {ingestion_rate: 1}, audit: {ingestion_rate_mb: 1}}",
+        "overrides: {7: {ingestion_rate: 1}, '7': {ingestion_rate_mb: 1}}",
+        "overrides: {audit: {ingestion_rate: 1, ingestion_rate: 2}}",
+        "{limits: {ingestion_rate: 1}, limits_config: {ingestion_rate_mb: 1}}",
+        "{overrides: {a: {}}, overrides: {b: {}}}",
+    ] {
+        assert_eq!(load_limits(&shop(&cluster), text).0, 400, "{text}");
+    }
+    assert_eq!(load_limits(&shop(&cluster), "limits:\noverrides:\n").0, 204);
+}
+
+#[test]
+fn tenants_that_read_their_limits_together_share_one_parsing_of_the_file() {
+    let cluster = Cluster::start(1, &[]);
+    let block = |at| {
+        format!("  t{at}: {{ingestion_rate: {at}, max_series_per_user: 9, query_timeout: 9s}}\n")
+    };
+    let text = format!(
+        "limits: {{ingestion_rate: 1, max_streams_per_user: 2}}\noverrides:\n{}",
+        String::from_iter((0..10_000).map(block))
+    );
+    let team = Team { name: "t5", ..shop(&cluster) };
+    assert_eq!(load_limits(&team, &text).0, 204);
+    let expected = json!({"ingestion_rate": 5, "max_streams_per_user": 2, "max_series_per_user": 9, "query_timeout": "9s"});
+    let before = cluster.nodes[0].peak_kib();
+    std::thread::scope(|scope| {
+        for _ in 0..50 {
+            scope.spawn(|| assert_eq!(team.get("/api/v1/user_limits", &[]), expected));
+        }
+    });
+    let growth = (cluster.nodes[0].peak_kib() - before) >> 10;
+    assert!(growth < 150, "{growth} MiB");
+    assert_eq!(load_limits(&team, "").0, 204);
+    assert_eq!(team.get("/api/v1/user_limits", &[]), json!({}));
+}
+
+#[test]
+fn standing_deletions_keep_no_compiled_patterns_and_one_tenants_are_limited() {
+    let cluster = Cluster::start(2, &[]);
+    let delete = |tenant: u32, addresses: u32| {
+        let all = Vec::from_iter(
+            (0..addresses).map(|at| format!("{}.{}.{tenant}.17", at % 256, at / 256)),
+        );
+        let query = format!("{{app=`web`}} |~ `{}`", all.join("|"));
+        let request = HTTP.post(format!("{}{LINES}", cluster.url(1))).form(&[("query", query)]);
+        Team { name: &format!("t{tenant}"), ..shop(&cluster) }.send(request)
+    };
+    assert_eq!(delete(0, 1).0, 204);
+    let before = cluster.nodes[0].peak_kib();
+    std::thread::scope(|scope| {
+        for tenant in 1..=40 {
+            scope.spawn(move || assert_eq!(delete(tenant, 2000), (204, String::new())));
+        }
+    });
+    // This makes the first node fetch them.
+    shop(&cluster).get("/api/v1/deletions", &[]);
+    let growth = (cluster.nodes[0].peak_kib() - before) >> 10;
+    assert!(growth < 120, "{growth} MiB");
+    let (status, cause) = delete(1, 8000);
+    assert!(status == 422 && cause.contains("may compile to"), "{status} {cause}");
+}
+
+#[test]
+fn metadata_is_stored_again_after_its_tenant_was_deleted_or_its_file_given_up() {
+    let cluster = Cluster::start(1, &[("TREERING_FLUSH_INTERVAL", "2s")]);
+    let shop = shop(&cluster);
+    let is_described = || shop.get("/api/v1/metadata", &[])["data"] != json!({});
+    let describe = || {
+        let body = field(3, [vec![8, 2], field(2, "load"), field(4, "Help")].concat());
+        // The deletion of a tenant takes the second in which it was asked for.
+        eventually("a write", || {
+            (post_protobuf(&shop, "/api/v1/write", &body) == 204).then_some(())
+        });
+        assert!(is_described());
+    };
+    describe();
+    await_flushed(shop.url);
+    let folder = cluster.dir.path().join("store/treering/dev/db/0-0/segments");
+    let files = std::fs::read_dir(folder).unwrap().map(Result::unwrap);
+    let file = files.max_by_key(|own| own.metadata().unwrap().len()).unwrap();
+    let object = format!("db/0-0/segments/{}", file.path().file_stem().unwrap().display());
+    std::fs::remove_file(file.path()).unwrap();
+    treering(&["accept-loss", &object, "--url", shop.url]);
+    assert!(!is_described());
+    describe();
+    assert_eq!(shop.post("/compactor/delete_tenant", &[]).0, 204);
+    assert!(!is_described());
+    describe();
+}
+
+#[test]
+fn a_tail_sends_late_lines_of_the_seconds_that_a_deletion_has_emptied() {
+    let cluster = Cluster::start(1, &[]);
+    let team = Team { name: "anonymous", ..shop(&cluster) };
+    let push = |pod: &str, ages: &[i64]| {
+        let values = Value::from_iter(
+            ages.iter().map(|age| json!([nanos(team.now - 1000 * age), format!("of {pod}")])),
+        );
+        let streams = json!([{"stream": {"app": "a", "pod": pod}, "values": values}]);
+        assert_eq!(team.send(loki_push(team.url, streams)).0, 204);
+    };
+    push("first", &[1, 2, 3]);
+    let address = team.url.replace("http", "ws") + "/loki/api/v1/tail?query=%7Bapp%3D%22a%22%7D";
+    let (mut socket, _) = tungstenite::connect(address).unwrap();
+    assert_eq!(team.post(LINES, &[("query", "{pod=`first`}")]).0, 204);
+    push("second", &[1, 2, 3]);
+    push("last", &[0]);
+    let mut sent = String::new();
+    while !sent.contains("of last") {
+        sent += socket.read().unwrap().to_text().unwrap();
+    }
+    assert_eq!(["of first", "of second"].map(|own| sent.matches(own).count()), [3, 3]);
+}
+
+#[test]
+fn a_blocked_selector_is_refused_in_a_remote_read_too() {
+    let cluster = Cluster::start(1, &[]);
+    let shop = shop(&cluster);
+    let limits = r#"limits: {blocked_queries: [{pattern: 'load{ app="a" }'}, {pattern: '^heavy', regex: true}]}"#;
+    assert_eq!(load_limits(&shop, limits).0, 204);
+    let read = |(name, app): (&str, &str)| {
+        let matcher =
+            |(name, value): (&str, &str)| field(3, [field(2, name), field(3, value)].concat());
+        let query = [("app", app), ("__name__", name)].map(matcher).concat();
+        post_protobuf(&shop, "/api/v1/read", &field(1, query))
+    };
+    assert_eq!([("load", "a"), ("heavy", "b"), ("load", "b")].map(read), [400, 400, 200]);
+}
