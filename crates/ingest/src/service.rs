@@ -14,8 +14,8 @@ use tokio::{
     time::Instant,
 };
 use treering_core::{
-    Batch, Error, Headroom, Overrides, Reason, Refusals, Result, Signal, Sink, Tenant, Timestamp,
-    budget::Turns, policy::Policy,
+    Batch, Error, Headroom, Overrides, Proof, Reason, Refusals, Result, Signal, Sink, Tenant,
+    Timestamp, budget::Turns, policy::Policy,
 };
 use treering_logs::FineClocks;
 use xxhash_rust::xxh3::xxh3_64;
@@ -196,7 +196,9 @@ impl Ingest {
         let started = Instant::now();
         let upgrading =
             (self.sink.finer_identity_from() == Timestamp::MAX).then(|| self.sink.clone());
-        let decoded = self.decode_settled(format, encodings, body, &mut permit, turn).await?;
+        let policy = self.config.overrides.policy();
+        let decoded =
+            self.decode_settled(format, encodings, body, policy.clone(), &mut permit, turn).await?;
         let Decoded { records, exemplars, metadata, mut refusals, origins, expanded_bytes, deltas } =
             decoded;
         let unnamed = deltas.into_unnamed();
@@ -209,12 +211,26 @@ impl Ingest {
         permit.spend((sent, expanded_bytes), Instant::now())?;
         let parts = PartsMemory::new(permit, expanded_bytes + rows * ROW_BYTES);
 
+        if signal == Signal::Metrics && !policy.terms(&tenant).relabel.is_empty() {
+            // This comes first, or a retry would store the same samples under other labels.
+            self.sink.confirm_rules(&tenant, &policy, Proof::Clock).await?;
+        }
         let (metadata, described) = metadata.unzip();
         let charging = |batch| parts.charging(batch, upgrading.clone());
         let write = |batch: Option<_>| self.write(batch.map(charging));
-        let (of_records, of_exemplars, of_metadata) =
-            tokio::try_join!(write(Some(records)), write(exemplars), write(metadata))
-                .map_err(|error| parts.refusal().unwrap_or(error))?;
+        let confirm_drops = async {
+            match refusals.has(Reason::Dropped) {
+                true => self.sink.confirm_rules(&tenant, &policy, Proof::Bucket).await,
+                false => Ok(()),
+            }
+        };
+        let (of_records, of_exemplars, of_metadata, ()) = tokio::try_join!(
+            write(Some(records)),
+            write(exemplars),
+            write(metadata),
+            confirm_drops
+        )
+        .map_err(|error| parts.refusal().unwrap_or(error))?;
         if of_metadata.is_empty() {
             described
                 .into_iter()
@@ -240,12 +256,13 @@ impl Ingest {
         format: (Format, Option<u64>),
         encodings: &[Encoding],
         body: Bytes,
+        policy: Arc<Policy>,
         permit: &mut Permit,
         turn: &Mutex<Option<Turn>>,
     ) -> Result<Decoded> {
         let mut judge = Judge::new(&self.spellings, permit.tenant());
         let mut shared = Decodings {
-            policy: self.config.overrides.policy(),
+            policy,
             has_single_senders: self.config.overrides.of(permit.tenant().seed()).single_senders,
             moves: otlp::Moves::default(),
         };

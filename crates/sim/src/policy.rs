@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::sleep;
 use treering_context::Config;
-use treering_core::{Error, Result, Signal, Sink, Tenant};
+use treering_core::{Error, Reason, Result, Signal, Sink, Tenant, Timestamp};
 use treering_map::layout;
 use treering_node::{Draft, Node};
 
@@ -118,4 +118,26 @@ fn records_expire_while_the_store_takes_no_writes() {
             assert_eq!(spans(node, true).await.unwrap().len(), 5, "{is_tenants}");
         });
     }
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_acknowledges_no_drop_by_a_removed_rule() {
+    simulate(async {
+        let cluster = Cluster::start(5, 3, Config::new("")).await;
+        let (world, victim) = (&cluster.world, cluster.other_than_coordinator().machine);
+        let drop_lines_below = async |floor| {
+            let edit = move |Draft { policy, .. }: Draft<'_>| {
+                policy.defaults.dropped_lines.floor = floor;
+                Ok(())
+            };
+            cluster.node((victim + 1) % 3).change_limits(edit).await.unwrap();
+        };
+        let lines = || ToyBatch::new(Signal::Logs, cluster.clients.records(5, 64, world.now()));
+        drop_lines_below(Timestamp::MAX).await;
+        assert!(cluster.node(victim).write(lines()).await.unwrap().has(Reason::Dropped));
+        world.isolate(victim);
+        world.store.faults.lock().cut_off.extend([(victim, false), (victim, true)]);
+        drop_lines_below(Timestamp::MIN).await;
+        assert!(cluster.node(victim).write(lines()).await.unwrap_err().is_transient());
+    });
 }

@@ -41,7 +41,7 @@ impl World {
         (self.machine_of(owner), self.machine_of(standby))
     }
 
-    fn isolate(&self, machine: usize) {
+    pub(super) fn isolate(&self, machine: usize) {
         let others = (0..self.hosts().len()).filter(|&other| other != machine);
         self.cuts.lock().extend(others.flat_map(|other| [(machine, other), (other, machine)]));
     }

@@ -7,7 +7,7 @@ use crate::{
     erasure::Team,
     harness::{Cluster, HTTP, eventually, treering},
     reads::await_flushed,
-    senders::{loki_push, nanos, snappy},
+    senders::{loki_push, nanos, remote_write, series, snappy},
     write_limits::field,
 };
 
@@ -149,4 +149,31 @@ fn a_blocked_selector_is_refused_in_a_remote_read_too() {
         post_protobuf(&shop, "/api/v1/read", &field(1, query))
     };
     assert_eq!([("load", "a"), ("heavy", "b"), ("load", "b")].map(read), [400, 400, 200]);
+}
+
+#[test]
+fn a_gateway_that_cannot_confirm_its_rules_acknowledges_no_drop() {
+    let cluster = Cluster::start(1, &[]);
+    let shop = shop(&cluster);
+    let rules = "limits:
+  drop_lines: ['{app=`a`}']
+  metric_relabel_configs: [{source_labels: [app], regex: a, action: drop}]";
+    assert_eq!(load_limits(&shop, rules).0, 204);
+    let requests = || {
+        [
+            remote_write(
+                shop.url,
+                vec![series(&[("__name__", "load"), ("app", "a")], &[(shop.now, 1.0)])],
+            ),
+            loki_push(
+                shop.url,
+                json!([{"stream": {"app": "a"}, "values": [[nanos(shop.now), "x"]]}]),
+            ),
+        ]
+    };
+    assert_eq!(requests().map(|own| shop.send(own).0), [204; 2]);
+    let rule = json!({"fault": "slow_down", "operations": ["get"], "key_contains": "dev/map"});
+    let faults = HTTP.put(format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"]));
+    faults.json(&json!({"rules": [rule]})).send().unwrap().error_for_status().unwrap();
+    assert_eq!(requests().map(|own| own.send().unwrap().status()), [503; 2]);
 }
