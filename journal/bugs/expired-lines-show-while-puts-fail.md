@@ -8,7 +8,7 @@
 
 **Fix.** They add how long the map has gone unwritten, by the store's clock. The node's own clock still bounds the result.
 
-**Test.** `records_expire_while_the_store_takes_no_writes`, for the cluster's retention and a tenant's.
+**Test.** `records_expire_while_the_store_takes_no_writes`, for the cluster's retention and a tenant's. The simulation's clients were owed every record that was within the retention by the map's time, which required this bug. They are now owed those that are within it by the true time.
 
 **Cost.** None.
 

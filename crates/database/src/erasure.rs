@@ -71,10 +71,12 @@ impl Database {
     async fn report_once_swept(self: Arc<Self>, reached: Purged) -> Result<()> {
         // What earlier owners and void compactions have left.
         self.find_litter().await?;
-        let dead = self.state.read(|state| Vec::from_iter(state.dead.keys().cloned()));
+        let mut dead = self.state.read(|state| Vec::from_iter(state.dead.keys().cloned()));
         tracing::debug!(database = %self.target.database, ?dead, "no listed file has erased records");
         // A node that has taken over on an older map would by then have the new one, and the manifest.
         tokio::join!(biased; sleep(self.cx.config.delete_after), self.stream.expunge());
+        // An owner that was paused may have woken meanwhile, and stored a flush.
+        dead.extend(self.find_litter().await?);
         self.state.until(|state| !dead.iter().any(|name| state.dead.contains_key(name))).await;
         // A gateway that was killed may have left records on their way to another zone.
         while self.cx.delete_scratch(layout::STAGED, WRITE_DEADLINE).await != Ok(true) {

@@ -110,7 +110,8 @@ impl Database {
     }
 
     /// Notes the files that nothing lists, and deletes the logs of format 1 once they are flushed.
-    pub(super) async fn find_litter(&self) -> Result<()> {
+    /// Returns those files that were not known to be dead.
+    pub(super) async fn find_litter(&self) -> Result<Vec<String>> {
         self.state.update(|state| state.is_littered = false);
         let id = self.target.database;
         let objects = self.cx.data.list(&layout::database(id)).await?;
@@ -137,11 +138,13 @@ impl Database {
         let backup = self.backup.lock().await.manifest.clone();
         let are_needed = backup.needed_logs().any(|log| log.source.log().is_none());
         let are_gone = slots.is_empty() || !are_needed && self.cx.delete(slots).await;
-        self.state.update(|state| {
-            dead.into_iter().for_each(|name| _ = state.dead.entry(name.into()).or_insert(now));
+        Ok(self.state.update(|state| {
+            let new = dead.into_iter().filter(|&name| !state.dead.contains_key(name));
+            let new = Vec::from_iter(new.map(String::from));
+            state.dead.extend(new.iter().map(|name| (name.clone(), now)));
             state.is_littered |= !are_gone;
-        });
-        Ok(())
+            new
+        }))
     }
 }
 

@@ -58,9 +58,9 @@ pub fn selection(signal: Signal, keys: KeySet, time: TimeRange) -> Selection {
     Selection { signal, tenant: Tenant::default(), keys, time, filter: Bytes::new() }
 }
 
-/// The floor may lag the retention, as after a stop.
-fn owed_from(map: &treering_map::Map) -> Timestamp {
-    map.floor.max(map.time.plus_nanos(-nanos(map.retention)))
+/// The floor may lag the retention, as after a stop, and the map's time may lag the true one.
+fn owed_from(map: &treering_map::Map, now: Timestamp) -> Timestamp {
+    map.floor.max(map.time.max(now).plus_nanos(-nanos(map.retention)))
 }
 
 /// From followers where they keep up, if it `spares_owners`.
@@ -192,7 +192,7 @@ impl Clients {
                 }
                 Fate::Acknowledged(history.events)
             }
-            Some(Reason::TooOld) if time < owed_from(&map) => return,
+            Some(Reason::TooOld) if time < owed_from(&map, self.world.now()) => return,
             Some(Reason::TooNew) if time > newest => Fate::RefusedAsTooNew,
             Some(_) => return world.violate(format!("{time:?} was wrongly refused: {refusals}")),
         };
@@ -222,7 +222,7 @@ impl Clients {
         history.checked_reads += 1;
         found.sort_unstable();
         let fates = &history.fates[selection.signal as usize];
-        let floor = owed_from(&world.store.map().expect("a node has started"));
+        let floor = owed_from(&world.store.map().expect("a node has started"), world.now());
         let first = Record { time: selection.time.start.max(floor), key: Key(0), number: 0 };
         let mut due =
             fates.range(first..).take_while(|(record, _)| record.time < selection.time.end);

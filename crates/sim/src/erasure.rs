@@ -218,6 +218,20 @@ fn files_from_before_a_deletion_are_purged_again_once_a_repair_lists_them() {
     });
 }
 
+#[test]
+fn a_flush_that_a_paused_owner_stores_during_a_purge_does_not_outlive_it() {
+    simulate(async {
+        let cluster = Cluster::start(1, 1, Config::new("")).await;
+        cluster.send_now(Signal::Traces, 1).await;
+        delete_through(&cluster.node(0)).await.unwrap();
+        sleep(seconds(40)).await;
+        let late = "db/0-0/segments/0-late-0";
+        cluster.world.store.tamper(&late.into(), Some("records".into()));
+        await_purged(&cluster).await;
+        assert_eq!(cluster.objects_with(late), 0);
+    });
+}
+
 pub async fn keep_for(node: &Node, period: Duration) {
     let (signal, subject) = (Signal::Traces, Arc::default());
     let expiry = [Expiry { signal, subject, period, until: Timestamp::MAX }];

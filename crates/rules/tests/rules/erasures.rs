@@ -27,6 +27,7 @@ fn remove(cluster: &Cluster, removal: Removal, (name, value): (&str, &str)) {
     match removal {
         Removal::Deletion => cluster.change_terms(|terms| {
             terms.deletions.push(Deletion {
+                compiled_bytes: 0,
                 id: String::new(),
                 version: terms.erased_by,
                 requested: now,

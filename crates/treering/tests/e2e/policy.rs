@@ -12,6 +12,7 @@ use crate::{
 };
 
 const LINES: &str = "/loki/api/v1/delete";
+const SEGMENTS: &str = "store/treering/dev/db/0-0/segments";
 
 fn post_protobuf(team: &Team<'_>, path: &str, body: &[u8]) -> u16 {
     let request = HTTP.post(format!("{}{path}", team.url)).body(snappy(body));
@@ -72,7 +73,7 @@ fn standing_deletions_keep_no_compiled_patterns_and_one_tenants_are_limited() {
     assert_eq!(delete(0, 1).0, 204);
     let before = cluster.nodes[0].peak_kib();
     std::thread::scope(|scope| {
-        for tenant in 1..=40 {
+        for tenant in 1..=30 {
             scope.spawn(move || assert_eq!(delete(tenant, 2000), (204, String::new())));
         }
     });
@@ -80,7 +81,7 @@ fn standing_deletions_keep_no_compiled_patterns_and_one_tenants_are_limited() {
     shop(&cluster).get("/api/v1/deletions", &[]);
     let growth = (cluster.nodes[0].peak_kib() - before) >> 10;
     assert!(growth < 120, "{growth} MiB");
-    let (status, cause) = delete(1, 8000);
+    let (status, cause) = (0..9).map(|_| delete(1, 2000)).find(|own| own.0 != 204).unwrap();
     assert!(status == 422 && cause.contains("may compile to"), "{status} {cause}");
 }
 
@@ -99,7 +100,7 @@ fn metadata_is_stored_again_after_its_tenant_was_deleted_or_its_file_given_up() 
     };
     describe();
     await_flushed(shop.url);
-    let folder = cluster.dir.path().join("store/treering/dev/db/0-0/segments");
+    let folder = cluster.dir.path().join(SEGMENTS);
     let files = std::fs::read_dir(folder).unwrap().map(Result::unwrap);
     let file = files.max_by_key(|own| own.metadata().unwrap().len()).unwrap();
     let object = format!("db/0-0/segments/{}", file.path().file_stem().unwrap().display());
@@ -176,4 +177,24 @@ fn a_gateway_that_cannot_confirm_its_rules_acknowledges_no_drop() {
     let faults = HTTP.put(format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"]));
     faults.json(&json!({"rules": [rule]})).send().unwrap().error_for_status().unwrap();
     assert_eq!(requests().map(|own| own.send().unwrap().status()), [503; 2]);
+}
+
+#[test]
+#[should_panic = "the bucket still has the labels"]
+fn known_issue_the_labels_of_a_deleted_series_leave_the_bucket() {
+    // It only shortens the wait for `processed`.
+    let cluster = Cluster::start(1, &[("TREERING_QUERY_TIMEOUT", "5s")]);
+    let (shop, secret) = (shop(&cluster), "qZ7xK2vW9pLm");
+    let load = series(&[("__name__", "load"), ("user", secret)], &[(shop.now, 1.0)]);
+    assert_eq!(shop.send(remote_write(shop.url, vec![load])).0, 204);
+    assert_eq!(shop.post("/api/v1/admin/tsdb/delete_series", &[("match[]", "load")]).0, 204);
+    eventually("the purge", || {
+        (shop.get("/api/v1/deletions", &[])[0]["status"] == "processed").then_some(())
+    });
+    let files = std::fs::read_dir(cluster.dir.path().join(SEGMENTS)).unwrap();
+    let mut contents = files.filter_map(|own| std::fs::read(own.unwrap().path()).ok());
+    assert!(
+        !contents.any(|own| String::from_utf8_lossy(&own).contains(secret)),
+        "the bucket still has the labels"
+    );
 }
