@@ -113,7 +113,8 @@ fn identity_switch(map: &Map, newest: Timestamp, now: Timestamp) -> Timestamp {
         return Timestamp::MIN;
     }
     // The map may be a restored backup, whose own horizon is behind.
-    let latest = map.horizon.max(now.plus_nanos(nanos(map.max_future + HORIZON_SLACK)));
+    let latest =
+        map.horizon.max(now.plus_nanos(nanos(map.max_future.saturating_add(HORIZON_SLACK))));
     newest.min(latest).plus_nanos(nanos(TIME_SLACK))
 }
 

@@ -74,6 +74,16 @@ fn all_nodes_follow_one_policy_after_a_restore_has_undone_a_change() {
     });
 }
 
+#[test]
+fn the_policy_can_be_changed_under_the_longest_max_future() {
+    simulate(async {
+        let max_future = Some(Duration::from_secs(u64::MAX));
+        let cluster = Cluster::start(6, 1, Config { max_future, ..Config::new("") }).await;
+        add_tenant(cluster.node(0), "shop".into()).await.unwrap();
+        assert_eq!(tenants(cluster.node(0)).await, ["shop"]);
+    });
+}
+
 /// Writes five spans of that age, and returns how many were refused.
 async fn write_aged(cluster: &Cluster, age: Duration) -> u64 {
     let records = cluster.clients.records(5, 64, cluster.ago(age));

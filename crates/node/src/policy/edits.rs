@@ -109,7 +109,8 @@ fn edited(
     map: &Map,
     until: Timestamp,
 ) -> (Policy, TimeRange) {
-    let latest = map.horizon.max(until.plus_nanos(nanos(map.max_future + HORIZON_STEP)));
+    let latest =
+        map.horizon.max(until.plus_nanos(nanos(map.max_future.saturating_add(HORIZON_STEP))));
     let reach = TimeRange::new(Timestamp::MIN, latest);
     'afresh: loop {
         let (mut policy, mut all) = (base.clone(), TimeRange::EMPTY);

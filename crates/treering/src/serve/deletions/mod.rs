@@ -191,7 +191,8 @@ async fn tenant(
     }
     let (query, present) = (api.queries.query(tenant, false), api.node.latest_time().await?);
     let map = api.node.map();
-    let reach = present.plus_nanos(nanos(map.max_future + HORIZON_STEP)).max(map.horizon);
+    let reach =
+        present.plus_nanos(nanos(map.max_future.saturating_add(HORIZON_STEP))).max(map.horizon);
     let search =
         ahead::end_of_records(api.backend.clone(), query.clone(), TimeRange::new(present, reach));
     // A tenant whose queries fail must still be deleted whole.
