@@ -5,9 +5,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use object_store::path::Path;
 use tokio::time::sleep;
+use treering_bucket::Bucket;
 use treering_context::Config;
 use treering_core::{DatabaseId, Error, Result, Signal};
-use treering_database::{Copied, OtherObjects, copy_cluster, fsck};
+use treering_database::{Copied, OtherObjects, copy_cluster, fsck, manifest::Stored};
 use treering_map::{Scaling, Secret, layout};
 
 use super::{
@@ -238,4 +239,19 @@ fn a_manifest_from_a_backup_hides_no_record_of_the_live_logs() {
             }
         });
     }
+}
+
+#[test]
+fn a_restored_database_tells_rules_that_its_unflushed_records_are_gone() {
+    simulate(async {
+        let cluster = source().await;
+        let restored = backup_of(&backup_of(&cluster.world).await).await;
+        for (world, has_lost) in [(&cluster.world, false), (&restored, true)] {
+            let bucket = Bucket::data(Client::new(world, None, false));
+            let stored = Stored::load(&bucket, DatabaseId { epoch: 0, range: 0 }, 0).await.unwrap();
+            for table in &stored.manifest.tables {
+                assert_eq!(table.changes.last_loss().is_some(), has_lost);
+            }
+        }
+    });
 }

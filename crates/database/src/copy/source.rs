@@ -106,11 +106,13 @@ impl<'a> Copier<'a> {
 
     /// An open database's copy also gives up its version and its claim. Otherwise, if it were put
     /// back, the source would take it for the last manifest of an owner that had flushed everything.
-    fn without_logs(&self, manifest: Manifest) -> Manifest {
+    fn without_logs(&self, mut manifest: Manifest) -> Manifest {
         if manifest.logs.is_empty() {
             return manifest;
         }
         self.copied.lock().open_databases += 1;
+        // Rules must not withdraw what they have recorded from the records in those logs.
+        manifest.tables.iter_mut().for_each(|table| table.changes.mark_loss());
         Manifest { version: 1, token: Token::default(), logs: Vec::new(), ..manifest }
     }
 

@@ -168,6 +168,9 @@ impl Reconciler<'_> {
                 && !is_over
                 && !stored.own.is_empty()
                 && !self.is_hidden_from_itself(time_ms).await?;
+            // A series that stops with no end has lost samples of its own.
+            let is_recorded =
+                !stored.own.is_empty() || time_ms < known.next_ms && living.is_empty();
             let mut wanted = HashMap::default();
             match results.next().unwrap_or_else(|| Ok(Vec::new())) {
                 _ if is_final => {
@@ -207,7 +210,6 @@ impl Reconciler<'_> {
                     changes.push((labels, (place_ms, sample)));
                 }
             }
-            let is_recorded = time_ms < known.next_ms || !stored.own.is_empty();
             if is_recorded && !is_over && !changes.is_empty() {
                 if eroded.as_ref().is_none_or(|own| own.contains(time_ms)) {
                     out.kept.add(time_ms..time_ms + times.step);

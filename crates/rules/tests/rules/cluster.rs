@@ -55,6 +55,8 @@ pub struct Faults {
     pub damaged_writes: AtomicBool,
     /// Checkpoints are not stored, as if their node had died just before.
     pub skipped_lines: AtomicBool,
+    /// Samples are acknowledged, and lost.
+    pub lost_samples: AtomicBool,
     /// A query may hold only 6 MiB.
     pub little_memory: AtomicBool,
     /// Unless it is 0, nodes' time stands here until a clock that is 90 s slow passes it.
@@ -201,7 +203,9 @@ impl Sink for World {
             }
             return Err(error);
         }
-        if batch.signal() == Signal::Logs && self.faults.skipped_lines.load(Relaxed) {
+        let Faults { skipped_lines, lost_samples, .. } = &*self.faults;
+        let skips = if batch.signal() == Signal::Logs { skipped_lines } else { lost_samples };
+        if skips.load(Relaxed) {
             return Ok(Refusals::default());
         }
         if batch.signal() == Signal::Metrics && self.faults.damaged_writes.load(Relaxed) {

@@ -1,6 +1,9 @@
 //! A recorded sample outlasts its input, and late records still revise all other samples.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use serde_json::json;
 use treering_core::{
@@ -146,4 +149,15 @@ async fn a_deletion_goes_by_a_recorded_samples_time_whatever_its_revisions() {
     }
     left.remove(1);
     assert_eq!(cluster.samples("total").await, left);
+}
+
+#[tokio::test(start_paused = true)]
+async fn samples_that_were_lost_themselves_are_recorded_again() {
+    let cluster = recording_for_a_minute().await;
+    cluster.faults.lost_samples.store(true, Relaxed);
+    cluster.wait(60).await;
+    cluster.faults.lost_samples.store(false, Relaxed);
+    cluster.databases()[0].give_up(TimeRange::EMPTY);
+    cluster.wait(400).await;
+    assert_eq!(cluster.samples("total").await.len(), 149);
 }

@@ -1,0 +1,17 @@
+# A restored cluster erased recorded samples that its backup had
+
+**Found by.** The outside test of the operator's tools.
+
+**How it showed.** A backup had a rule's counts, but not the lines behind them, which had not been flushed. The restored node withdrew or lowered the counts.
+
+**Cause.** As in [deleting-input-erases-recorded-series](deleting-input-erases-recorded-series.md), but a backup left no sign of the logs that it had dropped.
+
+**Fix.** The copy of an open database marks each table as written at the end of time, which a repair's mark covers too. Rules take that for a loss.
+A series that stops with no stale marker has lost samples of its own, and those are recorded again.
+
+**What did not work.** A repair's mark of all times was dropped on paper, since `fsck` takes its end for a floor, and would have checked less of every backup.
+The first check for losses also kept the empty times of samples that were lost themselves, and so would have left a gap after a restore.
+
+**Test.** `a_restored_database_tells_rules_that_its_unflushed_records_are_gone` and `samples_that_were_lost_themselves_are_recorded_again` failed before.
+
+**Cost.** Two more stretches in each such table. Backups that earlier releases made have no mark.
