@@ -200,8 +200,9 @@ pub struct Loss {
 
 /// Whether a text has the object's whole name, as one word or as the end of a longer path.
 pub fn names(text: &str, object: &str) -> bool {
-    let words = text.split(|it: char| !it.is_alphanumeric() && !"/-".contains(it));
-    let mut folders = words.filter_map(|word| word.strip_suffix(object));
+    let words = text.split(|it: char| !it.is_alphanumeric() && !"/-.".contains(it));
+    // A file's name has a dot in it, but one at its end belongs to the sentence.
+    let mut folders = words.filter_map(|word| word.trim_end_matches('.').strip_suffix(object));
     folders.any(|folder| folder.is_empty() || folder.ends_with('/'))
 }
 

@@ -36,13 +36,21 @@ impl Protocol {
             }
             _ => exchange(request).await.and_then(refusals),
         }?;
-        // A line that is named as a repeat is stored, and is owed exactly once like any other.
-        if let Some((all, repeats)) = stated_count(&reason).zip(named_repeats(&reason)) {
-            return Ok((all.saturating_sub(repeats), reason));
+        Ok((self.refused_records(signal, count, &reason), reason))
+    }
+
+    /// `count` is the protocol's own, and `reason` is the reply's message.
+    fn refused_records(self, signal: Signal, count: u64, reason: &str) -> u64 {
+        let is_otlp = !matches!(self, Self::Usual | Self::Newer);
+        match (stated_count(reason), named_repeats(reason)) {
+            // A line that is named as a repeat is stored, and is owed exactly once like any other.
+            (Some(all), Some(repeats)) => all.saturating_sub(repeats),
+            // OTLP counts only the points on which exemplars ride, and the message counts both.
+            (Some(all), None) if signal == Signal::Exemplars && is_otlp => {
+                all.saturating_sub(count)
+            }
+            _ => count,
         }
-        // OTLP counts points, and a refused exemplar leaves its point stored. Then only the message counts it.
-        let stated = stated_count(&reason).filter(|_| signal == Signal::Exemplars && count == 0);
-        Ok((stated.unwrap_or(count), reason))
     }
 }
 
@@ -134,4 +142,18 @@ fn rejected_by_otlp(body: &str) -> Result<(u64, String)> {
         None => 0,
     };
     Ok((count, partial["errorMessage"].as_str().unwrap_or_default().into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refused_point_is_not_taken_for_the_exemplar_that_it_carries() {
+        let refused = |protocol: Protocol, count| {
+            protocol.refused_records(Signal::Exemplars, count, "5 refused, the rest stored")
+        };
+        assert_eq!([0, 2, 5].map(|points| refused(Protocol::OtlpJson, points)), [5, 3, 0]);
+        assert_eq!(refused(Protocol::Usual, 5), 5);
+    }
 }

@@ -368,6 +368,19 @@ fn a_500_must_name_an_object_that_has_been_damaged() {
 }
 
 #[test]
+fn a_files_name_includes_what_follows_its_dot() {
+    let fails = |text: &str| {
+        Story::new(Signal::Logs)
+            .then(Event::Damage(vec!["db/0-0/segments/5-1-0.f496affe".into()]))
+            .write(&[A], Err(Failure::Status(500, text.into())))
+    };
+    fails("db/0-0/segments/5-1-0.f496affe is missing").breaks(&[]);
+    fails("cannot read db/0-0/segments/5-1-0.f496affe. Run fsck").breaks(&[]);
+    fails("db/0-0/segments/5-1-0.44163e2c is missing").breaks(&[WrongStatus]);
+    fails("db/0-0/segments/5-1-0 is missing").breaks(&[WrongStatus]);
+}
+
+#[test]
 fn fsck_names_the_objects_that_requests_name_and_no_sound_one() {
     let checked = |output: &str| {
         let fails =
