@@ -123,6 +123,23 @@ fn nor_when_it_is_paused() {
 }
 
 #[test]
+fn nor_when_each_other_node_has_lately_been_paused() {
+    let scenario = async |seed| {
+        let cluster = Cluster::with_standbys(seed, 3).await;
+        let (world, hosts) = (&cluster.world, cluster.world.hosts());
+        for host in &hosts[1..] {
+            sleep(seconds(3)).await;
+            host.pause();
+            sleep(world.millis(700..2500)).await;
+            host.resume();
+            sleep(seconds(18)).await;
+        }
+        cluster.ride(&[0], LONGEST_WRITE, || hosts[0].pause()).await
+    };
+    assert!(worst_of("paused after the others", scenario) <= LONGEST_WRITE);
+}
+
+#[test]
 fn nor_when_it_is_cut_off_from_all_but_the_bucket() {
     assert!(longest_write_when_an_owner("cut off", World::isolate) <= LONGEST_WRITE);
 }
@@ -165,7 +182,7 @@ fn and_four_reads_in_a_row_wait_for_no_tick() {
     let scenario = async |seed| {
         let cluster = trio(seed).await;
         let (world, node) = (&cluster.world, cluster.node(OWNER));
-        sleep(seconds(2) + world.millis(0..275)).await;
+        sleep(seconds(2) + world.millis(0..world.config.log_interval.as_millis() as u64)).await;
         // As when the standby was also the coordinator.
         world.store.faults.lock().unwritable = Some("map");
         world.hosts()[STANDBY].kill();

@@ -79,6 +79,9 @@ impl Writer {
         }
         loop {
             let (began, mut heard) = (self.cx.now(), pin!(self.hear_from(owner)));
+            // Load brings delay after delay, and a pause only one. So each can at most double what is
+            // usual, as TCP does with its timeout.
+            let most = (self.delays.lock().worst(began) * 2).max(OWN_STALL);
             tokio::select! {
                 biased;
                 () = &mut heard => {}
@@ -88,7 +91,7 @@ impl Writer {
                 }
             }
             let now = self.cx.now();
-            self.delays.lock().note(now.saturating_sub(began + SIGN_OF_LIFE_EVERY), now);
+            self.delays.lock().note(now.saturating_sub(began + SIGN_OF_LIFE_EVERY).min(most), now);
         }
     }
 
