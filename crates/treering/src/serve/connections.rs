@@ -10,7 +10,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use metrics::counter;
@@ -77,6 +77,14 @@ impl Connections {
         open.by_id.insert(id, (new.clone(), 0));
         open.count(id, BASE_BYTES, self.room);
         new
+    }
+
+    /// Whether no client is waiting for the node, and none has been sending or reading.
+    pub fn are_idle_for(&self, length: Duration) -> bool {
+        let since_ms = self.began.elapsed().saturating_sub(length).as_millis() as u64;
+        let is_idle =
+            |own: &Connection| !own.awaits_reply() && own.active_ms.load(Relaxed) <= since_ms;
+        self.open.lock().by_id.values().all(|(own, _)| is_idle(own))
     }
 }
 

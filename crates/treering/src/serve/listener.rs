@@ -18,7 +18,7 @@ use axum::{
     extract::ConnectInfo,
     http::{HeaderValue, Request, StatusCode, Version, header},
 };
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use http_body_util::BodyExt;
 use hyper::{body::Incoming, service::service_fn};
 use hyper_util::{
@@ -46,7 +46,7 @@ use super::{
     connections::{BUFFER_BYTES, Connection, Connections},
     socket::Socket,
     stall,
-    starting::Routes,
+    starting::{Routes, unavailable},
 };
 
 /// Every sender reconnects at once when another node stops.
@@ -57,18 +57,27 @@ const MAX_STREAMS: u32 = 4096;
 /// would get no senders. It is drawn for each connection, so that they do not all leave at once.
 const MAX_AGE: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(40);
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
-/// Longer than a write is held, so none is cut off.
+/// A stopping node waits this long for a client that neither sends nor reads.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
+/// From the signal on. With the next, it keeps a stop within the 115 s that operators allow.
+const FINISH_WITHIN: Duration = Duration::from_secs(112);
+/// For the replies that tell clients to ask another node.
+const LAST_REPLIES_WITHIN: Duration = Duration::from_secs(2);
 /// While the process is out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// A client that stops reading is cut off after this, since its reply holds memory for queries.
 const MAX_STALL: Duration = Duration::from_secs(60);
+
+const STOPPED: &str = "the node had to stop before it could finish: ask another\n";
 
 pub struct Listener {
     socket: TcpListener,
     tls: Option<Certificate>,
     max_age: Range<Duration>,
     max_stall: Duration,
+    finish_within: Duration,
+    /// The node is stopping, and has no time left for its requests.
+    overdue: CancellationToken,
 }
 
 impl Listener {
@@ -89,7 +98,24 @@ impl Listener {
         #[cfg(target_os = "linux")]
         rustix::net::sockopt::set_tcp_user_timeout(&socket, MAX_STALL.as_millis() as u32)?;
         socket.bind(address).with_context(|| format!("cannot listen on {address}"))?;
-        Ok(Self { socket: socket.listen(BACKLOG)?, tls, max_age: MAX_AGE, max_stall: MAX_STALL })
+        Ok(Self {
+            socket: socket.listen(BACKLOG)?,
+            tls,
+            max_age: MAX_AGE,
+            max_stall: MAX_STALL,
+            finish_within: FINISH_WITHIN,
+            overdue: CancellationToken::new(),
+        })
+    }
+
+    /// Counts the time that requests have left from when `signal` comes.
+    pub fn time_stop_from(&self, signal: impl Future<Output = ()> + Send + 'static) {
+        let (overdue, allowed) = (self.overdue.clone(), self.finish_within);
+        tokio::spawn(async move {
+            signal.await;
+            sleep(allowed).await;
+            overdue.cancel();
+        });
     }
 
     pub fn certificate(&self) -> Option<Certificate> {
@@ -114,7 +140,11 @@ impl Listener {
                 _ = stream.set_nodelay(true);
                 let (routes, end) = (routes.for_connection(), stop.child_token());
                 let until = Instant::now() + rand::random_range(self.max_age.clone());
-                let limits = Limits { until, max_stall: self.max_stall };
+                let limits = Limits {
+                    until,
+                    max_stall: self.max_stall,
+                    overdue: self.overdue.child_token(),
+                };
                 let tls = self.tls.as_ref().map(|tls| tls.acceptor.lock().clone());
                 let own = open.add();
                 connections.spawn(async move {
@@ -133,10 +163,17 @@ impl Listener {
             }
         };
         let outcome = tokio::select! { outcome = leave => outcome, never = accept => never };
-        drop(self);
+        drop(self.socket);
         stop.cancel();
         connections.close();
-        _ = timeout(DRAIN_TIME, connections.wait()).await;
+        let drain = async {
+            while timeout(DRAIN_TIME, connections.wait()).await.is_err()
+                && !open.are_idle_for(DRAIN_TIME)
+            {}
+        };
+        if self.overdue.run_until_cancelled(drain).await.is_none() {
+            _ = timeout(LAST_REPLIES_WITHIN, connections.wait()).await;
+        }
         outcome
     }
 }
@@ -179,6 +216,7 @@ fn load_tls(cert: &Path, key: &Path) -> Result<TlsAcceptor> {
 struct Limits {
     until: Instant,
     max_stall: Duration,
+    overdue: CancellationToken,
 }
 
 /// Serves a connection until its client or `end` closes it, or a reply leaves after `until`. One
@@ -188,7 +226,7 @@ async fn converse(
     own: &Arc<Connection>,
     peer: SocketAddr,
     routes: Router,
-    Limits { until, max_stall }: Limits,
+    Limits { until, max_stall, overdue }: Limits,
     end: CancellationToken,
 ) {
     let is_used = AtomicBool::new(false);
@@ -211,7 +249,9 @@ async fn converse(
                 error
             })
         });
-        routes.clone().call(request).map_ok(move |mut response| {
+        let reply = overdue.clone().run_until_cancelled_owned(routes.clone().call(request));
+        let reply = reply.map(|reply| reply.unwrap_or_else(|| Ok(unavailable(STOPPED))));
+        reply.map_ok(move |mut response| {
             own.touch();
             drop(answering);
             if closes && response.status() != StatusCode::SWITCHING_PROTOCOLS {
@@ -277,6 +317,45 @@ mod tests {
                 assert!(started.elapsed() < Duration::from_secs(30), "the connection stayed");
             }
         }
+    }
+
+    /// The reply to a request that takes so long, from a node that stops as it arrives.
+    async fn reply_of_a_stopping_node(listener: Listener, length: Duration) -> reqwest::Response {
+        let (url, arrived) =
+            (format!("http://{}", listener.address().unwrap()), CancellationToken::new());
+        let leave = arrived.clone().cancelled_owned();
+        listener.time_stop_from(arrived.clone().cancelled_owned());
+        let routes = Router::new().fallback(async move || {
+            arrived.cancel();
+            sleep(length).await;
+        });
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let exit = async {
+            listener.serve(routes.into(), 1 << 30, leave).await;
+            // The client must have time to read what has been sent.
+            sleep(Duration::from_secs(2)).await;
+        };
+        tokio::select! {
+            biased;
+            reply = client.get(url).send() => reply.unwrap(),
+            () = exit => panic!("the node ended before it replied"),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_stopping_node_finishes_a_long_request() {
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+        let reply = reply_of_a_stopping_node(listener, DRAIN_TIME + Duration::from_secs(3)).await;
+        assert_eq!(reply.status(), StatusCode::OK);
+    }
+
+    #[tokio::test]
+    async fn one_that_outlasts_the_time_for_a_stop_gets_503() {
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+        listener.finish_within = Duration::from_millis(100);
+        let reply = reply_of_a_stopping_node(listener, Duration::from_secs(3600)).await;
+        assert_eq!(reply.status(), StatusCode::SERVICE_UNAVAILABLE);
+        assert!(reply.headers().contains_key(header::RETRY_AFTER));
     }
 
     #[tokio::test]

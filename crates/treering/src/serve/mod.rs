@@ -75,6 +75,7 @@ pub fn run(args: Args) -> Result<()> {
 async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     let listener =
         Listener::bind(args.listen, args.tls_cert.as_deref().zip(args.tls_key.as_deref()))?;
+    listener.time_stop_from(crate::stop_requested()?);
     let (routes, certificate) = (Routes::default(), listener.certificate());
     let port = Port { address: listener.address()?, certificate, routes: routes.clone() };
     listener.serve(routes, shares.connections as usize, run_node(args, shares, threads, port)).await

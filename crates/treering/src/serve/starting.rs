@@ -37,11 +37,13 @@ impl Routes {
         match self.0.get() {
             Some(routes) => routes.clone().call(request).await.into_response(),
             None if request.uri().path() == "/-/healthy" => "healthy\n".into_response(),
-            None => {
-                (StatusCode::SERVICE_UNAVAILABLE, [(RETRY_AFTER, "1")], STARTING).into_response()
-            }
+            None => unavailable(STARTING),
         }
     }
+}
+
+pub fn unavailable(cause: &'static str) -> Response {
+    (StatusCode::SERVICE_UNAVAILABLE, [(RETRY_AFTER, "1")], cause).into_response()
 }
 
 #[cfg(test)]
