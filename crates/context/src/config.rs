@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use treering_core::{Headroom, Workspace};
-use treering_map::{Roles, Settings};
+use treering_map::{ALL_OWN_UP_TO, Roles, Settings};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -82,7 +82,7 @@ impl Config {
             quiet_after: Duration::from_secs(120),
             listed_dormant_databases: 512,
             writer_bytes_per_second: 16 << 20,
-            all_own_up_to: 48,
+            all_own_up_to: ALL_OWN_UP_TO,
         }
     }
 }

@@ -29,6 +29,6 @@ pub use report::{
     Usage,
 };
 pub use settings::{
-    DEFAULT_RANGES_PER_WRITER, MAX_RANGES, Settings, SettingsChange, check_ranges, ranges_for,
-    show_duration,
+    ALL_OWN_UP_TO, DEFAULT_RANGES_PER_WRITER, MAX_RANGES, Settings, SettingsChange, check_ranges,
+    ranges_for, show_duration,
 };

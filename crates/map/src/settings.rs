@@ -12,6 +12,8 @@ pub const MAX_RANGES: u32 = 4096;
 pub(crate) const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
 pub(crate) const DEFAULT_MAX_FUTURE: Duration = Duration::from_secs(600);
 pub const DEFAULT_RANGES_PER_WRITER: u32 = 4;
+/// So many writers own databases, or half of all if that is more.
+pub const ALL_OWN_UP_TO: usize = 48;
 const MAX_RANGES_PER_WRITER: u32 = 64;
 
 /// `None` leaves a setting as it is.

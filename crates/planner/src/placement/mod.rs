@@ -133,6 +133,13 @@ impl Placer {
             .filter_map(|own| successor(map, roster, &own).or(self.moves.destination(&own)));
         let present = BTreeSet::from_iter(present.filter(|id| self.staying.contains(id)));
         let (count, is_resized) = self.owners.count(map, roster, &present, &self.staying, now);
+        // A standby outside the active zone can take over though no writer has come or gone.
+        let is_reserve = |id: &MemberId| map.members[id].is_reserve;
+        if present.iter().any(is_reserve)
+            && writers.keys().any(|id| !is_reserve(id) && !present.contains(id) && has_settled(id))
+        {
+            self.changed_at.get_or_insert(now);
+        }
         let may_retire = has_changed || is_resized;
         let owners =
             owners::choose(map, writers, present.clone(), count, &self.standbys, may_retire);

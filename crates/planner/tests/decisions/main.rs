@@ -8,7 +8,8 @@ use std::{collections::BTreeMap, time::Duration};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_core::{Key, Timestamp, nanos};
 use treering_map::{
-    Holding, Lease, Map, Member, MemberId, Roles, Scaling, Settings, SettingsChange, Token,
+    ALL_OWN_UP_TO, Holding, Lease, Map, Member, MemberId, Roles, Scaling, Settings, SettingsChange,
+    Token,
     heartbeat::Heartbeat,
     message::{LeaseReport, Progress, Sample, ScaleRequest, Target},
     timers::{HEARTBEAT_EVERY, LEASE, MAP_WRITE_GAP},
@@ -16,8 +17,9 @@ use treering_map::{
 use treering_planner::{Facts, Planner, Roster, Step};
 
 const COORDINATOR: MemberId = MemberId(0);
-/// So that a dozen members show what a very large cluster does.
-const ALL_OWN_UP_TO: usize = 6;
+/// In place of [`ALL_OWN_UP_TO`], so that a dozen members show what a very large cluster does.
+const HALF_OF_A_DOZEN: usize = 6;
+const LAYOUTS: [usize; 2] = [ALL_OWN_UP_TO, HALF_OF_A_DOZEN];
 const TICK: Duration = Duration::from_millis(50);
 /// Between the keys that gateways see.
 const KEY_STEP: u64 = u64::MAX / 1000;
@@ -32,6 +34,7 @@ type Adjust = Box<dyn Fn(&Map, &mut Heartbeat)>;
 struct Bench {
     /// Changes what an idle member would report.
     adjust: Adjust,
+    all_own_up_to: usize,
     planner: Planner,
     now: Duration,
     /// The members that send heartbeats, with their flags.
@@ -42,17 +45,21 @@ struct Bench {
 
 impl Bench {
     fn with_members(count: u64) -> Self {
-        Self::adjusted(count, |_, _| {})
+        Self::owning(ALL_OWN_UP_TO, count)
     }
 
-    fn adjusted(count: u64, adjust: fn(&Map, &mut Heartbeat)) -> Self {
+    fn owning(all_own_up_to: usize, count: u64) -> Self {
+        Self::adjusted(all_own_up_to, count, |_, _| {})
+    }
+
+    fn adjusted(all_own_up_to: usize, count: u64, adjust: fn(&Map, &mut Heartbeat)) -> Self {
         let (map, now) = (Map::empty(0, [0; 32]), seconds(1));
         let term = Lease { member: COORDINATOR, token: Token(map.generation + 1) };
         let planner =
-            Planner::new(term, &map, Roster::new(&map, ALL_OWN_UP_TO, now), 16 << 20, now);
+            Planner::new(term, &map, Roster::new(&map, all_own_up_to, now), 16 << 20, now);
         let running = (0..count).map(|id| (MemberId(id), Settings::default())).collect();
         let (adjust, stored) = (Box::new(adjust), vec![(Duration::ZERO, map)]);
-        let mut bench = Self { adjust, planner, now, running, stored };
+        let mut bench = Self { adjust, all_own_up_to, planner, now, running, stored };
         bench.run(seconds(5));
         bench
     }
@@ -228,9 +235,9 @@ fn check_step((old_at, old): &(Duration, Map), (new_at, new): &(Duration, Map)) 
     }
 }
 
-fn play(seed: u64) -> Bench {
+fn play(layout: usize, seed: u64) -> Bench {
     let mut random = StdRng::seed_from_u64(seed);
-    let mut bench = Bench::with_members(random.random_range(1..5));
+    let mut bench = Bench::owning(layout, random.random_range(1..5));
     for _ in 0..30 {
         let (member, days) = (MemberId(random.random_range(1..8)), random.random_range(1..60));
         let settings = Settings { retention: Some(days * DAY), ..Settings::default() };
@@ -253,9 +260,9 @@ fn play(seed: u64) -> Bench {
 
 #[test]
 fn random_reports_break_no_rule_of_the_map_and_calm_gives_every_live_range_an_owner() {
-    for seed in 0..50 {
-        println!("seed {seed}");
-        let bench = play(seed);
+    for (layout, seed) in (0..50).flat_map(|seed| LAYOUTS.map(|layout| (layout, seed))) {
+        println!("seed {seed}, with up to {layout} all owning");
+        let bench = play(layout, seed);
         bench.stored.windows(2).for_each(|pair| check_step(&pair[0], &pair[1]));
         let map = bench.map();
         assert!(map.members.keys().eq(bench.running.keys()));
@@ -266,5 +273,5 @@ fn random_reports_break_no_rule_of_the_map_and_calm_gives_every_live_range_an_ow
 
 #[test]
 fn the_same_reports_give_the_same_maps() {
-    assert_eq!(play(7).stored, play(7).stored);
+    assert_eq!(play(ALL_OWN_UP_TO, 7).stored, play(ALL_OWN_UP_TO, 7).stored);
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use treering_map::{Epoch, Map, MemberId, health::WriteDelay};
 
-use super::{Bench, seconds};
+use super::{Bench, LAYOUTS, seconds};
 
 fn owners(map: &Map) -> Vec<MemberId> {
     Vec::from_iter(BTreeSet::from_iter(map.awake().filter_map(|own| own.holding.owner())))
@@ -13,7 +13,13 @@ fn owners(map: &Map) -> Vec<MemberId> {
 /// Twelve new writers get an uneven load. The first owner and the others each have a share of their
 /// cores in use, and a delay in milliseconds. Returns the numbers of cordons and of epochs.
 fn after_a_cold_start(first: (f32, u64), others: (f32, u64)) -> (usize, usize) {
-    let mut bench = Bench::adjusted(12, |_, beat| (beat.demand, beat.busy) = (0.1, 0.1));
+    let [usual, half] = LAYOUTS.map(|layout| cold_start(layout, first, others));
+    assert_eq!(usual, half);
+    usual
+}
+
+fn cold_start(layout: usize, first: (f32, u64), others: (f32, u64)) -> (usize, usize) {
+    let mut bench = Bench::adjusted(layout, 12, |_, beat| (beat.demand, beat.busy) = (0.1, 0.1));
     // As when no gateway has seen a key yet.
     bench.stored.last_mut().unwrap().1.epochs[0].firsts = Epoch::even_firsts(48);
     let owners = owners(bench.map());

@@ -3,9 +3,11 @@
 use std::collections::BTreeSet;
 
 use treering_core::DatabaseId;
-use treering_map::{Holding, Map, MemberId, heartbeat::Heartbeat};
+use treering_map::{
+    ALL_OWN_UP_TO, Holding, Map, MemberId, heartbeat::Heartbeat, message::Progress,
+};
 
-use super::{Bench, seconds};
+use super::{Bench, HALF_OF_A_DOZEN, LAYOUTS, seconds};
 
 const HOT: DatabaseId = DatabaseId { epoch: 0, range: 0 };
 
@@ -16,10 +18,15 @@ impl Bench {
         self.map().databases().map(|database| pair(database.holding)).collect()
     }
 
-    fn assert_half_own(&self) {
-        let pairs = self.pairs();
-        let members = BTreeSet::from_iter(pairs.iter().flatten());
-        assert_eq!([pairs.len() * 2, members.len()], [self.running.len(); 2], "{pairs:?}");
+    /// All own, or half do. Each log has a standby of its own, and no member is idle.
+    #[track_caller]
+    fn assert_paired(&self) {
+        let (pairs, all) = (self.pairs(), self.running.len());
+        let logs = if all <= self.all_own_up_to { all } else { all / 2 };
+        let [owners, standbys] =
+            [0, 1].map(|side| BTreeSet::from_iter(pairs.iter().map(|pair| pair[side])).len());
+        let members = BTreeSet::from_iter(pairs.iter().flatten()).len();
+        assert_eq!([pairs.len(), owners, standbys, members], [logs, logs, logs, all], "{pairs:?}");
     }
 
     fn join(&mut self, ids: impl Iterator<Item = u64>) {
@@ -49,12 +56,12 @@ fn add_queries(map: &Map, beat: &mut Heartbeat, id: DatabaseId, cores: f32) {
 
 #[test]
 fn half_of_the_writers_own_and_each_other_one_stands_by_for_one_log() {
-    let mut bench = Bench::with_members(12);
-    bench.assert_half_own();
+    let mut bench = Bench::owning(HALF_OF_A_DOZEN, 12);
+    bench.assert_paired();
     let first = bench.stored.len();
     bench.join(12..48);
     bench.run(seconds(20));
-    bench.assert_half_own();
+    bench.assert_paired();
     assert_eq!(bench.moves_since(first).iter().sum::<usize>(), 36);
 
     let ([lost, _], first) = (bench.pairs().pop_last().unwrap(), bench.stored.len());
@@ -62,41 +69,45 @@ fn half_of_the_writers_own_and_each_other_one_stands_by_for_one_log() {
     bench.run(seconds(20));
     bench.join(48..49);
     bench.run(seconds(20));
-    bench.assert_half_own();
+    bench.assert_paired();
     assert_eq!(bench.moves_since(first).iter().sum::<usize>(), 2, "only by the promotion");
 }
 
 #[test]
 fn writers_that_join_together_get_their_whole_shares_in_one_step() {
-    let mut bench = Bench::with_members(3);
-    bench.run(seconds(10));
-    let first = bench.stored.len();
-    bench.join(3..12);
-    bench.run(seconds(7));
-    bench.assert_half_own();
-    assert_eq!(bench.moves_since(first).iter().max(), Some(&6));
+    for (layout, moves) in [(ALL_OWN_UP_TO, 9), (HALF_OF_A_DOZEN, 6)] {
+        let mut bench = Bench::owning(layout, 3);
+        bench.run(seconds(10));
+        let first = bench.stored.len();
+        bench.join(3..12);
+        bench.run(seconds(7));
+        bench.assert_paired();
+        assert_eq!(bench.moves_since(first).iter().max(), Some(&moves));
+    }
 }
 
 #[test]
 fn nor_do_they_wait_for_their_first_databases_if_they_come_seconds_apart() {
-    let mut bench = Bench::with_members(12);
-    bench.run(seconds(20));
-    bench.adjust = Box::new(|_, beat| beat.warm_replicas.clear());
-    let first = bench.stored.len();
-    for from in (12..48).step_by(6) {
-        bench.join(from..from + 6);
-        bench.run(seconds(1));
+    for layout in LAYOUTS {
+        let mut bench = Bench::owning(layout, 12);
+        bench.run(seconds(20));
+        bench.adjust = Box::new(|_, beat| beat.warm_replicas.clear());
+        let first = bench.stored.len();
+        for from in (12..48).step_by(6) {
+            bench.join(from..from + 6);
+            bench.run(seconds(1));
+        }
+        bench.run(seconds(10));
+        bench.adjust = Box::new(|_, _| {});
+        bench.run(seconds(10));
+        bench.assert_paired();
+        assert_eq!(bench.moves_since(first).iter().max(), Some(&36));
     }
-    bench.run(seconds(10));
-    bench.adjust = Box::new(|_, _| {});
-    bench.run(seconds(10));
-    bench.assert_half_own();
-    assert_eq!(bench.moves_since(first).iter().max(), Some(&36));
 }
 
 #[test]
 fn a_promotion_moves_nothing_else_and_no_owner_becomes_the_next_standby() {
-    let mut bench = Bench::with_members(12);
+    let mut bench = Bench::owning(HALF_OF_A_DOZEN, 12);
     bench.run(seconds(20));
     let [lost, _] = bench.pairs().pop_last().unwrap();
     bench.adjust = Box::new(|_, beat| {
@@ -114,44 +125,82 @@ fn a_promotion_moves_nothing_else_and_no_owner_becomes_the_next_standby() {
 
 #[test]
 fn nothing_loads_a_leavers_databases_until_it_has_flushed_and_each_then_moves_once() {
-    let mut bench = Bench::with_members(12);
+    for layout in LAYOUTS {
+        let mut bench = Bench::owning(layout, 12);
+        bench.join(12..48);
+        bench.run(seconds(20));
+        let (first, before) = (bench.stored.len(), bench.pairs());
+        for is_flushing in [true, false] {
+            assert_eq!((bench.pairs(), bench.map().replicas.len()), (before.clone(), 0));
+            bench.adjust = Box::new(move |_, beat| {
+                beat.member.leaving = beat.from.0 >= 12;
+                beat.is_flushing = beat.member.leaving && is_flushing;
+            });
+            bench.run(seconds(8));
+        }
+        bench.running.retain(|id, _| id.0 < 12);
+        bench.run(seconds(20));
+        bench.assert_paired();
+        assert_eq!(bench.moves_since(first).iter().sum::<usize>(), 36);
+    }
+}
+
+/// Thirteen writers have seven owners, and one that is no longer needed stays for 90 s.
+#[test]
+#[should_panic = "a log too many"]
+fn known_issue_half_own_soon_after_a_shrink_even_if_one_leaver_is_heard_late() {
+    let mut bench = Bench::owning(HALF_OF_A_DOZEN, 12);
     bench.join(12..48);
     bench.run(seconds(20));
-    let (first, before) = (bench.stored.len(), bench.pairs());
-    for is_flushing in [true, false] {
-        assert_eq!((bench.pairs(), bench.map().replicas.len()), (before.clone(), 0));
+    for (staying, length) in [(13, 2), (12, 30)] {
         bench.adjust = Box::new(move |_, beat| {
-            beat.member.leaving = beat.from.0 >= 12;
-            beat.is_flushing = beat.member.leaving && is_flushing;
+            beat.member.leaving = (12..60 - staying).contains(&beat.from.0)
         });
-        bench.run(seconds(8));
+        bench.run(seconds(length));
     }
-    bench.running.retain(|id, _| id.0 < 12);
-    bench.run(seconds(20));
-    bench.assert_half_own();
-    assert_eq!(bench.moves_since(first).iter().sum::<usize>(), 36);
+    assert!(bench.pairs().len() <= 6, "a log too many");
 }
 
 #[test]
 fn an_owner_that_stops_is_replaced_by_its_standby_alone() {
-    let mut bench = Bench::with_members(12);
-    bench.run(seconds(10));
-    let ([leaver, _], first) = (bench.pairs().pop_last().unwrap(), bench.stored.len());
-    bench.adjust = Box::new(move |_, beat| beat.member.leaving = beat.from.0 == leaver);
-    bench.run(seconds(20));
-    assert_eq!((bench.pairs().len(), bench.moves_since(first).iter().sum::<usize>()), (6, 8));
+    // One that has four databases of its own then passes three on.
+    for (layout, logs_and_moves) in [(ALL_OWN_UP_TO, (11, 7)), (HALF_OF_A_DOZEN, (6, 8))] {
+        let mut bench = Bench::owning(layout, 12);
+        bench.run(seconds(10));
+        let ([leaver, _], first) = (bench.pairs().pop_last().unwrap(), bench.stored.len());
+        bench.adjust = Box::new(move |_, beat| beat.member.leaving = beat.from.0 == leaver);
+        bench.run(seconds(20));
+        assert_eq!(
+            (bench.pairs().len(), bench.moves_since(first).iter().sum::<usize>()),
+            logs_and_moves
+        );
+    }
 }
 
 #[test]
 fn a_new_holder_has_loaded_a_database_before_its_standby_is_dismissed() {
-    let mut bench = Bench::with_members(3);
+    standbys_stay_warm_in_a_growth(HALF_OF_A_DOZEN);
+}
+
+/// An owner cannot follow its own database, so it loads that anew if it is the taker's standby.
+#[test]
+#[should_panic = "a cold standby"]
+fn known_issue_so_has_each_new_standby_where_all_own() {
+    standbys_stay_warm_in_a_growth(ALL_OWN_UP_TO);
+}
+
+fn standbys_stay_warm_in_a_growth(layout: usize) {
+    let mut bench = Bench::owning(layout, 3);
     bench.join(3..12);
     bench.run(seconds(20));
-    bench.assert_half_own();
+    bench.assert_paired();
     for pair in bench.stored.windows(2) {
         for (old, new) in pair[0].1.databases().zip(pair[1].1.databases()) {
             if let (Some(_), Some(next)) = (old.holding.standby(), new.holding.standby()) {
-                assert!(pair[0].1.followers(old.id).any(|id| id == next.member), "{old:?} {new:?}");
+                assert!(
+                    pair[0].1.followers(old.id).any(|id| id == next.member),
+                    "a cold standby: {old:?} {new:?}"
+                );
             }
         }
     }
@@ -159,7 +208,7 @@ fn a_new_holder_has_loaded_a_database_before_its_standby_is_dismissed() {
 
 #[test]
 fn a_logs_databases_change_their_standby_together() {
-    let mut bench = Bench::with_members(11);
+    let mut bench = Bench::owning(HALF_OF_A_DOZEN, 11);
     bench.run(seconds(20));
     let before = bench.pairs();
     bench.adjust = Box::new(|_, beat| beat.warm_replicas.truncate(3));
@@ -168,12 +217,12 @@ fn a_logs_databases_change_their_standby_together() {
     assert_eq!((bench.pairs(), bench.map().replicas.is_empty()), (before, false));
     bench.adjust = Box::new(|_, _| {});
     bench.run(seconds(5));
-    bench.assert_half_own();
+    bench.assert_paired();
 }
 
 #[test]
 fn more_writers_own_for_as_long_as_writes_strain_the_owners() {
-    let mut bench = Bench::with_members(12);
+    let mut bench = Bench::owning(HALF_OF_A_DOZEN, 12);
     for (share_each, owners) in [(0.05, 6), (0.1, 10), (0.05, 6)] {
         bench.adjust = Box::new(move |map, beat| {
             let owned = map.databases().filter(|own| own.holding.owner() == Some(beat.from));
@@ -273,15 +322,17 @@ fn owners_trade_databases_until_their_queries_and_writes_are_even() {
 
 #[test]
 fn but_a_flood_of_queries_leaves_no_owner_with_far_more_writes() {
-    let mut bench = Bench::with_members(12);
-    bench.adjust = Box::new(|map, beat| {
-        beat.leases.iter_mut().for_each(|report| report.load_bytes_per_second = 4 << 20);
-        let hot = map.databases().filter(|own| own.id.range < 3);
-        let own = hot.filter(|own| own.holding.owner() == Some(beat.from));
-        beat.query_cores = own.map(|own| (own.id, 3.0)).collect();
-    });
-    bench.run(seconds(150));
-    assert!(bench.shares().iter().max() <= Some(&9), "{:?}", bench.shares());
+    for (layout, most) in [(ALL_OWN_UP_TO, 5), (HALF_OF_A_DOZEN, 9)] {
+        let mut bench = Bench::owning(layout, 12);
+        bench.adjust = Box::new(|map, beat| {
+            beat.leases.iter_mut().for_each(|report| report.load_bytes_per_second = 4 << 20);
+            let hot = map.databases().filter(|own| own.id.range < 3);
+            let own = hot.filter(|own| own.holding.owner() == Some(beat.from));
+            beat.query_cores = own.map(|own| (own.id, 3.0)).collect();
+        });
+        bench.run(seconds(150));
+        assert!(bench.shares().iter().max() <= Some(&most), "{:?}", bench.shares());
+    }
 }
 
 #[test]
@@ -309,40 +360,78 @@ fn a_new_epoch_cuts_a_much_queried_range_finer_and_keeps_other_keys_on_their_nod
 
 #[test]
 fn standbys_and_the_deputy_are_in_other_zones_and_a_lost_zone_opens_nothing_cold() {
-    let mut bench =
-        Bench::adjusted(12, |_, beat| beat.member.zone = Some((beat.from.0 / 4).to_string()));
-    bench.run(seconds(5));
-    let (pairs, before) = (bench.pairs(), bench.map().clone());
-    assert!(pairs.iter().all(|[owner, standby]| owner / 4 != standby / 4), "{pairs:?}");
-    assert_eq!(Vec::from_iter(pairs.iter().map(|[owner, _]| owner / 4)), [0, 0, 1, 1, 2, 2]);
-    assert!(before.deputy.unwrap().member.0 >= 4);
-    bench.assert_half_own();
+    for (layout, in_each_zone) in [(ALL_OWN_UP_TO, 4), (HALF_OF_A_DOZEN, 2)] {
+        let mut bench = Bench::adjusted(layout, 12, |_, beat| {
+            beat.member.zone = Some((beat.from.0 / 4).to_string())
+        });
+        bench.run(seconds(5));
+        let (pairs, before) = (bench.pairs(), bench.map().clone());
+        assert!(pairs.iter().all(|[owner, standby]| owner / 4 != standby / 4), "{pairs:?}");
+        assert_eq!(
+            Vec::from_iter(pairs.iter().map(|[owner, _]| owner / 4)),
+            [0, 1, 2].map(|zone| vec![zone; in_each_zone]).concat()
+        );
+        assert!(before.deputy.unwrap().member.0 >= 4);
+        bench.assert_paired();
 
-    bench.running.retain(|id, _| id.0 < 8);
-    bench.run(seconds(5));
-    assert!(
-        bench
-            .map()
-            .databases()
-            .all(|own| before.grants(own.id, own.holding.lease().unwrap().token))
-    );
+        let first = bench.stored.len();
+        bench.running.retain(|id, _| id.0 < 8);
+        bench.run(seconds(5));
+        let opens_nothing = |old: &Map, new: &Map| {
+            new.databases().all(|own| old.grants(own.id, own.holding.lease().unwrap().token))
+        };
+        assert!(
+            bench.stored[first - 1..].windows(2).all(|pair| opens_nothing(&pair[0].1, &pair[1].1))
+        );
+        assert!(bench.map().databases().all(|own| own.holding.owner().unwrap().0 < 8));
+        // Standbys that own too then even their shares by handoffs.
+        assert!(layout == ALL_OWN_UP_TO || opens_nothing(&before, bench.map()));
+    }
+}
+
+fn with_an_active_zone() -> Bench {
+    Bench::adjusted(ALL_OWN_UP_TO, 12, |_, beat| {
+        beat.member.is_reserve = beat.from.0 < 6;
+        beat.member.zone = Some(beat.member.is_reserve.to_string());
+    })
+}
+
+/// Each writer of that zone owns, and has a standby of its own outside it.
+fn are_active(bench: &Bench) -> bool {
+    let pairs = bench.pairs();
+    (pairs.len(), BTreeSet::from_iter(pairs.iter().flatten()).len()) == (6, 12)
+        && pairs.iter().all(|&[owner, standby]| standby < 6 && owner >= 6)
 }
 
 #[test]
 fn the_active_zone_gets_its_databases_back() {
-    let mut bench = Bench::adjusted(12, |_, beat| {
-        beat.member.is_reserve = beat.from.0 < 6;
-        beat.member.zone = Some(beat.member.is_reserve.to_string());
-    });
-    let are_active =
-        |bench: &Bench| bench.pairs().iter().all(|&[owner, standby]| standby < 6 && owner >= 6);
+    let mut bench = with_an_active_zone();
     assert!(are_active(&bench));
     bench.running.retain(|id, _| id.0 < 6);
     bench.run(seconds(20));
     bench.join(12..18);
     bench.run(seconds(20));
     assert!(are_active(&bench));
-    bench.assert_half_own();
+}
+
+#[test]
+fn so_it_does_after_a_promotion_for_which_no_member_left() {
+    let mut bench = with_an_active_zone();
+    bench.run(seconds(20));
+    let ([_, standby], before) = (bench.pairs().pop_last().unwrap(), bench.map().generation);
+    let name_zones = std::mem::replace(&mut bench.adjust, Box::new(|_, _| {}));
+    bench.adjust = Box::new(move |map, beat| {
+        name_zones(map, beat);
+        for report in &mut beat.leases {
+            if beat.from.0 == standby && report.target.token.0 <= before {
+                report.progress = Progress::Serving;
+            }
+        }
+    });
+    let first = bench.stored.len();
+    bench.run(seconds(15));
+    assert!(are_active(&bench), "{:?}", bench.pairs());
+    assert_eq!(bench.moves_since(first).iter().sum::<usize>(), 16, "there and back");
 }
 
 #[test]
@@ -351,7 +440,7 @@ fn at_480_writers_moves_and_evictions_come_a_bounded_number_at_a_time() {
     let first = bench.stored.len();
     bench.join(120..480);
     bench.run(seconds(30));
-    bench.assert_half_own();
+    bench.assert_paired();
     assert_eq!(bench.moves_since(first).iter().max(), Some(&96));
 
     let first = bench.stored.len();
