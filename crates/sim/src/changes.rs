@@ -93,7 +93,10 @@ fn flushes_compactions_handoffs_and_dormancy_change_nothing() {
     simulate(async {
         let cluster = Cluster::start(1, 2, hurried(DAY)).await;
         let hosts = cluster.world.hosts();
+        // A compaction needs two files, however quickly the writes are acknowledged.
         cluster.send_now(Signal::Logs, 20).await;
+        sleep(cluster.world.config.flush_interval / 2).await;
+        cluster.send_now(Signal::Logs, 10).await;
         let (before, node) = (survey(&hosts[0]).await.unwrap(), cluster.node(1));
         hosts[1].run(async move { node.shutdown().await }).await;
         cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();

@@ -197,6 +197,7 @@ fn reads_do_not_wait_for_a_planned_handoff() {
         };
         cluster.longest_wait(leave).await;
         assert!(cluster.total(|counters| counters.handoffs) > 0);
+        tracing::debug!(seed, reader = reader.machine, ?longest, "the longest read");
         longest
     };
     // Opening a database takes three of the store's round trips, of 110 ms on average.

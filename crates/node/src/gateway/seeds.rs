@@ -55,6 +55,8 @@ impl Gateway {
             };
             let mut left =
                 Vec::from_iter(self.writer.open_databases().into_iter().filter_map(seeded));
+            // It never slows within a round, or each database would take half of the time left anew.
+            let mut pace = LONGEST_PER_SERIES;
             while let Some((target, database, next)) = left.pop() {
                 let Some(open) = database.upgrade() else { continue };
                 let since = *open.seeded_below.lock();
@@ -63,7 +65,7 @@ impl Gateway {
                 let notice = next.start.0.saturating_sub(self.cx.view.map().time.0).max(0) as u64;
                 let others = left.iter().filter_map(|own| Some(own.1.upgrade()?.unseeded_series()));
                 let series = others.fold(until.saturating_sub(since), u32::saturating_add);
-                let pace = LONGEST_PER_SERIES.min(Duration::from_nanos(notice / 2) / series.max(1));
+                pace = pace.min(Duration::from_nanos(notice / 2) / series.max(1));
                 // The next owner of a database that has moved goes on after the last round that ended.
                 let is_needless = |map: &Map| {
                     !map.grants(target.database, target.token)

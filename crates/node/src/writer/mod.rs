@@ -193,7 +193,9 @@ impl Writer {
     }
 
     /// Stops and flushes what no other node took, so that the next start has little to replay.
-    pub async fn close_all(&self) {
+    pub async fn close_all(self: &Arc<Self>) {
+        // A dismissed standby must first retire, or it could not tell its owner that it never served.
+        self.follow(&self.cx.view.map());
         join_all(self.all_tenures().iter().map(|tenure| tenure.release())).await;
     }
 

@@ -60,6 +60,7 @@ impl Tenure {
         // A standby seals the log and then reads the map. The owner has read the map, and now stores a
         // slot. One of the two must see the other.
         if !has_retired {
+            tracing::debug!(database = %self.target.database, standby = ?only_one, "fencing with a slot");
             database.hurry();
             database.barrier().await?;
         }
