@@ -14,8 +14,10 @@ use tokio::time::Instant;
 use treering_core::{Signal, Tenant, Timestamp};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Rates are over the last one to two of these.
-const PERIOD: Duration = Duration::from_secs(30);
+use crate::throughput::Throughput;
+
+/// How long before the present rate the one lies with which it is compared.
+const GROWTH_OVER: Duration = Duration::from_secs(300);
 /// Past each of these, the one that was heard from longest ago is forgotten.
 const MAX_TENANTS: usize = 2048;
 const MAX_REFUSALS: usize = 32;
@@ -78,6 +80,8 @@ pub struct TenantUsage {
     pub records_per_second: [f64; 3],
     /// Of their labels and text, before any compression.
     pub bytes_per_second: [f64; 3],
+    /// Of all signals, five minutes before, or when the gateway first heard of the tenant.
+    pub earlier_bytes_per_second: f64,
     /// Which writers count, and not gateways.
     pub active_series: usize,
     /// Newest first.
@@ -120,6 +124,7 @@ impl TenantUsage {
             self.records_per_second[signal] += other.records_per_second[signal];
             self.bytes_per_second[signal] += other.bytes_per_second[signal];
         }
+        self.earlier_bytes_per_second += other.earlier_bytes_per_second;
         self.active_series += other.active_series;
         other.refusals.into_iter().for_each(|refused| _ = add(&mut self.refusals, refused));
     }
@@ -158,22 +163,10 @@ pub struct Totals {
 pub struct Ledger(Arc<Mutex<HashMap<Tenant, Account>>>);
 
 struct Account {
-    /// When each of the last two periods began, and each signal's records and bytes in it.
-    periods: [(Instant, [[u64; 2]; 3]); 2],
+    throughput: Throughput,
     last_heard: Instant,
     totals: Totals,
     refusals: Vec<Refused>,
-}
-
-impl Account {
-    fn advance(&mut self, now: Instant) {
-        let [earlier, recent] = &mut self.periods;
-        if now - recent.0 >= PERIOD {
-            *earlier =
-                if now - recent.0 < 2 * PERIOD { *recent } else { (now - PERIOD, [[0; 2]; 3]) };
-            *recent = (now, [[0; 2]; 3]);
-        }
-    }
 }
 
 impl Ledger {
@@ -185,21 +178,19 @@ impl Ledger {
             oldest.map(|oldest| accounts.remove(&oldest));
         }
         let new = || Account {
-            periods: [(now, [[0; 2]; 3]); 2],
+            throughput: Throughput::new(now, GROWTH_OVER),
             last_heard: now,
             totals: Totals::default(),
             refusals: Vec::new(),
         };
         let account = accounts.entry(tenant.clone()).or_insert_with(new);
-        account.advance(now);
         account.last_heard = now;
         change(account)
     }
 
     pub(crate) fn note_stored(&self, tenant: &Tenant, signal: Signal, records: u64, bytes: u64) {
         self.with(tenant, |account| {
-            let counts = &mut account.periods[1].1[signal as usize];
-            *counts = [counts[0] + records, counts[1] + bytes];
+            account.throughput.add(account.last_heard, signal, [records, bytes]);
             account.totals.records[signal as usize] += records;
             account.totals.bytes[signal as usize] += bytes;
         });
@@ -245,20 +236,21 @@ impl Ledger {
 
     pub fn usage(&self) -> BTreeMap<Tenant, TenantUsage> {
         let now = Instant::now();
-        let usage = |(tenant, account): (&Tenant, &mut Account)| {
-            account.advance(now);
-            let [(start, earlier), (_, recent)] = account.periods;
-            let seconds = (now - start).max(Duration::from_secs(10)).as_secs_f64();
-            let rates =
-                |of: usize| [0, 1, 2].map(|at| (earlier[at][of] + recent[at][of]) as f64 / seconds);
-            let (records_per_second, bytes_per_second) = (rates(0), rates(1));
-            let refusals = account.refusals.clone();
-            (
-                tenant.clone(),
-                TenantUsage { records_per_second, bytes_per_second, active_series: 0, refusals },
-            )
+        let usage = |(tenant, account): (&Tenant, &Account)| {
+            let [records_per_second, bytes_per_second] =
+                account.throughput.rates(now, Duration::ZERO);
+            let usage = TenantUsage {
+                records_per_second,
+                bytes_per_second,
+                earlier_bytes_per_second: account.throughput.rates(now, GROWTH_OVER)[1]
+                    .iter()
+                    .sum(),
+                active_series: 0,
+                refusals: account.refusals.clone(),
+            };
+            (tenant.clone(), usage)
         };
-        self.0.lock().iter_mut().map(usage).collect()
+        self.0.lock().iter().map(usage).collect()
     }
 }
 
@@ -267,7 +259,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_rate_is_of_the_last_minute_and_falls_to_zero() {
+    async fn a_rate_is_of_the_last_two_minutes_and_falls_to_zero() {
         let (ledger, tenant) = (Ledger::default(), Tenant::default());
         for _ in 0..100 {
             ledger.note_stored(&tenant, Signal::Logs, 50, 700);
@@ -275,7 +267,21 @@ mod tests {
         }
         let rates = |usage: &TenantUsage| [usage.records_per_second, usage.bytes_per_second];
         assert_eq!(rates(&ledger.usage()[&tenant]), [[0.0, 50.0, 0.0], [0.0, 700.0, 0.0]]);
-        tokio::time::advance(Duration::from_secs(61)).await;
+        tokio::time::advance(Duration::from_secs(121)).await;
         assert_eq!(rates(&ledger.usage()[&tenant]), [[0.0; 3]; 2]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sender_that_writes_once_a_minute_has_a_steady_rate() {
+        let (ledger, tenant) = (Ledger::default(), Tenant::default());
+        for second in 0..900 {
+            // Each write is up to 2 s late.
+            if second % 60 == second / 60 % 3 {
+                ledger.note_stored(&tenant, Signal::Metrics, 6000, 0);
+            }
+            let rate = ledger.usage()[&tenant].records_per_second[0];
+            assert!(second < 120 || (90.0..110.0).contains(&rate), "{rate} at {second}");
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
     }
 }

@@ -27,6 +27,7 @@ mod service;
 mod snappy;
 mod spellings;
 mod stream_id;
+mod throughput;
 
 pub use body::discard;
 pub use http::refuse;

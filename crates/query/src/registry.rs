@@ -30,6 +30,9 @@ pub struct Listed {
     /// `None` while it runs.
     pub status: Option<u16>,
     pub seconds: f64,
+    /// Since it ended.
+    #[serde(default)]
+    pub seconds_ago: f64,
     /// On all nodes, but another's task counts only once it has ended.
     pub cpu_seconds: f64,
     pub bytes_fetched: u64,
@@ -155,7 +158,9 @@ impl Registry {
         let state = self.state.lock();
         let ended =
             state.costly.iter().chain(&state.failed).filter(|own| own.0.elapsed() < KEPT_FOR);
-        state.running.values().map(|own| own.now()).chain(ended.map(|own| own.1.clone())).collect()
+        let ended =
+            ended.map(|own| Listed { seconds_ago: own.0.elapsed().as_secs_f64(), ..own.1.clone() });
+        state.running.values().map(|own| own.now()).chain(ended).collect()
     }
 
     /// Returns whether it was running here.

@@ -106,6 +106,13 @@ fn the_page_shows_what_was_asked_for_and_to_whom() {
 }
 
 #[test]
+fn the_page_says_no_more_than_it_knows() {
+    let Some(mut browser) = browser("truthful.js") else { return };
+    let cluster = Cluster::start(1, &[]);
+    output(browser.arg(cluster.url(0)));
+}
+
+#[test]
 fn in_an_incident_a_phone_shows_growth_failing_queries_and_a_dead_node() {
     let Some(mut browser) = browser("incident.js") else { return };
     let dir = tempfile::tempdir().unwrap();

@@ -7,6 +7,8 @@ import { bytes, count, dollars, sum } from "./format.js";
 import { sizeOf } from "./map.js";
 
 const MONTH_SECONDS = 30 * 86_400;
+/** Requests come in bursts, so a shorter time gives each tab a bill of its own. */
+const LEAST_SECONDS = 30;
 const DOLLARS = { core: 25, memoryGib: 3.3, storedGb: 0.023, put: 5e-6, get: 0.4e-6 };
 
 /**
@@ -30,16 +32,17 @@ export function drawBill(status, meter) {
     ["PUT, LIST", `${count(puts)}/s`, "$5 a million", puts * MONTH_SECONDS * DOLLARS.put],
     ["GET, HEAD", `${count(gets)}/s`, "$0.40 a million", gets * MONTH_SECONDS * DOLLARS.get],
   ];
+  const isSteady = meter.seconds >= LEAST_SECONDS;
   const rows = items.map(([name, use, price, cost]) => [
     name,
     use,
     element("span.note", price),
-    dollars(cost),
+    dollars(isSteady ? cost : Number.NaN),
   ]);
-  const total = sum(items.map((item) => item[3]));
+  const total = isSteady ? sum(items.map((item) => item[3])) : Number.NaN;
   redraw(
     byId("bill"),
-    element("div.big", dollars(total)),
+    element("div.big", isSteady ? dollars(total) : "Measuring"),
     table(["", "Measured", "Price", "30 days"], rows, 1),
     element(
       "p.note",

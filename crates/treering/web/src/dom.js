@@ -39,16 +39,24 @@ export function styled(target, properties) {
 /** @param {string} id */
 export const byId = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
 
+/** Long enough to copy what is selected, and too short to hide an outage. */
+const HOLD_MILLIS = 8000;
+/** @type {WeakMap<HTMLElement, number>} */
+const drawnAt = new WeakMap();
+
 /**
- * Replaces a pane's contents, unless someone has selected text in it.
+ * Replaces a pane's contents, a little later if someone has selected text in it.
  * @param {HTMLElement} pane
  * @param {Child[]} children
  */
 export function redraw(pane, ...children) {
   const selection = getSelection();
-  const isHeld = selection?.isCollapsed === false && selection.containsNode(pane, true);
+  const isSelected = selection?.isCollapsed === false && selection.containsNode(pane, true);
+  const isHeld = isSelected && performance.now() < (drawnAt.get(pane) ?? -Infinity) + HOLD_MILLIS;
   pane.classList.toggle("is-held", isHeld);
-  if (!isHeld) pane.replaceChildren(...children);
+  if (isHeld) return;
+  pane.replaceChildren(...children);
+  drawnAt.set(pane, performance.now());
 }
 
 /** @param {string} id */

@@ -24,6 +24,11 @@ export class Meter {
     return this.#readings.at(-1)?.usage ?? {};
   }
 
+  /** The time between its first reading and its last. */
+  get seconds() {
+    return (this.#readings.at(-1)?.seconds ?? 0) - (this.#readings[0]?.seconds ?? 0);
+  }
+
   /** The members that answered last time. */
   get members() {
     return Object.keys(this.#newest);

@@ -13,7 +13,7 @@ const hasFailed = ({ status }) => status === 422 || (status ?? 0) >= 500;
 /** @param {Queries} report */
 export function drawQueries({ queries, unanswered }) {
   const running = queries.filter(({ status }) => status === null);
-  const failed = queries.filter(hasFailed);
+  const failed = queries.filter(hasFailed).sort((a, b) => a.seconds_ago - b.seconds_ago);
   const answered = queries.filter((query) => query.status !== null && !hasFailed(query));
   const rows = [running, failed, answered]
     .flatMap((all) => all.slice(0, MAX_ROWS))
@@ -36,6 +36,7 @@ export function drawQueries({ queries, unanswered }) {
     });
   const gaps = [
     running.length > MAX_ROWS ? `Only the oldest ${MAX_ROWS} of ${running.length} running.` : "",
+    failed.length > MAX_ROWS ? `Only the newest ${MAX_ROWS} of ${failed.length} failed.` : "",
     unanswered.length > 0 ? `Without ${unanswered.length} nodes, which did not answer.` : "",
   ];
   redraw(

@@ -41,12 +41,7 @@ export function drawTenants({ tenants, unanswered }, bill, seconds) {
       tenant.name,
       ...tenant.records_per_second.map(count),
       withGrowth(tenant.active_series, earlier.get(tenant.name)?.active_series ?? 0, count, 0),
-      withGrowth(
-        tenant.load,
-        sum(earlier.get(tenant.name)?.bytes_per_second ?? []),
-        bytes,
-        LEAST_CHANGE,
-      ),
+      withGrowth(tenant.load, tenant.earlier_bytes_per_second, bytes, LEAST_CHANGE),
       dollars((bill * tenant.load) / load),
     ]);
   const headings = ["Tenant", "Samples/s", "Lines/s", "Spans/s", "Series", "Bytes/s", "30 days"];
@@ -72,5 +67,10 @@ export function drawTenants({ tenants, unanswered }, bill, seconds) {
       element("div.note", one.example),
     );
   });
+  if (refusals.length > MAX_REFUSALS) {
+    const rest = count(sum(refusals.slice(MAX_REFUSALS).map((one) => one.count)));
+    const shown = `Only the newest ${MAX_REFUSALS} of ${refusals.length}.`;
+    entries.push(element("p.warning", `${shown} The others refused ${rest} records or requests.`));
+  }
   redraw(byId("refused"), ...entries);
 }

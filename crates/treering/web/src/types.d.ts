@@ -56,6 +56,7 @@ export interface Tenants {
     {
       records_per_second: number[];
       bytes_per_second: number[];
+      earlier_bytes_per_second: number;
       active_series: number;
       refusals: Refused[];
     }
@@ -73,6 +74,7 @@ export interface Queries {
     /** Null while it runs. */
     status: number | null;
     seconds: number;
+    seconds_ago: number;
     cpu_seconds: number;
     bytes_fetched: number;
   }[];
