@@ -39,6 +39,15 @@ wrong clocks, failed scrapes, and a target that restarted again within 200 s. Th
 That test and the one of plain subqueries need a raw series that steps back, to show that they try something, and now take it from `hits`, which is not named like a counter.
 With `PAIRS=1500`, one seed misses that test's lower bound on `increase`, 1,585 s for 1,622. By the clock of the window's first replica nobody reached the target in its last 220 s, so the answer is that one Prometheus's. The bound was left as it is.
 
+## What the outside test of this change found
+
+| Find | Mend |
+| --- | --- |
+| After one rolling restart, a graph of `increase(x[6h])` over 300 pairs took 16 s of CPU on a development build, where the released one took 0.9. Each window ordered the same switch anew | A switch is ordered once for all windows that see all around it. Only the outside script times this |
+| With right clocks, a gauge named `queue_count` that fell in a handover showed its old value for 150 s | A name is not enough: the series must rise at most scrapes, or a replica must deny the fall. `and_so_does_one_that_falls_only_in_a_handover` |
+| During an upgrade, an old querier's `increase(x[10m:15s])` was 170 times too high, since it relied on the worker's `redo_switches` | The worker reads such a task as a counter's. `a_plain_selector_under_an_old_nodes_subquery_is_read_as_a_counter` |
+| Three bugs from [hiding the list of replica labels](bugs/replica-list-label-shows.md) | That was undone |
+
 ## Cost
 
 A pair's `rate` reads 200 s more on each side, and its instant selector 5 minutes ahead where it read one. So cached results and recorded samples of pairs are checked again for that long. A subquery of a plain selector under `rate` reads

@@ -25,7 +25,7 @@ use crate::{
     identity::{Hasher, unpack_stored, whole_families},
     is_stale,
     recorded::RECORDED_BY,
-    replica::{REPLICA_LIST_LABEL, ReplicaLabels},
+    replica::ReplicaLabels,
     samples::Millis,
     table::{Detail, NewSeries, Unflushed},
 };
@@ -289,7 +289,6 @@ impl Texts<'_> {
         let Some(label) = self.label else {
             let is_hidden = |name| {
                 name == RECORDED_BY
-                    || name == REPLICA_LIST_LABEL && !plan.shows_replica_list
                     || plan.merges_replicas && ReplicaLabels::default().contains(name)
             };
             let is_shown = |name| plan.is_raw || !is_hidden(name);

@@ -70,7 +70,6 @@ pub struct Plan {
     pub sources: Vec<Source>,
     pub needs: Needs,
     pub merges_replicas: bool,
-    pub shows_replica_list: bool,
     /// Whether series are shown as they are stored, with every replica and revision.
     pub is_raw: bool,
     /// The time that was asked for. The sources may cover more.
@@ -151,7 +150,6 @@ impl Plan {
         Ok(Self {
             sources,
             merges_replicas: !ReplicaLabels::default().are_named_in(&matchers),
-            shows_replica_list: matchers.iter().any(|own| own.name() == REPLICA_LIST_LABEL),
             is_raw: Recorder::is_named_in(&matchers),
             matchers,
             query: shard.query.clone(),
@@ -360,9 +358,8 @@ impl Plan {
         (Some(recorder), buffer)
     }
 
-    /// If some of a series' replica labels are hidden, writes the labels that are shown of it, and
-    /// the values of the others, which name the replica. A selector that sees the replicas apart hides
-    /// only the list, which no sender wrote.
+    /// If a series is to be merged with its replicas, writes the labels that are shown of it, and
+    /// the values of the others, which name the replica.
     pub fn split_replica(&self, packed: &str, shown: &mut String, replica: &mut String) -> bool {
         let mut hidden = None;
         for (name, value) in LabelsRef::from_packed(packed) {
@@ -373,14 +370,14 @@ impl Plan {
                 _ => {}
             }
         }
-        let Some(hidden) = hidden.filter(|_| !self.is_raw && !self.shows_replica_list) else {
+        let Some(hidden) = hidden.filter(|own| !self.is_raw && !own.are_named_in(&self.matchers))
+        else {
             return false;
         };
-        let are_apart = hidden.are_named_in(&self.matchers);
         shown.clear();
         replica.clear();
         for (name, value) in LabelsRef::from_packed(packed) {
-            if name == REPLICA_LIST_LABEL || !are_apart && hidden.contains(name) {
+            if hidden.contains(name) {
                 replica.extend([value, "\0"]);
             } else {
                 Labels::pack(shown, name, value);

@@ -109,10 +109,17 @@ impl Task {
 
     fn decode(bytes: &[u8]) -> Result<Self> {
         let (mut task, rest) = wire::take(bytes)?;
-        if let Self::Columns(scan, _) = &mut task
-            && let Read::Windows(windows) = &mut scan.source.read
-        {
-            windows.is_counter = rest.first() == Some(&1);
+        if let Self::Columns(scan, _) = &mut task {
+            match (&mut scan.source.read, &scan.stages[..]) {
+                (Read::Windows(windows), _) => windows.is_counter = rest.first() == Some(&1),
+                // A node of 0.5.0 leaves this for the worker to see.
+                (Read::Latest(extent), [Stage(_, Step::Subquery(_, windows)), ..])
+                    if windows.looks_for_resets() =>
+                {
+                    scan.source.read = Read::Counter(*extent);
+                }
+                _ => {}
+            }
         }
         Ok(task)
     }
@@ -229,4 +236,31 @@ async fn samples(shard: &Shard, matchers: &[Matcher], extent: Extent) -> Result<
     }
     all.retain(|series| !series.points.is_empty());
     Ok(all)
+}
+
+#[cfg(test)]
+mod tests {
+    use treering_eval::Grid;
+
+    use super::*;
+    use crate::{
+        functions::Function,
+        syntax::{Edges, Position},
+    };
+
+    #[test]
+    fn a_plain_selector_under_an_old_nodes_subquery_is_read_as_a_counter() {
+        let (steps, position) = (Grid::instant(0), Position(0));
+        let extent = Extent { ends: steps, width: 1, edges: Edges::Plain, lookback: 0 };
+        let function = Function::named("increase");
+        let windows =
+            Windows { function, arguments: Vec::new(), extent, steps, position, is_counter: false };
+        let source =
+            Source { matchers: Vec::new(), read: Read::Latest(extent), totals_only: false };
+        let scan = Scan { source, stages: vec![Stage(position, Step::Subquery(steps, windows))] };
+        let task = Task::decode(&wire::encode(&Task::Columns(scan.into(), Box::default())));
+        assert!(
+            matches!(task, Ok(Task::Columns(scan, _)) if matches!(scan.source.read, Read::Counter(_)))
+        );
+    }
 }

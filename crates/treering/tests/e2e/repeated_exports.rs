@@ -7,7 +7,7 @@ use serde_json::json;
 use crate::{
     harness::{Cluster, HTTP, TREERING, now_millis},
     moving_out::transfer,
-    senders::{deliver, loki_push, nanos, write_all_signals},
+    senders::{deliver, loki_push, nanos, remote_write, series, write_all_signals},
 };
 
 #[test]
@@ -43,6 +43,24 @@ fn a_repeated_export_adds_late_records_to_a_whole_hours_file() {
         write_all_signals(url, numbers, start + 1000);
         let said = transfer(&["export", &folder], "traces", [start, start + 3_600_000], url);
         assert!(said.contains(&format!("Z.parquet: {outcome}")), "{said}");
+    }
+}
+
+#[test]
+#[should_panic = "120 rows"]
+fn known_issue_a_repeated_export_has_one_replica_of_a_pair_whose_first_was_behind() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, start) = (cluster.url(0), (now_millis() / 7_200_000 - 1) * 7_200_000);
+    let folder = cluster.dir.path().join("out").display().to_string();
+    let replica = |name, phase: i64, scrapes: i64| {
+        let samples = Vec::from_iter((0..scrapes).map(|at| (start + phase + at * 15_000, 1.0)));
+        series(&[("__name__", "up"), ("__replica__", name)], &samples)
+    };
+    for scrapes in [39, 80] {
+        let pair = vec![replica("a", 0, scrapes), replica("b", 7000, 79)];
+        assert_eq!(deliver(remote_write(url, pair)).0, 204);
+        let said = transfer(&["export", &folder], "metrics", [start, start + 1_800_000], url);
+        assert!(scrapes < 80 || said.contains(": 80 rows"), "{said}");
     }
 }
 

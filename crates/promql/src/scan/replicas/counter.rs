@@ -1,22 +1,38 @@
 //! Keeps a counter from stepping back where a window or an instant selector switches replicas.
 
+use std::collections::HashMap;
+
 use super::{
     choose::{Pick, Run, Timelines},
-    order::{MAX_SKEW_MS, Readings, falls, size},
+    order::{CONTEXT_MS, MAX_SKEW_MS, Readings, falls, size},
 };
+
+/// What [`catch_up`] gave, by its arguments. Most windows that have a switch see all that decides it.
+#[derive(Default)]
+pub struct Switches(HashMap<(usize, Pick, [i64; 2]), (i64, i64)>);
+
+impl Switches {
+    fn catch_up(&mut self, readings: Readings<'_>, replica: usize, other: Pick) -> (i64, i64) {
+        let reach_ms = MAX_SKEW_MS + CONTEXT_MS;
+        let near = readings.between(other.1 - reach_ms, other.1 + reach_ms);
+        let known = self.0.entry((replica, other, [near.start, near.end]));
+        *known.or_insert_with(|| catch_up(near, replica, other))
+    }
+}
 
 /// Has each of a window's runs begin with its first reading that is no older than those before.
 ///
 /// Returns with each run how much later the clock of the first run would have dated it.
-pub fn in_order(readings: Readings<'_>, runs: &[Run]) -> Vec<(Run, i64)> {
+pub fn in_order(readings: Readings<'_>, runs: &[Run], switches: &mut Switches) -> Vec<(Run, i64)> {
     let (mut ordered, mut shifts) = (Vec::<(Run, i64)>::new(), vec![None; readings.replicas.len()]);
     let mut newest: Option<(Pick, i64)> = None;
     for &(mut run) in runs {
         let (from_ms, shift_ms) = newest.map_or((run.first_ms, 0), |(pick, shift_ms)| {
-            match catch_up(readings, run.replica, pick) {
+            match switches.catch_up(readings, run.replica, pick) {
                 // It has no reading that old, but the other replica may have one as new as its first.
                 (i64::MIN, behind_ms) => {
-                    let ahead_ms = catch_up(readings, pick.0, (run.replica, run.first_ms)).1;
+                    let ahead_ms =
+                        switches.catch_up(readings, pick.0, (run.replica, run.first_ms)).1;
                     (i64::MIN, shift_ms + behind_ms.max(-ahead_ms))
                 }
                 (from_ms, behind_ms) => (from_ms, shift_ms + behind_ms),

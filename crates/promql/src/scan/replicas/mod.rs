@@ -48,6 +48,8 @@ struct Spliced {
     floats: Vec<f64>,
     histogram_times: Vec<i64>,
     histograms: Vec<Arc<Histogram>>,
+    /// Kept from one window to the next.
+    switches: counter::Switches,
 }
 
 /// Makes the column of a selector.
@@ -96,7 +98,9 @@ pub fn points(series: &Series<'_>, extent: &Extent) -> Result<Vec<(i64, Value)>>
             readings.between(run.first_ms - CONTEXT_MS, run.first_ms + CONTEXT_MS),
         )
     };
-    for (run, (ordered, _)) in runs.iter().zip(counter::in_order(readings, &runs)) {
+    for (run, (ordered, _)) in
+        runs.iter().zip(counter::in_order(readings, &runs, &mut spliced.switches))
+    {
         let hides_some = ordered.first_ms > run.first_ms && is_counter(run);
         spliced.add(&pair.samples, if hides_some { ordered } else { *run }, 0);
     }
@@ -279,9 +283,11 @@ impl<'a> Pair<'a> {
             return spliced.samples();
         }
         let mut last_ms = start;
-        for (mut run, shift_ms) in
-            counter::in_order(self.readings(start - MAX_SKEW_MS, end + MAX_SKEW_MS), runs)
-        {
+        for (mut run, shift_ms) in counter::in_order(
+            self.readings(start - MAX_SKEW_MS, end + MAX_SKEW_MS),
+            runs,
+            &mut spliced.switches,
+        ) {
             if runs.last().is_some_and(|last| last.last_ms == run.last_ms)
                 && self.samples[run.replica].between(run.last_ms, end).is_empty()
             {
@@ -324,7 +330,7 @@ impl Spliced {
     }
 
     fn samples(&self) -> Samples<'_> {
-        let Self { times, floats, histogram_times, histograms } = self;
+        let Self { times, floats, histogram_times, histograms, .. } = self;
         Samples { times, floats, histogram_times, histograms, ..Samples::default() }
     }
 }

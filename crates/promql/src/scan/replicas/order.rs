@@ -54,15 +54,23 @@ impl<'a> Readings<'a> {
         self.replicas[replica].between(time - 1, time).last().map(|own| own.1)
     }
 
-    /// Whether they are a counter's, where no function says so. A replica that falls twice is taken
-    /// for a gauge's, whatever its name.
+    /// Whether they are a counter's, where no function says so. Gauges have such names too, so no
+    /// replica may fall twice, and either each rises at most scrapes or the dates are shown to be wrong.
     pub fn look_like_a_counter(self, is_named_so: bool) -> bool {
-        (0..self.replicas.len()).map(|replica| self.of(replica)).all(|own| {
-            let steps = own.iter().tuple_windows();
+        let all =
+            (0..self.replicas.len()).map(|replica| self.of(replica)).filter(|own| !own.is_empty());
+        let steps = |own: Samples<'_>, test: fn(&Value, &Value) -> bool| {
+            own.iter().tuple_windows().filter(|(before, now)| test(&before.1, &now.1)).count()
+        };
+        let may_be_one = |own: Samples<'_>| {
             (is_named_so || own.floats.is_empty())
                 && own.histograms.iter().all(|histogram| histogram.hint != Hint::Gauge)
-                && steps.filter(|(before, now)| falls(&before.1, &now.1)).nth(1).is_none()
-        })
+                && steps(own, falls) < 2
+        };
+        let is_busy = |own| 2 * steps(own, |before, now| size(now) > size(before)) + 1 >= own.len();
+        all.clone().all(may_be_one)
+            && (all.clone().all(is_busy)
+                || all.tuple_combinations().any(|(a, b)| deny_a_fall([a, b])))
     }
 
     /// Whether one sample was read from the target before another.
@@ -84,23 +92,32 @@ impl<'a> Readings<'a> {
     }
 }
 
-/// Whether two replicas saw the same rise at the same time, and neither denies a fall that their dates show.
-fn clocks_agree(replicas: [Samples<'_>; 2]) -> bool {
+/// Two replicas' samples in the order of their dates, each with whose it is.
+fn dated(replicas: [Samples<'_>; 2]) -> impl Iterator<Item = (i64, Value, usize)> {
     let [one, other] =
         [0, 1].map(|side| replicas[side].iter().map(move |own| (own.0, own.1, side)));
-    let all = Vec::from_iter(one.merge_by(other, |a, b| a.0 <= b.0));
-    let is_denied = |[before, now]: &[(i64, Value, usize); 2]| {
+    one.merge_by(other, |a, b| a.0 <= b.0)
+}
+
+/// Whether their dates show a fall where one of them, by its own readings, saw none.
+fn deny_a_fall(replicas: [Samples<'_>; 2]) -> bool {
+    dated(replicas).tuple_windows().any(|(before, now)| {
         let earlier = || replicas[now.2].between(i64::MIN, now.0 - 1).last();
         let later = || replicas[before.2].between(before.0, i64::MAX).first();
         falls(&before.1, &now.1)
             && (earlier().is_some_and(|own| !falls(&own.1, &now.1))
                 || later().is_some_and(|own| !falls(&before.1, &own.1)))
-    };
-    let rise_together = |four: &[(i64, Value, usize); 4]| {
-        four.array_windows().all(|[a, b]| a.2 != b.2 && !falls(&a.1, &b.1))
-            && size(&four[1].1) < size(&four[2].1)
-    };
-    all.array_windows().any(rise_together) && !all.array_windows().any(is_denied)
+    })
+}
+
+/// Whether two replicas saw the same rise at the same time, and deny no fall.
+fn clocks_agree(replicas: [Samples<'_>; 2]) -> bool {
+    let rise_together =
+        dated(replicas).tuple_windows::<(_, _, _, _)>().map(<[_; 4]>::from).any(|four| {
+            four.array_windows().all(|[a, b]| a.2 != b.2 && !falls(&a.1, &b.1))
+                && size(&four[1].1) < size(&four[2].1)
+        });
+    rise_together && !deny_a_fall(replicas)
 }
 
 struct Landmark {

@@ -152,6 +152,19 @@ async fn but_a_gauge_that_is_named_like_one_shows_all_its_samples() {
 }
 
 #[tokio::test]
+async fn and_so_does_one_that_falls_only_in_a_handover() {
+    let replica = |name, seconds: Range<i64>| {
+        let sample = |second| {
+            (second * 1000, Sample::Float(if (550..600).contains(&second) { 8.0 } else { 0.0 }))
+        };
+        let labels = [("__name__", "queue_count"), ("__replica__", name)];
+        (Labels::from_pairs(labels), seconds.step_by(15).map(sample).collect())
+    };
+    let local = store(&vec![replica("a", 0..600), replica("b", 607..700)], Layout::Head).await;
+    assert_eq!(ask(&local, "queue_count", Timing::instant(700_000)).await, [(700_000, 0.0)]);
+}
+
+#[tokio::test]
 async fn one_replicas_failed_scrape_leaves_no_hole_however_slow_the_scrapes() {
     for (seconds, phase, failing) in itertools::iproduct!([15, 60, 120, 240], 1..12, 0..2) {
         let interval_ms = seconds * 1000;

@@ -1,0 +1,11 @@
+# A repeated export can hold both replicas of an HA pair
+
+**Found by** the outside test of the fixes to pairs.
+
+**How it showed.** The first replica was 10 minutes behind during one export, and had caught up by the next. The file then had 120 rows for 80.
+
+**Cause.** The first run filled the hole from the second replica. An export now [keeps every earlier row](repeated-export-erases-exported-records.md) that the cluster no longer gives.
+
+**Still open.** `known_issue_a_repeated_export_has_one_replica_of_a_pair_whose_first_was_behind` shows it. The fix that caused it stays, since the old bug destroyed rows.
+
+**What would not do.** Dropping an earlier row wherever the new ones lie close on both sides. After a short loss in the cluster, that would drop the only copy. Asking the source whether some replica still has the sample would be exact, and has not been tried.
