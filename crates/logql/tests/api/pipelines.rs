@@ -411,3 +411,12 @@ async fn a_condition_of_drop_or_keep_sees_each_lines_own_number() {
         }
     }
 }
+
+#[tokio::test]
+#[should_panic = "a client would skip the rest"]
+async fn known_issue_a_limit_parts_no_identical_lines() {
+    let line = |n: i64| Line::new(r#"app="a""#, START + n / 7 * SECOND, "same", "");
+    let store = Store::new(Layout::Head, &Vec::from_iter((0..21).map(line))).await;
+    let page = store.range("{app=`a`}", &[("limit", "10")]).await.unwrap();
+    assert_eq!(items(&page[0]["values"]).len() % 7, 0, "a client would skip the rest");
+}

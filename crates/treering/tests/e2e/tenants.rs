@@ -315,3 +315,23 @@ fn a_query_is_found_and_cancelled_through_another_node_and_then_blocked() {
         assert!(usage.contains(line), "{usage}");
     }
 }
+
+#[test]
+#[should_panic = "share of its limit"]
+fn known_issue_a_writer_without_a_grant_fails_no_write_within_the_limit() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, limits) = (cluster.url(0), "overrides: {a: {max_global_series_per_user: 1000000}}");
+    assert_eq!(deliver(pods(url, "b", 100)).0, 204);
+    load_limits(&cluster, limits);
+    assert_eq!(pods(url, "a", 10).send().unwrap().text().unwrap(), "");
+}
+
+#[test]
+#[should_panic = "refused"]
+fn known_issue_a_runaway_metric_leaves_room_for_other_services() {
+    let cluster = Cluster::start(1, &[("TREERING_TENANT_SERIES", "5000")]);
+    let url = cluster.url(0);
+    assert_eq!(deliver(pods(url, "anonymous", 8000)).0, 400);
+    let up = series(&[("__name__", "up"), ("job", "b")], &[(now_millis(), 1.0)]);
+    assert_eq!(deliver(remote_write(url, vec![up])).1, "");
+}
