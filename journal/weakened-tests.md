@@ -145,3 +145,15 @@ The same reader compared them, by reading only. Those that are not listed were a
 | The simulation's tick | It stays at 275 ms, while nodes now default to 200 | The same bounds, but most of the simulation no longer runs at the default. |
 | `a_query_that_is_late_goes_behind_…` | It went with its rule | A test of the new order replaces it. |
 | `failover_under_load_holds_writes.py` | An expected failure that now passes was deleted | The simulation covers the bound, but no test in CI has that load on real processes. |
+
+## After 0.5.0
+
+Second readers judged these changed tests, by reading them.
+
+| Test | Verdict |
+| --- | --- |
+| `a_switch_is_never_taken_for_a_reset` | **Looser.** Its bound on resets [was wrong](ha-order.md), and is now the true restarts, so one that no replica saw could hide a false reset. The comparison with one Prometheus covers only whole runs |
+| `each_line_has_the_identity_of_its_own_side_of_the_switch` | **Looser.** The hash of 0.4.0's rows leaves out those with keys or positions. Their new tests imitate old releases with new code |
+| The model of OTLP deltas | Adds relabelling, but **drops** resends from pods with no uid whose labels change |
+| The outside check's reading of OTLP replies | It had stopped checking the count of rejected lines beside a repeat. Restored |
+| `lines/agents.rs`, `translation.rs`, `kept.rs` | As strict |

@@ -44,7 +44,8 @@ impl Protocol {
         let is_otlp = !matches!(self, Self::Usual | Self::Newer);
         match (stated_count(reason), named_repeats(reason)) {
             // A line that is named as a repeat is stored, and is owed exactly once like any other.
-            (Some(all), Some(repeats)) => all.saturating_sub(repeats),
+            // OTLP's own count must leave it out.
+            (Some(all), Some(repeats)) if !is_otlp => all.saturating_sub(repeats),
             // OTLP counts only the points on which exemplars ride, and the message counts both.
             (Some(all), None) if signal == Signal::Exemplars && is_otlp => {
                 all.saturating_sub(count)
