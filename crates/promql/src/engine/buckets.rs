@@ -8,6 +8,7 @@ use crate::{
     functions::{Evaluation, Function, arguments_at},
     histogram::classic::Classic,
     notes::{Note, Notes},
+    scan::series_bytes,
     syntax::{Expr, Position, Type},
     values::{Series, Values, metric_name},
 };
@@ -76,14 +77,15 @@ impl Engine<'_> {
         let mut first = 0;
         for run in quantiles.chunk_by(|a, b| a.to_bits() == b.to_bits()) {
             let mut values = Values { drops_name: true, ..Values::absent(quantiles.len()) };
-            self.query.charge(values.memory_bytes())?;
             let steps = first..first + run.len();
             values.floats[steps.clone()].copy_from_slice(&series.values.floats[steps]);
             let mut text = general(run[0] + 0.0);
             if run[0].is_finite() && !text.contains(['.', 'e']) {
                 text.push_str(".0");
             }
-            out.push(Series { labels: series.labels.with(label, &text), values });
+            let part = Series { labels: series.labels.with(label, &text), values };
+            self.query.charge(series_bytes(&part))?;
+            out.push(part);
             first += run.len();
         }
         Ok(())

@@ -14,7 +14,7 @@ use treering_metrics::RESOURCE_ID;
 
 use super::{Engine, Flow, Frame};
 use crate::{
-    scan::{Extent, Read, Reduce, Scan, Source},
+    scan::{Extent, Read, Reduce, Scan, Source, series_bytes},
     syntax::{Edges, Expr, Kind},
     values::{Series, Values, metric_name},
 };
@@ -89,9 +89,10 @@ impl Engine<'_> {
                         drops_name: base.values.drops_name,
                         ..Values::absent(frame.grid.len)
                     };
-                    self.query.charge(values.memory_bytes())?;
-                    results
-                        .push(Series { labels: enrich(&base.labels, &sources, &wanted)?, values });
+                    let series =
+                        Series { labels: enrich(&base.labels, &sources, &wanted)?, values };
+                    self.query.charge(series_bytes(&series))?;
+                    results.push(series);
                     last_sources = Some(sources);
                 }
                 results.last_mut().expect("one was pushed").values.set(step, base.values.get(step));

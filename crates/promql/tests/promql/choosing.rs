@@ -251,3 +251,19 @@ async fn no_operand_is_read_beside_one_that_finds_out_what_fits() {
         assert_eq!(watched.have_met.into_inner(), may_meet, "{text}");
     }
 }
+
+#[tokio::test]
+async fn the_labels_that_info_adds_count_against_its_query() {
+    let series = |name, more: (&str, &str)| {
+        let labels = [("__name__", name), ("instance", "a"), ("job", "shop"), more];
+        (Labels::from_pairs(labels), [(0, Sample::Float(1.0))].into())
+    };
+    let requests = (0..5000).map(|path| series("m", ("path", &path.to_string())));
+    let data: Data =
+        requests.chain([series("target_info", ("command", &"x".repeat(6000)))]).collect();
+    let local = store(&data, Layout::Flushed).await;
+    let count = |text, memory_bytes| ask(&local, text, Timing::instant(0), memory_bytes);
+    assert!(count("count(info(m))", 1 << 30).await.contains("5000"));
+    assert!(count("count(info(m, {none=''}))", 16 << 20).await.contains("5000"));
+    assert!(count("count(info(m))", 16 << 20).await.contains("--query-memory"));
+}
