@@ -23,6 +23,8 @@ use super::{
 /// Listings take several pages, and a whole object's size is not known beforehand.
 const HEDGE_LONG_AFTER: Duration = Duration::from_secs(1);
 const MAX_ATTEMPTS_IN_FLIGHT: usize = 3;
+/// A write that senders wait for gets more, each after this many times the last one's wait.
+const FURTHER_ATTEMPT_FACTOR: u32 = 4;
 /// Lone failures are retried at once. A run of them means throttling or an outage.
 const IMMEDIATE_RETRIES: u32 = 2;
 const FIRST_BACKOFF: Duration = Duration::from_millis(25);
@@ -185,10 +187,13 @@ impl Bucket {
             }));
             let mut next_at = Instant::now() + hedge_after;
             loop {
-                let has_room = running.len() < MAX_ATTEMPTS_IN_FLIGHT;
+                let further = (running.len() + 1).saturating_sub(MAX_ATTEMPTS_IN_FLIGHT) as u32;
+                let has_room = further == 0 || is_awaited_write;
+                let due_at =
+                    next_at + hedge_after * (FURTHER_ATTEMPT_FACTOR.saturating_pow(further) - 1);
                 let is_copy = !running.is_empty();
                 let due = async {
-                    sleep_until(next_at).await;
+                    sleep_until(due_at).await;
                     loop {
                         while let Some(until) = race.is_well_until(hedge_after) {
                             turn_to_hedge = None;
@@ -296,6 +301,20 @@ mod tests {
     async fn a_fast_store_with_a_long_tail_is_hedged_early() {
         let (p99, requests) = read(|draw| if draw % 50 == 0 { 2000 } else { 15 + draw % 23 }).await;
         assert!(p99 < Duration::from_millis(150) && requests < 1050);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slot_whose_first_three_attempts_vanish_does_not_wait_for_their_timeout() {
+        let (bucket, sent) = (Bucket::data(Arc::new(InMemory::new())), AtomicU64::new(0));
+        let attempt = || async {
+            if sent.fetch_add(1, Ordering::Relaxed) < 3 {
+                std::future::pending::<()>().await;
+            }
+            Ok(())
+        };
+        let started = Instant::now();
+        bucket.for_slots().persist(Transfer::Write(1000), attempt).await.unwrap();
+        assert!(started.elapsed() < Duration::from_secs(2), "{:?}", started.elapsed());
     }
 
     #[tokio::test(start_paused = true)]
