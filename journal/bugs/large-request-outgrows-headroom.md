@@ -21,6 +21,6 @@ Decoding and storing a request in pieces would take it. That was not built: a li
 **Fix.** The 503 becomes a 413 once the same request, known by its tenant and a hash of its body, has found too little memory at every attempt for 10 minutes. By then every query and flush that held any has ended. The count starts again if one as large gets its memory,
 or if a small one does not, which shows an overload. So the sender is told the cause, and goes on.
 My first version kept one count for the node, so that one hopeless request would have had others refused at their first attempt. A second reader found that.
-A body that does not even fit while it arrives still gets 503.
+A body that did not even fit while it arrived had no hash, and so got 503 for ever. It is now hashed as it is discarded: `a_body_that_never_fits_while_it_arrives_is_refused_for_good_too`.
 
 **Test.** `admission::tests::a_large_request_is_refused_for_good_only_once_waiting_has_proved_useless`. It takes the headroom as given.

@@ -6,6 +6,7 @@ use axum::body::Body;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use treering_core::{Error, Result};
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::{admission::Permit, gzip};
 
@@ -143,21 +144,30 @@ pub(crate) async fn read(body: Body, max_bytes: usize, permit: &mut Permit) -> R
     let read = async {
         let (mut stream, mut length) = (body.into_data_stream(), 0);
         // Chunks after the first are copied, since a small one would keep a large buffer alive.
-        let mut kept: Result<(Bytes, Vec<u8>)> = Ok(Default::default());
+        let (mut first, mut all) = (Bytes::new(), Vec::new());
         let broken = |error| Error::Unavailable(format!("cannot read the body: {error}"));
         while let Some(chunk) = stream.try_next().await.map_err(broken)? {
             length += chunk.len();
-            kept = check_size(length, max_bytes).and(kept).and_then(|(first, mut all)| {
-                permit.grow(chunk.len())?;
-                if length == chunk.len() {
-                    return Ok((chunk, all));
+            if let Err(refusal) =
+                check_size(length, max_bytes).and_then(|()| permit.grow(chunk.len()))
+            {
+                let mut hasher = Box::new(Xxh3::new());
+                [first, all.into(), chunk].into_iter().for_each(|read| hasher.update(&read));
+                while let Some(chunk) = stream.try_next().await.map_err(broken)? {
+                    length += chunk.len();
+                    hasher.update(&chunk);
                 }
-                all.extend_from_slice(&first);
+                check_size(length, max_bytes)?;
+                return Err(permit.settle_refusal(refusal, hasher.digest()));
+            }
+            if length == chunk.len() {
+                first = chunk;
+            } else {
+                all.extend_from_slice(&std::mem::take(&mut first));
                 all.extend_from_slice(&chunk);
-                Ok((Bytes::new(), all))
-            });
+            }
         }
-        kept.map(|(first, all)| if all.is_empty() { first } else { all.into() })
+        Ok(if all.is_empty() { first } else { all.into() })
     };
     let slow = |_| Error::Unavailable("the body took too long to arrive".into());
     let read = tokio::time::timeout(READ_TIMEOUT, read).await.map_err(slow)?;

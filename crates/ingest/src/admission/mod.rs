@@ -115,6 +115,8 @@ pub(crate) struct Permit {
     /// The most that it has held, unless it was then refused for its size.
     granted_bytes: usize,
     is_large: bool,
+    /// What it wanted in all, if it was refused for its size.
+    refused_bytes: Option<usize>,
     arrived_at: Instant,
     has_started: bool,
     /// From when it asked for its turn until it got it.
@@ -186,6 +188,7 @@ impl Admission {
             digest: None,
             granted_bytes: 0,
             is_large: false,
+            refused_bytes: None,
             arrived_at: now,
             has_started: false,
             queued: now..now,
@@ -325,7 +328,7 @@ impl Permit {
         if !self.is_large && *held.account(self) + bytes <= free * times {
             held.replace(self, 0, bytes);
         } else if is_large && bytes as u64 > headroom.bytes() {
-            self.granted_bytes = 0;
+            (self.granted_bytes, self.refused_bytes) = (0, Some(wanted));
             return Err(held.refuse_large(self, wanted));
         } else if bytes as u64 > headroom.bytes() || !(self.is_large || is_large && !held.has_large)
         {
@@ -338,6 +341,15 @@ impl Permit {
         }
         (self.bytes, self.granted_bytes) = (wanted, self.granted_bytes.max(wanted));
         Ok(())
+    }
+
+    /// The reply to a body that was refused while it arrived, now that its `digest` is known.
+    pub fn settle_refusal(&mut self, refusal: Error, digest: u64) -> Error {
+        self.digest = Some(digest);
+        match self.refused_bytes.filter(|_| refusal.is_transient()) {
+            Some(bytes) => self.admission.held.lock().refuse_large(self, bytes),
+            None => refusal,
+        }
     }
 
     /// Waits behind the flow's other requests, so that other flows never wait behind them all.

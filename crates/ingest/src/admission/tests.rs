@@ -181,3 +181,20 @@ fn a_tenant_past_its_rate_waits_and_others_do_not() {
     at("b", 0).grow(1).unwrap();
     at("a", 6).grow(1).unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_body_that_never_fits_while_it_arrives_is_refused_for_good_too() {
+    let admission = admission();
+    admission.headroom.set(3000);
+    let may_retry = async |last_byte| {
+        let chunks = [vec![0; 500], vec![0; 4000], vec![last_byte; 4000]].map(Ok::<_, Error>);
+        let body = axum::body::Body::from_stream(futures::stream::iter(chunks));
+        let permit = &mut permit(&admission, "a", Signal::Logs);
+        crate::body::read(body, 1 << 20, permit).await.unwrap_err().is_transient()
+    };
+    for _ in 0..10 {
+        assert!(may_retry(1).await);
+        sleep(Duration::from_secs(60)).await;
+    }
+    assert!(!may_retry(1).await && may_retry(2).await);
+}
