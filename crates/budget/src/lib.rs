@@ -27,6 +27,7 @@ pub use self::{
     cores::CpuTime,
     headroom::Headroom,
     link::{download, upload},
+    memory::HeldReply,
     task::{Task, give_way, spawn},
     turns::{Turn, Turns, Work},
     writes::WriteThreads,

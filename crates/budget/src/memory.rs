@@ -3,9 +3,14 @@
 //! Large queries that shared it would all fail. So past half of it the younger ones pause, and if
 //! an older or a small one still lacks room, they are refused.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
 
 use crate::{Account, Budget, Headroom, Refusal, account::Usage, queue::Queue};
 
@@ -16,11 +21,13 @@ pub(crate) struct Memory {
     limit_bytes: u64,
     held_bytes: AtomicU64,
     headroom: Headroom,
+    /// Notified when a query finds the share used up.
+    lacking: Notify,
 }
 
 impl Memory {
     pub fn new(limit_bytes: u64, headroom: Headroom) -> Self {
-        Self { limit_bytes, held_bytes: AtomicU64::new(0), headroom }
+        Self { limit_bytes, held_bytes: AtomicU64::new(0), headroom, lacking: Notify::new() }
     }
 
     fn is_large(&self, usage: &Usage) -> bool {
@@ -105,6 +112,7 @@ impl Account {
         if excess == 0 {
             return Ok(());
         }
+        memory.lacking.notify_waiters();
         let made = self.budget().with_queue(|queue| memory.make_room(queue, usage, excess));
         made.inspect_err(|_| self.release(bytes))
     }
@@ -125,13 +133,37 @@ impl Budget {
 
     /// Counts a finished reply for as long as any of it waits to be sent.
     pub fn hold_until_sent(&self, reply: Bytes) -> Bytes {
+        self.hold_for_client(reply).0
+    }
+
+    /// The same, for a reply that had better be cut off than keep other queries out for long.
+    pub fn hold_for_client(&self, reply: Bytes) -> (Bytes, HeldReply) {
         self.0.memory.held_bytes.fetch_add(reply.len() as u64, Relaxed);
-        Bytes::from_owner(Unsent { budget: self.clone(), reply })
+        let held = HeldReply { budget: self.clone(), sent: CancellationToken::new() };
+        (Bytes::from_owner(Unsent { held: held.clone(), reply }), held)
+    }
+}
+
+/// Watches a reply that counts against the queries' memory.
+#[derive(Clone)]
+pub struct HeldReply {
+    budget: Budget,
+    sent: CancellationToken,
+}
+
+impl HeldReply {
+    /// Gives `true` once a query lacks memory after the `grace`, or `false` once the reply is sent.
+    pub async fn is_in_the_way(&self, grace: Duration) -> bool {
+        let is_wanted = async {
+            tokio::time::sleep(grace).await;
+            self.budget.0.memory.lacking.notified().await;
+        };
+        self.sent.run_until_cancelled(is_wanted).await.is_some()
     }
 }
 
 struct Unsent {
-    budget: Budget,
+    held: HeldReply,
     reply: Bytes,
 }
 
@@ -143,6 +175,7 @@ impl AsRef<[u8]> for Unsent {
 
 impl Drop for Unsent {
     fn drop(&mut self) {
-        self.budget.0.memory.held_bytes.fetch_sub(self.reply.len() as u64, Relaxed);
+        self.held.sent.cancel();
+        self.held.budget.0.memory.held_bytes.fetch_sub(self.reply.len() as u64, Relaxed);
     }
 }

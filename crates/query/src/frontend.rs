@@ -95,10 +95,12 @@ impl Frontend {
             query.cancel();
         }
         // A client may take its time over a reply, long after the query has ended.
-        let (head, body) = response.into_parts();
+        let (mut head, body) = response.into_parts();
         let body = axum::body::to_bytes(body, usize::MAX).await;
         let body = body.map_err(|_| Error::Unavailable("the query stopped early".into()))?;
-        Ok(Response::from_parts(head, self.budget.hold_until_sent(body).into()))
+        let (body, held) = self.budget.hold_for_client(body);
+        head.extensions.insert(held);
+        Ok(Response::from_parts(head, body.into()))
     }
 }
 

@@ -259,6 +259,7 @@ async fn converse(
                     .headers_mut()
                     .insert(header::CONNECTION, HeaderValue::from_static("close"));
             }
+            stall::yield_memory(&mut response, max_stall, own.closed.clone());
             match stalled {
                 Some(stalled) => stall::watch(response, max_stall, stalled),
                 None => response,
@@ -283,6 +284,7 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering};
 
     use axum::routing::post;
+    use treering_core::budget::{Budget, Rank};
 
     use super::*;
 
@@ -356,6 +358,35 @@ mod tests {
         let reply = reply_of_a_stopping_node(listener, Duration::from_secs(3600)).await;
         assert_eq!(reply.status(), StatusCode::SERVICE_UNAVAILABLE);
         assert!(reply.headers().contains_key(header::RETRY_AFTER));
+    }
+
+    #[tokio::test]
+    async fn a_slow_reader_keeps_its_reply_only_until_other_queries_need_the_memory() {
+        const REPLY_BYTES: u64 = 64 << 20;
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+        listener.max_stall = Duration::from_millis(100);
+        let url = format!("http://{}", listener.address().unwrap());
+        let config =
+            treering_core::budget::Config { query_bytes: REPLY_BYTES, ..Default::default() };
+        let budget = Budget::start(config, tokio::runtime::Handle::current()).unwrap();
+        let held = budget.clone();
+        let reply = async move || {
+            let (body, held) = held.hold_for_client(vec![0; REPLY_BYTES as usize].into());
+            (axum::Extension(held), body)
+        };
+        let routes = Router::new().fallback(reply).into();
+        tokio::spawn(listener.serve(routes, 1 << 30, std::future::pending::<()>()));
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let mut slow = client.get(&url).send().await.unwrap();
+        sleep(Duration::from_millis(300)).await;
+        slow.chunk().await.unwrap();
+        assert_eq!(budget.query_bytes(), REPLY_BYTES);
+
+        let started = Instant::now();
+        while budget.query(Rank::default()).hold(REPLY_BYTES / 2).is_err() {
+            assert!(started.elapsed() < Duration::from_secs(20), "the reply is still held");
+            sleep(Duration::from_millis(20)).await;
+        }
     }
 
     #[tokio::test]

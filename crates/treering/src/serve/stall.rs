@@ -1,6 +1,7 @@
-//! Notices an HTTP/2 client that has stopped reading a reply.
+//! Notices a client that is too slow to read its reply.
 //!
-//! TCP does not, since the client still reads its socket and only withholds its window.
+//! TCP notices only one that reads nothing, and not over HTTP/2, where the client still reads its socket
+//! and only withholds its window.
 
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use tokio::{sync::watch, time::timeout};
 use tokio_util::sync::CancellationToken;
+use treering_core::budget::HeldReply;
 
 const PIECE_BYTES: usize = 64 << 10;
 
@@ -31,6 +33,16 @@ impl Drop for Piece {
     fn drop(&mut self) {
         self.sent.send_replace(());
     }
+}
+
+/// Cancels `closed` if a query's reply is still unsent after `grace`, and other queries need its memory.
+pub fn yield_memory(reply: &mut Response, grace: Duration, closed: CancellationToken) {
+    let Some(held) = reply.extensions_mut().remove::<HeldReply>() else { return };
+    tokio::spawn(async move {
+        if held.is_in_the_way(grace).await {
+            closed.cancel();
+        }
+    });
 }
 
 /// Cancels `stalled` if no piece of a finished reply leaves for as long as `limit`.
