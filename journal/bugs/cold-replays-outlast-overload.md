@@ -1,4 +1,4 @@
-# On starved cores, many databases that replay their logs take minutes to open (open)
+# On starved cores, many databases that replay their logs take minutes to open
 
 **Found by** [the outside check](../outside-check-last.md): `treering-faults run --scenario promotions --seed 303 --flush-interval 2m`, with three or four clusters on two cores.
 
@@ -10,4 +10,4 @@ On `654aba9e`, three of six clusters on six cores stalled likewise, with a flush
 **Likely cause.** A cold replay makes up to one GET for each database and slot, and all of a node's replays wait in one queue, so none ends early. In another run that stalled beside it, the store
 had served 735,000 GETs in 18 minutes, over some 1,700 connections. The GETs were not counted by kind, and the memory was not profiled.
 
-**What might cure it.** A node could read each small slot once for all its databases, and finish a few openings before it begins the others.
+**Fix.** That cause was [later confirmed and fixed](cold-replay-gets-each-slot-for-each-database.md). These runs were not repeated.

@@ -9,3 +9,7 @@ One, of an ended epoch, took 45.24 s, with no fault left. Writes to it got a ret
 Nothing suggests that the tick is more than another draw.
 
 **Test.** None, since the seed needs the other tick.
+
+**Later,** a review of the design found a way to such a wait. A standby that promotes itself takes its follower and stops it. If the map has just given the same node a new standby's lease, that lease keeps the stopped follower,
+and a handoff waits `HANDOFF_STEP` for it to become warm. That wait now fails at once, and such a standby reports that it has failed, so that it is replaced. `a_handoff_does_not_wait_for_a_follower_that_has_stopped` shows the first.
+Whether this was the cause of seed 199 is not known.

@@ -70,6 +70,11 @@ pub trait Engine: Send + Sync + 'static {
     /// Opens a table over its committed files. The log is replayed into it next.
     async fn open(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>>;
 
+    /// About the most that [`Self::open`] holds for these files.
+    fn opening_bytes(&self, _list: &[FileMeta]) -> u64 {
+        0
+    }
+
     /// Opens a table for the records of a gap that is back, over the files as they were when it was
     /// left out. It is only replayed into, frozen and flushed. Its files join those of a table
     /// that has moved on, and must not contradict them.

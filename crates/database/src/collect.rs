@@ -9,6 +9,7 @@ use std::{
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::{ObjectMeta, path::Path};
 use tokio::time::{sleep, timeout};
+use treering_bucket::Bucket;
 use treering_context::Context;
 use treering_core::{Error, Result, Timestamp, nanos};
 use treering_log::{LogId, Scanner, is_seal, mark_collected, owners_in};
@@ -26,13 +27,18 @@ const MANIFESTS_AT_ONCE: usize = 32;
 /// Each writer that has run within the retention leaves one, and a raise of that waits for them all.
 const LOGS_AT_ONCE: usize = 64;
 
+/// A request that never gave up would keep every other log waiting. The next round tries again.
+fn bucket(cx: &Context) -> Bucket {
+    cx.data.giving_up_after(Duration::from_secs(60))
+}
+
 /// Lets a live writer trim its log past the databases that it has released.
 pub async fn keep_unpinning(shared: Arc<Shared>) {
     let Shared { cx, wal, .. } = &*shared;
     let unpin = async |Target { database, token }| {
         // Until the manifest is this far, a claim that lists the log may yet land.
         let least_version = cx.view.map().least_version(database).max(token.first_version());
-        let logs = listed_logs(&cx.data, database, least_version).await;
+        let logs = listed_logs(&bucket(cx), database, least_version).await;
         let map = cx.view.map();
         let is_free = |Listed { logs, version }| {
             map.least_version(database) >= version && logs.iter().all(|log| log.token != token)
@@ -54,7 +60,7 @@ pub async fn keep_collecting_logs(cx: Arc<Context>, first_after: Duration) {
     sleep(first_after).await;
     loop {
         if let Err(error) = collect(&cx, &mut emptied).await {
-            tracing::warn!(%error, "cannot tell which logs are still needed, so all are kept");
+            tracing::warn!(%error, "cannot tell whether some logs are still needed, so those are kept");
         }
         sleep(cx.config.delete_after).await;
     }
@@ -63,25 +69,29 @@ pub async fn keep_collecting_logs(cx: Arc<Context>, first_after: Duration) {
 /// Seals the abandoned logs, with those that only the manifests of epochs below `first_epoch` tell of,
 /// since they have no slot yet.
 pub async fn seal_dropped_logs(cx: &Context, first_epoch: u32) -> Result<()> {
-    let folders = cx.data.subfolders(&layout::databases()).await?;
+    let folders = bucket(cx).subfolders(&layout::databases()).await?;
     let ids = folders.iter().filter_map(layout::parse_database);
-    let logs_of = async |id| match listed_logs(&cx.data, id, 0).await {
+    let logs_of = async |id| match listed_logs(&bucket(cx), id, 0).await {
         Err(Error::Stale(_) | Error::Corrupt(_)) => Ok(Vec::new()),
         other => other.map(|listed| listed.logs),
     };
     let listed = stream::iter(Vec::from_iter(ids.filter(|id| id.epoch < first_epoch))).map(logs_of);
     let listed = listed.buffered(MANIFESTS_AT_ONCE).try_concat().await?;
     let known = listed.iter().filter_map(|entry| entry.source.log()).collect();
-    seal_logs(cx, &mut BTreeMap::new(), known).await.map(drop)
+    seal_logs(cx, &mut BTreeMap::new(), known).await?.outcome
 }
 
-/// Seals the logs that no owner on the map adds to, and returns each with what may go once no manifest
-/// lists it. The seals stay, or a paused writer could wake and acknowledge into their place.
-pub async fn seal_abandoned_logs(
-    cx: &Context,
-    emptied: &mut BTreeMap<LogId, Timestamp>,
-) -> Result<Vec<(LogId, Vec<Path>)>> {
-    seal_logs(cx, emptied, BTreeSet::new()).await
+/// Seals the logs that no owner on the map adds to. The seals stay, or a paused writer could wake and
+/// acknowledge into their place.
+pub async fn seal_abandoned_logs(cx: &Context) -> Result<()> {
+    seal_logs(cx, &mut BTreeMap::new(), BTreeSet::new()).await?.outcome
+}
+
+struct Sealed {
+    /// Each with what may go once no manifest lists it.
+    logs: Vec<(LogId, Vec<Path>)>,
+    /// The first error of any other log.
+    outcome: Result<()>,
 }
 
 /// The `known` logs count even if they have no objects.
@@ -89,9 +99,9 @@ async fn seal_logs(
     cx: &Context,
     emptied: &mut BTreeMap<LogId, Timestamp>,
     known: BTreeSet<LogId>,
-) -> Result<Vec<(LogId, Vec<Path>)>> {
-    let (writers, ends) = (layout::writers(), layout::log_ends());
-    let (folders, ends) = futures::try_join!(cx.data.subfolders(&writers), cx.data.list(&ends))?;
+) -> Result<Sealed> {
+    let (data, writers, ends) = (bucket(cx), layout::writers(), layout::log_ends());
+    let (folders, ends) = futures::try_join!(data.subfolders(&writers), data.list(&ends))?;
     let stored = BTreeSet::from_iter(folders.iter().filter_map(LogId::parse));
     let mut ended = &known - &stored;
     ended.extend(ends.iter().filter_map(|end| LogId::parse(&end.location)));
@@ -109,7 +119,7 @@ async fn seal_logs(
     let abandoned = logs.iter().filter(|log| !(owners.contains(&log.member) && is_last(log)));
     let due = Vec::from_iter(abandoned.filter(|log| !emptied.contains_key(log)).copied());
     let remains = async |log: LogId| {
-        let objects = cx.data.list(&log.folder()).await?;
+        let objects = bucket(cx).list(&log.folder()).await?;
         // A standby may have promoted itself, or may have left a log from its time as an owner.
         if standbys.contains(&log.member) && is_last(&log) && !objects.iter().any(is_seal) {
             return Ok(Remains::Nothing);
@@ -118,12 +128,13 @@ async fn seal_logs(
     };
     let seal = |log| remains(log).map(move |remains| (log, remains));
     let mut seals = stream::iter(due).map(seal).buffer_unordered(LOGS_AT_ONCE);
-    let mut sealed = Vec::new();
+    let mut sealed = Sealed { logs: Vec::new(), outcome: Ok(()) };
     while let Some((log, remains)) = seals.next().await {
-        match remains? {
-            Remains::Garbage(garbage) => sealed.push((log, garbage)),
-            Remains::SealsUntil(floor) => _ = emptied.insert(log, floor),
-            Remains::Nothing => {}
+        match remains {
+            Ok(Remains::Garbage(garbage)) => sealed.logs.push((log, garbage)),
+            Ok(Remains::SealsUntil(floor)) => _ = emptied.insert(log, floor),
+            Ok(Remains::Nothing) => {}
+            Err(error) => sealed.outcome = sealed.outcome.and(Err(error)),
         }
     }
     Ok(sealed)
@@ -146,7 +157,7 @@ async fn seal_log(
 ) -> Result<Remains> {
     let seals_expire = seals_expire(map, &objects);
     if may_be_open || !objects.iter().all(is_seal) {
-        Scanner::near_end(cx.data.clone(), log, &objects).seal().await?;
+        Scanner::near_end(bucket(cx), log, &objects).seal().await?;
         let slots = objects.into_iter().filter(|object| !is_seal(object));
         let garbage = [log.end()].into_iter().chain(slots.map(|slot| slot.location));
         Ok(Remains::Garbage(garbage.collect()))
@@ -159,9 +170,9 @@ async fn seal_log(
 }
 
 async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Result<()> {
-    let sealed = seal_abandoned_logs(cx, emptied).await?;
+    let Sealed { logs: sealed, mut outcome } = seal_logs(cx, emptied, BTreeSet::new()).await?;
     if sealed.is_empty() {
-        return Ok(());
+        return outcome;
     }
 
     // Only now: any database with a section before a seal was by then on the map, and listed the log.
@@ -169,10 +180,20 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
     let is_flushed =
         |holding| matches!(holding, Holding::Dormant(own) if own.expires != Some(Timestamp::MIN));
     let awake = map.databases().filter(|database| !is_flushed(database.holding));
-    let list =
-        async |id| listed_logs(&cx.data, id, map.least_version(id)).await.map(|own| (id, own));
-    let listed = stream::iter(Vec::from_iter(awake.map(|database| database.id))).map(list);
-    let listed: BTreeMap<_, _> = listed.buffered(MANIFESTS_AT_ONCE).try_collect().await?;
+    let list = async |id| (id, listed_logs(&bucket(cx), id, map.least_version(id)).await);
+    let mut manifests = stream::iter(Vec::from_iter(awake.map(|database| database.id)))
+        .map(list)
+        .buffered(MANIFESTS_AT_ONCE);
+    let (mut listed, mut unreadable) = (BTreeMap::new(), BTreeSet::new());
+    while let Some((id, read)) = manifests.next().await {
+        match read {
+            Ok(own) => _ = listed.insert(id, own),
+            Err(error) => {
+                unreadable.insert(id);
+                outcome = outcome.and(Err(error));
+            }
+        }
+    }
     let entries = listed.values().flat_map(|own| &own.logs);
     let needed: BTreeSet<_> = entries.filter_map(|entry| entry.source.log()).collect();
     let is_behind = |map: &Map, id| {
@@ -186,14 +207,17 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
     let may_be_needed = |Target { database, token }| {
         map.holding(database).is_some() && map.is_unreported(database, token)
             || is_behind(&later, database)
+            || unreadable.contains(&database)
     };
     for (log, garbage) in sealed.into_iter().filter(|(log, _)| !needed.contains(log)) {
-        if owners_in(&cx.data, log).await.is_ok_and(|all| !all.into_iter().any(may_be_needed)) {
-            mark_collected(&cx.data, log).await?;
-            cx.delete(garbage).await;
+        if owners_in(&bucket(cx), log).await.is_ok_and(|all| !all.into_iter().any(may_be_needed)) {
+            match mark_collected(&bucket(cx), log).await {
+                Ok(()) => _ = cx.delete(garbage).await,
+                failed => outcome = outcome.and(failed),
+            }
         }
     }
-    Ok(())
+    outcome
 }
 
 /// By this floor, retention has dropped any record that a paused writer could still have in hand.

@@ -10,8 +10,10 @@ use treering_core::{DatabaseId, Error, Replay, Result, Signal, Table, TimeRange}
 use treering_log::{Record, Slot};
 
 use super::{
+    admission::{Reservation, Stage, reserve},
     announce::Freeze,
     deferred::Deferred,
+    flush::MEMORY_PER_LOG_BYTE,
     manifest::{Gap, Manifest, Position},
     repair::Closed,
     showing::{Entry, Reached, Showing, Shown},
@@ -149,6 +151,7 @@ pub(super) struct Fill {
     pub showing: Arc<Showing>,
     /// Cancelled if a file stays unreadable, which is then tried on.
     pub stuck: CancellationToken,
+    pub reservation: Option<Arc<Reservation>>,
 }
 
 impl Fill {
@@ -166,12 +169,19 @@ impl Fill {
     async fn load(&self) -> Result<Arc<dyn Table>> {
         let (files, failing) = self.cx.files(self.id).insisting();
         let list = self.manifest.table(self.signal).files.list().clone();
-        let mut opening = self.cx.engine(self.signal).open(files, list);
+        let (mut opening, mut is_stuck) = (self.cx.engine(self.signal).open(files, list), false);
         loop {
             tokio::select! {
                 biased;
-                opened = &mut opening => return opened,
-                () = failing.notified(), if !self.stuck.is_cancelled() => self.stuck.cancel(),
+                opened = &mut opening => {
+                    self.reservation.iter().filter(|_| is_stuck).for_each(|own| own.set_stage(Stage::Replaying));
+                    return opened;
+                }
+                () = failing.notified(), if !is_stuck => {
+                    is_stuck = true;
+                    self.stuck.cancel();
+                    self.reservation.iter().for_each(|own| own.set_stage(Stage::Stuck));
+                }
                 () = tokio::time::sleep(WARN_EVERY) => {
                     tracing::warn!(database = %self.id, "a table's files are slow to load");
                 }
@@ -180,6 +190,7 @@ impl Fill {
     }
 
     async fn open(&self) -> Result<Replayed> {
+        reserve(self.reservation.as_deref(), 0).await?;
         loop {
             match self.load().await {
                 Err(Error::Unavailable(cause)) => {
@@ -217,7 +228,8 @@ impl Fill {
         let is_needed = |feed: &Feed| feed.position().is_none_or(|own| own >= first);
         let feeds = stream::poll_fn(|waker| feeds.poll_recv(waker));
         let feeds = feeds.filter(|feed| std::future::ready(is_needed(feed)));
-        let mut feeds = feeds.map(prepare).buffered(SECTIONS_AHEAD).boxed();
+        let feeds = feeds.then(|feed| self.admit(feed)).boxed();
+        let mut feeds = feeds.map_ok(prepare).try_buffered(SECTIONS_AHEAD).boxed();
         while let Some(feed) = feeds.try_next().await? {
             let has_stopped = is_sequential(signal) && !replayed.gaps.is_empty();
             if let Some(position) = feed.position() {
@@ -247,6 +259,15 @@ impl Fill {
             }
         }
         Ok(Replayed { done_at: cx.now(), ..replayed })
+    }
+
+    /// Waits until there is memory for the records in the table and in its first flush.
+    async fn admit(&self, feed: Feed) -> Result<Feed> {
+        if let Feed::Records(_, records) = &feed {
+            let bytes: u64 = records.iter().map(|own| weight(own.packed.plain_length())).sum();
+            reserve(self.reservation.as_deref(), bytes * MEMORY_PER_LOG_BYTE).await?;
+        }
+        Ok(feed)
     }
 
     fn take_manifest(

@@ -19,7 +19,7 @@ use super::{
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const LAST_RETRY: Duration = Duration::from_secs(10);
 /// About the most that a table holds for each byte of its log.
-const MEMORY_PER_LOG_BYTE: u64 = 2;
+pub(super) const MEMORY_PER_LOG_BYTE: u64 = 2;
 const AUDITS_PER_INTERVAL: u32 = 5;
 const TIDY_EVERY_BYTES: u64 = 1 << 20;
 /// A node with more tables than this flushes the small ones less often, so that its PUTs do not

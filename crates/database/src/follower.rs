@@ -141,7 +141,7 @@ impl Follower {
         }
     }
 
-    /// The same, but it fails once it has waited that long, other than for its turn to load.
+    /// The same, but it fails once it is stopped or has waited that long, other than for its turn to load.
     pub async fn warm_within(&self, limit: Duration) -> Result<()> {
         let is_late = async {
             while timeout(limit, self.is_queued.until(|is_queued| *is_queued)).await.is_ok() {
@@ -151,6 +151,7 @@ impl Follower {
         tokio::select! {
             biased;
             () = self.until_warm() => Ok(()),
+            () = self.stop.cancelled() => Err(Error::Unavailable("its follower has stopped".into())),
             () = is_late => Err(Error::Unavailable(format!("waited {limit:?} for tables"))),
         }
     }

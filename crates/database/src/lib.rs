@@ -2,6 +2,7 @@
 //!
 //! Durability rests on conditional writes alone. Nothing here trusts a lease or a clock.
 
+mod admission;
 mod announce;
 mod arrivals;
 mod at_work;
@@ -68,6 +69,7 @@ pub struct Shared {
     replayers: Replayers,
     tails: Tails,
     arrivals: arrivals::Arrivals,
+    pub admission: Arc<admission::Admission>,
     pub budget: Arc<Budget>,
     pub compactor: Compactor,
     /// When the next flush that only its age calls for may start.
@@ -81,6 +83,7 @@ impl Shared {
             replayers: Replayers::default(),
             tails: Tails::default(),
             arrivals: arrivals::Arrivals::new(&cx.config),
+            admission: admission::Admission::new(cx.clone()),
             budget: Arc::new(Budget::new(cx.config.memory_bytes, cx.config.headroom.clone())),
             compactor: Compactor::new(cx.clone()),
             timed_flush_at: Default::default(),

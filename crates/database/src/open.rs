@@ -15,6 +15,7 @@ use treering_map::{
 
 use super::{
     Database, Follower, Replay, Seal, Shared,
+    admission::{Reservation, Stage},
     deferred::Deferred,
     fill::Replayed,
     manifest::{Backup, Stored},
@@ -28,6 +29,8 @@ const HURRY_FOR: Duration = Duration::from_millis(400);
 /// A promoted follower begins to flush after this share of the flush interval.
 const FIRST_FLUSH_SHARE: u32 = 10;
 const MOST_UNFLUSHED_LOGS: usize = 4;
+/// One database whose flush keeps failing must not keep the others shut.
+const RESERVE_FLUSH_FOR: Duration = Duration::from_secs(30);
 
 /// A database on its way to being open. Any step may be cancelled, and its work is then kept.
 pub struct Opening {
@@ -103,6 +106,7 @@ impl Opening {
             unreachable!("a takeover or a handoff comes first")
         };
         let (cx, handed) = (shared.cx.clone(), replay.handed.take());
+        let reservation = replay.reservation.take();
         let has_history = stored.manifest.logs.len() > 1;
         let mut backup =
             Backup { manifest: stored.manifest.clone(), version: stored.backup_version.clone() };
@@ -199,6 +203,10 @@ impl Opening {
         for (table, entry) in database.tables.iter().zip(&database.manifest().tables) {
             entry.gaps.iter().for_each(|gap| table.note_gap(gap.time, gap.cause()));
         }
+        if let Some(reservation) = reservation {
+            reservation.set_stage(Stage::Flushing);
+            database.spawn(Lane::Takeover, database.clone().hold_until_flushed(reservation));
+        }
         if has_history {
             database.stream.hurry(database.cx.now() + HURRY_FOR);
         }
@@ -209,6 +217,22 @@ impl Opening {
 }
 
 impl Database {
+    fn hold_until_flushed(
+        self: Arc<Self>,
+        reservation: Arc<Reservation>,
+    ) -> impl Future<Output = Result<()>> {
+        let replayed =
+            self.state.read(|state| state.tables.each_ref().map(|table| table.applied_bytes));
+        async move {
+            let is_flushed = |state: &State| {
+                state.tables.iter().zip(replayed).all(|(table, bytes)| table.flushed_bytes >= bytes)
+            };
+            let _ = tokio::time::timeout(RESERVE_FLUSH_FOR, self.state.until(is_flushed)).await;
+            drop(reservation);
+            Ok(())
+        }
+    }
+
     /// Ahead of the readers, but not of the writes that have waited.
     async fn unpack(self: Arc<Self>) -> Result<()> {
         futures::future::try_join_all(self.tables.iter().map(|table| table.unpack()))

@@ -24,6 +24,7 @@ use treering_map::{
 
 use super::{
     Announcement, Quiet, Release, Shared,
+    admission::{Reservation, reserve},
     announce::{Freeze, Handed, Sections},
     at_work::while_at_work,
     fill::{Feed, Fill, Replayed, is_sequential},
@@ -85,13 +86,17 @@ pub(crate) struct Replay {
     pub handed: Option<Handed>,
     /// Cancelled once a file has stayed unreadable.
     pub stuck: CancellationToken,
+    pub reservation: Option<Arc<Reservation>>,
 }
 
 impl Replay {
     pub async fn start(shared: &Arc<Shared>, id: DatabaseId) -> Result<Self> {
         let cx = &shared.cx;
         let stored = Stored::load(&cx.data, id, cx.view.map().least_version(id)).await?;
-        Ok(Self::over(shared, id, stored, None))
+        let replay = Self::over(shared, id, stored, None);
+        // A claim adds a log to the manifest, so none is made before there is room.
+        reserve(replay.reservation.as_deref(), 0).await?;
+        Ok(replay)
     }
 
     /// Leaves out the log of `own`.
@@ -112,6 +117,11 @@ impl Replay {
     ) -> Self {
         let (cx, manifest) = (shared.cx.clone(), stored.manifest.clone());
         let (showing, stuck) = (Arc::new(Showing::live(!is_follower)), CancellationToken::new());
+        let opening_bytes =
+            |signal| cx.engine(signal).opening_bytes(manifest.table(signal).files.list());
+        let file_bytes = Signal::ALL.map(opening_bytes).iter().sum();
+        let is_empty = file_bytes == 0 && manifest.needed_logs().all(|log| Some(log.token) == own);
+        let reservation = (!is_follower && !is_empty).then(|| shared.admission.join(file_bytes));
         let mut refills = Signal::ALL.map(|signal| {
             let (cx, manifest) = (cx.clone(), manifest.clone());
             let (showing, stuck) = (showing.clone(), stuck.clone());
@@ -124,13 +134,17 @@ impl Replay {
                 is_follower,
                 showing,
                 stuck,
+                reservation: reservation.clone(),
             })
         });
         let (planned, mut plan) = unbounded_channel();
         let ends = guard(showing.clone(), |showing| showing.end());
+        let reserved = reservation.clone();
         let tables = shared.cx.run(Lane::Takeover, async move {
             let (_ends, plan) = (ends, stream::poll_fn(|waker| plan.poll_recv(waker)));
-            let mut found = plan.map(|next| fetch(&cx, &manifest, next)).buffered(SLOTS_AT_ONCE);
+            let plan = plan.then(|next| admit(reserved.as_deref(), &manifest, next)).boxed();
+            let mut found =
+                plan.map_ok(|next| fetch(&cx, &manifest, next)).try_buffered(SLOTS_AT_ONCE);
             while let Some(steps) = found.try_next().await? {
                 refills.iter_mut().zip(steps).for_each(|(refill, step)| refill.take(step));
             }
@@ -151,6 +165,7 @@ impl Replay {
             showing,
             handed: None,
             stuck,
+            reservation,
         };
         replay.list_logs(own);
         replay
@@ -165,7 +180,8 @@ impl Replay {
             let from = manifest.first_needed(log.token).into_iter().min().unwrap_or_default();
             let owner = Target { database: self.id, token: log.token };
             let mut scanner = Scanner::new(shared.cx.data.clone(), log.source, owner, from);
-            scanner.replayer = log.source.log().map(|log| shared.replayers.join(log));
+            scanner.replayer =
+                log.source.log().map(|log| shared.replayers.join(log, shared.cx.config.workspace));
             let tail = log.source.log().map(|log| shared.tails.of(log));
             self.logs.push(Reading { log, scanner, tail });
         }
@@ -413,6 +429,21 @@ async fn ask_for_release(cx: &Context, writer: MemberId, address: &str, target: 
 
 fn plan(planned: &UnboundedSender<Planned>, slots: Vec<Slot>) {
     slots.into_iter().for_each(|slot| _ = planned.send(Planned::Slot(slot, None)));
+}
+
+/// Waits until there is memory for a slot's sections as they are stored.
+async fn admit(
+    reservation: Option<&Reservation>,
+    manifest: &Manifest,
+    planned: Planned,
+) -> Result<Planned> {
+    if let Planned::Slot(slot, _) = &planned {
+        let each = Signal::ALL.into_iter().zip(manifest.first_needed(slot.owner.token));
+        let needed = each.filter(|own| slot.reaches(own.1) && slot.is_described());
+        let bytes = needed.filter_map(|own| slot.extent(own.0)).map(|own| own.1).sum();
+        reserve(reservation, bytes).await?;
+    }
+    Ok(planned)
 }
 
 async fn fetch(cx: &Context, manifest: &Manifest, planned: Planned) -> Result<[Step; 3]> {

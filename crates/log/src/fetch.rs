@@ -33,10 +33,10 @@ async fn fetch_sections(
     slot: &Slot,
     wanted: [bool; 3],
 ) -> Result<[Result<Vec<Record>>; 3]> {
-    let download = async |range: Option<Range<u64>>| {
+    let download = |range: Option<Range<u64>>| {
         let bytes = range.as_ref().map_or(slot.size, |range| range.end - range.start);
         let (bucket, path) = (bucket.clone(), slot.path());
-        budget::download(bytes, async move { bucket.download(&path, range).await }).await
+        budget::download(bytes, async move { bucket.download(&path, range).await })
     };
     if slot.cut_at.is_some() {
         let mut cause = format!("object {} is missing, with any after it", slot.path());
@@ -56,10 +56,16 @@ async fn fetch_sections(
             return Ok(cut(spans, &Bytes::new(), 0));
         };
         // It is cut short, or was not listed.
-        return Ok(match all.end <= slot.size {
-            true => cut(spans, &download(Some(all.clone())).await?, all.start),
-            false => cut(spans, &download(None).await?, 0),
-        });
+        if all.end > slot.size {
+            return Ok(cut(spans, &download(None).await?, 0));
+        }
+        let bytes = match &slot.batches {
+            Some(batches) => {
+                batches.read(slot.number, all.clone(), |own| download(Some(own))).await
+            }
+            None => download(Some(all.clone())).await,
+        };
+        return Ok(cut(spans, &bytes?, all.start));
     }
     let whole = match &slot.whole {
         Some(whole) => whole.clone(),

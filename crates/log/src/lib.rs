@@ -2,6 +2,7 @@
 //!
 //! Durability rests on conditional writes alone. Nothing here trusts a lease or a clock.
 
+mod batches;
 mod end;
 mod fetch;
 mod format1;

@@ -8,9 +8,9 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use treering_core::{Joint, Result, WeakJoint};
+use treering_core::{Joint, Result, WeakJoint, Workspace};
 
-use super::{LogId, slot::Footer};
+use super::{LogId, batches::Batches, slot::Footer};
 
 /// A slot's footer, and all of the slot if that was asked for. `None` if it is gone or damaged.
 pub(super) type Found = Result<Option<(Arc<Footer>, Option<Bytes>)>>;
@@ -21,6 +21,7 @@ struct Reads {
     by_slot: Mutex<BTreeMap<(u64, bool), WeakJoint<Found>>>,
     /// What the last replayer to finish had read. A promotion may end before the next has listed the log.
     left: Mutex<Vec<Joint<Found>>>,
+    batches: Arc<Batches>,
 }
 
 #[derive(Default)]
@@ -30,15 +31,16 @@ pub struct Replayers(Mutex<BTreeMap<LogId, Weak<Reads>>>);
 pub struct Replayer {
     reads: Arc<Reads>,
     offered: Mutex<Vec<Joint<Found>>>,
+    pub(super) workspace: Workspace,
 }
 
 impl Replayers {
-    pub fn join(&self, log: LogId) -> Replayer {
+    pub fn join(&self, log: LogId, workspace: Workspace) -> Replayer {
         let mut logs = self.0.lock();
         logs.retain(|_, reads| reads.strong_count() > 0);
         let reads = logs.get(&log).and_then(Weak::upgrade).unwrap_or_default();
         logs.insert(log, Arc::downgrade(&reads));
-        Replayer { reads, offered: Mutex::default() }
+        Replayer { reads, offered: Mutex::default(), workspace }
     }
 }
 
@@ -57,6 +59,10 @@ impl Replayer {
     pub fn forget(&self) {
         self.offered.lock().clear();
         self.reads.left.lock().clear();
+    }
+
+    pub(super) fn batches(&self) -> Arc<Batches> {
+        self.reads.batches.clone()
     }
 
     /// With this one.

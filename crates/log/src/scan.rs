@@ -21,6 +21,7 @@ use treering_map::{
 
 use super::{
     LogId, Source, Tail,
+    batches::Batches,
     end::{self, End},
     format1,
     log::MAX_SLOTS_IN_FLIGHT,
@@ -34,7 +35,7 @@ const FOOTERS_AT_ONCE: usize = 256;
 /// A replay reads a log of up to this size whole, in one round and not two.
 const SHORT_LOG_BYTES: u64 = 4 << 20;
 /// Or up to this size, if its replayers on the node save requests, each of which is worth so many bytes.
-const SHARED_LOG_BYTES: u64 = 64 << 20;
+const SHARED_LOG_BYTES: usize = 64 << 20;
 const REQUEST_BYTES: u64 = 8 << 10;
 /// A live writer may fill a slot before its seal arrives, so each round tries more, up to this.
 const MOST_SEALS: u64 = 64;
@@ -55,6 +56,8 @@ pub struct Slot {
     pub(super) spans: Option<[Option<Span>; 3]>,
     /// If it has been read already.
     pub(super) whole: Option<Bytes>,
+    /// Present if other replays may want their sections of it too.
+    pub(super) batches: Option<Arc<Batches>>,
     /// Above the time of every record in it.
     newest: Timestamp,
     /// If present, it stands for all slots from `number` on, however many there were. The log was busy
@@ -65,8 +68,8 @@ pub struct Slot {
 impl Slot {
     /// A slot of which nothing else is known.
     pub fn at(source: Source, owner: Target, number: u64) -> Self {
-        let (size, spans, whole, cut_at) = Default::default();
-        Self { source, owner, number, size, spans, whole, newest: Timestamp::MAX, cut_at }
+        let (size, spans, whole, batches, cut_at) = Default::default();
+        Self { source, owner, number, size, spans, whole, batches, newest: Timestamp::MAX, cut_at }
     }
 
     pub fn path(&self) -> Path {
@@ -275,6 +278,7 @@ impl Scanner {
                     size,
                     spans,
                     whole: index.whole.remove(&number),
+                    batches: self.replayer.as_ref().map(Replayer::batches),
                     newest,
                     ..Slot::at(self.source, self.owner, number)
                 });
@@ -400,7 +404,7 @@ impl Scanner {
         self.replayer.as_ref().is_some_and(|replayer| {
             let saved_bytes = slots * (replayer.count() - 1) * REQUEST_BYTES;
             slots <= FOOTERS_AT_ONCE as u64 && bytes <= SHORT_LOG_BYTES
-                || bytes <= saved_bytes.min(SHARED_LOG_BYTES)
+                || bytes <= saved_bytes.min(replayer.workspace.scaled(SHARED_LOG_BYTES) as u64)
         })
     }
 

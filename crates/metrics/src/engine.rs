@@ -17,6 +17,7 @@ use crate::{
     histogram::Flat,
     life::{Mark, holds_ended, holds_living},
     retire,
+    segment::notes,
     stored::{FetchBudget, holds_samples},
     table::{GapTable, SampleTable, SeriesLimit},
     terms,
@@ -36,6 +37,8 @@ const LABEL_TIERS: Tiers = Tiers { fan_in: 6, max_job_bytes: 4 << 30 };
 /// decode: for so long after the database's newest sample, but no more than so many.
 const FRESH_NANOS: i64 = 6 * 60 * 1_000_000_000;
 const MAX_FRESH_FILES: usize = 8;
+
+const OPENING_BYTES_PER_SERIES: u64 = 256;
 
 /// A live manifest is rewritten often and lists many files. A closed one is neither.
 pub(crate) const LIVE_INLINE_INDEX_BYTES: usize = 256;
@@ -91,6 +94,11 @@ impl Engine for MetricsEngine {
         Ok(Arc::new(
             SampleTable::open(files, list, self.limit.clone(), self.fetch_budget.clone()).await?,
         ))
+    }
+
+    fn opening_bytes(&self, list: &[FileMeta]) -> u64 {
+        let living = list.iter().filter(|file| holds_living(file));
+        living.map(|file| notes(file).series).sum::<u64>() * OPENING_BYTES_PER_SERIES
     }
 
     async fn open_gap(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>> {

@@ -130,6 +130,6 @@ async fn give_up_manifest(node: &Node, id: DatabaseId, lost: &Path) -> Result<Ve
         let _ = timeout(CALL_TIMEOUT, cx.view.until(|map| standing(map).is_empty())).await;
         map = cx.view.map();
     }
-    seal_abandoned_logs(cx, &mut Default::default()).await?;
+    seal_abandoned_logs(cx).await?;
     Ok(losses)
 }

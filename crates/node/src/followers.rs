@@ -88,10 +88,10 @@ impl Followers {
 
     /// Sheds a follower at a time while memory is short: replicas first, and the largest first.
     pub async fn keep_within_memory(self: Arc<Self>) {
-        let Shared { cx, budget, .. } = &*self.shared;
+        let Shared { cx, budget, admission, .. } = &*self.shared;
         loop {
             sleep(SHED_EVERY).await;
-            if budget.has_room_to_follow(self.memory_bytes()) {
+            if budget.has_room_to_follow(self.memory_bytes()) && !admission.is_starved() {
                 continue;
             }
             let parts = |own: &Followed| (own.token.is_none(), own.follower.clone());

@@ -42,6 +42,7 @@ mod policy;
 mod promotion;
 mod rate_limits;
 mod recovery;
+mod replays;
 mod retention;
 mod scale;
 mod seeds;

@@ -15,7 +15,7 @@ use super::{
 
 impl Cluster {
     /// Of the objects whose paths hold `text`, the reads of the one that has had the most.
-    fn most_reads(&self, text: &str) -> u64 {
+    pub fn most_reads(&self, text: &str) -> u64 {
         let reads = self.world.store.reads.lock();
         let alike = reads.iter().filter(|(path, _)| path.as_ref().contains(text));
         alike.map(|(_, &count)| count).max().unwrap_or(0)

@@ -201,11 +201,16 @@ impl Engine for ToyEngine {
             let _link = self.1.lock().await;
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
-        Ok(Arc::new(ToyTable(
+        Ok(super::replays::measured(Arc::new(ToyTable(
             Mutex::new(Head { list, ..Head::default() }),
             self.0 == Signal::Metrics,
             files,
-        )))
+        ))))
+    }
+
+    fn opening_bytes(&self, list: &[FileMeta]) -> u64 {
+        let first = list.first().filter(|_| self.0 == Signal::Metrics);
+        first.map_or(0, |file| series_bytes(file.time.start) as u64)
     }
 
     fn join(&self, parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
@@ -336,6 +341,7 @@ impl Table for ToyTable {
     }
 
     fn apply(&self, record: Bytes) -> Result<()> {
+        super::replays::measure();
         let mut head = self.0.lock();
         for row @ (record, _) in wire::decode::<Vec<(Record, bool)>>(&record)? {
             head.applied.insert(row);

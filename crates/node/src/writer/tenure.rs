@@ -161,6 +161,8 @@ impl Tenure {
 
     pub fn progress(&self) -> Progress {
         self.stage.read(|stage| match stage {
+            // An earlier lease of this node took the follower as it ended. Only a new lease gets another.
+            Stage::Following(follower) if follower.is_stopped() => Progress::Failed,
             Stage::Following(follower) if !follower.is_warm() => Progress::Opening,
             Stage::Following(_) | Stage::Receiving => Progress::Following,
             Stage::Opening(None) => Progress::Opening,
