@@ -156,4 +156,5 @@ Second readers judged these changed tests, by reading them.
 | `each_line_has_the_identity_of_its_own_side_of_the_switch` | **Looser.** The hash of 0.4.0's rows leaves out those with keys or positions. Their new tests imitate old releases with new code |
 | The model of OTLP deltas | Adds relabelling, but **drops** resends from pods with no uid whose labels change |
 | The outside check's reading of OTLP replies | It had stopped checking the count of rejected lines beside a repeat. Restored |
-| `lines/agents.rs`, `translation.rs`, `kept.rs` | As strict |
+| The simulation's `owed_from` | Slightly looser. It judges expiry by the true time, and so excuses only records that have expired |
+| `a_follower_that_lags_shows_no_deleted_record`, `lines/agents.rs`, `translation.rs`, `kept.rs` | As strict |
