@@ -14,3 +14,5 @@
 If a later read shows another replica of an HA pair, the file has the samples of both for those times.
 
 Reading only the newer times would miss late records. Keeping whichever file has more rows would lose the other's.
+
+**Measured later.** The outside test of this fix found that a repeated export takes 10 to 16 times as long as the first: 192 s for 12 s, with 19M samples on a development build. 0.5.0 skipped the file in 0.2 s.
