@@ -95,3 +95,15 @@ fn a_database_that_moves_is_not_seeded_again() {
         assert_eq!(READ.get(), 8000);
     });
 }
+
+#[test]
+fn a_database_that_cannot_open_holds_back_no_other_ones_seeds() {
+    simulate(async {
+        let cluster = Cluster::usual(1, 2).await;
+        cluster.world.store.faults.lock().unwritable = Some("/1-3/");
+        SERIES.set((1000, 100));
+        cluster.node(0).scale(Scaling::Fixed(4)).await.unwrap();
+        sleep(seconds(22)).await;
+        assert!(READ.get() >= 8000, "{}", READ.get());
+    });
+}

@@ -3,14 +3,15 @@
 //! Seeds are parts like any other: their new owner logs them, and its followers read them there. No
 //! record rests on them. A series that is missed is merely new later.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{TryStreamExt, future::try_join_all};
+use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep_until, timeout_at},
 };
-use treering_core::{Batch, DatabaseId, Result, Seeds, Timestamp, nanos};
+use treering_core::{Batch, DatabaseId, Error, Result, Seeds, Timestamp, nanos};
 use treering_log::Packed;
 use treering_map::{Epoch, Map, message::Target, timers::WRITE_DEADLINE};
 
@@ -25,6 +26,11 @@ const MOST_IN_FLIGHT: u32 = 32 << 10;
 const LONGEST_PER_SERIES: Duration = Duration::from_micros(100);
 /// Timers are coarser than a small batch's time, so this much of a delay is made up for.
 const CATCH_UP: Duration = Duration::from_millis(100);
+/// They outlast a failover. A part that waited for longer would hold back the seeds of every other database.
+const MOST_ATTEMPTS: usize = 3;
+
+/// The next epoch's databases that are passed over until the next round.
+type Stuck = Mutex<BTreeSet<DatabaseId>>;
 
 /// One old range's rows go to a few new ones.
 fn parts(next: &Epoch, batch: &dyn Batch) -> Vec<Part> {
@@ -49,7 +55,7 @@ impl Gateway {
     /// bounds the labels that are held.
     pub async fn keep_seeding(self: Arc<Self>) {
         loop {
-            let map = self.cx.view.map();
+            let (map, stuck) = (self.cx.view.map(), Stuck::default());
             let seeded = |(target, database): (Target, _)| {
                 Some((target, Arc::downgrade(&database), seeded_epoch(&map, target.database)?))
             };
@@ -74,7 +80,7 @@ impl Gateway {
                 tokio::select! {
                     biased;
                     _ = self.cx.view.until(is_needless) => {}
-                    outcome = self.send_seeds(next, seeds, pace) => match outcome {
+                    outcome = self.send_seeds(next, seeds, pace, &stuck) => match outcome {
                         Ok(()) => {
                             database.upgrade().inspect(|own| *own.seeded_below.lock() = until);
                         }
@@ -89,7 +95,13 @@ impl Gateway {
     }
 
     /// Takes `pace` for each series.
-    async fn send_seeds(&self, next: &Epoch, seeds: Seeds, pace: Duration) -> Result<()> {
+    async fn send_seeds(
+        &self,
+        next: &Epoch,
+        seeds: Seeds,
+        pace: Duration,
+        stuck: &Stuck,
+    ) -> Result<()> {
         let (room, mut due_at) = (&Semaphore::new(MOST_IN_FLIGHT as usize), Instant::now());
         let paced = seeds.and_then(|batch| {
             let series = MOST_IN_FLIGHT.min(batch.places().len() as u32);
@@ -100,16 +112,26 @@ impl Gateway {
                 Ok((batch, room.acquire_many(series).await))
             }
         });
+        let missed = &Mutex::new(None);
         let send = async |(batch, _room): (Box<dyn Batch>, _)| {
             let parts = parts(next, &*batch);
-            try_join_all(parts.iter().map(|part| self.deliver_seeds(&*batch, part))).await.map(drop)
+            try_join_all(parts.iter().map(|part| self.deliver_seeds(&*batch, part, stuck))).await?;
+            if let Some(part) = parts.iter().find(|own| stuck.lock().contains(&own.database)) {
+                *missed.lock() = Some(part.database);
+            }
+            Ok(())
         };
-        paced.try_for_each_concurrent(None, send).await
+        paced.try_for_each_concurrent(None, send).await?;
+        let missed = *missed.lock();
+        missed.map_or(Ok(()), |id| Err(Error::Unavailable(format!("database {id} takes no seeds"))))
     }
 
-    /// Sends a part again for as long as its owner is busy or changing.
-    async fn deliver_seeds(&self, batch: &dyn Batch, part: &Part) -> Result<()> {
-        loop {
+    /// Sends a part again while its owner is busy or changing, and in the end calls its database `stuck`.
+    async fn deliver_seeds(&self, batch: &dyn Batch, part: &Part, stuck: &Stuck) -> Result<()> {
+        for _ in 0..MOST_ATTEMPTS {
+            if stuck.lock().contains(&part.database) {
+                break;
+            }
             let deadline = Instant::now() + WRITE_DEADLINE;
             match timeout_at(deadline, self.deliver(batch, part, None, deadline)).await {
                 Ok(Err(error)) if error.is_transient() => sleep_until(deadline).await,
@@ -117,5 +139,7 @@ impl Gateway {
                 Err(_) => {}
             }
         }
+        stuck.lock().insert(part.database);
+        Ok(())
     }
 }
