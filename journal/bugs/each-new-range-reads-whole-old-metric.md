@@ -11,10 +11,10 @@ That worker sees every ask of the selector, and hands a hot one back to be sprea
 
 Tasks also followed the old epoch until the map's time, which lags by seconds, had reached the cutover. They now go by the query's own end.
 
-**Test.** `e2e::cutovers::the_files_of_a_metric_that_a_cutover_has_spread_are_read_once`. The outside script now fetches 391 kB on both sides.
+**Test.** `e2e::cutovers::the_files_of_a_metric_that_a_cutover_has_spread_are_read_once`. It first passed without the fix too, since it did not wait for the map's time to reach the cutover. The outside script now fetches 391 kB on both sides.
 
 **Cost.** A gathered query uses as few nodes as before the cutover, and pays for the copies. With warm caches and a minute of history it saves no CPU: 76 ms against 71 on sixteen nodes, one run each.
-A hot query makes one more call for each old range. An assignment has one more field, which 0.5.0 ignores, and then runs the task itself. A mixed cluster was not run, and nor was the full size.
+A hot query makes one more call for each old range. An assignment has one more field, which 0.5.0 ignores, and then runs the task itself. With half of the nodes on 0.5.0, all 1,162 answers through twelve cutovers were right. The full size was not run.
 
 **Not mended.** Selectors that name no metric, and queries of several tenants, still follow the newest epoch. So do lines and spans, whose repeated reads were not measured.
 

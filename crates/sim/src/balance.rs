@@ -226,3 +226,48 @@ fn a_writer_that_joins_during_an_election_gets_its_share() {
         });
     }
 }
+
+#[test]
+#[should_panic = "the ranges are scattered"]
+fn known_issue_a_large_names_ranges_mostly_stay_together_as_writers_join_and_leave() {
+    simulate(async {
+        let cluster = Cluster::usual(1, 4).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        let mut records = clients.records(8000, 1 << 30, world.now());
+        records.iter_mut().for_each(|own| own.key = Key::named(0, "large", own.key.0));
+        clients.send(Signal::Logs, records).await;
+        cluster.node(0).scale(Scaling::Fixed(64)).await.unwrap();
+        // Counts the ranges that lie in the same quarter of the name as most of their owner's.
+        let together = || {
+            let (map, mut counts) = (world.store.map().unwrap(), BTreeMap::<_, [u32; 4]>::new());
+            for own in map.databases_of(map.epochs.len() - 1) {
+                counts.entry(own.holding.owner()).or_default()
+                    [(own.bounds.keys.first.0 >> 62) as usize] += 1;
+            }
+            (counts.len(), counts.values().flat_map(|own| own.iter().max()).sum::<u32>())
+        };
+        sleep(seconds(10)).await;
+        world.add_machines(12);
+        sleep(seconds(60)).await;
+        let grown = together();
+        let leave = |host: &std::sync::Arc<super::world::Host>| {
+            let node = host.node().unwrap();
+            host.run(async move { node.shutdown().await })
+        };
+        join_all(world.hosts()[4..].iter().map(leave).collect::<Vec<_>>()).await;
+        sleep(seconds(10)).await;
+        let found = [grown, together()];
+        assert!(matches!(found, [(16, 56..), (4, 44..)]), "the ranges are scattered: {found:?}");
+    });
+}
+
+#[test]
+#[should_panic = "one writer has all the load"]
+fn known_issue_writers_that_start_just_after_the_first_take_work_within_20_s() {
+    simulate(async {
+        let cluster = Cluster::usual(1, 1).await;
+        cluster.world.add_machines(5);
+        sleep(seconds(20)).await;
+        assert!(cluster.spread().0 > 1, "one writer has all the load");
+    });
+}

@@ -50,12 +50,15 @@ fn the_files_of_a_metric_that_a_cutover_has_spread_are_read_once() {
     };
     scrape(now_millis());
     treering(&["scale", "8", "--url", url]);
-    let status: Value =
-        serde_json::from_str(&treering(&["status", "--json", "--url", url])).unwrap();
-    let epoch = status["epochs"].as_array().unwrap().last().unwrap();
+    let status = || -> Value {
+        serde_json::from_str(&treering(&["status", "--json", "--url", url])).unwrap()
+    };
+    let epoch = status()["epochs"].as_array_mut().unwrap().pop().unwrap();
     assert_eq!(epoch["databases"][7]["first_key"].as_u64().unwrap() >> 62, 0, "{epoch}");
     let cutover = epoch["start"].as_i64().unwrap() / 1_000_000;
-    eventually("the cutover", || (now_millis() > cutover).then_some(()));
+    eventually("the cutover", || {
+        (status()["time"].as_i64().unwrap() / 1_000_000 > cutover).then_some(())
+    });
     eventually("a flush", || (cold_read(&cluster, cutover - 1).bytes_fetched > 0).then_some(()));
     let [after, before] = [1, -1].map(|offset| cold_read(&cluster, cutover + offset).bytes_fetched);
     assert!(after < 2 * before, "{before} bytes before the cutover, and {after} after it");

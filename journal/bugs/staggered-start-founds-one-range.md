@@ -1,0 +1,20 @@
+# A cluster whose first node starts early is founded with one range
+
+**This is open.**
+
+**Found by** a run at full size, and the outside test of overload.
+
+**How it showed.** One of six nodes starts 3 s before the rest. All are ready, but one writer takes the first 40 s of records.
+
+**Cause.** A lone writer founds the cluster with one range, so there is nothing to move. The next epoch starts at the horizon, 30 to 45 s later.
+
+**Options,** of which none has been built.
+
+| Option | Against it |
+| --- | --- |
+| Give a lone writer `--ranges-per-writer` ranges too | A single node writes four times the files. It is the simplest, and the next to try |
+| Replace an epoch that is still empty | Routing below the horizon would not be final, and the load may come first |
+| Keep new nodes from being ready | The first is ready anyway, and would then be the only gateway too |
+| Wait longer for other nodes | Any wait is too short for some start |
+
+**Test.** `sim::balance::known_issue_writers_that_start_just_after_the_first_take_work_within_20_s` is expected to fail.
