@@ -44,9 +44,9 @@ impl StoreClock {
         (self.last, self.last_asked_at) = (time, asked_at);
     }
 
-    /// The least time that has passed since the last timestamp.
+    /// The least time that has passed since the last write, less a margin for this node's drift.
     pub fn nanos_since_last(&self, now: Duration) -> i64 {
-        self.at(now).start.0.saturating_sub(self.last.0).max(0)
+        self.at(now).start.0.saturating_sub(self.last.plus_nanos(PRECISION_NANOS).0).max(0)
     }
 
     pub fn at(&self, now: Duration) -> TimeRange {

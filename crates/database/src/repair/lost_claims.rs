@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 use treering_context::Context;
-use treering_core::{DatabaseId, Result};
+use treering_core::{DatabaseId, Error, Result};
 use treering_log::{LogId, Source};
 use treering_map::{
     Lease, Map, MemberId, Token, layout,
@@ -76,7 +76,17 @@ pub(crate) async fn restore_claims_before(
         return Ok(stored);
     }
     let mut unclaimed = [(claimant.database, (Token(claimant.token.0 - 1), stored))].into();
-    claim_again(cx, &cx.view.map(), &mut unclaimed, |member| suspects.contains(&member)).await?;
+    let map = cx.view.map();
+    let restored = claim_again(cx, &map, &mut unclaimed, |member| suspects.contains(&member)).await;
+    if let Err(Error::Stale(_)) = restored {
+        // The successor may be the claimant, whose earlier attempt got past this and lost its reply.
+        let least_version = map.least_version(claimant.database);
+        let stored = Stored::load(&cx.data, claimant.database, least_version).await?;
+        if stored.manifest.token == claimant.token {
+            return Ok(stored);
+        }
+    }
+    restored?;
     Ok(unclaimed.remove(&claimant.database).expect("it is only changed").1)
 }
 
