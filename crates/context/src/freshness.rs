@@ -75,7 +75,8 @@ impl Context {
     /// By this, tenants' retentions hide and refuse records.
     pub fn age(&self, map: &Map) -> Age {
         let cluster_time = map.time.plus_nanos(self.view.nanos_since_written());
-        Age { stored: map.policy.aged, present: cluster_time.min(self.surely_reached()) }
+        let reached = self.surely_reached().min(self.view.store_time_despite_drift());
+        Age { stored: map.policy.aged, present: cluster_time.min(reached) }
     }
 
     /// A map that holds every change committed before this call, whatever this node's clock says.

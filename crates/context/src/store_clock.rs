@@ -12,12 +12,19 @@ const READINGS: usize = 16;
 /// S3's timestamps are whole seconds.
 pub(crate) const PRECISION_NANOS: i64 = 1_000_000_000;
 
+/// The least that has passed in this much monotonic time, whose clock may run over 1% fast.
+fn least_nanos(time: Duration) -> i64 {
+    nanos(time - time / 64)
+}
+
 /// Offsets are the store's time less this node's monotonic time.
 pub struct StoreClock {
     last: Timestamp,
     last_asked_at: Duration,
     lower_offsets: VecDeque<Timestamp>,
     upper_offset: Timestamp,
+    /// The highest lower one, with monotonic time taken at its least.
+    driftless_offset: Timestamp,
 }
 
 impl StoreClock {
@@ -28,6 +35,7 @@ impl StoreClock {
             last_asked_at: after,
             lower_offsets: [time.plus_nanos(-nanos(before))].into(),
             upper_offset: time.plus_nanos(PRECISION_NANOS - nanos(after)),
+            driftless_offset: time.plus_nanos(-least_nanos(before)),
         }
     }
 
@@ -36,6 +44,7 @@ impl StoreClock {
         if time != self.last {
             self.lower_offsets.truncate(READINGS - 1);
             self.lower_offsets.push_front(time.plus_nanos(-nanos(now)));
+            self.driftless_offset = self.driftless_offset.max(time.plus_nanos(-least_nanos(now)));
         }
         if time > self.last {
             // The request before did not find this version, so it was written after that left.
@@ -44,9 +53,14 @@ impl StoreClock {
         (self.last, self.last_asked_at) = (time, asked_at);
     }
 
-    /// The least time that has passed since the last write, less a margin for this node's drift.
+    /// The least time that has passed since the last timestamp.
     pub fn nanos_since_last(&self, now: Duration) -> i64 {
-        self.at(now).start.0.saturating_sub(self.last.plus_nanos(PRECISION_NANOS).0).max(0)
+        self.at(now).start.0.saturating_sub(self.last.0).max(0)
+    }
+
+    /// A time that the store has reached even if this node's clock runs fast.
+    pub fn despite_drift(&self, now: Duration) -> Timestamp {
+        self.driftless_offset.plus_nanos(least_nanos(now))
     }
 
     pub fn at(&self, now: Duration) -> TimeRange {

@@ -123,6 +123,11 @@ impl View {
         self.store_clock.lock().nanos_since_last(self.clock.monotonic())
     }
 
+    /// See [`StoreClock::despite_drift`].
+    pub fn store_time_despite_drift(&self) -> treering_core::Timestamp {
+        self.store_clock.lock().despite_drift(self.clock.monotonic())
+    }
+
     /// Waits for a map on which reads may be answered.
     pub async fn fresh(&self) -> Arc<Map> {
         self.younger_than(FRESH_FOR).await
