@@ -13,3 +13,15 @@
 **Cost.** Requests with dropped records share the reads of the map that queries make, up to about 25 a second for 64 nodes. Tenants with such rules get 503 while a gateway cannot read the map, where other tenants' writes go on for a minute. The effect on latency was not measured.
 
 **Rejected.** Confirming with the bucket before every relabelled write would add a trip to the store to each acknowledgment. So a machine that is paused together with its clock can still relabel by former rules for a moment, though it drops nothing.
+
+## That fix made samples count twice
+
+**Found by** the outside test of this fix. `drop_labels` was changed under load, for a tenant whose relabelling drops a part of each request. Samples and deltas that were in flight counted twice.
+
+**Cause.** The confirmation ran beside the write. When it found new rules, the sender got 503 for samples that were stored under the former labels, and its retry stored them under the new ones.
+
+**Fix.** A request with dropped samples is written only after the confirmation. For lines it still runs beside the write, since no rule changes a line's identity.
+
+**Test.** `samples_that_are_resent_across_a_change_of_rules_count_once`.
+
+**Cost.** Such a request waits for one shared read of the map before its write. Not measured.

@@ -13,3 +13,15 @@
 **Cost.** The deletion of 8,000 addresses gets 422. A deletion has a new field, `compiled_bytes`. Those that 0.5.0 made or rewrote count as 0.
 
 **Rejected.** Only a limit on all tenants' compiled patterns. To fit a small node it would have had room for a few thousand ordinary deletions in the whole cluster.
+
+## That fix had each push compile its drop rules
+
+**Found by** the outside test of this fix. With 14 rules of 5,000 addresses each, every push of the tenant compiled them anew.
+
+**Cause.** `drop_lines` share the deletions' stored form but not their limit, so they can outgrow the cache of patterns.
+
+**Fix.** They are compiled as the policy is read, as in 0.5.0.
+
+**Test.** `drop_rules_are_compiled_once_as_the_policy_is_read`.
+
+**Cost.** Every node holds them compiled. Only the operator can add any.

@@ -11,3 +11,15 @@
 **Test.** `a_tail_sends_late_lines_of_the_seconds_that_a_deletion_has_emptied`.
 
 **Cost.** After each of its tenant's deletions, a tail reads the lines that it remembers once more.
+
+## That fix let any deletion close a busy tail
+
+**Found by** the outside test of this fix. A tail had sent 110,000 lines of 1 kB when an unrelated metric was deleted, and it closed.
+
+**Cause.** The next poll read all those lines again, in pages of 100,000, which passed `--query-memory`.
+
+**Fix.** A poll reads spans and pages of about 10,000 lines, and quarters a page that does not fit. Smaller pages alone would not do, since owners apply no limit while a deletion of lines is under way.
+
+**Test.** `a_tail_that_has_sent_more_than_its_memory_outlasts_deletions`.
+
+**Cost.** A round of requests for each 10,000 lines. Not measured.

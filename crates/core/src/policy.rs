@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
     Erased, Erasure, Matcher, Selection, Signal, Subject, Tenant, TenantLimits, TimeRange,
@@ -64,10 +64,15 @@ pub struct Terms {
     pub deletions: Vec<Deletion>,
     pub limits: TenantLimits,
     pub relabel: Vec<Relabel>,
-    /// The lines that gateways drop.
+    /// The lines that gateways drop. Every push is tried on them, so they are kept compiled.
+    #[serde(deserialize_with = "compiled")]
     pub dropped_lines: Erased,
     /// Each tests a query's text, and has the operator's reason.
     pub blocked_queries: Vec<(Matcher, String)>,
+}
+
+fn compiled<'de, D: Deserializer<'de>>(stored: D) -> Result<Erased, D::Error> {
+    Erased::deserialize(stored).map(Erased::compiled)
 }
 
 /// Some records are kept for so long.
@@ -251,5 +256,20 @@ mod claims {
         let claims = Tenant::default().internal(internal::DELTAS);
         let erased = policy.erased(&claims, Signal::Metrics, Timestamp::from_secs(10));
         assert_eq!(erased, Erased { floor: Timestamp::from_secs(1), ..Erased::default() });
+    }
+}
+
+#[cfg(test)]
+mod stored {
+    use super::*;
+    use crate::{LINE, MatchOp, wire};
+
+    #[test]
+    fn drop_rules_are_compiled_once_as_the_policy_is_read() {
+        let fields = vec![Matcher::new(LINE, MatchOp::Regex, "a+b").unwrap()];
+        let mut terms = Terms::default();
+        terms.dropped_lines.add(&Subject { fields, ..Subject::default() }.into(), TimeRange::ALL);
+        let read: Terms = wire::decode(&wire::encode(&terms)).unwrap();
+        assert!(read.dropped_lines.erasures[0].subject.fields[0].compiled_bytes() > 0);
     }
 }

@@ -211,26 +211,18 @@ impl Ingest {
         permit.spend((sent, expanded_bytes), Instant::now())?;
         let parts = PartsMemory::new(permit, expanded_bytes + rows * ROW_BYTES);
 
-        if signal == Signal::Metrics && !policy.terms(&tenant).relabel.is_empty() {
-            // This comes first, or a retry would store the same samples under other labels.
+        // This comes first, or a retry would store the same samples under other labels.
+        if refusals.has(Reason::Dropped) {
+            self.sink.confirm_rules(&tenant, &policy, Proof::Bucket).await?;
+        } else if signal == Signal::Metrics && !policy.terms(&tenant).relabel.is_empty() {
             self.sink.confirm_rules(&tenant, &policy, Proof::Clock).await?;
         }
         let (metadata, described) = metadata.unzip();
         let charging = |batch| parts.charging(batch, upgrading.clone());
         let write = |batch: Option<_>| self.write(batch.map(charging));
-        let confirm_drops = async {
-            match refusals.has(Reason::Dropped) {
-                true => self.sink.confirm_rules(&tenant, &policy, Proof::Bucket).await,
-                false => Ok(()),
-            }
-        };
-        let (of_records, of_exemplars, of_metadata, ()) = tokio::try_join!(
-            write(Some(records)),
-            write(exemplars),
-            write(metadata),
-            confirm_drops
-        )
-        .map_err(|error| parts.refusal().unwrap_or(error))?;
+        let (of_records, of_exemplars, of_metadata) =
+            tokio::try_join!(write(Some(records)), write(exemplars), write(metadata))
+                .map_err(|error| parts.refusal().unwrap_or(error))?;
         if of_metadata.is_empty() {
             described
                 .into_iter()

@@ -30,7 +30,7 @@ use tokio::{
     sync::watch,
     time::{Instant, sleep, timeout},
 };
-use treering_core::{Error, Overrides, Result, TimeRange, Timestamp};
+use treering_core::{Error, Overrides, Query, Result, TimeRange, Timestamp};
 use treering_eval::times::{Grammar, LOKI_TIME, PROMETHEUS_DURATION};
 use treering_eval::{
     Column, Grid, Grouping,
@@ -64,6 +64,8 @@ const SECOND_BYTES: usize = 96;
 const PATIENCE: Duration = Duration::from_secs(60);
 const CLOSING_TIME: Duration = Duration::from_secs(1);
 const ENTRIES_PER_FRAME: usize = 1000;
+/// After a removal, a poll reads every remembered line again, which would not fit its memory at once.
+const ENTRIES_PER_PAGE: usize = 10_000;
 const REMEMBERED_LINE_BYTES: usize = 32;
 /// What a WebSocket's closing frame can carry.
 const MAX_REASON_BYTES: usize = 123;
@@ -287,17 +289,22 @@ impl Tail {
         // The first poll only counts what is out of reach.
         let mut read_from =
             if is_opening { self.floor.max(Timestamp::from_secs(reach)) } else { self.floor };
-        let known = changed.iter().map(|&(second, _)| {
+        // Owners send all lines of a span while a deletion is under way, so the counts bound it.
+        let (mut counted, mut known) = (0, BTreeMap::<_, Vec<_>>::new());
+        for &(second, count) in &changed {
             let from = self.known_from(second).unwrap_or(Timestamp::from_secs(second));
-            TimeRange::new(from.max(read_from), self.end_of(second))
-        });
+            let time = TimeRange::new(from.max(read_from), self.end_of(second));
+            known.entry(counted / ENTRIES_PER_PAGE).or_default().push(time);
+            counted += if is_opening { 0 } else { count as usize };
+        }
+        let known = known.into_values().flat_map(|own| spans(own.into_iter())).collect_vec();
         let remembered: usize = self.seconds.values().map(|second| second.seen.len()).sum();
         let bytes = remembered * REMEMBERED_LINE_BYTES + self.seconds.len() * SECOND_BYTES;
         self.request.query.charge(bytes)?;
-        let (mut entries, mut ids) = (Vec::new(), Vec::new());
-        for mut time in spans(known).into_iter().rev() {
+        let (mut entries, mut ids, mut size) = (Vec::new(), Vec::new(), ENTRIES_PER_PAGE);
+        for mut time in known.into_iter().rev() {
             while !time.is_empty() {
-                let page = self.page(&mut time).await?;
+                let page = self.page(&mut time, &mut size).await?;
                 let mut page = self.unseen(page, &mut ids)?;
                 if let Some(limit) = self.history {
                     let current = page.partition_point(|entry| entry.time >= self.asked_at);
@@ -462,15 +469,27 @@ impl Tail {
     }
 
     /// The newest lines of `time`, in whole instants, which it then loses.
-    async fn page(&self, time: &mut TimeRange) -> Result<Vec<Entry>> {
-        let mut page = self.newest(*time, MAX_ENTRIES).await?;
-        let Some(oldest) = page.get(MAX_ENTRIES - 1).map(|entry| entry.time) else {
+    /// It lowers `size` until so many lines fit the query's memory.
+    async fn page(&self, time: &mut TimeRange, size: &mut usize) -> Result<Vec<Entry>> {
+        let mut page = loop {
+            match self.newest(*time, *size).await {
+                Err(error) if Query::is_over_memory(&error) && *size > 1 => {
+                    *size = size.div_ceil(4)
+                }
+                outcome => break outcome?,
+            }
+        };
+        let Some(oldest) = page.get(*size - 1).map(|entry| entry.time) else {
             *time = TimeRange::EMPTY;
             return Ok(page);
         };
         page.retain(|entry| entry.time > oldest);
         time.end = oldest.plus_nanos(1);
-        if page.is_empty() { Err(too_far_behind()) } else { Ok(page) }
+        if page.is_empty() {
+            page = self.newest(TimeRange::inclusive(oldest, oldest), MAX_ENTRIES).await?;
+            time.end = oldest;
+        }
+        if page.len() < MAX_ENTRIES { Ok(page) } else { Err(too_far_behind()) }
     }
 
     /// What it reads is charged only while it reads.

@@ -161,7 +161,16 @@ impl Limits {
             .collect::<Result<_>>()?;
         let mut dropped_lines = Erased::default();
         for text in &own.drop_lines {
-            let subject = super::deletions::lines_named(text, &Default::default())?;
+            let subject = treering_logql::subject(text, &Default::default())?;
+            let is_open = |own: &Matcher| {
+                matches!(own.op(), MatchOp::Equal | MatchOp::Regex) && own.matches("")
+            };
+            if subject.all_matchers().all(is_open) {
+                return Err(invalid(format!(
+                    "the rule {text} of drop_lines may take every line: it needs a matcher or \
+                     filter that is negated, or that an empty text does not pass"
+                )));
+            }
             dropped_lines.add(&subject.into(), TimeRange::ALL);
         }
         let blocked_queries =

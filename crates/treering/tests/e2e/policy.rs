@@ -173,9 +173,7 @@ fn a_gateway_that_cannot_confirm_its_rules_acknowledges_no_drop() {
         ]
     };
     assert_eq!(requests().map(|own| shop.send(own).0), [204; 2]);
-    let rule = json!({"fault": "slow_down", "operations": ["get"], "key_contains": "dev/map"});
-    let faults = HTTP.put(format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"]));
-    faults.json(&json!({"rules": [rule]})).send().unwrap().error_for_status().unwrap();
+    fail_reads_of_the_map(&cluster, true);
     assert_eq!(requests().map(|own| own.send().unwrap().status()), [503; 2]);
 }
 
@@ -197,4 +195,80 @@ fn known_issue_the_labels_of_a_deleted_series_leave_the_bucket() {
         !contents.any(|own| String::from_utf8_lossy(&own).contains(secret)),
         "the bucket still has the labels"
     );
+}
+
+fn fail_reads_of_the_map(cluster: &Cluster, fails: bool) {
+    let rule = json!({"fault": "slow_down", "operations": ["get"], "key_contains": "dev/map"});
+    let faults = HTTP.put(format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"]));
+    let rules = Vec::from_iter(fails.then_some(rule));
+    faults.json(&json!({"rules": rules})).send().unwrap().error_for_status().unwrap();
+}
+
+#[test]
+fn samples_that_are_resent_across_a_change_of_rules_count_once() {
+    let cluster = Cluster::start(1, &[]);
+    let shop = shop(&cluster);
+    let dropping = "metric_relabel_configs: [{source_labels: [app], regex: a, action: drop}]";
+    assert_eq!(load_limits(&shop, &format!("limits: {{{dropping}}}")).0, 204);
+    let request = |name| {
+        let of =
+            |app| series(&[("__name__", name), ("app", app), ("zone", "z")], &[(shop.now, 1.0)]);
+        remote_write(shop.url, vec![of("a"), of("b")])
+    };
+    assert_eq!(shop.send(request("first")).0, 204);
+    fail_reads_of_the_map(&cluster, true);
+    assert_eq!(request("load").header("X-Scope-OrgID", shop.name).send().unwrap().status(), 503);
+    fail_reads_of_the_map(&cluster, false);
+    assert_eq!(load_limits(&shop, &format!("limits: {{{dropping}, drop_labels: [zone]}}")).0, 204);
+    assert_eq!(shop.send(request("load")).0, 204);
+    let sum = shop.get("/api/v1/query", &[("query", "sum(load)")]);
+    assert_eq!(sum["data"]["result"][0]["value"][1], "1");
+}
+
+#[test]
+fn a_drop_rule_may_filter_the_lines_of_all_streams() {
+    let cluster = Cluster::start(1, &[]);
+    let load = |rules: &[&str]| {
+        load_limits(&shop(&cluster), &json!({"limits": {"drop_lines": rules}}).to_string()).0
+    };
+    assert_eq!(
+        load(&["{app=~`.*`} |= `GET`", "{env!=`prod`}", "{} | level=`debug`", "{} != `error`"]),
+        204
+    );
+    assert_eq!(load(&["{app=~`.*`} |= ``"]), 400);
+}
+
+#[test]
+fn a_tail_that_has_sent_more_than_its_memory_outlasts_deletions() {
+    let cluster = Cluster::start(1, &[]);
+    let team = Team { name: "anonymous", ..shop(&cluster) };
+    let limits = "limits: {max_estimated_memory_consumption_per_query: 24000000}";
+    assert_eq!(load_limits(&team, limits).0, 204);
+    let address = team.url.replace("http", "ws") + "/loki/api/v1/tail?query=%7Bapp%3D%22b%22%7D";
+    let (mut socket, _) = tungstenite::connect(address).unwrap();
+    let mut pass_on = |round: i64| {
+        let line = |at| {
+            json!([
+                nanos(team.now - 1000 * round - at),
+                format!("round {round} {}", "x".repeat(4000))
+            ])
+        };
+        let streams =
+            json!([{"stream": {"app": "b"}, "values": Value::from_iter((0..1000).map(line))}]);
+        assert_eq!(team.send(loki_push(team.url, streams)).0, 204);
+        let mut sent = 0;
+        while sent < 1000 {
+            let frame = socket.read().unwrap();
+            assert!(!frame.is_close(), "{frame}");
+            let text = frame.to_text().unwrap();
+            let own = text.matches(&format!("round {round} ")).count();
+            assert_eq!(text.matches("round ").count(), own);
+            sent += own;
+        }
+    };
+    (0..8).for_each(&mut pass_on);
+    assert_eq!(team.post("/api/v1/admin/tsdb/delete_series", &[("match[]", "other")]).0, 204);
+    pass_on(8);
+    assert_eq!(team.post(LINES, &[("query", "{app=`other`}")]).0, 204);
+    pass_on(9);
 }

@@ -16,8 +16,8 @@ use axum::{
 };
 use serde_json::{Value, json};
 use treering_core::{
-    Backend, Error, Key, KeyRange, Matcher, Query, QueryLimits, Result, Signal, Subject, Tenant,
-    TimeRange, Timestamp, nanos, parse_selectors, policy::Deletion,
+    Backend, Error, Key, KeyRange, Matcher, Query, Result, Signal, Subject, Tenant, TimeRange,
+    Timestamp, nanos, parse_selectors, policy::Deletion,
 };
 use treering_eval::{
     Grid,
@@ -85,7 +85,7 @@ async fn lines(
 ) -> Reply {
     let is_dry = params.check(&["query", "start", "end", "max_interval"])?;
     let text = params.0.get("query").ok_or_else(|| Error::Invalid("query not set".into()))?;
-    let subject = lines_named(text, query.limits())?;
+    let subject = narrow(treering_logql::subject(text, query.limits())?)?;
     let time = params.time(LOKI_TIME, api.node.latest_time().await?)?;
     if !is_dry {
         return api.delete(query.tenant(), Some(Signal::Logs), text, vec![subject], time);
@@ -211,11 +211,6 @@ async fn tenant_status(State(api): State<Api>, Extension(query): Extension<Query
 fn window_of(time: TimeRange) -> (String, i64) {
     let [before_ms, last_ms] = [time.start, time.end].map(|own| own.plus_nanos(-1).millis().max(0));
     (format!("[{}ms]", (last_ms - before_ms).max(1)), last_ms)
-}
-
-/// The lines that a query of a deletion, or of `drop_lines`, takes.
-pub fn lines_named(text: &str, limits: &QueryLimits) -> Result<Subject> {
-    narrow(treering_logql::subject(text, limits)?)
 }
 
 /// Refuses a selector that takes everything, as one does whose variable was not set.
