@@ -167,7 +167,8 @@ impl Policy {
     /// database `is_purged` of all of it.
     ///
     /// Hiding goes on after a purge, so that no copy which the purge did not reach can show. Only
-    /// filters of lines end with it, because each would cost every query a search of every line.
+    /// filters of lines end with it, because each would cost every query a search of every line, and
+    /// lists of traces, which have no times and so would burden the searches of all later days.
     pub fn hidden(
         &self,
         Selection { tenant, signal, time, .. }: &Selection,
@@ -175,9 +176,10 @@ impl Policy {
         is_purged: impl Fn(u64) -> bool,
     ) -> (Erased, bool) {
         let is_pending = |own: &Deletion| !is_purged(own.version);
-        let has_filter = |own: &Deletion| own.subjects.iter().any(|own| !own.fields.is_empty());
-        let hidden =
-            self.erased_by(tenant, *signal, age, |own| is_pending(own) || !has_filter(own));
+        let is_lasting = |own: &Deletion| {
+            own.subjects.iter().all(|own| own.fields.is_empty() && own.traces.is_empty())
+        };
+        let hidden = self.erased_by(tenant, *signal, age, |own| is_pending(own) || is_lasting(own));
         let pending = self.erased_by(tenant, *signal, age, is_pending);
         (hidden.within(*time), !pending.erasures.iter().any(|own| own.reaches(*time)))
     }

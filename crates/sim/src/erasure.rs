@@ -332,3 +332,21 @@ fn a_follower_that_lags_shows_no_deleted_record() {
     REMOVED.set(Some(Safeguard::ReachPosition));
     assert_ne!([0, 1, 2, 3].map(spans_at_a_lagging_follower), [0; 4]);
 }
+
+#[test]
+fn searches_carry_no_list_of_traces_that_have_been_purged() {
+    simulate(async {
+        let cluster = Cluster::start(1, 1, Config::new("")).await;
+        cluster.send_now(Signal::Traces, 20).await;
+        let is_carried = async || {
+            let all = selection(Signal::Traces, KeySet::all(), TimeRange::ALL);
+            let found = cluster.node(0).snapshots(&Query::default(), all).await.unwrap();
+            found.iter().any(|own| !own.erased.is_empty())
+        };
+        delete_through(&cluster.node(0)).await.unwrap();
+        assert!(is_carried().await);
+        await_purged(&cluster).await;
+        sleep(seconds(5)).await;
+        assert!(!is_carried().await);
+    });
+}

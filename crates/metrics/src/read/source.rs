@@ -113,7 +113,11 @@ impl Source {
         let shared_families = shared_families(keys, snapshot.bounds.keys);
         let keys = keys.clip(snapshot.bounds.keys);
         let mut unflushed = Unflushed::open(&snapshot, query.tenant(), matchers, &keys)?;
-        let Snapshot { database, bounds, files, list, mut erased, .. } = snapshot;
+        let Snapshot { database, bounds, files, list, mut erased, is_purged, .. } = snapshot;
+        // Each erasure is tried on each series. Of listed samples, a purge can have left only orphans.
+        if is_purged && !list.iter().any(holds_orphans) {
+            erased.erasures.retain(|own| own.subject.is_all());
+        }
         erased.erasures.retain(|own| {
             !selector_keys(query.tenant(), &own.subject.matchers).intersect(&keys).is_empty()
         });

@@ -7,8 +7,9 @@ use futures::{FutureExt, channel::oneshot, future::BoxFuture};
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use treering_core::{
-    Batch, Bounds, Cache, DatabaseId, Databases, Engine, Error, FileList, Files, Key, KeyRange,
-    KeySet, Log, Outcome, Query, Result, Selection, Shard, Snapshot, Table, Tenant, TimeRange,
+    Batch, Bounds, Cache, DatabaseId, Databases, Engine, Erased, Error, FileList, Files, Key,
+    KeyRange, KeySet, Log, Outcome, Query, Result, Selection, Shard, Snapshot, Table, Tenant,
+    TimeRange,
 };
 use treering_metrics::MetricsEngine;
 
@@ -21,6 +22,8 @@ pub struct Stepped {
     pub list: Mutex<FileList>,
     pub waiting: Mutex<VecDeque<(Bytes, oneshot::Sender<Result<()>>)>>,
     pub epoch: u32,
+    /// What its snapshots say has been purged.
+    pub purged: Mutex<Erased>,
     bounds: Mutex<Bounds>,
 }
 
@@ -41,7 +44,7 @@ impl Databases for Stepped {
     async fn snapshots(&self, _: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
         let unflushed = self.table.unflushed(&selection, &Default::default()).await?;
         Ok(vec![Snapshot {
-            erased: Default::default(),
+            erased: self.purged.lock().clone(),
             is_purged: true,
             database: DatabaseId { epoch: 0, range: 0 },
             bounds: *self.bounds.lock(),
@@ -67,7 +70,15 @@ impl Stepped {
     pub async fn open(files: Files, list: FileList) -> Arc<Self> {
         let table = MetricsEngine::default().open(files.clone(), list.clone()).await.unwrap();
         let (list, waiting) = (Mutex::new(list), Mutex::default());
-        Arc::new(Self { table, files, list, waiting, epoch: 0, bounds: Mutex::new(Bounds::ALL) })
+        Arc::new(Self {
+            table,
+            files,
+            list,
+            waiting,
+            epoch: 0,
+            purged: Mutex::default(),
+            bounds: Mutex::new(Bounds::ALL),
+        })
     }
 
     /// Starts a write, which must then be waiting for the log.

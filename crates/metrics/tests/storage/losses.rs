@@ -470,3 +470,17 @@ fn no_merge_of_samples_spans_a_run_that_it_leaves_out() {
         assert!(job.inputs.windows(2).all(|pair| pair[0].sequence + 1 == pair[1].sequence));
     }
 }
+
+#[tokio::test]
+async fn a_purged_deletion_is_tried_on_series_only_where_there_are_orphans() {
+    let mut purged = treering_core::Erased::default();
+    let matchers = vec![treering_core::Matcher::equal("absent", "")];
+    let subject = treering_core::Subject { matchers, ..Default::default() };
+    purged.add(&subject.into(), millis(0, HOUR_MS));
+    for (database, is_hidden) in
+        [(with_two_flushes().await.1, false), (with_orphans().await.1, true)]
+    {
+        *database.purged.lock() = purged.clone();
+        assert_eq!(count(&database, 0).await.unwrap().1 == 0, is_hidden);
+    }
+}
