@@ -22,3 +22,25 @@ So the first three attempts are drawn as in 0.5.0, and the other five from the n
 
 **Cost.** Four or more merged deltas that are equal take up to two more round trips than other crowds do. That was not measured.
 0.5.0's claims for relabelled series are not consulted. So if it moved such a delta, and both that one and its rival are resent across the upgrade in another order, one can count twice.
+
+## The first fix doubled a resend across the upgrade
+
+**Found by** the outside test of the fixes to writes, as `relabelled-delta-doubles-across-upgrade`.
+
+**How it showed.** One replica's delta went through a gateway of 0.5.0, and another's through a new one. The first was then retried through the new one, and counted twice.
+
+**Cause.** The rival won the claim by the stored labels, which 0.5.0 had never made, so the retry lost it and moved.
+
+**Fix.** A point dated before cluster version 4 claims by its sent labels too, and only that claim moves it, with 0.5.0's draws. So it has one place in both releases, which also ends the case under Cost above.
+If it loses a claim by the stored labels there, it is refused as a conflict. Going back wholly to 0.5.0's claims for those times would have merged equal deltas in silence again.
+
+**Test.** `a_relabelled_delta_that_0_5_0_stored_counts_once_when_it_is_resent_after_a_rival` failed before.
+
+**Cost.** In an upgraded bucket, of the merged deltas of one millisecond before version 4, one counts and the others are refused by name. A retry of the one that counts can be called a conflict too.
+Such points also keep a hidden series for each sent one, as in 0.5.0.
+
+## A retry across a new rule (open)
+
+The same test found `new-rule-doubles-resent-histogram`. Two replicas' histograms were stored, a rule then merged only their buckets, and both were retried. One lost the buckets' claim and moved as a whole, so its `_count` and `_sum` counted twice.
+No fix was tried. Moving each claim's series alone would cure it, but would part a point's buckets from its count.
+`known_issue_a_histogram_that_is_retried_after_a_new_rule_on_its_buckets_counts_once` is expected to fail.

@@ -10,6 +10,9 @@
 //! A claim is for the series that is stored. Relabelling may merge some of a point's series with
 //! other points', so it may need several claims, and takes the first millisecond where it has all.
 //!
+//! 0.5.0 claimed by the labels that were sent, and may have stored any point that is dated before
+//! cluster version 4. Only that claim moves such a point, which is refused if it loses another.
+//!
 //! Replicas that have one resource, and export at the same times, send equal deltas that are
 //! no retries. Nothing can tell those from a resend, so such deltas are refused.
 
@@ -34,8 +37,8 @@ use crate::{
 const MILLISECOND: u64 = 1_000_000;
 /// How far back each attempt may move a point. Each costs a round trip to the bucket.
 const REACHES_MS: [u64; 8] = [0, 16, 128, 1024, 1024, 1024, 1024, 1024];
-/// These attempts take no account of relabelling, like all of 0.5.0's, so that a resend across the
-/// upgrade finds its place. The others part the equal points of series that were merged.
+/// These attempts take no account of relabelling, so that a resend across a change of rules that
+/// merges nothing finds its place. The others part the equal points of series that were merged.
 const ATTEMPTS_AS_SENT: usize = 3;
 
 /// Its labels and its value are part of the storage format.
@@ -50,6 +53,8 @@ pub(crate) struct Claim {
     fingerprint: u32,
     /// A hash of how the series differs from the one that was sent. It is zero if they are equal.
     relabelling: u32,
+    /// Whether the point tries another millisecond if it loses this claim.
+    moves_point: bool,
 }
 
 /// The deltas that did not get their own millisecond, by their point's number in the request.
@@ -155,14 +160,20 @@ impl Deltas {
         let copies = self.copies.entry((series, fingerprint, among)).or_default();
         let fingerprint = fingerprint.wrapping_add(std::mem::replace(copies, *copies + 1));
         let point = self.point;
-        self.sent = Some(Claim { point, name, series, millis, fingerprint, relabelling: 0 });
+        let moves_point = i128::from(end) >= context.finer_identity_from.0.into();
+        self.sent =
+            Some(Claim { point, name, series, millis, fingerprint, relabelling: 0, moves_point });
         Ok(context.moves.of(point).cloned().unwrap_or(Ok(millis)))
     }
 
     /// Makes the claim for the current point's series with this suffix, if the point is a delta.
     #[inline]
     pub(super) fn claim(&mut self, shape: Shape, suffix: &str, relabelled: Option<&Labels>) {
-        let Some(mut claim) = self.sent else { return };
+        let Some(sent) = self.sent else { return };
+        if !sent.moves_point && self.claims.last().is_none_or(|last| last.point != sent.point) {
+            self.claims.push(Claim { moves_point: true, ..sent });
+        }
+        let mut claim = sent;
         if let Some(stored) = relabelled {
             let (suffixes, extra) = shape.series();
             let name = stored.get(METRIC_NAME).unwrap_or_default();
@@ -173,7 +184,8 @@ impl Deltas {
             claim = Claim { name, series, relabelling: (series ^ claim.series) as u32, ..claim };
         }
         let is_same = |last: &Claim| (last.point, last.series) == (claim.point, claim.series);
-        if !self.claims.last().is_some_and(is_same) {
+        let is_made = !sent.moves_point && claim.series == sent.series;
+        if !is_made && !self.claims.last().is_some_and(is_same) {
             self.claims.push(claim);
         }
     }
@@ -254,7 +266,9 @@ impl Claim {
 
 /// The millisecond that all the claims of one point try.
 fn millis_at(point: &[Claim], attempt: usize) -> i64 {
-    let relabelled = point.iter().find(|own| own.relabelling != 0 && attempt >= ATTEMPTS_AS_SENT);
+    let relabelled = point
+        .iter()
+        .find(|own| own.moves_point && own.relabelling != 0 && attempt >= ATTEMPTS_AS_SENT);
     let seed = relabelled.map_or(point[0].fingerprint, Claim::value);
     let draw = xxh3_64_with_seed(&seed.to_le_bytes(), attempt as u64);
     let back = draw.checked_rem(REACHES_MS[attempt]).map_or(0, |back| back + 1);
@@ -280,7 +294,7 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
             for claim in delta {
                 batch.series(claim.labels().iter());
                 batch.float(millis, claim.value().into());
-                rows.push(delta);
+                rows.push((delta, claim.moves_point));
             }
             if attempt > 0 {
                 moves.0.insert(delta[0].point, Ok(millis));
@@ -289,12 +303,15 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
         let refusals = write(Arc::new(batch)).await?;
         let mut lost = Vec::new();
         for (row, reason) in refusals.by_row() {
-            let delta = rows[row as usize];
+            let (delta, moves_point) = rows[row as usize];
             // Only a conflict lasts. After any other refusal, a resend may get this millisecond.
-            let cause = if reason == Reason::Conflict {
+            let cause = if reason == Reason::Conflict && moves_point {
                 lost.push(delta);
                 "a series has more delta points than milliseconds to keep them in: add them up in \
                  the sender"
+            } else if reason == Reason::Conflict {
+                "relabelling merges deltas of one millisecond, of which only one counts if they are \
+                 dated before the start of cluster version 4"
             } else {
                 refusals.iter().find(|own| own.reason == reason).map_or("", |own| &own.example)
             };
@@ -320,6 +337,7 @@ mod tests {
             millis: 5000,
             fingerprint: 1,
             relabelling: 0,
+            moves_point: true,
         };
         let write = async |batch: Arc<dyn Batch>| {
             let mut refusals = Refusals::default();

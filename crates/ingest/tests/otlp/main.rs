@@ -39,6 +39,7 @@ type Stored = BTreeMap<Labels, BTreeMap<i64, f64>>;
 struct Databases {
     local: Local,
     switch: Timestamp,
+    finer_from: Timestamp,
     /// The chance that a write fails, before or after it is stored.
     failing: f64,
     random: Mutex<StdRng>,
@@ -69,6 +70,10 @@ impl Sink for Databases {
     fn identity_switch(&self) -> Timestamp {
         self.switch
     }
+
+    fn finer_identity_from(&self) -> Timestamp {
+        self.finer_from
+    }
 }
 
 struct Gateway {
@@ -83,10 +88,14 @@ impl Gateway {
     async fn new(switch: Timestamp, failing: f64, seed: u64) -> Self {
         let local = Local::new(Arc::new(MetricsEngine::default())).await.unwrap();
         local.scale(Timestamp::MIN, 3).await.unwrap();
+        Self::over(local, [switch, Timestamp::MIN], failing, seed)
+    }
+
+    fn over(local: Local, [switch, finer_from]: [Timestamp; 2], failing: f64, seed: u64) -> Self {
         let config = Config { cores: 4, ..Config::unlimited(START) };
         let Config { store: bucket, overrides, ledger, .. } = config.clone();
         let random = Mutex::new(StdRng::seed_from_u64(seed));
-        let databases = Databases { local: local.clone(), switch, failing, random };
+        let databases = Databases { local: local.clone(), switch, finer_from, failing, random };
         let router = Ingest::router(Arc::new(databases), config);
         Self { router, local, bucket, overrides, ledger }
     }

@@ -98,3 +98,58 @@ async fn relabelling_that_merges_nothing_moves_no_delta_elsewhere() {
     }
     assert_eq!((places[0].len(), &places[0]), (8, &places[1]));
 }
+
+#[tokio::test]
+async fn a_relabelled_delta_that_0_5_0_stored_counts_once_when_it_is_resent_after_a_rival() {
+    let of_user =
+        |user, value| export("cart", vec![delta("orders", START.0, value, json!({"user": user}))]);
+    // 0.5.0 claimed as if there were no rules, and then stored the relabelled series.
+    let old = Gateway::new(Timestamp::MIN, 0.0, 0).await;
+    old.export(&[of_user(1, 100), of_user(1, 20)]).await.unwrap();
+    let local = Gateway::new(Timestamp::MIN, 0.0, 0).await.local;
+    for tenant in [Tenant::default(), Tenant::default().internal(internal::DELTAS)] {
+        let mut batch = treering_metrics::SampleBatch::new(&tenant);
+        for (labels, samples) in old.stored_for(tenant).await {
+            batch.series(labels.retain(|name| name != "user").iter());
+            for (millis, value) in samples {
+                batch.float(millis, value);
+            }
+        }
+        local.write(Arc::new(batch)).await.unwrap();
+    }
+    for version_4_from in [Timestamp::MAX, START.plus_nanos(1)] {
+        let new = Gateway::over(local.clone(), [Timestamp::MIN, version_4_from], 0.0, 0);
+        new.relabel(json!([{"action": "labeldrop", "regex": "user"}]));
+        for rival in [of_user(2, 1), of_user(3, 100)] {
+            assert_eq!(new.export(&[rival]).await.unwrap().0, 1);
+            new.export(&[of_user(1, 20), of_user(1, 100)]).await.unwrap();
+            assert_eq!(totals(&new, ["orders"]).await, [120.0]);
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic = "a retry under another rule counts twice"]
+async fn known_issue_a_histogram_that_is_retried_after_a_new_rule_on_its_buckets_counts_once() {
+    let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
+    let points = [1, 2].map(|user| {
+        json!({
+            "startTimeUnixNano": START.0 - SECOND,
+            "timeUnixNano": START.0,
+            "count": 1,
+            "explicitBounds": [2],
+            "bucketCounts": [1, 0],
+            "attributes": attributes(&json!({"user": user})),
+        })
+    });
+    let histogram = json!({"aggregationTemporality": 1, "dataPoints": points});
+    let exports = [export("cart", vec![json!({"name": "waits", "histogram": histogram})])];
+    gateway.export(&exports).await.unwrap();
+    assert_eq!(totals(&gateway, ["waits_count"]).await, [2.0]);
+    gateway.relabel(json!([
+        {"source_labels": ["__name__"], "regex": ".+_bucket", "target_label": "user", "replacement": ""},
+    ]));
+    gateway.export(&exports).await.unwrap();
+    let total = totals(&gateway, ["waits_count"]).await;
+    assert_eq!(total, [2.0], "a retry under another rule counts twice");
+}
