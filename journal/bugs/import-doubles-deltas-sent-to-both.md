@@ -12,3 +12,19 @@ Copying the claims too would not do, since the target's own already give those m
 **Test.** `deltas_that_two_clusters_gave_other_milliseconds_count_once` failed before.
 
 **Cost.** One more read for each such metric and window, which was not measured. A delta that reaches the target only after the import has copied it can still count twice, if it has to move.
+
+## The first fix lost deltas
+
+**Found by** the outside test of the fixes to writes, as `import-drops-equal-deltas-near-targets`.
+
+**How it showed.** A sender of equal deltas was switched from one cluster to the other, or split between them. Nothing was sent to both, yet the import left deltas out and said that all were stored.
+
+**Cause.** Any equal value within a second was taken for a moved copy, though no millisecond had been contested.
+
+**Fix.** Most of that rule is undone. Only a swap counts: the clusters have different values at one millisecond, each has the other's value shortly before, and the target has nothing else in that second that the source lacks.
+Such a millisecond could only have been refused as a conflict. Comparing claims would be exact, but a source does not give them to an import.
+
+**Tests.** `equal_deltas_that_were_split_between_two_clusters_all_count` failed before.
+
+**Cost.** Deltas of one millisecond that reached both clusters in different orders can count twice again if their values are equal, or if three or more are placed in a way that is no swap.
+The first kind looks just like distinct deltas, and a loss is the worse mistake. `known_issue_equal_deltas_that_two_clusters_gave_other_milliseconds_count_once` shows it. Four distinct deltas that form a swap by chance count as two.

@@ -20,3 +20,19 @@ in the traces that both have. A reply that only names repeats no longer fails th
 
 **Cost.** One more query for each page, and for each trace that both have. That was not measured. With a token that cannot read, the import says so and copies everything, as before.
 Two sources' lines that agree in all of the above count once.
+
+## The first fix lost twins, and read too much
+
+**Found by** the outside test of the fixes to writes, as `import-loses-twins-that-target-has-in-part` and `import-reads-all-of-its-target`.
+
+**How it showed.** The source had three copies of each line, and the target one. Imports ended with "All lines are stored", and left two. In the other case, 120,000 lines of another service in one second of the target stopped an import of two lines.
+
+**Cause.** Only the missing twins were sent. The node numbered them from zero, and took the first for the copy that it had. And the target was asked for all of its streams.
+
+**Fix.** Twins of a line that the target has go in a request of their own, with an `Idempotency-Key` made from the number that it has. A key does not help lines from before the identity switch,
+so the import counts them again, and sends as many more as the node dropped. It gives up once the node drops more than it has, as it does for copies with one position, which are one line. The target is asked only for the page's services.
+Sending all twins, as for spans, would double those of whole seconds.
+
+**Tests.** `twins_of_which_the_target_has_some_are_made_up_to_their_number` and `a_crowded_second_of_another_service_in_the_target_stops_no_import` failed before. Lines from before the identity switch were only reasoned about.
+
+**Cost.** At least one more write and query for a page with such twins, and a query for each 32 services of a page. That was not measured. A page with a stream that has no `service_name` still reads all of the target's streams.

@@ -99,17 +99,18 @@ pub async fn run(Args { source, source_token, scope, target }: Args) -> Result<(
 /// Returns the node's words if it refuses any record.
 async fn send(target: &Target, write: &RequestBuilder, batch: Batch) -> Result<Option<String>> {
     let is_otlp = matches!(batch, Batch::Spans(_));
-    let is_lines = matches!(batch, Batch::Lines(_));
+    let is_lines = matches!(batch, Batch::Lines(..));
+    let key = if let Batch::Lines(_, key) = &batch { key.clone() } else { None };
     let body: Bytes = match batch {
         Batch::Series(series) => metrics::write_body(series)?.into(),
-        Batch::Lines(streams) => logs::push_body(&streams).into(),
+        Batch::Lines(streams, _) => logs::push_body(&streams).into(),
         Batch::Spans(spans) => spans.encode_to_vec().into(),
     };
     let mut attempts = 0;
     let reply = loop {
-        let reply = target
-            .reach(write.try_clone().context("--token is not valid")?.body(body.clone()))
-            .await?;
+        let request = write.try_clone().context("--token is not valid")?.body(body.clone());
+        let request = key.iter().fold(request, |own, key| own.header("idempotency-key", key));
+        let reply = target.reach(request).await?;
         attempts += 1;
         if reply.status() != StatusCode::SERVICE_UNAVAILABLE || attempts == WRITE_ATTEMPTS {
             break reply;

@@ -102,7 +102,8 @@ fn show_millis(millis: i64) -> String {
 enum Batch {
     /// Each as remote write encodes it.
     Series(Vec<Bytes>),
-    Lines(Vec<logs::Stream>),
+    /// With an `Idempotency-Key`, if they are twins of lines that the target has.
+    Lines(Vec<logs::Stream>, Option<String>),
     Spans(TracesData),
 }
 
@@ -110,7 +111,7 @@ impl Batch {
     fn count(&self) -> usize {
         match self {
             Self::Series(all) => all.len(),
-            Self::Lines(streams) => streams.iter().map(|own| own.values.len()).sum(),
+            Self::Lines(streams, _) => streams.iter().map(|own| own.values.len()).sum(),
             Self::Spans(all) => {
                 let scopes = all.resource_spans.iter().flat_map(|own| &own.scope_spans);
                 scopes.map(|own| own.spans.len()).sum()

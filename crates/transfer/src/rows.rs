@@ -74,7 +74,7 @@ pub fn key_columns(signal: Signal) -> usize {
 pub fn write(batch: Batch, file: &mut ParquetFile) -> Result<()> {
     match batch {
         Batch::Series(all) => all.into_iter().try_for_each(|own| samples(own, file)),
-        Batch::Lines(all) => all.into_iter().try_for_each(|own| lines(own, file)),
+        Batch::Lines(all, _) => all.into_iter().try_for_each(|own| lines(own, file)),
         Batch::Spans(all) => all.resource_spans.into_iter().try_for_each(|own| spans(own, file)),
     }
 }

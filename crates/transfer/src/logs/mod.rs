@@ -1,7 +1,9 @@
 //! Reads lines through Loki's API, a page at a time.
 
+mod held;
+
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet},
     fmt,
     ops::Range,
 };
@@ -12,10 +14,7 @@ use serde::Deserialize;
 use serde_json::json;
 use treering_core::SERVICE_NAME;
 
-use super::{
-    BATCH_BYTES, Batch, Source, Window,
-    source::{UNREAD_TARGET, ask_json},
-};
+use super::{BATCH_BYTES, Batch, Source, Window, source::ask_json};
 
 /// The most that Loki gives by default.
 const PAGE_LINES: usize = 5000;
@@ -40,7 +39,7 @@ pub struct Stream {
     pub values: Vec<Line>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 pub struct Line {
     #[serde(deserialize_with = "quoted")]
     pub nanos: i64,
@@ -49,7 +48,7 @@ pub struct Line {
     pub labels: Categories,
 }
 
-#[derive(Default, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 pub struct Categories {
     #[serde(default, rename = "structuredMetadata")]
     pub metadata: Labels,
@@ -67,12 +66,12 @@ pub async fn read(
     let names = get(source, "/loki/api/v1/labels", window.nanos())?;
     let names: Reply<_> = ask_json(names, "Loki").await?;
     for selector in selectors(names.data.unwrap_or_default()) {
-        let take_page = async |mut streams: Vec<Stream>| {
+        let take_page = async |streams: Vec<Stream>| {
             if let Some(target) = source.target() {
-                leave_out_held(&mut streams, target).await.context(UNREAD_TARGET)?;
+                return held::take_lacking(streams, target, &take).await;
             }
             for batch in batches(streams) {
-                take(Batch::Lines(batch)).await?;
+                take(Batch::Lines(batch, None)).await?;
             }
             Ok(())
         };
@@ -173,46 +172,6 @@ async fn read_by_time(
         ensure!(next >= start, "the source gives lines from before the time that was asked for");
         (start, limit) = (next, if next == start { 2 * limit } else { page });
     }
-}
-
-/// Takes as many copies of each line out of a page as the target has.
-///
-/// A node could not tell these from new lines: it knows those of whole seconds by their request, and
-/// the source has translated their names and added a level.
-async fn leave_out_held(page: &mut [Stream], target: &Source) -> Result<()> {
-    let times = || page.iter().flat_map(|own| &own.values).map(|line| line.nanos);
-    let Some((first, last)) = times().min().zip(times().max()) else { return Ok(()) };
-    let key = |line: &Line| {
-        let mut metadata = line.labels.metadata.clone();
-        metadata.remove("detected_level");
-        (line.nanos, line.text.clone(), metadata)
-    };
-    let mut held = HashMap::<Labels, HashMap<_, usize>>::new();
-    for Stream { stream, values } in &*page {
-        held.entry(stream.clone()).or_default().extend(values.iter().map(|line| (key(line), 0)));
-    }
-    let count = async |streams: Vec<Stream>| {
-        for Stream { mut stream, values } in streams {
-            // The target gives this label to a stream that lacks it.
-            if !held.contains_key(&stream) {
-                stream.remove(SERVICE_NAME);
-            }
-            let Some(lines) = held.get_mut(&stream) else { continue };
-            for line in &values {
-                lines.entry(key(line)).and_modify(|copies| *copies += 1);
-            }
-        }
-        Ok(())
-    };
-    read_pages(target, &format!(r#"{{{SERVICE_NAME}=~"(?s).+"}}"#), first..last + 1, count).await?;
-    for Stream { stream, values } in page {
-        let lines = held.entry(stream.clone()).or_default();
-        values.retain(|line| {
-            let copies = lines.entry(key(line)).or_default();
-            std::mem::replace(copies, copies.saturating_sub(1)) == 0
-        });
-    }
-    Ok(())
 }
 
 /// No one selector matches all streams. Each stream matches one of these: that of the first name it has.

@@ -173,7 +173,7 @@ impl<'a> Prometheus<'a> {
         let Some(target) = self.source.target().filter(|_| self.deltas.contains(&name)) else {
             return self.read_metric(name, first_ms, last_ms).await;
         };
-        let (from, to) = (first_ms - deltas::REACH_MS, last_ms + deltas::REACH_MS);
+        let (from, to) = (first_ms - deltas::MARGIN_MS, last_ms + deltas::MARGIN_MS);
         let all = self.read_metric(name.clone(), from, to).await?;
         let target = Self { keeps_replicas_apart: true, ..Self::unasked(target) };
         let held = target.read_metric(name, from, to).await;

@@ -1,0 +1,126 @@
+//! Leaves out of an import the lines that its target has.
+//!
+//! A node could not tell these from new lines: it knows those of whole seconds by their request, and
+//! the source has translated their names and added a level.
+
+use std::collections::{BTreeSet, HashMap};
+
+use anyhow::{Context, Result};
+use treering_core::SERVICE_NAME;
+
+use super::{Labels, Line, Stream, batches, read_pages};
+use crate::{Batch, Source, source::UNREAD_TARGET};
+
+/// This keeps a query's URL short.
+const SERVICES_AT_ONCE: usize = 32;
+
+type Content = (i64, String, Labels);
+type Tally = HashMap<Labels, HashMap<Content, Copies>>;
+
+#[derive(Default)]
+struct Copies {
+    in_source: usize,
+    in_target: usize,
+    /// How many the target would have, had it kept all that were last sent.
+    expected: usize,
+    to_send: usize,
+}
+
+fn content(line: &Line) -> Content {
+    let mut metadata = line.labels.metadata.clone();
+    metadata.remove("detected_level");
+    (line.nanos, line.text.clone(), metadata)
+}
+
+/// Gives `take` lines of the page, so that the target has as many copies of each.
+///
+/// Twins of a line that it has go with a key, or it would take them for resends. It still does that
+/// if they are older than the identity switch, so they are counted again afterwards, and as many
+/// more are sent as it dropped.
+pub async fn take_lacking(
+    page: Vec<Stream>,
+    target: &Source,
+    take: &impl AsyncFn(Batch) -> Result<()>,
+) -> Result<()> {
+    let mut tally = Tally::new();
+    for Stream { stream, values } in &page {
+        let lines = tally.entry(stream.clone()).or_default();
+        values.iter().for_each(|line| lines.entry(content(line)).or_default().in_source += 1);
+    }
+    while !tally.is_empty() {
+        count_held(&mut tally, target).await.context(UNREAD_TARGET)?;
+        let mut held = 0;
+        for own in tally.values_mut().flat_map(HashMap::values_mut) {
+            if own.in_target < own.in_source {
+                let dropped = own.expected.saturating_sub(own.in_target);
+                // The target keeps one line for a position. Any other refusal has been reported.
+                if dropped > own.in_target {
+                    own.in_source = own.in_target;
+                    continue;
+                }
+                own.to_send = own.in_source - own.in_target + dropped;
+                own.expected = own.in_target + own.to_send;
+                held += own.in_target;
+            }
+        }
+        for key in [None, Some(format!("import-beside-{held}"))] {
+            for batch in batches(to_send(&page, &mut tally, key.is_some())) {
+                take(Batch::Lines(batch, key.clone())).await?;
+            }
+        }
+        tally.retain(|_, lines| {
+            lines.retain(|_, own| (1..own.in_source).contains(&std::mem::take(&mut own.in_target)));
+            !lines.is_empty()
+        });
+    }
+    Ok(())
+}
+
+/// Takes from the tally either the twins of lines that the target has, or the others.
+fn to_send(page: &[Stream], tally: &mut Tally, wants_twins: bool) -> Vec<Stream> {
+    let of_stream = |Stream { stream, values }: &Stream| {
+        let lines = tally.get_mut(stream)?;
+        let sent = values.iter().filter_map(|line| {
+            let own = lines.get_mut(&content(line));
+            let own = own.filter(|own| (own.in_target > 0) == wants_twins)?;
+            own.to_send = own.to_send.checked_sub(1)?;
+            Some(line.clone())
+        });
+        Some(Stream { stream: stream.clone(), values: sent.collect() })
+    };
+    page.iter().filter_map(of_stream).collect()
+}
+
+async fn count_held(tally: &mut Tally, target: &Source) -> Result<()> {
+    let times = || tally.values().flat_map(HashMap::keys).map(|line| line.0);
+    let Some((first, last)) = times().min().zip(times().max()) else { return Ok(()) };
+    let patterns = service_patterns(tally);
+    let mut count = async |streams: Vec<Stream>| {
+        for Stream { mut stream, values } in streams {
+            // The target gives this label to a stream that lacks it.
+            if !tally.contains_key(&stream) {
+                stream.remove(SERVICE_NAME);
+            }
+            let Some(lines) = tally.get_mut(&stream) else { continue };
+            for line in &values {
+                lines.entry(content(line)).and_modify(|own| own.in_target += 1);
+            }
+        }
+        Ok(())
+    };
+    for pattern in patterns {
+        let selector = format!("{{{SERVICE_NAME}=~`{pattern}`}}");
+        read_pages(target, &selector, first..last + 1, &mut count).await?;
+    }
+    Ok(())
+}
+
+/// The service that the target has for each of these streams matches exactly one of the patterns.
+fn service_patterns(tally: &Tally) -> Vec<String> {
+    let services = tally.keys().map(|own| own.get(SERVICE_NAME).map(|name| regex::escape(name)));
+    let Some(services) = services.collect::<Option<BTreeSet<_>>>() else {
+        return vec!["(?s).+".into()];
+    };
+    let pattern = |names: &[String]| names.join("|").replace('`', r"\x60");
+    Vec::from_iter(services).chunks(SERVICES_AT_ONCE).map(pattern).collect()
+}
