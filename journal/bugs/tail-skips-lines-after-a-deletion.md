@@ -23,3 +23,6 @@
 **Test.** `a_tail_that_has_sent_more_than_its_memory_outlasts_deletions`.
 
 **Cost.** A round of requests for each 10,000 lines. Not measured.
+
+**Smaller pages were not enough.** `a_tail_that_has_sent_more_than_its_memory_outlasts_deletions` then failed in one run of the whole suite. Until a deletion is purged, owners ignore a page's limit, and send every
+unflushed line of its time. A page that does not fit now halves its time instead.

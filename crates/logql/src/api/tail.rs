@@ -301,10 +301,10 @@ impl Tail {
         let remembered: usize = self.seconds.values().map(|second| second.seen.len()).sum();
         let bytes = remembered * REMEMBERED_LINE_BYTES + self.seconds.len() * SECOND_BYTES;
         self.request.query.charge(bytes)?;
-        let (mut entries, mut ids, mut size) = (Vec::new(), Vec::new(), ENTRIES_PER_PAGE);
+        let (mut entries, mut ids, mut reach_nanos) = (Vec::new(), Vec::new(), i64::MAX);
         for mut time in known.into_iter().rev() {
             while !time.is_empty() {
-                let page = self.page(&mut time, &mut size).await?;
+                let page = self.page(&mut time, &mut reach_nanos).await?;
                 let mut page = self.unseen(page, &mut ids)?;
                 if let Some(limit) = self.history {
                     let current = page.partition_point(|entry| entry.time >= self.asked_at);
@@ -469,18 +469,23 @@ impl Tail {
     }
 
     /// The newest lines of `time`, in whole instants, which it then loses.
-    /// It lowers `size` until so many lines fit the query's memory.
-    async fn page(&self, time: &mut TimeRange, size: &mut usize) -> Result<Vec<Entry>> {
-        let mut page = loop {
-            match self.newest(*time, *size).await {
-                Err(error) if Query::is_over_memory(&error) && *size > 1 => {
-                    *size = size.div_ceil(4)
+    ///
+    /// It reads only the last `reach_nanos`, which it adjusts to the query's memory. A lower limit would
+    /// not do, since owners ignore that while a deletion is under way.
+    async fn page(&self, time: &mut TimeRange, reach_nanos: &mut i64) -> Result<Vec<Entry>> {
+        let (start, mut page) = loop {
+            let start = time.start.max(time.end.plus_nanos(-*reach_nanos));
+            let width_nanos = time.end.0.saturating_sub(start.0);
+            match self.newest(TimeRange::new(start, time.end), ENTRIES_PER_PAGE).await {
+                Err(error) if Query::is_over_memory(&error) && width_nanos > 1 => {
+                    *reach_nanos = width_nanos / 2
                 }
-                outcome => break outcome?,
+                outcome => break (start, outcome?),
             }
         };
-        let Some(oldest) = page.get(*size - 1).map(|entry| entry.time) else {
-            *time = TimeRange::EMPTY;
+        *reach_nanos = reach_nanos.saturating_mul(2);
+        let Some(oldest) = page.get(ENTRIES_PER_PAGE - 1).map(|entry| entry.time) else {
+            time.end = start;
             return Ok(page);
         };
         page.retain(|entry| entry.time > oldest);
