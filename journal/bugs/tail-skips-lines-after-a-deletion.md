@@ -24,5 +24,6 @@
 
 **Cost.** A round of requests for each 10,000 lines. Not measured.
 
-**Smaller pages were not enough.** `a_tail_that_has_sent_more_than_its_memory_outlasts_deletions` then failed in one run of the whole suite. Until a deletion is purged, owners ignore a page's limit, and send every
-unflushed line of its time. A page that does not fit now halves its time instead.
+**Smaller pages were not enough.** `a_tail_that_has_sent_more_than_its_memory_outlasts_deletions` then failed in one run of the whole suite. Three more runs passed. The first guess was that owners ignore a page's limit until a deletion is purged,
+so a page that does not fit now halves its time. But with the purge held back, the old code did not fail either. The likelier cause, from reading, is that a failed page's tasks are dropped a moment later, and until then any charge
+of the poll fails. So each page is now a query of its own. A poll can then hold twice the query's memory.

@@ -497,9 +497,9 @@ impl Tail {
         if page.len() < MAX_ENTRIES { Ok(page) } else { Err(too_far_behind()) }
     }
 
-    /// What it reads is charged only while it reads.
+    /// It reads as a query of its own, since the tasks of a failed read hold memory until they are dropped.
     async fn newest(&self, time: TimeRange, limit: usize) -> Result<Vec<Entry>> {
-        let source = Source { query: &self.request.query.for_task(), ..self.request.source() };
+        let source = Source { query: &self.request.query.renewed(), ..self.request.source() };
         let task = Entries { logs: self.logs.clone(), time, order: Order::NewestFirst, limit };
         task.fetch(source).await
     }

@@ -196,7 +196,11 @@ impl Plan {
         let margin_ms = self.margin_ms + by_ms;
         let margin_nanos = margin_ms * NANOS_PER_MILLI;
         self.query.record(|stats| stats.margin_nanos = stats.margin_nanos.max(margin_nanos));
-        let plan = Self::new(&self.shard, &self.matchers, time, Detail::All, needs).await?;
+        // These matchers already have the stored names.
+        let selector =
+            Selector { shard: self.shard.clone(), matchers: self.matchers.clone(), time };
+        let snapshots = Scope::all_of(selector.snapshots(Detail::All).await?);
+        let plan = Self::of(selector, snapshots, Detail::All, needs).await?;
         Ok(Self { margin_ms, ..plan })
     }
 

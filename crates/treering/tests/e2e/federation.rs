@@ -142,7 +142,13 @@ fn tenants_that_share_names_and_trace_ids_are_neither_mixed_nor_repeated() {
         let of_api = |name, label| {
             series(&[("__name__", name), ("instance", "0"), ("job", "api"), label], &[(now, 1.0)])
         };
+        let replica = |name| {
+            let labels = [("__name__", "pair"), ("__replica__", name), ("__tenant_id__", region)];
+            series(&labels, &[(now, 1.0)])
+        };
         let all = vec![
+            replica("a"),
+            replica("b"),
             of_api("up", ("zone", "1")),
             of_api("target_info", ("region", region)),
             series(&[("__name__", "total"), ("__tenant_id__", region)], &[(now, 1.0)]),
@@ -163,6 +169,7 @@ fn tenants_that_share_names_and_trace_ids_are_neither_mixed_nor_repeated() {
     for (prefix, query, expected) in [
         ("", "count(total{original___tenant_id__='east'})", "1"),
         ("", "count(total{original___tenant_id__!='east'})", "1"),
+        ("", "count(pair{original___tenant_id__='east'})", "1"),
         ("", "count(info(up) and on (__tenant_id__, region) target_info)", "2"),
         ("/span-metrics", "sum(traces_spanmetrics_calls_total{__tenant_id__='a'})", "3"),
         ("/span-metrics", "sum(traces_spanmetrics_calls_total{__tenant_id__!='a'})", "5"),
