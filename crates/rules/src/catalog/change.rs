@@ -144,6 +144,9 @@ impl Catalog {
         patiently(async {
             let (path, nonce) = (changed_path(), rand::random::<u64>().to_string());
             let version = self.bucket.get(&path).await?.map(|object| object.version);
+            if version.is_none() {
+                self.check_folder().await?;
+            }
             self.bucket.swap(&path, version.as_ref(), nonce.into()).await.map(drop)
         })
         .await

@@ -152,6 +152,11 @@ fn mark_of(shard: usize) -> Path {
     Path::from(format!("rules/made/{shard:02}"))
 }
 
+/// Says the same of the whole folder, whose loss takes the other marks along.
+fn folder_mark() -> Path {
+    Path::from("rules-made")
+}
+
 fn find(listed: &[ObjectMeta], path: Path) -> Option<&ObjectMeta> {
     listed.iter().find(|object| object.location == path)
 }
@@ -257,6 +262,12 @@ impl Catalog {
 
     /// Without a listing, any object may have changed. It fails with damage only if all else was read.
     async fn reload_changed(&self, listed: Option<Vec<ObjectMeta>>) -> Result<()> {
+        match listed.as_deref() {
+            Some([]) => patiently(self.check_folder()).await?,
+            // An earlier release, or a restore, leaves no such mark.
+            Some(_) if !self.is_read() => self.put_mark(folder_mark()).await,
+            _ => {}
+        }
         let reloads = (0..SHARDS).map(async |shard| {
             let [found, mark] =
                 [path_of(shard), mark_of(shard)].map(|path| find(listed.as_ref()?, path));
@@ -280,7 +291,24 @@ impl Catalog {
 
     /// If it fails, the next listing shows that.
     async fn mark(&self, shard: usize) {
-        _ = timeout(MARK_PATIENCE, self.bucket.try_put(&mark_of(shard), "made".into())).await;
+        join_all([mark_of(shard), folder_mark()].map(|path| self.put_mark(path))).await;
+    }
+
+    async fn put_mark(&self, path: Path) {
+        _ = timeout(MARK_PATIENCE, self.bucket.try_put(&path, "made".into())).await;
+    }
+
+    async fn check_folder(&self) -> Result<()> {
+        let (folder, mark) = (folder(), folder_mark());
+        // A node that cannot list seldom gets to the third question.
+        if self.bucket.get(&mark).await?.is_none()
+            || self.bucket.get(&changed_path()).await?.is_some()
+            || self.bucket.has_objects(&folder).await?
+        {
+            return Ok(());
+        }
+        let cure = format!("put it back, or delete {mark} and load the rules again");
+        Err(Error::Corrupt(format!("folder {folder}/ is missing: {cure}")))
     }
 
     /// The caller has the shard's turn.
@@ -310,8 +338,11 @@ impl Catalog {
     async fn fetch(&self, shard: usize) -> Result<Option<Object>> {
         let (path, mark) = (path_of(shard), mark_of(shard));
         let object = self.bucket.get(&path).await?;
-        if object.is_some() || self.bucket.get(&mark).await?.is_none() {
+        if object.is_some() {
             return Ok(object);
+        }
+        if self.bucket.get(&mark).await?.is_none() {
+            return self.check_folder().await.map(|()| None);
         }
         // Both may have been made just now.
         let cure = format!("put it back, or delete {mark} and load the rules again");
@@ -368,6 +399,7 @@ pub async fn missing_groups(store: Arc<dyn ObjectStore>) -> Result<Vec<String>> 
             outcome => outcome?,
         }
     }
+    missing.dedup();
     Ok(missing)
 }
 
@@ -438,16 +470,23 @@ mod tests {
     }
 
     #[tokio::test]
-    #[should_panic = "nothing names the folder"]
-    async fn known_issue_the_loss_of_the_whole_folder_is_named() {
+    async fn the_loss_of_the_whole_folder_is_named() {
         let store = Arc::new(object_store::memory::InMemory::new());
         let key = json!({"tenant": "t", "language": "promql", "namespace": "n", "name": "g"});
         let change = json!([[key, {"name": "g", "rules": [{"alert": "A", "expr": "up"}]}]]);
         let catalog = Catalog::new(store.clone());
-        catalog.change(serde_json::from_value(change).unwrap(), None, 1).await.unwrap();
+        catalog.change(serde_json::from_value(change.clone()).unwrap(), None, 1).await.unwrap();
         let listed = catalog.bucket.list(&folder()).await.unwrap();
         catalog.bucket.delete(listed.into_iter().map(|own| own.location).collect()).await;
-        assert!(!missing_groups(store).await.unwrap().is_empty(), "nothing names the folder");
+        let started = Catalog::new(store.clone());
+        assert!(started.refresh().await.is_err(), "nothing names the folder");
+        for node in [&catalog, &started] {
+            let change = serde_json::from_value(change.clone()).unwrap();
+            assert!(node.change(change, None, 1).await.is_err(), "a change hides the loss");
+        }
+        assert_eq!(missing_groups(store).await.unwrap().len(), 1);
+        assert!(catalog.refresh().await.unwrap_err().to_string().contains("rules/"));
+        assert_eq!(catalog.groups(|_| true).len(), 1);
     }
 
     #[test]
