@@ -3,6 +3,7 @@
 use std::{
     fs,
     ops::Range,
+    process::Command,
     thread,
     time::{Duration, Instant},
 };
@@ -11,7 +12,10 @@ use reqwest::blocking::RequestBuilder;
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, HTTP, counter, eventually, now_millis, only_value, treering},
+    harness::{
+        Cluster, HTTP, Process, Running, TREERING, await_ready, counter, eventually, free_ports,
+        now_millis, only_value, treering,
+    },
     senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, span},
 };
 
@@ -346,14 +350,13 @@ fn senders_whose_requests_have_arrived_are_answered_though_their_buffers_pass_th
     assert_within_memory(&cluster);
 }
 
-#[test]
-fn a_check_of_a_large_bucket_stays_within_the_memory() {
+/// Each round is 80 MB of lines that hardly compress.
+fn push_noise(url: &str, rounds: usize) {
     use rand::distr::{Alphanumeric, SampleString};
 
-    let cluster = Cluster::start(1, &[("TREERING_MEMORY", "4GiB")]);
-    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    let millis = now_millis() - 1000;
     let send = |sender: usize| {
-        for number in 0..8 {
+        for number in 0..rounds {
             let line = |_| [nanos(millis), Alphanumeric.sample_string(&mut rand::rng(), 100_000)];
             let labels = json!({"service_name": format!("s{sender}-{number}")});
             let stream = json!({"stream": labels, "values": Vec::from_iter((0..100).map(line))});
@@ -361,13 +364,19 @@ fn a_check_of_a_large_bucket_stays_within_the_memory() {
         }
     };
     thread::scope(|scope| (0..8).for_each(|sender| drop(scope.spawn(move || send(sender)))));
+}
+
+#[test]
+fn a_check_of_a_large_bucket_stays_within_the_memory() {
+    let cluster = Cluster::start(1, &[("TREERING_MEMORY", "4GiB")]);
+    push_noise(cluster.url(0), 8);
     let restart = |cluster: Cluster, memory| {
         let dir = { cluster }.dir;
         fs::remove_file(dir.path().join("cluster.json")).unwrap();
         Cluster::start_in(dir, 1, &[("TREERING_MEMORY", memory)])
     };
-    // A node on a busy machine may stop before its last flush has ended, and a check is allowed to
-    // hold a database's log on top of its share. So a second node flushes what is left.
+    // A node on a busy machine may stop before its last flush has ended, and leave a longer log than
+    // the small node can replay. So a second node flushes what is left.
     let cluster = restart(cluster, "4GiB");
     assert_eq!(deliver(HTTP.get(format!("{}/loki/api/v1/labels", cluster.url(0)))).0, 200);
     eventually("a flush", || {
@@ -376,4 +385,25 @@ fn a_check_of_a_large_bucket_stays_within_the_memory() {
     let cluster = restart(cluster, "256MiB");
     assert!(treering(&["fsck", "--url", cluster.url(0)]).contains("no problems"));
     assert_peak_below(&cluster, 256 << 10);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn so_does_a_check_of_a_long_log() {
+    let cluster = Cluster::start(1, &[("TREERING_MEMORY", "4GiB")]);
+    let faults = format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"]);
+    let no_flushes = json!({"rules": [{"fault": "black_hole", "key_contains": "/segments/"}]});
+    HTTP.put(&faults).json(&no_flushes).send().unwrap().error_for_status().unwrap();
+    push_noise(cluster.url(0), 2);
+
+    let address = format!("127.0.0.1:{}", free_ports(1));
+    let mut serve = Command::new(TREERING);
+    serve.args(["serve", "--store=s3://treering/dev", "--roles=gateway", "--listen", &address]);
+    let small = Running::start(serve.envs(&cluster.nodes[0].env).env("TREERING_MEMORY", "256MiB"));
+    let url = format!("http://{address}");
+    await_ready(&format!("{url}/ready"));
+    assert!(treering(&["fsck", "--url", &url]).contains("no problems"));
+    HTTP.delete(&faults).send().unwrap();
+    let peak = Process { pid: small.0.id(), ..cluster.nodes[0].clone() }.peak_kib();
+    assert!(peak < 256 << 10, "it peaked at {peak} KiB");
 }

@@ -7,21 +7,29 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use object_store::{ObjectStoreExt, memory::InMemory, path::Path};
+use tokio::sync::Semaphore;
 use treering_core::{Bounds, Cache, DatabaseId, Error, Files, Result, Signal, Table};
 use treering_log::{Record, Scanner, Slot};
 use treering_map::message::Target;
 
-use super::{Checker, FsckReport};
-use crate::manifest::{Gap, LogEntry, Manifest, advise};
+use super::{Checker, DATABASE_BYTES, FsckReport};
+use crate::{
+    is_sequential,
+    manifest::{Gap, LogEntry, Manifest, advise},
+};
 
 /// Logs are read one at a time, so each needs more requests in flight than a list of files.
 const PARALLEL_SLOTS: usize = 64;
+/// So much of a log is fetched at once. Lines and spans are also verified in pieces of this size, but
+/// samples, which build on each other and take far less room, only all together.
+const PIECE_BYTES: u64 = DATABASE_BYTES / 8;
 
 #[derive(Default)]
 enum Replayed {
     #[default]
     Nothing,
-    Open(Arc<dyn Table>),
+    /// With the bytes of its records.
+    Open(Arc<dyn Table>, u64),
     /// A record was lost, and later ones may build on it.
     Broken,
 }
@@ -46,13 +54,17 @@ impl Logs<'_> {
             self.check_log(log, &mut tables, report).await?;
         }
         for (signal, table) in Signal::ALL.into_iter().zip(tables) {
-            let Replayed::Open(table) = table else { continue };
-            table.freeze();
-            let verified = self.verify_frozen(signal, &*table).await;
-            let part = format!("{} in the log of database {}", signal.as_str(), self.id);
-            report.note(verified.map_err(|error| super::within(&part, error)))?;
+            self.verify(signal, table, report).await?;
         }
         Ok(())
+    }
+
+    async fn verify(&self, signal: Signal, table: Replayed, report: &mut FsckReport) -> Result<()> {
+        let Replayed::Open(table, _) = table else { return Ok(()) };
+        table.freeze();
+        let verified = self.verify_frozen(signal, &*table).await;
+        let part = format!("{} in the log of database {}", signal.as_str(), self.id);
+        report.note(verified.map_err(|error| super::within(&part, error))).map(drop)
     }
 
     /// Names every slot of a gap that is lost now, which the manifest may not know yet.
@@ -88,14 +100,20 @@ impl Logs<'_> {
         let (bucket, first_needed) = (&self.checker.bucket, self.manifest.first_needed(token));
         let (owner, from) = (Target { database: self.id, token }, first_needed.into_iter().min());
         let slots = Scanner::new(bucket.clone(), source, owner, from.unwrap_or(0)).read_on().await;
-        let read = |slot: Slot| async move {
-            let wanted = first_needed.map(|first| slot.reaches(first));
-            treering_log::fetch(bucket, &slot, wanted).await.map(|found| (slot, found))
+        let room = &Semaphore::new(PIECE_BYTES as usize);
+        let admit = |slot: Slot| async move {
+            let bytes = Signal::ALL.map(|signal| slot.extent(signal).map_or(0, |own| own.1));
+            (slot, room.acquire_many(PIECE_BYTES.min(bytes.iter().sum()) as u32).await)
         };
         let mut reads = stream::iter(report.note(slots)?.unwrap_or_default())
-            .map(read)
-            .buffered(PARALLEL_SLOTS);
-        while let Some((slot, found)) = reads.try_next().await? {
+            .then(admit)
+            .map(|(slot, held)| async move {
+                let wanted = first_needed.map(|first| slot.reaches(first));
+                treering_log::fetch(bucket, &slot, wanted).await.map(|found| (slot, found, held))
+            })
+            .buffered(PARALLEL_SLOTS)
+            .boxed();
+        while let Some((slot, found, _held)) = reads.try_next().await? {
             report.log_slots += 1;
             for ((signal, table), records) in Signal::ALL.into_iter().zip(&mut *tables).zip(found) {
                 let applied = match records {
@@ -108,6 +126,9 @@ impl Logs<'_> {
                 };
                 if report.note(applied.map_err(|error| error.in_object(slot.path())))?.is_none() {
                     *table = Replayed::Broken;
+                }
+                if matches!(table, Replayed::Open(_, PIECE_BYTES..)) && !is_sequential(signal) {
+                    self.verify(signal, std::mem::take(table), report).await?;
                 }
             }
         }
@@ -126,10 +147,11 @@ impl Logs<'_> {
             *table = match engine.open(self.files.clone(), list.clone()).await {
                 // The check of its files will name the object.
                 Err(Error::Stale(_) | Error::Corrupt(_)) => Replayed::Broken,
-                opened => Replayed::Open(opened?),
+                opened => Replayed::Open(opened?, 0),
             };
         }
-        let Replayed::Open(table) = table else { return Ok(()) };
+        let Replayed::Open(table, bytes) = table else { return Ok(()) };
+        *bytes += records.iter().map(|record| record.packed.plain_length() as u64).sum::<u64>();
         records.iter().try_for_each(|record| table.apply(record.packed.open()?))
     }
 
