@@ -32,7 +32,7 @@ RUNS = {
     "alerts": "alerts --alertmanager {alertmanager}",
     **{name: f"{name} {PROBES}" for name in ("zombie", "late-records")},
     **{name: name for name in ("frozen", "damage", "loss", "deletion", "exodus", "elastic")},
-    **{name: name for name in ("churn", "long-absence", "cut-links", "minority")},
+    **{name: name for name in ("churn", "long-absence", "cut-links", "minority", "unaware-owners")},
     "hot-selectors": "hot_selectors.py",
     "lost-volumes": "lost_volumes.py",
     "edge-twins": "edge_twins.py",

@@ -12,9 +12,10 @@ use reqwest::header::{AUTHORIZATION, HeaderMap};
 use reqwest::{Certificate, RequestBuilder};
 use serde_json::json;
 
-use crate::history::{Event, Failure, Record, Recorder, Signal, Status};
-use crate::query::Query;
+use crate::history::{Event, Failure, Record, Recorder, STREAMS, Scope, Signal, Status};
+use crate::query::{Form, Query};
 use crate::send::{self, Protocol, exchange};
+use crate::workload::Workload;
 
 /// Longer than any pause, so that what a woken node answers is heard.
 pub const PATIENCE: Duration = Duration::from_secs(70);
@@ -142,6 +143,24 @@ impl Client {
             answers.inspect_err(|failure| record(query.selection, Err(failure.clone())))?;
         answers.into_iter().for_each(|(selection, answer)| record(selection, Ok(answer)));
         Ok(())
+    }
+
+    /// Writes a new record of each stream through one node, and reads just their time through another.
+    pub async fn round_trip(
+        &self,
+        workload: &Workload,
+        signal: Signal,
+        [writer, reader]: [usize; 2],
+    ) -> Result<(), Failure> {
+        let time_ms = self.history.now_ms() | 1;
+        let records = Vec::from_iter((0..STREAMS).map(|it| workload.new_record(it, time_ms)));
+        if let (1.., reason) =
+            self.write(writer, signal, &records, Protocol::Usual, PATIENCE).await?
+        {
+            return Err(Failure::Status(400, reason));
+        }
+        let form = if signal == Signal::Traces { Form::Counts } else { Form::Listing };
+        self.read(reader, Query::covering(signal, Scope::All, form, (time_ms, time_ms), 1000)).await
     }
 
     /// So that queries need the bucket, if the node answers.

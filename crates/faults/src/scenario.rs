@@ -3,14 +3,16 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::ValueEnum;
 use futures::future::join_all;
 use rand::prelude::*;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
-use crate::history::{Event, Trial};
+use crate::client::{PATIENCE, until};
+use crate::cluster::Cluster;
+use crate::history::{Event, Signal, Trial};
 use crate::nemesis::{Fault, Moment, Nemesis, Strike};
 use crate::network::{Callee, Cut, Direction};
 use crate::{Run, alerts, damage, trials};
@@ -43,6 +45,8 @@ pub enum Scenario {
     Frozen,
     /// Faults strike standbys and their owners in mid-promotion. Half of the time the map cannot be written either
     Promotions,
+    /// An owner is replaced where neither the map, its log nor other nodes can tell it so, and is then queried
+    UnawareOwners,
     /// One node has a short retention and a long max-future, and all the others are paused, killed or cut off
     Minority,
     /// As mixed, while an operator shortens the retention three times, which deletes whole epochs and parts of others
@@ -111,6 +115,7 @@ async fn faults(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
         Scenario::Elastic => elastic(run, nemesis, end).await,
         Scenario::Frozen => frozen(nemesis, end).await,
         Scenario::Promotions => promotions(run, nemesis, end).await,
+        Scenario::UnawareOwners => unaware_owners(nemesis, end).await,
         Scenario::Minority => minority(nemesis, end).await,
         Scenario::Recovery => {
             let restarts = run.restarts.map(|count| vec![Trial::RollingRestart; count]);
@@ -299,8 +304,6 @@ async fn frozen(mut nemesis: Nemesis, end: Instant) -> Result<()> {
 /// While the map stands still, only the owners' proofs keep reads exact.
 async fn promotions(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
     let (cluster, mut faults) = (nemesis.cluster.clone(), Vec::new());
-    let map_is_stuck =
-        json!({"fault": "internal_error", "operations": ["put"], "key_contains": "/map"});
     while Instant::now() < end {
         sleep(seconds(nemesis.random.random_range(3..9))).await;
         let strike = Strike {
@@ -309,9 +312,41 @@ async fn promotions(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()>
             at_coordinator: nemesis.random.random_ratio(1, 4),
             duration: Duration::from_millis(nemesis.random.random_range(300..4000)),
         };
-        let rules = Vec::from_iter(nemesis.random.random::<bool>().then(|| map_is_stuck.clone()));
+        let rules = Vec::from_iter(nemesis.random.random::<bool>().then(map_is_stuck));
         let trouble = cluster.trouble_store(&rules, seconds(4), nemesis.random.random());
         tokio::try_join!(trouble, nemesis.strike(strike))?;
+    }
+    Ok(())
+}
+
+fn map_is_stuck() -> Value {
+    json!({"fault": "internal_error", "operations": ["put"], "key_contains": "/map"})
+}
+
+/// With one range, the owner needs no other node to answer. Its PUTs hang, or its next slot would meet a seal.
+async fn unaware_owners(mut nemesis: Nemesis, end: Instant) -> Result<()> {
+    let (cluster, workload) = (nemesis.cluster.clone(), nemesis.workload.clone());
+    let client = &cluster.client;
+    ensure!(until(PATIENCE, || client.scale(0, 1)).await, "the cluster did not scale");
+    while Instant::now() < end {
+        sleep(seconds(15)).await;
+        let status = client.status();
+        let owners = Vec::from_iter(status.owners_at(client.history.now_us()));
+        let [owner] = owners[..] else { continue };
+        let Some(owner) = cluster.node_at(owner) else { continue };
+        let hang =
+            json!({"fault": "black_hole", "operations": ["put"], "key_id": Cluster::key_id(owner)});
+        let (rules, start_us) = ([map_is_stuck(), hang], client.history.now_us());
+        let trips = async {
+            sleep(seconds(1)).await;
+            let nodes = [(owner + 1) % cluster.nodes().len(), owner];
+            Ok(join_all(Signal::ALL.map(|signal| client.round_trip(&workload, signal, nodes)))
+                .await)
+        };
+        let cut = nemesis.apply(Fault::CutFromNodes, owner, seconds(6));
+        tokio::try_join!(cluster.trouble_store(&rules, seconds(6), 0), cut, trips)?;
+        let text = "an owner is cut from the nodes, and cannot PUT".into();
+        client.history.record(start_us, Some(owner), Event::Fault(text));
     }
     Ok(())
 }

@@ -289,7 +289,7 @@ fn loss(line: &str, status: &Status) -> Result<Vec<Loss>> {
     let words: Vec<_> = line.split([' ', ',']).filter(|word| !word.is_empty()).collect();
     let (signals, database, from_ms, to_ms) = match words[..] {
         ["nothing:", ..] => return Ok(Vec::new()),
-        [signal, "of", "database", database, "between", from, "and", to, "ms"] => {
+        [signal, "of", "database", database, .., "between", from, "and", to, "ms"] => {
             let signals: &[_] = match signal {
                 "metrics" => &[Signal::Metrics],
                 // Lines carry the exemplars.

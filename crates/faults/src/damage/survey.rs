@@ -10,7 +10,7 @@ use rand::prelude::*;
 use crate::client::{Client, PATIENCE, TENANT_HEADER, until};
 use crate::history::{Event, Failure, STREAMS, Scope, Signal, names};
 use crate::query::{Form, Query};
-use crate::send::{Protocol, exchange, trace_id};
+use crate::send::{exchange, trace_id};
 use crate::workload::Workload;
 
 /// Enough to meet most ranges.
@@ -85,17 +85,8 @@ impl Survey<'_> {
         let limit = 2 * PATIENCE + self.workload.max_future();
         let round_trip = |signal| {
             self.insist("new records were not stored and read", limit, async move || {
-                let time_ms = self.client.history.now_ms() | 1;
-                let records =
-                    Vec::from_iter((0..STREAMS).map(|it| self.workload.new_record(it, time_ms)));
-                let write =
-                    self.client.write(self.any_node(), signal, &records, Protocol::Usual, PATIENCE);
-                if let (1.., reason) = write.await? {
-                    return Err(Failure::Status(400, reason));
-                }
-                let form = if signal == Signal::Traces { Form::Counts } else { Form::Listing };
-                let query = Query::covering(signal, Scope::All, form, (time_ms, time_ms), 1000);
-                self.client.read(self.any_node(), query).await
+                let nodes = [self.any_node(), self.any_node()];
+                self.client.round_trip(self.workload, signal, nodes).await
             })
         };
         let trace = self.insist("a new trace was not found", limit, async || {
