@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use treering_bucket::Bucket;
 use treering_context::Context;
 use treering_core::{Error, Result, Timestamp, nanos};
-use treering_log::{LogId, Scanner, is_seal, mark_collected, owners_in};
+use treering_log::{LogId, Owners, Scanner, is_seal, mark_collected, owners_in};
 use treering_map::{Holding, Map, layout, message::Target};
 
 use super::{
@@ -209,8 +209,11 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
             || is_behind(&later, database)
             || unreadable.contains(&database)
     };
+    let is_free = |Owners { known, may_be_more }| {
+        !known.into_iter().any(may_be_needed) && (unreadable.is_empty() || !may_be_more)
+    };
     for (log, garbage) in sealed.into_iter().filter(|(log, _)| !needed.contains(log)) {
-        if owners_in(&bucket(cx), log).await.is_ok_and(|all| !all.into_iter().any(may_be_needed)) {
+        if owners_in(&bucket(cx), log).await.is_ok_and(is_free) {
             match mark_collected(&bucket(cx), log).await {
                 Ok(()) => _ = cx.delete(garbage).await,
                 failed => outcome = outcome.and(failed),

@@ -105,12 +105,19 @@ pub fn is_seal(object: &ObjectMeta) -> bool {
     [SEAL_BYTES, format1::HEADER_BYTES].contains(&object.size)
 }
 
-/// Whose sections a log has, as far as its footers say, among the slots that its writer has kept.
-pub async fn owners_in(bucket: &Bucket, log: LogId) -> Result<BTreeSet<Target>> {
+/// Whose sections a log has, among the slots that its writer has kept.
+pub struct Owners {
+    pub known: BTreeSet<Target>,
+    /// It has lost slots, which may have been anyone's.
+    pub may_be_more: bool,
+}
+
+pub async fn owners_in(bucket: &Bucket, log: LogId) -> Result<Owners> {
     let scanner = Scanner::new(bucket.clone(), Source::Shared { log, from: 0 }, Target::NOBODY, 0);
-    let Index { directories, needed_from, .. } = scanner.look().await?;
-    let sections = directories.range(needed_from..).flat_map(|(_, own)| &own.sections);
-    Ok(sections.map(|section| section.target).filter(|&own| own != Target::NOBODY).collect())
+    let index = scanner.look().await?;
+    let sections = index.directories.range(index.needed_from..).flat_map(|(_, own)| &own.sections);
+    let known = sections.map(|section| section.target).filter(|&own| own != Target::NOBODY);
+    Ok(Owners { known: known.collect(), may_be_more: !index.doubtful(0).is_empty() })
 }
 
 /// Seals a log, and returns a time above that of every record in it.

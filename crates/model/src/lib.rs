@@ -8,6 +8,7 @@
 
 mod archive;
 mod backup_map;
+mod collector;
 mod erasure;
 mod files;
 mod followed_table;

@@ -172,18 +172,52 @@ fn known_issue_the_loss_of_a_slot_as_its_writer_dies_is_noticed() {
     });
 }
 
+/// Kills a writer, cuts its note short and loses the last of its twelve slots. Returns the sound note.
+async fn damage_a_note(lost: usize) -> (Cluster, (Path, Bytes)) {
+    let cluster = Cluster::start(52, 1, Config::new("")).await;
+    cluster.send_now(Signal::Logs, 12).await;
+    sleep(seconds(8)).await;
+    cluster.kill(0).await;
+    let mut slots = cluster.take_away("/log/");
+    slots.truncate(12 - lost);
+    let (note, bytes) = cluster.take_away("ends/").remove(0);
+    cluster.put_back([slots, vec![(note.clone(), bytes.slice(..20))]].concat());
+    (cluster, (note, bytes))
+}
+
+#[test]
+fn a_lost_log_is_not_collected_while_a_manifest_cannot_be_read() {
+    simulate(async {
+        let (cluster, (note, _)) = damage_a_note(12).await;
+        cluster.world.store.faults.lock().unreadable = Some("manifest".into());
+        cluster.world.boot(0);
+        sleep(seconds(600)).await;
+        assert_eq!(cluster.objects_with(note.as_ref()), 1, "nothing shows the loss any more");
+        cluster.world.store.faults.lock().unreadable = None;
+        sleep(seconds(200)).await;
+        cluster.assert_queries_name(&note).await;
+    });
+}
+
+#[test]
+fn once_a_note_is_back_no_error_names_a_slot_that_never_was() {
+    simulate(async {
+        let (cluster, note) = damage_a_note(0).await;
+        cluster.world.boot(0);
+        sleep(seconds(30)).await;
+        cluster.put_back(vec![note.clone()]);
+        sleep(seconds(160)).await;
+        cluster.assert_queries_name(&note.0).await;
+        cluster.end_the_log().await;
+        assert_eq!(count(&cluster, Signal::Logs).await, 60);
+    });
+}
+
 #[test]
 fn a_log_whose_note_is_damaged_is_not_taken_to_be_whole() {
     for lost in [0, 3, 12] {
         simulate(async {
-            let cluster = Cluster::start(52, 1, Config::new("")).await;
-            cluster.send_now(Signal::Logs, 12).await;
-            sleep(seconds(8)).await;
-            cluster.kill(0).await;
-            let mut slots = cluster.take_away("/log/");
-            slots.truncate(12 - lost);
-            let (note, bytes) = cluster.take_away("ends/").remove(0);
-            cluster.put_back([slots, vec![(note.clone(), bytes.slice(..20))]].concat());
+            let (cluster, (note, _)) = damage_a_note(lost).await;
             assert!(cluster.problems().await.contains(note.as_ref()));
             cluster.world.boot(0);
             sleep(seconds(600)).await;

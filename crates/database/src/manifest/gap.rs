@@ -66,12 +66,14 @@ impl Gap {
     /// What it waits for once no slot is known to be lost: an operator's word that a log is whole.
     /// This is `None` if the ends of all its logs are known, since it then closes by itself.
     pub fn awaiting_command(&self) -> Option<Self> {
-        let object = self.open_ends().next()?.folder().to_string();
+        let log = self.open_ends().next()?;
+        let (object, note) = (log.folder().to_string(), log.end().to_string());
+        // A damaged note makes a gap at a slot that may never have existed.
+        let back = if self.cause.contains(&note) { &note } else { &self.object };
         let cause = match self.object == object {
             true => self.cause.clone(),
             false => format!(
-                "object {} is back, but its log had lost its end, so a later slot may still be missing",
-                self.object
+                "object {back} is back, but its log had lost its end, so a later slot may still be missing"
             ),
         };
         Some(Self { object, cause, ..self.clone() })
