@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { post, steadily } from "./cluster.js";
-import { more, page, run, session, shows, url } from "./session.js";
+import { more, page, run, select, session, shows, url } from "./session.js";
 
 const [otherUrl, otherPid, pictures] = more;
 const now = () => `${Date.now()}000000`;
@@ -76,7 +76,7 @@ await session(async () => {
   const text = await page.locator(".line > :last-child").first().boundingBox();
   assert.ok(text && text.width > 280);
 
-  await page.locator("#nodes td").first().selectText();
+  await select("#nodes td");
   for (const _ of [1, 2, 3]) await page.waitForResponse(/admin\/usage/);
   assert.match(await page.evaluate(() => `${getSelection()}`), /127\.0\.0\.1/);
   await page.evaluate(() => getSelection()?.removeAllRanges());

@@ -22,6 +22,17 @@ page.on("request", (request) => {
 /** @type {(selector: string, hasText: string | RegExp) => Promise<void>} */
 export const shows = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 
+/**
+ * Selects the text of the first match. `selectText` takes two turns, and a redraw can come between.
+ * @param {string} selector
+ */
+export const select = (selector) =>
+  page.waitForFunction((selector) => {
+    const found = document.querySelector(selector);
+    if (found) getSelection()?.selectAllChildren(found);
+    return found;
+  }, selector);
+
 /** @type {(tenant: string, user: string, token: string) => Promise<void>} */
 export async function signIn(tenant, user, token) {
   await page.getByLabel("User").fill(user);

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { page, session, shows, url } from "./session.js";
+import { page, select, session, shows, url } from "./session.js";
 
 const IDLE = { records_per_second: [0, 0, 0], bytes_per_second: [0, 0, 0], active_series: 0 };
 
@@ -17,7 +17,8 @@ const CASES = {
   async "a selection holds a pane only briefly"() {
     await answer("tenants", { before: { ...IDLE, refusals: [] } });
     await page.goto(url);
-    await page.locator("#tenants td", { hasText: "before" }).selectText();
+    await shows("#tenants td", "before");
+    await select("#tenants td");
     await answer("tenants", { after: { ...IDLE, refusals: [] } });
     await shows("#tenants td", "after");
   },
