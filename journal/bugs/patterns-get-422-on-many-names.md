@@ -1,9 +1,15 @@
-# `patterns` gets 422 for lines that differ in a word
+# `patterns` got 422 for lines that differ in a word
 
 **Found by** the outside test of queries.
 
 **How it showed.** 20,000 lines with one pattern needed over 204 MiB in steps of 2 s.
 
-**Cause.** Each outline gets a full column of steps before outlines are joined.
+**Cause.** Each outline got a full column of steps before outlines were joined.
 
-**Still open.** `known_issue_patterns_need_no_column_for_each_variant` shows it. No fix has been tried. One round could find the outlines, and a second count by the joined ones.
+**Fix.** The querier keeps only the steps that have lines. If the shards' columns do not fit, it asks for a quarter as many steps at a time, as `quantile` does.
+
+**What was rejected.** A second round that counts by the joined outlines needs a task that 0.5.0 does not know.
+
+**Test.** `patterns_need_no_column_for_each_variant`, which was an expected failure, and now checks every count.
+
+**Cost.** Such a request wastes its failed attempts. One that fits runs as before.

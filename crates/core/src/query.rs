@@ -313,6 +313,11 @@ impl Query {
         matches!(error, Error::Limit(cause) if cause.contains(OVER_MEMORY))
     }
 
+    /// The tasks of a failed attempt free their memory only as they notice that they are cancelled.
+    pub async fn let_tasks_end() {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+
     pub fn release(&self, bytes: usize) {
         let (usage, bytes) = (&*self.usage, bytes as u64);
         let take = |count: &AtomicU64| {

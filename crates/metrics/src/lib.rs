@@ -30,7 +30,7 @@ pub use read::{
     label_values, select, selector_keys, series,
 };
 pub use recorded::{ENDED_NAN, MAX_REVISIONS, RECORDED_BY, Recorder, WITHDRAWN_NAN, unseen_from};
-pub use replica::{REPLICA_LABEL, ReplicaLabels, list_replica_labels};
+pub use replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels, list_replica_labels};
 pub use table::SeriesLimit;
 pub use treering_segments::{STALE_NAN, STALE_NAN_BITS, is_stale};
 use treering_segments::{

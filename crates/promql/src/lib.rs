@@ -11,6 +11,7 @@ mod histogram;
 mod inspect;
 mod notes;
 mod operator;
+mod replica_list;
 mod scan;
 mod syntax;
 mod timing;

@@ -6,7 +6,7 @@ use serde_json::json;
 use treering_core::{Error, Labels, MatchOp, Matcher, Result};
 use treering_eval::{Aggregation, Aggregator, Grouping, Order, Series, sort_by_value, top_k};
 
-use super::{Request, buckets, query};
+use super::{Request, buckets::Buckets, query};
 use crate::{
     syntax::{LogQuery, RangeOp, Stage},
     worker::{Shape, Streams, Volumes},
@@ -55,8 +55,9 @@ pub async fn range(request: Request) -> Result<String> {
     let is_required = |name: &String| matchers.iter().any(|m| m.name() == name && !m.matches(""));
     let stages = Vec::from_iter((!names.iter().all(is_required)).then_some(Stage::DropMetadata));
     let logs = LogQuery { matchers, stages };
-    let (grid, groups) =
-        buckets::measure(&request, RangeOp::Bytes, logs, Grouping::By(names)).await?;
+    let buckets = Buckets::new(&request, RangeOp::Bytes, logs, Grouping::By(names))?;
+    let grid = buckets.ends;
+    let groups = buckets.measure(request.source(), 0..grid.len).await?;
     query::matrix(&request, &breakdown.apply(&request, groups.into_iter(), grid.len)?, grid)
 }
 

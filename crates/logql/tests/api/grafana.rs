@@ -237,8 +237,7 @@ async fn a_last_step_that_passes_the_end_counts_only_the_lines_before_it() {
 }
 
 #[tokio::test]
-#[should_panic = "422"]
-async fn known_issue_patterns_need_no_column_for_each_variant() {
+async fn patterns_need_no_column_for_each_variant() {
     let line = |n: i64| {
         let name = String::from_iter(n.to_string().bytes().map(|digit| char::from(digit + 58)));
         Line::new(r#"app="a""#, START + n * SECOND, &format!("user {name} signed in"), "")
@@ -247,5 +246,7 @@ async fn known_issue_patterns_need_no_column_for_each_variant() {
     store.limits.memory_bytes = 32 << 20;
     let [start, end] = [START, START + 3600 * SECOND].map(|own| own.to_string());
     let params = [("query", "{app=`a`}"), ("start", &start), ("end", &end), ("step", "2")];
-    assert_eq!(store.call("patterns", &params).await.unwrap()["data"].as_array().unwrap().len(), 1);
+    let samples = Vec::from_iter((0..1500).map(|step| [START / SECOND + 2 * step, 2]));
+    let pattern = json!({"pattern": "user <_> signed in", "level": "unknown", "samples": samples});
+    assert_eq!(store.call("patterns", &params).await.unwrap()["data"], json!([pattern]));
 }

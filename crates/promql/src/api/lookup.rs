@@ -4,12 +4,14 @@ use axum::extract::Path;
 use serde::de::DeserializeOwned;
 use treering_core::{Labels, Result, parse_selectors};
 use treering_eval::json::{labels_json_bytes, push_labels, push_list, push_string};
+use treering_metrics::REPLICA_LIST_LABEL;
 
 use super::{
     Call, invalid,
     reply::{Failure, Reply},
 };
 use crate::{
+    replica_list,
     scan::{Lookup, Task, union},
     values::label_bytes,
 };
@@ -21,15 +23,17 @@ pub(super) async fn series(call: Call) -> Result<Reply, Failure> {
     if call.params.all("match[]").next().is_none() {
         return Err(invalid("match[]", "no match[] parameter provided").into());
     }
-    call.list::<Labels>(Task::Series).await
+    call.list(Task::Series, |all: &mut Vec<Labels>| replica_list::hide(all, |own| own)).await
 }
 
 pub(super) async fn names(call: Call) -> Result<Reply, Failure> {
-    call.list::<String>(|lookup| Task::Labels(None, lookup)).await
+    let hide_list = |all: &mut Vec<String>| all.retain(|name| name != REPLICA_LIST_LABEL);
+    call.list(|lookup| Task::Labels(None, lookup), hide_list).await
 }
 
 pub(super) async fn values(Path(name): Path<String>, call: Call) -> Result<Reply, Failure> {
-    call.list::<String>(|lookup| Task::Labels(Some(unescape(&name).unwrap_or(name)), lookup)).await
+    let name = unescape(&name).unwrap_or(name);
+    call.list::<String>(|lookup| Task::Labels(Some(name), lookup), |_| {}).await
 }
 
 /// What a look-up lists.
@@ -68,14 +72,22 @@ impl Item for String {
 }
 
 impl Call {
-    async fn list<T: Item>(&self, task: impl FnOnce(Lookup) -> Task) -> Result<Reply, Failure> {
+    async fn list<T: Item>(
+        &self,
+        task: impl FnOnce(Lookup) -> Task,
+        hide_replica_list: fn(&mut Vec<T>),
+    ) -> Result<Reply, Failure> {
         let (lookup, limit) = (self.lookup()?, self.limit()?);
         let fetched = lookup.limit;
+        let shows_list = replica_list::is_asked_for(lookup.selectors.iter().flatten());
         // An item has a place in its shard's list, and in their union.
         let weigh =
             |all: &mut Vec<T>| all.iter().map(|item| 2 * size_of::<T>() + item.heap_bytes()).sum();
         let lists = task(lookup).scatter(&*self.backend, &self.query, weigh).await?;
         let (mut items, mut reply) = (union(lists, fetched), Reply::new());
+        if !shows_list {
+            hide_replica_list(&mut items);
+        }
         reply.truncate(&mut items, limit);
         reply.reserve(&self.query, items.iter().map(|item| item.json_bytes() + 1).sum())?;
         push_list(&mut reply.body, ["[", "]"], items, T::push);
@@ -96,8 +108,8 @@ impl Call {
         if selectors.is_empty() {
             selectors.push(Vec::new());
         }
-        // One more than the limit shows whether the list was cut.
-        Ok(Lookup { selectors, time: self.time_range()?, limit: self.limit()?.saturating_add(1) })
+        // One more than the limit shows whether the list was cut, and one name may be hidden.
+        Ok(Lookup { selectors, time: self.time_range()?, limit: self.limit()?.saturating_add(2) })
     }
 }
 

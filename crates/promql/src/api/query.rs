@@ -9,12 +9,13 @@ use treering_eval::{
     json::{labels_json_bytes, open_series, push_list, push_point, push_string, push_time},
     text::push_float,
 };
+use treering_metrics::REPLICA_LIST_LABEL;
 
 use super::{
     Call, invalid,
     reply::{Failure, Reply},
 };
-use crate::{Answer, Data, Histogram, Points, Timing, Value, evaluate, syntax};
+use crate::{Answer, Data, Histogram, Points, Timing, Value, evaluate, replica_list, syntax};
 
 /// What one point of a rate takes as JSON. Few take more.
 const POINT_BYTES: usize = 37;
@@ -70,6 +71,12 @@ async fn run(call: Call, mut timing: Timing) -> Result<Reply, Failure> {
 async fn reply(call: &Call, timing: Timing, limit: usize) -> Result<Reply> {
     let Answer { mut data, warnings, infos } =
         evaluate(&*call.backend, &call.query, call.text(), timing).await?;
+    match &mut data {
+        _ if call.text().contains(REPLICA_LIST_LABEL) => {}
+        Data::Vector(all) => replica_list::hide(all, |own| &mut own.0),
+        Data::Matrix(all) => replica_list::hide(all, |own| &mut own.labels),
+        Data::Scalar(_) | Data::String(_) => {}
+    }
     let mut reply = Reply { warnings, infos, ..Reply::new() };
     let point_bytes = |value: &Value| POINT_BYTES + TEXT_PER_BYTE * value.heap_bytes();
     let (kind, bytes) = match &mut data {

@@ -12,6 +12,7 @@ use treering_eval::{Grid, Pacer};
 
 use super::{lookup::MAX_SELECTORS, reply::Failure};
 use crate::{
+    replica_list,
     scan::{Extent, RawSeries, Task},
     syntax::Edges,
 };
@@ -188,8 +189,13 @@ pub(super) async fn select(
     let ends = Grid { start: last, step: 1, len: 1 };
     let extent = Extent { ends, width: last - first + 1, edges: Edges::Plain, lookback: 0 };
     let weigh = |all: &mut Vec<RawSeries>| all.iter().map(RawSeries::memory_bytes).sum();
-    let lists = Task::Raw(matchers, extent).scatter(backend, query, weigh).await?;
-    Ok(lists.into_iter().flatten().collect())
+    let shows_lists = replica_list::is_asked_for(&matchers);
+    let replies = Task::Raw(matchers, extent).scatter(backend, query, weigh).await?;
+    let mut all = Vec::from_iter(replies.into_iter().flatten());
+    if !shows_lists {
+        replica_list::hide(&mut all, |own| &mut own.labels);
+    }
+    Ok(all)
 }
 
 fn malformed(cause: impl std::fmt::Display) -> Error {

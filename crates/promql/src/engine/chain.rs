@@ -2,12 +2,13 @@
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use treering_core::{METRIC_NAME, Result};
-use treering_eval::{SetOp, merge_duplicates};
+use treering_eval::{Matching, SetOp, merge_duplicates};
 
 use super::{Engine, Flow, Frame};
 use crate::{
     notes::Notes,
     operator::Operation,
+    replica_list::ignoring_lists,
     scan::{Reduce, Step},
     syntax::{Expr, Kind, Link, Operator, Position, Reduction, Type},
     values::{Series, describes_metric, drop_names},
@@ -81,15 +82,19 @@ impl Engine<'_> {
         let operation = Operation { operator: link.operator, return_bool: link.return_bool };
         match (left, right) {
             (Flow::Vector(mut left), Flow::Vector(mut right)) => {
+                let all = left.iter().chain(&right).map(|series| &series.labels);
+                let wider = ignoring_lists(&link.matching.labels, all)
+                    .map(|labels| Box::new(Matching { labels, ..link.matching.clone() }));
+                let matching = wider.as_deref().unwrap_or(&link.matching);
                 let joined = match link.operator {
                     Operator::Set(op) => {
-                        if link.matching.labels.keeps(METRIC_NAME) {
+                        if matching.labels.keeps(METRIC_NAME) {
                             drop_names(&mut left);
                             drop_names(&mut right);
                         }
-                        link.matching.set(op, left, right).await
+                        matching.set(op, left, right).await
                     }
-                    _ => self.join([left, right], link, operation, position).await?,
+                    _ => self.join([left, right], matching, operation, position).await?,
                 };
                 merge_duplicates(joined).map(Flow::Vector)
             }
@@ -100,7 +105,7 @@ impl Engine<'_> {
     async fn join(
         &self,
         mut sides: [Vec<Series>; 2],
-        link: &Link,
+        matching: &Matching,
         operation: Operation,
         position: Position,
     ) -> Result<Vec<Series>> {
@@ -117,7 +122,7 @@ impl Engine<'_> {
             }
             Some(value)
         };
-        let joined = link.matching.join(self.query, [&sides[0], &sides[1]], keeps, combine).await?;
+        let joined = matching.join(self.query, [&sides[0], &sides[1]], keeps, combine).await?;
         self.notes.lock().merge(notes);
         charged.map(|()| joined)
     }

@@ -1,6 +1,6 @@
 //! Evaluates an aggregation a few steps at a time, where it must hold all its series and they do not fit.
 
-use std::{ops::Range, time::Duration};
+use std::ops::Range;
 
 use parking_lot::Mutex;
 use treering_core::{Query, Result};
@@ -17,8 +17,6 @@ use crate::{
 const SHORTER_BY: usize = 4;
 /// Counts take kilobytes for each group and step, so a longer piece would seldom fit.
 const MOST_COUNTED_STEPS: usize = 1024;
-/// Its tasks free their memory only as they notice that they are cancelled.
-pub(super) const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 impl Engine<'_> {
     /// Tries all steps at once first. If not even one fits, it begins again, and counts values instead.
@@ -44,7 +42,7 @@ impl Engine<'_> {
                         }
                         (false, true) => return Err(error),
                     };
-                    tokio::time::sleep(RETRY_AFTER).await;
+                    Query::let_tasks_end().await;
                     continue;
                 }
                 all => all?,

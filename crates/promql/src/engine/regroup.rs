@@ -6,7 +6,7 @@
 use treering_core::{Labels, METRIC_NAME, Query, Result};
 use treering_eval::{Aggregation, Grouping};
 
-use super::{Engine, Flow, Frame, pieces::RETRY_AFTER, relabel, text};
+use super::{Engine, Flow, Frame, relabel, text};
 use crate::{
     functions::{Evaluation, Function},
     notes::Notes,
@@ -64,7 +64,7 @@ impl Engine<'_> {
             Err(error) if Query::is_over_memory(&error) => error,
             Err(error) => return Err(error),
         };
-        tokio::time::sleep(RETRY_AFTER).await;
+        Query::let_tasks_end().await;
         let Flow::Pending(scan) = self.flow(&call.arguments[0], frame.with_buckets()).await? else {
             return Err(error);
         };

@@ -144,26 +144,3 @@ async fn a_healthy_pair_gives_each_scrape_once_however_seldom_it_scrapes() {
         assert_eq!(copy[0].1.len(), 40, "{world:?}");
     }
 }
-
-#[tokio::test]
-#[should_panic = "the join is empty"]
-async fn known_issue_a_replica_that_is_asked_for_has_only_the_labels_that_it_sent() {
-    let labels = |name| {
-        [
-            ("__name__", "up"),
-            ("__replica_labels__", "prometheus_replica"),
-            ("prometheus_replica", name),
-        ]
-    };
-    let data =
-        ["a", "b"].map(|name| (Labels::from_pairs(labels(name)), vec![(0, Sample::Float(1.0))]));
-    for layout in LAYOUTS {
-        let local = store(&data.to_vec(), layout).await;
-        let text = "up{prometheus_replica='a'} + ignoring(prometheus_replica) up";
-        assert_eq!(ask(&local, text, Timing::instant(0)).await, [(0, 2.0)], "the join is empty");
-        assert_eq!(
-            ask(&local, "count(up{prometheus_replica=~'.+'})", Timing::instant(0)).await,
-            [(0, 2.0)]
-        );
-    }
-}

@@ -1,0 +1,61 @@
+//! Keeps the list of a series' replica labels, which no sender wrote, from changing answers.
+//!
+//! A selector that names a replica gets the list from the shards. It stays within the query, since
+//! only the list makes a pair of what a rule records from both replicas.
+
+use std::collections::HashMap;
+
+use treering_core::{Labels, Matcher};
+use treering_eval::Grouping;
+use treering_metrics::REPLICA_LIST_LABEL;
+
+/// The names that a series lists, if it has a list.
+fn listed(labels: &Labels) -> Option<impl Iterator<Item = &str>> {
+    let (name, list) = labels.iter().find(|label| label.0 >= REPLICA_LIST_LABEL)?;
+    (name == REPLICA_LIST_LABEL).then(|| list.split(','))
+}
+
+fn unlisted(labels: &Labels) -> Labels {
+    labels.retain(|name| name != REPLICA_LIST_LABEL)
+}
+
+/// The labels without their list, if all that it names are gone.
+pub fn without_spent_list(labels: &Labels) -> Option<Labels> {
+    listed(labels)?.all(|name| labels.get(name).is_none()).then(|| unlisted(labels))
+}
+
+/// What to match the two sides of an operator by, if lists would keep partners apart. That is so
+/// where some series has a list, and none of the labels that it names are compared.
+pub fn ignoring_lists<'a>(
+    grouping: &Grouping,
+    all: impl Iterator<Item = &'a Labels>,
+) -> Option<Grouping> {
+    let Grouping::Without(ignored) = grouping else { return None };
+    let is_compared = |labels: &Labels| {
+        Some(listed(labels)?.any(|name| grouping.keeps(name) && labels.get(name).is_some()))
+    };
+    (!all.filter_map(is_compared).max()?)
+        .then(|| Grouping::Without([&ignored[..], &[REPLICA_LIST_LABEL.into()]].concat()))
+}
+
+/// An import asks for the lists, so that its copies are pairs too.
+pub fn is_asked_for<'a>(matchers: impl IntoIterator<Item = &'a Matcher>) -> bool {
+    matchers.into_iter().any(|matcher| matcher.name() == REPLICA_LIST_LABEL)
+}
+
+/// Takes the lists out of a reply. Series from before and after a change of `--replica-labels` keep
+/// theirs, since nothing else tells them apart.
+pub fn hide<T>(all: &mut [T], labels: impl Fn(&mut T) -> &mut Labels) {
+    if !all.iter_mut().any(|own| listed(labels(own)).is_some()) {
+        return;
+    }
+    let mut counts = HashMap::<_, usize>::new();
+    for own in &mut *all {
+        *counts.entry(unlisted(labels(own))).or_default() += 1;
+    }
+    for own in all.iter_mut().map(labels) {
+        if let Some((shown, 1)) = counts.get_key_value(&unlisted(own)) {
+            own.clone_from(shown);
+        }
+    }
+}
