@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use serde::{Deserialize, Deserializer, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Erased, Erasure, Matcher, Selection, Signal, Subject, Tenant, TenantLimits, TimeRange,
@@ -118,6 +119,21 @@ pub struct Deletion {
     #[serde(default)]
     pub compiled_bytes: usize,
     pub time: TimeRange,
+    /// Hashes of the names of the series that it found, if they are known. Rules that read other
+    /// metrics go on being revised.
+    #[serde(default)]
+    pub metrics: Option<Vec<u32>>,
+}
+
+impl Deletion {
+    /// Part of the storage format.
+    pub fn hash_metric(name: &str) -> u32 {
+        xxh3_64(name.as_bytes()) as u32
+    }
+
+    pub fn may_take_metric(&self, name: &str) -> bool {
+        self.metrics.as_ref().is_none_or(|all| all.contains(&Self::hash_metric(name)))
+    }
 }
 
 impl Terms {

@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use treering_core::{Error, Result, Tenant};
 use xxhash_rust::xxh3::xxh3_64;
@@ -40,6 +41,16 @@ impl GroupKey {
     pub fn id(&self) -> u64 {
         let parts = (&self.tenant, self.language, &self.namespace, &self.name);
         xxh3_64(&serde_json::to_vec(&parts).expect("strings are JSON"))
+    }
+
+    /// That of another group of its namespace. Without a name, it stands for the namespace.
+    pub fn beside(&self, name: &str) -> Self {
+        Self { name: name.into(), ..self.clone() }
+    }
+
+    pub fn is_beside(&self, other: &Self) -> bool {
+        (&self.tenant, self.language, &self.namespace)
+            == (&other.tenant, other.language, &other.namespace)
     }
 }
 
@@ -169,6 +180,22 @@ impl Group {
         xxh3_64(&serde_json::to_vec(&parts).expect("numbers are JSON"))
     }
 
+    /// Those of its recording rules in order, each once.
+    pub fn recipes(&self) -> impl Iterator<Item = u64> {
+        let records = self.rules.iter().filter(|rule| !rule.record.is_empty());
+        records.map(|rule| self.recipe(rule)).unique()
+    }
+
+    /// The recipes that go on in `next`. A rule that changes its place among them does not, since its
+    /// place decides which of their samples it sees.
+    pub fn recipes_kept_by(&self, next: &Self) -> BTreeSet<u64> {
+        let [old, new] = [self, next].map(|own| BTreeSet::from_iter(own.recipes()));
+        let shared =
+            |own: &u64| self.limit() == next.limit() && old.contains(own) && new.contains(own);
+        let places = self.recipes().filter(shared).zip(next.recipes().filter(shared));
+        places.filter(|own| own.0 == own.1).map(|own| own.0).collect()
+    }
+
     /// What is left of it once it is deleted.
     pub fn without_rules(&self) -> Self {
         let (interval, query_offset) = (self.interval.clone(), self.query_offset.clone());
@@ -183,13 +210,15 @@ impl Group {
 
     /// Its rules that `next` does not have as they are, without their annotations.
     pub fn rules_lost_to(&self, next: &Self) -> Self {
-        let identity = |group: &Self, rule: &Definition| match rule.record.is_empty() {
-            true => (group.fingerprint(rule), 0),
-            false => (group.recipe(rule), group.limit()),
+        let alerts = next.rules.iter().filter(|rule| rule.record.is_empty());
+        let alerts = BTreeSet::from_iter(alerts.map(|rule| next.fingerprint(rule)));
+        let records = self.recipes_kept_by(next);
+        let is_lost = |rule: &&Definition| match rule.record.is_empty() {
+            true => !alerts.contains(&self.fingerprint(rule)),
+            false => !records.contains(&self.recipe(rule)),
         };
-        let kept = BTreeSet::from_iter(next.rules.iter().map(|rule| identity(next, rule)));
         let lost = (self.rules.iter())
-            .filter(|rule| !kept.contains(&identity(self, rule)))
+            .filter(is_lost)
             .map(|rule| Definition { annotations: Texts::default(), ..rule.clone() });
         let (rules, labels) = (lost.collect(), self.labels.clone());
         Self { rules, labels, limit: self.limit, ..self.without_rules() }

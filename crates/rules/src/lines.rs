@@ -191,6 +191,23 @@ impl Stream {
         }
         Ok(found)
     }
+
+    /// The same for the streams of any tenants.
+    pub async fn current_of<T: DeserializeOwned>(
+        streams: &[(&Tenant, &Self)],
+        backend: &dyn Backend,
+        query: &Query,
+        now_ms: i64,
+    ) -> Result<BTreeMap<(Tenant, String), T>> {
+        let (mut by_tenant, mut all) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        streams.iter().for_each(|own| by_tenant.entry(own.0).or_default().push(own.1));
+        for (tenant, streams) in by_tenant {
+            let query = query.reading(tenant.clone(), false);
+            let found = Self::current(streams, backend, &query, now_ms).await?;
+            all.extend(found.into_iter().map(|(name, own)| ((tenant.clone(), name), own)));
+        }
+        Ok(all)
+    }
 }
 
 impl Ruler {

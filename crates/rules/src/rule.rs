@@ -124,6 +124,11 @@ impl Rule {
         self.sources.clone().map_or_else(|| query.clone(), |own| query.reading(own, false))
     }
 
+    /// The tenants that it reads, given its group's.
+    pub fn tenants(&self, own: &Tenant) -> Vec<Tenant> {
+        self.sources.as_ref().unwrap_or(own).members().collect()
+    }
+
     /// Fails once the credentials that stored its group may no longer read its sources.
     pub fn check_right(&self, config: &Config, Stored { key, author, .. }: &Stored) -> Result<()> {
         let check = |sources| config.host.may_read(author.as_deref(), &key.tenant, sources);

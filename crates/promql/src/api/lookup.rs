@@ -2,7 +2,9 @@
 
 use axum::extract::Path;
 use serde::de::DeserializeOwned;
-use treering_core::{Labels, Result, parse_selectors};
+use treering_core::{
+    Backend, Labels, METRIC_NAME, Matcher, Query, Result, TimeRange, parse_selectors,
+};
 use treering_eval::json::{labels_json_bytes, push_labels, push_list, push_string};
 use treering_metrics::REPLICA_LIST_LABEL;
 
@@ -34,6 +36,30 @@ pub(super) async fn names(call: Call) -> Result<Reply, Failure> {
 pub(super) async fn values(Path(name): Path<String>, call: Call) -> Result<Reply, Failure> {
     let name = unescape(&name).unwrap_or(name);
     call.list::<String>(|lookup| Task::Labels(Some(name), lookup), |_| {}).await
+}
+
+/// The first names of the series that pass any of the selectors.
+pub async fn metric_names(
+    backend: &dyn Backend,
+    query: &Query,
+    selectors: Vec<Vec<Matcher>>,
+    time: TimeRange,
+    limit: usize,
+) -> Result<Vec<String>> {
+    let task = Task::Labels(Some(METRIC_NAME.into()), Lookup { selectors, time, limit });
+    gather(backend, query, task, limit).await
+}
+
+async fn gather<T: Item>(
+    backend: &dyn Backend,
+    query: &Query,
+    task: Task,
+    limit: usize,
+) -> Result<Vec<T>> {
+    // An item has a place in its shard's list, and in their union.
+    let weigh =
+        |all: &mut Vec<T>| all.iter().map(|item| 2 * size_of::<T>() + item.heap_bytes()).sum();
+    Ok(union(task.scatter(backend, query, weigh).await?, limit))
 }
 
 /// What a look-up lists.
@@ -80,11 +106,8 @@ impl Call {
         let (lookup, limit) = (self.lookup()?, self.limit()?);
         let fetched = lookup.limit;
         let shows_list = replica_list::is_asked_for(lookup.selectors.iter().flatten());
-        // An item has a place in its shard's list, and in their union.
-        let weigh =
-            |all: &mut Vec<T>| all.iter().map(|item| 2 * size_of::<T>() + item.heap_bytes()).sum();
-        let lists = task(lookup).scatter(&*self.backend, &self.query, weigh).await?;
-        let (mut items, mut reply) = (union(lists, fetched), Reply::new());
+        let mut items = gather(&*self.backend, &self.query, task(lookup), fetched).await?;
+        let mut reply = Reply::new();
         if !shows_list {
             hide_replica_list(&mut items);
         }

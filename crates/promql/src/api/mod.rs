@@ -23,8 +23,8 @@ use treering_eval::{
     times::{Grammar, RFC_3339},
 };
 
-pub use self::internal::ReplicaNames;
 use self::reply::Reply;
+pub use self::{internal::ReplicaNames, lookup::metric_names};
 use crate::Timing;
 
 /// Grafana turns features on by the version of Prometheus that a server reports.

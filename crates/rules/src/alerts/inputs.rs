@@ -83,7 +83,7 @@ impl Inputs {
     }
 
     pub fn all(ruler: &Ruler, reader: &Member, rule: &Rule) -> Self {
-        let groups = tenants_groups(ruler, reader);
+        let groups = source_groups(ruler, reader, rule);
         Self::among(ruler, reader, rule, groups.iter().map(|own| (own, &*own.group.rules)))
     }
 
@@ -129,7 +129,8 @@ impl Inputs {
         if !alerts.is_empty() {
             let names = BTreeSet::from_iter(alerts.values().map(|own| own.0));
             let is_read = |name: &Name| names.contains(&*name.alert);
-            for (name, family) in Family::of_groups(&tenants_groups(ruler, reader), 0, is_read) {
+            for (name, family) in Family::of_groups(&source_groups(ruler, reader, rule), 0, is_read)
+            {
                 let stream = family.stream(&name);
                 for Member { id, stored, place, .. } in family.members {
                     let Some(&(_, is_earlier)) = alerts.get(&(&stored.key, place)) else {
@@ -195,13 +196,15 @@ impl Inputs {
         let (backend, now) = (&*ruler.config.backend, ruler.now_millis());
         let [groups, names] = [false, true].map(|of_alerts| {
             let own = self.0.iter().filter(|own| own.alert.is_some() == of_alerts);
-            Vec::from_iter(own.map(|own| &own.stream))
+            Vec::from_iter(own.map(|own| (&own.stored.key.tenant, &own.stream)))
         });
-        let groups = Stream::current::<recorder::Checkpoint>(groups, backend, &query, now).await?;
-        let names = Stream::current::<Checkpoint>(names, backend, &query, now).await?;
+        let groups =
+            Stream::current_of::<recorder::Checkpoint>(&groups, backend, &query, now).await?;
+        let names = Stream::current_of::<Checkpoint>(&names, backend, &query, now).await?;
         let mut all = Progress::COMPLETE;
         for producer @ Producer { stored, alert, stream, is_earlier, .. } in &self.0 {
-            let done = match (alert, groups.get(&stream.name)) {
+            let stream = (stored.key.tenant.clone(), stream.name.clone());
+            let done = match (alert, groups.get(&stream)) {
                 // The reader may have changed in the same edit, which this node has yet to learn of.
                 (None, Some(own)) if own.changed_ms > stored.changed_ms => {
                     ruler.catalog.check_since(own.changed_ms, now).await?;
@@ -209,7 +212,7 @@ impl Inputs {
                 }
                 (None, checkpoint) => producer.recorded(checkpoint.unwrap_or(&Default::default())),
                 (Some(id), _) => {
-                    let state = names.get(&stream.name).and_then(|own| own.rules.get(id));
+                    let state = names.get(&stream).and_then(|own| own.rules.get(id));
                     [producer.settled(state, now); 2]
                 }
             };
@@ -250,8 +253,10 @@ pub fn unseen(Member { stored, place, .. }: &Member, rule: &Rule) -> Arc<[Unseen
     all.into()
 }
 
-fn tenants_groups(ruler: &Ruler, reader: &Member) -> Vec<Arc<Stored>> {
-    ruler.catalog.groups(|other| other.key.tenant == reader.stored.key.tenant)
+/// The reader's group, and those of the tenants that it reads.
+fn source_groups(ruler: &Ruler, reader: &Member, rule: &Rule) -> Vec<Arc<Stored>> {
+    let (own, tenants) = (&reader.stored.key, rule.tenants(&reader.stored.key.tenant));
+    ruler.catalog.groups(|other| tenants.contains(&other.key.tenant) || other.key == *own)
 }
 
 /// The labels that all series of an alerting rule have.

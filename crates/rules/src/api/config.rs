@@ -22,8 +22,8 @@ use treering_core::{Error, Tenant};
 use super::Failure;
 use crate::{
     Author, Ruler,
-    catalog::Stored,
-    group::{Group, GroupKey, Language, check_name, check_tenant_bytes},
+    catalog::{Editor, Stored},
+    group::{GroupKey, Language, check_name, check_tenant_bytes},
     upload::Upload,
 };
 
@@ -93,18 +93,11 @@ impl Api {
         self.0.catalog.finish_changes(|key| self.is_in(tenant, place, key)).await?;
         Ok(self.0.catalog.groups(|own| self.is_in(tenant, place, &own.key)))
     }
+}
 
-    async fn change(
-        &self,
-        changes: Vec<(GroupKey, Option<Group>)>,
-        author: Option<String>,
-    ) -> Result<Response, Failure> {
-        if !changes.is_empty() {
-            self.0.catalog.change(changes, author, self.0.now_millis()).await?;
-        }
-        let body = json!({"status": "success", "data": null, "errorType": "", "error": ""});
-        Ok((StatusCode::ACCEPTED, Json(body)).into_response())
-    }
+fn accepted() -> Response {
+    let body = json!({"status": "success", "data": null, "errorType": "", "error": ""});
+    (StatusCode::ACCEPTED, Json(body)).into_response()
 }
 
 /// Grafana goes by these words.
@@ -190,11 +183,11 @@ async fn store(
     check_name(&namespace).map_err(|cause| Error::Invalid(format!("the namespace: {cause}")))?;
     let language = api.1;
     let (body, place) = receive(body).await?;
-    let Upload { groups, is_file, .. } =
-        apart(&api.0, move || Upload::parse(&body, language)).await??;
+    let upload = apart(&api.0, move || Upload::parse(&body, language)).await??;
+    let &Upload { ref groups, is_file, .. } = &upload;
     drop(place);
     let author = author.map(|own| own.0.0);
-    for group in &groups {
+    for group in groups {
         if let Some(sources) = group.sources()? {
             let verdict = api.0.config.host.may_read(author.as_deref(), &tenant, &sources);
             verdict.map_err(|cause| {
@@ -202,28 +195,29 @@ async fn store(
             })?;
         }
     }
-    let mut changes = BTreeMap::new();
-    let place = Place { namespace: Some(namespace.clone()), group: None };
-    if is_file {
-        changes.extend(api.find(&tenant, &place).await?.iter().map(|old| (old.key.clone(), None)));
-    } else {
-        api.0.catalog.prepare(|key| api.is_in(&tenant, &place, key)).await?;
-    }
-    for group in groups {
-        let (tenant, namespace, name) = (tenant.clone(), namespace.clone(), group.name.clone());
-        changes.insert(GroupKey { tenant, language, namespace, name }, Some(group));
-    }
-    let kept =
-        api.0.catalog.groups(|own| own.key.tenant == tenant && !changes.contains_key(&own.key));
-    let all = kept.iter().map(|stored| &stored.group).chain(changes.values().flatten());
+    let (catalog, namespace) =
+        (&api.0.catalog, GroupKey { tenant, language, namespace, name: String::new() });
+    catalog.prepare(|key| key.is_beside(&namespace)).await?;
+    let is_replaced = |key: &GroupKey| {
+        key.is_beside(&namespace) && (is_file || groups.iter().any(|own| own.name == key.name))
+    };
+    let kept = catalog.groups(|own| own.key.tenant == namespace.tenant && !is_replaced(&own.key));
+    let all = kept.iter().map(|stored| &stored.group).chain(groups);
     check_tenant_bytes(all.clone())?;
     let rules: usize = all.map(|group| group.rules.len().max(1)).sum();
     if rules > MAX_TENANT_RULES {
         let cause = format!("a tenant may have {MAX_TENANT_RULES} rules, and this makes {rules}");
         return Err(Error::Invalid(cause).into());
     }
+    let editor = Editor { author: author.as_deref(), now_ms: &|| api.0.now_millis() };
     // An unchanged group is written too, or a delayed write of an earlier request could still land.
-    api.change(changes.into_iter().collect(), author).await
+    match &groups[..] {
+        [group] if !is_file => {
+            catalog.change(&namespace.beside(&group.name), Some(group), editor).await?
+        }
+        _ => catalog.load(&namespace, &upload, editor).await?,
+    }
+    Ok(accepted())
 }
 
 async fn remove(
@@ -231,10 +225,15 @@ async fn remove(
     Extension(tenant): Extension<Tenant>,
     Path(place): Path<Place>,
 ) -> Result<Response, Failure> {
-    match &api.find(&tenant, &place).await?[..] {
-        [] => Err(absent(&place)),
-        found => {
-            api.change(found.iter().map(|stored| (stored.key.clone(), None)).collect(), None).await
+    let found = api.find(&tenant, &place).await?;
+    let key = &found.first().ok_or_else(|| absent(&place))?.key;
+    let editor = Editor { author: None, now_ms: &|| api.0.now_millis() };
+    match place.group {
+        Some(_) => api.0.catalog.change(key, None, editor).await?,
+        None => {
+            let empty = Upload { groups: Vec::new(), is_file: true, namespace: None };
+            api.0.catalog.load(&key.beside(""), &empty, editor).await?;
         }
     }
+    Ok(accepted())
 }

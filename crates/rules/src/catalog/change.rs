@@ -1,8 +1,9 @@
 //! Storing and deleting groups.
 //!
-//! A change to several objects is decided by its first write, which holds all the rest as an *intent*.
-//! Any node that finds an intent carries it out, with the times of the first write. So a file is
-//! stored whole or not at all, and its rules begin just where those that they replace end.
+//! A file is decided by its first write, which holds all the rest as an *intent*. That write goes to
+//! an object that the namespace chooses, and so puts the namespace's files in order. Any node that
+//! finds an intent carries it out, with the times of the first write. So a file is stored whole or not
+//! at all, and its rules begin just where those that they replace end.
 
 use std::{
     cmp::Reverse,
@@ -24,6 +25,7 @@ use crate::{
     group::{Definition, Group, GroupKey},
     lines::OUTAGE_TOLERANCE_MS,
     recorder::{Spans, Starts, moved_starts},
+    upload::Upload,
 };
 
 const RETRY_AFTER: Duration = Duration::from_millis(300);
@@ -44,45 +46,115 @@ struct Change {
 /// The changes of one request.
 #[derive(Serialize, Deserialize)]
 pub struct Intent {
-    nonce: u64,
+    pub nonce: u64,
     now_ms: i64,
     author: Option<String>,
     by_shard: BTreeMap<usize, Vec<Change>>,
 }
 
+/// Tells a node that another has decided a file since it last looked.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LastFile {
+    nonce: u64,
+    at_ms: i64,
+}
+
+/// Who makes a change, and the clock that dates it.
+#[derive(Clone, Copy)]
+pub struct Editor<'a> {
+    pub author: Option<&'a str>,
+    pub now_ms: &'a (dyn Fn() -> i64 + Sync),
+}
+
 impl Catalog {
-    /// Stores or deletes groups. After an error, either all of them will change or none.
+    /// Stores or deletes one group.
     pub async fn change(
         &self,
-        changes: Vec<(GroupKey, Option<Group>)>,
-        author: Option<String>,
-        now_ms: i64,
+        key: &GroupKey,
+        group: Option<&Group>,
+        editor: Editor<'_>,
     ) -> Result<()> {
-        let tenants = BTreeSet::from_iter(changes.iter().map(|own| &own.0.tenant));
-        let known = self.with_deleted(|stored| tenants.contains(&stored.key.tenant));
-        let starts = moved_starts(&known, &changes, now_ms);
-        let (mut by_shard, mut altered) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
-        for ((key, group), moved) in changes.into_iter().zip(starts) {
-            let (old, shard) = (self.get(&key), shard_of(&key));
-            if old.as_ref().filter(|own| !own.is_deleted).map(|own| &own.group) != group.as_ref() {
-                altered.insert(shard);
-            }
-            let replaces_ms = old.filter(|own| !own.is_forgotten(now_ms)).map(|own| own.changed_ms);
-            by_shard.entry(shard).or_default().push(Change { key, group, moved, replaces_ms });
-        }
-        let intent = &Arc::new(Intent { nonce: rand::random(), now_ms, author, by_shard });
-        let home = altered.first().copied().filter(|_| altered.len() > 1);
+        let edit = |next: &mut Shard| {
+            let intent = self.plan(vec![(key.clone(), group.cloned())], editor);
+            intent.apply(shard_of(key), &mut next.groups);
+        };
+        self.swap(shard_of(key), edit).await.and(self.touch().await)
+    }
+
+    /// Changes several groups of a namespace. After an error, either all will change or none.
+    pub async fn load(
+        &self,
+        namespace: &GroupKey,
+        upload: &Upload,
+        editor: Editor<'_>,
+    ) -> Result<()> {
         let write = async {
-            if let Some(home) = home {
-                let decide = |next: &mut Shard| {
-                    intent.apply(home, &mut next.groups, |_, _| true);
-                    next.intents.push(intent.clone());
-                };
-                self.swap(home, decide).await?;
-            }
-            self.carry_out(intent, home, |_, _| true).await
+            let intent = patiently(self.decide(namespace, upload, editor)).await?;
+            self.carry_out(&intent, shard_of(namespace)).await
         };
         write.await.and(self.touch().await)
+    }
+
+    /// Makes a file's first write, once the namespace's last file is stored whole and this node has read it.
+    async fn decide(
+        &self,
+        namespace: &GroupKey,
+        upload: &Upload,
+        editor: Editor<'_>,
+    ) -> Result<Arc<Intent>> {
+        let (home, id) = (shard_of(namespace), namespace.id());
+        let last_file = |shard: &Shard| {
+            let nonce = shard.files.get(&id)?.nonce;
+            Some((nonce, shard.intents.iter().any(|own| own.nonce == nonce)))
+        };
+        loop {
+            let last = last_file(&self.shard(home));
+            self.refresh().await?;
+            self.finish_changes(|key| key.is_beside(namespace)).await?;
+            let edit = |next: &mut Shard| {
+                if last_file(next) != last || matches!(last, Some((_, true))) {
+                    return None;
+                }
+                let old = self.groups(|own| upload.is_file && own.key.is_beside(namespace));
+                let mut changes =
+                    BTreeMap::from_iter(old.iter().map(|own| (own.key.clone(), None)));
+                changes.extend(
+                    upload
+                        .groups
+                        .iter()
+                        .map(|own| (namespace.beside(&own.name), Some(own.clone()))),
+                );
+                let intent = Arc::new(self.plan(changes.into_iter().collect(), editor));
+                intent.apply(home, &mut next.groups);
+                let others = intent.by_shard.iter().filter(|own| *own.0 != home);
+                if others.flat_map(|own| own.1).any(|own| self.is_altered_by(own)) {
+                    next.intents.push(intent.clone());
+                }
+                next.files.retain(|_, own| intent.now_ms <= own.at_ms + OUTAGE_TOLERANCE_MS);
+                next.files.insert(id, LastFile { nonce: intent.nonce, at_ms: intent.now_ms });
+                Some(intent)
+            };
+            if let Some(intent) = self.keep_swapping(home, edit).await? {
+                return Ok(intent);
+            }
+        }
+    }
+
+    /// Dates some changes to this node's copy. Each attempt does so anew, since it may follow a pause.
+    fn plan(&self, changes: Vec<(GroupKey, Option<Group>)>, editor: Editor<'_>) -> Intent {
+        let tenants = BTreeSet::from_iter(changes.iter().map(|own| &own.0.tenant));
+        let known = self.with_deleted(|stored| tenants.contains(&stored.key.tenant));
+        let (now_ms, mut by_shard) = ((editor.now_ms)(), BTreeMap::<_, Vec<_>>::new());
+        let starts = moved_starts(&known, &changes, now_ms);
+        for ((key, group), moved) in changes.into_iter().zip(starts) {
+            let (replaces_ms, shard) = (self.get(&key).map(|own| own.changed_ms), shard_of(&key));
+            by_shard.entry(shard).or_default().push(Change { key, group, moved, replaces_ms });
+        }
+        Intent { nonce: rand::random(), now_ms, author: editor.author.map(Into::into), by_shard }
+    }
+
+    fn is_altered_by(&self, Change { key, group, .. }: &Change) -> bool {
+        self.get(key).as_ref().filter(|own| !own.is_deleted).map(|own| &own.group) != group.as_ref()
     }
 
     /// Makes an edit at `now_ms` of a group that a restored object has brought back. Its rules would
@@ -112,13 +184,11 @@ impl Catalog {
 
     /// Carries out the intents that change some groups, in case their own nodes have failed.
     pub async fn finish_changes(&self, is_meant: impl Fn(&GroupKey) -> bool) -> Result<()> {
-        let (shards, mut outcome) = (self.known.lock().0.clone(), Ok(()));
+        let (shards, mut outcome) = (self.known.lock().stored.clone(), Ok(()));
         for (home, shard) in shards.iter().enumerate() {
             for intent in &shard.intents {
                 if intent.by_shard.values().flatten().any(|own| is_meant(&own.key)) {
-                    // Another node may have done so long ago, and the groups have changed since.
-                    let is_due = |change: &Change, old_ms| change.replaces_ms == old_ms;
-                    outcome = outcome.and(match self.carry_out(intent, Some(home), is_due).await {
+                    outcome = outcome.and(match self.carry_out(intent, home).await {
                         Ok(()) => self.touch().await,
                         failure => failure,
                     });
@@ -129,14 +199,16 @@ impl Catalog {
     }
 
     /// Writes all objects but the `home` of the intent, and then takes it out of that.
-    async fn carry_out(&self, intent: &Intent, home: Option<usize>, is_due: IsDue) -> Result<()> {
-        let others = intent.by_shard.keys().copied().filter(|&own| Some(own) != home);
-        let swap =
-            |shard| self.swap(shard, move |next| intent.apply(shard, &mut next.groups, is_due));
+    async fn carry_out(&self, intent: &Intent, home: usize) -> Result<()> {
+        let others = intent.shards().filter(|&own| own != home);
+        let swap = |shard| self.swap(shard, move |next| intent.apply(shard, &mut next.groups));
         let swaps = Vec::from_iter(others.map(swap));
         join_all(swaps).await.into_iter().collect::<Result<()>>()?;
-        let Some(home) = home else { return Ok(()) };
-        self.swap(home, |next| next.intents.retain(|own| own.nonce != intent.nonce)).await
+        let finish = |next: &mut Shard| {
+            let at = next.intents.iter().position(|own| own.nonce == intent.nonce)?;
+            Some(next.intents.remove(at))
+        };
+        patiently(self.keep_swapping(home, finish)).await.map(drop)
     }
 
     /// Whoever wins a race for it has written it after this node's changes too.
@@ -153,10 +225,19 @@ impl Catalog {
     }
 
     async fn swap(&self, shard: usize, edit: impl Fn(&mut Shard)) -> Result<()> {
-        patiently(self.keep_swapping(shard, edit)).await
+        let always = |next: &mut Shard| {
+            edit(next);
+            Some(())
+        };
+        patiently(self.keep_swapping(shard, always)).await.map(drop)
     }
 
-    async fn keep_swapping(&self, shard: usize, edit: impl Fn(&mut Shard)) -> Result<()> {
+    /// Writes nothing once the edit returns `None`.
+    async fn keep_swapping<T>(
+        &self,
+        shard: usize,
+        edit: impl Fn(&mut Shard) -> Option<T>,
+    ) -> Result<Option<T>> {
         let (_turn, path) = (self.turns[shard].lock().await, path_of(shard));
         // A new object must not hide the loss of a former one.
         if self.shard(shard).version.is_none() {
@@ -164,16 +245,15 @@ impl Catalog {
         }
         for attempt in 0u32.. {
             let old = self.shard(shard);
-            let (groups, intents) = (old.groups.clone(), old.intents.clone());
-            let mut next = Shard { version: None, groups, intents };
-            edit(&mut next);
+            let mut next = Shard::clone(&old);
+            let Some(outcome) = edit(&mut next) else { break };
             match self.bucket.swap(&path, old.version.as_ref(), encode(&next).into()).await {
                 Ok(Swap::Done(version)) => {
                     self.install(shard, Shard { version: Some(version), ..next });
                     if old.version.is_none() {
                         self.mark(shard).await;
                     }
-                    break;
+                    return Ok(Some(outcome));
                 }
                 Ok(Swap::Lost(_)) | Err(Error::Stale(_)) => {}
                 Err(error) => return Err(error),
@@ -181,21 +261,25 @@ impl Catalog {
             sleep(RETRY_AFTER.mul_f64(rand::random::<f64>()) * attempt.min(5)).await;
             self.reload(shard).await?;
         }
-        Ok(())
+        Ok(None)
     }
 }
 
-/// Whether to make a change to a group that was last changed at some time.
-type IsDue = fn(&Change, Option<i64>) -> bool;
-
 impl Intent {
-    fn apply(&self, shard: usize, groups: &mut Groups, is_due: IsDue) {
+    pub fn shards(&self) -> impl Iterator<Item = usize> {
+        self.by_shard.keys().copied()
+    }
+
+    pub fn apply(&self, shard: usize, groups: &mut Groups) {
         let now = self.now_ms;
         groups.retain(|_, stored| !stored.is_forgotten(now));
-        for change @ Change { key, group, moved, .. } in &self.by_shard[&shard] {
+        for Change { key, group, moved, replaces_ms } in
+            self.by_shard.get(&shard).into_iter().flatten()
+        {
             let old = groups.get(key).map(|own| &**own);
             let mut stored = match (old, group) {
-                _ if !is_due(change, old.map(|own| own.changed_ms)) => continue,
+                // Another node has made this change, or a later one.
+                (Some(old), _) if Some(old.changed_ms) > *replaces_ms => continue,
                 (Some(old), None) if !old.is_deleted => old.deleted(now),
                 (_, None) => continue,
                 (Some(old), Some(group)) if !old.is_deleted && old.group == *group => old.clone(),
@@ -266,7 +350,7 @@ mod tests {
                 author: None,
                 by_shard: [(0, vec![change])].into(),
             };
-            intent.apply(0, &mut groups, |_, _| true);
+            intent.apply(0, &mut groups);
         }
         assert_eq!(Vec::from_iter(groups[&key].former.iter().map(|own| own.until_ms)), [48, 49]);
     }

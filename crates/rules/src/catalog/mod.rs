@@ -4,6 +4,7 @@
 //! small share. Nodes poll only a tiny object that every change touches.
 
 mod change;
+mod known;
 
 use std::{
     collections::BTreeMap,
@@ -24,7 +25,11 @@ use tokio::time::{Instant, sleep, timeout};
 use treering_bucket::{Bucket, Object};
 use treering_core::{Error, Result};
 
-use self::change::Intent;
+pub use self::change::Editor;
+use self::{
+    change::{Intent, LastFile},
+    known::Known,
+};
 use crate::{
     group::{Group, GroupKey},
     lines::OUTAGE_TOLERANCE_MS,
@@ -104,12 +109,14 @@ impl Stored {
 
 pub type Groups = BTreeMap<GroupKey, Arc<Stored>>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Shard {
     /// `None` if the object does not exist.
     version: Option<UpdateVersion>,
     groups: Groups,
     intents: Vec<Arc<Intent>>,
+    /// By the ids of the namespaces that choose this object.
+    files: BTreeMap<u64, LastFile>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -121,14 +128,15 @@ struct Contents<T, I> {
     groups: T,
     deleted: Option<T>,
     intents: Option<I>,
+    #[serde(default)]
+    files: BTreeMap<u64, LastFile>,
 }
 
 pub struct Catalog {
     bucket: Bucket,
     /// Each is held through a request, so that an older reply never replaces a newer one.
     turns: [tokio::sync::Mutex<()>; SHARDS],
-    /// The shards, and how often any has been replaced.
-    known: Mutex<([Arc<Shard>; SHARDS], u64)>,
+    known: Mutex<Known>,
     /// What `rules/changed` held before the last refresh, and when that was.
     listed: Mutex<Option<(Option<Bytes>, Instant)>>,
     /// When the last [`Self::check_since`] began that found no passing failure, and its outcome.
@@ -173,7 +181,7 @@ impl Catalog {
 
     /// Rises whenever the groups may have changed.
     pub fn revision(&self) -> u64 {
-        self.known.lock().1
+        self.known.lock().revision
     }
 
     /// As last seen, in order.
@@ -182,8 +190,8 @@ impl Catalog {
     }
 
     pub fn with_deleted(&self, wanted: impl Fn(&Stored) -> bool) -> Vec<Arc<Stored>> {
-        let shards = self.known.lock().0.clone();
-        let all = shards.iter().flat_map(|shard| shard.groups.values());
+        let shards = self.known.lock().in_force.clone();
+        let all = shards.iter().flat_map(|shard| shard.values());
         let mut groups: Vec<_> = all.filter(|stored| wanted(stored)).cloned().collect();
         groups.sort_by(|a, b| a.key.cmp(&b.key));
         groups
@@ -196,14 +204,15 @@ impl Catalog {
 
     /// When the oldest group was created. Deleted ones count until they are forgotten.
     pub fn oldest_ms(&self, now: i64) -> Option<i64> {
-        let shards = self.known.lock().0.clone();
-        let all = shards.iter().flat_map(|shard| shard.groups.values());
+        let shards = self.known.lock().in_force.clone();
+        let all = shards.iter().flat_map(|shard| shard.values());
         all.filter(|stored| !stored.is_forgotten(now)).map(|stored| stored.created_ms).min()
     }
 
     /// It may be a deleted one.
     pub fn get(&self, key: &GroupKey) -> Option<Arc<Stored>> {
-        self.shard(shard_of(key)).groups.get(key).cloned()
+        let shard = shard_of(key);
+        self.known.lock().in_force[shard].get(key).cloned()
     }
 
     /// Keeps this node's copy up to date.
@@ -276,7 +285,7 @@ impl Catalog {
                 (Some(found), Some(known)) => bare(&found.e_tag) == bare(&known.e_tag),
                 _ => false,
             };
-            if !is_current || listed.is_none() {
+            if !is_current || listed.is_none() || self.known.lock().unconfirmed.contains(&shard) {
                 let _turn = self.turns[shard].lock().await;
                 patiently(self.reload(shard)).await?;
             }
@@ -317,17 +326,8 @@ impl Catalog {
         let found = match self.fetch(shard).await? {
             None => Shard::default(),
             Some(Object { bytes, version, .. }) => {
-                let Shard { mut groups, intents, .. } =
-                    decode(&bytes).map_err(|error| error.in_object(&path))?;
-                // Tasks tell by its address that a group has not changed.
-                for (key, old) in &self.shard(shard).groups {
-                    groups
-                        .get_mut(key)
-                        .filter(|new| *new == old)
-                        .into_iter()
-                        .for_each(|new| *new = old.clone());
-                }
-                Shard { version: Some(version), groups, intents }
+                let found = decode(&bytes).map_err(|error| error.in_object(&path))?;
+                Shard { version: Some(version), ..found }
             }
         };
         self.install(shard, found);
@@ -351,12 +351,11 @@ impl Catalog {
     }
 
     fn shard(&self, shard: usize) -> Arc<Shard> {
-        self.known.lock().0[shard].clone()
+        self.known.lock().stored[shard].clone()
     }
 
     fn install(&self, shard: usize, found: Shard) {
-        let mut known = self.known.lock();
-        (known.0[shard], known.1) = (Arc::new(found), known.1 + 1);
+        self.known.lock().install(shard, found);
     }
 }
 
@@ -370,7 +369,7 @@ async fn patiently<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     timeout(PATIENCE, work).await.map_err(late)?
 }
 
-fn encode(Shard { groups, intents, .. }: &Shard) -> Vec<u8> {
+fn encode(Shard { groups, intents, files, .. }: &Shard) -> Vec<u8> {
     let (deleted, groups): (Vec<_>, _) = groups.values().partition(|stored| stored.is_deleted);
     let object = Contents {
         format: FORMAT,
@@ -378,6 +377,7 @@ fn encode(Shard { groups, intents, .. }: &Shard) -> Vec<u8> {
         groups,
         deleted: Some(deleted),
         intents: Some(intents),
+        files: files.clone(),
     };
     let compress = || {
         let mut encoder = zstd::Encoder::new(Vec::new(), 1)?;
@@ -421,7 +421,7 @@ fn decode(bytes: &[u8]) -> Result<Shard> {
         }
     }
     // Groups that cannot be read may be those of a newer format.
-    let Contents { groups, deleted, intents, .. } = read::<Vec<Stored>, _>(bytes)
+    let Contents { groups, deleted, intents, files, .. } = read::<Vec<Stored>, _>(bytes)
         .or_else(|error| read::<IgnoredAny, IgnoredAny>(bytes).and(Err(error)))?;
     let mut all = Groups::new();
     for (list, is_deleted) in [(groups, false), (deleted.unwrap_or_default(), true)] {
@@ -429,7 +429,7 @@ fn decode(bytes: &[u8]) -> Result<Shard> {
             all.insert(stored.key.clone(), Arc::new(Stored { is_deleted, ..stored }));
         }
     }
-    Ok(Shard { version: None, groups: all, intents: intents.unwrap_or_default() })
+    Ok(Shard { version: None, groups: all, intents: intents.unwrap_or_default(), files })
 }
 
 #[cfg(test)]
@@ -473,16 +473,17 @@ mod tests {
     async fn the_loss_of_the_whole_folder_is_named() {
         let store = Arc::new(object_store::memory::InMemory::new());
         let key = json!({"tenant": "t", "language": "promql", "namespace": "n", "name": "g"});
-        let change = json!([[key, {"name": "g", "rules": [{"alert": "A", "expr": "up"}]}]]);
+        let change = json!([key, {"name": "g", "rules": [{"alert": "A", "expr": "up"}]}]);
+        let (key, group): (GroupKey, Group) = serde_json::from_value(change).unwrap();
+        let editor = Editor { author: None, now_ms: &|| 1 };
         let catalog = Catalog::new(store.clone());
-        catalog.change(serde_json::from_value(change.clone()).unwrap(), None, 1).await.unwrap();
+        catalog.change(&key, Some(&group), editor).await.unwrap();
         let listed = catalog.bucket.list(&folder()).await.unwrap();
         catalog.bucket.delete(listed.into_iter().map(|own| own.location).collect()).await;
         let started = Catalog::new(store.clone());
         assert!(started.refresh().await.is_err(), "nothing names the folder");
         for node in [&catalog, &started] {
-            let change = serde_json::from_value(change.clone()).unwrap();
-            assert!(node.change(change, None, 1).await.is_err(), "a change hides the loss");
+            assert!(node.change(&key, Some(&group), editor).await.is_err(), "a change hides the loss");
         }
         assert_eq!(missing_groups(store).await.unwrap().len(), 1);
         assert!(catalog.refresh().await.unwrap_err().to_string().contains("rules/"));

@@ -13,6 +13,7 @@ use tokio::time::sleep;
 use super::{
     Beginning, RETRY_MS, Recording,
     removals::Noticed,
+    times::Times,
     track::Track,
     upgrade::{OldCheckpoint, Upgrade},
 };
@@ -22,6 +23,9 @@ use crate::{
     lines::{Stream, to_json},
     rule::Rule,
 };
+
+/// Of each rule's verified times. A successor verifies the others again.
+const MAX_STRETCHES: usize = 4;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -49,6 +53,9 @@ pub struct Checkpoint {
     pub(super) upgrade: Upgrade,
     #[serde(skip_serializing_if = "Noticed::is_empty")]
     pub(super) noticed: Noticed,
+    /// By recorder, the times from before the last of those that have been found right since.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) verified: BTreeMap<u64, Times>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -147,6 +154,11 @@ impl Recording {
         checkpoint.unrevised_ms = self.tracks.iter().filter_map(Track::unrevised_ms).min();
         checkpoint.changed_ms = *changed_ms;
         checkpoint.noticed.clone_from(&self.watch.removals.noticed);
+        let verified = |own: &Track| {
+            let times = own.verified.clone().take(i64::MIN..checkpoint.noticed.at_ms + 1);
+            times.first().map(|_| (own.version.recorder.id, times.newest(MAX_STRETCHES)))
+        };
+        checkpoint.verified = self.tracks.iter().filter_map(verified).collect();
         checkpoint.evaluator.clone_from(&ruler.config.address);
         // Dated first, so that a pause from here on cannot put it after a successor's.
         let date = ruler.config.host.time();

@@ -119,6 +119,9 @@ impl Recording {
         };
         this.watch.removals = Arc::new(Removals::new(this.checkpoint.noticed.clone()));
         this.replace(stored);
+        for Track { version, verified, .. } in &mut this.tracks {
+            *verified = this.checkpoint.verified.remove(&version.recorder.id).unwrap_or_default();
+        }
         this
     }
 
@@ -422,7 +425,10 @@ impl Recording {
         if self.tracks[at].version.is_recursive
             && answer.as_ref().is_ok_and(|own| !own.changed_ms.is_empty())
         {
-            let ring = self.tracks.iter_mut().enumerate().filter(|own| own.1.version.is_recursive);
+            let changed = HashSet::from_iter([self.tracks[at].version.metric.clone()]);
+            let ring = self.tracks.iter_mut().enumerate().filter(|(own, Track { version, .. })| {
+                *own == at || version.is_recursive && version.reads_any(&changed)
+            });
             ring.for_each(|(own, track)| track.revise_from(times.start + i64::from(own <= at)));
         }
         let track = &mut self.tracks[at];

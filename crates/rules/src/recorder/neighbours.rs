@@ -1,8 +1,10 @@
 //! How far other groups have got, which decides when series end and when alerts may trust them.
 
-use std::sync::Arc;
+use std::{slice, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
+use itertools::Itertools;
+use treering_core::Tenant;
 
 use super::{
     Checkpoint, Recording,
@@ -47,7 +49,8 @@ impl Recording {
             let time_ms = millis + own.group.query_offset_ms();
             own.group.time_at(own.key.id(), time_ms) == time_ms
         };
-        let groups = self.groups_recording(|metric| metrics.contains(metric));
+        let groups = self
+            .groups_recording(slice::from_ref(&own.key.tenant), |metric| metrics.contains(metric));
         let mut namesakes = HashMap::<_, Vec<_>>::default();
         for (other, checkpoint) in groups.iter().zip(self.checkpoints(&groups).await) {
             let recorded_ms = checkpoint
@@ -82,7 +85,9 @@ impl Recording {
             rules.iter().filter_map(|rule| rule.metrics_read()).flatten().map(String::as_str),
         );
         let unnamed = Vec::from_iter(rules.iter().filter(|rule| rule.metrics_read().is_none()));
-        let mut groups = self.groups_recording(|metric| {
+        let tenants = rules.iter().flat_map(|rule| rule.tenants(&self.stored.key.tenant));
+        let tenants = Vec::from_iter(tenants.unique());
+        let mut groups = self.groups_recording(&tenants, |metric| {
             named.contains(metric) || unnamed.iter().any(|rule| rule.may_read(metric))
         });
         groups.retain(|other| other.key != self.stored.key);
@@ -92,21 +97,26 @@ impl Recording {
         })
     }
 
-    fn groups_recording(&self, is_wanted: impl Fn(&str) -> bool) -> Vec<Arc<Stored>> {
-        let tenant = &self.stored.key.tenant;
-        self.ruler
-            .catalog
-            .groups(|other| other.key.tenant == *tenant && metrics_of(other).any(&is_wanted))
+    fn groups_recording(
+        &self,
+        tenants: &[Tenant],
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> Vec<Arc<Stored>> {
+        self.ruler.catalog.groups(|other| {
+            tenants.contains(&other.key.tenant) && metrics_of(other).any(&is_wanted)
+        })
     }
 
     /// A group has none if it is not running, or if they cannot be read.
     async fn checkpoints(&self, groups: &[Arc<Stored>]) -> Vec<Option<Checkpoint>> {
-        let streams = Arc::<[_]>::from_iter(groups.iter().map(|other| stream(other)));
+        let streams =
+            Arc::<[_]>::from_iter(groups.iter().map(|own| (own.key.tenant.clone(), stream(own))));
         let sought = streams.clone();
         let found = self.ruler.query(&self.stored.key.tenant, async move |ruler, query| {
-            Stream::current(sought.iter(), &*ruler.config.backend, &query, ruler.now_millis()).await
+            let sought = Vec::from_iter(sought.iter().map(|own| (&own.0, &own.1)));
+            Stream::current_of(&sought, &*ruler.config.backend, &query, ruler.now_millis()).await
         });
         let mut found = found.await.unwrap_or_default();
-        streams.iter().map(|stream| found.remove(&stream.name)).collect()
+        streams.iter().map(|own| found.remove(&(own.0.clone(), own.1.name.clone()))).collect()
     }
 }

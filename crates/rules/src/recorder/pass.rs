@@ -10,7 +10,7 @@ use metrics::{counter, histogram};
 use tokio::time::{Instant, timeout};
 use treering_eval::Grid;
 
-use super::{Recording, needs_dividing, writes::Writes};
+use super::{Recording, needs_dividing, versions::Version, writes::Writes};
 
 /// A slower look does not hold up a pass.
 pub const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -18,9 +18,22 @@ const RULES_AT_ONCE: usize = 8;
 
 /// The rules that are evaluated together next. None reads or records the metric of one before it.
 #[derive(Default)]
-struct Batch {
-    rules: Vec<(usize, Grid)>,
+pub struct Batch {
+    pub rules: Vec<(usize, Grid)>,
     metrics: HashSet<String>,
+}
+
+impl Batch {
+    pub fn admits(&self, version: &Version) -> bool {
+        self.rules.len() < RULES_AT_ONCE
+            && !self.metrics.contains(&version.metric)
+            && !version.reads_any(&self.metrics)
+    }
+
+    pub fn add(&mut self, at: usize, version: &Version, times: Grid) {
+        self.rules.push((at, times));
+        self.metrics.insert(version.metric.clone());
+    }
 }
 
 struct Pass {
@@ -53,12 +66,8 @@ impl Recording {
                 && own.missing_ms().is_some_and(|ms| ms < own.reached_ms)
         });
         for at in 0..self.tracks.len() {
-            let (version, Batch { rules, metrics }) =
-                (self.tracks[at].version.clone(), &pass.batch);
-            if rules.len() == RULES_AT_ONCE
-                || metrics.contains(&version.metric)
-                || version.reads_any(metrics)
-            {
+            let version = self.tracks[at].version.clone();
+            if !pass.batch.admits(&version) {
                 self.evaluate_batch(&mut pass).await;
             }
             let (track, failed) = (&mut self.tracks[at], &mut pass.failed);
@@ -79,8 +88,7 @@ impl Recording {
                 pass.writes.store(&*self.ruler.config.sink, &mut self.tracks).await;
                 pass.confirmed = Arc::default();
             }
-            pass.batch.rules.push((at, times));
-            pass.batch.metrics.insert(version.metric.clone());
+            pass.batch.add(at, &version, times);
         }
         self.evaluate_batch(&mut pass).await;
         pass.writes.store(&*self.ruler.config.sink, &mut self.tracks).await;

@@ -168,6 +168,10 @@ impl Reconciler<'_> {
                 && !is_over
                 && !stored.own.is_empty()
                 && !self.is_hidden_from_itself(time_ms).await?;
+            // Its series have ended at its first time past the span, or else another rule has them.
+            if time_ms - times.step >= version.span.end {
+                living.clear();
+            }
             // A series that stops with no end has lost samples of its own.
             let is_recorded =
                 !stored.own.is_empty() || time_ms < known.next_ms && living.is_empty();

@@ -8,7 +8,8 @@ use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    MatchOp, Matcher, Signal, Subject, Survey, Tenant, TimeRange, Timestamp, policy::Policy,
+    METRIC_NAME, MatchOp, Matcher, Signal, Subject, Survey, Tenant, TimeRange, Timestamp,
+    policy::{Deletion, Policy},
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,19 +26,47 @@ pub struct Noticed {
     pub at_ms: i64,
     /// By a hash of each tenant or table: a hash of its last one, and when the group last saw that.
     last: BTreeMap<u64, (u64, i64)>,
+    /// By a hash of each source.
+    #[serde(default)]
+    retentions: BTreeMap<u64, Retention>,
+}
+
+/// A longer retention lowers the floor, but brings back no epoch that was deleted.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Retention {
+    floor_ms: i64,
+    seen_ms: i64,
+    /// How high the floor may have been before it last fell.
+    highest_ms: i64,
+}
+
+fn hash(value: impl Serialize) -> u64 {
+    xxh3_64(to_json(&value).as_bytes())
 }
 
 impl Noticed {
     pub fn is_empty(&self) -> bool {
-        self.last.is_empty()
+        self.last.is_empty() && self.retentions.is_empty()
     }
 
     fn note(&mut self, place: impl Serialize, removal: impl Serialize, now_ms: i64) {
-        let [place, removal] =
-            [to_json(&place), to_json(&removal)].map(|own| xxh3_64(own.as_bytes()));
-        if self.last.insert(place, (removal, now_ms)).is_none_or(|old| old.0 != removal) {
+        let removal = hash(removal);
+        if self.last.insert(hash(place), (removal, now_ms)).is_none_or(|old| old.0 != removal) {
             self.at_ms = now_ms.max(self.at_ms + 1);
         }
+    }
+
+    /// Returns the time before which an earlier floor may have taken records, if that is above this one.
+    fn note_floor(&mut self, source: &Source, floor: Timestamp, now_ms: i64) -> Option<Timestamp> {
+        let (own, floor_ms) =
+            (self.retentions.entry(hash(source)).or_default(), floor.millis().max(0));
+        if floor_ms < own.floor_ms {
+            own.highest_ms = own.highest_ms.max(own.floor_ms + (now_ms - own.seen_ms).max(0));
+        }
+        (own.floor_ms, own.seen_ms) = (floor_ms, now_ms);
+        let highest_ms = Some(own.highest_ms).filter(|&own| own > floor_ms)?;
+        self.note(source, highest_ms, now_ms);
+        Some(Timestamp::from_millis(highest_ms))
     }
 }
 
@@ -75,7 +104,8 @@ impl Removals {
             if let version @ 1.. = policy.terms(tenant).erased_by {
                 noticed.note(tenant, version, now_ms);
             }
-            let mut removed = Timestamp::MIN;
+            let mut removed =
+                noticed.note_floor(source, survey.floor, now_ms).unwrap_or(Timestamp::MIN);
             for (id, changes) in &survey.databases {
                 let loss = changes.last_loss();
                 let end = loss.map_or(changes.removed_below(), |_| Timestamp::MAX);
@@ -87,6 +117,9 @@ impl Removals {
             floors.insert(source.clone(), Floors { retention: survey.floor, removed });
         }
         noticed.last.retain(|_, own| own.1 >= oldest_ms);
+        if !floors.is_empty() {
+            noticed.retentions.retain(|_, own| own.seen_ms >= oldest_ms);
+        }
         Self { noticed, policy, floors, looked_ms: now_ms }
     }
 
@@ -124,7 +157,9 @@ impl Removals {
                 add(times, &expiry.subject, before(expiry.cutoff(Timestamp::from_millis(now_ms))));
             }
             for deletion in &terms.deletions {
-                if deletion.signal.is_none_or(|own| own == *signal) {
+                if deletion.signal.is_none_or(|own| own == *signal)
+                    && selectors.iter().any(|own| may_take_metric(deletion, own))
+                {
                     deletion.subjects.iter().for_each(|own| add(&mut past, own, deletion.time));
                 }
             }
@@ -133,6 +168,11 @@ impl Removals {
         ongoing.extend(past.take(i64::MIN..self.noticed.at_ms + 1));
         ongoing
     }
+}
+
+fn may_take_metric(deletion: &Deletion, selector: &[Matcher]) -> bool {
+    let is_name = |own: &&Matcher| (own.name(), own.op()) == (METRIC_NAME, MatchOp::Equal);
+    selector.iter().filter(is_name).all(|own| deletion.may_take_metric(own.value()))
 }
 
 /// Whether a series or stream may belong to a subject and pass a selector too.

@@ -1,35 +1,39 @@
 //! A round: a group's rules, in order, at the past times that they have missed or that have changed.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tokio::time::timeout;
 
-use super::{RETRY_MS, Recording, WAKE_EVERY_MS, needs_dividing, pass::LOOK_TIMEOUT, track::Track};
+use super::{
+    RETRY_MS, Recording, WAKE_EVERY_MS, needs_dividing,
+    pass::{Batch, LOOK_TIMEOUT},
+    track::Track,
+};
 
 /// So many of a node's groups query the past at once. Rules go before dashboards.
 pub const ROUNDS_AT_ONCE: usize = 8;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Urgency {
+    /// Only these hold up the next round.
+    InOrder,
+    /// Each revision of such a rule calls for the next, up to a present that moves on.
+    Recursive,
+    Failing,
+}
+
+fn is_in_ring(track: &Track) -> bool {
+    track.version.is_recursive && !track.is_failing
+}
+
 impl Recording {
     /// Makes one query of a round. Returns false if there was none to make.
     pub(super) async fn revise(&mut self) -> bool {
-        // Rules that fail go last, and hold up no other's next round.
-        let is_next = |own: &Track| own.is_in_round() && !own.is_failing;
-        if !self.tracks.iter().any(is_next) {
+        if self.next_in_round().is_none_or(|own| own.0 != Urgency::InOrder) {
             self.plan_round().await;
         }
+        let Some((_, at)) = self.next_in_round() else { return false };
         let ruler = self.ruler.clone();
-        let failing = || self.tracks.iter().position(Track::is_in_round);
-        let Some(mut at) = self.tracks.iter().position(is_next).or_else(failing) else {
-            return false;
-        };
-        if self.tracks[at].version.is_recursive {
-            let ring = self
-                .tracks
-                .iter()
-                .enumerate()
-                .filter(|own| is_next(own.1) && own.1.version.is_recursive);
-            at = ring.min_by_key(|own| own.1.round_ms()).map_or(at, |own| own.0);
-        }
         let wait_ms =
             self.next_pass_ms().saturating_sub(ruler.now_millis()).clamp(0, WAKE_EVERY_MS);
         // A rule that fails may take its whole timeout, and would keep other groups from their turns.
@@ -42,17 +46,47 @@ impl Recording {
                 }
             }
         };
-        let Some(times) = self.tracks[at].take_past() else { return true };
-        let mut writes = self.begin_writes();
-        let answer = self.ask(at, times).await;
+        let (rules, mut writes) = (self.take_batch(at).rules, self.begin_writes());
+        let answers = self.ask_all(&rules, &Arc::default(), Duration::MAX).await;
         drop(turn);
-        if needs_dividing(&answer, times) {
-            self.tracks[at].halve(times);
-            return true;
+        for ((at, times), (answer, _)) in rules.into_iter().zip(answers) {
+            match needs_dividing(&answer, times) {
+                true => self.tracks[at].halve(times),
+                false => _ = self.accept(at, times, answer, &mut writes),
+            }
         }
-        self.accept(at, times, answer, &mut writes);
         writes.store(&*ruler.config.sink, &mut self.tracks).await;
         true
+    }
+
+    /// Recursive rules go by time, and the others one rule after another.
+    fn next_in_round(&self) -> Option<(Urgency, usize)> {
+        let urgency = |own: &Track| match own.version.is_recursive && self.doubt.is_none() {
+            _ if own.is_failing => Urgency::Failing,
+            true if own.missing_ms().is_none() => Urgency::Recursive,
+            _ => Urgency::InOrder,
+        };
+        let all = self.tracks.iter().enumerate().filter(|own| own.1.is_in_round());
+        let (urgency, at) = all.clone().map(|own| (urgency(own.1), own.0)).min()?;
+        let ring = all.filter(|own| is_in_ring(own.1) && is_in_ring(&self.tracks[at]));
+        Some((urgency, ring.min_by_key(|own| own.1.round_ms()).map_or(at, |own| own.0)))
+    }
+
+    /// A rule's next times. Recursive rules take theirs together as a pass does, or they would fall
+    /// behind the passes, each of which builds on the wrong samples.
+    fn take_batch(&mut self, first: usize) -> Batch {
+        let (mut batch, time_ms) = (Batch::default(), self.tracks[first].round_ms());
+        let is_ring = is_in_ring(&self.tracks[first]);
+        for (at, track) in self.tracks.iter_mut().enumerate().skip(first) {
+            if at > first && !(is_ring && is_in_ring(track) && track.round_ms() == time_ms) {
+                continue;
+            } else if !batch.admits(&track.version) {
+                break;
+            } else if let Some(times) = track.take_past() {
+                batch.add(at, &track.version, times);
+            }
+        }
+        batch
     }
 
     async fn plan_round(&mut self) {

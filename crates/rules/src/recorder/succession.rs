@@ -108,10 +108,11 @@ pub fn moved_starts(
     changes: &[(GroupKey, Option<Group>)],
     now: i64,
 ) -> Vec<Starts> {
-    let recipes = |group: &Group| HashSet::from_iter(records(group).map(|own| group.recipe(own)));
-    let kept = BTreeMap::from_iter(
-        changes.iter().map(|(key, group)| (key, group.as_ref().map(recipes).unwrap_or_default())),
-    );
+    let old = BTreeMap::from_iter(known.iter().map(|own| (&own.key, &own.group)));
+    let kept = BTreeMap::from_iter(changes.iter().map(|(key, group)| {
+        let both = old.get(key).zip(group.as_ref());
+        (key, both.map(|(old, new)| old.recipes_kept_by(new)).unwrap_or_default())
+    }));
     let candidate = |own: &Entry| match own.until_ms.zip(own.spans.end_ms) {
         Some((until_ms, end_ms)) => {
             (now <= until_ms + LOOKBACK_MS).then(|| (true, end_ms + (now - until_ms).max(0)))

@@ -2,13 +2,19 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 /// Its stretches rise, and neither touch nor are empty.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Times(Vec<Range<i64>>);
 
 impl Times {
     pub fn first(&self) -> Option<Range<i64>> {
         self.0.first().cloned()
+    }
+
+    pub fn newest(&self, stretches: usize) -> Self {
+        Self(self.0[self.0.len().saturating_sub(stretches)..].to_vec())
     }
 
     pub fn overlaps(&self, other: &Range<i64>) -> bool {

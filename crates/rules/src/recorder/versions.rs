@@ -43,20 +43,19 @@ impl Spans {
     /// Those of `next`, if it is stored `now` in place of `old`. Some rules have `moved` from other groups.
     pub fn after(old: Option<&Stored>, next: &Group, moved: &Starts, now: i64) -> Self {
         let old = old.filter(|old| !old.is_deleted);
-        let alike = old.filter(|old| old.group.limit() == next.limit());
-        let kept = HashSet::from_iter(alike.iter().flat_map(|old| recipes(&old.group)));
+        let kept = old.map(|old| old.group.recipes_kept_by(next)).unwrap_or_default();
         let edited_ms = old.map_or(now - next.query_offset_ms(), |old| edited_ms(old, now));
         let start = |recipe| match old.filter(|_| kept.contains(&recipe)) {
             Some(old) => (recipe, old.spans.start_ms(recipe)),
             None => (recipe, moved.get(&recipe).copied().unwrap_or(edited_ms)),
         };
-        Self { starts_ms: recipes(next).map(start).collect(), ..Self::default() }
+        Self { starts_ms: next.recipes().map(start).collect(), ..Self::default() }
     }
 
     /// Those of the rules that `old` has `lost` `now`.
     pub fn ended(old: &Stored, lost: &Group, now: i64) -> Self {
-        let starts_ms = Starts::from_iter(recipes(lost).map(|own| (own, old.spans.start_ms(own))));
-        let order = recipes(&old.group).unique().map(Some).chain([None]).tuple_windows();
+        let starts_ms = Starts::from_iter(lost.recipes().map(|own| (own, old.spans.start_ms(own))));
+        let order = old.group.recipes().map(Some).chain([None]).tuple_windows();
         let followers = order.filter_map(|(own, next)| Some((own?, next)));
         let followers = followers.filter(|own| starts_ms.contains_key(&own.0)).collect();
         Self { starts_ms, end_ms: Some(edited_ms(old, now)), followers }
@@ -74,10 +73,6 @@ impl Spans {
 /// Where an edit parts a group's old rules from its new ones. It is never before an earlier edit's.
 pub fn edited_ms(old: &Stored, now: i64) -> i64 {
     old.spans.starts_ms.values().copied().fold(now - old.group.query_offset_ms(), i64::max)
-}
-
-fn recipes(group: &Group) -> impl Iterator<Item = u64> {
-    group.rules.iter().filter(|rule| !rule.record.is_empty()).map(|rule| group.recipe(rule))
 }
 
 /// That of one version of a rule. Part of the storage format.
@@ -207,7 +202,7 @@ pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
                 Some(copy) => (copy.span, copy.rule) = (version.span, version.rule),
                 None => {
                     all.push(version);
-                    order.push(ranks.get(&recipe).copied());
+                    order.push(ranks.get(&(recipe, spans.start_ms(recipe))).copied());
                 }
             }
             all[position].places.extend((end_ms == i64::MAX).then_some(place));
@@ -217,13 +212,18 @@ pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
     all
 }
 
-/// The places of the recipes of a group's present and former rules, in one order.
-fn ranks(stored: &Stored) -> HashMap<u64, usize> {
-    let mut order = Vec::from_iter(recipes(&stored.group).unique());
+/// The places of a group's present and former rules in one order, by their recipes and starts.
+fn ranks(stored: &Stored) -> HashMap<(u64, i64), usize> {
+    let present = stored.group.recipes().map(|own| (own, stored.spans.start_ms(own)));
+    let mut order = Vec::from_iter(present);
+    // Of the rules that the group had just before each edit, going back.
+    let mut starts = HashMap::from_iter(order.iter().copied());
     for Former { spans, .. } in stored.former.iter().rev() {
+        starts.extend(&spans.starts_ms);
         let known = HashSet::from_iter(order.iter().copied());
-        let lost = spans.followers.iter().filter(|own| !known.contains(own.0));
-        let before = HashMap::from_iter(lost.map(|(&own, &next)| (next, own)));
+        let dated = |own| (own, starts.get(&own).copied().unwrap_or(BEFORE_UPGRADE));
+        let lost = spans.followers.iter().map(|(&own, &next)| (next.map(dated), dated(own)));
+        let before = HashMap::from_iter(lost.filter(|own| !known.contains(&own.1)));
         let with_lost = |next| successors(Some(next), |own| before.get(own).map(|&own| Some(own)));
         let backwards = order.into_iter().map(Some).chain([None]).rev();
         order = backwards.flat_map(with_lost).flatten().collect();

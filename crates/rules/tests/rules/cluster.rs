@@ -39,6 +39,8 @@ pub const START_MS: i64 = 1_800_000_000_000;
 pub struct Faults {
     pub reads: AtomicBool,
     pub writes: AtomicBool,
+    /// Only that tenant's samples fail.
+    pub writes_of_default_tenant: AtomicBool,
     /// Lines whose write fails are stored all the same, as by a later attempt of their writer.
     pub stored_failures: AtomicBool,
     /// Reads of samples time out after 100 s.
@@ -61,6 +63,8 @@ pub struct Faults {
     pub little_memory: AtomicBool,
     /// Unless it is 0, nodes' time stands here until a clock that is 90 s slow passes it.
     pub map_time_ms: AtomicI64,
+    /// The floor of the retention, as rules learn of it.
+    pub floor_ms: AtomicI64,
     /// The next write of samples takes so many seconds, as if its node had paused just before.
     pub paused_write_secs: AtomicI64,
     /// Reads of a signal that reach back before this time need a missing file.
@@ -114,7 +118,8 @@ impl Host for World {
     }
 
     async fn changes(&self, query: &Query, scope: &Scope) -> Result<Survey> {
-        Ok(self.local(scope.signal).changes(query, scope).await?.unwrap())
+        let floor = treering_core::Timestamp::from_millis(self.faults.floor_ms.load(Relaxed));
+        Ok(Survey { floor, ..self.local(scope.signal).changes(query, scope).await?.unwrap() })
     }
 
     async fn policy(&self) -> Result<Arc<Policy>> {
@@ -202,6 +207,9 @@ impl Sink for World {
                 self.logs.write(batch).await?;
             }
             return Err(error);
+        }
+        if batch.signal() == Signal::Metrics && *batch.tenant() == Tenant::default() {
+            unless(&self.faults.writes_of_default_tenant)?;
         }
         let Faults { skipped_lines, lost_samples, .. } = &*self.faults;
         let skips = if batch.signal() == Signal::Logs { skipped_lines } else { lost_samples };
@@ -326,6 +334,10 @@ impl Cluster {
     /// Has each GET and PUT of the rules' objects take so long.
     pub fn delay_rules(&self, wait: Duration) {
         self.store.config_mut(|own| (own.wait_get_per_call, own.wait_put_per_call) = (wait, wait));
+    }
+
+    pub fn delay_writes_of_rules(&self, wait: Duration) {
+        self.store.config_mut(|own| own.wait_put_per_call = wait);
     }
 
     /// Copies the objects of groups now, and puts the copies back once it is awaited again.

@@ -31,6 +31,7 @@ fn remove(cluster: &Cluster, removal: Removal, (name, value): (&str, &str)) {
         Removal::Deletion => cluster.change_terms(|terms| {
             terms.deletions.push(Deletion {
                 compiled_bytes: 0,
+                metrics: None,
                 id: String::new(),
                 version: terms.erased_by,
                 requested: now,
@@ -113,6 +114,43 @@ async fn the_removal_of_other_series_keeps_back_no_revision() {
         let total = cluster.samples("total").await;
         assert!(total.len() > 80 && total.iter().all(|own| own.1 == 2.0), "{label:?}: {total:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_after_a_restart() {
+    let mut cluster = recording_for_a_minute().await;
+    remove(&cluster, Removal::Deletion, ("pod", "z"));
+    cluster.wait(30).await;
+    cluster.restart("a", 0).await;
+    send(&cluster, "b", -1).await;
+    cluster.wait(150).await;
+    let total = cluster.samples("total").await;
+    assert!(total.len() > 80 && total.iter().all(|own| own.1 == 2.0), "{total:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "the late record is left out"]
+async fn known_issue_nor_does_one_of_another_pod_just_before_a_late_record() {
+    let cluster = recording_for_a_minute().await;
+    remove(&cluster, Removal::Deletion, ("pod", "z"));
+    send(&cluster, "b", -1).await;
+    cluster.wait(150).await;
+    let total = cluster.samples("total").await;
+    assert!(total.iter().all(|own| own.1 == 2.0), "the late record is left out");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_longer_retention_changes_no_sample_whose_input_went_with_its_epoch() {
+    let mut cluster = recording_for_a_minute().await;
+    let before = cluster.samples("total").await;
+    cluster.faults.floor_ms.store(START_MS, Relaxed);
+    let time = TimeRange::new(Timestamp::MIN, Timestamp::from_millis(START_MS));
+    cluster.databases()[0].hide(Erasure { subject: Arc::default(), time });
+    cluster.wait(10).await;
+    cluster.faults.floor_ms.store(0, Relaxed);
+    cluster.restart("a", 0).await;
+    cluster.wait(150).await;
+    assert!(cluster.samples("total").await.starts_with(&before));
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,6 +4,7 @@ mod alertmanager;
 mod alerts;
 mod backfill;
 mod cluster;
+mod edits;
 mod erasures;
 mod files;
 mod losses;

@@ -770,3 +770,19 @@ async fn an_alert_whose_records_were_late_keeps_its_start() {
     let starts = cluster.alertmanager.state.lock().starts.clone();
     assert_eq!(starts.len(), 1, "{starts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_waits_for_the_recorded_series_of_a_source_tenant() {
+    let mut cluster = Cluster::start(1).await;
+    let records = json!([{"record": "beat", "expr": "vector(1)"}]);
+    cluster.store("ns", &group("r", "5s", records).to_string()).await;
+    let mut alerts =
+        group("a", "5s", json!([{"alert": "On", "expr": "last_over_time(beat[10s])"}]));
+    alerts["source_tenants"] = json!([cluster.tenant]);
+    cluster.tenant = serde_json::from_value(json!("ops")).unwrap();
+    cluster.store("ns", &alerts.to_string()).await;
+    cluster.wait(30).await;
+    cluster.faults.writes_of_default_tenant.store(true, Relaxed);
+    cluster.wait(100).await;
+    assert_eq!((cluster.alertmanager.firing().len(), cluster.alertmanager.ended()), (1, vec![]));
+}

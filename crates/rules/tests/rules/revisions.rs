@@ -472,6 +472,25 @@ async fn a_late_record_revises_rules_that_read_themselves() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn many_recursive_rules_catch_up_and_keep_back_no_other_revision() {
+    let cluster = Cluster::start(1).await;
+    let total = |at| record(&format!("t{at}"), &format!("(t{at} or vector(0)) + sum(load)"));
+    let rules = Vec::from_iter((0..10).map(total).chain([record("plain", "sum(load)")]));
+    send(&cluster, "punctual", 0).await;
+    cluster.store("ns", &group("g", "8s", json!(rules)).to_string()).await;
+    cluster.faults.cold_samples.store(true, Relaxed);
+    cluster.wait(60).await;
+    send(&cluster, "late", 60).await;
+    cluster.wait(200).await;
+    let (plain, last) = (cluster.samples("plain").await, cluster.samples("t9").await);
+    assert!(plain.len() > 30 && plain.iter().all(|own| own.1 == 2.0), "{plain:?}");
+    assert!(
+        last.len() > 30 && last.iter().zip(1..).all(|(own, at)| own.1 == f64::from(2 * at)),
+        "{last:?}"
+    );
+}
+
 /// Sends a record that is two hours late, and tells whether the sum of that time comes to have it.
 async fn is_revised_after_hours(is_running: bool) -> bool {
     let mut cluster = Cluster::start(1).await;

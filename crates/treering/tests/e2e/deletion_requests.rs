@@ -169,6 +169,21 @@ fn a_deleted_tenant_keeps_no_record_of_a_sender_whose_clock_is_fast() {
 }
 
 #[test]
+fn nor_an_exemplar_that_is_dated_ahead_of_its_sample() {
+    let cluster = Cluster::start(1, &[]);
+    let (sent, team) = (now_millis(), Team { now: now_millis() + 90_000, ..shop(&cluster) });
+    let exemplar = json!({"timeUnixNano": nanos(team.now), "asInt": 1, "traceId": "a".repeat(32)});
+    let point = json!({"timeUnixNano": nanos(sent), "asInt": 1, "exemplars": [exemplar]});
+    let metrics = json!([{"name": "load", "gauge": {"dataPoints": [point]}}]);
+    let body = json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": metrics}]}]});
+    assert_eq!(team.send(HTTP.post(format!("{}/v1/metrics", team.url)).json(&body)).0, 200);
+    let exemplars = || team.get("/api/v1/query_exemplars", &[("query", "load")])["data"].take();
+    assert_ne!(exemplars(), json!([]));
+    assert_eq!(team.post(TENANT, &[]).0, 204);
+    assert_eq!(exemplars(), json!([]));
+}
+
+#[test]
 fn deleted_samples_stay_hidden_from_a_selector_that_is_asked_for_all_the_time() {
     // It only shortens the wait for `processed`.
     let cluster = Cluster::start(1, &[("TREERING_QUERY_TIMEOUT", "5s")]);

@@ -36,6 +36,7 @@ mod repeated_imports;
 mod repeats;
 mod replicas;
 mod resends;
+mod revisions;
 mod rules;
 mod senders;
 mod sick_node;

@@ -1,6 +1,7 @@
 //! Deleting lines, series, traces and whole tenants, by the APIs of Loki, Prometheus and Mimir.
 
 mod ahead;
+mod names;
 mod params;
 mod quota;
 
@@ -72,7 +73,9 @@ pub fn routes(node: Node, backend: Arc<dyn Backend>, queries: Frontend) -> Route
 
 /// Storing takes seconds and no query's resources, so it follows the query and its time-out.
 async fn store_if_checked(State(api): State<Api>, mut response: Response) -> Reply {
-    if let Some(Checked(tenant, deletion)) = response.extensions_mut().remove() {
+    if let Some(Checked(tenant, mut deletion)) = response.extensions_mut().remove() {
+        let query = api.queries.query(tenant.clone(), false);
+        deletion.metrics = names::metrics_taken(api.backend.clone(), query, &deletion).await;
         api.store(tenant, deletion).await?;
     }
     Ok(response)
@@ -245,6 +248,7 @@ impl Api {
             subjects,
             compiled_bytes,
             time,
+            metrics: None,
         };
         Ok((StatusCode::NO_CONTENT, Extension(Checked(tenant.clone(), deletion))).into_response())
     }

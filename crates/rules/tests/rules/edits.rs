@@ -1,0 +1,144 @@
+//! Edits take effect one after another, each from its own time on.
+
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+use crate::{START_MS, cluster::Cluster, file, group, record, steps};
+
+/// Has a group for each digit, which it records.
+fn numbered(digits: &str) -> String {
+    let each = digits.char_indices().filter(|own| own.1 != '-');
+    file(each.map(|(at, digit)| {
+        let rule = record(&format!("r{at}"), &format!("vector({digit})"));
+        group(&format!("g{at}"), "2s", json!([rule]))
+    }))
+}
+
+async fn stored_digits(cluster: &Cluster) -> String {
+    let (_, text) = cluster.call("GET", "/config/v1/rules/ns", "").await;
+    text.split("vector(").skip(1).map(|own| &own[..1]).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_of_two_files_that_are_loaded_together_is_stored_whole() {
+    for tenths in 0..12 {
+        let cluster = Cluster::start(2).await;
+        cluster.store("ns", &numbered("00000000")).await;
+        cluster.wait(15).await;
+        cluster.delay_rules(Duration::from_millis(100));
+        let load = async |digits, tenths: u64| {
+            sleep(Duration::from_millis(100 * tenths)).await;
+            cluster.store("ns", &numbered(digits)).await;
+        };
+        tokio::join!(load("111100001-", 0), load("00002222-2", tenths));
+        let digits = stored_digits(&cluster).await;
+        assert!(["111100001", "000022222"].contains(&&*digits), "{tenths}: {digits}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_paused_within_a_load_rewrites_nothing_of_a_later_one() {
+    for tenths in 0..8 {
+        let cluster = Cluster::start(3).await;
+        cluster.store("ns", &numbered("1111")).await;
+        cluster.set_members(&["a"]);
+        cluster.wait(15).await;
+        cluster.delay_rules(Duration::from_millis(100));
+        let second = numbered("2222");
+        let mut paused = Box::pin(cluster.call("POST", "/config/v1/rules/ns", &second));
+        if timeout(Duration::from_millis(100 * tenths + 50), &mut paused).await.is_ok() {
+            continue;
+        }
+        let was_decided = stored_digits(&cluster).await == "2222";
+        cluster.store("ns", &numbered("3333")).await;
+        cluster.wait(15).await;
+        let before = cluster.samples("r3").await;
+        paused.await;
+        cluster.wait(60).await;
+        let expected = if was_decided { "3333" } else { "2222" };
+        assert_eq!(stored_digits(&cluster).await, expected, "after {tenths} requests");
+        let after = cluster.samples("r3").await;
+        assert!(after.contains(&(before[before.len() - 2].0, 3.0)), "{tenths}: {after:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn earlier_times_keep_their_groups_earlier_order() {
+    let mut cluster = Cluster::start(1).await;
+    let mut rules = [record("lag", "time() - last + scalar(count(raw))"), record("last", "time()")];
+    let send = async |cluster: &Cluster, pod| {
+        cluster.write(&[("__name__", "raw"), ("pod", pod)], &[(START_MS, 1.0)]).await;
+    };
+    send(&cluster, "a").await;
+    for _ in 0..3 {
+        cluster.store("ns", &group("g", "2s", Value::from(&rules[..])).to_string()).await;
+        cluster.wait(30).await;
+        rules.reverse();
+    }
+    send(&cluster, "b").await;
+    cluster.restart("a", 0).await;
+    cluster.wait(150).await;
+    let lag = cluster.samples("lag").await;
+    let runs = lag.chunk_by(|a, b| a.1.round() == b.1.round());
+    let runs = Vec::from_iter(runs.map(|own| (own[0].1.round(), own.len().min(14))));
+    assert_eq!((runs, steps(&lag)), (vec![(4.0, 14), (2.0, 14), (4.0, 14)], vec![2000]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_renamed_group_ends_no_series_when_its_later_times_are_revised() {
+    let cluster = Cluster::start(1).await;
+    let named = |name| {
+        file((0..8).map(|at| {
+            let count = format!("(count{at} or vector(0)) + 1 + 0 * scalar(count(raw))");
+            group(&format!("{name}{at}"), "5s", json!([record(&format!("count{at}"), &count)]))
+        }))
+    };
+    for second in 0..120 {
+        cluster.write(&[("__name__", "raw")], &[(cluster.now_ms() - 2000, 1.0)]).await;
+        match second {
+            0 => cluster.store("ns", &named("old")).await,
+            15 => cluster.store("ns", &named("new")).await,
+            _ => {}
+        }
+        cluster.wait(1).await;
+    }
+    for at in 0..8 {
+        let faults =
+            format!("resets(count{at}[1h]) > 0 or max_over_time(absent(count{at})[110s:250ms])");
+        assert_eq!(
+            cluster.now(&faults).await,
+            0,
+            "{:?}",
+            cluster.samples(&format!("count{at}")).await
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rename_is_in_force_whole_while_the_store_holds_up_the_rest() {
+    for (tenths, names) in (0..14).flat_map(|own| [(own, ["old", "new"]), (own, ["new", "old"])]) {
+        let cluster = Cluster::start(1).await;
+        let [old, new] =
+            names.map(|own| file([group(own, "2s", json!([record("beat", "vector(1)")]))]));
+        cluster.store("ns", &old).await;
+        let alerts = json!([{"alert": "Holds", "expr": "count_over_time(beat[6s])"}]);
+        cluster.store("other", &file([group("g", "2s", alerts)])).await;
+        cluster.wait(21).await;
+        cluster.delay_rules(Duration::from_millis(100));
+        let hold_up = async {
+            sleep(Duration::from_millis(100 * tenths + 50)).await;
+            cluster.delay_writes_of_rules(Duration::from_secs(100));
+        };
+        tokio::join!(cluster.call("POST", "/config/v1/rules/ns", &new), hold_up);
+        cluster.wait(30).await;
+        let shown = cluster.groups().await.to_string();
+        assert_eq!(cluster.now("count_over_time(beat[4s])").await, 1, "after {tenths} requests");
+        cluster.delay_rules(Duration::ZERO);
+        cluster.wait(60).await;
+        let is_renamed = |text: &str| text.contains(&format!(r#""name":"{}""#, names[1]));
+        assert_eq!(is_renamed(&shown), is_renamed(&cluster.groups().await.to_string()), "{tenths}");
+        assert_eq!(cluster.alertmanager.ended(), crate::NONE, "after {tenths} requests");
+    }
+}
