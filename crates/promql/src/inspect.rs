@@ -1,12 +1,15 @@
 //! What can be told of a query without running it.
 
+use std::borrow::Cow;
+
 use treering_core::{Error, METRIC_NAME, MatchOp, Matcher, QueryLimits, Result};
 use treering_eval::SetOp;
 
 use crate::{
     Timing,
+    engine::TARGET_INFO,
     functions::Evaluation,
-    syntax::{self, Expr, Kind, Link, Operator, Reduction, Selector, Type},
+    syntax::{self, Expr, Kind, Link, Operator, Reduction, Type},
 };
 
 /// Checks a query that must give a vector or a scalar. Returns the metrics that it selects, or
@@ -18,11 +21,23 @@ pub fn metrics_read(text: &str, limits: &QueryLimits) -> Result<Option<Vec<Strin
         let found = expr.returns.describe();
         return Err(Error::Invalid(format!("the query gives a {found}, not an instant vector")));
     }
-    let name = |selector: &Selector| {
+    let name = |selector: Cow<[Matcher]>| {
         let is_name = |own: &&Matcher| own.name() == METRIC_NAME && own.op() == MatchOp::Equal;
-        selector.matchers.iter().find(is_name).map(|matcher| matcher.value().to_owned())
+        selector.iter().find(is_name).map(|matcher| matcher.value().to_owned())
     };
-    Ok(expr.walk().filter_map(Expr::selector).map(name).collect())
+    Ok(reads(&expr).map(name).collect())
+}
+
+/// Its selectors, with the one that `info` implies.
+fn reads(expr: &Expr) -> impl Iterator<Item = Cow<'_, [Matcher]>> {
+    expr.walk().filter_map(|own| match &own.kind {
+        Kind::Call(function, arguments)
+            if matches!(function.evaluation, Evaluation::Info) && arguments.len() == 1 =>
+        {
+            Some(vec![Matcher::equal(METRIC_NAME, TARGET_INFO)].into())
+        }
+        _ => own.selector().map(|own| Cow::from(&own.matchers)),
+    })
 }
 
 /// Whether a query's matchers of names let one of these metrics pass. One that cannot be read may.
@@ -34,7 +49,7 @@ pub fn may_select<'a>(
     let Ok(expr) = syntax::parse(text, Timing::instant(0), limits) else { return true };
     metrics.any(|metric| {
         let passes = |own: &Matcher| own.name() != METRIC_NAME || own.matches(metric);
-        expr.walk().filter_map(Expr::selector).any(|own| own.matchers.iter().all(passes))
+        reads(&expr).any(|own| own.iter().all(passes))
     })
 }
 
@@ -42,7 +57,7 @@ pub fn may_select<'a>(
 pub fn selectors(text: &str, limits: &QueryLimits) -> Result<Vec<Vec<Matcher>>> {
     let expr = syntax::parse(text, Timing::instant(0), limits)
         .map_err(|error| Error::Invalid(error.to_string()))?;
-    Ok(expr.walk().filter_map(Expr::selector).map(|own| own.matchers.clone()).collect())
+    Ok(reads(&expr).map(Cow::into_owned).collect())
 }
 
 /// Tells whether a series may have the label of some name.

@@ -18,7 +18,6 @@ use treering_template::alert::{AlertTemplate, Expansion, Subject};
 use crate::{
     Config,
     alerts::NAME_LABEL,
-    catalog::Stored,
     group::{Definition, Group, Language, millis},
     text::Texts,
 };
@@ -130,8 +129,13 @@ impl Rule {
     }
 
     /// Fails once the credentials that stored its group may no longer read its sources.
-    pub fn check_right(&self, config: &Config, Stored { key, author, .. }: &Stored) -> Result<()> {
-        let check = |sources| config.host.may_read(author.as_deref(), &key.tenant, sources);
+    pub fn check_right(
+        &self,
+        config: &Config,
+        author: Option<&str>,
+        tenant: &Tenant,
+    ) -> Result<()> {
+        let check = |sources| config.host.may_read(author, tenant, sources);
         let verdict = self.sources.iter().try_for_each(check);
         verdict.map_err(|cause| Error::Invalid(format!("source_tenants: {cause}")))
     }

@@ -20,7 +20,7 @@ use crate::{
 };
 
 const IDENTIFYING_LABELS: [&str; 2] = ["instance", "job"];
-const TARGET_INFO: &str = "target_info";
+pub const TARGET_INFO: &str = "target_info";
 const RESOURCE_LABELS: [&str; 2] = ["job", RESOURCE_ID];
 
 impl Engine<'_> {

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use treering_core::{Backend, Error, Labels, Query, Result};
 use treering_eval::{BinaryOp, Column, Grid, Pacer};
 
+pub use self::info::TARGET_INFO;
 use crate::{
     Timing,
     functions::Evaluation,

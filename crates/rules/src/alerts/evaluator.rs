@@ -411,7 +411,8 @@ impl Evaluator {
     }
 
     async fn ask(&self, first: i64, count: i64) -> Result<Vec<Found>> {
-        self.rule.check_right(&self.ruler.config, &self.member.stored)?;
+        let Stored { key, author, .. } = &*self.member.stored;
+        self.rule.check_right(&self.ruler.config, author.as_deref(), &key.tenant)?;
         let start = first - self.member.stored.group.query_offset_ms();
         let (rule, times) =
             (self.rule.clone(), Grid { start, step: self.interval_ms(), len: count as usize });

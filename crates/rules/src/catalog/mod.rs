@@ -78,12 +78,16 @@ pub struct Former {
     pub group: Group,
     #[serde(default, skip_serializing_if = "Spans::is_empty")]
     pub spans: Spans,
+    /// Their times are still revised, with no more rights than they had.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub author: Option<String>,
 }
 
 impl Stored {
     fn former_after(&self, next: &Group, now: i64) -> Vec<Former> {
         let group = self.group.rules_lost_to(next);
-        let lost = Former { until_ms: now, spans: Spans::ended(self, &group, now), group };
+        let (spans, author) = (Spans::ended(self, &group, now), self.author.clone());
+        let lost = Former { until_ms: now, spans, group, author };
         self.former.iter().cloned().chain((!lost.group.rules.is_empty()).then_some(lost)).collect()
     }
 
@@ -483,7 +487,10 @@ mod tests {
         let started = Catalog::new(store.clone());
         assert!(started.refresh().await.is_err(), "nothing names the folder");
         for node in [&catalog, &started] {
-            assert!(node.change(&key, Some(&group), editor).await.is_err(), "a change hides the loss");
+            assert!(
+                node.change(&key, Some(&group), editor).await.is_err(),
+                "a change hides the loss"
+            );
         }
         assert_eq!(missing_groups(store).await.unwrap().len(), 1);
         assert!(catalog.refresh().await.unwrap_err().to_string().contains("rules/"));

@@ -376,7 +376,7 @@ impl Recording {
         let (ruler, tenant) = (self.ruler.clone(), self.stored.key.tenant.clone());
         let is_ending = last_of(times) >= version.span.end;
         let may_move = is_ending && !is_replaced(&self.ruler.catalog, &self.stored, &version);
-        let (group, verified) = (self.stored.clone(), self.tracks[at].verified.clone());
+        let verified = self.tracks[at].verified.clone();
         let work = async move |ruler: Arc<Ruler>, query: Query| {
             confirmed.get().inspect(|&&known| _ = query.confirmed_generation().set(known));
             let (backend, unseen) = (ruler.config.backend.clone(), version.unseen.clone());
@@ -390,7 +390,6 @@ impl Recording {
                 removals: removals.as_deref(),
                 verified: &verified,
                 query: &query,
-                group: &group,
                 version: &version,
                 predecessors: &predecessors,
                 may_move,

@@ -126,7 +126,6 @@ pub struct Reconciler<'a> {
     pub removals: Option<&'a Removals>,
     pub verified: &'a Times,
     pub query: &'a Query,
-    pub group: &'a crate::catalog::Stored,
     pub version: &'a Version,
     /// Empty unless the times begin with the version's first.
     pub predecessors: &'a [Predecessor],
@@ -273,7 +272,7 @@ impl Reconciler<'_> {
             return Ok(Vec::new());
         };
         // It is no fault of the rule at these times, so their samples stay.
-        rule.check_right(self.config, self.group)?;
+        rule.check_right(self.config, self.version.author.as_deref(), self.query.tenant())?;
         let result = |found| match found {
             Found::All(all) => {
                 Ok(Vec::from_iter(all.into_iter().map(|own| (own.labels, own.value))))

@@ -129,13 +129,16 @@ pub fn moved_starts(
     let start = |key: &GroupKey, group: &Group, rule: &Definition| {
         let ranked = candidates[&*rule.record].iter().filter_map(|&(own, (is_lost, start_ms))| {
             let [has_expr, has_group, has_labels] = own.likeness(key, group, rule);
-            let rank = (has_expr && has_labels, is_lost, has_expr, has_group, has_labels);
-            (is_lost || has_expr).then_some((
-                rank,
-                own.until_ms.unwrap_or(now),
-                has_group && own.until_ms.is_none(),
-                start_ms,
-            ))
+            let is_edit = has_group && own.until_ms.is_none();
+            let rank = (
+                has_expr && has_labels,
+                is_edit && has_labels,
+                is_lost,
+                has_expr,
+                has_group,
+                has_labels,
+            );
+            (is_lost || has_expr).then_some((rank, own.until_ms.unwrap_or(now), is_edit, start_ms))
         });
         let (.., is_edit, start_ms) = ranked.max()?;
         (!is_edit).then(|| (group.recipe(rule), start_ms))

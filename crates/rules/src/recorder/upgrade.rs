@@ -81,6 +81,7 @@ impl Unended {
         let (id, first_ms) =
             (xxhash_rust::xxh3::xxh3_64(text.as_bytes()), sampled_ms.rem_euclid(interval_ms));
         Version {
+            author: None,
             recorder: Recorder { id, interval_ms, first_ms },
             metric,
             rule: None,

@@ -131,6 +131,8 @@ pub struct Version {
     pub metric: String,
     /// `None` for the series of an earlier release, which are only to be ended.
     pub rule: Option<Arc<Rule>>,
+    /// See [`Stored::author`].
+    pub author: Option<Arc<str>>,
     /// It gives samples at the recorder's times in here, and ends its series at the next.
     pub span: Range<i64>,
     /// Its positions among the group's rules, if it is still there.
@@ -174,11 +176,15 @@ impl Version {
 /// release stored begin at `upgraded_ms`. A rule that does not compile in this release has none.
 pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
     // An earlier release has ended its former rules itself, or its checkpoint lists their series.
-    let former =
-        stored.former.iter().filter_map(|own| Some((&own.group, &own.spans, own.spans.end_ms?)));
+    let former = stored
+        .former
+        .iter()
+        .filter_map(|own| Some((&own.group, &own.spans, own.spans.end_ms?, &own.author)));
     let (mut all, mut positions) = (Vec::<Version>::new(), HashMap::default());
     let (ranks, mut order) = (ranks(stored), Vec::new());
-    for (group, spans, end_ms) in former.chain([(&stored.group, &stored.spans, i64::MAX)]) {
+    let present = (&stored.group, &stored.spans, i64::MAX, &stored.author);
+    for (group, spans, end_ms, author) in former.chain([present]) {
+        let author = author.as_deref().map(Arc::from);
         let records = group.rules.iter().enumerate().filter(|own| !own.1.record.is_empty());
         for (place, definition) in records {
             let Ok(rule) = Rule::new(stored.key.language, group, definition) else { continue };
@@ -188,6 +194,7 @@ pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
             let start_ms = if start_ms == BEFORE_UPGRADE { upgraded_ms } else { start_ms };
             let version = Version {
                 recorder,
+                author: author.clone(),
                 metric: definition.record.clone(),
                 rule: Some(Arc::new(rule)),
                 span: start_ms.min(end_ms)..end_ms,
@@ -199,7 +206,9 @@ pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
             // Copies of one rule are one version, as is a rule that comes back where it ended.
             let position = *positions.entry(recorder.id).or_insert(all.len());
             match all.get_mut(position) {
-                Some(copy) => (copy.span, copy.rule) = (version.span, version.rule),
+                Some(copy) => {
+                    *copy = Version { places: std::mem::take(&mut copy.places), ..version }
+                }
                 None => {
                     all.push(version);
                     order.push(ranks.get(&(recipe, spans.start_ms(recipe))).copied());

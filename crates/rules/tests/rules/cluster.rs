@@ -38,6 +38,7 @@ pub const START_MS: i64 = 1_800_000_000_000;
 #[derive(Default)]
 pub struct Faults {
     pub reads: AtomicBool,
+    pub revoked_guest: AtomicBool,
     pub writes: AtomicBool,
     /// Only that tenant's samples fail.
     pub writes_of_default_tenant: AtomicBool,
@@ -165,8 +166,9 @@ impl Host for Node {
         self.0.policy().await
     }
 
-    fn may_read(&self, _: Option<&str>, _: &Tenant, _: &Tenant) -> Result<(), String> {
-        Ok(())
+    fn may_read(&self, author: Option<&str>, _: &Tenant, _: &Tenant) -> Result<(), String> {
+        let is_revoked = author == Some("guest") && self.0.faults.revoked_guest.load(Relaxed);
+        if is_revoked { Err("the guest has no such right".into()) } else { Ok(()) }
     }
 
     async fn run(&self, tenant: Tenant, job: Job) -> Result<()> {
@@ -271,6 +273,7 @@ pub struct Cluster {
     pub alertmanager: Alertmanager,
     /// Whose requests these are.
     pub tenant: Tenant,
+    pub author: &'static str,
 }
 
 impl Cluster {
@@ -293,10 +296,10 @@ impl Cluster {
             sample_reads: Mutex::default(),
         });
         let alertmanager = Alertmanager::start(world.clone()).await;
-        let (nodes, calls, tenant) = Default::default();
+        let (nodes, calls, tenant, author) = Default::default();
         let store = Arc::new(ThrottledStore::new(InMemory::new(), Default::default()));
         let faults = world.faults.clone();
-        let mut this = Self { nodes, store, calls, faults, world, alertmanager, tenant };
+        let mut this = Self { nodes, store, calls, faults, world, alertmanager, tenant, author };
         addresses.iter().for_each(|address| this.start_node(address));
         this
     }
@@ -424,6 +427,7 @@ impl Cluster {
             ruler.reading_routes().merge(ruler.writing_routes()).merge(ruler.status_routes(false));
         let routes = routes
             .layer(Extension(self.tenant.clone()))
+            .layer(Extension(treering_rules::Author(self.author.into())))
             .layer(Extension(self.world.limited_query(self.tenant.clone())));
         let request = Request::builder().method(method).uri(path).body(body);
         let (head, body) = routes.oneshot(request.unwrap()).await.unwrap().into_parts();

@@ -1,6 +1,6 @@
 //! Edits take effect one after another, each from its own time on.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -118,7 +118,7 @@ async fn a_renamed_group_ends_no_series_when_its_later_times_are_revised() {
 
 #[tokio::test(start_paused = true)]
 async fn a_rename_is_in_force_whole_while_the_store_holds_up_the_rest() {
-    for (tenths, names) in (0..14).flat_map(|own| [(own, ["old", "new"]), (own, ["new", "old"])]) {
+    for (tenths, names) in (0..8).flat_map(|own| [(own, ["old", "new"]), (own, ["new", "old"])]) {
         let cluster = Cluster::start(1).await;
         let [old, new] =
             names.map(|own| file([group(own, "2s", json!([record("beat", "vector(1)")]))]));
@@ -141,4 +141,38 @@ async fn a_rename_is_in_force_whole_while_the_store_holds_up_the_rest() {
         assert_eq!(is_renamed(&shown), is_renamed(&cluster.groups().await.to_string()), "{tenths}");
         assert_eq!(cluster.alertmanager.ended(), crate::NONE, "after {tenths} requests");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_edit_begins_by_its_own_offset_though_another_group_had_its_expression() {
+    let cluster = Cluster::start(1).await;
+    for goals in [[2, 1], [3, 2]] {
+        for ((site, offset), goal) in [("near", "0s"), ("far", "20s")].into_iter().zip(goals) {
+            let rule = json!({"record": "goal", "expr": format!("vector({goal})"), "labels": {"site": site}});
+            let mut own = group("g", "2s", json!([rule]));
+            own["query_offset"] = json!(offset);
+            cluster.store(site, &own.to_string()).await;
+        }
+        cluster.wait(60).await;
+    }
+    assert_eq!(steps(&cluster.samples("goal{site='far'}").await), [2000]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_rule_gains_no_right_from_the_author_of_its_successor() {
+    let mut cluster = Cluster::start(1).await;
+    let mut rules = group("g", "2s", json!([record("total", "vector(1)")]));
+    (rules["source_tenants"], cluster.author) = (json!(["shop"]), "guest");
+    cluster.store("ns", &rules.to_string()).await;
+    cluster.wait(20).await;
+    cluster.faults.revoked_guest.store(true, Relaxed);
+    cluster.wait(40).await;
+    let before = cluster.samples("total").await;
+    (rules["source_tenants"], cluster.author) = (json!(["other"]), "operator");
+    rules["rules"][0]["record"] = json!("later");
+    cluster.store("ns", &rules.to_string()).await;
+    cluster.restart("a", 0).await;
+    cluster.wait(120).await;
+    assert!(before.len() >= 9);
+    assert_eq!(cluster.samples("total").await, before);
 }

@@ -81,6 +81,22 @@ async fn samples_stay_as_they_are_once_their_input_is_gone() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn so_do_those_that_took_labels_from_target_info() {
+    let cluster = Cluster::start(1).await;
+    for (name, team) in [("raw", ""), ("target_info", "x")] {
+        let labels = [("__name__", name), ("instance", "i"), ("job", "j"), ("team", team)];
+        cluster.write(&labels[..3 + team.len()], &[(START_MS - 1000, 1.0)]).await;
+    }
+    let rules = json!([record("total", "sum by (team) (info(raw))")]);
+    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+    cluster.wait(31).await;
+    let before = cluster.samples("total{team='x'}").await;
+    remove(&cluster, Removal::Deletion, ("__name__", "target_info"));
+    cluster.wait(60).await;
+    assert!(before.len() >= 15 && cluster.samples("total{team='x'}").await.starts_with(&before));
+}
+
+#[tokio::test(start_paused = true)]
 async fn late_records_revise_the_times_after_a_removal_even_across_a_restart() {
     for removal in [Removal::Deletion, Removal::Retention, Removal::Loss] {
         let mut cluster = recording_for_a_minute().await;

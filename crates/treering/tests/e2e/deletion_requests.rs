@@ -184,6 +184,18 @@ fn nor_an_exemplar_that_is_dated_ahead_of_its_sample() {
 }
 
 #[test]
+fn a_dry_run_takes_as_many_trace_ids_as_the_deletion() {
+    let cluster = Cluster::start(1, &[]);
+    let team = shop(&cluster);
+    let spans = [1, 2999].map(|id| span("a", id, team.now - 1000));
+    assert_eq!(team.send(otlp_spans(team.url, spans.into())).0, 200);
+    let ids = (1..=3000).chain([1]).map(|id| ("id", format!("{id:x}")));
+    let form = Vec::from_iter(ids.chain([("dry_run", "true".into())]));
+    let reply = team.send(HTTP.post(format!("{}/api/delete_traces", team.url)).form(&form));
+    assert_eq!(reply, (200, json!({"traces": 2}).to_string()));
+}
+
+#[test]
 fn deleted_samples_stay_hidden_from_a_selector_that_is_asked_for_all_the_time() {
     // It only shortens the wait for `processed`.
     let cluster = Cluster::start(1, &[("TREERING_QUERY_TIMEOUT", "5s")]);

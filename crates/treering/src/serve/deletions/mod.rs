@@ -34,6 +34,8 @@ use self::params::StrictParams;
 use super::admin::Failure;
 
 const MAX_TRACES: usize = 10_000;
+/// So many fit in a query's text.
+const IDS_PER_SEARCH: usize = 2000;
 
 #[derive(Clone)]
 struct Api {
@@ -164,13 +166,18 @@ async fn traces(
         ))
         .into());
     }
-    let by_id =
-        || Vec::from_iter(ids.iter().map(|id| format!("trace:id = \"{}\"", hex::encode(id))));
-    let text =
-        params.0.get("q").map_or_else(|| format!("{{ {} }}", by_id().join(" || ")), Into::into);
+    let by_id = |ids: &[[u8; 16]]| {
+        let each = ids.iter().map(|id| format!("trace:id = \"{}\"", hex::encode(id)));
+        format!("{{ {} }}", Vec::from_iter(each).join(" || "))
+    };
+    let text = params.0.get("q").map_or_else(|| by_id(&ids), Into::into);
     if is_dry {
         if params.0.get("id").is_some() {
-            ids = named(Params(vec![("q".into(), text)]), TimeRange::ALL).await?;
+            ids.sort_unstable();
+            ids.dedup();
+            for some in std::mem::take(&mut ids).chunks(IDS_PER_SEARCH) {
+                ids.extend(named(Params(vec![("q".into(), by_id(some))]), TimeRange::ALL).await?);
+            }
         }
         return Ok(Json(json!({"traces": ids.len()})).into_response());
     } else if ids.is_empty() {
