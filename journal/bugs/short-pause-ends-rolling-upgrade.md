@@ -6,4 +6,11 @@
 
 **Cause.** The cluster's version rises as soon as no member is older, and a paused node soon stops being a member.
 
-**Still open,** with no test in the project. Replacing that node ends it. Waiting until no old node has been heard for a minute has not been tried.
+**Fix.** The version rises once the coordinator has stored maps for a minute with no older member. Time counts only between stored maps, so an outage of the store does not use it up.
+A new coordinator starts the minute again, since the last may just have dropped an old node. A map with no members, such as a backup's, needs no wait.
+
+**Also weighed.** Waiting only for nodes that left without saying so. An old coordinator keeps no such record, and drops a new field of the map.
+
+**Tests.** Both tests in `planner/tests/decisions/versions.rs` failed before, and so did the rolling upgrade of `tests/upgrades.py`, which pauses each old node.
+
+**Cost.** New behaviour starts a minute later. The last old node is still locked out if it is away for longer, since nothing tells it from one that was killed. It then has to be replaced, as it was about to be.

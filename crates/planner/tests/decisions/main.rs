@@ -2,6 +2,7 @@
 
 mod overload;
 mod placement;
+mod versions;
 
 use std::{collections::BTreeMap, time::Duration};
 
