@@ -10,6 +10,6 @@
 
 **Test.** `metadata_with_the_name_of_a_label_is_deleted_and_dropped_by_the_name_that_queries_give_it`. It also has a name that clashes twice, `drop_lines` and a resend.
 
-**Cost.** A query allocates once for each clashing name of a line. Not measured. The stored deletion is unchanged, so a node of 0.5.0 still reads it wrongly: make such a deletion only after the upgrade has ended.
+**Cost.** A query allocates once for each clashing name of a line. Not measured. The stored deletion is unchanged, so a node of 0.5.0 still reads it wrongly, and it is [refused until the upgrade has ended](old-owner-purges-more-than-dry-run.md).
 
 **Rejected.** Translating `pod_extracted` to `pod` when the deletion is parsed. Which key a name stands for depends on each stream's labels.

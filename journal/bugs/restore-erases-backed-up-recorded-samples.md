@@ -14,4 +14,13 @@ The first check for losses also kept the empty times of samples that were lost t
 
 **Test.** `a_restored_database_tells_rules_that_its_unflushed_records_are_gone` and `samples_that_were_lost_themselves_are_recorded_again` failed before.
 
-**Cost.** Two more stretches in each such table. Backups that earlier releases made have no mark.
+**Cost.** Two more stretches in each such table.
+
+## Backups of 0.5.0
+
+They have no mark, and do not show which databases were open. So a node that starts on an unused copy of cluster version 3 first marks every database of its last day.
+Marking them in `restore` was the first plan, but misses a copy that the old binary restored, or on which nodes start in place.
+
+**Test.** `a_node_that_starts_on_a_backup_of_0_5_0_tells_rules_that_unflushed_records_are_gone` failed before.
+
+**Cost.** Two GETs and a PUT for each such database, once.

@@ -52,7 +52,8 @@ impl Subject {
         *self == Self::default()
     }
 
-    fn has(&self, labels: &LabelsRef<'_>) -> bool {
+    /// Whether any record of a series or stream may belong to it.
+    pub fn has(&self, labels: &LabelsRef<'_>) -> bool {
         let passes = |own: &Matcher| own.matches(labels.get(own.name()).unwrap_or_default());
         self.traces.is_empty()
             && self.matchers.iter().all(passes)

@@ -18,13 +18,18 @@ use treering_context::{
 use treering_core::{DatabaseId, Error, Result, Timestamp, nanos};
 use treering_map::{Epoch, Map, Token, check_ranges, layout};
 
-use crate::{Newcomer, copy::is_unused_copy, manifest::Stored, upgrade};
+use crate::{
+    Newcomer,
+    copy::{is_unused_copy, mark_losses},
+    manifest::Stored,
+    upgrade,
+};
 
 /// A history may reach this far past the store's clock.
 const CLOCK_SLACK: Duration = Duration::from_secs(120);
 /// How long a failing store is retried before a command gives up.
 pub const STORE_TIMEOUT: Duration = Duration::from_secs(5);
-const MANIFESTS_AT_ONCE: usize = 64;
+pub(crate) const MANIFESTS_AT_ONCE: usize = 64;
 
 /// Lays out past epochs, each a start and a number of ranges, in an empty prefix. The first
 /// reaches back for ever, whatever its start.
@@ -159,6 +164,7 @@ pub async fn load_map(
             backup::write(bucket, &map).await?;
             has_backup = true;
         } else {
+            mark_losses(bucket, &map).await?;
             return Ok((object, map));
         }
     }

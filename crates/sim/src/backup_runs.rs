@@ -43,7 +43,7 @@ async fn copy(from: &Arc<World>, to: &Arc<World>) -> Result<Copied> {
     copy_cluster([from, to].map(|own| Client::new(own, None, false) as _), others, secret).await
 }
 
-async fn backup_of(from: &Arc<World>) -> Arc<World> {
+pub(super) async fn backup_of(from: &Arc<World>) -> Arc<World> {
     let to = prefix(&Objects::new());
     copy(from, &to).await.unwrap();
     to

@@ -44,6 +44,7 @@ mod rate_limits;
 mod recovery;
 mod replays;
 mod retention;
+mod rolls;
 mod scale;
 mod seeds;
 mod settings;

@@ -5,6 +5,7 @@
 
 mod source;
 mod target;
+mod unmarked;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,6 +20,7 @@ use treering_context::backup;
 use treering_core::{DatabaseId, Error, Result};
 use treering_map::{Dormant, Holding, Map, Secret};
 
+pub(crate) use self::unmarked::mark_losses;
 use self::{
     source::{Copier, read_map},
     target::Target,

@@ -1,6 +1,7 @@
 //! Reading and changing the tenants' policy.
 
 mod edits;
+mod older_nodes;
 mod writes;
 
 use std::sync::Arc;

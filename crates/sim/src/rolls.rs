@@ -1,0 +1,168 @@
+//! What is left of 0.5.0 during and after an upgrade: its nodes and its backups.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::time::sleep;
+use treering_bucket::Bucket;
+use treering_context::Config;
+use treering_core::{
+    DatabaseId, Error, MatchOp, Matcher, Result, Signal, Subject, Tenant, TimeRange, Timestamp,
+    policy::{Deletion, Expiry, Terms},
+};
+use treering_database::manifest::{Manifest, Position, Stored};
+use treering_map::{Holding, Map, layout, version};
+use treering_node::Draft;
+
+use super::{
+    backup_runs::backup_of,
+    cluster::{Cluster, seconds},
+    simulate,
+    store::Client,
+    world::World,
+};
+
+const DATABASE: DatabaseId = DatabaseId { epoch: 0, range: 0 };
+
+/// Gives the map of a stopped cluster the versions of 0.5.0.
+fn make_old(world: &World, edit: impl FnOnce(&mut Map)) {
+    let mut map = Map::clone(&world.store.map().unwrap());
+    map.versions = [(3, Timestamp::MIN)].into();
+    map.members.values_mut().for_each(|own| own.version = 3);
+    edit(&mut map);
+    world.store.tamper(&layout::map(), Some(map.encode()));
+}
+
+async fn manifest(world: &Arc<World>) -> Arc<Manifest> {
+    let bucket = Bucket::data(Client::new(world, None, false));
+    Stored::load(&bucket, DATABASE, 0).await.unwrap().manifest
+}
+
+/// The manifest as `treering backup` of 0.5.0 copies it.
+async fn old_copy(world: &Arc<World>) -> Manifest {
+    let mut copy = Manifest { logs: Vec::new(), ..Manifest::clone(&*manifest(world).await) };
+    copy.tables.iter_mut().for_each(|table| table.replay_from = Position::after(copy.token));
+    copy
+}
+
+fn put_manifests(world: &World, manifest: &Manifest) {
+    for path in [layout::manifest(DATABASE), layout::backup_manifest(DATABASE)] {
+        world.store.tamper(&path, Some(manifest.encode()));
+    }
+}
+
+type Rule = fn(&mut Terms, Arc<Subject>);
+
+fn delete(terms: &mut Terms, signal: Signal, subject: Arc<Subject>) {
+    let id = format!("{subject:?}");
+    terms.deletions.retain(|own| own.id != id);
+    terms.deletions.push(Deletion {
+        id,
+        version: 1,
+        requested: Timestamp(0),
+        signal: Some(signal),
+        query: String::new(),
+        subjects: vec![subject],
+        compiled_bytes: 0,
+        time: TimeRange::ALL,
+    });
+}
+
+async fn store(cluster: &Cluster, (rule, subject): (Rule, Subject)) -> Result<()> {
+    let edit = move |Draft { policy, .. }: Draft<'_>| {
+        rule(policy.terms_mut(&Tenant::default()), subject.clone().into());
+        Ok(())
+    };
+    cluster.node(0).change_policy(edit).await
+}
+
+#[test]
+fn what_an_old_node_would_erase_otherwise_is_stored_only_once_none_can_return() {
+    let delete_lines: Rule = |terms, subject| delete(terms, Signal::Logs, subject);
+    let delete_series: Rule = |terms, subject| delete(terms, Signal::Metrics, subject);
+    let drop_lines: Rule = |terms, subject| terms.dropped_lines.add(&subject, TimeRange::ALL);
+    let expire_series: Rule = |terms, subject| {
+        let (period, until) = (Duration::from_secs(3600), Timestamp::MAX);
+        terms.expiries.push(Expiry { signal: Signal::Metrics, subject, period, until });
+    };
+    let other_than = |name| vec![Matcher::new(name, MatchOp::NotEqual, "x").unwrap()];
+    let field = |name| Subject { fields: other_than(name), ..Subject::default() };
+    let series = |matchers| Subject { matchers, ..Subject::default() };
+    let alike = [
+        (delete_lines, field("pod")),
+        (drop_lines, field("pod")),
+        (delete_series, series(vec![Matcher::equal("job", "x")])),
+        (expire_series, Subject::default()),
+    ];
+    let misread = [
+        (delete_lines, field("pod_extracted")),
+        (drop_lines, field("pod_extracted")),
+        (delete_series, series(other_than("job"))),
+        (expire_series, series(other_than("job"))),
+    ];
+    simulate(async {
+        let cluster = Cluster::start(1, 1, Config::new("")).await;
+        cluster.kill(0).await;
+        make_old(&cluster.world, |_| {});
+        cluster.world.boot(0);
+        sleep(seconds(12)).await;
+        for edit in alike {
+            store(&cluster, edit).await.unwrap();
+        }
+        for edit in misread.clone() {
+            let outcome = store(&cluster, edit).await;
+            assert!(matches!(outcome, Err(Error::Unavailable(own)) if own.contains("0.5.0")));
+        }
+        sleep(seconds(60)).await;
+        assert_eq!(cluster.node(0).map().version(), version::LATEST);
+        for edit in misread {
+            store(&cluster, edit).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_node_that_starts_on_a_backup_of_0_5_0_tells_rules_that_unflushed_records_are_gone() {
+    simulate(async {
+        let cluster = Cluster::start(2, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 4).await;
+        let (safe, copy) = (backup_of(&cluster.world).await, old_copy(&cluster.world).await);
+        put_manifests(&safe, &copy);
+        make_old(&safe, |map| map.epochs[0].holdings[0] = Holding::Dormant(copy.dormant()));
+        safe.add_machines(3);
+        sleep(seconds(30)).await;
+        let opened = manifest(&safe).await;
+        assert!(opened.token > copy.token);
+        assert!(opened.tables.iter().all(|table| table.changes.last_loss().is_some()));
+        assert_eq!(safe.violations(), [""; 0]);
+    });
+}
+
+/// Loses both manifests, and puts back those of a backup that was made before so many restarts.
+fn put_back_an_old_copy(restarts: usize) {
+    simulate(async {
+        let cluster = Cluster::start(3, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 4).await;
+        sleep(seconds(5)).await;
+        let copy = old_copy(&cluster.world).await;
+        for _ in 0..restarts {
+            cluster.world.boot(0);
+            sleep(seconds(15)).await;
+        }
+        cluster.kill(0).await;
+        put_manifests(&cluster.world, &copy);
+        cluster.world.boot(0);
+        sleep(seconds(15)).await;
+        cluster.assert_queries_name(&layout::manifest(DATABASE)).await;
+    });
+}
+
+#[test]
+fn a_manifest_from_a_backup_of_0_5_0_is_refused_by_name_after_an_upgrade() {
+    put_back_an_old_copy(1);
+}
+
+#[test]
+#[should_panic = "Ok("]
+fn known_issue_so_is_one_that_is_put_back_before_any_later_owner() {
+    put_back_an_old_copy(0);
+}
