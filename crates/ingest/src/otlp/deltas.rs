@@ -8,7 +8,8 @@
 //! refuses claims at times from which it has deleted samples.
 //!
 //! A claim is for the series that is stored. Relabelling may merge some of a point's series with
-//! other points', so it may need several claims, and takes the first millisecond where it has all.
+//! other points', so it may need several claims. Each moves only its own series, so that the others
+//! stay where they were stored under earlier rules.
 //!
 //! 0.5.0 claimed by the labels that were sent, and may have stored any point that is dated before
 //! cluster version 4. Only that claim moves such a point, which is refused if it loses another.
@@ -16,7 +17,10 @@
 //! Replicas that have one resource, and export at the same times, send equal deltas that are
 //! no retries. Nothing can tell those from a resend, so such deltas are refused.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use foldhash::HashMap;
 use treering_core::{
@@ -53,21 +57,25 @@ pub(crate) struct Claim {
     fingerprint: u32,
     /// A hash of how the series differs from the one that was sent. It is zero if they are equal.
     relabelling: u32,
-    /// Whether the point tries another millisecond if it loses this claim.
+    /// Whether it tries another millisecond if it loses. If not, it goes with the claim before it.
     moves_point: bool,
 }
 
 /// The deltas that did not get their own millisecond, by their point's number in the request.
 #[derive(Default)]
-pub(crate) struct Moves(HashMap<usize, Result<i64, Refused>>);
+pub(crate) struct Moves {
+    /// Also by their claim's series.
+    millis: HashMap<(usize, u128), i64>,
+    refused: HashMap<usize, Refused>,
+}
 
 impl Moves {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.millis.is_empty() && self.refused.is_empty()
     }
 
-    fn of(&self, delta: usize) -> Option<&Result<i64, Refused>> {
-        self.0.get(&delta)
+    fn millis_of(&self, claim: &Claim) -> i64 {
+        *self.millis.get(&(claim.point, claim.series)).unwrap_or(&claim.millis)
     }
 }
 
@@ -136,13 +144,13 @@ impl Deltas {
         (self.point, self.sent) = (self.point + 1, None);
     }
 
-    /// Returns a delta's millisecond: another if an earlier decoding's claim was lost.
-    pub(super) fn place(
+    /// Refuses a delta that has no sender, or that got no millisecond after an earlier decoding.
+    pub(super) fn admit(
         &mut self,
         context: &Context<'_>,
         source: &Source,
         delta: &Delta<'_>,
-    ) -> Result<Result<i64, Refused>> {
+    ) -> Result<Result<(), Refused>> {
         let [start, end] = [delta.point.number(2)?, delta.point.number(3)?];
         let has_sender = source.names_sender || context.has_single_senders;
         if is_aligned(start, end) && !has_sender && !delta.is_dropped(context)? {
@@ -152,24 +160,32 @@ impl Deltas {
         }
         let (name, millis) = (delta.instrument.name_hash, delta.millis);
         let series = series_hash(name, delta.labels);
-        let fingerprint = delta.fingerprint(start, end)?;
+        let is_finer = i128::from(end) >= context.finer_identity_from.0.into();
+        let exemplars = if is_finer { delta.exemplars_hash() } else { 0 };
+        let fingerprint = delta.fingerprint(start, end)? ^ exemplars;
         // Equal points of one metric are streams whose attributes a collector has dropped. Elsewhere
         // in a request they are a resend, unless they are events that a coarse clock has dated.
         let is_event = (start == 0 || start == end) && end.is_multiple_of(MILLISECOND);
         let among = if is_event { 0 } else { self.metric };
         let copies = self.copies.entry((series, fingerprint, among)).or_default();
         let fingerprint = fingerprint.wrapping_add(std::mem::replace(copies, *copies + 1));
-        let point = self.point;
-        let moves_point = i128::from(end) >= context.finer_identity_from.0.into();
+        let (point, moves_point) = (self.point, is_finer);
         self.sent =
             Some(Claim { point, name, series, millis, fingerprint, relabelling: 0, moves_point });
-        Ok(context.moves.of(point).cloned().unwrap_or(Ok(millis)))
+        Ok(context.moves.refused.get(&point).cloned().map_or(Ok(()), Err))
     }
 
     /// Makes the claim for the current point's series with this suffix, if the point is a delta.
+    /// Returns its millisecond: another if an earlier decoding's claim was lost.
     #[inline]
-    pub(super) fn claim(&mut self, shape: Shape, suffix: &str, relabelled: Option<&Labels>) {
-        let Some(sent) = self.sent else { return };
+    pub(super) fn claim(
+        &mut self,
+        moves: &Moves,
+        shape: Shape,
+        suffix: &str,
+        relabelled: Option<&Labels>,
+    ) -> Option<i64> {
+        let sent = self.sent?;
         if !sent.moves_point && self.claims.last().is_none_or(|last| last.point != sent.point) {
             self.claims.push(Claim { moves_point: true, ..sent });
         }
@@ -188,6 +204,7 @@ impl Deltas {
         if !is_made && !self.claims.last().is_some_and(is_same) {
             self.claims.push(claim);
         }
+        Some(moves.millis_of(&claim))
     }
 }
 
@@ -214,6 +231,17 @@ impl Delta<'_> {
         let totals = shape.series().0.iter().map(|suffix| named(suffix));
         let mut series = totals.chain(bounds.into_iter().map(bucket));
         Ok(series.all(|labels| context.relabelled(labels).is_none()))
+    }
+
+    /// Hashes when and in which spans its exemplars were measured, in any order. Two processes do
+    /// not share those, even if they share a resource.
+    fn exemplars_hash(&self) -> u32 {
+        let hash = |own: Fields<'_>| {
+            let of_span = xxh3_64_with_seed(own.bytes(4).ok()?, own.number(2).ok()?);
+            Some(xxh3_64_with_seed(own.bytes(5).ok()?, of_span) as u32)
+        };
+        let all = self.point.repeated(self.instrument.shape.fields().2).map_while(Result::ok);
+        all.map(Fields).filter_map(hash).fold(0, u32::wrapping_add)
     }
 
     /// Hashes the whole point but its exemplars, however it is encoded. This never changes.
@@ -264,15 +292,12 @@ impl Claim {
     }
 }
 
-/// The millisecond that all the claims of one point try.
-fn millis_at(point: &[Claim], attempt: usize) -> i64 {
-    let relabelled = point
-        .iter()
-        .find(|own| own.moves_point && own.relabelling != 0 && attempt >= ATTEMPTS_AS_SENT);
-    let seed = relabelled.map_or(point[0].fingerprint, Claim::value);
+/// The millisecond that a claim tries, with those that go with it.
+fn millis_at(claim: &Claim, attempt: usize) -> i64 {
+    let seed = if attempt < ATTEMPTS_AS_SENT { claim.fingerprint } else { claim.value() };
     let draw = xxh3_64_with_seed(&seed.to_le_bytes(), attempt as u64);
     let back = draw.checked_rem(REACHES_MS[attempt]).map_or(0, |back| back + 1);
-    point[0].millis - back as i64
+    claim.millis - back as i64
 }
 
 /// Stores the claims, and returns the points that have to move.
@@ -282,45 +307,42 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
     write: impl Fn(Arc<dyn Batch>) -> F,
 ) -> Result<Moves> {
     let mut moves = Moves::default();
-    let mut pending = Vec::from_iter(claims.chunk_by(|a, b| a.point == b.point));
+    let mut pending = Vec::from_iter(claims.chunk_by(|_, next| !next.moves_point));
     for attempt in 0..REACHES_MS.len() {
         if pending.is_empty() {
             break;
         }
         let mut batch = SampleBatch::new(&tenant.internal(internal::DELTAS));
         let mut rows = Vec::new();
-        for &delta in &pending {
-            let millis = millis_at(delta, attempt);
+        for (number, &delta) in pending.iter().enumerate() {
+            let millis = millis_at(&delta[0], attempt);
             for claim in delta {
                 batch.series(claim.labels().iter());
                 batch.float(millis, claim.value().into());
-                rows.push((delta, claim.moves_point));
-            }
-            if attempt > 0 {
-                moves.0.insert(delta[0].point, Ok(millis));
+                rows.push((number, claim));
+                moves.millis.extend((attempt > 0).then_some(((claim.point, claim.series), millis)));
             }
         }
         let refusals = write(Arc::new(batch)).await?;
-        let mut lost = Vec::new();
-        for (row, reason) in refusals.by_row() {
-            let (delta, moves_point) = rows[row as usize];
-            // Only a conflict lasts. After any other refusal, a resend may get this millisecond.
-            let cause = if reason == Reason::Conflict && moves_point {
-                lost.push(delta);
-                "a series has more delta points than milliseconds to keep them in: add them up in \
-                 the sender"
-            } else if reason == Reason::Conflict {
+        let refused = || refusals.by_row().map(|(row, reason)| (rows[row as usize], reason));
+        // Only a conflict lasts. After any other refusal, a resend may get this millisecond.
+        let lost = refused().filter(|((_, own), why)| own.moves_point && *why == Reason::Conflict);
+        let lost = BTreeSet::from_iter(lost.map(|((number, _), _)| number));
+        for ((_, claim), reason) in refused().filter(|((number, _), _)| !lost.contains(number)) {
+            let cause = if reason == Reason::Conflict {
                 "relabelling merges deltas of one millisecond, of which only one counts if they are \
                  dated before the start of cluster version 4"
             } else {
                 refusals.iter().find(|own| own.reason == reason).map_or("", |own| &own.example)
             };
-            moves.0.insert(delta[0].point, Err((reason, cause.into())));
+            moves.refused.insert(claim.point, (reason, cause.into()));
         }
-        lost.sort_unstable_by_key(|delta| delta[0].point);
-        lost.dedup_by_key(|delta| delta[0].point);
-        pending = lost;
+        pending = lost.into_iter().map(|number| pending[number]).collect();
     }
+    let cause = "a series has more delta points than milliseconds to keep them in: add them up in the sender";
+    moves
+        .refused
+        .extend(pending.iter().map(|own| (own[0].point, (Reason::Conflict, cause.into()))));
     Ok(moves)
 }
 
@@ -349,10 +371,12 @@ mod tests {
             Ok(refusals)
         };
         let moves = settle(&Tenant::default(), &[0, 1, 2, 3].map(claim), write).await.unwrap();
-        let outcome = |delta| moves.of(delta).map(|own| own.clone().map_err(|refused| refused.0));
-        let moved = Ok(millis_at(&[claim(1)], 1));
-        let expected =
-            [Some(Err(Reason::TooNew)), Some(moved), Some(Err(Reason::SeriesLimit)), None];
+        let outcome = |point| match moves.refused.get(&point) {
+            Some((reason, _)) => Err(*reason),
+            None => Ok(moves.millis_of(&claim(point))),
+        };
+        let moved = Ok(millis_at(&claim(1), 1));
+        let expected = [Err(Reason::TooNew), moved, Err(Reason::SeriesLimit), Ok(5000)];
         assert_eq!([0, 1, 2, 3].map(outcome), expected);
     }
 }

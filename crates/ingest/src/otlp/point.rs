@@ -202,7 +202,7 @@ impl<'a> Points<'a> {
         let rules = if self.millis < self.switch_ms { Rules::Format2 } else { Rules::Current };
         let own = instrument.under(rules);
         self.label(own, rules, &point)?;
-        match self.place(own, rules, &point)? {
+        match self.admit(own, rules, &point)? {
             Ok(()) => self.push_samples(own, point.clone())?,
             Err(refused) => self.refuse(refused)?,
         }
@@ -368,8 +368,8 @@ impl<'a> Points<'a> {
         Ok(())
     }
 
-    /// Refuses a point that cannot be told from another, and gives a delta its millisecond.
-    fn place(
+    /// Refuses a point that cannot be told from another.
+    fn admit(
         &mut self,
         instrument: &Instrument,
         rules: Rules,
@@ -391,8 +391,7 @@ impl<'a> Points<'a> {
         }
         self.samples.expand(DELTA_BYTES)?;
         let delta = Delta { point, instrument, rules, labels, stream, millis };
-        let placed = self.deltas.place(self.context, &self.source, &delta)?;
-        Ok(placed.map(|millis| self.millis = millis))
+        self.deltas.admit(self.context, &self.source, &delta)
     }
 
     fn push_totals(
@@ -471,7 +470,8 @@ impl<'a> Points<'a> {
             let relabelled = self.samples.relabelled.as_ref();
             let sent = relabelled.map_or(hash, |_| xxh3_64(series.packed().as_bytes()));
             self.collisions.note(sent, self.stream);
-            self.deltas.claim(self.shape, suffix, relabelled);
+            let claimed = self.deltas.claim(self.context.moves, self.shape, suffix, relabelled);
+            self.millis = claimed.unwrap_or(self.millis);
         }
         if self.exemplars.is_empty() {
             return Ok(());

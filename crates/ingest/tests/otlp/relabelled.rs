@@ -129,8 +129,7 @@ async fn a_relabelled_delta_that_0_5_0_stored_counts_once_when_it_is_resent_afte
 }
 
 #[tokio::test]
-#[should_panic = "a retry under another rule counts twice"]
-async fn known_issue_a_histogram_that_is_retried_after_a_new_rule_on_its_buckets_counts_once() {
+async fn a_histogram_that_is_retried_after_a_new_rule_on_its_buckets_counts_once() {
     let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
     let points = [1, 2].map(|user| {
         json!({
@@ -152,4 +151,15 @@ async fn known_issue_a_histogram_that_is_retried_after_a_new_rule_on_its_buckets
     gateway.export(&exports).await.unwrap();
     let total = totals(&gateway, ["waits_count"]).await;
     assert_eq!(total, [2.0], "a retry under another rule counts twice");
+}
+
+#[tokio::test]
+#[should_panic = "it is stored under both rules"]
+async fn known_issue_a_retry_after_a_label_is_dropped_counts_once() {
+    let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
+    let exports = [export("cart", vec![delta("clicks", START.0, 5, json!({"user": 1}))])];
+    gateway.export(&exports).await.unwrap();
+    gateway.relabel(json!([{"action": "labeldrop", "regex": "user"}]));
+    gateway.export(&exports).await.unwrap();
+    assert_eq!(totals(&gateway, ["clicks"]).await, [5.0], "it is stored under both rules");
 }

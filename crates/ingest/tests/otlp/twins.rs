@@ -133,3 +133,19 @@ async fn deltas_with_no_sender_are_refused_however_they_are_aligned() {
         assert_eq!([rejected == 1, cause.contains("no_sender")], [is_aligned; 2], "{times:?}");
     }
 }
+
+#[tokio::test]
+async fn equal_deltas_with_other_exemplars_both_count_unless_0_5_0_may_have_stored_one() {
+    for (finer_from, expected) in [(Timestamp::MIN, 15.0), (Timestamp::MAX, 5.0)] {
+        let local = Local::new(Arc::new(MetricsEngine::default())).await.unwrap();
+        let gateway = Gateway::over(local, [Timestamp::MIN, finer_from], 0.0, 0);
+        for ages in [&[][..], &[1, 2], &[3], &[2, 1], &[3], &[]] {
+            let mut delta = metric("delta", "m.n", &json!({}), [END - SECOND, END]);
+            let exemplar = |age| json!({"timeUnixNano": END - age, "asInt": 1});
+            delta["sum"]["dataPoints"][0]["exemplars"] = ages.iter().map(exemplar).collect();
+            let export = [resource(&json!({"k8s.pod.name": "web-0"}), vec![delta])];
+            assert_eq!(gateway.export(&export).await.unwrap().0, 0);
+        }
+        assert_eq!(total(&gateway).await, expected);
+    }
+}
