@@ -56,10 +56,16 @@ pub async fn range(request: Request) -> Result<String> {
     let (time, order, limit) =
         (request.time_with_step()?, request.order()?, request.entry_limit("limit")?);
     let task = Entries { logs, time, order, limit };
-    let entries = match interval {
+    let mut entries = match interval {
         0 => task.fetch(request.source()).await?,
         _ => task.fetch_spaced(request.source(), interval).await?,
     };
+    // `logcli` asks again from a page's last instant, and skips each line that equals one which it has
+    // printed. It stops only at a page with nothing new, so the first two instants must stay.
+    if request.is_from_logcli && entries.len() == limit {
+        let cut = entries.chunk_by(|a, b| a.time == b.time).skip(2).last();
+        entries.truncate(limit - cut.map_or(0, <[_]>::len));
+    }
     Ok(reply(&request, "streams", entries.len(), |out| {
         streams::push(out, &entries, request.categorizes)
     }))

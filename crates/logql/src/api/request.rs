@@ -34,6 +34,7 @@ pub struct Request {
     pub name: String,
     /// Whether entries list their metadata and parsed labels apart from their stream's.
     pub categorizes: bool,
+    pub is_from_logcli: bool,
     pub started: Instant,
 }
 
@@ -47,6 +48,8 @@ impl FromRequest<Arc<dyn Backend>> for Request {
         let flags = request.headers().get_all("x-loki-response-encoding-flags");
         let categorizes =
             flags.iter().flat_map(|v| v.to_str()).any(|v| v.contains("categorize-labels"));
+        let agent = request.headers().get("user-agent");
+        let is_from_logcli = agent.is_some_and(|own| own.as_bytes().starts_with(b"loki-logcli/"));
         let parts = request.extract_parts::<(Extension<Query>, Option<Path<String>>)>();
         let (Extension(query), name) = parts.await?;
         let params = request.extract().await.map_err(IntoResponse::into_response)?;
@@ -57,6 +60,7 @@ impl FromRequest<Arc<dyn Backend>> for Request {
             params,
             name,
             categorizes,
+            is_from_logcli,
             started: Instant::now(),
         })
     }

@@ -1,5 +1,6 @@
 //! What log queries return: each stage's effect on a line, and limits in both directions.
 
+use axum::{body::Body, http::Request};
 use serde_json::{Value, json};
 
 use crate::support::{Layout, Line, SECOND, START, Store, items};
@@ -412,11 +413,29 @@ async fn a_condition_of_drop_or_keep_sees_each_lines_own_number() {
     }
 }
 
+/// How many lines `logcli` gets for its limit, where each second has seven identical ones.
+async fn page_for_logcli(direction: &str, limit: usize) -> usize {
+    let line = |n: i64| Line::new(r#"app="a""#, START + n / 7 * SECOND, "same", "");
+    let store = Store::new(Layout::Head, &Vec::from_iter((0..28).map(line))).await;
+    let end = START + 9 * SECOND;
+    let params = format!("query=%7Bapp=%22a%22%7D&start={START}&end={end}&direction={direction}");
+    let request = Request::get(format!("/loki/api/v1/query_range?{params}&limit={limit}"));
+    let request = request.header("user-agent", "loki-logcli/3.5.0").body(Body::empty()).unwrap();
+    let reply: Value = serde_json::from_str(&store.send(request).await.1).unwrap();
+    items(&reply["data"]["result"][0]["values"]).len()
+}
+
+#[tokio::test]
+async fn a_page_for_logcli_parts_no_identical_lines() {
+    for direction in ["forward", "backward"] {
+        for (limit, lines) in [(17, 14), (27, 21), (29, 28)] {
+            assert_eq!(page_for_logcli(direction, limit).await, lines);
+        }
+    }
+}
+
 #[tokio::test]
 #[should_panic = "a client would skip the rest"]
-async fn known_issue_a_limit_parts_no_identical_lines() {
-    let line = |n: i64| Line::new(r#"app="a""#, START + n / 7 * SECOND, "same", "");
-    let store = Store::new(Layout::Head, &Vec::from_iter((0..21).map(line))).await;
-    let page = store.range("{app=`a`}", &[("limit", "10")]).await.unwrap();
-    assert_eq!(items(&page[0]["values"]).len() % 7, 0, "a client would skip the rest");
+async fn known_issue_nor_does_a_page_that_two_instants_fill() {
+    assert_eq!(page_for_logcli("backward", 10).await % 7, 0, "a client would skip the rest");
 }
