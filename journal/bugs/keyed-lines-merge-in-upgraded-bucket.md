@@ -18,4 +18,4 @@ Its bits lie among format 2's origins for bytes that are not UTF-8, whose aliase
 **Tests.** `keys_hold_for_lines_that_are_dated_before_an_upgrade` runs the random agents, and failed before. `a_request_whose_key_an_earlier_release_ignored_counts_once_when_it_is_resent` holds the aliases over 300 random requests.
 
 **Cost.** A new origin in the format. A line that was stored with no key is a copy of every keyed line with its content and, at whole seconds, its request, since nothing says which key it had.
-While an owner of 0.5.0 serves beside newer gateways, it lacks the alias for whole seconds. A keyed request of such lines, dated before the switch and sent through gateways of both releases, can then count twice.
+While an owner of 0.5.0 serves beside newer gateways, it lacks the alias for whole seconds. So a keyed request of such lines [waits for the end of the upgrade](keyed-resend-doubles-in-rolling-upgrade.md).

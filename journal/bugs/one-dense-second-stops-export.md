@@ -7,6 +7,16 @@
 **Cause.** A page must have all lines of its last time, so its limit was doubled until the source refused it.
 
 **Fix.** When the source refuses, that instant's streams are listed and read one by one. That also serves for Loki's limit of 5,000.
-One stream with more lines at one time than the source gives still stops the run, with a message that says so, and so do 80,000 traces in one second.
 
 **Test.** `a_second_with_more_lines_than_a_reply_may_have_is_copied_stream_by_stream` failed before. **Cost.** A query for each stream of such an instant.
+
+## One stream, and traces
+
+That left one stream with more lines at an instant than the source gives, and a second with more traces than a search lists.
+
+**Fix.** The stream's lines are cut at the middle text of the last page, by a template that compares texts. The second is cut by the last digits of the traces' ids, and the run fails if that misses a trace which a full page has shown.
+A regex for "sorts before" was weighed, but grows with the square of the texts' common start.
+
+**Tests.** `one_stream_with_more_lines_at_an_instant_than_a_reply_may_have_is_copied_by_text` and `a_second_with_more_traces_than_a_reply_may_have_is_exported_by_id` failed before. They read through a proxy with Loki's limit of 5,000. No real Loki or Tempo was asked.
+
+**Limit.** Over 80,000 lines with one stream, time and text still stop the run, with a message that says so.

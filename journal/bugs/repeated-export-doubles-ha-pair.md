@@ -6,6 +6,10 @@
 
 **Cause.** The first run filled the hole from the second replica. An export now [keeps every earlier row](repeated-export-erases-exported-records.md) that the cluster no longer gives.
 
-**Still open.** `known_issue_a_repeated_export_has_one_replica_of_a_pair_whose_first_was_behind` shows it. The fix that caused it stays, since the old bug destroyed rows.
+**Fix.** If earlier rows are left over, the export reads the window again with the replicas apart. A row that some replica still has is dropped, since the cluster has only stopped showing it.
 
-**What would not do.** Dropping an earlier row wherever the new ones lie close on both sides. After a short loss in the cluster, that would drop the only copy. Asking the source whether some replica still has the sample would be exact, and has not been tried.
+**What would not do.** Dropping an earlier row wherever the new ones lie close on both sides. After a short loss in the cluster, that would drop the only copy.
+
+**Test.** `a_repeated_export_has_one_replica_of_a_pair_whose_first_was_behind` failed before, with 240 rows for 160 in two pairs.
+
+**Cost.** A second read of each window of metrics that has such rows, or expired ones. Not measured.

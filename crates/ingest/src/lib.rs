@@ -4,6 +4,7 @@
 //! [`Sink`]. The reply waits until every record is durable or refused for good.
 
 mod admission;
+pub mod as_sent;
 mod body;
 mod counts;
 mod decoded;

@@ -1,7 +1,7 @@
 //! Checks log streams and lines from any protocol, adds what Grafana relies on, and batches them.
 
-use treering_core::{LabelsRef, Reason, Refusals, Result, SERVICE_NAME, Timestamp};
-use treering_logs::{Identity, Line, LogBatchBuilder};
+use treering_core::{Error, LabelsRef, Reason, Refusals, Result, SERVICE_NAME, Timestamp};
+use treering_logs::{Identity, Line, LogBatchBuilder, POSITIONS};
 
 use crate::{
     decoded::{Context, Decoded, excerpt},
@@ -34,6 +34,10 @@ const SERVICE_LABELS: [&str; 13] = [
     "k8s_job_name",
 ];
 
+pub(crate) fn service_of(labels: &LabelSet) -> &str {
+    labels.first_of(&SERVICE_LABELS).unwrap_or("unknown_service")
+}
+
 /// Decodes a request, whose streams and lines `read` hands over.
 ///
 /// A line that is dated before the [switch](treering_core::Sink::identity_switch) must come out as
@@ -55,7 +59,12 @@ pub(crate) fn decode<'a>(
         read(&mut lines)?;
         let Lines { batch, refusals, expanded_bytes, has_other_side, .. } = lines;
         let batch = batch.finish_request(identity, context.fine_clocks);
-        Result::<_>::Ok((batch, refusals, expanded_bytes, has_other_side))
+        if batch.has_new_alias && context.finer_identity_from == Timestamp::MAX {
+            let cause = "these lines have an Idempotency-Key and are dated before the upgrade to \
+                         0.5.0, so they are taken only a minute after the last node of 0.5.0 has left";
+            return Err(Error::Unavailable(cause.into()));
+        }
+        Ok((batch, refusals, expanded_bytes, has_other_side))
     };
     let (mut batch, mut refusals, mut expanded_bytes, goes_on) = reading(identities[0], true)?;
     if goes_on {
@@ -121,7 +130,7 @@ impl<'a> Lines<'a> {
         // protocol. The rotation keeps a label's spelling apart from that of metadata.
         let dropped = labels.dropped(is_label).rotate_left(1);
         let mut added = [None; 2];
-        let service = labels.first_of(&SERVICE_LABELS).unwrap_or("unknown_service");
+        let service = service_of(labels);
         // Of a name that is added and the same one that is sent, the rarer bears the mark.
         let is_redundant = labels.get(SERVICE_NAME) == Some(service);
         let also_dropped =
@@ -233,12 +242,17 @@ impl<'a> Lines<'a> {
                     .into_iter()
                     .chain(gaps)
                     .chain(finer);
+                let mut dropped = dropped.fold(forms, u64::wrapping_add);
+                // A position says which line it is, in whichever protocol and spelling it comes.
+                if dropped != 0 && finer.is_some() && metadata.first_of(&POSITIONS).is_some() {
+                    dropped = gaps.unwrap_or_default();
+                }
                 self.batch.push_line(&Line {
                     time,
                     text: line,
                     metadata: packed,
                     derived: level.map(|level| (level::LABEL, level)),
-                    dropped: dropped.fold(forms, u64::wrapping_add),
+                    dropped,
                 });
             }
         }

@@ -58,6 +58,8 @@ pub struct LogBatch {
     rows: Vec<Row>,
     texts: Vec<u8>,
     places: Vec<(Key, Timestamp)>,
+    /// An owner of 0.5.0 would not know some line for a copy of what that release's gateway sends.
+    pub has_new_alias: bool,
 }
 
 pub(crate) struct Row {
@@ -85,6 +87,7 @@ impl LogBatchBuilder {
             rows: Vec::new(),
             texts: Vec::new(),
             places: Vec::new(),
+            has_new_alias: false,
         };
         Self {
             batch,
@@ -158,13 +161,13 @@ impl LogBatchBuilder {
 
     /// Ends a request of log lines, whose clocks may have only whole seconds.
     pub fn finish_request(mut self, identity: Identity, fine_clocks: &FineClocks) -> LogBatch {
-        let LogBatch { rows, texts, streams, .. } = &mut self.batch;
+        let LogBatch { rows, texts, streams, has_new_alias, .. } = &mut self.batch;
         rows.sort_by_key(|row| row.stream);
         let stream_hash = |stream| streams[stream as usize].0.0;
         let key = if let Identity::Current { key } = identity { key } else { None };
         origin::set_origins(rows, texts, (key, self.has_positions, fine_clocks), stream_hash);
         if let Identity::Format2 { key } = identity {
-            origin::set_exact_origins(rows, texts, key, stream_hash);
+            *has_new_alias = origin::set_exact_origins(rows, texts, key, stream_hash);
         }
         self.finish()
     }

@@ -50,9 +50,19 @@ impl EarlierRows {
         self.difference += hash(row, row.len());
     }
 
+    /// Whether the new file lacks any of them.
+    pub fn has_due(&self) -> bool {
+        self.due.sorted_hashes.iter().any(|hash| hash & IS_DUE != 0)
+    }
+
+    /// The new file is not to have this row, unless it has it already.
+    pub fn dismiss(&mut self, row: &[Cell]) {
+        self.due.take(row);
+    }
+
     /// Passes on the rows that the new file lacks. Returns whether the two files differ even then.
     pub fn complete(mut self, mut keep: impl FnMut(Vec<Cell>) -> Result<()>) -> Result<bool> {
-        if self.due.sorted_hashes.iter().any(|hash| hash & IS_DUE != 0) {
+        if self.has_due() {
             for row in rows(&self.file)? {
                 let row = row?;
                 if self.due.take(&row) {

@@ -69,7 +69,17 @@ pub async fn run(Args { mut folder, scope, target }: Args) -> Result<()> {
         let file =
             RefCell::new(file.with_context(|| format!("cannot write {}", unfinished.display()))?);
         reader.read(window, async |batch| rows::write(batch, &mut file.borrow_mut())).await?;
-        let (rows, differs) = file.into_inner().finish()?;
+        let mut file = file.into_inner();
+        if let Reader::Metrics(merged) = &reader
+            && let Some(kept) = file.earlier.as_mut().filter(|own| own.has_due()).map(RefCell::new)
+        {
+            let mut apart = merged.clone();
+            apart.keeps_replicas_apart = true;
+            apart
+                .read(window, async |own| rows::dismiss_replicas(own, &mut kept.borrow_mut()))
+                .await?;
+        }
+        let (rows, differs) = file.finish()?;
         if whole.exists() && !differs {
             fs::remove_file(&unfinished)?;
             return Ok(format!("{}: there already", whole.display()));

@@ -1,6 +1,6 @@
 //! `treering import`: sends a source's history to a node, as an agent would.
 
-use std::{cell::Cell, pin::pin, time::Duration};
+use std::{cell::Cell, pin::pin};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -12,11 +12,12 @@ use treering_client::{Target, parse_url, print, stored, success};
 use url::Url;
 
 use super::{
-    Batch, Scope, Signal, Source, logs, metrics, show_millis,
+    Batch, Scope, Signal, Source, logs, metrics,
+    retries::Retries,
+    show_millis,
     source::{Reader, TIMEOUT},
 };
 
-const WRITE_ATTEMPTS: usize = 300;
 const PROTOBUF: &str = "application/x-protobuf";
 
 #[derive(clap::Args)]
@@ -57,11 +58,12 @@ pub async fn run(Args { source, source_token, scope, target }: Args) -> Result<(
     if let Reader::Metrics(prometheus) = &mut reader {
         prometheus.keeps_replicas_apart = true;
     }
+    let retries = Retries::default();
     let copy = async |window| {
         let (count, refused) = (Cell::new(0), Cell::new(0));
         let take = async |batch: Batch| {
             count.update(|own| own + batch.count());
-            if let Some(refusal) = send(&target, &write, batch).await? {
+            if let Some(refusal) = send(&target, &write, &retries, batch).await? {
                 eprintln!("{}", refusal.trim());
                 refused.update(|own| own + 1);
             }
@@ -97,7 +99,12 @@ pub async fn run(Args { source, source_token, scope, target }: Args) -> Result<(
 }
 
 /// Returns the node's words if it refuses any record.
-async fn send(target: &Target, write: &RequestBuilder, batch: Batch) -> Result<Option<String>> {
+async fn send(
+    target: &Target,
+    write: &RequestBuilder,
+    retries: &Retries,
+    batch: Batch,
+) -> Result<Option<String>> {
     let is_otlp = matches!(batch, Batch::Spans(_));
     let is_lines = matches!(batch, Batch::Lines(..));
     let key = if let Batch::Lines(_, key) = &batch { key.clone() } else { None };
@@ -106,17 +113,13 @@ async fn send(target: &Target, write: &RequestBuilder, batch: Batch) -> Result<O
         Batch::Lines(streams, _) => logs::push_body(&streams).into(),
         Batch::Spans(spans) => spans.encode_to_vec().into(),
     };
-    let mut attempts = 0;
-    let reply = loop {
+    let attempt = async || {
         let request = write.try_clone().context("--token is not valid")?.body(body.clone());
         let request = key.iter().fold(request, |own, key| own.header("idempotency-key", key));
-        let reply = target.reach(request).await?;
-        attempts += 1;
-        if reply.status() != StatusCode::SERVICE_UNAVAILABLE || attempts == WRITE_ATTEMPTS {
-            break reply;
-        }
-        tokio::time::sleep(Duration::from_secs(1)).await;
+        target.reach(request).await
     };
+    let reply =
+        retries.send(attempt, |own| own.status() == StatusCode::SERVICE_UNAVAILABLE).await?;
     let status = reply.status();
     if status == StatusCode::BAD_REQUEST || status == StatusCode::OK && is_lines {
         // A line that is named as a repeat is stored.

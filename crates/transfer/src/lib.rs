@@ -9,6 +9,7 @@ pub mod import;
 mod logs;
 mod metrics;
 mod parquet_file;
+mod retries;
 mod rows;
 mod source;
 mod traces;

@@ -46,7 +46,7 @@ pub struct ParquetFile {
     held_bytes: usize,
     rows: u64,
     /// Those of them that are not pushed again are added at the end.
-    earlier: Option<EarlierRows>,
+    pub earlier: Option<EarlierRows>,
 }
 
 impl ParquetFile {

@@ -10,10 +10,14 @@ use opentelemetry_proto::tonic::{
 use prost::Message;
 use serde_json::{Map, Value, json};
 use treering_core::METRIC_NAME;
-use treering_segments::is_stale;
+use treering_segments::{
+    is_stale,
+    replica::{REPLICA_LIST_LABEL, ReplicaLabels},
+};
 
 use super::{
     Batch, Signal,
+    earlier_rows::EarlierRows,
     logs::Stream,
     metrics::{Label, Series},
     parquet_file::{Cell, ParquetFile},
@@ -73,21 +77,48 @@ pub fn key_columns(signal: Signal) -> usize {
 
 pub fn write(batch: Batch, file: &mut ParquetFile) -> Result<()> {
     match batch {
-        Batch::Series(all) => all.into_iter().try_for_each(|own| samples(own, file)),
+        Batch::Series(all) => {
+            all.into_iter().try_for_each(|own| samples(own, |_| true, |row| file.push(row)))
+        }
         Batch::Lines(all, _) => all.into_iter().try_for_each(|own| lines(own, file)),
         Batch::Spans(all) => all.resource_spans.into_iter().try_for_each(|own| spans(own, file)),
     }
 }
 
-/// Stale markers are left out, since a sum over them would be NaN.
-fn samples(series: Bytes, file: &mut ParquetFile) -> Result<()> {
+/// Takes series with their replicas apart. An earlier row that one of them still has was only left
+/// out of the new file because another replica has since sent that time.
+pub fn dismiss_replicas(batch: Batch, earlier: &mut EarlierRows) -> Result<()> {
+    let Batch::Series(all) = batch else { return Ok(()) };
+    let merge = |labels: &mut Map<String, Value>| {
+        let (list, count) = (labels.get(REPLICA_LIST_LABEL).cloned(), labels.len());
+        let hidden = ReplicaLabels::of(list.as_ref().and_then(Value::as_str).unwrap_or_default());
+        labels.retain(|name, _| !hidden.contains(name));
+        labels.len() < count
+    };
+    let mut dismiss = |row: [Cell; 5]| {
+        earlier.dismiss(&row);
+        Ok(())
+    };
+    all.into_iter().try_for_each(|own| samples(own, merge, &mut dismiss))
+}
+
+/// `edit` may change the labels, and says whether the series is wanted. Stale markers are left out,
+/// since a sum over them would be NaN.
+fn samples(
+    series: Bytes,
+    edit: impl Fn(&mut Map<String, Value>) -> bool,
+    mut take: impl FnMut([Cell; 5]) -> Result<()>,
+) -> Result<()> {
     let Series { labels, samples, histograms } = Series::decode(series)?;
     let pair = |bytes| Label::decode(bytes).map(|own| (own.name, own.value.into()));
     let mut labels = labels.into_iter().map(pair).collect::<Result<Map<_, _>, _>>()?;
+    if !edit(&mut labels) {
+        return Ok(());
+    }
     let name = labels.remove(METRIC_NAME).unwrap_or_default();
     let (name, labels) = (Cell::text(name.as_str().unwrap_or_default()), Cell::text(json!(labels)));
     let mut push = |millis, value, histogram| {
-        file.push([Cell::Integer(millis), name.clone(), labels.clone(), value, histogram])
+        take([Cell::Integer(millis), name.clone(), labels.clone(), value, histogram])
     };
     for own in samples.iter().filter(|own| !is_stale(own.value)) {
         push(own.millis, Cell::Float(own.value), Cell::Null)?;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, Span, TracesData};
 use prost::Message;
@@ -15,6 +15,8 @@ use super::{
 };
 
 const PAGE_TRACES: usize = 5000;
+/// So many of an id's last digits cut a second into 65,536 searches.
+const MOST_DIGITS: usize = 4;
 const TRACES_AT_ONCE: usize = 32;
 
 #[derive(Deserialize)]
@@ -51,28 +53,49 @@ pub async fn read(
     in_batches(traces, ResourceSpans::encoded_len, take).await
 }
 
-/// A search has no next page, so one that is full is cut in two.
+/// A search has no next page, so one that is full is cut in two. Within one second it gets a higher
+/// limit, and once the source refuses that, it is cut by the last digits of the ids.
 async fn ids(source: &Source, window: Window) -> Result<BTreeSet<u128>> {
-    let mut pending = vec![(window.first_ms / 1000, window.last_ms / 1000 + 1, PAGE_TRACES)];
-    let mut ids = BTreeSet::new();
-    while let Some((start, end, limit)) = pending.pop() {
-        let request = source.request(Method::GET, "/api/search")?.query(&[("q", "{}")]);
+    let mut pending =
+        vec![(window.first_ms / 1000, window.last_ms / 1000 + 1, PAGE_TRACES, String::new())];
+    let (mut ids, mut glimpsed, mut is_cut_by_id) = (BTreeSet::new(), BTreeSet::new(), false);
+    while let Some((start, end, limit, ending)) = pending.pop() {
+        let query = match ending.as_str() {
+            "" => "{}".into(),
+            digits => format!(r#"{{ trace:id =~ ".*{digits}$" }}"#),
+        };
+        let request = source.request(Method::GET, "/api/search")?.query(&[("q", query)]);
         let numbers = [("start", start), ("end", end), ("limit", limit as i64), ("spss", 1)];
-        let Found { traces } = ask_json(request.query(&numbers), "Tempo").await?;
-        let middle = start.midpoint(end);
-        if traces.len() < limit {
-            for Hit { id } in traces {
-                ids.insert(
-                    u128::from_str_radix(&id, 16)
-                        .with_context(|| format!("{id:?} is no trace id"))?,
-                );
+        let Found { traces } = match ask_json(request.query(&numbers), "Tempo").await {
+            Err(error)
+                if limit > PAGE_TRACES
+                    && ending.len() < MOST_DIGITS
+                    && !error.is::<reqwest::Error>() =>
+            {
+                let longer = (0..16).map(|digit| format!("{digit:x}{ending}"));
+                pending.extend(longer.map(|own| (start, end, PAGE_TRACES, own)));
+                is_cut_by_id = true;
+                continue;
             }
-        } else if middle > start {
-            pending.extend([(start, middle, limit), (middle, end, limit)]);
-        } else {
-            pending.push((start, end, 2 * limit));
+            found => found?,
+        };
+        let middle = start.midpoint(end);
+        let is_full = traces.len() >= limit;
+        for Hit { id } in traces {
+            let id =
+                u128::from_str_radix(&id, 16).with_context(|| format!("{id:?} is no trace id"))?;
+            if is_full { &mut glimpsed } else { &mut ids }.insert(id);
+        }
+        if is_full && middle > start {
+            pending.extend([(start, middle, limit, ending.clone()), (middle, end, limit, ending)]);
+        } else if is_full {
+            pending.push((start, end, 2 * limit, ending));
         }
     }
+    ensure!(
+        !is_cut_by_id || glimpsed.is_subset(&ids),
+        "a second has more traces than the source lists at once, and it does not find them all by trace:id"
+    );
     Ok(ids)
 }
 

@@ -140,3 +140,24 @@ async fn a_resend_counts_once_on_either_side_of_the_start_of_finer_identities() 
     }
     assert_eq!(cluster.lines().await.len(), 2);
 }
+
+#[tokio::test]
+async fn a_key_whose_alias_an_old_owner_lacks_is_retried_until_the_upgrade_has_ended() {
+    let cluster = Cluster::new(SWITCH).await;
+    let send = async |time: i64, header| {
+        let (path, body) = loki(json!({"app": header}), json!([[time.to_string(), "x"]]));
+        let request = Request::post(path).header("content-type", "application/json");
+        let request = request.header(header, "key").extension(Tenant::default());
+        let reply = cluster.gateway(SWITCH).oneshot(request.body(Body::from(body)).unwrap()).await;
+        reply.unwrap().status().as_u16()
+    };
+    *cluster.finer.lock() = [Timestamp::MAX; 2];
+    assert_eq!(send(START, "Idempotency-Key").await, 503);
+    assert_eq!(cluster.lines().await, []);
+    assert_eq!(send(START, "Other").await, 204);
+    assert_eq!(send(START + 1, "Idempotency-Key").await, 204);
+    assert_eq!(send(SWITCH.0, "Idempotency-Key").await, 204);
+    *cluster.finer.lock() = [SWITCH; 2];
+    assert_eq!(send(START, "Idempotency-Key").await, 204);
+    assert_eq!(cluster.lines().await.len(), 4);
+}

@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, Result};
-use treering_core::SERVICE_NAME;
+use treering_core::{CLASH_SUFFIX, SERVICE_NAME};
 
 use super::{Labels, Line, Stream, batches, read_pages};
 use crate::{Batch, Source, source::UNREAD_TARGET};
@@ -28,7 +28,7 @@ struct Copies {
 
 fn content(line: &Line) -> Content {
     let mut metadata = line.labels.metadata.clone();
-    metadata.remove("detected_level");
+    metadata.retain(|name, _| name.trim_end_matches(CLASH_SUFFIX) != "detected_level");
     (line.nanos, line.text.clone(), metadata)
 }
 

@@ -13,11 +13,14 @@ use reqwest::{Method, RequestBuilder};
 use serde::Deserialize;
 use serde_json::json;
 use treering_core::SERVICE_NAME;
+use treering_ingest::as_sent;
 
 use super::{BATCH_BYTES, Batch, Source, Window, source::ask_json};
 
 /// The most that Loki gives by default.
 const PAGE_LINES: usize = 5000;
+/// The label that says, within a query, on which side of a cut a line lies.
+const SIDE: &str = "treering_is_before_cut";
 
 type Labels = BTreeMap<String, String>;
 
@@ -104,7 +107,7 @@ async fn read_pages(
         let listing: Reply<Vec<Labels>> =
             ask_json(listing.query(&[("match[]", selector)]), "Loki").await?;
         let streams = BTreeSet::from_iter(listing.data.unwrap_or_default());
-        if streams.len() < 2 || !listing.warnings.is_empty() {
+        if streams.is_empty() || !listing.warnings.is_empty() {
             return Err(error);
         }
         let names = BTreeSet::from_iter(streams.iter().flat_map(Labels::keys));
@@ -113,10 +116,39 @@ async fn read_pages(
             let matchers =
                 Vec::from_iter(names.iter().map(|&name| format!("{name}={}", value(name))));
             let selector = format!("{{{}, {}", matchers.join(", "), &selector[1..]);
-            read_by_time(source, &selector, nanos..time.start, &mut take).await?;
+            take(read_by_text(source, selector, nanos).await?).await?;
         }
     }
     Ok(())
+}
+
+/// Reads one stream's lines of one time. Where they are too many, it cuts them at one of their texts.
+async fn read_by_text(source: &Source, selector: String, nanos: i64) -> Result<Vec<Stream>> {
+    let (mut pending, mut all) = (vec![selector], BTreeMap::<_, Vec<_>>::new());
+    while let Some(query) = pending.pop() {
+        let join = async |page: Vec<Stream>| {
+            page.into_iter().for_each(|own| all.entry(own.stream).or_default().extend(own.values));
+            Ok(())
+        };
+        let Err(error) = read_by_time(source, &query, nanos..nanos + 1, join).await else {
+            continue;
+        };
+        let Some(Crowded { cut: Some(cut), .. }) = error.downcast_ref() else { return Err(error) };
+        let is_before = json!(format!("{{{{ lt __line__ {} }}}}", json!(cut)));
+        pending.extend(["=", "!="].map(|op| {
+            format!(r#"{query} | label_format {SIDE}={is_before} | {SIDE}{op}"true" | drop {SIDE}"#)
+        }));
+    }
+    Ok(all.into_iter().map(|(stream, values)| Stream { stream, values }).collect())
+}
+
+/// A short text that sorts after about half of the page's texts, unless those are all the same.
+fn middle_text(page: &[Stream]) -> Option<String> {
+    let texts = page.iter().flat_map(|own| &own.values).map(|line| &line.text);
+    let texts = Vec::from_iter(BTreeSet::from_iter(texts));
+    let (before, after) = texts.split_at(texts.len() / 2);
+    let shared = before.last()?.chars().zip(after[0].chars()).take_while(|(a, b)| a == b).count();
+    Some(after[0].chars().take(shared + 1).collect())
 }
 
 /// One time has more lines than the source gives in a reply.
@@ -124,14 +156,16 @@ async fn read_pages(
 struct Crowded {
     nanos: i64,
     lines: usize,
+    /// See [`middle_text`].
+    cut: Option<String>,
 }
 
 impl fmt::Display for Crowded {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "{} lines or more of one stream have the time {}, which is past the source's limit, \
-             such as Loki's max_entries_limit_per_query",
+            "{} lines or more of one stream have one text and the time {}, which is past the \
+             source's limit, such as Loki's max_entries_limit_per_query",
             self.lines, self.nanos
         )
     }
@@ -144,6 +178,7 @@ async fn read_by_time(
     mut take: impl AsyncFnMut(Vec<Stream>) -> Result<()>,
 ) -> Result<()> {
     let (mut start, mut page, mut limit) = (time.start, PAGE_LINES, PAGE_LINES);
+    let mut cut = None;
     loop {
         let request =
             get(source, "/loki/api/v1/query_range", start..time.end)?.query(&[("limit", limit)]);
@@ -156,7 +191,7 @@ async fn read_by_time(
                 continue;
             }
             reply if limit == page => reply.with_context(|| format!("cannot read {selector}"))?,
-            reply => reply.context(Crowded { nanos: start, lines: limit / 2 })?,
+            reply => reply.context(Crowded { nanos: start, lines: limit / 2, cut: cut.take() })?,
         };
         ensure!(warnings.is_empty(), "the source may have left out lines: {}", warnings.join("; "));
         let Page { result: mut streams } =
@@ -164,6 +199,9 @@ async fn read_by_time(
         let times = || streams.iter().flat_map(|own| &own.values).map(|line| line.nanos);
         // A full page may end among the lines of one time, so the next begins with all of those.
         let next = times().max().filter(|_| times().count() >= limit);
+        if next == Some(start) {
+            cut = middle_text(&streams);
+        }
         for stream in &mut streams {
             stream.values.retain(|line| Some(line.nanos) != next && time.contains(&line.nanos));
         }
@@ -212,7 +250,11 @@ fn batches(mut streams: Vec<Stream>) -> Vec<Vec<Stream>> {
 }
 
 pub fn push_body(streams: &[Stream]) -> String {
-    let line = |own: &Line| json!([own.nanos.to_string(), own.text, own.labels.metadata]);
-    let stream = |own: &Stream| json!({"stream": own.stream, "values": Vec::from_iter(own.values.iter().map(line))});
+    let stream = |Stream { stream, values }: &Stream| {
+        let line = |Line { nanos, text, labels }: &Line| {
+            json!([nanos.to_string(), text, as_sent::metadata(stream, text, &labels.metadata)])
+        };
+        json!({"stream": as_sent::stream(stream), "values": Vec::from_iter(values.iter().map(line))})
+    };
     json!({"streams": Vec::from_iter(streams.iter().map(stream))}).to_string()
 }

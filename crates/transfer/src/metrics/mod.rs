@@ -22,6 +22,7 @@ use serde::Deserialize;
 use serde_json::Value;
 pub use streamed::{Label, Series};
 use treering_core::METRIC_NAME;
+use treering_segments::replica::REPLICA_LIST_LABEL;
 
 use super::{
     Batch, HOUR_MS, Source, Window, show_millis,
@@ -35,8 +36,6 @@ const LEAST_READ_MS: i64 = 60_000;
 const READS_AT_ONCE: usize = 4;
 const EQUAL: u32 = 0;
 const REGEX: u32 = 2;
-/// Treering gives each replica of an HA pair as it is stored to a selector that names this.
-const REPLICA_LIST_LABEL: &str = "__replica_labels__";
 const CHUNKS_REPLY: i32 = 1;
 const READ_BY_CHUNKS: [&str; 4] = ["2.40.", "2.41.", "2.42.", "2.43."];
 const NOT_PROMETHEUS: &str = "the source does not answer as Prometheus does";
@@ -77,6 +76,7 @@ struct List {
     items: Vec<Bytes>,
 }
 
+#[derive(Clone)]
 pub struct Prometheus<'a> {
     source: &'a Source,
     pub keeps_replicas_apart: bool,
@@ -207,6 +207,7 @@ impl<'a> Prometheus<'a> {
         let mut matchers =
             vec![Matcher { operator: EQUAL, name: METRIC_NAME.into(), value: name.into() }];
         if self.keeps_replicas_apart {
+            // Treering gives each replica of an HA pair as it is stored to a selector that names this.
             matchers.push(Matcher {
                 operator: REGEX,
                 name: REPLICA_LIST_LABEL.into(),

@@ -47,20 +47,20 @@ fn a_repeated_export_adds_late_records_to_a_whole_hours_file() {
 }
 
 #[test]
-#[should_panic = "120 rows"]
-fn known_issue_a_repeated_export_has_one_replica_of_a_pair_whose_first_was_behind() {
+fn a_repeated_export_has_one_replica_of_a_pair_whose_first_was_behind() {
     let cluster = Cluster::start(1, &[]);
     let (url, start) = (cluster.url(0), (now_millis() / 7_200_000 - 1) * 7_200_000);
     let folder = cluster.dir.path().join("out").display().to_string();
     let replica = |name, phase: i64, scrapes: i64| {
         let samples = Vec::from_iter((0..scrapes).map(|at| (start + phase + at * 15_000, 1.0)));
-        series(&[("__name__", "up"), ("__replica__", name)], &samples)
+        ["__replica__", "prometheus_replica"]
+            .map(|label| series(&[("__name__", label), (label, name)], &samples))
     };
     for scrapes in [39, 80] {
-        let pair = vec![replica("a", 0, scrapes), replica("b", 7000, 79)];
+        let pair = [replica("a", 0, scrapes), replica("b", 7000, 79)].concat();
         assert_eq!(deliver(remote_write(url, pair)).0, 204);
         let said = transfer(&["export", &folder], "metrics", [start, start + 1_800_000], url);
-        assert!(scrapes < 80 || said.contains(": 80 rows"), "{said}");
+        assert!(scrapes < 80 || said.contains(": 160 rows"), "{said}");
     }
 }
 

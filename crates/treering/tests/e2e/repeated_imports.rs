@@ -1,11 +1,16 @@
 //! An import adds nothing that its target has, from an earlier import or from the senders.
 
-use std::ops::Range;
+use std::{collections::HashMap, ops::Range};
 
-use serde_json::json;
+use axum::{
+    extract::Query,
+    http::{StatusCode, request::Parts},
+};
+use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, HTTP, get_json, now_millis, only_value, promql, treering},
+    harness::{Cluster, HTTP, get_json, now_millis, only_value, promql, stand_in, treering},
+    moving_out::transfer,
     senders::{deliver, loki_push, nanos, otlp_spans, span},
 };
 
@@ -163,4 +168,113 @@ fn a_second_with_more_lines_than_a_reply_may_have_is_copied_stream_by_stream() {
     let query = [("query", r#"sum(count_over_time({app=~".+"}[1h]))"#)];
     let reply = get_json(new.url(0), "/loki/api/v1/query", &query);
     assert_eq!(only_value(&reply["data"]["result"]), 90_003.0);
+}
+
+/// Passes GETs on to a node, but refuses a `limit` above Loki's default.
+fn with_low_limit(cluster: &Cluster) -> (tokio::runtime::Runtime, String) {
+    let url = cluster.url(0).to_owned();
+    let pass = async move |Query(params): Query<HashMap<String, String>>, head: Parts| {
+        if params.get("limit").is_some_and(|own| own.parse::<u32>().unwrap() > 5000) {
+            return (StatusCode::BAD_REQUEST, "the limit is too high".into());
+        }
+        tokio::task::spawn_blocking(move || {
+            let reply =
+                HTTP.get(format!("{url}{}", head.uri)).headers(head.headers).send().unwrap();
+            (reply.status(), reply.bytes().unwrap())
+        })
+        .await
+        .unwrap()
+    };
+    stand_in(axum::Router::new().fallback(pass))
+}
+
+#[test]
+fn one_stream_with_more_lines_at_an_instant_than_a_reply_may_have_is_copied_by_text() {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let start = now_millis() / 1000 * 1000 - 60_000;
+    let line = |at| json!([nanos(start), format!("\"é\"\n`}}}} {}", at % 4000), {"a": "b"}]);
+    let streams =
+        json!([{"stream": {"app": "a"}, "values": Vec::from_iter((0..12_000).map(line))}]);
+    assert_eq!(deliver(loki_push(old.url(0), streams)).0, 204);
+    let (_serving, source) = with_low_limit(&old);
+    transfer(&["import", &source], "logs", [start, start + 5000], new.url(0));
+    let [sent, copied] = [&old, &new].map(all_lines);
+    assert_eq!(copied[0]["values"].as_array().unwrap().len(), 12_000);
+    assert!(sent == copied);
+}
+
+#[test]
+fn a_second_with_more_traces_than_a_reply_may_have_is_exported_by_id() {
+    let cluster = Cluster::start(1, &[]);
+    let start = now_millis() / 1000 * 1000 - 60_000;
+    let spans = (1..=5100).map(|trace| span("cart", trace, start + 500)).collect();
+    assert_eq!(deliver(otlp_spans(cluster.url(0), spans)).0, 200);
+    let (_serving, source) = with_low_limit(&cluster);
+    let folder = cluster.dir.path().join("out").display().to_string();
+    let said = transfer(&["export", &folder], "traces", [start, start + 1000], &source);
+    assert!(said.contains(": 5100 rows"), "{said}");
+}
+
+fn all_lines(cluster: &Cluster) -> Value {
+    let query = [("query", "{service_name=~`.+`}"), ("limit", "20000")];
+    get_json(cluster.url(0), "/loki/api/v1/query_range", &query)["data"]["result"].take()
+}
+
+/// Each line is sent to the source, then imported, and only then sent to the target.
+fn send_after_import(nanos_past_second: i64) -> [Value; 2] {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let start = now_millis() / 1000 * 1000 - 60_000;
+    let [first, second] =
+        [start, start + 1000].map(|at| (at * 1_000_000 + nanos_past_second).to_string());
+    let values = json!([
+        [first, "an error"],
+        [first, "levelled", {"detected_level": "fatal"}],
+        [second, "clashing", {"app": "b", "service_name": "c"}],
+    ]);
+    let streams = [
+        json!({"app": "a"}),
+        json!({"app": "a", "service_name": "shop", "level": "WARN"}),
+        json!({"detected_level": "debug"}),
+    ];
+    let streams = json!(streams.map(|own| json!({"stream": own, "values": values})));
+    let pair = |key| json!([{"key": key, "value": {"intValue": 4}}]);
+    let record =
+        json!({"timeUnixNano": first, "body": {"intValue": 1}, "attributes": pair("log.offset")});
+    let logs = json!({"resource": {"attributes": pair("host.id")}, "scopeLogs": [{"logRecords": [record]}]});
+    let send = |url: &str| {
+        deliver(loki_push(url, streams.clone()));
+        deliver(HTTP.post(format!("{url}/v1/logs")).json(&json!({"resourceLogs": [logs]})));
+    };
+    send(old.url(0));
+    import(&old, &new, "logs", [start, start + 5000]);
+    assert_eq!(all_lines(&old).as_array().unwrap().len(), 10);
+    assert_eq!(all_lines(&new), all_lines(&old));
+    send(new.url(0));
+    [&old, &new].map(all_lines)
+}
+
+#[test]
+fn lines_count_once_if_their_sender_comes_after_the_import() {
+    let [sent, stored] = send_after_import(7);
+    assert_eq!(stored, sent);
+}
+
+#[test]
+#[should_panic = "the import's request is not the sender's"]
+fn known_issue_so_do_lines_of_whole_seconds() {
+    let [sent, stored] = send_after_import(0);
+    assert_eq!(stored, sent, "the import's request is not the sender's");
+}
+
+#[test]
+fn a_stream_with_a_label_of_its_level_is_imported_again_and_again() {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let start = (now_millis() / 600_000 - 1) * 600_000;
+    for millis in [start, start + 1000, start + 2000] {
+        let stream =
+            json!({"stream": {"detected_level": "warn"}, "values": [[nanos(millis), "x"]]});
+        assert_eq!(deliver(loki_push(old.url(0), json!([stream]))).0, 204);
+        import(&old, &new, "logs", [start, start + 5000]);
+    }
+    assert_eq!(all_lines(&new), all_lines(&old));
 }

@@ -1,0 +1,45 @@
+//! Turns lines that a query returned back into what their sender most likely pushed.
+//!
+//! A line is known by what was sent, so only in that form is a copy of it a repeat of the sender's own.
+//! Queries show both forms alike.
+
+use std::collections::BTreeMap;
+
+use treering_core::{CLASH_SUFFIX, SERVICE_NAME};
+
+use crate::{
+    label_set::{Clash, LabelSet},
+    level,
+    lines::service_of,
+};
+
+type Labels = BTreeMap<String, String>;
+
+fn set_of(labels: &Labels, left_out: &str) -> LabelSet {
+    let mut set = LabelSet::default();
+    labels.iter().filter(|own| own.0 != left_out).for_each(|(name, value)| set.push(name, value));
+    set.pack(Clash::RenameInOrder);
+    set
+}
+
+/// Without a service that a gateway would add anyway, unless that is its only label.
+pub fn stream(shown: &Labels) -> Labels {
+    let (set, mut sent) = (set_of(shown, ""), shown.clone());
+    sent.retain(|name, value| name != SERVICE_NAME || value != service_of(&set));
+    if sent.is_empty() { shown.clone() } else { sent }
+}
+
+/// With the names that clash with the stream's, and without a level that a gateway would add anyway.
+pub fn metadata(stream: &Labels, line: &str, shown: &Labels) -> Labels {
+    let unrenamed = |(name, value): (&String, &String)| {
+        let is_clash = |own: &&str| stream.contains_key(*own) && !shown.contains_key(*own);
+        let sent = name.strip_suffix(CLASH_SUFFIX).filter(is_clash).unwrap_or(name);
+        (sent.to_owned(), value.clone())
+    };
+    let mut sent = Labels::from_iter(shown.iter().map(unrenamed));
+    let of_stream = level::FIELDS.iter().find_map(|&name| stream.get(name));
+    let others = set_of(&sent, level::LABEL);
+    let added = level::detect(of_stream.map(|own| level::named(own)), &others, line);
+    sent.retain(|name, value| name != level::LABEL || Some(value.as_str()) != added);
+    sent
+}
