@@ -37,6 +37,8 @@ A *running* old node makes no such check. On real nodes, 0.4.0 took an old backu
 Two ways to stop that too were weighed. A decoy backup in the old format would break the documented cure. A map with another secret ends old nodes for good, but one that was paused misses it.
 
 **Left open.** Such a revived cluster can still open a new epoch, if it is scaled, and would take records from 11 minutes on. The new version then refuses to start, and names the map.
+No way was found for a later release to prevent that. Once the old map is back, the old node reads nothing else that a new one has written, until it opens a database.
+To block it there, a manifest would have to exist beforehand for every range of every epoch that it might open.
 
 ## When identities switch
 

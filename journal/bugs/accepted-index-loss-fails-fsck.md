@@ -52,3 +52,10 @@ segment that it had at the upgrade, until those expire. While a node of 0.3.0 ow
 `known_issue_a_segment_whose_later_index_left_no_tombstone_is_found` is expected to fail.
 
 **Closed for a retention that is raised after the upgrade to 0.5.0.** See [upgrade-at-one-point.md](../upgrade-at-one-point.md).
+
+## Why the rest stays
+
+This, [a wrongly merged index](restored-trace-index-is-merged-out-of-order.md) and [given-up labels](given-up-history-shows-by-range.md) were all made by 0.3.0 or earlier, and end with its files.
+One more sign was looked for, and found: an index of those releases notes no last sequence. But every index that they wrote has that sign, sound or not, and a later merge can remove it.
+Distrusting them all would make every look-up in such a bucket ask each old segment, and [fail new traces when one is lost](old-mark-spreads-lost-file.md), so it was not built.
+Only reading each segment's ids tells a sound index from a short one, which is what `fsck` does.

@@ -10,7 +10,7 @@ import sys
 import tempfile
 import time
 import urllib.parse
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 STORE_URL = "s3://treering/c"
@@ -31,9 +31,9 @@ def call(port: int, path: str, body: object = None, **params: object) -> tuple[i
             return 0, repr(error)
 
 
-def until_ok(port: int, path: str, body: object = None) -> str:
+def until_ok(port: int, path: str, body: object = None, **params: object) -> str:
     deadline = time.monotonic() + 60
-    while (reply := call(port, path, body))[0] not in (200, 204):
+    while (reply := call(port, path, body, **params))[0] not in (200, 204):
         if time.monotonic() > deadline:
             raise TimeoutError(f"{path} still gives {reply}")
         time.sleep(0.1)
@@ -44,7 +44,7 @@ class Lab:
     """Processes are known by their ports."""
 
     def __init__(self, binary: str, folder: Path):
-        self.binary, self.folder = binary, folder
+        self.binary, self.folder, self.store_url = binary, folder, STORE_URL
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.held_ports: list[socket.socket] = []
         self.env = {
@@ -74,15 +74,17 @@ class Lab:
         until_ok(port, "/_stats")
 
     def start_nodes(self, count: int, *flags: str) -> list[int]:
-        ports = [self.listen("serve", "--store", STORE_URL, *flags) for _ in range(count)]
+        ports = [self.listen("serve", "--store", self.store_url, *flags) for _ in range(count)]
         for port in ports:
             until_ok(port, "/ready")
         return ports
 
     def init(self, ranges: int) -> None:
         start = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() - 3600))
-        command = [self.binary, "init", "--store", STORE_URL, "--history", f"{start}={ranges}"]
-        subprocess.run(command, env=self.env, check=True, capture_output=True)
+        self.run("init", "--store", self.store_url, "--history", f"{start}={ranges}")
+
+    def run(self, *arguments: str) -> bytes:
+        return subprocess.check_output([self.binary, *arguments], env=self.env)
 
     def kill(self, port: int) -> None:
         process = self.processes.pop(port)
@@ -90,14 +92,20 @@ class Lab:
         process.wait()
 
 
-def expect_failure(trial: Callable[[Lab], tuple[bool, str]]) -> None:
-    """`trial` returns whether its promise held, and what it saw. Only an exception is an error."""
+@contextlib.contextmanager
+def new_lab(binary: str) -> Iterator[Lab]:
     with tempfile.TemporaryDirectory(prefix="treering-") as folder:
-        lab = Lab(sys.argv[1], Path(folder))
+        lab = Lab(binary, Path(folder))
         try:
             lab.start_store()
-            has_held, seen = trial(lab)
+            yield lab
         finally:
             for port in list(lab.processes):
                 lab.kill(port)
+
+
+def expect_failure(trial: Callable[[Lab], tuple[bool, str]]) -> None:
+    """`trial` returns whether its promise held, and what it saw. Only an exception is an error."""
+    with new_lab(sys.argv[1]) as lab:
+        has_held, seen = trial(lab)
     print(f"{Path(sys.argv[0]).stem}: {'not shown' if has_held else 'failed as expected'}: {seen}")
