@@ -28,7 +28,8 @@ The third replaces a guess (a use above the share meant a takeover). A dealer th
 | The first: a name with nine series for each that is left gets no more | Built first. It refused 1,201 of 19,900 series under a limit of 20,000, against a guarantee |
 | **The second, and only beside a runaway** | Chosen. The others get a tenth of what it took. A tenant without one stops exactly at the limit |
 
-**Rates** are still equal shares for each gateway, which is wrong for a tenant whose senders all reach one. Streams have no limit for the cluster. Both could use the dealer.
+**Rates** are [summed by the same node](bugs/one-gateway-gets-a-share-of-the-rate.md). Streams have no limit for the cluster.
+The third and fourth cures above were later replaced: they [failed writes in each handoff](bugs/handoff-fails-writes-under-series-limit.md), and [still counted twice](bugs/failover-refuses-series-within-limit.md).
 
 **Several tenants.** A query's tasks are sent once for each tenant, and storage's replies get `__tenant_id__`. So no read of storage ever has two tenants, and retention and deletions apply as before.
 Merging whole answers in the frontend would have been less code, but cannot compute `sum` or a join across tenants.

@@ -1,11 +1,15 @@
-# New series fail when a database moves, far below their tenant's limit
+# New series failed when a database moved, far below their tenant's limit
 
 **Found by** the outside test of the core.
 
 **How it showed.** With under 1% of `max_global_series_per_user` used, each stop or join gave 503 to 2 to 22% of writes with a new series.
 
-**Cause.** A writer has no grant until a write has failed for want of one, and loses it when any of its tables closes.
+**Cause.** A share was a total of series. A database that came used it up, and one that went voided it. A writer had none until a write had failed for want of one,
+and nothing was dealt while a database was between two writers.
 
-**Still open.** `known_issue_a_writer_without_a_grant_fails_no_write_within_the_limit` shows it. No fix has been tried.
+**Fix.** A share rises and falls with the tables that come and go, so the room for new series stays the same. Every node is dealt some room of each limit that is in use, so a standby has it before it takes over,
+and needs no coordinator then. Room is also dealt while a database is reported twice, since that sum is too high. If a share does run out, [the gateway waits](series-limit-starves-polite-senders.md).
 
-The outside test of recorded requests also saw a final 400 with 48 series of 49, during a failover. Its guess is that a moved database counts twice. That has no test.
+**Tests.** `within_limits::new_series_far_below_the_clusters_limit_wait_for_no_share_while_nodes_stop`, and two in `grants`. All failed before.
+
+**Cost.** Each answer has an entry for every tenant with the limit. Not measured.

@@ -1,12 +1,14 @@
-# An import of old logs fills the limit on streams (open)
+# An import of old logs filled the limit on streams
 
 **Found by** the outside test of the operator's tools.
 
 **How it showed.** A tenant had a limit of 1,000 streams, and never over 100 in an hour. An import of 20 hours had half its lines refused, and then the live lines of new pods.
 
-**Cause.** A stream is active from when its last line arrived, whatever that line's date.
+**Cause.** A stream was active from when its last line arrived, whatever that line's date.
 
-**Not fixed.** A set of streams for each past hour would cure it, and was only reasoned about. It needs a bound on the number of sets, and lets a sender pass the limit by scattering its dates,
-which [was a bug for series](backdated-series-pass-the-limit.md).
+**Fix.** A new stream whose lines are over 10 minutes old counts only with the streams of the same 10 minutes of record time, in any order. An active stream that falls behind keeps its place.
+Once those periods hold four times the limit, all but the one being written are forgotten, which can only admit more.
 
-**Test.** `known_issue_streams_whose_lines_are_days_apart_do_not_share_the_limit` is expected to fail.
+**Test.** `within_limits::the_streams_of_past_hours_have_a_limit_each_and_take_no_room_from_live_ones` failed before. It replaces an expected failure that had no clock.
+
+**Cost.** A sender that scatters its dates over the past can store more streams than the limit, though it takes no live stream's room. The hashes take up to four times as much memory.

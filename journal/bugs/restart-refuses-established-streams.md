@@ -18,9 +18,12 @@ while it is active, and takes no room from others.
 **Second fix.** A runaway that sent first on the new owner took half of the limit, and established services were refused for it. A service that brings more
 than half of the limit cannot have been admitted whole by any owner, so it is now left out of that pass.
 
+**Third fix.** A runaway that has not reached half of the limit when the others return looks like an established service. So each service is now weighed without the largest other one.
+With one runaway, every established stream then fits, whatever the order.
+
 **Tests.** In `crates/logs/tests/limits.rs`: both orders, streams that replace others, and runaways that come last, first and many at once.
 
 **Cost.** After a takeover or cutover a tenant can hold up to twice its limit on a writer.
 
-**Still open** for a runaway that has not reached half of the limit when the others return. It looks like an established service.
-`known_issue_a_runaway_that_has_not_yet_shown_itself_displaces_no_established_stream` is expected to fail.
+**Still open** for two such runaways in one tenant: `known_issue_two_runaways_that_have_not_shown_themselves_displace_no_established_stream` is expected to fail.
+Only handing the set of streams to the next owner, as is done for series, would end that.

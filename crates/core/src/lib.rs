@@ -34,6 +34,7 @@ mod table;
 mod tenant;
 #[cfg(feature = "local")]
 pub mod testing;
+pub mod throttle;
 pub mod tiers;
 mod time;
 pub mod varint;

@@ -69,8 +69,8 @@ impl Log for Database {
         Box::pin(future::ready(applied))
     }
 
-    fn epoch(&self) -> u32 {
-        self.id.epoch
+    fn database(&self) -> DatabaseId {
+        self.id
     }
 }
 

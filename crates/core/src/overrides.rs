@@ -2,10 +2,14 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Matcher, QueryLimits, Result, Signal, Tenant, internal, policy::Policy};
+use crate::{
+    Error, Matcher, QueryLimits, Result, Signal, Tenant, internal,
+    policy::Policy,
+    throttle::{Amounts, Throttle},
+};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -24,9 +28,18 @@ pub struct TenantLimits {
     pub global_bytes_per_sec: [Option<u64>; 3],
 }
 
+impl TenantLimits {
+    /// The records and bytes that the whole cluster may take in a second, if either has a limit.
+    pub fn global_rates(&self, signal: Signal) -> Option<Amounts> {
+        let records = self.global_samples_per_sec.filter(|_| signal == Signal::Metrics);
+        let both = [records, self.global_bytes_per_sec[signal as usize]];
+        (both != [None; 2]).then(|| both.map(|own| own.map_or(f64::MAX, |own| own as f64)))
+    }
+}
+
 /// Clones share their contents.
 #[derive(Clone, Debug, Default)]
-pub struct Overrides(Arc<RwLock<Known>>);
+pub struct Overrides(Arc<RwLock<Known>>, Arc<Mutex<Throttle>>);
 
 /// Tenants go by [`Tenant::seed`].
 #[derive(Debug, Default)]
@@ -34,7 +47,6 @@ struct Known {
     of_file: HashMap<u64, TenantLimits>,
     of_policy: HashMap<u64, TenantLimits>,
     policy: Arc<Policy>,
-    gateways: usize,
 }
 
 fn by_seed(all: impl IntoIterator<Item = (Tenant, TenantLimits)>) -> HashMap<u64, TenantLimits> {
@@ -83,8 +95,8 @@ impl Overrides {
         Err(Error::Invalid(cause.trim_end().into()))
     }
 
-    pub fn set_gateways(&self, count: usize) {
-        self.0.write().gateways = count;
+    pub fn throttle(&self) -> MutexGuard<'_, Throttle> {
+        self.1.lock()
     }
 
     pub fn of(&self, tenant_seed: u64) -> TenantLimits {
@@ -101,18 +113,6 @@ impl Overrides {
             single_senders: own.single_senders || file.single_senders,
             ..own
         }
-    }
-
-    /// The records and bytes that this gateway may take in a second. Gateways get equal shares.
-    pub fn rates(&self, tenant: &Tenant, signal: Signal, records_per_sec: u64) -> [f64; 2] {
-        let own = self.of(tenant.seed());
-        let gateways = self.0.read().gateways.max(1) as f64;
-        let share = |all: Option<u64>| all.map_or(f64::MAX, |all| all as f64 / gateways);
-        let records = share(own.global_samples_per_sec.filter(|_| signal == Signal::Metrics));
-        [
-            records.min(own.records_per_sec.unwrap_or(records_per_sec) as f64),
-            share(own.global_bytes_per_sec[signal as usize]),
-        ]
     }
 
     /// These can only be lowered: deleted files outlive the node's time-out and no more.

@@ -3,11 +3,14 @@
 //! Writers tell one node what they use, and it deals out the rest. A writer that has used its share makes
 //! the sender wait, and refuses only once none is left. `journal/tenant-limits.md` has the reasons.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
 use crate::DatabaseId;
+
+/// How often each node reports.
+pub const DEAL_EVERY: Duration = Duration::from_millis(500);
 
 /// An epoch, and a tenant's seed.
 pub type Quota = (u32, u64);
@@ -15,7 +18,7 @@ pub type Quota = (u32, u64);
 /// All that one writer uses.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
-    /// Those whose series it has counted.
+    /// Those whose series it has counted, each as often as it has.
     pub databases: Vec<DatabaseId>,
     pub uses: BTreeMap<Quota, Use>,
 }
@@ -31,13 +34,16 @@ pub struct Use {
     pub held: usize,
     /// A series is waiting for room.
     pub wants_more: bool,
+    /// How many are, which 0.5.0 does not say.
+    #[serde(default)]
+    pub waiting: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grant {
     /// What the writer may have for now.
     pub share: usize,
-    /// Unknown while a database is between two writers.
+    /// What the tenant is sure to have beside the series of the report that this answers.
     pub others: Option<Others>,
 }
 

@@ -311,7 +311,7 @@ pub trait Table: Send + Sync + 'static {
     }
 
     /// Its series count against their tenants' limits from now on, as they would from its first write.
-    fn count_series(&self, _epoch: u32) {}
+    fn count_series(&self, _database: crate::DatabaseId) {}
 
     /// The memory that the table holds.
     fn memory_bytes(&self) -> usize;
@@ -356,9 +356,13 @@ pub trait Log: Send + Sync {
     /// `time` covers every sample, line or span in the record, and is empty if it has none.
     fn append(&self, record: Bytes, time: TimeRange) -> BoxFuture<'static, Result<()>>;
 
-    /// The number of the database's epoch.
-    fn epoch(&self) -> u32 {
-        0
+    fn database(&self) -> crate::DatabaseId {
+        crate::DatabaseId { epoch: 0, range: 0 }
+    }
+
+    /// The cluster's time, which may be some seconds behind.
+    fn now(&self) -> Timestamp {
+        Timestamp::MIN
     }
 
     /// The database may have deleted samples from before this time, and none from after it. It

@@ -214,6 +214,12 @@ impl Refusals {
         self.deferred.retain(|row| !rows.contains(row));
     }
 
+    /// Whether any row is deferred for this reason.
+    pub fn defers(&self, reason: Reason) -> bool {
+        let deferred = BTreeSet::from_iter(&self.deferred);
+        self.by_row().any(|own| own.1 == reason && deferred.contains(&own.0))
+    }
+
     /// The error that makes a sender try again, if any row was deferred.
     pub fn unless_deferred(self) -> Result<Self> {
         if self.deferred.is_empty() { Ok(self) } else { Err(Error::Unavailable(self.deferral)) }

@@ -128,6 +128,10 @@ impl Log for Remembering<'_> {
             Err(error) => Box::pin(std::future::ready(Err(error))),
         }
     }
+
+    fn now(&self) -> treering_core::Timestamp {
+        self.1.now()
+    }
 }
 
 #[async_trait]

@@ -57,8 +57,12 @@ impl Log for Appender<'_> {
         )
     }
 
-    fn epoch(&self) -> u32 {
-        self.database.target.database.epoch
+    fn database(&self) -> treering_core::DatabaseId {
+        self.database.target.database
+    }
+
+    fn now(&self) -> Timestamp {
+        self.database.cx.view.map().time
     }
 
     fn samples_lost_below(&self) -> Timestamp {

@@ -8,7 +8,7 @@ use std::{
 use hashbrown::{HashMap, HashSet};
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use treering_core::Overrides;
+use treering_core::{Overrides, Timestamp, nanos};
 
 use crate::{arrivals::Arrivals, stream::StreamId};
 
@@ -16,6 +16,8 @@ use crate::{arrivals::Arrivals, stream::StreamId};
 const PERIOD: Duration = Duration::from_secs(600);
 /// Tables whose first lines come this close together came by one takeover or cutover.
 const WAVE: Duration = Duration::from_secs(60);
+/// What the streams of a past period take in memory beside their hashes, in streams.
+const PAST_PERIOD_COST: usize = 32;
 
 #[derive(Debug)]
 pub(crate) struct ActiveStreams {
@@ -58,6 +60,29 @@ struct Period {
     by_service: HashMap<u32, usize>,
     /// Those that only [`Arrivals`] admitted. They take no room from the others.
     carried: HashSet<u64>,
+    past: Past,
+}
+
+/// The streams that came with old lines alone. Each counts only with those of the same period of record time.
+#[derive(Debug, Default)]
+struct Past {
+    by_period: HashMap<i64, Arrivals>,
+    streams: usize,
+}
+
+impl Past {
+    fn admit(&mut self, time: Timestamp, stream: u64, service: u32, limit: usize) -> bool {
+        let period = time.0.div_euclid(nanos(PERIOD));
+        // History has no bound, and memory has. Forgetting other periods can only admit more.
+        if (self.streams + self.by_period.len() * PAST_PERIOD_COST) / 4 > limit {
+            self.by_period = self.by_period.remove_entry(&period).into_iter().collect();
+            self.streams = self.by_period.values().map(Arrivals::len).sum();
+        }
+        let own = self.by_period.entry(period).or_default();
+        let (before, is_admitted) = (own.len(), own.admit(stream, service, limit));
+        self.streams += own.len() - before;
+        is_admitted
+    }
 }
 
 impl ActiveStreams {
@@ -69,11 +94,17 @@ impl ActiveStreams {
         self.overrides.of(tenant_seed).streams.unwrap_or(self.limit)
     }
 
-    /// Notes some of a tenant's streams, and returns the positions of those that are refused.
+    /// Notes some of a tenant's streams, each with its last line's time, and returns the positions of those that are refused.
     ///
     /// A service gets a new stream only while it has fewer than the tenant has left. So one that
     /// runs away takes half of the room, and the tenant's other services go on.
-    pub fn admit(&self, tenant_seed: u64, streams: &[StreamId], tenure: &Tenure) -> Vec<usize> {
+    pub fn admit(
+        &self,
+        tenant_seed: u64,
+        streams: &[(StreamId, Timestamp)],
+        cluster_time: Timestamp,
+        tenure: &Tenure,
+    ) -> Vec<usize> {
         let (mut state, now, limit) = (self.state.lock(), Instant::now(), self.limit(tenant_seed));
         state.advance(now);
         let wave = state.wave_of(tenure, now);
@@ -81,8 +112,17 @@ impl ActiveStreams {
         let mut arrivals = by_tenant.as_mut().map(|all| all.entry(tenant_seed).or_default());
         let [recent, earlier] = state.tenants.entry(tenant_seed).or_default();
         let mut refused = Vec::new();
-        for (position, id) in streams.iter().enumerate() {
+        for (position, &(id, last)) in streams.iter().enumerate() {
             let (hash, service) = (id.label_hash() as u64, id.service());
+            let is_active = |of: &Period| of.streams.contains(&hash) || of.carried.contains(&hash);
+            if last.plus_nanos(nanos(PERIOD)) < cluster_time
+                && !is_active(recent)
+                && !is_active(earlier)
+            {
+                refused
+                    .extend((!recent.past.admit(last, hash, service, limit)).then_some(position));
+                continue;
+            }
             let has_arrived = arrivals.as_mut().is_some_and(|own| own.admit(hash, service, limit));
             if recent.streams.contains(&hash) {
                 continue;

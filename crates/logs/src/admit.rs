@@ -29,6 +29,7 @@ pub(crate) struct Admitted {
 pub(crate) fn admit(
     record: Bytes,
     bounds: Bounds,
+    now: Timestamp,
     active: &ActiveStreams,
     tenure: &Tenure,
 ) -> Result<Admitted> {
@@ -38,7 +39,7 @@ pub(crate) fn admit(
     // Of the internal tenants, only that of exemplars has streams that a sender's labels make.
     let is_limited = part.tenant.split_once('/').is_none_or(|(_, own)| own == internal::EXEMPLARS);
     let refused =
-        if is_limited { active.admit(tenant.seed(), &streams, tenure) } else { Vec::new() };
+        if is_limited { active.admit(tenant.seed(), &streams, now, tenure) } else { Vec::new() };
     let mut refusals = Refusals::default();
     let admitted = sections.iter().enumerate().filter(|own| refused.binary_search(&own.0).is_err());
     let first_rows = admitted.map(|(_, own)| own.rows.start).collect();
@@ -70,7 +71,7 @@ pub(crate) fn admit(
 }
 
 struct Checked<'a> {
-    streams: Vec<StreamId>,
+    streams: Vec<(StreamId, Timestamp)>,
     sections: Vec<CheckedSection<'a>>,
     time: TimeRange,
 }
@@ -102,7 +103,7 @@ fn check(part: Part<'_>, tenant_seed: u64, bounds: Bounds) -> Result<Checked<'_>
         if (first, last) != (section.first, section.last) || first > last {
             return Err(damaged("a section's times"));
         }
-        streams.push(id);
+        streams.push((id, section.last));
         sections.push(CheckedSection { section, rows: first_row..row });
         time = time.hull(section.time());
     }

@@ -2,6 +2,8 @@
 //!
 //! The limit on streams depends on the order in which they came, and counts those that have just
 //! left. A new owner knows neither, so it also takes any streams that some order would have admitted.
+//! Nor does it know which service has only now run away, so each is weighed without the largest other one.
+//! The streams of a past time are judged alike, since history comes in any order.
 
 use std::collections::BTreeMap;
 
@@ -33,13 +35,27 @@ impl Arrivals {
             self.resize(size, 0);
             return false;
         }
-        self.resize(size, size + 1);
-        if self.streams.len() >= limit / 2 && !self.fits(limit) {
-            self.resize(size + 1, size);
+        self.resize(size, 0);
+        let fits = self.streams.len() < limit / 2 || self.fits_with(size + 1, limit);
+        self.resize(0, size + usize::from(fits));
+        if !fits {
             return false;
         }
         self.by_service.insert(service, size + 1);
         self.streams.insert(stream)
+    }
+
+    pub fn len(&self) -> usize {
+        self.streams.len()
+    }
+
+    /// Whether a service of this size fits in place of the largest.
+    fn fits_with(&mut self, size: usize, limit: usize) -> bool {
+        let largest = self.sizes.keys().next_back().copied().unwrap_or(0);
+        self.resize(largest, size);
+        let fits = self.fits(limit);
+        self.resize(size, largest);
+        fits
     }
 
     /// The largest service first is the order that admits the most.

@@ -99,7 +99,7 @@ impl LogTable {
 impl Table for LogTable {
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
         let Admitted { record, time, mut refusals, first_rows } =
-            admit(part, bounds, &self.active, &self.tenure)?;
+            admit(part, bounds, log.now(), &self.active, &self.tenure)?;
         if !time.is_empty() {
             log.append(record.clone(), time).await?;
             self.name_repeats(&record, &first_rows, &mut refusals).await?;

@@ -75,7 +75,8 @@ async fn a_service_that_runs_away_on_a_new_owner_leaves_room_for_the_others() {
     let local = Local::new(Arc::new(LogEngine::new(100))).await.unwrap();
     let calm = ["a", "b", "c", "d", "e", "f"].map(|name| (name, 0..10));
     assert_eq!(send(&local, "anonymous", &calm).await, 0);
-    assert!(send(&local, "anonymous", &[("wild", 0..1000)]).await >= 2 * 960);
+    // The last owner may have had 41 of its streams, and five of the other services.
+    assert_eq!(send(&local, "anonymous", &[("wild", 0..1000)]).await, 2 * (1000 - 41));
     assert_eq!(send(&local, "anonymous", &[("g", 0..10)]).await, 0);
 }
 
@@ -107,22 +108,21 @@ async fn many_runaways_on_a_new_owner_get_at_most_twice_the_limit() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_runaway_that_has_not_yet_shown_itself_displaces_no_established_stream() {
-    let local = Local::new(Arc::new(LogEngine::new(1000))).await.unwrap();
-    let refused = send(&local, "anonymous", &[("wild", 0..400), ("api", 0..490)]).await;
-    assert_eq!(refused, 0, "known issue: a new owner cannot tell which service is established");
+async fn a_runaway_that_has_not_yet_shown_itself_displaces_no_established_stream() {
+    for wild in [100, 400, 500] {
+        for services in [[("web", 0..200), ("api", 0..490)], [("api", 0..490), ("web", 0..200)]] {
+            let local = Local::new(Arc::new(LogEngine::new(1000))).await.unwrap();
+            assert_eq!(send(&local, "anonymous", &[("wild", 0..wild)]).await, 0);
+            assert_eq!(send(&local, "anonymous", &services).await, 0, "beside {wild}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "streams of the past take room"]
-async fn known_issue_streams_whose_lines_are_days_apart_do_not_share_the_limit() {
-    let local = Local::new(Arc::new(LogEngine::new(10))).await.unwrap();
-    for day in 1..20 {
-        let mut builder = LogBatchBuilder::new(&Tenant::default());
-        builder.stream(Labels::from_pairs([("pod", day.to_string())]).iter());
-        builder.push(Timestamp::from_secs(day * 86_400), "line", LabelsRef::default());
-        let refusals = local.write(Arc::new(builder.finish())).await.unwrap();
-        assert!(refusals.is_empty(), "streams of the past take room");
-    }
+#[should_panic = "cannot tell which service is established"]
+async fn known_issue_two_runaways_that_have_not_shown_themselves_displace_no_established_stream() {
+    let local = Local::new(Arc::new(LogEngine::new(1000))).await.unwrap();
+    let services = [("wild", 0..400), ("wilder", 0..400), ("api", 0..490)];
+    let refused = send(&local, "anonymous", &services).await;
+    assert_eq!(refused, 0, "a new owner cannot tell which service is established");
 }

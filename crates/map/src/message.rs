@@ -11,7 +11,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use treering_core::{
-    DatabaseId, Error, Job, Key, Outcome, Result, Selection, Signal, Timestamp, quota, wire,
+    DatabaseId, Error, Job, Key, Outcome, Result, Selection, Signal, Timestamp, quota, throttle,
+    wire,
 };
 
 use crate::{
@@ -83,6 +84,8 @@ pub enum Request {
     Policy(crate::policy::PolicyRequest),
     /// From a writer to the coordinator. Gives a grant for each.
     Quotas(MemberId, quota::Report),
+    /// From a gateway to the coordinator, from version 4 on. Gives a balance for each flow.
+    Rates(MemberId, std::collections::BTreeMap<throttle::Flow, throttle::Intake>),
     /// Gives at most `limit` of [`Sample`].
     Sample { limit: u32 },
     /// Gives `()`.

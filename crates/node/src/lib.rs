@@ -67,6 +67,7 @@ struct Parts {
     gateway: Arc<Gateway>,
     reader: Arc<Reader>,
     quotas: Mutex<quota::Quotas>,
+    rates: Mutex<treering_core::throttle::Totals>,
     edits: Arc<policy::Edits>,
     relay: news::Relay,
     was_ready: AtomicBool,
@@ -118,6 +119,7 @@ impl Node {
             gateway: gateway.clone(),
             reader,
             quotas: Mutex::default(),
+            rates: Mutex::default(),
             edits: Arc::default(),
             relay: Default::default(),
             was_ready: AtomicBool::new(false),
@@ -336,6 +338,9 @@ impl Parts {
                 writer,
                 &uses,
             ))),
+            Request::Rates(gateway, report) => {
+                reply(Ok(self.rates.lock().add(gateway.0, &report, tokio::time::Instant::now())))
+            }
             Request::Policy(request) => reply(self.coordinator.request_policy(request)),
             Request::Sample { limit } => reply(Ok(self.gateway.sample(limit))),
             Request::Scale(request) => reply(self.coordinator.request_scale(request)),

@@ -15,6 +15,7 @@ use tokio::{
 use treering_core::{
     DecodingTimes, Error, Headroom, Overrides, Result, Signal, Tenant,
     budget::{self, Turns, Work},
+    throttle::{Amounts, Debt},
 };
 
 /// A flow starts on more requests while those in progress hold this many times what is still free.
@@ -47,8 +48,6 @@ const LONGEST_TURN: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// How often one that found no room to wait looks whether the flow's queue has gone.
 const REFUSAL_STEP: Duration = Duration::from_millis(250);
-/// A tenant may send this many seconds' worth of its rate at once.
-const BURST_SECS: f64 = 10.0;
 /// Rate buckets that are full again are dropped once there are this many.
 const MAX_RATE_BUCKETS: usize = 4096;
 
@@ -63,7 +62,7 @@ pub(crate) struct Admission {
     held: Mutex<Held>,
     records_per_sec: u64,
     overrides: Overrides,
-    spent: Mutex<HashMap<Flow, Spent>>,
+    spent: Mutex<HashMap<Flow, Debt>>,
 }
 
 #[derive(Default)]
@@ -97,12 +96,6 @@ struct Share {
     obstacle: Option<(Error, Instant)>,
     /// The most that its last few requests held.
     usual_bytes: usize,
-}
-
-struct Spent {
-    /// Records and bytes.
-    owed: [f64; 2],
-    at: Instant,
 }
 
 /// One request's share of the budget, returned on drop.
@@ -169,7 +162,7 @@ impl Admission {
     }
 
     pub fn permit(self: &Arc<Self>, flow: Flow, now: Instant) -> Permit {
-        let over_rate = check_rate(&self.spent.lock(), &flow, self.rate(&flow), now).err();
+        let over_rate = self.spend(&flow, None, now).err();
         let mut held = self.held.lock();
         let share = held.by_flow.entry(flow.clone()).or_insert_with(|| Share {
             requests: 0,
@@ -202,27 +195,44 @@ impl Admission {
         self.budget_bytes.saturating_sub(held.total).min(headroom)
     }
 
-    fn rate(&self, (tenant, signal): &Flow) -> [f64; 2] {
-        self.overrides.rates(tenant, *signal, self.records_per_sec)
+    /// Fails if the flow is past its rate on this node or in the cluster, and otherwise counts what is `taken`.
+    fn spend(
+        &self,
+        flow @ (tenant, signal): &Flow,
+        taken: Option<Amounts>,
+        now: Instant,
+    ) -> Result<()> {
+        let on_node = |tenant: &Tenant| {
+            let records = self.overrides.of(tenant.seed()).records_per_sec;
+            [records.unwrap_or(self.records_per_sec) as f64, f64::MAX]
+        };
+        let (own_rates, shared) = (on_node(tenant), (tenant.seed(), *signal));
+        let rates = self.overrides.of(tenant.seed()).global_rates(*signal);
+        let refuse = |(rate, unit), place| {
+            let signal = signal.as_str();
+            Err(Error::Unavailable(format!(
+                "tenant {tenant} is past {rate} {signal} {unit} a second {place}"
+            )))
+        };
+        let mut debts = self.spent.lock();
+        let mut debt = debts.get(flow).copied().unwrap_or(Debt::none(now));
+        if let Some(excess) = debt.excess(own_rates, now) {
+            return refuse(excess, "on this node (--tenant-rate)");
+        }
+        if let Some(excess) =
+            rates.and_then(|rates| self.overrides.throttle().excess(shared, rates, now))
+        {
+            return refuse(excess, "in the cluster (`treering limits`)");
+        }
+        let Some(taken) = taken else { return Ok(()) };
+        if debts.len() >= MAX_RATE_BUCKETS {
+            debts.retain(|flow, debt| !debt.is_paid(on_node(&flow.0), now));
+        }
+        debt.add(taken, own_rates, now);
+        debts.insert(flow.clone(), debt);
+        rates.inspect(|&rates| self.overrides.throttle().take(shared, taken, rates, now));
+        Ok(())
     }
-}
-
-/// Returns how many records and bytes the flow is ahead of its rates.
-fn check_rate(
-    spent: &HashMap<Flow, Spent>,
-    flow: &Flow,
-    rates: [f64; 2],
-    now: Instant,
-) -> Result<[f64; 2]> {
-    let owed = spent.get(flow).map_or([0.0; 2], |spent| spent.left(rates, now));
-    let Some(of) = (0..2).find(|&of| owed[of] > rates[of] * BURST_SECS || rates[of] == 0.0) else {
-        return Ok(owed);
-    };
-    let (tenant, signal, rate, unit) =
-        (&flow.0, flow.1.as_str(), rates[of].ceil(), ["records", "bytes"][of]);
-    Err(Error::Unavailable(format!(
-        "tenant {tenant} is past {rate} {signal} {unit} a second on this node (--tenant-rate, or its share of `treering limits`)"
-    )))
 }
 
 impl Held {
@@ -270,12 +280,6 @@ impl Held {
 impl Share {
     fn obstacle_since(&self, moment: Instant) -> Option<Error> {
         self.obstacle.clone().filter(|(_, at)| *at >= moment).map(|(cause, _)| cause)
-    }
-}
-
-impl Spent {
-    fn left(&self, rates: [f64; 2], now: Instant) -> [f64; 2] {
-        [0, 1].map(|of| (self.owed[of] - (now - self.at).as_secs_f64() * rates[of]).max(0.0))
     }
 }
 
@@ -442,16 +446,7 @@ impl Permit {
     /// Counts its records against the rate, unless others have used that up since it arrived. So
     /// only one request goes past the burst, however large it is.
     pub fn spend(&self, (records, bytes): (usize, usize), now: Instant) -> Result<()> {
-        let (rate, mut buckets) = (self.admission.rate(&self.flow), self.admission.spent.lock());
-        if buckets.len() >= MAX_RATE_BUCKETS {
-            buckets.retain(|flow, spent| spent.left(self.admission.rate(flow), now) != [0.0; 2]);
-        }
-        let owed = check_rate(&buckets, &self.flow, rate, now)?;
-        buckets.insert(
-            self.flow.clone(),
-            Spent { owed: [owed[0] + records as f64, owed[1] + bytes as f64], at: now },
-        );
-        Ok(())
+        self.admission.spend(&self.flow, Some([records as f64, bytes as f64]), now)
     }
 }
 

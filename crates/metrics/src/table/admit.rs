@@ -228,7 +228,7 @@ impl State {
             NewRow { id, first_ms, variant, hash, packed }
         });
         self.active.postings.add(part.tenant, &Vec::from_iter(rows));
-        self.tenants.tell(part.tenant);
+        out.claims.finish(&mut self.tenants, part.tenant);
         out
     }
 

@@ -12,11 +12,11 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
 use treering_core::{
-    Overrides,
-    quota::{Grant, Quota, Use, ceiling},
+    DatabaseId, Overrides, Timestamp,
+    quota::{Grant, Quota, Report, Use, ceiling},
 };
 
-use super::{ending::ACTIVE_MS, forgotten::Forgotten};
+use super::{ending::ACTIVE_MS, forgotten::Forgotten, grants::Grants};
 use crate::life::Tick;
 
 /// What a series costs a writer: about 70 bytes for good, and the rest in unflushed samples.
@@ -27,7 +27,12 @@ const WRITERS_PER_METRIC: usize = 4;
 
 /// With so many series on a writer, a metric or service has about a tenth of the cluster's `limit`.
 fn runaway_from(limit: usize) -> usize {
-    (limit / 10 / WRITERS_PER_METRIC).max(LEAST_RUNAWAY)
+    runaway_among(limit / WRITERS_PER_METRIC)
+}
+
+/// The same for a tenant that has so many series on a writer, and can have no more there.
+fn runaway_among(series: usize) -> usize {
+    (series / 10).max(LEAST_RUNAWAY)
 }
 
 /// Stands for a metric, and for a service if the series names one.
@@ -41,19 +46,13 @@ pub struct SeriesLimit {
     /// What a lone tenant could have in the writer's memory.
     affordable: usize,
     counts: Mutex<HashMap<Pool, Counts>>,
-    quotas: Mutex<Quotas>,
+    /// The cluster's time at the last report. This and the next two are taken after `counts`.
+    present: Mutex<Option<Tick>>,
+    /// The tables that are in `counts`.
+    counted: Mutex<Vec<DatabaseId>>,
+    grants: Mutex<Grants>,
     /// By a tenant's seed. Held from reading its grant until the series that spend it are counted.
     spending: [Mutex<()>; 32],
-}
-
-#[derive(Debug, Default)]
-struct Quotas {
-    grants: BTreeMap<Quota, Grant>,
-    /// Those whose share has run out since the last report, and at how many series.
-    spent: BTreeMap<Quota, usize>,
-    reported: BTreeMap<Quota, Use>,
-    /// Those of which a table has closed since the last report. Its series' places go with it.
-    void: Vec<Quota>,
 }
 
 /// The series that count together.
@@ -100,6 +99,8 @@ pub struct Claim {
     last: Tick,
     /// The series counts until just before, so it can only meet others that begin in this time.
     pub goes_on: bool,
+    /// How many halves of the room beside a runaway the series may use.
+    spare_halves: usize,
 }
 
 impl Claim {
@@ -107,7 +108,7 @@ impl Claim {
     pub fn new(newest: Option<Tick>, tick: Tick) -> Self {
         let newest = newest.filter(|&newest| Life::continues(newest, tick));
         let first = newest.map_or(tick, |newest| Tick(newest.0 + IDLE_TICKS + 1));
-        Self { first, last: Tick(tick.0 + IDLE_TICKS), goes_on: newest.is_some() }
+        Self { first, last: Tick(tick.0 + IDLE_TICKS), goes_on: newest.is_some(), spare_halves: 0 }
     }
 }
 
@@ -122,6 +123,8 @@ pub struct Room {
     pub bound: Bound,
     /// Its limit for the whole cluster, if it has reached that.
     pub reached: Option<usize>,
+    /// One of its metrics or services may have run away.
+    has_large_name: bool,
 }
 
 /// What limits a tenant's own room.
@@ -150,6 +153,8 @@ struct Census {
     by_newest: BTreeMap<Tick, i64>,
     /// By each of their [`Names`].
     by_name: HashMap<u32, i64>,
+    /// The few names that have at least [`LEAST_RUNAWAY`], and whether each has run into the limit.
+    large_names: HashMap<u32, bool>,
 }
 
 fn adjust(counts: &mut BTreeMap<Tick, i64>, tick: Tick, change: i64) {
@@ -170,6 +175,11 @@ impl Census {
     fn add_name(&mut self, name: u32, change: i64) {
         let count = self.by_name.entry(name).or_default();
         *count += change;
+        if *count >= LEAST_RUNAWAY as i64 {
+            self.large_names.entry(name).or_default();
+        } else if change < 0 {
+            self.large_names.remove(&name);
+        }
         if *count == 0 {
             self.by_name.remove(&name);
         }
@@ -229,9 +239,9 @@ impl SeriesLimit {
     pub fn new(memory_bytes: u64, per_tenant: Option<usize>) -> Self {
         let affordable = (memory_bytes / BYTES_PER_SERIES) as usize;
         let per_tenant = per_tenant.unwrap_or(affordable);
-        let (overrides, counts, quotas, spending) = Default::default();
+        let (overrides, counts, present, counted, grants, spending) = Default::default();
         let affordable = affordable.max(per_tenant);
-        Self { per_tenant, overrides, affordable, counts, quotas, spending }
+        Self { per_tenant, overrides, affordable, counts, present, counted, grants, spending }
     }
 
     #[must_use]
@@ -255,67 +265,117 @@ impl SeriesLimit {
         self.overrides.of(seed).global_series.map(|_| turn.lock())
     }
 
-    /// What this writer uses of the tenants' limits for the whole cluster. Seeded series count,
-    /// or others would take their places at a cutover.
-    pub fn uses(&self) -> BTreeMap<Quota, Use> {
+    /// What this writer uses of the tenants' limits for the whole cluster.
+    pub fn uses(&self, now: Timestamp) -> Report {
         // A write may still be spending a grant that has been replaced.
         self.spending.iter().for_each(|turn| drop(turn.lock()));
-        let (counts, mut uses) = (self.counts.lock(), BTreeMap::<_, Use>::new());
-        for epoch in counts.keys().map(|pool| pool.epoch).unique() {
-            let pools = STANDINGS.map(|standing| counts.get(&Pool { epoch, standing }));
-            let newest = pools.iter().flatten().filter_map(|own| own.total.newest()).max();
-            let now = newest.map(|tick| Claim::new(None, tick));
-            let all = pools.into_iter().flatten().flat_map(|own| &own.by_tenant);
-            for (tenant, censuses) in all.into_group_map() {
-                let seed = seed_of(tenant);
-                let Some(limit) = self.overrides.of(seed).global_series else { continue };
-                let used = censuses.iter().map(|own| own.peak(now)).sum();
-                let names = censuses.iter().flat_map(|own| &own.by_name);
-                let sizes = names.map(|(name, &series)| (name, series)).into_grouping_map().sum();
-                let largest = sizes.into_values().max().map_or(0, |own| own as usize).min(used);
-                let runaway = if largest < runaway_from(limit) { 0 } else { largest };
-                uses.insert((epoch, seed), Use { used, runaway, ..Use::default() });
-            }
+        let counts = self.counts.lock();
+        *self.present.lock() = Some(Tick::of(now.millis()));
+        let epochs = counts.keys().map(|pool| pool.epoch).unique();
+        let mut uses = BTreeMap::new();
+        for (quota, mut own, censuses) in epochs.flat_map(|epoch| self.uses_in(&counts, epoch)) {
+            let names = censuses.iter().flat_map(|own| &own.by_name);
+            let sizes = names.map(|(name, &series)| (name, series)).into_grouping_map().sum();
+            let largest = sizes.into_values().max().map_or(0, |own| own as usize).min(own.used);
+            own.runaway = if largest < runaway_from(own.limit) { 0 } else { largest };
+            uses.insert(quota, own);
         }
-        let mut quotas = self.quotas.lock();
-        for (quota, series) in std::mem::take(&mut quotas.spent) {
-            let own = uses.entry(quota).or_default();
-            (own.used, own.wants_more) = (own.used.max(series), true);
-        }
+        self.grants.lock().report(&mut uses);
         uses.retain(|quota, own| {
-            own.held = quotas.grants.get(quota).map_or(0, |grant| grant.share);
             self.overrides.of(quota.1).global_series.map(|limit| own.limit = limit).is_some()
         });
-        quotas.void.clear();
-        quotas.reported.clone_from(&uses);
+        Report { databases: self.counted.lock().clone(), uses }
+    }
+
+    /// Seeded series count, or others would take their places at a cutover.
+    fn uses_in<'a>(
+        &self,
+        counts: &'a HashMap<Pool, Counts>,
+        epoch: u32,
+    ) -> Vec<(Quota, Use, Vec<&'a Census>)> {
+        let pools = STANDINGS.map(|standing| counts.get(&Pool { epoch, standing }));
+        let (now, mut uses) = (self.present_claim(), Vec::new());
+        let all = pools.into_iter().flatten().flat_map(|own| &own.by_tenant);
+        for (tenant, censuses) in all.into_group_map() {
+            let seed = seed_of(tenant);
+            let Some(limit) = self.overrides.of(seed).global_series else { continue };
+            let used = censuses.iter().map(|own| own.peak(now)).sum();
+            uses.push(((epoch, seed), Use { limit, used, ..Use::default() }, censuses));
+        }
         uses
     }
 
     /// Takes the answer to the last [`Self::uses`].
-    pub fn set_grants(&self, mut grants: BTreeMap<Quota, Grant>) {
-        let mut quotas = self.quotas.lock();
-        quotas.void.iter().for_each(|quota| _ = grants.remove(quota));
-        quotas.grants = grants;
+    pub fn set_grants(&self, grants: BTreeMap<Quota, Grant>) {
+        self.grants.lock().set(grants);
     }
 
-    /// Narrows a room to this writer's grant, of which `seeded` series take some too.
-    fn within_grant(&self, room: &mut Room, quota: Quota, limit: usize, seeded: usize) {
-        let (mut quotas, used) = (self.quotas.lock(), room.series + seeded);
-        let Grant { share, others } = quotas.grants.get(&quota).copied().unwrap_or_default();
-        let reported = quotas.reported.get(&quota).copied().unwrap_or_default();
-        let (mut left, mut bound) = (share.saturating_sub(used), Bound::Share);
-        if let Some(others) = others.filter(|others| used + others.used >= limit) {
-            room.reached = Some(limit);
-            // Series that are yet to be reported may raise the ceiling.
-            let most = ceiling(limit, reported.runaway + others.runaway);
-            if reported.used.min(used) + others.used >= most {
-                (left, bound) = (0, Bound::Cluster(limit));
+    /// All writers count at the same time, or their sum would be one that the tenant never had.
+    fn present_claim(&self) -> Option<Claim> {
+        self.present.lock().map(|tick| Claim::new(None, tick))
+    }
+
+    /// The room on this writer, narrowed by the tenant's limit for the whole cluster.
+    fn room(&self, epoch: u32, tenant: &str, claim: Option<Claim>) -> Room {
+        let (counts, quota) = (self.counts.lock(), (epoch, seed_of(tenant)));
+        let mut room = self.room_on_writer(&counts, epoch, tenant, claim);
+        let Some((claim, limit)) = claim.zip(self.overrides.of(quota.1).global_series) else {
+            return room;
+        };
+        let now = self.present_claim();
+        if now.is_some_and(|now| claim.last < now.first) {
+            // Of a past time, this writer knows only its own series.
+            if !claim.goes_on && limit.saturating_sub(room.series) < room.own {
+                (room.own, room.bound) = (limit.saturating_sub(room.series), Bound::Cluster(limit));
             }
+            return room;
+        } else if claim.goes_on && now.is_none_or(|now| now.first < claim.first) {
+            return room;
         }
+        let of = |&standing| counts.get(&Pool { epoch, standing })?.by_tenant.get(tenant);
+        let used = STANDINGS.iter().filter_map(of).map(|own| own.peak(now)).sum();
+        let allowed = self.grants.lock().allowance(quota, limit, used);
+        room.reached = allowed.is_at_limit.then_some(limit);
+        let (left, bound) = match allowed.is_at_ceiling {
+            true => (0, Bound::Cluster(limit)),
+            false => (allowed.left, Bound::Share),
+        };
         if left < room.own {
             (room.own, room.bound) = (left, bound);
-            quotas.spent.extend((left == 0).then_some((quota, used)));
         }
+        room
+    }
+
+    /// Adds a whole table with 1, or takes it out with -1, in one step.
+    fn move_table(&self, database: DatabaseId, tenants: &[Tenant], sign: i64) {
+        let (mut counts, epoch) = (self.counts.lock(), database.epoch);
+        let used = |counts: &HashMap<Pool, Counts>, sign: isize| {
+            Vec::from_iter(
+                self.uses_in(counts, epoch).iter().map(|own| (own.0, sign * own.1.used as isize)),
+            )
+        };
+        let before = used(&counts, -1);
+        for Tenant { name, told, .. } in tenants {
+            for (standing, told) in STANDINGS.into_iter().zip(told) {
+                add(&mut counts, Pool { epoch, standing }, name, told, sign);
+            }
+        }
+        let (mut counted, mut grants) = (self.counted.lock(), self.grants.lock());
+        match counted.iter().position(|&own| sign < 0 && own == database) {
+            Some(at) => _ = counted.swap_remove(at),
+            None => counted.push(database),
+        }
+        for (quota, series) in before.into_iter().chain(used(&counts, 1)) {
+            grants.note_move(quota, series);
+        }
+    }
+
+    /// A large metric or service that has stopped growing is no runaway. Returns whether this is news.
+    fn note_runaway(&self, epoch: u32, tenant: &str, name: u32) -> bool {
+        let mut counts = self.counts.lock();
+        let pool = counts.get_mut(&Pool { epoch, standing: Standing::Sampled });
+        let known = pool.and_then(|own| own.by_tenant.get_mut(tenant)?.large_names.get_mut(&name));
+        known.is_some_and(|own| !std::mem::replace(own, true))
     }
 
     fn series_of(&self, epoch: u32, tenant: &str, name: u32) -> usize {
@@ -328,34 +388,53 @@ impl SeriesLimit {
 
     /// New series keep all tenants together under 1.5 times what is affordable, and each under twice
     /// what is left of that. So the largest are refused first, and there is always room for a small one.
-    fn room(&self, epoch: u32, tenant: &str, claim: Option<Claim>) -> Room {
-        let (counts, none, no_series) = (self.counts.lock(), Counts::default(), Census::default());
+    fn room_on_writer(
+        &self,
+        counts: &HashMap<Pool, Counts>,
+        epoch: u32,
+        tenant: &str,
+        claim: Option<Claim>,
+    ) -> Room {
+        let (none, no_series) = (Counts::default(), Census::default());
         let pool = |standing| counts.get(&Pool { epoch, standing }).unwrap_or(&none);
         let Counts { total, by_tenant } = pool(Standing::Sampled);
         let (own, shared) = (Room::UNBOUNDED, Room::UNBOUNDED);
-        let mut room = Room { own, shared, series: 0, bound: Bound::Writer, reached: None };
+        let mut room = Room {
+            own,
+            shared,
+            series: 0,
+            bound: Bound::Writer,
+            reached: None,
+            has_large_name: false,
+        };
         let census = by_tenant.get(tenant).unwrap_or(&no_series);
         if !census.is_raised_by(claim) {
             return room;
         }
         room.series = census.peak(claim);
-        let seed = seed_of(tenant);
-        let limits = self.overrides.of(seed);
-        let limit = limits.series.unwrap_or(self.per_tenant).min(self.affordable);
+        let limit = self
+            .overrides
+            .of(seed_of(tenant))
+            .series
+            .unwrap_or(self.per_tenant)
+            .min(self.affordable);
         room.own = limit.saturating_sub(room.series);
         if claim.is_some_and(|own| own.goes_on) {
             // It is in memory already, and must not end for what another tenant began meanwhile.
             return room;
         }
-        let seeded =
-            |standing| pool(standing).by_tenant.get(tenant).map_or(0, |own| own.peak(claim));
-        let expected = seeded(Standing::Expected);
-        room.own = room.own.saturating_sub(expected.saturating_sub(limit));
-        if let Some(limit) = limits.global_series.filter(|_| claim.is_some()) {
-            self.within_grant(&mut room, (epoch, seed), limit, expected + seeded(Standing::Silent));
-        }
-        let beside =
-            |all: usize| self.affordable.saturating_sub((2 * all + room.series).div_ceil(3));
+        let expected =
+            pool(Standing::Expected).by_tenant.get(tenant).map_or(0, |own| own.peak(claim));
+        room.has_large_name = !census.large_names.is_empty();
+        let runaways = census.large_names.iter().filter(|own| *own.1);
+        let largest = runaways.map(|own| census.by_name[own.0] as usize).max().unwrap_or(0);
+        let halves = claim.map_or(0, |own| own.spare_halves);
+        let spare = (ceiling(limit, largest.min(room.series)) - limit) * halves / 2;
+        room.own = limit
+            .saturating_add(spare)
+            .saturating_sub(room.series + expected.saturating_sub(limit));
+        let affordable = self.affordable.saturating_add(spare);
+        let beside = |all: usize| affordable.saturating_sub((2 * all + room.series).div_ceil(3));
         let mut shared = beside(total.peak(claim));
         if shared == 0 && room.own > 0 {
             // What a tenant has gained by a takeover, or by going on, is not taken from the others.
@@ -372,18 +451,23 @@ impl SeriesLimit {
             all + own.min(self.affordable.saturating_sub((2 * all).div_ceil(3)))
         })
     }
+}
 
-    fn add(&self, pool: Pool, tenant: &Arc<str>, change: &Census, sign: i64) {
-        let mut counts = self.counts.lock();
-        let Counts { total, by_tenant } = counts.entry(pool).or_default();
-        let own = by_tenant.entry(tenant.clone()).or_default();
-        total.add(change, sign);
-        own.add_with_names(change, sign);
-        if total.series == 0 {
-            counts.remove(&pool);
-        } else if own.series == 0 {
-            by_tenant.remove(tenant);
-        }
+fn add(
+    counts: &mut HashMap<Pool, Counts>,
+    pool: Pool,
+    tenant: &Arc<str>,
+    change: &Census,
+    sign: i64,
+) {
+    let Counts { total, by_tenant } = counts.entry(pool).or_default();
+    let own = by_tenant.entry(tenant.clone()).or_default();
+    total.add(change, sign);
+    own.add_with_names(change, sign);
+    if total.series == 0 {
+        counts.remove(&pool);
+    } else if own.series == 0 {
+        by_tenant.remove(tenant);
     }
 }
 
@@ -403,14 +487,24 @@ struct Tenant {
 pub struct Tenants {
     limit: Arc<SeriesLimit>,
     /// Known from the first write on. Nothing is counted until then.
-    pub epoch: Option<u32>,
+    pub database: Option<DatabaseId>,
     numbers: HashMap<Arc<str>, u32>,
     all: Vec<Tenant>,
 }
 
 impl Tenants {
     pub fn new(limit: Arc<SeriesLimit>) -> Self {
-        Self { limit, epoch: None, numbers: HashMap::default(), all: Vec::new() }
+        Self { limit, database: None, numbers: HashMap::default(), all: Vec::new() }
+    }
+
+    fn epoch(&self) -> u32 {
+        self.database.map_or(0, |own| own.epoch)
+    }
+
+    /// Tells the limit of the series with which the table came to this writer.
+    pub fn arrive(&mut self) {
+        self.all.iter_mut().for_each(|own| own.told = std::mem::take(&mut own.untold));
+        self.database.inspect(|&id| self.limit.move_table(id, &self.all, 1));
     }
 
     pub fn number(&mut self, name: &str) -> u32 {
@@ -431,7 +525,7 @@ impl Tenants {
         (life, names): (Life, Names),
         change: i64,
     ) {
-        if self.epoch.is_some() {
+        if self.database.is_some() {
             let census = &mut self.all[tenant as usize].untold[standing as usize];
             census.series += change;
             adjust(&mut census.by_first, life.first, change);
@@ -450,7 +544,7 @@ impl Tenants {
     /// With no claim, idle series count too.
     pub fn room(&mut self, tenant: &str, claim: Option<Claim>) -> Room {
         self.tell(tenant);
-        let room = self.limit.room(self.epoch.unwrap_or_default(), tenant, claim);
+        let room = self.limit.room(self.epoch(), tenant, claim);
         let known = claim.zip(self.numbers.get(tenant));
         let forgotten = known
             .map_or(0, |(claim, &number)| self.all[number as usize].forgotten.room(claim.first));
@@ -459,7 +553,7 @@ impl Tenants {
 
     /// Seeds are bounded by memory alone: by a little more than all tenants together could have had.
     pub fn room_for_seeds(&self) -> usize {
-        let (counts, epoch) = (self.limit.counts.lock(), self.epoch.unwrap_or_default());
+        let (counts, epoch) = (self.limit.counts.lock(), self.epoch());
         let pools = STANDINGS.iter().filter_map(|&standing| counts.get(&Pool { epoch, standing }));
         let held: usize = pools.map(|own| own.total.series as usize).sum();
         self.limit.affordable.saturating_mul(2).saturating_sub(held)
@@ -482,8 +576,8 @@ impl Tenants {
     fn tell_of(&mut self, tenant: u32) {
         let Tenant { name, told, untold, .. } = &mut self.all[tenant as usize];
         for (standing, (told, untold)) in STANDINGS.into_iter().zip(told.iter_mut().zip(untold)) {
-            if let Some(epoch) = self.epoch.filter(|_| !untold.is_empty()) {
-                self.limit.add(Pool { epoch, standing }, name, untold, 1);
+            if let Some(DatabaseId { epoch, .. }) = self.database.filter(|_| !untold.is_empty()) {
+                add(&mut self.limit.counts.lock(), Pool { epoch, standing }, name, untold, 1);
                 told.add_with_names(&std::mem::take(untold), 1);
             }
         }
@@ -496,19 +590,7 @@ impl Tenants {
 
 impl Drop for Tenants {
     fn drop(&mut self) {
-        let Some(epoch) = self.epoch else { return };
-        for Tenant { name, told, .. } in &self.all {
-            let (quota, turn) = ((epoch, seed_of(name)), self.limit.turn_to_spend(name));
-            for (standing, told) in STANDINGS.into_iter().zip(told) {
-                self.limit.add(Pool { epoch, standing }, name, told, -1);
-            }
-            if turn.is_some() {
-                let mut quotas = self.limit.quotas.lock();
-                quotas.grants.remove(&quota);
-                quotas.spent.remove(&quota);
-                quotas.void.push(quota);
-            }
-        }
+        self.database.inspect(|&id| self.limit.move_table(id, &self.all, -1));
     }
 }
 
@@ -519,6 +601,8 @@ pub struct Claims {
     /// Each with what had been granted by then.
     rooms: HashMap<Claim, (Room, Granted)>,
     granted: Granted,
+    /// How many must wait for a larger share.
+    waiting: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -536,26 +620,34 @@ impl Claims {
         claim: Claim,
         names: Names,
     ) -> Result<(), Room> {
-        let now = self.granted;
-        let holds = |(room, then): &&(Room, Granted)| match room.left() {
-            0 => true,
-            Room::UNBOUNDED => now.starts == then.starts,
-            left => now.all - then.all < left,
-        };
-        let room = self.rooms.get(&claim).filter(holds).map(|own| own.0).unwrap_or_else(|| {
-            let room = tenants.room(tenant, Some(claim));
-            self.rooms.insert(claim, (room, now));
-            room
-        });
-        if let Some(limit) = room.reached {
+        let mut room = self.room(tenants, tenant, claim);
+        let is_crowded_out = room.left() == 0 && room.has_large_name && room.bound == Bound::Writer;
+        if room.reached.is_some() || is_crowded_out {
             tenants.tell(tenant);
-            let size =
-                |name| tenants.limit.series_of(tenants.epoch.unwrap_or_default(), tenant, name);
-            if names.into_iter().flatten().any(|name| size(name) >= runaway_from(limit)) {
+            let size = |name| tenants.limit.series_of(tenants.epoch(), tenant, name);
+            let [metric, service] = names.map(|name| name.map_or(0, size));
+            if let Some(limit) =
+                room.reached.filter(|&own| metric.max(service) >= runaway_from(own))
+            {
                 return Err(Room { own: 0, bound: Bound::Runaway(limit), ..room });
+            }
+            let large = runaway_among(room.series);
+            if is_crowded_out && metric < large {
+                // A large service may be the tenant's only one, or may have more metrics that run away.
+                let spare_halves = if service < large { 2 } else { 1 };
+                room = self.room(tenants, tenant, Claim { spare_halves, ..claim });
+            }
+            let is_refused = is_crowded_out && room.left() == 0;
+            let blamed =
+                names.into_iter().zip([metric, service]).find(|own| is_refused && own.1 >= large);
+            if let Some((Some(name), _)) = blamed
+                && tenants.limit.note_runaway(tenants.epoch(), tenant, name)
+            {
+                self.rooms.clear();
             }
         }
         if room.left() == 0 {
+            self.waiting += usize::from(room.own == 0 && room.bound == Bound::Share);
             return Err(room);
         }
         if !claim.goes_on {
@@ -563,6 +655,29 @@ impl Claims {
         }
         self.note(!claim.goes_on);
         Ok(())
+    }
+
+    fn room(&mut self, tenants: &mut Tenants, tenant: &str, claim: Claim) -> Room {
+        let now = self.granted;
+        let holds = |(room, then): &&(Room, Granted)| match room.left() {
+            0 => true,
+            Room::UNBOUNDED => now.starts == then.starts,
+            left => now.all - then.all < left,
+        };
+        self.rooms.get(&claim).filter(holds).map(|own| own.0).unwrap_or_else(|| {
+            let room = tenants.room(tenant, Some(claim));
+            self.rooms.insert(claim, (room, now));
+            room
+        })
+    }
+
+    /// Tells the limit what the part has added, and what it could not yet.
+    pub fn finish(&self, tenants: &mut Tenants, tenant: &str) {
+        tenants.tell(tenant);
+        if self.waiting > 0 {
+            let quota = (tenants.epoch(), seed_of(tenant));
+            tenants.limit.grants.lock().note_waiting(quota, self.waiting);
+        }
     }
 
     /// Notes a series that counts at more ticks than it did.
@@ -581,7 +696,8 @@ mod tests {
         let limit = Arc::new(SeriesLimit::new(81_000 * BYTES_PER_SERIES, None));
         let flood = |name: &str, epoch| {
             let mut table = Tenants::new(limit.clone());
-            table.epoch = Some(epoch);
+            table.database = Some(DatabaseId { epoch, range: 0 });
+            table.arrive();
             let (number, room) = (table.number(name), table.room(name, None).left());
             (0..room).for_each(|_| {
                 table.count(

@@ -13,6 +13,7 @@ mod follow;
 mod forgotten;
 mod gap;
 mod generation;
+mod grants;
 mod index;
 mod limit;
 mod loss;
@@ -45,8 +46,8 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::timeout};
 use treering_core::{
-    Bounds, Error, FileList, FileMeta, FileWriter, Files, Log, Outcome, Query, Replay, Result,
-    Seeds, Selection, Table, TimeRange, View,
+    Bounds, DatabaseId, Error, FileList, FileMeta, FileWriter, Files, Log, Outcome, Query, Replay,
+    Result, Seeds, Selection, Table, TimeRange, View,
 };
 
 use crate::{part::ParsedPart, row::Sample, samples::Millis, stored::FetchBudget};
@@ -187,7 +188,7 @@ impl SampleTable {
             return Err(Error::Unavailable("flushes of metrics are behind".into()));
         }
         state.names = None;
-        state.enter_epoch(log.epoch());
+        state.enter_epoch(log.database());
         if may_add {
             state.make_room(part, generations.frozen.is_some(), &self.staged);
         }
@@ -426,8 +427,8 @@ impl Table for SampleTable {
         self.series_bytes() + unflushed
     }
 
-    fn count_series(&self, epoch: u32) {
-        self.state.lock().enter_epoch(epoch);
+    fn count_series(&self, database: DatabaseId) {
+        self.state.lock().enter_epoch(database);
     }
 
     fn series_bytes(&self) -> usize {

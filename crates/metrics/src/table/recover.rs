@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashMapExt};
 use futures::{FutureExt, TryStreamExt};
-use treering_core::{Error, FileMeta, Files, Result};
+use treering_core::{DatabaseId, Error, FileMeta, Files, Result};
 
 use super::{
     State, WARM_AT_ONCE,
@@ -201,18 +201,18 @@ impl State {
 
     /// Ends recovery, once. A series of which it met no sample may only have been seeded. The files do
     /// not say when a series was idle, so each counts from its newest sample.
-    pub fn enter_epoch(&mut self, epoch: u32) {
-        if self.tenants.epoch.is_some() {
+    pub fn enter_epoch(&mut self, database: DatabaseId) {
+        if self.tenants.database.is_some() {
             return;
         }
-        self.tenants.epoch = Some(epoch);
+        self.tenants.database = Some(database);
         for slot in 0..self.series.count() as u32 {
             let hot = self.series.hot_mut(slot);
             hot.set(Hot::AWAITED, !hot.has(Hot::SAMPLED));
             self.series.cold_mut(slot).since = self.series.life(slot).newest;
             self.series.count_in(&mut self.tenants, slot, 1);
         }
-        self.tenants.tell_all();
+        self.tenants.arrive();
     }
 
     fn note_ordinal(&mut self, ordinal: u32) {

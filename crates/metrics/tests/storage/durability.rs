@@ -34,8 +34,8 @@ impl Log for Stepped {
         receiver.map(|reply| reply.unwrap_or(Err(Error::Unavailable("fenced".into())))).boxed()
     }
 
-    fn epoch(&self) -> u32 {
-        self.epoch
+    fn database(&self) -> DatabaseId {
+        DatabaseId { epoch: self.epoch, range: 0 }
     }
 }
 

@@ -185,7 +185,7 @@ async fn groups_that_take_turns_within_the_limit_are_refused_nothing_in_any_orde
 }
 
 /// The same database, opened anew by an engine.
-async fn limited(engine: &MetricsEngine, old: Arc<Stepped>) -> Arc<Stepped> {
+pub async fn limited(engine: &MetricsEngine, old: Arc<Stepped>) -> Arc<Stepped> {
     let (files, list) = (old.files.clone(), old.list.lock().clone());
     drop(old);
     let mut database = Stepped::open(files.clone(), list.clone()).await;
@@ -327,5 +327,24 @@ async fn known_issue_two_large_tenants_on_a_writer_are_refused_nothing_within_th
     let local = Local::new(Arc::new(engine)).await.unwrap();
     for tenant in ["first", "second"] {
         assert_eq!(refused(&local, tenant, 0..90, 0).await, 0, "refused within the limit");
+    }
+}
+
+#[tokio::test]
+async fn a_runaway_that_fills_a_writers_limit_leaves_a_tenth_more_to_the_rest_of_its_tenant() {
+    for limit in [SeriesLimit::new(1 << 30, Some(5000)), SeriesLimit::new(256 * 5000, None)] {
+        let local = Local::new(Arc::new(MetricsEngine::new(limit))).await.unwrap();
+        let stored = async |name: &str, job: &str, count: u64| {
+            let row = |id| (labels(&format!("{name},job={job},id={id}")), 0, float(1.0));
+            count - write(&local, &Vec::from_iter((0..count).map(row))).await.count()
+        };
+        assert_eq!(stored("latency_bucket", "bad", 5000).await, 5000);
+        assert_eq!(stored("up", "good", 800).await, 0, "with no runaway, the limit is exact");
+        assert_eq!(stored("latency_bucket", "bad", 8000).await, 5000);
+        // Its service may be the tenant's only one, or may have more metrics that run away.
+        assert_eq!(stored("latency_sum", "bad", 800).await, 250);
+        assert_eq!(stored("latency_bucket", "bad", 8000).await, 5000);
+        assert_eq!(stored("up", "good", 800).await, 250);
+        assert_eq!(refused_at(&local, "other", 0..1300, 0).await, 0);
     }
 }

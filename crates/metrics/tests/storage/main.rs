@@ -6,6 +6,7 @@ mod damage;
 mod durability;
 mod followers;
 mod gaps;
+mod grants;
 mod hot_names;
 mod hot_selectors;
 mod late;

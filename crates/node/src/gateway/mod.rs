@@ -31,7 +31,7 @@ use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use treering_context::{Context, within};
 use treering_core::{
     Batch, DatabaseId, Error, Outcome, Reason, Refusals, Result, Signal, Tenant, TimeRange,
-    Timestamp, nanos,
+    Timestamp, nanos, quota::DEAL_EVERY,
 };
 use treering_database::repair::is_damage;
 use treering_log::Packed;
@@ -399,6 +399,13 @@ impl Gateway {
                 }
                 Err(error) => return Err(error),
             };
+            // The owner's next share of the limit may have room. What it has stored is then a repeat.
+            if outcome.refusals.defers(Reason::SeriesLimit)
+                && Instant::now() + DEAL_EVERY * 2 < deadline
+            {
+                tokio::time::sleep(DEAL_EVERY / 2).await;
+                continue;
+            }
             if outcome.incomplete.is_empty() {
                 if outcome.refusals.iter().any(|own| own.reason == Reason::Damaged)
                     && self.damaged.note_rows(self.cx.now(), database, signal)

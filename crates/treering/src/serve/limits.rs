@@ -28,7 +28,6 @@ use super::admin::Failure;
 
 /// Each is tried on every old series or stream of its tenant.
 const MAX_SELECTORS: usize = 32;
-const FOLLOW_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -356,16 +355,25 @@ async fn store(
 pub async fn keep_following(node: Node, overrides: Overrides, samples: MetricsEngine) {
     loop {
         let map = node.map();
-        overrides.set_gateways(map.members.values().filter(|own| own.roles.gateway).count());
+        overrides.throttle().gateways =
+            map.members.values().filter(|own| own.roles.gateway).count();
         if let Ok(policy) = node.policy().await {
             let has_quotas = policy.all_terms().any(|own| own.limits.global_series.is_some());
+            let has_rates = policy
+                .all_terms()
+                .any(|own| Signal::ALL.into_iter().any(|of| own.limits.global_rates(of).is_some()));
             if !Arc::ptr_eq(&policy, &overrides.policy()) {
                 overrides.set_policy(policy);
             }
-            if has_quotas && let Ok(grants) = node.ask_for_quotas(|| samples.limit().uses()).await {
+            if has_quotas
+                && let Ok(grants) = node.ask_for_quotas(|| samples.limit().uses(map.time)).await
+            {
                 samples.limit().set_grants(grants);
             }
+            if has_rates {
+                node.settle_rates(&overrides).await;
+            }
         }
-        tokio::time::sleep(FOLLOW_EVERY).await;
+        tokio::time::sleep(treering_core::quota::DEAL_EVERY).await;
     }
 }

@@ -46,6 +46,7 @@ mod startup;
 mod stopped_imports;
 mod tenants;
 mod translation;
+mod within_limits;
 mod write_limits;
 mod writes;
 mod zones;

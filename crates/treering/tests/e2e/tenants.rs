@@ -155,7 +155,7 @@ fn a_series_counts_once_although_a_cutover_has_put_it_on_two_writers() {
     send_and_count();
 }
 
-fn load_limits(cluster: &Cluster, text: &str) {
+pub fn load_limits(cluster: &Cluster, text: &str) {
     treering(&[
         "limits",
         &write_file(cluster.dir.path(), "limits.yaml", text),
@@ -248,10 +248,12 @@ overrides:
     let push = |line: &str| {
         loki_push(url, json!([{"stream": {"app": "a"}, "values": [[nanos(now_millis()), line]]}]))
     };
-    for request in [pods(url, "anonymous", 4), push("DEBUG x"), push(&"x".repeat(200_000))] {
+    for request in [pods(url, "anonymous", 4), push("DEBUG x"), push(&"x".repeat(400_000))] {
         assert_eq!(deliver(request), (204, String::new()));
     }
-    assert!(push("more").send().unwrap().text().unwrap().contains("past 5243 logs bytes a second"));
+    assert!(
+        push("more").send().unwrap().text().unwrap().contains("past 10486 logs bytes a second")
+    );
     assert_eq!(
         get_json(url, "/api/v1/series", &[("match[]", "{pod!=''}")])["data"],
         json!([{"__name__": "rare", "pod": "p0"}])
@@ -317,8 +319,7 @@ fn a_query_is_found_and_cancelled_through_another_node_and_then_blocked() {
 }
 
 #[test]
-#[should_panic = "share of its limit"]
-fn known_issue_a_writer_without_a_grant_fails_no_write_within_the_limit() {
+fn a_writer_without_a_grant_fails_no_write_within_the_limit() {
     let cluster = Cluster::start(1, &[]);
     let (url, limits) = (cluster.url(0), "overrides: {a: {max_global_series_per_user: 1000000}}");
     assert_eq!(deliver(pods(url, "b", 100)).0, 204);
@@ -327,8 +328,7 @@ fn known_issue_a_writer_without_a_grant_fails_no_write_within_the_limit() {
 }
 
 #[test]
-#[should_panic = "refused"]
-fn known_issue_a_runaway_metric_leaves_room_for_other_services() {
+fn a_runaway_metric_leaves_room_for_other_services() {
     let cluster = Cluster::start(1, &[("TREERING_TENANT_SERIES", "5000")]);
     let url = cluster.url(0);
     assert_eq!(deliver(pods(url, "anonymous", 8000)).0, 400);

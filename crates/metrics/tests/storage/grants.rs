@@ -1,0 +1,90 @@
+//! A writer's grant of a limit for the whole cluster, while databases come and go.
+
+use std::{ops::Range, sync::Arc};
+
+use treering_core::{
+    Bounds, Overrides, Tenant, Timestamp,
+    policy::Policy,
+    quota::{Grant, Others},
+};
+use treering_metrics::{MetricsEngine, SeriesLimit};
+
+use crate::{
+    churn::flush,
+    durability::{Stepped, part},
+    float, labels,
+    limits::limited,
+};
+
+fn writer() -> MetricsEngine {
+    let overrides = Overrides::default();
+    let mut policy = Policy::default();
+    policy.defaults.limits.global_series = Some(49);
+    overrides.set_policy(policy.into());
+    MetricsEngine::new(SeriesLimit::new(1 << 30, None).with_overrides(overrides))
+}
+
+fn deal(writer: &MetricsEngine, share: usize, used_by_others: usize) {
+    writer.limit().uses(Timestamp(0));
+    let others = Some(Others { used: used_by_others, runaway: 0 });
+    writer.limit().set_grants([((0, Tenant::default().seed()), Grant { share, others })].into());
+}
+
+/// How many of some pods are refused for good, or none if the sender must wait.
+async fn send(database: &Stepped, pods: Range<u32>) -> Option<u64> {
+    let rows = Vec::from_iter(pods.map(|pod| (labels(&format!("up,pod={pod}")), 0, float(1.0))));
+    let mut write = database.table.write(part(&rows), Bounds::ALL, database);
+    let outcome = loop {
+        match futures::poll!(&mut write) {
+            std::task::Poll::Ready(outcome) => break outcome.unwrap(),
+            _ if database.waiting.lock().is_empty() => tokio::task::yield_now().await,
+            _ => database.store_next(),
+        }
+    };
+    outcome.refusals.unless_deferred().ok().map(|own| own.count())
+}
+
+/// Has a writer take over a database in which another has stored these pods.
+async fn take_over(writer: &MetricsEngine, pods: Range<u32>) -> Arc<Stepped> {
+    let database = Stepped::new().await;
+    send(&database, pods.clone()).await;
+    flush(&database, 1).await;
+    let database = limited(writer, database).await;
+    assert_eq!(send(&database, pods).await, Some(0));
+    database
+}
+
+#[tokio::test]
+async fn a_database_that_comes_while_no_node_deals_does_not_count_twice() {
+    let writer = writer();
+    let own = take_over(&writer, 0..18).await;
+    deal(&writer, 18, 30);
+    let _moved = take_over(&writer, 100..130).await;
+    // This report gets no answer.
+    writer.limit().uses(Timestamp(0));
+    assert_eq!(send(&own, 18..19).await, None);
+    deal(&writer, 49, 0);
+    assert_eq!(send(&own, 18..19).await, Some(0));
+    deal(&writer, 49, 0);
+    assert_eq!(send(&own, 19..20).await, Some(1));
+}
+
+#[tokio::test]
+async fn a_writers_room_for_new_series_is_the_same_after_a_database_has_come_or_gone() {
+    let writer = writer();
+    let (own, leaving) = (take_over(&writer, 0..10).await, take_over(&writer, 100..110).await);
+    deal(&writer, 24, 15);
+    let _moved = take_over(&writer, 200..215).await;
+    assert_eq!(send(&own, 10..12).await, Some(0));
+    drop(leaving);
+    assert_eq!([send(&own, 12..14).await, send(&own, 14..15).await], [Some(0), None]);
+}
+
+#[tokio::test]
+async fn a_tenant_at_its_limit_is_not_held_up_by_a_database_that_goes() {
+    let writer = writer();
+    let (own, leaving) = (take_over(&writer, 0..10).await, take_over(&writer, 100..110).await);
+    deal(&writer, 20, 29);
+    drop(leaving);
+    assert_eq!(send(&own, 0..11).await, Some(1));
+}

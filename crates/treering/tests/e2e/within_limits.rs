@@ -1,0 +1,98 @@
+//! A tenant within its limits is refused nothing.
+
+use std::time::{Duration, Instant};
+
+use reqwest::blocking::RequestBuilder;
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::{
+    harness::{Cluster, now_millis, signal},
+    senders::{deliver, loki_push, nanos, remote_write, series},
+    tenants::load_limits,
+};
+
+#[test]
+fn new_series_far_below_the_clusters_limit_wait_for_no_share_while_nodes_stop() {
+    let cluster = Cluster::start(4, &[]);
+    load_limits(&cluster, "limits: {max_global_series_per_user: 1000000}");
+    let mut ids = 0..;
+    let mut new_series = || {
+        let one = |id: u64| {
+            let (name, id) = (format!("m{}", id % 20), id.to_string());
+            series(&[("__name__", &name), ("id", &id)], &[(now_millis(), 1.0)])
+        };
+        remote_write(cluster.url(3), ids.by_ref().take(20).map(one).collect())
+    };
+    assert_eq!(deliver(new_series()).0, 204);
+    for node in &cluster.nodes[..3] {
+        signal(node.pid, Signal::TERM);
+        let until = now_millis() + 5000;
+        while now_millis() < until {
+            let reply = new_series().send().unwrap().text().unwrap();
+            assert!(!reply.contains("limit"), "{reply}");
+        }
+    }
+}
+
+#[test]
+fn history_takes_no_share_of_the_clusters_limit_until_it_reaches_the_present() {
+    let cluster = Cluster::start(4, &[]);
+    load_limits(&cluster, "limits: {max_global_series_per_user: 500}");
+    let send = |name: &str, minutes_ago: i64, pods: u32| {
+        let sample = [(now_millis() - minutes_ago * 60_000, 1.0)];
+        let one = |pod: u32| series(&[("__name__", name), ("pod", &pod.to_string())], &sample);
+        deliver(remote_write(cluster.url(0), (0..pods).map(one).collect())).1
+    };
+    assert_eq!(send("before", 600, 490), "");
+    assert_eq!(send("live", 0, 490), "");
+    for minutes_ago in [720, 840, 960, 1080, 480, 360, 240, 120] {
+        assert_eq!(send(&format!("old{minutes_ago}"), minutes_ago, 490), "");
+    }
+    assert_eq!(send("old120", 80, 490), "");
+    assert!(send("old120", 35, 490).starts_with("480 refused"));
+    assert!(send("flood", 2000, 4000).contains("max_global_series_per_user"));
+}
+
+#[test]
+fn the_streams_of_past_hours_have_a_limit_each_and_take_no_room_from_live_ones() {
+    let cluster = Cluster::start(1, &[("TREERING_TENANT_STREAMS", "100")]);
+    let push = |hours_ago: i64, pods: u32| {
+        let time = nanos(now_millis() - hours_ago * 3_600_000);
+        let stream = |pod| json!({"stream": {"app": "a", "pod": format!("{hours_ago}-{pod}")}, "values": [[time, "x"]]});
+        deliver(loki_push(cluster.url(0), (0..pods).map(stream).collect()))
+    };
+    for hours_ago in (0..10).rev() {
+        assert_eq!(push(hours_ago, 50), (204, String::new()));
+    }
+    for hours_ago in [0, 20] {
+        assert!(push(hours_ago, 60).1.starts_with("10 refused"));
+    }
+}
+
+#[test]
+fn a_tenant_has_its_whole_rate_at_one_gateway_and_no_more_at_all_of_them() {
+    const RATE: f64 = 1000.0;
+    let cluster = Cluster::start(4, &[]);
+    load_limits(&cluster, "limits: {ingestion_rate: 1000}");
+    let request = |node: usize| -> RequestBuilder {
+        let samples = Vec::from_iter((0..3000).map(|back| (now_millis() - back, 1.0)));
+        remote_write(cluster.url(node), vec![series(&[("__name__", "m")], &samples)])
+    };
+    let (began, mut stored) = (Instant::now(), 0.0);
+    // As a share of the rate and of a burst of 10 s.
+    let mut press = |node: usize| {
+        match request(node).send().unwrap().status().as_u16() {
+            204 => stored += 3000.0,
+            _ => std::thread::sleep(Duration::from_millis(50)),
+        }
+        stored / (RATE * (began.elapsed().as_secs_f64() + 10.0))
+    };
+    while press(0) < 0.8 {
+        assert!(began.elapsed() < Duration::from_secs(30), "one gateway gives only its share");
+    }
+    let until = Instant::now() + Duration::from_secs(8);
+    let share = (0..4).cycle().take_while(|_| Instant::now() < until).fold(0.0, |_, at| press(at));
+    // Each gateway may take one request too many.
+    assert!(share < 2.0, "{share}");
+}
