@@ -13,3 +13,5 @@
 **Test.** `patterns_need_no_column_for_each_variant`, which was an expected failure, and now checks every count.
 
 **Cost.** Such a request wastes its failed attempts. One that fits runs as before.
+
+**Its script is wrong once the query is answered.** One of its generated names is `error`, so that line has another level, and the reply rightly has the pattern twice: 19,999 lines and 1. The script keeps only the last, and reports a bug. Keyed by pattern and level, it passes.

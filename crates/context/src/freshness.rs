@@ -13,13 +13,14 @@ use futures::{
     FutureExt,
     future::{join4, try_join},
 };
+use parking_lot::Mutex;
 use tokio::time::timeout;
 use treering_core::{Error, Result, Timestamp, nanos, policy::Age};
 use treering_map::{
     Map, MemberId, layout,
     message::Request,
     safeguard::{self, Safeguard},
-    timers::READ_DEADLINE,
+    timers::{FRESH_FOR, READ_DEADLINE},
 };
 
 use super::{
@@ -41,6 +42,8 @@ const CLOCK_PROBES: Spacing = spacing(500, 500, 4);
 /// So many members share one's reads of the map, which bounds the calls that it gets.
 const MEMBERS_PER_SHARER: usize = 64;
 const POLICY_PACE: (Duration, Duration) = (Duration::from_millis(2), Duration::from_secs(1));
+/// A node that wakes from a pause has read the map within this time.
+const WAKING: Duration = Duration::from_secs(1);
 const CONFIRMATION: &str = "the object store to confirm the map";
 
 /// What reads and final refusals ask the bucket.
@@ -55,6 +58,8 @@ pub struct Inquiries {
     shared: Rounds<Result<u64>>,
     /// This node's own read came before its sharer's last answer.
     is_sharer_late: AtomicBool,
+    /// When a write first found the map stale, since it was last confirmed.
+    found_stale_at: Mutex<Duration>,
     store_time: Rounds<Result<Timestamp>>,
     pub(crate) policy: crate::policy::Known,
 }
@@ -166,6 +171,24 @@ impl Context {
     /// A map that the bucket has lately confirmed, by this node's clock.
     pub async fn fresh_map(&self) -> Result<Arc<Map>> {
         within(READ_DEADLINE, CONFIRMATION, self.view.fresh()).await
+    }
+
+    /// A fresh map, unless the bucket has had its chance to confirm one. Writes go on without it.
+    pub async fn map_for_write(&self) -> Arc<Map> {
+        if self.view.age() >= FRESH_FOR {
+            let (now, confirmed_at) = (self.env.clock.monotonic(), self.view.seen().confirmed_at);
+            let until = {
+                let mut found_at = self.inquiries.found_stale_at.lock();
+                if *found_at <= confirmed_at {
+                    *found_at = now;
+                }
+                *found_at + WAKING
+            };
+            if now < until {
+                _ = timeout(until - now, self.view.fresh()).await;
+            }
+        }
+        self.view.map()
     }
 
     pub async fn keep_inquiring(self: Arc<Self>) {

@@ -81,8 +81,13 @@ pub trait Sink: Send + Sync + 'static {
     /// Returns once every row is durable or refused for good. After an error, any may be stored.
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals>;
 
-    /// Fails, so that the sender retries, unless the tenant's rules for relabelling and dropping
-    /// are still those of the policy that was `applied`.
+    /// The policy by which to decode a request that has just arrived, if this has one.
+    async fn policy_for_write(&self) -> Result<Option<Arc<Policy>>> {
+        Ok(None)
+    }
+
+    /// Fails, so that the sender retries, unless the tenant's rules for relabelling, dropping and
+    /// refusing are still those of the policy that was `applied`.
     async fn confirm_rules(
         &self,
         _tenant: &Tenant,

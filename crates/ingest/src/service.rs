@@ -196,7 +196,11 @@ impl Ingest {
         let started = Instant::now();
         let upgrading =
             (self.sink.finer_identity_from() == Timestamp::MAX).then(|| self.sink.clone());
-        let policy = self.config.overrides.policy();
+        let known = self.config.overrides.policy();
+        let policy = self.sink.policy_for_write().await?.unwrap_or_else(|| known.clone());
+        if policy.version > known.version {
+            self.config.overrides.set_policy(policy.clone());
+        }
         let decoded =
             self.decode_settled(format, encodings, body, policy.clone(), &mut permit, turn).await?;
         let Decoded { records, exemplars, metadata, mut refusals, origins, expanded_bytes, deltas } =
@@ -212,7 +216,7 @@ impl Ingest {
         let parts = PartsMemory::new(permit, expanded_bytes + rows * ROW_BYTES);
 
         // This comes first, or a retry would store the same samples under other labels.
-        if refusals.has(Reason::Dropped) {
+        if refusals.has(Reason::Dropped) || refusals.has(Reason::NoSender) {
             self.sink.confirm_rules(&tenant, &policy, Proof::Bucket).await?;
         } else if signal == Signal::Metrics && !policy.terms(&tenant).relabel.is_empty() {
             self.sink.confirm_rules(&tenant, &policy, Proof::Clock).await?;

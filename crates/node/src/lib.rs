@@ -404,6 +404,10 @@ impl Sink for Node {
         self.write_unerased(&batch).await
     }
 
+    async fn policy_for_write(&self) -> Result<Option<Arc<Policy>>> {
+        self.0.cx.policy(&*self.0.cx.map_for_write().await).await.map(Some)
+    }
+
     async fn confirm_rules(&self, tenant: &Tenant, applied: &Policy, proof: Proof) -> Result<()> {
         self.check_rules(tenant, applied, proof).await
     }

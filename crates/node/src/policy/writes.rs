@@ -34,7 +34,10 @@ impl Node {
         let current =
             within(WRITE_DEADLINE, "the bucket to confirm the tenant's limits", current).await??;
         let [applied, current] = [applied, &current].map(|own| own.terms(tenant));
-        if applied.relabel != current.relabel || applied.dropped_lines != current.dropped_lines {
+        if (&applied.relabel, &applied.dropped_lines, &applied.expiries)
+            != (&current.relabel, &current.dropped_lines, &current.expiries)
+            || applied.limits.single_senders != current.limits.single_senders
+        {
             return Err(Error::Unavailable("the tenant's limits have just changed".into()));
         }
         Ok(())
@@ -52,7 +55,7 @@ impl Node {
                     false => self.0.gateway.write(&passed).await,
                 }
             };
-            let outcome = if refusals.has(Reason::Dropped) {
+            let outcome = if refusals.has(Reason::Dropped) || refusals.has(Reason::TooOld) {
                 let confirm = Box::pin(self.check_rules(batch.tenant(), &policy, Proof::Bucket));
                 try_join(write, confirm).await.map(|own| own.0)
             } else {

@@ -28,6 +28,8 @@ use crate::{
     upload::Upload,
 };
 
+/// Far longer than a request goes on trying, even by a wrong clock.
+const DECIDED_FOR_MS: i64 = 300_000;
 const RETRY_AFTER: Duration = Duration::from_millis(300);
 /// Of one tenant in one object, beside its limit on rules.
 const MAX_FORMER_BYTES: usize = 256 << 10;
@@ -52,11 +54,33 @@ pub struct Intent {
     by_shard: BTreeMap<usize, Vec<Change>>,
 }
 
-/// Tells a node that another has decided a file since it last looked.
+/// The requests that an object has lately decided, oldest first.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Decided(Vec<Decision>);
+
 #[derive(Clone, Serialize, Deserialize)]
-pub struct LastFile {
+struct Decision {
+    /// That of the request's group or namespace.
+    id: u64,
     nonce: u64,
     at_ms: i64,
+}
+
+impl Decided {
+    fn note(&mut self, key: &GroupKey, &Intent { nonce, now_ms, .. }: &Intent) {
+        self.0.retain(|own| now_ms <= own.at_ms + DECIDED_FOR_MS);
+        self.0.push(Decision { id: key.id(), nonce, at_ms: now_ms });
+    }
+
+    /// A write whose reply was lost must not be made again over a later one.
+    fn has(&self, nonce: u64) -> bool {
+        self.0.iter().any(|own| own.nonce == nonce)
+    }
+
+    fn last_of(&self, key: &GroupKey) -> Option<u64> {
+        let id = key.id();
+        Some(self.0.iter().rfind(|own| own.id == id)?.nonce)
+    }
 }
 
 /// Who makes a change, and the clock that dates it.
@@ -74,11 +98,15 @@ impl Catalog {
         group: Option<&Group>,
         editor: Editor<'_>,
     ) -> Result<()> {
+        let (shard, nonce) = (shard_of(key), rand::random());
         let edit = |next: &mut Shard| {
-            let intent = self.plan(vec![(key.clone(), group.cloned())], editor);
-            intent.apply(shard_of(key), &mut next.groups);
+            (!next.decided.has(nonce)).then(|| {
+                let intent = self.plan(nonce, vec![(key.clone(), group.cloned())], editor);
+                intent.apply(shard, &mut next.groups);
+                next.decided.note(key, &intent);
+            })
         };
-        self.swap(shard_of(key), edit).await.and(self.touch().await)
+        patiently(self.keep_swapping(shard, edit)).await.and(self.touch().await)
     }
 
     /// Changes several groups of a namespace. After an error, either all will change or none.
@@ -89,25 +117,28 @@ impl Catalog {
         editor: Editor<'_>,
     ) -> Result<()> {
         let write = async {
-            let intent = patiently(self.decide(namespace, upload, editor)).await?;
-            self.carry_out(&intent, shard_of(namespace)).await
+            match patiently(self.decide(namespace, upload, editor)).await? {
+                Some(intent) => self.carry_out(&intent, shard_of(namespace)).await,
+                None => self.finish_changes(|key| key.is_beside(namespace)).await,
+            }
         };
         write.await.and(self.touch().await)
     }
 
     /// Makes a file's first write, once the namespace's last file is stored whole and this node has read it.
+    /// Returns `None` if it finds that an attempt with no reply has made it.
     async fn decide(
         &self,
         namespace: &GroupKey,
         upload: &Upload,
         editor: Editor<'_>,
-    ) -> Result<Arc<Intent>> {
-        let (home, id) = (shard_of(namespace), namespace.id());
+    ) -> Result<Option<Arc<Intent>>> {
+        let (home, nonce) = (shard_of(namespace), rand::random());
         let last_file = |shard: &Shard| {
-            let nonce = shard.files.get(&id)?.nonce;
+            let nonce = shard.decided.last_of(namespace)?;
             Some((nonce, shard.intents.iter().any(|own| own.nonce == nonce)))
         };
-        loop {
+        while !self.shard(home).decided.has(nonce) {
             let last = last_file(&self.shard(home));
             self.refresh().await?;
             self.finish_changes(|key| key.is_beside(namespace)).await?;
@@ -124,24 +155,29 @@ impl Catalog {
                         .iter()
                         .map(|own| (namespace.beside(&own.name), Some(own.clone()))),
                 );
-                let intent = Arc::new(self.plan(changes.into_iter().collect(), editor));
+                let intent = Arc::new(self.plan(nonce, changes.into_iter().collect(), editor));
                 intent.apply(home, &mut next.groups);
                 let others = intent.by_shard.iter().filter(|own| *own.0 != home);
                 if others.flat_map(|own| own.1).any(|own| self.is_altered_by(own)) {
                     next.intents.push(intent.clone());
                 }
-                next.files.retain(|_, own| intent.now_ms <= own.at_ms + OUTAGE_TOLERANCE_MS);
-                next.files.insert(id, LastFile { nonce: intent.nonce, at_ms: intent.now_ms });
+                next.decided.note(namespace, &intent);
                 Some(intent)
             };
             if let Some(intent) = self.keep_swapping(home, edit).await? {
-                return Ok(intent);
+                return Ok(Some(intent));
             }
         }
+        Ok(None)
     }
 
     /// Dates some changes to this node's copy. Each attempt does so anew, since it may follow a pause.
-    fn plan(&self, changes: Vec<(GroupKey, Option<Group>)>, editor: Editor<'_>) -> Intent {
+    fn plan(
+        &self,
+        nonce: u64,
+        changes: Vec<(GroupKey, Option<Group>)>,
+        editor: Editor<'_>,
+    ) -> Intent {
         let tenants = BTreeSet::from_iter(changes.iter().map(|own| &own.0.tenant));
         let known = self.with_deleted(|stored| tenants.contains(&stored.key.tenant));
         let (now_ms, mut by_shard) = ((editor.now_ms)(), BTreeMap::<_, Vec<_>>::new());
@@ -150,7 +186,7 @@ impl Catalog {
             let (replaces_ms, shard) = (self.get(&key).map(|own| own.changed_ms), shard_of(&key));
             by_shard.entry(shard).or_default().push(Change { key, group, moved, replaces_ms });
         }
-        Intent { nonce: rand::random(), now_ms, author: editor.author.map(Into::into), by_shard }
+        Intent { nonce, now_ms, author: editor.author.map(Into::into), by_shard }
     }
 
     fn is_altered_by(&self, Change { key, group, .. }: &Change) -> bool {

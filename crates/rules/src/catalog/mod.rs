@@ -27,7 +27,7 @@ use treering_core::{Error, Result};
 
 pub use self::change::Editor;
 use self::{
-    change::{Intent, LastFile},
+    change::{Decided, Intent},
     known::Known,
 };
 use crate::{
@@ -119,8 +119,7 @@ struct Shard {
     version: Option<UpdateVersion>,
     groups: Groups,
     intents: Vec<Arc<Intent>>,
-    /// By the ids of the namespaces that choose this object.
-    files: BTreeMap<u64, LastFile>,
+    decided: Decided,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -133,7 +132,7 @@ struct Contents<T, I> {
     deleted: Option<T>,
     intents: Option<I>,
     #[serde(default)]
-    files: BTreeMap<u64, LastFile>,
+    decided: Decided,
 }
 
 pub struct Catalog {
@@ -373,7 +372,7 @@ async fn patiently<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
     timeout(PATIENCE, work).await.map_err(late)?
 }
 
-fn encode(Shard { groups, intents, files, .. }: &Shard) -> Vec<u8> {
+fn encode(Shard { groups, intents, decided, .. }: &Shard) -> Vec<u8> {
     let (deleted, groups): (Vec<_>, _) = groups.values().partition(|stored| stored.is_deleted);
     let object = Contents {
         format: FORMAT,
@@ -381,7 +380,7 @@ fn encode(Shard { groups, intents, files, .. }: &Shard) -> Vec<u8> {
         groups,
         deleted: Some(deleted),
         intents: Some(intents),
-        files: files.clone(),
+        decided: decided.clone(),
     };
     let compress = || {
         let mut encoder = zstd::Encoder::new(Vec::new(), 1)?;
@@ -425,7 +424,7 @@ fn decode(bytes: &[u8]) -> Result<Shard> {
         }
     }
     // Groups that cannot be read may be those of a newer format.
-    let Contents { groups, deleted, intents, files, .. } = read::<Vec<Stored>, _>(bytes)
+    let Contents { groups, deleted, intents, decided, .. } = read::<Vec<Stored>, _>(bytes)
         .or_else(|error| read::<IgnoredAny, IgnoredAny>(bytes).and(Err(error)))?;
     let mut all = Groups::new();
     for (list, is_deleted) in [(groups, false), (deleted.unwrap_or_default(), true)] {
@@ -433,7 +432,7 @@ fn decode(bytes: &[u8]) -> Result<Shard> {
             all.insert(stored.key.clone(), Arc::new(Stored { is_deleted, ..stored }));
         }
     }
-    Ok(Shard { version: None, groups: all, intents: intents.unwrap_or_default(), files })
+    Ok(Shard { version: None, groups: all, intents: intents.unwrap_or_default(), decided })
 }
 
 #[cfg(test)]

@@ -42,6 +42,7 @@ mod senders;
 mod sick_node;
 mod slow_link;
 mod span_metrics;
+mod stale_nodes;
 mod startup;
 mod stopped_imports;
 mod tenants;
