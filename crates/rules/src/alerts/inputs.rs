@@ -18,7 +18,7 @@ use super::{
 use crate::{
     Ruler,
     catalog::{Former, Stored},
-    group::Definition,
+    group::{Definition, Group},
     lines::Stream,
     recorder::{self, Beginning, LOOKBACK_MS, recorders},
     rule::{Rule, output},
@@ -80,6 +80,13 @@ impl Inputs {
     pub fn earlier(ruler: &Ruler, reader: &Member, rule: &Rule) -> Self {
         let own = &reader.stored;
         Self::among(ruler, reader, rule, [(own, &own.group.rules[..reader.place])])
+    }
+
+    /// The alerts that a recording rule reads, and that come before its place.
+    pub fn earlier_alerts(ruler: &Ruler, stored: &Arc<Stored>, place: usize, rule: &Rule) -> Self {
+        let reader = Member { id: 0, stored: stored.clone(), place, is_awaited: false };
+        let all = reads_alerts(&rule.expr).then(|| Self::earlier(ruler, &reader, rule).0);
+        Self(all.into_iter().flatten().filter(|own| own.alert.is_some()).collect())
     }
 
     pub fn all(ruler: &Ruler, reader: &Member, rule: &Rule) -> Self {
@@ -229,20 +236,9 @@ impl Inputs {
 
 /// What a rule may select of its own alerts, and of the rules after it in its group.
 pub fn unseen(Member { stored, place, .. }: &Member, rule: &Rule) -> Arc<[Unseen]> {
-    let (may_select, mut all) = (rule.may_select(), Vec::new());
-    let (earlier, others) = stored.group.rules.split_at(*place);
-    let reads_alerts = reads_alerts(&rule.expr);
-    for other in others {
-        if other.record.is_empty() {
-            let series = reads_alerts.then(|| series_of(other)).into_iter().flatten();
-            // Namesakes share their series, and the reader must see those of an earlier one.
-            let series = series.filter(|own| {
-                may_select(own) && earlier.iter().all(|own| own.alert != other.alert)
-            });
-            all.extend(
-                series.map(|output| Unseen { output, label: (NAME_LABEL, other.alert.clone()) }),
-            );
-        } else if rule.may_read(&other.record) {
+    let (may_select, mut all) = (rule.may_select(), unseen_alerts(&stored.group, *place, rule));
+    for other in &stored.group.rules[*place..] {
+        if !other.record.is_empty() && rule.may_read(&other.record) {
             let output = output(&other.record, [&stored.group.labels, &other.labels]);
             if may_select(&output) {
                 let labels = recorders(stored, other).map(|own| (RECORDED_BY, own.to_string()));
@@ -251,6 +247,22 @@ pub fn unseen(Member { stored, place, .. }: &Member, rule: &Rule) -> Arc<[Unseen
         }
     }
     all.into()
+}
+
+/// What a rule may select of the alerts from its place on.
+pub fn unseen_alerts(group: &Group, place: usize, rule: &Rule) -> Vec<Unseen> {
+    if !reads_alerts(&rule.expr) {
+        return Vec::new();
+    }
+    let (may_select, (earlier, others)) = (rule.may_select(), group.rules.split_at(place));
+    // Namesakes share their series, and the reader must see those of an earlier one.
+    let is_unseen = |own: &&Definition| {
+        own.record.is_empty() && earlier.iter().all(|other| other.alert != own.alert)
+    };
+    let unseen = |own: &Definition| {
+        series_of(own).map(|output| Unseen { output, label: (NAME_LABEL, own.alert.clone()) })
+    };
+    others.iter().filter(is_unseen).flat_map(unseen).filter(|own| may_select(&own.output)).collect()
 }
 
 /// The reader's group, and those of the tenants that it reads.

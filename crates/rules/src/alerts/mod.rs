@@ -23,6 +23,7 @@ use tokio::{
 };
 use treering_core::{Error, Result, Timestamp};
 
+pub use self::inputs::{Inputs, unseen_alerts};
 pub use self::{
     alert::{Alert, Alerts, NAME_LABEL, bytes},
     checkpoint::Checkpoint,

@@ -50,6 +50,9 @@ pub struct Checkpoint {
     /// If there are any, only these recorders keep the group's times back.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub(super) blocked: BTreeSet<u64>,
+    /// The time of a pass that waits for an alert, and the recorders that it has finished.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) begun: Option<(i64, BTreeSet<u64>)>,
     pub(super) upgrade: Upgrade,
     #[serde(skip_serializing_if = "Noticed::is_empty")]
     pub(super) noticed: Noticed,
@@ -74,6 +77,10 @@ pub fn stream(stored: &Stored) -> Stream {
 impl Checkpoint {
     /// The last times at which a rule's metric has nothing left to be recorded, and to be revised.
     pub fn progress(&self, rule: &Beginning) -> [i64; 2] {
+        if let Some((time_ms, _)) = self.begun.as_ref().filter(|own| own.1.contains(&rule.recorder))
+        {
+            return [*time_ms; 2];
+        }
         let is_known = self.next_ms.contains_key(&rule.recorder);
         if is_known && !self.blocked.is_empty() && !self.blocked.contains(&rule.recorder) {
             return [self.time_ms.unwrap_or(0); 2];

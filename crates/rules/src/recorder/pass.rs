@@ -7,14 +7,16 @@ use std::{
 
 use foldhash::HashSet;
 use metrics::{counter, histogram};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use treering_eval::Grid;
 
-use super::{Recording, needs_dividing, versions::Version, writes::Writes};
+use super::{Recording, needs_dividing, period_ms, versions::Version, writes::Writes};
+use crate::alerts::Inputs;
 
 /// A slower look does not hold up a pass.
 pub const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
 const RULES_AT_ONCE: usize = 8;
+const SHORTEST_WAIT_MS: i64 = 100;
 
 /// The rules that are evaluated together next. None reads or records the metric of one before it.
 #[derive(Default)]
@@ -50,6 +52,7 @@ impl Recording {
     /// those before it gave, and only one that may read it waits for the store.
     pub(super) async fn pass(&mut self) {
         let (started, now_ms) = (Instant::now(), self.ruler.now_millis());
+        let time_ms = self.stored.group.time_at(self.stored.key.id(), now_ms);
         let sample_ms = self.sample_ms(now_ms);
         _ = timeout(LOOK_TIMEOUT, self.look()).await;
         self.allow_ends(now_ms).await;
@@ -70,6 +73,7 @@ impl Recording {
             if !pass.batch.admits(&version) {
                 self.evaluate_batch(&mut pass).await;
             }
+            self.await_earlier_alerts(&version, time_ms, &mut pass).await;
             let (track, failed) = (&mut self.tracks[at], &mut pass.failed);
             track.may_end &=
                 version.is_current() || !failed.contains(&version.metric) || track.has_ended();
@@ -92,7 +96,7 @@ impl Recording {
         }
         self.evaluate_batch(&mut pass).await;
         pass.writes.store(&*self.ruler.config.sink, &mut self.tracks).await;
-        let time_ms = self.stored.group.time_at(self.stored.key.id(), now_ms);
+        self.checkpoint.begun = None;
         if self.checkpoint.time_ms.replace(time_ms) != Some(time_ms) && self.has_rules() {
             let current = self.tracks.iter().filter(|own| own.version.is_current());
             counter!("treering_rule_evaluations_total").increment(current.clone().count() as u64);
@@ -102,6 +106,37 @@ impl Recording {
         }
         (self.checkpoint.seconds, self.is_checkpoint_stored) =
             (started.elapsed().as_secs_f64(), false);
+    }
+
+    /// Alerts are evaluated elsewhere, and may themselves wait for the rules before them. If they are
+    /// not done by the group's next time, or are held up by an outage, a revision has them later.
+    async fn await_earlier_alerts(&mut self, version: &Version, time_ms: i64, pass: &mut Pass) {
+        let Some((rule, &place)) = version.rule.as_ref().zip(version.places.first()) else {
+            return;
+        };
+        let alerts = Arc::new(Inputs::earlier_alerts(&self.ruler, &self.stored, place, rule));
+        if alerts.len() == 0 || self.doubt.is_some() || self.ruler.watermark() < time_ms {
+            return;
+        }
+        self.evaluate_batch(pass).await;
+        pass.writes.store(&*self.ruler.config.sink, &mut self.tracks).await;
+        let done = self.tracks.iter().filter(|own| own.missing_ms().is_none());
+        self.checkpoint.begun = Some((time_ms, done.map(|own| own.version.recorder.id).collect()));
+        (self.is_checkpoint_stored, pass.confirmed) = (false, Arc::default());
+        self.store_checkpoint().await;
+        let end_ms = time_ms + period_ms(&self.stored);
+        while let now_ms = self.ruler.now_millis()
+            && now_ms < end_ms
+        {
+            let alerts = alerts.clone();
+            let read = move |ruler, query| alerts.progress(ruler, query);
+            let progress = self.ruler.query(&self.stored.key.tenant, read).await;
+            if !progress.is_ok_and(|own| own.recorded_ms < time_ms) {
+                return;
+            }
+            sleep(Duration::from_millis(((now_ms - time_ms) / 4).max(SHORTEST_WAIT_MS) as u64))
+                .await;
+        }
     }
 
     async fn evaluate_batch(&mut self, pass: &mut Pass) {

@@ -14,6 +14,7 @@ use treering_metrics::{RECORDED_BY, Recorder};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
+    alerts::unseen_alerts,
     catalog::{Former, Stored},
     group::{Definition, Group},
     lines::to_json,
@@ -192,6 +193,7 @@ pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
             let start_ms = spans.start_ms(recipe);
             let recorder = recorder(stored.key.id(), group, recipe, start_ms);
             let start_ms = if start_ms == BEFORE_UPGRADE { upgraded_ms } else { start_ms };
+            let unseen = unseen_alerts(group, place, &rule).into();
             let version = Version {
                 recorder,
                 author: author.clone(),
@@ -200,7 +202,7 @@ pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
                 span: start_ms.min(end_ms)..end_ms,
                 places: Vec::new(),
                 is_recursive: false,
-                unseen: Arc::default(),
+                unseen,
                 is_ordered: false,
             };
             // Copies of one rule are one version, as is a rule that comes back where it ended.
@@ -282,10 +284,11 @@ fn mark_inputs(all: &mut [Version], order: &[Option<usize>]) {
             true => is_later(*own),
             false => metrics.get(&all[*own].metric) == Some(&true),
         };
-        Arc::from_iter(selected.into_iter().filter(is_unseen).unique().map(|own| Unseen {
+        let records = selected.into_iter().filter(is_unseen).unique().map(|own| Unseen {
             output: outputs[own].clone(),
             label: (RECORDED_BY, all[own].recorder.to_string()),
-        }))
+        });
+        Arc::from_iter(records.chain(all[reader].unseen.iter().cloned()))
     };
     let unseen = Vec::from_iter((0..all.len()).map(unseen));
     let is_in_ring = |reader: usize, mut pending: Vec<usize>| {

@@ -226,3 +226,22 @@ async fn known_issue_a_node_that_reaches_only_the_alertmanager_renews_no_ended_a
     fail_writes(&cluster, 30..600).await;
     assert_eq!(cluster.alertmanager.firing(), NONE, "known issue");
 }
+
+#[tokio::test(start_paused = true)]
+async fn recording_rules_see_an_alert_in_its_turn() {
+    let cluster = Cluster::start(3).await;
+    let count = r#"count(ALERTS{alertname="Down"}) or vector(0)"#;
+    let rules = json!([
+        record("phase", "time() % 10"),
+        record("before", count),
+        alert("Down", "phase < 4"),
+        record("after", count),
+        alert("MoreDown", "after > after offset 2s"),
+    ]);
+    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+    cluster.wait(120).await;
+    for rises in [r#"ALERTS{alertname="MoreDown"}[1m]"#, "(after > before)[1m:2s]"] {
+        let text = format!("count_over_time({rises} offset 30s) == 6");
+        assert_eq!(cluster.now(&text).await, 1, "{rises}");
+    }
+}
