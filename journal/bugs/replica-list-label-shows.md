@@ -12,13 +12,19 @@
 - A series from before and after a change of `--replica-labels` came from two shards with equal labels, and got 422.
 - During an upgrade, old nodes showed the label and new ones did not, so joins lost series.
 
-**Fix.** Shards answer as they always did, and the querier alone deals with the label, in `replica_list.rs`. An operator ignores it once it compares none of the labels that it lists.
-A sum drops it with the last of those. A reply leaves it out, unless the request names it. A rule still gets it.
+**Fix.** Shards answer as they always did, and the querier alone deals with the label, in `replica_list.rs`. An operator ignores it if only one side has it, or if it compares none of the labels that it lists.
+A reply leaves it out, unless the request names it. A rule still gets it.
 
 **What was rejected.** Dropping it inside `Grouping` would have been one rule for all aggregations. But shards group too, so an old querier would have got each group twice during an upgrade.
 
-**Tests.** `pairs::named`. All four failed before.
+**What the outside test of this fix found.**
+
+- `new-replica-label-fails-joins`: series from before and after a change of `--replica-labels` overlap for 5 minutes. Joins got 422 there, and sums, which at first dropped the label too, doubled. Sums now keep it, and so does a join that has such twins.
+- `replica-kept-by-name-empties-join`: `sum by (prometheus_replica)` keeps the replica and loses the list. Hence the case of one side.
+- `upgrade-resolves-alerts-over-named-replicas`: an alert on such a join loses the label at the upgrade, and so is pending again. The changelog says so.
+
+**Tests.** `pairs::named`.
 
 **Cost.** One look at the first labels of each series in a join or reply. Not measured.
 
-**What is left.** Two series that differ only by the list, after a change of `--replica-labels`, both show, and one has it. `topk`, `limitk` and `quantile` with `without` still put a listed series and an unlisted one in two groups.
+**Still open.** `without` puts listed and unlisted series in two groups, and the reply then shows the label on one: `known_issue_named_replicas_share_a_group_with_a_server_that_has_no_twin`. Alerts and `/api/v1/alerts` show it too.

@@ -5,9 +5,12 @@
 
 use std::collections::HashMap;
 
+use itertools::Itertools;
 use treering_core::{Labels, Matcher};
 use treering_eval::Grouping;
 use treering_metrics::REPLICA_LIST_LABEL;
+
+use crate::values::Series;
 
 /// The names that a series lists, if it has a list.
 fn listed(labels: &Labels) -> Option<impl Iterator<Item = &str>> {
@@ -19,22 +22,18 @@ fn unlisted(labels: &Labels) -> Labels {
     labels.retain(|name| name != REPLICA_LIST_LABEL)
 }
 
-/// The labels without their list, if all that it names are gone.
-pub fn without_spent_list(labels: &Labels) -> Option<Labels> {
-    listed(labels)?.all(|name| labels.get(name).is_none()).then(|| unlisted(labels))
-}
-
 /// What to match the two sides of an operator by, if lists would keep partners apart. That is so
-/// where some series has a list, and none of the labels that it names are compared.
-pub fn ignoring_lists<'a>(
-    grouping: &Grouping,
-    all: impl Iterator<Item = &'a Labels>,
-) -> Option<Grouping> {
+/// where only one side has lists, or none of the labels that they name are compared.
+pub fn ignoring_lists(grouping: &Grouping, sides: [&[Series]; 2]) -> Option<Grouping> {
     let Grouping::Without(ignored) = grouping else { return None };
-    let is_compared = |labels: &Labels| {
+    let is_compared = |Series { labels, .. }: &Series| {
         Some(listed(labels)?.any(|name| grouping.keeps(name) && labels.get(name).is_some()))
     };
-    (!all.filter_map(is_compared).max()?)
+    let [left, right] = sides.map(|own| own.iter().filter_map(is_compared).max());
+    let is_needed = !left.max(right)? || left.min(right).is_none();
+    // Series from before and after a change of `--replica-labels` overlap for the lookback.
+    let has_twins = |side: &[Series]| !side.iter().map(|own| unlisted(&own.labels)).all_unique();
+    (is_needed && !sides.into_iter().any(has_twins))
         .then(|| Grouping::Without([&ignored[..], &[REPLICA_LIST_LABEL.into()]].concat()))
 }
 

@@ -186,14 +186,30 @@ impl Group {
         records.map(|rule| self.recipe(rule)).unique()
     }
 
-    /// The recipes that go on in `next`. A rule that changes its place among them does not, since its
-    /// place decides which of their samples it sees.
+    /// The recipes that go on in `next`. A rule does not if another passes it, edited or not, since its
+    /// place decides which samples it sees.
     pub fn recipes_kept_by(&self, next: &Self) -> BTreeSet<u64> {
-        let [old, new] = [self, next].map(|own| BTreeSet::from_iter(own.recipes()));
-        let shared =
-            |own: &u64| self.limit() == next.limit() && old.contains(own) && new.contains(own);
-        let places = self.recipes().filter(shared).zip(next.recipes().filter(shared));
-        places.filter(|own| own.0 == own.1).map(|own| own.0).collect()
+        let [old, new] = [self, next].map(|group| {
+            let records = group.rules.iter().filter(|rule| !rule.record.is_empty());
+            Vec::from_iter(
+                records.map(|own| (group.recipe(own), xxh3_64(own.record.as_bytes()))).unique(),
+            )
+        });
+        let both = |a: BTreeSet<u64>, b: BTreeSet<u64>| &a & &b;
+        let shared = both(self.recipes().collect(), next.recipes().collect());
+        // An edited rule goes by its metric.
+        let name =
+            |&(recipe, metric): &(u64, u64)| if shared.contains(&recipe) { recipe } else { metric };
+        let staying = both(old.iter().map(name).collect(), new.iter().map(name).collect());
+        let [old, new] = [&old, &new].map(|rules| {
+            let places =
+                rules.iter().filter(|own| staying.contains(&name(own))).scan(0u64, |sum, own| {
+                    *sum = sum.wrapping_add(name(own));
+                    Some((own.0, *sum))
+                });
+            BTreeSet::from_iter(places)
+        });
+        old.intersection(&new).map(|own| own.0).filter(|_| self.limit() == next.limit()).collect()
     }
 
     /// What is left of it once it is deleted.

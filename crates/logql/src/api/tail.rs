@@ -327,11 +327,14 @@ impl Tail {
         entries.extend(self.unseen(earlier, &mut ids)?);
 
         let sent = ids.iter().counts_by(|id| self.second_of(id.0));
-        // Retention can lower a count.
+        // Retention can lower a count. After a deletion, a lower one may still have new lines.
         let is_dropped = |&&(number, stored): &&(i64, f64)| {
             let unsent = stored - sent.get(&number).copied().unwrap_or(0) as f64;
             let second = self.seconds.get(&number);
-            second.is_some_and(|second| second.known_from.is_some() && second.stored < unsent)
+            second.filter(|second| second.known_from.is_some()).is_some_and(|second| {
+                let is_voided = second.removal != self.removal && unsent > 0.0;
+                second.stored < unsent || is_voided && second.stored != unsent
+            })
         };
         let dropped = changed.iter().filter(is_dropped).map(|&(second, _)| second).collect();
         let dropped = self.with_matches(dropped).await?;

@@ -82,8 +82,7 @@ impl Engine<'_> {
         let operation = Operation { operator: link.operator, return_bool: link.return_bool };
         match (left, right) {
             (Flow::Vector(mut left), Flow::Vector(mut right)) => {
-                let all = left.iter().chain(&right).map(|series| &series.labels);
-                let wider = ignoring_lists(&link.matching.labels, all)
+                let wider = ignoring_lists(&link.matching.labels, [&left, &right])
                     .map(|labels| Box::new(Matching { labels, ..link.matching.clone() }));
                 let matching = wider.as_deref().unwrap_or(&link.matching);
                 let joined = match link.operator {

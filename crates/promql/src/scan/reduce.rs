@@ -15,7 +15,6 @@ use super::{
 use crate::{
     histogram::Total,
     notes::{Note, Notes},
-    replica_list::without_spent_list,
     syntax::Position,
     values::{Series, Value, Values, describes_metric, label_bytes},
 };
@@ -348,10 +347,6 @@ impl Reduce {
     pub async fn finish(mut self, query: &Query, notes: &mut Notes) -> Result<Vec<Series>> {
         self.shrink(query).await?;
         let Some(Fold { aggregation, .. }) = self.fold else { return Ok(self.series) };
-        if self.group_labels().any(|own| without_spent_list(own).is_some()) {
-            let plain = |own: &Labels| without_spent_list(own).unwrap_or_else(|| own.clone());
-            self.regroup(Vec::from_iter(self.group_labels().map(plain)).into_iter()).await;
-        }
         let (notes, mut all, mut pacer) = (notes.at(self.position), Vec::new(), Pacer::default());
         for (labels, group) in self.groups {
             let values = group.finish(aggregation, notes);

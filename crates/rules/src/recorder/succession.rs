@@ -199,12 +199,13 @@ impl Predecessor {
         let predecessor = |(claim, own): (_, &Entry)| {
             let recorder = own.recorder();
             let last_ms = recorder.time_at(own.spans.end_ms? - 1);
-            // Where both write at one time, a value shows rather than an end.
+            // Where both write at one time, a value shows rather than an end. But a rule that reads its own
+            // series must not find there the end that a less likely successor gave.
             let is_rival = |other: &&Entry| {
                 own.claim_of(other) >= Some(claim)
                     && (other.rule.expr == own.rule.expr || !has_only_moved(other))
                     && Some(other.start_ms() - KNOWN_WITHIN_MS) <= own.spans.end_ms
-                    && other.recorder().first_ms != first_ms
+                    && (other.recorder().first_ms != first_ms || own.claim_of(other) > Some(claim))
             };
             let labels =
                 |own: &Entry| output(&own.rule.record, [&own.group.labels, &own.rule.labels]);

@@ -116,6 +116,46 @@ async fn a_renamed_group_ends_no_series_when_its_later_times_are_revised() {
     }
 }
 
+async fn assert_counts_on(cluster: &Cluster, selector: &str) {
+    let all = cluster.samples(selector).await;
+    let is_right = all.iter().zip(1..).all(|(own, count)| own.1 == f64::from(count));
+    assert!(all.len() > 15 && is_right, "{selector}: {all:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn running_totals_of_one_metric_count_on_through_a_rename() {
+    let cluster = Cluster::start(1).await;
+    let selector = |at, kind| format!("total{at}{{kind='{kind}'}}");
+    for name in ["old", "new"] {
+        let groups = (0..6).map(|at| {
+            let rules = ["a", "b"].map(|kind| {
+                let expr = format!("(sum({}) or vector(0)) + 1", selector(at, kind));
+                json!({"record": format!("total{at}"), "expr": expr, "labels": {"kind": kind}})
+            });
+            group(&format!("{name}{at}"), "4s", json!(rules))
+        });
+        cluster.store("ns", &file(groups)).await;
+        cluster.wait(42).await;
+    }
+    for (at, kind) in (0..6).flat_map(|at| [(at, "a"), (at, "b")]) {
+        assert_counts_on(&cluster, &selector(at, kind)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_whose_input_passes_it() {
+    let (one, other) = (record("one", "vector(1)"), record("other", "vector(2)"));
+    let reader = record("reader", "(sum(reader) or vector(0)) + sum(one)");
+    for moved in [one.clone(), record("one", "vector(1) + 0")] {
+        let cluster = Cluster::start(1).await;
+        for rules in [json!([one, reader, other]), json!([other, reader, moved])] {
+            cluster.store("ns", &group("g", "3s", rules).to_string()).await;
+            cluster.wait(40).await;
+        }
+        assert_counts_on(&cluster, "reader").await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_rename_is_in_force_whole_while_the_store_holds_up_the_rest() {
     for (tenths, names) in (0..8).flat_map(|own| [(own, ["old", "new"]), (own, ["new", "old"])]) {

@@ -379,9 +379,10 @@ fn a_check_of_a_large_bucket_stays_within_the_memory() {
     // the small node can replay. So a second node flushes what is left.
     let cluster = restart(cluster, "4GiB");
     assert_eq!(deliver(HTTP.get(format!("{}/loki/api/v1/labels", cluster.url(0)))).0, 200);
-    eventually("a flush", || {
-        (counter(cluster.url(0), "treering_unflushed_bytes") == 0).then_some(())
-    });
+    // It is one job of over a minute in a debug build, too near the limit of `eventually`.
+    while counter(cluster.url(0), "treering_unflushed_bytes") > 0 {
+        thread::sleep(Duration::from_millis(500));
+    }
     let cluster = restart(cluster, "256MiB");
     assert!(treering(&["fsck", "--url", cluster.url(0)]).contains("no problems"));
     assert_peak_below(&cluster, 256 << 10);

@@ -138,6 +138,36 @@ fn a_tail_sends_late_lines_of_the_seconds_that_a_deletion_has_emptied() {
 }
 
 #[test]
+fn and_names_those_that_are_too_old_to_send() {
+    let cluster = Cluster::start(1, &[]);
+    let team = Team { name: "anonymous", ..shop(&cluster) };
+    let old = (team.now / 1000 - 3000) * 1000;
+    let push = |pod: &str, times: &[i64]| {
+        let values = Value::from_iter(times.iter().map(|&time| json!([nanos(time), pod])));
+        let streams = json!([{"stream": {"app": "a", "pod": pod}, "values": values}]);
+        assert_eq!(team.send(loki_push(team.url, streams)).0, 204);
+    };
+    let seconds = Vec::from_iter((0..40).map(|minute| old + 60_000 * minute));
+    push("first", &Vec::from_iter(seconds.iter().flat_map(|&own| [own + 1, own + 2])));
+    push("recent", &[team.now - 1000]);
+    let path = "/loki/api/v1/tail?limit=1&query=%7Bapp%3D%22a%22%7D";
+    let (mut socket, _) = tungstenite::connect(team.url.replace("http", "ws") + path).unwrap();
+    if let tungstenite::stream::MaybeTlsStream::Plain(link) = socket.get_ref() {
+        link.set_read_timeout(Some(std::time::Duration::from_secs(1))).unwrap();
+    }
+    assert_eq!(
+        team.post(LINES, &[("query", "{pod=`first`}"), ("start", &(old / 1000).to_string())]).0,
+        204
+    );
+    push("late", &seconds);
+    let mut told = String::new();
+    eventually("word of each late line", || {
+        told.extend(socket.read().ok().map(|own| own.to_string()));
+        seconds.iter().all(|&own| told.contains(&nanos(own))).then_some(())
+    });
+}
+
+#[test]
 fn a_blocked_selector_is_refused_in_a_remote_read_too() {
     let cluster = Cluster::start(1, &[]);
     let shop = shop(&cluster);

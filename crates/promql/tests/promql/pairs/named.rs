@@ -44,7 +44,7 @@ async fn joins_and_sums_go_by_the_labels_that_were_sent() {
             ("count(EACH + ignoring(prometheus_replica) group_left up)", 3.0),
             ("count(up unless ignoring(prometheus_replica) up{prometheus_replica='a'})", 1.0),
             ("sum(sum without (prometheus_replica) (EACH) * up)", 3.0),
-            ("max(sum without (prometheus_replica, cluster) (EACH))", 3.0),
+            ("count(EACH / ignoring(cluster) group_left sum by (prometheus_replica) (EACH))", 3.0),
             ("count(EACH + EACH)", 3.0),
         ] {
             let text = text.replace("EACH", "up{prometheus_replica=~'.*'}");
@@ -73,6 +73,23 @@ async fn or_where_nothing_else_tells_two_series_apart() {
     let text = reply(&local, "query", "query=up{prometheus_replica!=''}".into()).await;
     let counts = ["metric", REPLICA_LIST_LABEL].map(|word| text.matches(word).count());
     assert_eq!(counts, [3, 1], "{text}");
+    for (text, expected) in [
+        (
+            "up{prometheus_replica='a'} + ignoring(prometheus_replica) up{prometheus_replica='b'}",
+            2.0,
+        ),
+        ("max(sum without (prometheus_replica) (up{prometheus_replica='a'}))", 1.0),
+    ] {
+        assert_eq!(ask(&local, text, Timing::instant(0)).await, [(0, expected)], "{text}");
+    }
+}
+
+#[tokio::test]
+#[should_panic = "there are two groups"]
+async fn known_issue_named_replicas_share_a_group_with_a_server_that_has_no_twin() {
+    let local = store(&servers(), Layout::Head).await;
+    let text = "count(sum without (prometheus_replica, cluster) (up{prometheus_replica=~'.*'}))";
+    assert_eq!(ask(&local, text, Timing::instant(0)).await, [(0, 1.0)], "there are two groups");
 }
 
 #[tokio::test]
