@@ -23,3 +23,13 @@
 **Fix.** A rule goes on only if the same rules come before it. An edited rule counts by its metric.
 
 **Test.** `so_does_one_whose_input_passes_it`.
+
+## And it slowed the revision of rules that read each other
+
+**Found by** the same test, as `reordering-stalls-revision-of-running-total`. Six minutes after a late batch, 22 of 32 samples were still wrong.
+
+**Cause.** Only one of the two rules got a new version. Its former version then counted as part of no ring, so each round mended one time. Any edit of one such rule did the same.
+
+**Fix.** A rule's inputs include the versions that ended during its own.
+
+**Test.** `two_rules_that_read_each_other_are_revised_in_time_after_an_edit_of_one`.

@@ -272,6 +272,20 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic = "the growth is hidden"]
+    async fn known_issue_an_added_gateway_adds_nothing_to_the_earlier_rate() {
+        let ([old, new], tenant) = (<[Ledger; 2]>::default(), Tenant::default());
+        for second in 0..600 {
+            old.note_stored(&tenant, Signal::Logs, 1, 100);
+            (second >= 480).then(|| new.note_stored(&tenant, Signal::Logs, 1, 100));
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        let [mut usage, added] = [old, new].map(|own| own.usage().remove(&tenant).unwrap());
+        usage.merge(added);
+        assert!(usage.earlier_bytes_per_second < 110.0, "the growth is hidden");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_sender_that_writes_once_a_minute_has_a_steady_rate() {
         let (ledger, tenant) = (Ledger::default(), Tenant::default());
         for second in 0..900 {

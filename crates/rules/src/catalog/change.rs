@@ -379,7 +379,7 @@ mod tests {
             let rules = json!([{"alert": "A", "expr": format!("{now}{}", " ".repeat(100_000))}]);
             let group = serde_json::from_value(json!({"name": "g", "rules": rules})).unwrap();
             let change =
-                Change { key: key.clone(), group, moved: Starts::new(), replaces_ms: None };
+                Change { key: key.clone(), group, moved: Starts::new(), replaces_ms: Some(now) };
             let intent = Intent {
                 nonce: 0,
                 now_ms: now,

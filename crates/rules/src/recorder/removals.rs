@@ -56,23 +56,23 @@ impl Noticed {
         }
     }
 
-    /// Returns the time before which an earlier floor may have taken records, if that is above this one.
-    fn note_floor(&mut self, source: &Source, floor: Timestamp, now_ms: i64) -> Option<Timestamp> {
+    /// Returns the time before which this floor or an earlier one may have taken records.
+    fn note_floor(&mut self, source: &Source, floor: Timestamp, now_ms: i64) -> Timestamp {
         let (own, floor_ms) =
             (self.retentions.entry(hash(source)).or_default(), floor.millis().max(0));
         if floor_ms < own.floor_ms {
             own.highest_ms = own.highest_ms.max(own.floor_ms + (now_ms - own.seen_ms).max(0));
         }
         (own.floor_ms, own.seen_ms) = (floor_ms, now_ms);
-        let highest_ms = Some(own.highest_ms).filter(|&own| own > floor_ms)?;
-        self.note(source, highest_ms, now_ms);
-        Some(Timestamp::from_millis(highest_ms))
+        floor.max(Timestamp::from_millis(own.highest_ms))
     }
 }
 
 #[derive(Clone, Copy)]
 struct Floors {
     retention: Timestamp,
+    /// The highest that it has been.
+    expired: Timestamp,
     /// Databases may have given up or deleted records before this.
     removed: Timestamp,
 }
@@ -104,8 +104,8 @@ impl Removals {
             if let version @ 1.. = policy.terms(tenant).erased_by {
                 noticed.note(tenant, version, now_ms);
             }
-            let mut removed =
-                noticed.note_floor(source, survey.floor, now_ms).unwrap_or(Timestamp::MIN);
+            let (expired, mut removed) =
+                (noticed.note_floor(source, survey.floor, now_ms), Timestamp::MIN);
             for (id, changes) in &survey.databases {
                 let loss = changes.last_loss();
                 let end = loss.map_or(changes.removed_below(), |_| Timestamp::MAX);
@@ -114,7 +114,7 @@ impl Removals {
                     removed = removed.max(end);
                 }
             }
-            floors.insert(source.clone(), Floors { retention: survey.floor, removed });
+            floors.insert(source.clone(), Floors { retention: survey.floor, expired, removed });
         }
         noticed.last.retain(|_, own| own.1 >= oldest_ms);
         if !floors.is_empty() {
@@ -146,9 +146,9 @@ impl Removals {
                     times.add(reach.touched_by(time));
                 }
             };
-            if let Some(Floors { retention, removed }) = self.floors.get(source) {
+            if let Some(Floors { expired, removed, .. }) = self.floors.get(source) {
                 let risen = Timestamp::from_millis(now_ms - self.looked_ms).0;
-                ongoing.add(reach.touched_by(before(retention.plus_nanos(risen))));
+                ongoing.add(reach.touched_by(before(expired.plus_nanos(risen))));
                 add(&mut past, &all, before(*removed));
             }
             let terms = self.policy.terms(tenant);

@@ -266,7 +266,8 @@ fn mark_inputs(all: &mut [Version], order: &[Option<usize>]) {
     };
     let inputs = |reader: usize| {
         let mut inputs = selected(reader);
-        inputs.retain(|&own| all[own].span.end >= all[reader].span.end);
+        let span = &all[reader].span;
+        inputs.retain(|&own| all[own].span.end >= span.end.min(span.start + 1));
         inputs
     };
     let unseen = |reader: usize| {

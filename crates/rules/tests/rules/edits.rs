@@ -157,6 +157,21 @@ async fn so_does_one_whose_input_passes_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn two_rules_that_read_each_other_are_revised_in_time_after_an_edit_of_one() {
+    let cluster = Cluster::start(1).await;
+    for last in ["total", "total + 0"] {
+        let total = record("total", "(sum(last) or vector(0)) + (count(raw) or vector(0))");
+        cluster
+            .store("ns", &group("g", "2s", json!([total, record("last", last)])).to_string())
+            .await;
+        cluster.wait(50).await;
+    }
+    cluster.write(&[("__name__", "raw")], &[(START_MS, 1.0)]).await;
+    cluster.wait(120).await;
+    assert_counts_on(&cluster, "total").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_rename_is_in_force_whole_while_the_store_holds_up_the_rest() {
     for (tenths, names) in (0..8).flat_map(|own| [(own, ["old", "new"]), (own, ["new", "old"])]) {
         let cluster = Cluster::start(1).await;

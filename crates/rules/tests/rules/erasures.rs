@@ -170,6 +170,19 @@ async fn a_longer_retention_changes_no_sample_whose_input_went_with_its_epoch() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_does_it_freeze_the_times_since_an_earlier_removal() {
+    let cluster = recording_for_a_minute().await;
+    cluster.faults.floor_ms.store(START_MS - 86_400_000, Relaxed);
+    remove(&cluster, Removal::Deletion, ("__name__", "raw"));
+    cluster.wait(40).await;
+    cluster.faults.floor_ms.fetch_sub(1, Relaxed);
+    send(&cluster, "b", 70).await;
+    cluster.wait(120).await;
+    let total = cluster.samples("total").await;
+    assert!(total.iter().any(|own| (70_000..72_000).contains(&(own.0 - START_MS))), "{total:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn earlier_times_keep_their_groups_earlier_limit() {
     let cluster = Cluster::start(1).await;
     for pod in ["a", "b"] {
