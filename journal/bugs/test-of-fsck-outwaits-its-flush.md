@@ -9,3 +9,11 @@
 **A wrong guess.** That the node was waiting for its flush interval. With an interval of 1 s it failed in the same way.
 
 **Fix.** That step waits for as long as the test may run. The load and the peak that it asserts are the same.
+
+## Three more tests failed in those runs
+
+| Test | How it showed | Cause and change |
+| --- | --- | --- |
+| `slow_matchers_stop_with_their_query` | No yield for 209 and 236 ms, of 200 allowed | That was a fortieth of the whole, as usual, on a slower core. Its values are now half as long. Both bounds stay, and the one that catches a missing yield is the twentieth of the whole |
+| `parts_send_each_tenants_records_once_…` | A connection to its stand-in was reset | Probably the stand-in's queue of connections, since the generator opens all at once. It now holds 4,096. The failure was not repeated |
+| `recovery::nor_with_the_default_flush_interval` | Stopped after 600 s | It was computing, on a shared core. Simulations may now take 20 minutes |

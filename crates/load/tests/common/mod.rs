@@ -39,7 +39,10 @@ pub async fn receiver(delay: Duration, answer: Answer) -> (String, Arrivals) {
 
 /// Returns its address.
 pub async fn serve(router: axum::Router) -> String {
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    // A generator that starts late opens thousands of connections at once.
+    let listener = socket.listen(4096).unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(
         axum::serve(listener, router.layer(axum::extract::DefaultBodyLimit::disable()))

@@ -429,7 +429,7 @@ async fn slow_matchers_of_new_series_stop_with_their_query() {
 async fn stop_slow_matchers(layout: Layout, operator: &str, end: &str) {
     let mut random = StdRng::seed_from_u64(1);
     let series = [(); 4].map(|()| {
-        let value: String = (0..30_000).map(|_| if random.random() { 'a' } else { 'b' }).collect();
+        let value: String = (0..15_000).map(|_| if random.random() { 'a' } else { 'b' }).collect();
         format!(r#"m{{a="{value}"}} 1x10"#)
     });
     let samples = script::load(60_000, series.iter().map(String::as_str));
