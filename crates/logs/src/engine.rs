@@ -67,7 +67,7 @@ impl Engine for LogEngine {
     }
 
     async fn open(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>> {
-        Ok(Arc::new(LogTable::new(self.active.clone(), self.searches.clone(), files, list)))
+        Ok(Arc::new(LogTable::new(self.active.clone(), self.searches.shares(), files, list)))
     }
 
     fn join(&self, parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {

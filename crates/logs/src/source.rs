@@ -79,6 +79,10 @@ fn assemble(
     Ok(Rows { times, levels: levels.transpose()?.map(Arc::new), text })
 }
 
+pub(crate) fn decode_index(file: &FileMeta, stored: &[u8]) -> Result<Index> {
+    if file.kind == format_1::KIND { format_1::index(stored) } else { Index::decode(stored) }
+}
+
 impl Source {
     pub async fn of_file(
         files: &Files,
@@ -86,12 +90,15 @@ impl Source {
         partitions: &[Partition],
     ) -> Result<Vec<Arc<Self>>> {
         let extents: Vec<_> = partitions.iter().map(|partition| partition.index).collect();
-        let decode = if file.kind == format_1::KIND { format_1::index } else { Index::decode };
-        let indexes = files.decoded_many(file, &extents, |_, stored| decode(&stored)).await?;
+        let indexes =
+            files.decoded_many(file, &extents, |_, stored| decode_index(file, &stored)).await?;
         let file = Arc::new(file.clone());
-        let source =
-            |index| Arc::new(Self { index, home: Home::File(files.clone(), file.clone()) });
+        let source = |index| Arc::new(Self::of_partition(files, file.clone(), index));
         Ok(indexes.into_iter().map(source).collect())
+    }
+
+    pub fn of_partition(files: &Files, file: Arc<FileMeta>, index: Arc<Index>) -> Self {
+        Self { index, home: Home::File(files.clone(), file) }
     }
 
     pub fn in_memory(index: Index, blocks: Vec<Held>) -> Arc<Self> {

@@ -4,16 +4,17 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use treering_core::{
-    Bounds, Error, FileList, FileMeta, FileWriter, Files, Log, Outcome, Query, Refusals, Result,
-    Selection, Table, Timestamp, View,
+    Bounds, Error, Extent, FileList, FileMeta, FileWriter, Files, Log, Outcome, Query, Refusals,
+    Result, Selection, Table, Timestamp, View, Weigh, wire,
 };
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
     active::{ActiveStreams, Tenure},
@@ -23,13 +24,15 @@ use crate::{
     id_set::IdSetWriter,
     part::Part,
     reply,
-    twins::{RecentLines, SearchMemory},
+    twins::{RecentLines, Shares},
 };
 
 pub(crate) struct LogTable {
     head: Mutex<Head>,
     active: Arc<ActiveStreams>,
-    searches: Arc<SearchMemory>,
+    searches: Shares,
+    /// Tells the searches over its files from all others. Only a flush keeps it, since that removes no line.
+    search_seed: AtomicU64,
     tenure: Tenure,
     files: Files,
     /// Together they have every line.
@@ -38,16 +41,27 @@ pub(crate) struct LogTable {
     was_read: AtomicBool,
 }
 
+/// The lines of one part that are repeats.
+struct Named(Refusals);
+
+impl Weigh for Named {
+    fn weight_bytes(&self) -> usize {
+        let examples: usize = self.0.iter().map(|own| own.example.len()).sum();
+        size_of::<Self>() + examples + 2 * size_of_val(&*self.0.rows)
+    }
+}
+
+fn new_search_seed() -> u64 {
+    static SEEDS: AtomicU64 = AtomicU64::new(0);
+    SEEDS.fetch_add(1, Relaxed)
+}
+
 impl LogTable {
-    pub fn new(
-        active: Arc<ActiveStreams>,
-        searches: Arc<SearchMemory>,
-        files: Files,
-        list: FileList,
-    ) -> Self {
+    pub fn new(active: Arc<ActiveStreams>, searches: Shares, files: Files, list: FileList) -> Self {
         let stored = Mutex::new((RecentLines::after(&list), list));
         let (head, tenure, was_read) = Default::default();
-        Self { head, active, searches, tenure, files, stored, was_read }
+        let search_seed = new_search_seed().into();
+        Self { head, active, searches, search_seed, tenure, files, stored, was_read }
     }
 
     /// Names the lines of an applied record that may be twins, and count once.
@@ -57,18 +71,28 @@ impl LogTable {
         first_rows: &[u32],
         refusals: &mut Refusals,
     ) -> Result<()> {
-        let (mut suspects, list) = {
+        let (mut suspects, list, seed) = {
             let (recent, list) = &*self.stored.lock();
-            (recent.suspects(Part::parse(record)?, first_rows)?, list.clone())
+            let suspects = recent.suspects(Part::parse(record)?, first_rows)?;
+            (suspects, list.clone(), self.search_seed.load(Relaxed))
         };
-        if suspects.is_empty() {
+        if !suspects.iter().any(|own| own.may_be_in_files) {
+            suspects.iter().for_each(|own| own.name_repeats(refusals));
             return Ok(());
         }
-        match Box::pin(self.searches.find_in_files(&mut suspects, &self.files, &list)).await {
-            Err(error @ (Error::Unavailable(_) | Error::Overloaded(_))) => return Err(error),
-            // A damaged file fails the queries that need it, and stops no write.
-            Ok(()) | Err(_) => suspects.iter().for_each(|own| own.name_repeats(refusals)),
-        }
+        let search = async {
+            let mut named = Refusals::default();
+            match self.searches.find_in_files(&mut suspects, &self.files, &list).await {
+                Err(error @ (Error::Unavailable(_) | Error::Overloaded(_))) => return Err(error),
+                // A damaged file fails the queries that need it, and stops no write.
+                Ok(()) | Err(_) => suspects.iter().for_each(|own| own.name_repeats(&mut named)),
+            }
+            Ok(Named(named))
+        };
+        // A search can outlast its request. If each retry began another, none would ever end in time.
+        let key = xxh3_128(&wire::encode(&(seed, xxh3_128(record), first_rows)));
+        let named = Box::pin(self.files.cache().get_or_load(key, Extent::default(), search));
+        refusals.merge(named.await?.0.clone());
         Ok(())
     }
 
@@ -147,6 +171,8 @@ impl Table for LogTable {
             self.was_read.store(false, Relaxed);
             // Freeing takes long enough to hold up `apply`, so it comes after the lock.
             let _released = std::mem::take(&mut self.head.lock().frozen);
+        } else {
+            self.search_seed.store(new_search_seed(), Relaxed);
         }
     }
 

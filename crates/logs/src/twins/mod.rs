@@ -6,16 +6,17 @@
 //! A table remembers its recent lines by hash, and looks for older ones in its files. So the answer
 //! is the same in any order of arrival, and under any owner.
 
+mod memory;
 mod search;
 
 use std::sync::OnceLock;
 
 use hashbrown::HashMap;
 use itertools::izip;
-use treering_core::{FileMeta, Labels, Reason, Refusals, Result, Timestamp};
+use treering_core::{FileMeta, Key, Labels, Reason, Refusals, Result, Timestamp};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-pub(crate) use self::search::SearchMemory;
+pub(crate) use self::memory::{SearchMemory, Shares};
 use crate::{
     edge::Edge,
     entry::{Entry, identity_of, line_of, unobserved},
@@ -106,8 +107,8 @@ fn mark(section: &Section<'_>, body: Body<'_>, marks: &mut Vec<Mark>) {
     }
 }
 
-fn stream_hash(section: &Section<'_>, body: &Body<'_>) -> u64 {
-    section.key.0 ^ xxh3_64(body.labels.packed().as_bytes())
+fn stream_hash(key: Key, packed_labels: &str) -> u64 {
+    key.0 ^ xxh3_64(packed_labels.as_bytes())
 }
 
 /// Internal tenants' lines have no sender to tell.
@@ -127,7 +128,8 @@ impl RecentLines {
         for section in senders_sections(part) {
             let (section, body) = section?;
             body.prefetch();
-            let stream = self.streams.entry(stream_hash(&section, &body)).or_insert(RecentStream {
+            let hash = stream_hash(section.key, body.labels.packed());
+            let stream = self.streams.entry(hash).or_insert(RecentStream {
                 lines: Vec::new(),
                 floor: self.floor,
                 repeats_end: Timestamp::MIN,
@@ -147,7 +149,7 @@ impl RecentLines {
             if section.first >= self.doubt_end {
                 continue;
             }
-            let stream = self.streams.get(&stream_hash(&section, &body));
+            let stream = self.streams.get(&stream_hash(section.key, body.labels.packed()));
             let Some(stream) = stream.filter(|own| section.first < own.floor.max(own.repeats_end))
             else {
                 continue;
@@ -269,7 +271,7 @@ pub(crate) struct Suspect<'a> {
     stored: Vec<Stored>,
     /// The oldest file that has a line has its first copy.
     is_in_file: Vec<bool>,
-    may_be_in_files: bool,
+    pub may_be_in_files: bool,
 }
 
 impl Suspect<'_> {

@@ -3,54 +3,51 @@
 //! Indexes rule out most lines, and times nearly all the rest. A few late lines can overlap every
 //! file of a database, so no search holds an index for longer than it reads that partition.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use hashbrown::HashMap;
-use tokio::sync::{Semaphore, SemaphorePermit};
-use treering_core::{FileMeta, Files, Key, Result};
+use treering_core::{FileMeta, Files, Result, Weigh};
 
-use super::{Mark, Stored, Suspect};
+use super::{Mark, Shares, Stored, Suspect, memory::TIMES_BYTES, stream_hash};
 use crate::{
-    block::{MAX_ROWS, MAX_TEXT_BYTES},
+    block::{MAX_ROWS, TEXT},
     edge::Edge,
     entry::Entry,
+    index::Index,
     ordinal::share_key,
     origin::reading_of,
     rows::Columns,
-    source::Source,
-    stream::service_of,
+    source::{Source, decode_index},
+    stream::{Stream, service_of},
     summary::{Partition, Summary},
 };
 
-const INDEX_BYTES: usize = 32 << 20;
-const TIMES_BYTES: usize = 16 << 20;
-const TEXT_BYTES: usize = 32 << 20;
 /// A decoded row's time, ordinal and edge.
 const ROW_BYTES: usize = 24;
-const BLOCKS_AT_ONCE: usize = TIMES_BYTES / (MAX_ROWS * ROW_BYTES);
+const BLOCKS_AT_ONCE: usize = TIMES_BYTES / 4 / (MAX_ROWS * ROW_BYTES);
 /// One request waits for no more at a time, so that it holds up no other for long.
 const PARTITIONS_AT_ONCE: usize = 32;
 
-/// The bytes that all searches of a node may hold. Each takes them in this order, so none deadlocks.
-#[derive(Debug)]
-pub(crate) struct SearchMemory {
-    indexes: Pool<INDEX_BYTES>,
-    times: Pool<TIMES_BYTES>,
-    texts: Pool<TEXT_BYTES>,
+/// A partition's index with a hash in place of each stream. Labels are most of an index, so the cache keeps
+/// these for ten times as many streams.
+struct Outline {
+    streams: Vec<u64>,
+    index: Arc<Index>,
 }
 
-#[derive(Debug)]
-struct Pool<const BYTES: usize>(Semaphore);
-
-impl<const BYTES: usize> Pool<BYTES> {
-    fn new() -> Self {
-        Self(Semaphore::new(BYTES))
+impl Outline {
+    fn of(mut index: Index) -> Self {
+        let hash = |own: &Stream| stream_hash(own.id.key(), own.labels.packed());
+        let streams = std::mem::take(&mut index.streams).iter().map(hash).collect();
+        Self { streams, index: Arc::new(index) }
     }
+}
 
-    /// What is larger than the pool takes all of it.
-    async fn take(&self, bytes: usize) -> SemaphorePermit<'_> {
-        self.0.acquire_many(bytes.min(BYTES) as u32).await.expect("it is never closed")
+impl Weigh for Outline {
+    fn weight_bytes(&self) -> usize {
+        size_of_val(&*self.streams) + self.index.own_bytes()
     }
 }
 
@@ -58,17 +55,13 @@ impl<const BYTES: usize> Pool<BYTES> {
 type Found = (usize, usize, Stored);
 
 struct Search<'a> {
-    memory: &'a SearchMemory,
+    memory: &'a Shares,
     files: &'a Files,
     suspects: &'a [Suspect<'a>],
-    by_key: HashMap<Key, Vec<usize>>,
+    by_stream: HashMap<u64, Vec<usize>>,
 }
 
-impl SearchMemory {
-    pub fn new() -> Self {
-        Self { indexes: Pool::new(), times: Pool::new(), texts: Pool::new() }
-    }
-
+impl Shares {
     /// Marks the suspects' lines that files hold.
     pub async fn find_in_files(
         &self,
@@ -76,9 +69,10 @@ impl SearchMemory {
         files: &Files,
         list: &[FileMeta],
     ) -> Result<()> {
-        let mut search = Search { memory: self, files, suspects, by_key: HashMap::new() };
+        let mut search = Search { memory: self, files, suspects, by_stream: HashMap::new() };
         for (at, suspect) in suspects.iter().enumerate().filter(|own| own.1.may_be_in_files) {
-            search.by_key.entry(suspect.section.key).or_default().push(at);
+            let hash = stream_hash(suspect.section.key, suspect.body.labels.packed());
+            search.by_stream.entry(hash).or_default().push(at);
         }
         let mut wanted = Vec::new();
         for file in list {
@@ -124,18 +118,17 @@ impl Search<'_> {
         let _memory = self.memory.indexes.take(bytes).await;
         // These threads also serve connections, and a cached index is read without any wait.
         tokio::task::yield_now().await;
-        let source = Source::of_file(self.files, file, &[partition]).await?.remove(0);
+        let decode = |stored: Bytes| decode_index(file, &stored).map(Outline::of);
+        let outline = self.files.decoded(file, partition.index, decode).await?;
+        let source =
+            Source::of_partition(self.files, Arc::new(file.clone()), outline.index.clone());
         let (index, suspects) = (&source.index, self.suspects);
-        let by_stream =
-            Vec::from_iter(index.streams.iter().map(|own| self.by_key.get(&own.id.key())));
+        let by_stream = Vec::from_iter(outline.streams.iter().map(|own| self.by_stream.get(own)));
         let (mut by_block, mut found) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for block in 0..index.blocks.len() {
             for run in index.runs_of(block) {
                 for &at in by_stream[run.stream as usize].into_iter().flatten() {
-                    let Suspect { section, body, .. } = &suspects[at];
-                    if section.time().overlaps(run.time())
-                        && body.labels.packed() == index.stream_of(run).labels.packed()
-                    {
+                    if suspects[at].section.time().overlaps(run.time()) {
                         by_block.entry(block).or_default().push((run, at));
                     }
                 }
@@ -170,9 +163,11 @@ impl Search<'_> {
         tied: &BTreeMap<u32, Vec<usize>>,
         found: &mut Vec<Found>,
     ) -> Result<()> {
-        // An index knows the size of lines, but not of metadata.
-        let _memory = self.memory.texts.take(MAX_TEXT_BYTES).await;
-        let rows = source.open(&[block], Columns::TEXT).await?.remove(0);
+        // The text is decoded only after the last wait, so each thread holds that of one block at most.
+        let stored_bytes = source.index.blocks[block].columns[TEXT].length as usize;
+        let _memory = self.memory.texts.take(stored_bytes).await;
+        tokio::task::yield_now().await;
+        let rows = source.open(&[block], Columns::DEFERRED_TEXT).await?.remove(0);
         let texts = rows.texts(&Vec::from_iter(tied.keys().copied()))?;
         for ((&row, tied), text) in tied.iter().zip(texts.iter()) {
             let (times, row) = (&rows.times, row as usize);
