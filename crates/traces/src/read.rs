@@ -11,7 +11,10 @@ mod search;
 mod spans;
 mod split;
 mod tags;
+mod ties;
 mod unit;
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 pub(crate) use count::count_distinct;
@@ -27,10 +30,7 @@ use treering_core::{
 };
 pub use unit::Unit;
 
-use self::{
-    hits::keep_traces,
-    spans::{Grouping, Order},
-};
+use self::spans::{Grouping, Order};
 use crate::{
     Field, Filter, TraceId,
     head::{Answer, Wanted, ask},
@@ -50,11 +50,13 @@ pub struct Reader {
     shard: Shard,
     /// The traces that it gathers are known to start no span outside this.
     reach: TimeRange,
+    /// Its units take turns to [settle](Self::settle) many ties.
+    large_batch: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Reader {
     pub fn new(shard: Shard) -> Self {
-        Self { shard, reach: TimeRange::ALL }
+        Self { shard, reach: TimeRange::ALL, large_batch: Arc::default() }
     }
 
     /// Each trace as an encoded `TracesData`, in the order of `ids`. Empty if it is absent or
@@ -114,17 +116,14 @@ impl Reader {
         needed: &Filter,
         fields: &[Field],
     ) -> Result<Spans> {
-        let mut all = self.gather_passing(keys, needed, fields).await?;
+        let all = self.gather_passing(keys, needed, fields).await?;
         let mut order = Order::of(self.query(), &all, Grouping::ByTrace)?;
         if !order.unsettled.is_empty() {
             // A span may be a repeat. Its trace is read again, with all content.
             let keys = std::mem::take(&mut order.unsettled);
             drop(order);
-            keep_traces(&mut all, |key| !keys.contains(&key));
-            all.extend(
-                self.gather(keys.into_iter().collect(), TimeRange::ALL, Detail::Whole).await?,
-            );
-            order = Order::of(self.query(), &all, Grouping::ByTrace)?;
+            let read_whole = |keys| self.gather(keys, TimeRange::ALL, Detail::Whole);
+            return self.settle(all, keys, fields, read_whole).await;
         }
         tokio::task::yield_now().await;
         Spans::arrange(self.query(), &all, order, fields).await

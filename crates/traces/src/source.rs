@@ -33,6 +33,11 @@ pub(crate) trait Source: Send + Sync {
         false
     }
 
+    /// What its spans take, if it holds them whole.
+    fn content_bytes(&self) -> usize {
+        0
+    }
+
     /// Adds the spans at `rows`, which rise, to `out` in that order.
     fn expand(&self, _rows: &[u32], _out: &mut Rows) -> Result<()> {
         Err(not_asked_for())
@@ -343,6 +348,10 @@ impl Source for RowSource {
 
     fn is_whole(&self) -> bool {
         true
+    }
+
+    fn content_bytes(&self) -> usize {
+        self.all.memory_bytes()
     }
 
     fn expand(&self, rows: &[u32], out: &mut Rows) -> Result<()> {

@@ -1,4 +1,5 @@
-//! The memory that compaction takes. The heap is counted for the whole process, so this has one test.
+//! The memory that compaction takes. The heap is counted for the whole process, of which nextest gives
+//! each test its own.
 
 use std::sync::Arc;
 
@@ -6,7 +7,7 @@ use opentelemetry_proto::tonic::trace::v1::{ResourceSpans, ScopeSpans, Span, Tra
 use peak_alloc::PeakAlloc;
 use prost::Message;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use treering_core::{Phase, Sink, Tenant, Timestamp, Workspace, local::Local};
+use treering_core::{Phase, Result, Sink, Tenant, Timestamp, Workspace, local::Local};
 use treering_traces::{SpanBatch, SpanEngine};
 
 #[global_allocator]
@@ -34,29 +35,40 @@ fn traces_of_one_span(rng: &mut SmallRng) -> SpanBatch {
         .0
 }
 
+async fn flushed(workspace: Workspace, requests: u64, requests_per_flush: u64) -> Local {
+    let local = Local::new(Arc::new(SpanEngine::default())).await.unwrap().within(workspace);
+    let mut rng = SmallRng::seed_from_u64(1);
+    for request in 1..=requests {
+        local.write(Arc::new(traces_of_one_span(&mut rng))).await.unwrap();
+        if request % requests_per_flush == 0 {
+            local.flush().await.unwrap();
+        }
+    }
+    local
+}
+
+/// The store is in memory too, and deletes nothing, so the peak is taken above what stays.
+async fn expect_to_fit(name: &str, work: impl Future<Output = Result<()>>) {
+    HEAP.reset_peak_usage();
+    work.await.unwrap();
+    let held = (HEAP.peak_usage() - HEAP.current_usage()) as u64;
+    assert!(held <= WORKSPACE.bytes, "{name} held {} MiB", held >> 20);
+}
+
 #[tokio::test]
 async fn traces_of_one_span_are_compacted_and_expired_within_the_workspace() {
     for requests_per_flush in [3, REQUESTS] {
-        let local = Local::new(Arc::new(SpanEngine::default())).await.unwrap().within(WORKSPACE);
-        let mut rng = SmallRng::seed_from_u64(1);
-        for request in 1..=REQUESTS {
-            local.write(Arc::new(traces_of_one_span(&mut rng))).await.unwrap();
-            if request % requests_per_flush == 0 {
-                local.flush().await.unwrap();
-            }
-        }
-        // The store is in memory too, and deletes nothing, so the peak is taken above what stays.
-        let check = |work: &str| {
-            let held = (HEAP.peak_usage() - HEAP.current_usage()) as u64;
-            println!("{work}: {} MiB", held >> 20);
-            assert!(held <= WORKSPACE.bytes, "{work} of flushes of {requests_per_flush} requests");
-            HEAP.reset_peak_usage();
-        };
-        HEAP.reset_peak_usage();
-        local.compact(Phase::Closed).await.unwrap();
-        check("compaction");
-        local.expire(Timestamp(START as i64 + 1)).await.unwrap();
-        check("expiry");
+        let local = flushed(WORKSPACE, REQUESTS, requests_per_flush).await;
+        expect_to_fit("a compaction", local.compact(Phase::Closed)).await;
+        expect_to_fit("an expiry", local.expire(Timestamp(START as i64 + 1))).await;
         assert_eq!(local.verify().await.unwrap(), REQUESTS * (REQUEST_SPANS - 1));
     }
+}
+
+#[tokio::test]
+#[should_panic = "an expiry held"]
+async fn known_issue_a_segment_that_a_larger_node_wrote_is_expired_within_the_workspace() {
+    let local = flushed(Workspace::LARGEST, 2 * REQUESTS, REQUESTS).await;
+    local.compact(Phase::Closed).await.unwrap();
+    expect_to_fit("an expiry", local.within(WORKSPACE).expire(Timestamp(START as i64 + 1))).await;
 }

@@ -108,6 +108,8 @@ pub(super) enum Grouping {
     ByTrace,
     /// A trace may stand in several places, unless it takes sorting to find repeats.
     Loose,
+    /// By trace. Each is in one source, which has no repeats and has its tied spans in order.
+    Settled,
 }
 
 fn may_have_ties(all: &[Hits]) -> bool {
@@ -151,7 +153,7 @@ impl Order {
                 pieces.push((trace.key, &trace.id, source, rows));
             }
         }
-        if grouping == Grouping::ByTrace || may_have_ties(all) {
+        if grouping != Grouping::Loose || may_have_ties(all) {
             pieces.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.cmp(b.1)));
         }
         let mut picks = Vec::with_capacity(all.iter().map(|hits| hits.rows.len()).sum());
@@ -168,8 +170,9 @@ impl Order {
                     row,
                 }));
             }
-            picks[first..].sort_unstable_by_key(|pick| (pick.start, pick.span_id));
-            for pair in picks[first..].windows(2).filter(|pair| pair[0].ties_with(&pair[1])) {
+            picks[first..].sort_unstable();
+            let pairs = picks[first..].windows(2).filter(|_| grouping != Grouping::Settled);
+            for pair in pairs.filter(|pair| pair[0].ties_with(&pair[1])) {
                 has_ties = true;
                 if pair.iter().any(|pick| !all[pick.source as usize].source.is_whole()) {
                     unsettled.insert(pieces[0].0);

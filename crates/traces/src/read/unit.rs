@@ -317,9 +317,8 @@ impl Unit {
         if !keys.is_empty() {
             // A span may be a repeat, or lacks its parent's id. Its trace is read again, whole.
             drop(order);
-            keep_traces(&mut matches, |key| !keys.contains(&key));
-            matches.extend(self.gather_matches(keys.into_iter().collect(), Detail::Whole).await?);
-            order = Order::of(reader.query(), &matches, Grouping::Loose)?;
+            let read_whole = |keys| self.gather_matches(keys, Detail::Whole);
+            return reader.settle(matches, keys, &search.fields, read_whole).await;
         }
         tokio::task::yield_now().await;
         Spans::arrange(reader.query(), &matches, order, &search.fields).await

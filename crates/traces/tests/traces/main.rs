@@ -7,5 +7,6 @@ mod losses;
 mod model;
 mod random;
 mod requests;
+mod resends;
 mod scenarios;
 mod support;
