@@ -10,4 +10,4 @@ On `654aba9e`, three of six clusters on six cores stalled likewise, with a flush
 **Likely cause.** A cold replay makes up to one GET for each database and slot, and all of a node's replays wait in one queue, so none ends early. In another run that stalled beside it, the store
 had served 735,000 GETs in 18 minutes, over some 1,700 connections. The GETs were not counted by kind, and the memory was not profiled.
 
-**Fix.** That cause was [later confirmed and fixed](cold-replay-gets-each-slot-for-each-database.md). These runs were not repeated.
+**Fix.** That cause was [later confirmed and fixed](cold-replay-gets-each-slot-for-each-database.md). So was [a second](looks-without-owners-outlast-queries.md), which fits these signs better. These runs were not repeated.

@@ -213,7 +213,7 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
         !known.into_iter().any(may_be_needed) && (unreadable.is_empty() || !may_be_more)
     };
     for (log, garbage) in sealed.into_iter().filter(|(log, _)| !needed.contains(log)) {
-        if owners_in(&bucket(cx), log).await.is_ok_and(is_free) {
+        if owners_in(&bucket(cx), log, None).await.is_ok_and(is_free) {
             match mark_collected(&bucket(cx), log).await {
                 Ok(()) => _ = cx.delete(garbage).await,
                 failed => outcome = outcome.and(failed),

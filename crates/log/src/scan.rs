@@ -12,12 +12,13 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use object_store::{ObjectMeta, path::Path};
 use treering_bucket::Bucket;
-use treering_core::{Error, Result, Signal, TimeRange, Timestamp, budget};
+use treering_core::{Cache, Error, Extent, Result, Signal, TimeRange, Timestamp, budget};
 use treering_map::{
     layout,
     message::Target,
     safeguard::{self, Safeguard},
 };
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
     LogId, Source, Tail,
@@ -112,9 +113,9 @@ pub struct Owners {
     pub may_be_more: bool,
 }
 
-pub async fn owners_in(bucket: &Bucket, log: LogId) -> Result<Owners> {
+pub async fn owners_in(bucket: &Bucket, log: LogId, cache: Option<Cache>) -> Result<Owners> {
     let scanner = Scanner::new(bucket.clone(), Source::Shared { log, from: 0 }, Target::NOBODY, 0);
-    let index = scanner.look().await?;
+    let index = Scanner { cache, ..scanner }.look().await?;
     let sections = index.directories.range(index.needed_from..).flat_map(|(_, own)| &own.sections);
     let known = sections.map(|section| section.target).filter(|&own| own != Target::NOBODY);
     Ok(Owners { known: known.collect(), may_be_more: !index.doubtful(0).is_empty() })
@@ -155,6 +156,8 @@ pub struct Scanner {
     has_listed: bool,
     /// Present if the records will be fetched too.
     pub replayer: Option<Replayer>,
+    /// Keeps sound footers, for those who scan one log for many databases and read no record.
+    pub cache: Option<Cache>,
 }
 
 /// What one listing, and the footers that were read after it, have said between them.
@@ -199,8 +202,19 @@ impl Scanner {
             Source::Format1 { end } => (from, end.is_some_and(|end| from >= end)),
         };
         let folder = source.folder(owner);
-        let (is_at_tail, has_listed, replayer) = Default::default();
-        Self { bucket, source, owner, folder, next, has_ended, is_at_tail, has_listed, replayer }
+        let (is_at_tail, has_listed, replayer, cache) = Default::default();
+        Self {
+            bucket,
+            source,
+            owner,
+            folder,
+            next,
+            has_ended,
+            is_at_tail,
+            has_listed,
+            replayer,
+            cache,
+        }
     }
 
     /// Its writer has just said what lies before `slot`.
@@ -417,9 +431,17 @@ impl Scanner {
 
     async fn read_footer(&self, log: LogId, slot: u64, size: u64, is_whole: bool) -> Found {
         let read = read_footer(self.bucket.clone(), log, slot, size, is_whole);
-        match &self.replayer {
-            Some(replayer) => replayer.read((slot, is_whole), read).await,
-            None => read.await,
+        match (&self.replayer, &self.cache) {
+            (Some(replayer), _) => replayer.read((slot, is_whole), read).await,
+            (None, Some(cache)) => {
+                let key = xxh3_128(layout::slot(&self.folder, slot).as_ref().as_bytes());
+                // An error is neither kept nor shared, so each scan finds a loss for itself.
+                let sound =
+                    async { Ok(Arc::unwrap_or_clone(read.await?.ok_or_else(slot::cut_short)?.0)) };
+                let footer = cache.get_or_load(key, Extent::default(), sound).await;
+                unless_damaged(footer.map(|footer| (footer, None)))
+            }
+            (None, None) => read.await,
         }
     }
 

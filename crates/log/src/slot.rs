@@ -10,7 +10,7 @@ use std::{ops::Range, sync::Arc};
 use bytes::{Buf, BufMut, Bytes};
 use object_store::PutPayload;
 use serde::{Deserialize, Serialize};
-use treering_core::{Error, Result, Signal, TimeRange, Timestamp, wire};
+use treering_core::{Error, Result, Signal, TimeRange, Timestamp, Weigh, wire};
 use treering_map::{layout, message::Target};
 
 use super::{LogId, Packed};
@@ -77,7 +77,7 @@ impl Directory {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Footer {
     pub log: LogId,
     pub slot: u64,
@@ -89,6 +89,14 @@ pub(super) struct Footer {
     pub newest: Timestamp,
     /// Of consecutive slots, ending with this one.
     pub directories: Vec<Arc<Directory>>,
+}
+
+impl Weigh for Footer {
+    fn weight_bytes(&self) -> usize {
+        let each =
+            self.directories.iter().map(|own| size_of_val(&**own) + size_of_val(&*own.sections));
+        size_of::<Self>() + each.sum::<usize>()
+    }
 }
 
 impl Footer {

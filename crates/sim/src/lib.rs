@@ -38,6 +38,7 @@ mod memory;
 mod mistakes;
 mod openings;
 mod overload;
+mod ownerless;
 mod policy;
 mod promotion;
 mod rate_limits;

@@ -58,6 +58,18 @@ fn dormant_databases_wake_in_turn_while_live_writes_go_on() {
 }
 
 #[test]
+#[should_panic = "the late samples waited"]
+fn known_issue_a_late_sample_for_each_of_several_large_epochs_is_stored_within_a_minute() {
+    simulate(async {
+        let (cluster, late) = with_history(MEMORY_BYTES * 3 / 10).await;
+        let began = cluster.world.elapsed();
+        send_within_memory(&cluster, &late, Signal::Metrics).await;
+        let waited = cluster.world.elapsed() - began;
+        assert!(waited < seconds(60), "the late samples waited {waited:?}");
+    });
+}
+
+#[test]
 fn so_do_those_that_are_far_larger_than_any_open_one() {
     for is_restarted in [false, true] {
         simulate(async {

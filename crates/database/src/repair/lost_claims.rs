@@ -143,7 +143,8 @@ async fn logged_owners(
 ) -> Result<Vec<(Target, LogId)>> {
     let folders = cx.data.subfolders(&layout::writers()).await?;
     let owners = async |log| {
-        let owners = treering_log::owners_in(&cx.data, log).await?.known;
+        let cache = Some(cx.env.cache.clone());
+        let owners = treering_log::owners_in(&cx.data, log, cache).await?.known;
         Result::<_>::Ok(Vec::from_iter(owners.into_iter().map(|owner| (owner, log))))
     };
     let logs = folders.iter().filter_map(LogId::parse);

@@ -2,14 +2,17 @@
 //!
 //! Every acknowledged record is in a file or a stored slot, and the slots' footers give their
 //! times. So the bucket alone can show that the files are enough, whoever owns them.
+//!
+//! Owners also fall silent when they are overloaded, and looks then take cores and requests from the openings
+//! that would end that. So few run at once, and none outlasts the queries that wait for it.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::{sync::Semaphore, time::sleep};
 use treering_context::{Context, Lane};
-use treering_core::{DatabaseId, Error, Joint, Result, Signal, TimeRange, nanos};
+use treering_core::{DatabaseId, Error, Joint, Result, Signal, TimeRange, WeakJoint, nanos};
 use treering_database::{
     lacks_a_claim,
     manifest::{LogEntry, Manifest, Stored},
@@ -26,6 +29,7 @@ pub(super) const SILENCE: Duration = Duration::from_millis(150);
 pub(super) const PROBE_WITHIN: Duration = Duration::from_millis(250);
 /// The least time between two looks at one database, each of which may take dozens of requests.
 const LOOK_GAP: Duration = Duration::from_secs(1);
+const LOOKS_AT_ONCE: usize = 32;
 /// Records this recent are nearly sure to be unflushed, so looking would only cost requests.
 const RECENT: Duration = Duration::from_secs(30);
 /// So are those that were this long ago.
@@ -38,13 +42,24 @@ type Look = Result<(Arc<Manifest>, Unflushed)>;
 #[derive(Default)]
 struct Looking {
     /// It has yet to begin, and so will see all that has been acknowledged by now.
-    next: Option<Joint<Look>>,
+    next: Option<WeakJoint<Look>>,
+    /// Held by the look that is under way.
+    turn: Arc<tokio::sync::Mutex<()>>,
     began_at: Option<Duration>,
     last_found: Option<(Duration, Unflushed)>,
 }
 
-#[derive(Clone, Default)]
-pub(super) struct Looks(Arc<Mutex<BTreeMap<DatabaseId, Looking>>>);
+#[derive(Clone)]
+pub(super) struct Looks {
+    by_database: Arc<Mutex<BTreeMap<DatabaseId, Looking>>>,
+    places: Arc<Semaphore>,
+}
+
+impl Default for Looks {
+    fn default() -> Self {
+        Self { by_database: Arc::default(), places: Semaphore::new(LOOKS_AT_ONCE).into() }
+    }
+}
 
 impl Looks {
     /// If the owner is absent, a manifest whose files have all the `wanted` records.
@@ -65,9 +80,11 @@ impl Looks {
         let is_needed =
             |found: &Unflushed| found[signal as usize].iter().any(|own| own.overlaps(time));
         let look = {
-            let (mut all, now) = (self.0.lock(), cx.now());
+            let (mut all, now) = (self.by_database.lock(), cx.now());
             let is_recent = |at: Duration| now < at + STAYS_UNFLUSHED_FOR;
-            all.retain(|_, own| own.next.is_some() || own.began_at.is_some_and(is_recent));
+            all.retain(|_, own| {
+                Arc::strong_count(&own.turn) > 1 || own.began_at.is_some_and(is_recent)
+            });
             let looking = all.entry(id).or_default();
             if looking
                 .last_found
@@ -76,27 +93,38 @@ impl Looks {
             {
                 return None;
             }
-            let due_at = looking.began_at.map_or(now, |at| at + LOOK_GAP);
-            let start = || cx.run(Lane::Takeover, self.clone().look_at(cx.clone(), id, due_at));
-            looking.next.get_or_insert_with(|| Joint::new(start())).clone()
+            looking.next.as_ref().and_then(WeakJoint::upgrade).unwrap_or_else(|| {
+                let due_at = looking.began_at.map_or(now, |at| at + LOOK_GAP);
+                let look = self.clone().look_at(cx.clone(), id, (due_at, looking.turn.clone()));
+                let look = Joint::new(cx.run(Lane::Takeover, look));
+                looking.next = Some(look.downgrade());
+                look
+            })
         };
         let (manifest, unflushed) = look.wait().await.ok()?;
         (!is_needed(&unflushed)).then_some(manifest)
     }
 
-    async fn look_at(self, cx: Arc<Context>, id: DatabaseId, due_at: Duration) -> Look {
+    async fn look_at(
+        self,
+        cx: Arc<Context>,
+        id: DatabaseId,
+        (due_at, turn): (Duration, Arc<tokio::sync::Mutex<()>>),
+    ) -> Look {
         cx.sleep_until(due_at).await;
+        let _turn = turn.lock().await;
         let is_served = is_served(&cx, id).await;
-        let _keeps_this_running = self.0.lock().get_mut(&id).and_then(|looking| {
-            looking.began_at = Some(cx.now());
-            looking.next.take()
-        });
+        if let Some(looking) = self.by_database.lock().get_mut(&id) {
+            (looking.began_at, looking.next) = (Some(cx.now()), None);
+        }
         // A slow owner's node is busy, and the store may be too. Looking would only add to that.
         if is_served {
             return Err(Error::Stale("the owner is there".into()));
         }
+        let _place = self.places.acquire().await;
         let (manifest, unflushed) = look(&cx, id).await?;
-        self.0.lock().entry(id).or_default().last_found = Some((cx.now(), unflushed.clone()));
+        self.by_database.lock().entry(id).or_default().last_found =
+            Some((cx.now(), unflushed.clone()));
         Ok((manifest, unflushed))
     }
 }
@@ -127,7 +155,9 @@ async fn look(cx: &Context, database: DatabaseId) -> Look {
     let Stored { manifest, damage, .. } = load().await?;
     let scan = async |&LogEntry { token, source }| {
         let from = manifest.first_needed(token).into_iter().min().unwrap_or_default();
-        Scanner::new(cx.data.clone(), source, Target { database, token }, from).read_on().await
+        let mut scanner = Scanner::new(cx.data.clone(), source, Target { database, token }, from);
+        scanner.cache = Some(cx.env.cache.clone());
+        scanner.read_on().await
     };
     let scans = async {
         let slots = try_join_all(manifest.logs.iter().map(scan)).await?.concat();
