@@ -158,3 +158,20 @@ Second readers judged these changed tests, by reading them.
 | The outside check's reading of OTLP replies | It had stopped checking the count of rejected lines beside a repeat. Restored |
 | The simulation's `owed_from` | Slightly looser. It judges expiry by the true time, and so excuses only records that have expired |
 | `a_follower_that_lags_shows_no_deleted_record`, `lines/agents.rs`, `translation.rs`, `kept.rs` | As strict |
+
+Another reader, who wrote none of them, compared these with their forms in 0.5.0.
+
+| Test | Verdict |
+| --- | --- |
+| The planner's `assert_paired`, in place of `assert_half_own` | As strict where half own, and it adds the layout where all do. The tests that use it keep their old counts of moves for half |
+| The planner's lost zone | Stricter. The old check stays where half own, and each map is also compared with the last |
+| `an_owner_that_stops_is_replaced_by_its_standby_alone` | The old case is unchanged. The new one's 7 moves are the fewest that leave nobody with over five databases, given that the standby first takes all four. Its name fits only the old case |
+| `the_active_zone_gets_its_databases_back` | Stricter: it also counts the pairs at the start. Both layouts give that zone six owners |
+| `flushes_compactions_handoffs_and_dormancy_change_nothing` | As strict. Only its set-up has more writes, all before the first survey |
+| Two limits on PUTs a second | The same beside the log's own, and **1.36 a second looser in all,** which is what the shorter tick adds. The bound on latency is unchanged |
+| `a_slot_that_is_lost_as_its_writer_dies_…` | It asserted the loss, and is now expected to fail. As strict, since any other count or any report by `fsck` fails it |
+| The long checks of `fsck`, and its naming of any damaged object | Stricter: spans must be checked to the end, and a damaged note of a log must be named too |
+| The loss of a base, a copy that is killed, a reply that stalls, and a starting node's wait | As strict. Only wording, a signature, a mock's headers and a helper changed |
+| The simulated store dates tampered objects at second 1 | As strict. They are as old as before for every rule that goes by age |
+| The outside check's `names` | Stricter: part of a file's name no longer passes for it. A message with the whole name was wrongly a failure |
+| The outside check's count of refused exemplars | Right. It owes more exemplars than before where only their points were refused. It trusts the message's total, as it did |
