@@ -1,5 +1,6 @@
 //! The writer role: opens the databases that the map grants, and serves their writes and reads.
 
+pub(crate) mod cut_off;
 mod feed;
 mod inbox;
 mod intake;
