@@ -11,6 +11,9 @@ and runs the task elsewhere too if the store is not as silent for itself.
 **Tests,** in the simulation's `promotion`. `no_write_waits_over_1_5_s_when_an_owner_is_cut_off_from_the_bucket_alone` was expected to fail. The next test has 20 seeds, in half of which the owner coordinates.
 `a_task_is_run_elsewhere_if_its_node_alone_has_lost_the_bucket` covers queries, and `a_store_that_falls_silent_for_all_promotes_nobody` is the control.
 
+**At first** the coordinator gave a database straight back to a node whose store was only 600 ms slower, since that had made way before it could be cordoned. `a_writer_whose_store_is_600_ms_slower_is_relieved` caught it.
+The node now reports the silence as it would a pause.
+
 **Cost.** Two GETs for each such silence. A node that the store ignores for half a second costs a failover. There are two new requests between nodes. A node of 0.5.0 refuses them, which leaves the case to the coordinator.
 
 | Also weighed | Why not |

@@ -21,7 +21,7 @@ pub enum Cordon {
 /// The part of a heartbeat that says how long work has lately taken.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Delays {
-    /// For how long the process has not run since the last heartbeat.
+    /// For how long the process has not run since the last heartbeat, or has been cut off from the store.
     pub stall: Duration,
     /// The age of its oldest write of a slot or manifest that is under way.
     pub put: Duration,

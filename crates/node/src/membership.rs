@@ -136,7 +136,8 @@ impl Membership {
                 && let Some(address) = map.address(coordinator.member)
             {
                 let mut heartbeat = Heartbeat { to: map.coordinator, ..self.describe() };
-                heartbeat.delays.stall = stall;
+                heartbeat.delays.stall =
+                    stall.max(std::mem::take(&mut self.writer.cut_off_for.lock()));
                 heartbeat.delays.writes = cx.write_delays.take(cx.now());
                 let mut state = self.state.lock();
                 if state.coordinator.replace(coordinator) != Some(coordinator) {

@@ -52,10 +52,14 @@ impl Writer {
         let (answers, ()) = join(join_all(asked), sleep(wait)).await;
         let silence = cx.data.silence();
         if silence > wait
+            && !standbys.is_empty()
             && cx.now() <= began + wait + OWN_STALL
             && !self.is_usual(silence)
             && answers.iter().all(|answer| *answer == Ok(true))
         {
+            // As after a pause, the coordinator must not give the databases straight back.
+            *self.cut_off_for.lock() = silence;
+            self.news.notify_one();
             let told = standbys.iter().map(|to| cx.call::<()>(to, &order, CALL_TIMEOUT));
             join_all(Vec::from_iter(told)).await;
         }

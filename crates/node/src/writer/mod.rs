@@ -14,6 +14,7 @@ mod watch;
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use futures::future::join_all;
@@ -70,6 +71,8 @@ pub(crate) struct Writer {
     failures: Notify,
     /// How late signs of life, and this node's own timers, have been.
     delays: Mutex<Lapses>,
+    /// The silence of the store for which it has made way, until a heartbeat reports that.
+    pub cut_off_for: Mutex<Duration>,
     pub demand: Demand,
     pub spilled: Demand,
     pub followers: Arc<Followers>,
@@ -90,6 +93,7 @@ impl Writer {
             tenures: Mutex::default(),
             failures: Notify::new(),
             delays: Mutex::default(),
+            cut_off_for: Mutex::default(),
             inbox: inbox::Inbox::default(),
             intake: intake::Intake::new(&cx.config),
             cx,
@@ -187,7 +191,7 @@ impl Writer {
 
     pub async fn keep_relieving_memory(self: Arc<Self>) {
         loop {
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
             let databases = self.open_databases().into_iter().map(|own| own.1);
             treering_database::relieve_memory(&self.shared, &Vec::from_iter(databases));
         }
