@@ -12,9 +12,9 @@ and runs the task elsewhere too if the store is not as silent for itself.
 `a_task_is_run_elsewhere_if_its_node_alone_has_lost_the_bucket` covers queries, and `a_store_that_falls_silent_for_all_promotes_nobody` is the control.
 
 **At first** the coordinator gave a database straight back to a node whose store was only 600 ms slower, since that had made way before it could be cordoned. `a_writer_whose_store_is_600_ms_slower_is_relieved` caught it.
-The node now reports the silence as it would a pause.
+Reporting the silence as a pause was not enough either: a node that was 300 ms slower was then never cordoned. Making way now accuses a node, as late writes do, and the next probe decides.
 
-**Cost.** Two GETs for each such silence. A node that the store ignores for half a second costs a failover. There are two new requests between nodes. A node of 0.5.0 refuses them, which leaves the case to the coordinator.
+**Cost.** Two GETs for each such silence. A node that the store ignores for half a second costs a failover. Heartbeats have one more field, and there are two new requests between nodes. A node of 0.5.0 refuses them, which leaves the case to the coordinator.
 
 | Also weighed | Why not |
 | --- | --- |

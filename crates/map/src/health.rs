@@ -21,7 +21,7 @@ pub enum Cordon {
 /// The part of a heartbeat that says how long work has lately taken.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Delays {
-    /// For how long the process has not run since the last heartbeat, or has been cut off from the store.
+    /// For how long the process has not run since the last heartbeat.
     pub stall: Duration,
     /// The age of its oldest write of a slot or manifest that is under way.
     pub put: Duration,
@@ -32,6 +32,9 @@ pub struct Delays {
     /// A PUT of its log has just failed, as can happen to any.
     #[serde(default)]
     pub has_retried: bool,
+    /// It has just had its standby take over, since the store answered only that one.
+    #[serde(default)]
+    pub has_made_way: bool,
     /// Whether its last ping of each of a few other members was answered.
     pub pings: Vec<(MemberId, bool)>,
     pub writes: WriteDelays,

@@ -183,6 +183,9 @@ impl Roster {
 
     fn admit(&mut self, mut heartbeat: Heartbeat, now: Duration) -> &mut Peer {
         self.absent_since.remove(&heartbeat.from);
+        if heartbeat.delays.has_made_way {
+            self.health.accuse(heartbeat.from, now);
+        }
         let peer = self.peers.entry(heartbeat.from).or_insert_with(|| Peer {
             last: heartbeat.clone(),
             heard_at: now,
@@ -197,7 +200,10 @@ impl Roster {
         peer.unjudged_stall = peer.unjudged_stall.max(heartbeat.delays.stall);
         if peer.last.sent_at <= heartbeat.sent_at {
             let silence = now.saturating_sub(peer.heard_at);
-            if silence >= peer.lapses.timeout(now) || heartbeat.delays.stall > OWN_STALL {
+            if silence >= peer.lapses.timeout(now)
+                || heartbeat.delays.stall > OWN_STALL
+                || heartbeat.delays.has_made_way
+            {
                 peer.steady_since = now;
             }
             peer.lapses.note(silence, now);

@@ -3,7 +3,11 @@
 //! When no request has succeeded for a while, the node and its standby each make a new one. If only the
 //! standby's is answered, the store is up and this node is cut off.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use futures::future::{join, join_all};
 use tokio::time::sleep;
@@ -57,8 +61,8 @@ impl Writer {
             && !self.is_usual(silence)
             && answers.iter().all(|answer| *answer == Ok(true))
         {
-            // As after a pause, the coordinator must not give the databases straight back.
-            *self.cut_off_for.lock() = silence;
+            // The coordinator must not give the databases straight back.
+            self.has_made_way.store(true, Ordering::Relaxed);
             self.news.notify_one();
             let told = standbys.iter().map(|to| cx.call::<()>(to, &order, CALL_TIMEOUT));
             join_all(Vec::from_iter(told)).await;

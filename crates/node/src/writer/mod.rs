@@ -13,7 +13,7 @@ mod watch;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -71,8 +71,8 @@ pub(crate) struct Writer {
     failures: Notify,
     /// How late signs of life, and this node's own timers, have been.
     delays: Mutex<Lapses>,
-    /// The silence of the store for which it has made way, until a heartbeat reports that.
-    pub cut_off_for: Mutex<Duration>,
+    /// Set until a heartbeat reports it.
+    pub has_made_way: AtomicBool,
     pub demand: Demand,
     pub spilled: Demand,
     pub followers: Arc<Followers>,
@@ -93,7 +93,7 @@ impl Writer {
             tenures: Mutex::default(),
             failures: Notify::new(),
             delays: Mutex::default(),
-            cut_off_for: Mutex::default(),
+            has_made_way: AtomicBool::new(false),
             inbox: inbox::Inbox::default(),
             intake: intake::Intake::new(&cx.config),
             cx,

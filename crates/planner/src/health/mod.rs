@@ -127,6 +127,8 @@ struct Record {
     was_nearly_late: bool,
     /// The last probe took long enough to make writes late.
     was_unfit: bool,
+    /// Until then, one such probe makes it an outlier.
+    accused_until: Duration,
 }
 
 impl Record {
@@ -207,6 +209,12 @@ impl Health {
         self.outliers.insert(id, Outlier { is_cordoned: true, ..Outlier::new(work, 0, now) });
     }
 
+    /// A member that has made way has no more writes that could be late, so only a probe is awaited.
+    pub fn accuse(&mut self, id: MemberId, now: Duration) {
+        let probes = self.records.entry((id, Work::Probe(Probe::Write))).or_default();
+        probes.accused_until = now + STILL_LATE_FOR;
+    }
+
     /// Whether most owners' writes have lately been very late, whatever their CPU says.
     pub fn is_overloaded(&self) -> bool {
         self.judged_at < self.overloaded_until
@@ -226,11 +234,18 @@ impl Health {
 
     fn awaits_probe(&self, id: MemberId, now: Duration) -> bool {
         let writes = self.record(id, Work::Writes);
-        writes.was_nearly_late
+        let probes = self.record(id, Work::Probe(Probe::Write));
+        let is_late = writes.was_nearly_late
             && !writes.late_for.is_zero()
-            && !self.is_outlier(id)
             && now < writes.read_at + MEANWHILE
-            && self.record(id, Work::Probe(Probe::Write)).read_at < writes.read_at
+            && probes.read_at < writes.read_at;
+        (is_late || now < probes.accused_until) && !self.is_outlier(id)
+    }
+
+    fn convict(&mut self, member: MemberId, work: Work, now: Duration) {
+        let before = self.recovered.remove(&member);
+        let doublings = before.map_or(0, |(_, times)| MOST_DOUBLINGS.min(times + 1));
+        self.outliers.insert(member, Outlier::new(work, doublings, now));
     }
 
     /// Called once a round for each member.
@@ -330,9 +345,7 @@ impl Health {
                 }
             } else if *late_for == rule.tolerated && is_confirmed && has_room {
                 tracing::info!(%member, ?work, ?delay, ?whole, ?limit, needs_probe, "a member is slow");
-                let before = self.recovered.remove(&member);
-                let doublings = before.map_or(0, |(_, times)| MOST_DOUBLINGS.min(times + 1));
-                self.outliers.insert(member, Outlier::new(work, doublings, now));
+                self.convict(member, work, now);
             }
         }
     }
