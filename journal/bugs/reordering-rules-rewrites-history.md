@@ -33,3 +33,13 @@
 **Fix.** A rule's inputs include the versions that ended during its own.
 
 **Test.** `two_rules_that_read_each_other_are_revised_in_time_after_an_edit_of_one`.
+
+## And it reset a total that read a namesake
+
+**Found by** the same test, as `reordering-resets-total-of-namesakes`.
+
+**Cause.** A former version's end was hidden only if every rule of that metric came later than the reader.
+
+**Fix.** It goes by the rules with the same fixed labels, if there are any.
+
+**Test.** `and_one_that_reads_an_earlier_namesake_while_a_third_rule_moves`.

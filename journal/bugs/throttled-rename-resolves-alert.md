@@ -11,3 +11,13 @@
 **Test.** `a_rename_is_in_force_whole_while_the_store_holds_up_the_rest`.
 
 **Cost.** A second map of the groups, which shares them with the first.
+
+## That fix ran groups that did not exist
+
+**Found by** its outside test, as `intent-on-unread-object-makes-phantom-group`. A node started while it could read only the object with the intent.
+
+**Cause.** It took the other objects for empty, so their unchanged groups seemed new. What those recorded was never revised.
+
+**Fix.** An intent is in force in an object only once that has been read, or is known to be absent.
+
+**Test.** `an_intent_is_in_force_in_an_object_only_once_that_has_been_read`.

@@ -292,6 +292,7 @@ impl Catalog {
                 let _turn = self.turns[shard].lock().await;
                 patiently(self.reload(shard)).await?;
             }
+            self.known.lock().confirm(shard);
             if found.is_some() && mark.is_none() {
                 self.mark(shard).await;
             }

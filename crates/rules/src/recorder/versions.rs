@@ -276,14 +276,15 @@ fn mark_inputs(all: &mut [Version], order: &[Option<usize>]) {
             own == reader || all[own].span.start.max(span.start) < all[own].span.end.min(span.end)
         };
         let is_later = |own: usize| order[reader].is_some() && order[own] >= order[reader];
-        let mut metrics = HashMap::default();
+        let (mut metrics, mut labelled) = (HashMap::default(), HashMap::default());
         for own in selected.iter().copied().filter(is_beside) {
             *metrics.entry(&all[own].metric).or_insert(true) &= is_later(own);
+            *labelled.entry(&outputs[own]).or_insert(true) &= is_later(own);
         }
         // A version from before the reader's own ends its series in the turn of what has replaced it.
         let is_unseen = |own: &usize| match is_beside(own) {
             true => is_later(*own),
-            false => metrics.get(&all[*own].metric) == Some(&true),
+            false => labelled.get(&outputs[*own]).or(metrics.get(&all[*own].metric)) == Some(&true),
         };
         let records = selected.into_iter().filter(is_unseen).unique().map(|own| Unseen {
             output: outputs[own].clone(),

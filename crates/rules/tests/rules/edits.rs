@@ -157,6 +157,20 @@ async fn so_does_one_whose_input_passes_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn and_one_that_reads_an_earlier_namesake_while_a_third_rule_moves() {
+    let cluster = Cluster::start(1).await;
+    let cost = |kind, expr| json!({"record": "cost", "expr": expr, "labels": {"kind": kind}});
+    let total = cost("total", "(sum(cost{kind='total'}) or vector(0)) + sum(cost{kind='step'})");
+    let mut rules = [cost("step", "vector(1)"), total, record("other", "vector(2)")];
+    for _ in 0..2 {
+        cluster.store("ns", &group("g", "3s", json!(rules)).to_string()).await;
+        cluster.wait(40).await;
+        rules.rotate_right(1);
+    }
+    assert_counts_on(&cluster, "cost{kind='total'}").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn two_rules_that_read_each_other_are_revised_in_time_after_an_edit_of_one() {
     let cluster = Cluster::start(1).await;
     for last in ["total", "total + 0"] {
