@@ -27,4 +27,13 @@ Such a millisecond could only have been refused as a conflict. Comparing claims 
 **Tests.** `equal_deltas_that_were_split_between_two_clusters_all_count` failed before.
 
 **Cost.** Deltas of one millisecond that reached both clusters in different orders can count twice again if their values are equal, or if three or more are placed in a way that is no swap.
-The first kind looks just like distinct deltas, and a loss is the worse mistake. `known_issue_equal_deltas_that_two_clusters_gave_other_milliseconds_count_once` shows it. Four distinct deltas that form a swap by chance count as two.
+The first kind looks just like distinct deltas, and a loss is the worse mistake. Four distinct deltas that form a swap by chance count as two.
+
+## Comparing claims
+
+**Fix.** A remote read with `?claims=true` gives the tenant's claims, and the import reads those of both clusters. A delta is a copy if the target has its fingerprint, with its value.
+Leaving out just those would lose one: the copy may lie where the source has another, equal delta, which then passes for stored. So the import follows such pairs until it reaches a sample that only the target has.
+
+**Test.** `equal_deltas_that_two_clusters_gave_other_milliseconds_count_once` failed before.
+
+**Cost.** Two to four more reads for each metric of deltas that both clusters have in a window. Not measured. A source of 0.5.0 gives no claims, so the rule of swaps and its faults remain for it.

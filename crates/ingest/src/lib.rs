@@ -33,5 +33,6 @@ mod throughput;
 pub use body::discard;
 pub use http::refuse;
 pub use ledger::{Ledger, ReusedConnection, TenantUsage};
+pub use otlp::claims_for;
 pub use service::{Config, Ingest};
 pub use spellings::{SPELLINGS_FOLDER, check_spellings};

@@ -191,12 +191,7 @@ impl Deltas {
         }
         let mut claim = sent;
         if let Some(stored) = relabelled {
-            let (suffixes, extra) = shape.series();
-            let name = stored.get(METRIC_NAME).unwrap_or_default();
-            let first = name.strip_suffix(suffix).map(|family| [family, suffixes[0]].concat());
-            let name = xxh3_64(first.as_deref().unwrap_or(name).as_bytes());
-            let shared = stored.retain(|label| label != METRIC_NAME && label != extra);
-            let series = series_hash(name, shared.packed());
+            let (name, series) = hashes_of(shape, suffix, stored);
             claim = Claim { name, series, relabelling: (series ^ claim.series) as u32, ..claim };
         }
         let is_same = |last: &Claim| (last.point, last.series) == (claim.point, claim.series);
@@ -206,6 +201,30 @@ impl Deltas {
         }
         Some(moves.millis_of(&claim))
     }
+}
+
+/// The name and series of the claims for a stored series that has this suffix.
+fn hashes_of(shape: Shape, suffix: &str, stored: &Labels) -> (u64, u128) {
+    let (suffixes, extra) = shape.series();
+    let name = stored.get(METRIC_NAME).unwrap_or_default();
+    let first = name.strip_suffix(suffix).map(|family| [family, suffixes[0]].concat());
+    let name = xxh3_64(first.as_deref().unwrap_or(name).as_bytes());
+    let shared = stored.retain(|label| label != METRIC_NAME && label != extra);
+    (name, series_hash(name, shared.packed()))
+}
+
+fn claim_labels((name, series): (u64, u128)) -> Labels {
+    Labels::from_sorted([(METRIC_NAME, format!("{name:x}")), ("series", format!("{series:x}"))])
+}
+
+/// The labels that the claims for a stored series may have. Its name does not show whether it is
+/// part of a histogram.
+pub fn claims_for(stored: &Labels) -> impl Iterator<Item = Labels> {
+    let name = stored.get(METRIC_NAME).unwrap_or_default();
+    let suffix = ["_bucket", "_sum"].into_iter().find(|own| name.ends_with(own));
+    let readings =
+        [(Shape::Number, "")].into_iter().chain(suffix.map(|own| (Shape::Histogram, own)));
+    readings.map(|(shape, suffix)| claim_labels(hashes_of(shape, suffix, stored)))
 }
 
 fn series_hash(name: u64, labels: &str) -> u128 {
@@ -285,11 +304,6 @@ impl Claim {
     fn value(&self) -> u32 {
         self.fingerprint ^ self.relabelling
     }
-
-    fn labels(&self) -> Labels {
-        let (name, series) = (format!("{:x}", self.name), format!("{:x}", self.series));
-        Labels::from_sorted([(METRIC_NAME, name), ("series", series)])
-    }
 }
 
 /// The millisecond that a claim tries, with those that go with it.
@@ -317,7 +331,7 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
         for (number, &delta) in pending.iter().enumerate() {
             let millis = millis_at(&delta[0], attempt);
             for claim in delta {
-                batch.series(claim.labels().iter());
+                batch.series(claim_labels((claim.name, claim.series)).iter());
                 batch.float(millis, claim.value().into());
                 rows.push((number, claim));
                 moves.millis.extend((attempt > 0).then_some(((claim.point, claim.series), millis)));

@@ -17,6 +17,7 @@ use prost::Message;
 use treering_core::{Error, Reason, Result, Signal, proto::Fields};
 use treering_traces::SpanBatch;
 
+pub use self::deltas::claims_for;
 pub(crate) use self::{
     deltas::{Deltas, Moves, no_sender_cause, settle},
     logs::{STREAM_ATTRIBUTES, is_label},

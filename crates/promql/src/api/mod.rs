@@ -1,5 +1,6 @@
 //! The Prometheus query API.
 
+mod claims;
 mod federate;
 mod internal;
 mod lookup;
@@ -13,6 +14,7 @@ use std::sync::Arc;
 use axum::{
     Extension, Router,
     extract::{FromRequest, FromRequestParts, Request},
+    middleware::map_request,
     response::{IntoResponse, Response},
     routing::{get, post},
 };
@@ -65,7 +67,7 @@ pub fn router(backend: Arc<dyn Backend>) -> Router {
         .route("/api/v1/series", get(lookup::series).post(lookup::series))
         .route("/api/v1/labels", get(lookup::names).post(lookup::names))
         .route("/api/v1/label/{name}/values", get(lookup::values).post(lookup::values))
-        .route("/api/v1/read", post(remote_read::read))
+        .route("/api/v1/read", post(remote_read::read).layer(map_request(claims::if_asked)))
         .route("/federate", get(federate::federate))
         .route("/api/v1/metadata", get(internal::metadata))
         .route("/api/v1/query_exemplars", get(internal::exemplars).post(internal::exemplars))

@@ -21,7 +21,8 @@ use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Deserialize;
 use serde_json::Value;
 pub use streamed::{Label, Series};
-use treering_core::METRIC_NAME;
+use treering_core::{Labels, METRIC_NAME};
+use treering_ingest::claims_for;
 use treering_segments::replica::REPLICA_LIST_LABEL;
 
 use super::{
@@ -81,6 +82,7 @@ pub struct Prometheus<'a> {
     source: &'a Source,
     pub keeps_replicas_apart: bool,
     reads_chunks: bool,
+    reads_claims: bool,
     /// In a range, Prometheus does not list a name that it has only out of order.
     all_names: BTreeSet<String>,
     /// The metrics of which both this and the target, as two Treerings, may have moved deltas.
@@ -115,7 +117,15 @@ impl<'a> Prometheus<'a> {
 
     fn unasked(source: &'a Source) -> Self {
         let (reads_chunks, all_names, deltas, failed_reads) = Default::default();
-        Self { source, keeps_replicas_apart: false, reads_chunks, all_names, deltas, failed_reads }
+        Self {
+            source,
+            keeps_replicas_apart: false,
+            reads_claims: false,
+            reads_chunks,
+            all_names,
+            deltas,
+            failed_reads,
+        }
     }
 
     /// The names of the series whose metadata has no type, like that of deltas.
@@ -176,8 +186,24 @@ impl<'a> Prometheus<'a> {
         let (from, to) = (first_ms - deltas::MARGIN_MS, last_ms + deltas::MARGIN_MS);
         let all = self.read_metric(name.clone(), from, to).await?;
         let target = Self { keeps_replicas_apart: true, ..Self::unasked(target) };
-        let held = target.read_metric(name, from, to).await;
-        deltas::unless_held(all, held.context(UNREAD_TARGET)?, first_ms..=last_ms)
+        let held = target.read_metric(name.clone(), from, to).await.context(UNREAD_TARGET)?;
+        let mut claims = [Vec::new(), Vec::new()];
+        if !all.is_empty() && !held.is_empty() {
+            claims[0] = self.read_claims(&name, from, to).await?;
+            claims[1] = target.read_claims(&name, from, to).await.context(UNREAD_TARGET)?;
+        }
+        deltas::unless_held([all, held], claims, first_ms..=last_ms)
+    }
+
+    /// 0.5.0 gives none.
+    async fn read_claims(&self, name: &str, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {
+        let (reader, mut all) =
+            (Self { reads_claims: true, ..Self::unasked(self.source) }, Vec::new());
+        for labels in claims_for(&Labels::from_sorted([(METRIC_NAME, name)])) {
+            let hash = labels.get(METRIC_NAME).unwrap_or_default();
+            all.extend(reader.read_metric(hash.into(), first_ms, last_ms).await?);
+        }
+        Ok(all)
     }
 
     async fn read_metric(&self, name: String, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {
@@ -220,6 +246,7 @@ impl<'a> Prometheus<'a> {
         };
         let request =
             protobuf(self.source.request(Method::POST, "/api/v1/read")?).body(compressed(&query)?);
+        let request = request.query(self.reads_claims.then_some(("claims", true)).as_slice());
         ask(request.header("x-prometheus-remote-read-version", "0.1.0")).await
     }
 

@@ -100,16 +100,20 @@ fn equal_deltas_that_were_split_between_two_clusters_all_count() {
 }
 
 #[test]
-#[should_panic = "equal deltas that were moved count twice"]
-fn known_issue_equal_deltas_that_two_clusters_gave_other_milliseconds_count_once() {
+fn equal_deltas_that_two_clusters_gave_other_milliseconds_count_once() {
     let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
     let start = now_millis() - 60_000;
     for millis in (0..10).map(|pair| start - pair * 100) {
         send_deltas(&old, millis, &[(5, 1), (6, 1)]);
         send_deltas(&new, millis, &[(6, 1), (5, 1)]);
     }
-    let sum = sum_after_import(&old, &new, start);
-    assert_eq!(sum, 20.0, "equal deltas that were moved count twice");
+    send_deltas(&old, start - 2000, &[(5, 100), (6, 200), (7, 300)]);
+    send_deltas(&new, start - 2000, &[(7, 300), (5, 100), (6, 200)]);
+    // The target has only the one that the source moved.
+    send_deltas(&old, start - 3000, &[(5, 1000), (6, 1000)]);
+    send_deltas(&new, start - 3000, &[(6, 1000)]);
+    assert_eq!(sum_after_import(&old, &new, start), 2620.0);
+    assert_eq!(sum_after_import(&old, &new, start), 2620.0);
 }
 
 fn count_lines(cluster: &Cluster, app: &str) -> f64 {
