@@ -32,8 +32,6 @@ pub fn unless_held(
     [own_claims, held_claims]: [Vec<Bytes>; 2],
     millis: RangeInclusive<i64>,
 ) -> Result<Vec<Bytes>> {
-    let decode =
-        |own: Vec<Bytes>| own.into_iter().map(Series::decode).collect::<Result<Vec<_>, _>>();
     let mut all = decode(all)?;
     let claims = by_labels([&decode(own_claims)?, &decode(held_claims)?])?;
     let mut lacking = HashMap::new();
@@ -50,11 +48,20 @@ pub fn unless_held(
         series.samples.retain(|own| is_wanted(own.millis));
         series.histograms.retain(|own| is_wanted(own.millis));
     }
-    all.retain(|own| own.samples.len() + own.histograms.len() > 0);
-    Ok(all.iter().map(|own| own.encode_to_vec().into()).collect())
+    Ok(encode(all))
 }
 
-fn labels_of(series: &Series) -> Result<Labels> {
+pub fn decode(all: Vec<Bytes>) -> Result<Vec<Series>> {
+    all.into_iter().map(|own| Ok(Series::decode(own)?)).collect()
+}
+
+/// Leaves out those that are empty.
+pub fn encode(mut all: Vec<Series>) -> Vec<Bytes> {
+    all.retain(|own| own.samples.len() + own.histograms.len() > 0);
+    all.iter().map(|own| own.encode_to_vec().into()).collect()
+}
+
+pub fn labels_of(series: &Series) -> Result<Labels> {
     let pairs =
         series.labels.iter().map(|own| Label::decode(&own[..]).map(|own| (own.name, own.value)));
     Ok(Labels::from_pairs(pairs.collect::<Result<Vec<_>, _>>()?))

@@ -6,6 +6,7 @@
 
 mod chunks;
 mod deltas;
+mod merged;
 mod streamed;
 
 use std::{
@@ -21,7 +22,7 @@ use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::Deserialize;
 use serde_json::Value;
 pub use streamed::{Label, Series};
-use treering_core::{Labels, METRIC_NAME};
+use treering_core::{Labels, METRIC_NAME, relabel::Relabel};
 use treering_ingest::claims_for;
 use treering_segments::replica::REPLICA_LIST_LABEL;
 
@@ -87,6 +88,8 @@ pub struct Prometheus<'a> {
     all_names: BTreeSet<String>,
     /// The metrics of which both this and the target, as two Treerings, may have moved deltas.
     deltas: BTreeSet<String>,
+    /// The target's rules for a source that is a Treering, and that source's [`Self::untyped`] names.
+    relabelling: Option<(Vec<Relabel>, BTreeSet<String>)>,
     failed_reads: Cell<u64>,
 }
 
@@ -109,6 +112,10 @@ impl<'a> Prometheus<'a> {
         let version = build["version"].as_str().unwrap_or_default();
         if let Some(target) = source.target().filter(|_| build["application"] == "Treering") {
             own.deltas = Self::unasked(target).untyped().await.context(UNREAD_TARGET)?;
+            let rules = merged::rules_of(target).await.context(UNREAD_TARGET)?;
+            if !rules.is_empty() {
+                own.relabelling = Some((rules, own.untyped().await?));
+            }
         }
         own.reads_chunks = READ_BY_CHUNKS.iter().any(|release| version.starts_with(release));
         own.all_names = own.names(&[]).await?;
@@ -121,6 +128,7 @@ impl<'a> Prometheus<'a> {
             source,
             keeps_replicas_apart: false,
             reads_claims: false,
+            relabelling: None,
             reads_chunks,
             all_names,
             deltas,
@@ -181,10 +189,10 @@ impl<'a> Prometheus<'a> {
 
     async fn read_unheld(&self, name: String, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {
         let Some(target) = self.source.target().filter(|_| self.deltas.contains(&name)) else {
-            return self.read_metric(name, first_ms, last_ms).await;
+            return self.read_merged(name, first_ms, last_ms).await;
         };
         let (from, to) = (first_ms - deltas::MARGIN_MS, last_ms + deltas::MARGIN_MS);
-        let all = self.read_metric(name.clone(), from, to).await?;
+        let all = self.read_merged(name.clone(), from, to).await?;
         let target = Self { keeps_replicas_apart: true, ..Self::unasked(target) };
         let held = target.read_metric(name.clone(), from, to).await.context(UNREAD_TARGET)?;
         let mut claims = [Vec::new(), Vec::new()];
@@ -193,6 +201,29 @@ impl<'a> Prometheus<'a> {
             claims[1] = target.read_claims(&name, from, to).await.context(UNREAD_TARGET)?;
         }
         deltas::unless_held([all, held], claims, first_ms..=last_ms)
+    }
+
+    async fn read_merged(&self, name: String, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {
+        let all = self.read_metric(name.clone(), first_ms, last_ms).await?;
+        let Some((rules, untyped)) = self.relabelling.as_ref().filter(|_| all.len() > 1) else {
+            return Ok(all);
+        };
+        let claims = deltas::decode(self.read_claims(&name, first_ms, last_ms).await?)?;
+        let claims = claims.iter().map(deltas::labels_of).collect::<Result<BTreeSet<_>>>()?;
+        let is_delta = |labels: &Labels| {
+            let has_claims = claims_for(labels).any(|own| claims.contains(&own));
+            (has_claims || !untyped.contains(&name)).then_some(has_claims)
+        };
+        let (all, has_clash) = merged::add_up(all, rules, is_delta)?;
+        if has_clash {
+            eprintln!(
+                "cannot add up the samples of {name} that the tenant's relabelling merges, from {}: \
+                 if they are OTLP deltas, only the first of each millisecond counts",
+                show_millis(first_ms)
+            );
+            self.failed_reads.update(|own| own + 1);
+        }
+        Ok(all)
     }
 
     /// 0.5.0 gives none.

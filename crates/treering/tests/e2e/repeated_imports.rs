@@ -1,6 +1,6 @@
 //! An import adds nothing that its target has, from an earlier import or from the senders.
 
-use std::{collections::HashMap, ops::Range};
+use std::{collections::HashMap, ops::Range, process::Command};
 
 use axum::{
     extract::Query,
@@ -9,7 +9,9 @@ use axum::{
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, HTTP, get_json, now_millis, only_value, promql, stand_in, treering},
+    harness::{
+        Cluster, HTTP, TREERING, get_json, now_millis, only_value, promql, stand_in, treering,
+    },
     moving_out::transfer,
     senders::{deliver, loki_push, nanos, otlp_spans, span},
 };
@@ -114,6 +116,40 @@ fn equal_deltas_that_two_clusters_gave_other_milliseconds_count_once() {
     send_deltas(&new, start - 3000, &[(6, 1000)]);
     assert_eq!(sum_after_import(&old, &new, start), 2620.0);
     assert_eq!(sum_after_import(&old, &new, start), 2620.0);
+}
+
+#[test]
+fn deltas_that_the_targets_rules_merge_are_added_up_or_named() {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let limits = HTTP.put(format!("{}/admin/limits", new.url(0)));
+    assert_eq!(deliver(limits.body("limits: {drop_labels: [pod]}")).0, 204);
+    let start = now_millis() - 60_000;
+    let send = |name: &str, kind: &str, field: &str| {
+        let points = [1, 2, 3].map(|pod| {
+            let attributes = json!([{"key": "pod", "value": {"intValue": pod}}]);
+            json!({"timeUnixNano": start * 1_000_000 + 5, field: 5, "attributes": attributes})
+        });
+        let metric =
+            json!({"name": name, kind: {"aggregationTemporality": 1, "dataPoints": points}});
+        let body = json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": [metric]}]}]});
+        let request = HTTP.post(format!("{}/v1/metrics", old.url(0))).json(&body);
+        assert_eq!(deliver(request), (200, "{}".into()));
+    };
+    send("d", "sum", "asInt");
+    send("g", "gauge", "asInt");
+    send("h", "histogram", "count");
+    for _ in 0..2 {
+        assert_eq!(sum_after_import(&old, &new, start), 15.0);
+    }
+    let value = |name| only_value(&promql(new.url(0), name, start));
+    assert_eq!(["g", "h_count", "h_bucket"].map(value), [5.0, 15.0, 15.0]);
+
+    send("e", "exponentialHistogram", "count");
+    let from = (start / 1000).to_string();
+    let words = ["import", old.url(0), "--start", &from, "--url", new.url(0)];
+    let output = Command::new(TREERING).args(words).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(!output.status.success() && said.contains("the samples of e that"), "{said}");
 }
 
 fn count_lines(cluster: &Cluster, app: &str) -> f64 {
