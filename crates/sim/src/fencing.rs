@@ -98,8 +98,7 @@ fn lose_the_seals(seed: u64, pause: fn(&Host)) {
 }
 
 #[test]
-#[should_panic = "it acknowledged in a seal's place"]
-fn known_issue_a_writer_that_wakes_after_its_seals_were_lost_acknowledges_nothing() {
+fn a_writer_that_wakes_after_its_seals_were_lost_acknowledges_nothing() {
     for pause in [Host::pause, Host::freeze] {
         (0..20).for_each(|seed| lose_the_seals(seed, pause));
     }
