@@ -21,3 +21,16 @@ file is back. While the file is away, nothing tells that write from a new sample
 An owner that had read the file before it was lost can tell, and [defers such a sample](conflict-with-lost-file-acknowledged.md).
 
 **Reversed** for samples within the lost file's times, which are now [refused by name](../fail-by-name.md).
+
+## Fixed without a guess
+
+A flush now also stores each series' last time, outside its files of samples (`segments/segment/last_times.rs`). A sample after that time cannot be in the lost file, and is stored. An earlier one is still refused by name.
+
+The times go into the manifest if they take under 256 bytes, and otherwise into a spare file. A new kind of file would have stopped nodes of 0.5.0, so the spare is a file of the same run with no blocks, which any release's compaction removes.
+
+**Test.** `losses::a_lagging_senders_new_samples_are_stored_beside_a_lost_flush` covers both forms. It was an expected failure.
+
+**Cost.** One more PUT and entry in the manifest for each large flush of floats or of histograms, and a few bytes for each series until its first compaction. The CPU was not measured.
+
+**Still open** for a file that a compaction or an earlier release wrote, and for the times of a log's gap. Flushes stay unmerged for six minutes, so that takes a longer lag, or a closed database.
+`known_issue_so_are_they_beside_a_lost_file_that_was_merged` is expected to fail. A spare of each merged file would be kept for the whole retention, and was not built. A lost slot may hold any series' newest sample, and nothing else records that.

@@ -17,7 +17,7 @@ use crate::{
     histogram::Flat,
     life::{Mark, holds_ended, holds_living},
     retire,
-    segment::notes,
+    segment::{last_times::is_spare, notes},
     stored::{FetchBudget, holds_samples},
     table::{GapTable, SampleTable, SeriesLimit},
     terms,
@@ -243,7 +243,8 @@ fn plan_samples<V: Value>(list: &[FileMeta], phase: Phase) -> Vec<Vec<FileMeta>>
     let mut runs = Vec::from_iter(all.clone());
     runs.sort_by_key(|file| (file.sequence, file.level));
     let fresh_since = all.map(|file| file.time.end).max().map(|end| end.plus_nanos(-FRESH_NANOS));
-    let newest = runs.iter().rev().filter(|file| file.level == 0).take(MAX_FRESH_FILES);
+    let newest =
+        runs.iter().rev().filter(|file| file.level == 0 && !is_spare(file)).take(MAX_FRESH_FILES);
     let fresh = newest.take_while(|file| Some(file.time.end) > fresh_since).last();
     let first_fresh = fresh.map_or(u64::MAX, |file| file.sequence);
     runs.retain(|file| file.sequence < first_fresh);

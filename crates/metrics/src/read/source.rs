@@ -130,6 +130,7 @@ impl Source {
             file.time.overlaps(if holds_ended(file) { label_time } else { time })
                 && (keys.overlaps(file.keys) || holds_orphans(file))
                 && !Mark::holds(file)
+                && !crate::segment::last_times::is_spare(file)
         };
         let needed = (0..list.len()).filter(|&position| is_needed(&list[position]));
         let (mut sample_files, mut label_files): (Vec<_>, Vec<_>) =

@@ -8,7 +8,10 @@ use crate::{
     histogram::Flat,
     id::Id,
     life::{Mark, by_series},
-    segment::write::{PIECE_WEIGHT, SegmentWriter},
+    segment::{
+        last_times,
+        write::{PIECE_WEIGHT, SegmentWriter},
+    },
 };
 
 /// Takes each kind in rising order of id, and each series' times rising.
@@ -18,6 +21,9 @@ pub struct Flush<'a> {
     floats: SegmentWriter<'a, f64>,
     histograms: SegmentWriter<'a, Flat>,
     marked: Vec<(Id, i64, Mark)>,
+    last_floats: last_times::Writer,
+    last_histograms: last_times::Writer,
+    out: &'a FileWriter,
 }
 
 fn writer<V: Value>(out: &FileWriter, sequence: u64) -> SegmentWriter<'_, V> {
@@ -33,6 +39,9 @@ impl<'a> Flush<'a> {
             floats: writer(out, sequence),
             histograms: writer(out, sequence),
             marked: Vec::new(),
+            last_floats: Default::default(),
+            last_histograms: Default::default(),
+            out,
         }
     }
 
@@ -42,6 +51,7 @@ impl<'a> Flush<'a> {
     }
 
     pub fn floats(&mut self, id: Id, times: &[i64], values: &[f64]) {
+        self.last_floats.push(id, times);
         if times.len() <= PIECE_WEIGHT {
             return self.floats.push(id, times, values);
         }
@@ -57,6 +67,7 @@ impl<'a> Flush<'a> {
         times: &[i64],
         values: impl Iterator<Item = Result<Flat>>,
     ) -> Result<()> {
+        self.last_histograms.push(id, times);
         let (mut piece, mut weight) = (Vec::new(), 0);
         for (end, value) in (1..).zip(values) {
             piece.push(value?);
@@ -93,6 +104,10 @@ impl<'a> Flush<'a> {
             self.marks.finish(),
             self.floats.finish(),
             self.histograms.finish(),
+        )?;
+        let (floats, histograms) = futures::try_join!(
+            self.last_floats.finish(self.out, floats, LIVE_INLINE_INDEX_BYTES),
+            self.last_histograms.finish(self.out, histograms, LIVE_INLINE_INDEX_BYTES),
         )?;
         Ok([labels, marks, floats, histograms].concat())
     }

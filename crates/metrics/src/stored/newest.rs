@@ -11,7 +11,7 @@ use crate::{
     histogram::Flat,
     id::Id,
     samples::{Millis, Run},
-    segment::{Merge, Segment, index::Block},
+    segment::{Merge, Segment, index::Block, last_times::is_spare},
 };
 
 /// How much of the newest data is read to learn each series' newest time. One sender whose clock
@@ -30,7 +30,8 @@ type Last = (Id, i64, Option<f64>);
 /// A series may be listed
 /// several times, with some of its other times.
 pub async fn newest(files: &Files, list: &[FileMeta]) -> Result<(i64, Vec<Last>)> {
-    let mut newest: Vec<_> = list.iter().filter(|file| holds_samples(file)).collect();
+    let mut newest: Vec<_> =
+        list.iter().filter(|file| holds_samples(file) && !is_spare(file)).collect();
     newest.sort_by_key(|file| Reverse(file.time.end));
     let unopened = newest.get(MOST_RECENT_FILES).map(|file| Millis::within(file.time).last);
     newest.truncate(MOST_RECENT_FILES);

@@ -13,7 +13,8 @@ use crate::{
     part::Row,
     row::Sample,
     samples::Millis,
-    stored::{FetchBudget, Loss, Reach, visit_points},
+    segment::last_times,
+    stored::{FetchBudget, Loss, Reach, unless_lost, visit_points},
 };
 
 /// A row that may be stored under an id.
@@ -117,7 +118,7 @@ impl Findings {
 
     pub async fn read(
         &mut self,
-        (files, budget): (&Files, &FetchBudget),
+        (files, all, budget): (&Files, &[FileMeta], &FetchBudget),
         Lookup { mut doubts, reach, list }: Lookup,
         rows: &[Row],
     ) -> Result<()> {
@@ -138,7 +139,13 @@ impl Findings {
         let mut losses = visit_points(files, &list, points, budget, float).await?;
         let histogram = |at, flat: Flat| note(at, Sample::Histogram(flat));
         losses.extend(visit_points(files, &list, points, budget, histogram).await?);
-        for (loss, held) in losses {
+        for (loss, mut held) in losses {
+            if reach == Reach::Id
+                && let Some(Some(may_hold)) =
+                    unless_lost(last_times::may_hold(files, (&loss.file, all), points.0).await)?
+            {
+                held.retain(|&at| may_hold[at]);
+            }
             self.unsure.extend(held.into_iter().map(|at| (doubts[at].row, loss.error.clone())));
             self.lost_samples.push(loss);
         }

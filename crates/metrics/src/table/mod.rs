@@ -304,7 +304,10 @@ impl Table for SampleTable {
                 Progress::Done(outcome, appended) => break (outcome, appended),
                 Progress::Asking(survey) => self.search_pasts(survey, &mut findings).await?,
                 Progress::Unsure(lookup) => {
-                    findings.read((&self.files, &self.fetch_budget), lookup, &part.rows).await?;
+                    let all = self.generations.load().list.clone();
+                    findings
+                        .read((&self.files, &all, &self.fetch_budget), lookup, &part.rows)
+                        .await?;
                 }
             }
         };

@@ -188,7 +188,7 @@ async fn expiry_rewrites_mixed_files_without_exactly_the_samples_before_the_floo
     for (floor_nanos, first_hour) in [(0, 4), (1, 5)] {
         let floor = Timestamp::from_millis(4 * HOUR_MS).plus_nanos(floor_nanos);
         let jobs = engine.plan_expiry(&list, floor);
-        assert_eq!(jobs.len(), 2);
+        assert_eq!(jobs.iter().filter(|job| job.inputs[0].records > 0).count(), 2);
         for job in jobs {
             let out = database.files.writer(format!("expired.{}", job.inputs[0].name));
             let outputs = engine.compact(&job, &database.files, &out).await.unwrap();

@@ -395,9 +395,8 @@ async fn a_lost_file_of_samples_defers_only_the_samples_that_it_may_contradict()
     }
 }
 
-/// It cannot tell a second value from the next sample of a sender that lags.
 #[tokio::test]
-async fn an_owner_that_never_read_a_lost_file_defers_the_samples_of_its_times_until_it_is_back() {
+async fn an_owner_that_never_read_a_lost_file_defers_a_second_value_until_it_is_back() {
     let bucket = Bucket(Arc::new(InMemory::new()));
     let database = bucket.open(&[]).await;
     send_of(&database, 0..1, 1000).await;
@@ -410,7 +409,7 @@ async fn an_owner_that_never_read_a_lost_file_defers_the_samples_of_its_times_un
     let (conflict, lagging) = (scrape(0..1, 1000, 0.5), scrape(0..1, 2000, 2000.0));
     let others = [scrape(0..1, 9001, 9001.0), scrape(2..3, 5000, 5000.0)].concat();
     let rows = [conflict.clone(), lagging.clone(), others].concat();
-    assert_eq!(deferred(&successor, &rows, &lost).await, [0, 1]);
+    assert_eq!(deferred(&successor, &rows, &lost).await, [0]);
     assert!(count(&successor, 0).await.unwrap_err().to_string().contains(&lost.name));
     bucket.0.put(&path, bytes.into()).await.unwrap();
     assert_eq!(conflicts(&successor, &conflict).await, Some(1));
@@ -420,17 +419,42 @@ async fn an_owner_that_never_read_a_lost_file_defers_the_samples_of_its_times_un
     assert_eq!(count(&bucket.open(&merged).await, 0).await.unwrap(), (3, 5));
 }
 
+/// Loses a file in which all but the last of so many series lag. Returns how many files its flush had.
+async fn lag_beside_a_lost_file(series: i64, is_merged: bool) -> usize {
+    let bucket = Bucket(Arc::new(InMemory::new()));
+    let (database, lagging) = (bucket.open(&[]).await, 0..series - 1);
+    send_of(&database, lagging.clone(), 3000).await;
+    send_of(&database, lagging.end..series, 9000).await;
+    flush(&database, 1).await;
+    let mut files = list(&database);
+    if is_merged {
+        files = compacted(&database.files, files, Phase::Closed, None).await;
+    }
+    let lost = files.iter().find(|file| file.records > 0).unwrap();
+    let (path, bytes) = bucket.remove(lost).await;
+    let successor = bucket.open(&files).await;
+    let doubtful = [scrape(0..1, 3000, 0.5), scrape(lagging.end..series, 4000, 0.5)].concat();
+    let rows = [doubtful, scrape(lagging, 4000, 4000.0)].concat();
+    assert_eq!(deferred(&successor, &rows, lost).await, [0, 1], "a sound sample is deferred");
+
+    bucket.0.put(&path, bytes.into()).await.unwrap();
+    flush(&successor, 2).await;
+    let merged = compacted(&successor.files, list(&successor), Phase::Closed, None).await;
+    assert_eq!(merged.len(), 2, "{merged:?}");
+    assert_eq!(count(&bucket.open(&merged).await, 0).await.unwrap(), (series, 2 * series - 1));
+    list(&database).len()
+}
+
+#[tokio::test]
+async fn a_lagging_senders_new_samples_are_stored_beside_a_lost_flush() {
+    assert_eq!(lag_beside_a_lost_file(2, false).await, 2);
+    assert_eq!(lag_beside_a_lost_file(1000, false).await, 3);
+}
+
 #[tokio::test]
 #[should_panic = "a sound sample is deferred"]
-async fn known_issue_a_lagging_senders_new_sample_is_stored_beside_a_lost_file() {
-    let (bucket, database, _) = with_two_flushes().await;
-    send_of(&database, 0..1, 3000).await;
-    send_of(&database, 1..2, 9000).await;
-    flush(&database, 3).await;
-    let lost = list(&database).into_iter().rfind(|file| file.records > 0).unwrap();
-    bucket.remove(&lost).await;
-    let (successor, lagging) = (bucket.open(&list(&database)).await, scrape(0..1, 4000, 1.0));
-    assert!(deferred(&successor, &lagging, &lost).await.is_empty(), "a sound sample is deferred");
+async fn known_issue_so_are_they_beside_a_lost_file_that_was_merged() {
+    lag_beside_a_lost_file(2, true).await;
 }
 
 #[tokio::test]

@@ -63,6 +63,10 @@ impl Index {
 
     /// The blocks must lie end to end, and so must their summaries of each kind.
     fn encode(blocks: &[Block]) -> Vec<u8> {
+        if blocks.is_empty() {
+            // A first count of 0 announces hourly summaries, so it has their offset too.
+            return vec![0; 5];
+        }
         let (mut out, mut last_id, mut last_ms) = (Vec::new(), Id::MIN, 0);
         let has_hourly = blocks.iter().any(|block| block.hourly.length > 0);
         if has_hourly {
@@ -192,10 +196,10 @@ impl Notes {
 }
 
 impl Pages {
-    pub fn decode(mut cursor: Cursor<'_>, format: Format) -> Result<Self> {
+    pub fn decode(cursor: &mut Cursor<'_>, format: Format) -> Result<Self> {
         let count = cursor.byte()?;
         if count == 0 {
-            return Ok(Self::Inline(Arc::new(Index::decode(&mut cursor, format)?)));
+            return Ok(Self::Inline(Arc::new(Index::decode(cursor, format)?)));
         }
         let (mut offset, mut last) = (cursor.varint()? as u32, 0u64);
         let mut page = || {
@@ -205,7 +209,7 @@ impl Pages {
                 last = prefixes.first.0.wrapping_add(cursor.varint()?);
                 prefixes.last.0 = last;
             }
-            Ok((prefixes, next(&mut cursor, &mut offset)?))
+            Ok((prefixes, next(cursor, &mut offset)?))
         };
         (0..count).map(|_| page()).collect::<Result<_>>().map(Self::Stored)
     }

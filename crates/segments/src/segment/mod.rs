@@ -2,6 +2,7 @@
 //! duplicate checks and compaction all read here.
 
 pub mod index;
+pub mod last_times;
 mod long;
 mod merge;
 mod reader;
@@ -67,7 +68,7 @@ impl Segment {
 
     pub async fn open(files: &Files, file: &FileMeta, prefixes: &KeySet) -> Result<Self> {
         let format = Format::of(file);
-        let pages = Notes::of(file).and_then(|(_, rest)| Pages::decode(rest, format));
+        let pages = Notes::of(file).and_then(|(_, mut rest)| Pages::decode(&mut rest, format));
         let pages = match pages.map_err(|error| files.blame(file, error))? {
             Pages::Inline(index) => vec![index],
             Pages::Stored(pages) => {
