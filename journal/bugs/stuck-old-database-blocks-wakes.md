@@ -20,10 +20,14 @@ On a real node, one run each, the sound epoch took its write after 14 s, where i
 **Cost.** A wake's claim no longer overlaps its loading, which adds a PUT's time. A wake that meets an outage of over 15 s loads its files again. While a stuck database is asked for, it is woken and released
 about every 20 s, and holds the others up for that long.
 
-**Still open** if the stuck database has a log to replay, as when it was open at its writer's death. It cannot sleep, and keeps its turn.
-`known_issue_so_does_one_that_was_open_when_its_writer_died` is expected to fail.
+## One that has a log to replay
 
-**Rejected without building,** for that case too.
+If it was open at its writer's death, it cannot sleep, and keeps its turn. But its manifest tells about how much it will load, as a waiter's does. So once it has stalled for a minute, the coordinator reads both,
+and wakes one waiter at a time if the two fit the writers' memory together. `sim::turns::so_does_one_that_was_open_when_its_writer_died` was an expected failure. It costs one read of each stalled database's manifest.
+
+A waiter that does not fit beside the stuck database still waits, since that may go on loading at any time.
+
+**Rejected without building.**
 
 - Leaving it without an owner while others have their turns. After an outage it could not be queried for minutes, and a new coordinator would grant all such at once.
 - Letting only one epoch pass it. Two large ones can already be too much, and a node that restarts loads both again.

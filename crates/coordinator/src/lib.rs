@@ -72,7 +72,10 @@ impl Coordinator {
             return Err(not_in_office());
         }
         let is_urgent = !heartbeat.wake.is_empty() || heartbeat.waiting_record.is_some();
-        heartbeat.wake.iter().for_each(|&database| self.size_up(database));
+        if !heartbeat.wake.is_empty() {
+            let stalled = self.with_roster(|roster, _| roster.sleepers.stalled())?;
+            heartbeat.wake.iter().chain(&stalled).for_each(|&database| self.size_up(database));
+        }
         let map = self.cx.view.map();
         let reply = self.with_roster(|roster, now| roster.answer(heartbeat, &map, now))?;
         if is_urgent {
@@ -81,7 +84,7 @@ impl Coordinator {
         Ok(reply)
     }
 
-    /// Reads the manifest of a dormant database that is asked for, if the planner knows nothing of its size.
+    /// Reads the manifest of a database that is asked for or stalled, if the planner knows nothing of its size.
     fn size_up(self: &Arc<Self>, id: DatabaseId) {
         if self.with_roster(|roster, _| roster.sleepers.wants_usage(id)) != Ok(true) {
             return;
@@ -92,6 +95,8 @@ impl Coordinator {
             let least_version = cx.view.map().least_version(id);
             let Ok(stored) = Stored::load(&cx.data, id, least_version).await else { return };
             let (usage, memory_bytes) = (stored.manifest.usage(), cx.config.memory_bytes);
+            let share = stored.manifest.opening_bytes(cx) as f32 / memory_bytes as f32;
+            _ = this.with_roster(|own, _| own.sleepers.hear_opening_share(id, share));
             if this.with_roster(|own, _| own.sleepers.hear_usage(id, &usage, memory_bytes))
                 == Ok(true)
             {

@@ -117,9 +117,7 @@ impl Replay {
     ) -> Self {
         let (cx, manifest) = (shared.cx.clone(), stored.manifest.clone());
         let (showing, stuck) = (Arc::new(Showing::live(!is_follower)), CancellationToken::new());
-        let opening_bytes =
-            |signal| cx.engine(signal).opening_bytes(manifest.table(signal).files.list());
-        let file_bytes = Signal::ALL.map(opening_bytes).iter().sum();
+        let file_bytes = manifest.opening_bytes(&cx);
         let is_empty = file_bytes == 0 && manifest.needed_logs().all(|log| Some(log.token) == own);
         let reservation = (!is_follower && !is_empty).then(|| shared.admission.join(file_bytes));
         let mut refills = Signal::ALL.map(|signal| {

@@ -42,8 +42,8 @@ const TELLING_SHARE: f32 = 1.0 / 64.0;
 pub struct Sleepers {
     /// Of its writer's memory, when it was last open.
     shares: BTreeMap<DatabaseId, f32>,
-    /// Those whose manifests have been looked into.
-    sized_up: BTreeSet<DatabaseId>,
+    /// Those whose manifests have been looked into, with the share that each is expected to load.
+    sized_up: BTreeMap<DatabaseId, f32>,
     /// When each was first asked for, and last.
     asked_at: BTreeMap<DatabaseId, (Duration, Duration)>,
     /// Since when each has had owners that do not serve it.
@@ -88,13 +88,27 @@ impl Sleepers {
                 || map.epoch(id.epoch).is_some_and(|own| !own.is_archived())
         };
         self.shares.retain(|id, _| matters(id));
-        self.sized_up.retain(matters);
+        self.sized_up.retain(|id, _| matters(id));
     }
 
     /// Whether the manifest of a database that is asked for should be read, for [`Self::hear_usage`].
     /// It says so once, and only of one that this coordinator has not seen open.
     pub fn wants_usage(&mut self, id: DatabaseId) -> bool {
-        !self.shares.contains_key(&id) && self.sized_up.insert(id)
+        let is_new = !self.shares.contains_key(&id) && !self.sized_up.contains_key(&id);
+        self.sized_up.extend(is_new.then_some((id, f32::INFINITY)));
+        is_new
+    }
+
+    pub fn hear_opening_share(&mut self, id: DatabaseId, share: f32) {
+        self.sized_up.insert(id, share);
+    }
+
+    fn expected_share(&self, id: DatabaseId) -> f32 {
+        self.shares.get(&id).or(self.sized_up.get(&id)).copied().unwrap_or(f32::INFINITY)
+    }
+
+    pub fn stalled(&self) -> Vec<DatabaseId> {
+        self.unready_since.keys().copied().filter(|&id| self.is_stalled(id)).collect()
     }
 
     /// Returns whether the files of a dormant database show it to be small, for a writer's `memory_bytes`.
@@ -151,6 +165,8 @@ pub(super) struct Room<'a> {
     /// One may never give its room back, so none is kept for a waiter. It still counts, since it
     /// may go on loading at any time.
     has_stalled: bool,
+    /// What would be free once the stalled ones had loaded. Nothing is, while any other loads.
+    beside_stalled: f32,
 }
 
 /// A database's share of an epoch. That of a cluster that was larger counts for more than one.
@@ -177,6 +193,7 @@ impl<'a> Room<'a> {
             has_heavy,
             is_reserved,
             has_stalled,
+            beside_stalled: 0.0,
         };
         let (mut held, mut largest) = (0.0, f32::MIN_POSITIVE);
         let (mut open, mut ended_sums, mut in_turn) = (0.0, Vec::new(), Vec::new());
@@ -222,6 +239,7 @@ impl<'a> Room<'a> {
         room.roomy_share += writers as f32 * ROOMY_SHARE - held;
         // Those that were small may have grown, as in an import.
         let free = writers as f32 - held;
+        room.beside_stalled += free;
         let large = ended_sums.iter().filter(|&sum| sum * SMALL_PARTS > free).count();
         room.free_share = (large <= 1).then_some(free);
         room.light_share = (free + ended_sums.iter().sum::<f32>()).max(0.0) / SMALL_PARTS;
@@ -245,6 +263,11 @@ impl<'a> Room<'a> {
 
     fn note_loading(&mut self, map: &Map, index: usize, id: DatabaseId) {
         self.epochs -= weight(map, index);
+        self.beside_stalled -= if self.sleepers.is_stalled(id) {
+            self.sleepers.expected_share(id)
+        } else {
+            f32::INFINITY
+        };
         match self.sleepers.shares.get(&id) {
             Some(share) => {
                 self.roomy_share -= share;
@@ -276,6 +299,7 @@ impl<'a> Room<'a> {
         let fits = self.awake.is_empty()
             || is_overdue && !self.has_heavy
             || is_small
+            || self.has_stalled && self.sleepers.expected_share(id) < self.beside_stalled
             || weight(map, index) <= self.epochs + ROUNDING && (is_safe || is_alone(&self.awake));
         let share = self.most_share(id);
         let wakes = fits && (!self.is_reserved || share <= self.light_share);

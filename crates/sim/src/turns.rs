@@ -107,8 +107,7 @@ fn a_database_that_cannot_open_lets_others_wake() {
 
 /// Only an owner that has opened it can close the log that its manifest lists.
 #[test]
-#[should_panic(expected = "the sound one wakes")]
-fn known_issue_so_does_one_that_was_open_when_its_writer_died() {
+fn so_does_one_that_was_open_when_its_writer_died() {
     simulate(async {
         let history = History::new(0, &[(1, 30), (1, 30), (1, 30)]).await;
         history.send(0, 0).await;

@@ -16,6 +16,7 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 pub use stored::{Backup, Listed, Stored, backup_version, is_backup_whole};
 pub(crate) use stored::{copy_to_backup, listed_logs, superseded};
+use treering_context::Context;
 use treering_core::{
     Changes, Engine, FileList, FileMeta, Result, Signal, TimeRange, Timestamp, Weigh, wire,
 };
@@ -142,6 +143,12 @@ impl Manifest {
 
     pub fn lose_samples(&mut self, time: TimeRange) {
         self.lost_samples = Some(self.lost_samples.map_or(time, |lost| lost.hull(time)));
+    }
+
+    /// About what its tables hold once they have loaded their files.
+    pub fn opening_bytes(&self, cx: &Context) -> u64 {
+        let of = |signal| cx.engine(signal).opening_bytes(self.table(signal).files.list());
+        Signal::ALL.map(of).iter().sum()
     }
 
     /// Whether `token`, or a later one, has claimed it.
