@@ -238,7 +238,8 @@ impl Round<'_> {
             }
             Ok(())
         };
-        cure(&first, &BTreeSet::new()).await?;
+        // A query names only the first object that it misses, and the time for a cure begins after the commands.
+        cure(&first, &self.survey.named_in(&self.cluster.fsck().await?.1)).await?;
         self.until_cured(cure).await
     }
 
