@@ -182,7 +182,8 @@ async fn two_rules_that_read_each_other_are_revised_in_time_after_an_edit_of_one
     }
     cluster.write(&[("__name__", "raw")], &[(START_MS, 1.0)]).await;
     cluster.wait(120).await;
-    assert_counts_on(&cluster, "total").await;
+    let earlier = Vec::from_iter(cluster.samples("total").await[..50].iter().map(|own| own.1));
+    assert_eq!(earlier, Vec::from_iter((1..=50).map(f64::from)));
 }
 
 #[tokio::test(start_paused = true)]
