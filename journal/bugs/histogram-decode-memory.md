@@ -23,4 +23,4 @@ allocates, and a body in tiny chunks, each of which kept its connection's buffer
 **Test.** `no_body_takes_much_more_memory_than_it_was_granted` in `ingest`.
 
 **Cost.** Large requests reach 413 or 503 sooner, since they now ask for what they take. Buckets count towards four times `--max-request-size`.
-A record past the new bounds is refused as `malformed`, with the bound in the message. Loki's JSON can still take 8 times its text where 6 are counted.
+A record past the new bounds is refused as `malformed`, with the bound in the message. Loki's JSON [was mended later](loki-json-lists-pass-memory.md).

@@ -10,4 +10,4 @@ An estimate from the request alone was not used: it would refuse requests that f
 
 **Test.** `spans_whose_resources_would_fill_the_memory_once_copied_to_each_range_get_413`, which got only 503 before.
 
-**Cost.** A request whose parts take over 45% of the memory is refused even on an idle node that might have held them. One whose parts fit the gateway but not the writers' memory for unflushed data still gets 503.
+**Cost.** A request whose parts take over 45% of the memory is refused even on an idle node that might have held them. One whose parts fit the gateway but not the writers' memory for unflushed data [gets 413 after 10 minutes](parts-never-fit-the-writers.md).

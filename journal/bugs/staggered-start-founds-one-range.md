@@ -14,6 +14,7 @@
 | --- | --- |
 | Give a lone writer `--ranges-per-writer` ranges too | A single node writes four times the files. It is the simplest, and the next to try |
 | Replace an epoch that is still empty | Routing below the horizon would not be final, and the load may come first |
+| Hold the horizon in the past until the first write, and open a wider epoch then | A node is ready only while the horizon is ahead, and the first write would wait for a map and its backup |
 | Keep new nodes from being ready | The first is ready anyway, and would then be the only gateway too |
 | Wait longer for other nodes | Any wait is too short for some start |
 

@@ -19,6 +19,8 @@ struct Account {
     permit: Permit,
     /// What more parts may take before the permit must grow.
     spare_bytes: usize,
+    /// Of all parts, uncompressed, as the writers hold them.
+    plain_bytes: usize,
     refusal: Option<Error>,
 }
 
@@ -33,7 +35,7 @@ struct Charged {
 impl PartsMemory {
     pub fn new(permit: Permit, spare_bytes: usize) -> Arc<Self> {
         let spare_bytes = spare_bytes + FREE_BYTES;
-        Arc::new(Self(Mutex::new(Account { permit, spare_bytes, refusal: None })))
+        Arc::new(Self(Mutex::new(Account { permit, spare_bytes, plain_bytes: 0, refusal: None })))
     }
 
     pub fn charging(
@@ -45,9 +47,13 @@ impl PartsMemory {
         Arc::new(Charged { batch, memory: self.clone(), times, upgrading })
     }
 
-    /// Why a part found no memory, if one did not.
-    pub fn refusal(&self) -> Option<Error> {
-        self.0.lock().refusal.clone()
+    /// The reply to a request whose write has failed.
+    pub fn refusal(&self, error: Error) -> Error {
+        let Account { permit, plain_bytes, refusal, .. } = &mut *self.0.lock();
+        refusal.clone().unwrap_or_else(|| match error {
+            Error::Overloaded(_) => permit.settle_overload(error, *plain_bytes),
+            _ => error,
+        })
     }
 }
 
@@ -65,7 +71,12 @@ impl Batch for Charged {
     }
 
     fn encode(&self, rows: &[u32], complete: &[u32]) -> Bytes {
-        self.batch.encode(rows, complete)
+        let part = self.batch.encode(rows, complete);
+        // A part that is completed replaces one that was counted.
+        if complete.is_empty() {
+            self.memory.0.lock().plain_bytes += part.len();
+        }
+        part
     }
 
     fn labels(&self, row: u32) -> &str {
@@ -86,7 +97,7 @@ impl Batch for Charged {
         if start < Timestamp::MAX && self.places().iter().any(|place| place.1 >= start) {
             return Err(Error::Unavailable("the cluster's version has just been raised".into()));
         }
-        let Account { permit, spare_bytes, refusal } = &mut *self.memory.0.lock();
+        let Account { permit, spare_bytes, refusal, .. } = &mut *self.memory.0.lock();
         if bytes > *spare_bytes {
             let grown = permit.grow_for_parts(bytes - *spare_bytes);
             grown.inspect_err(|error| *refusal = Some(error.clone()))?;

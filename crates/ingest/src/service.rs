@@ -226,7 +226,7 @@ impl Ingest {
         let write = |batch: Option<_>| self.write(batch.map(charging));
         let (of_records, of_exemplars, of_metadata) =
             tokio::try_join!(write(Some(records)), write(exemplars), write(metadata))
-                .map_err(|error| parts.refusal().unwrap_or(error))?;
+                .map_err(|error| parts.refusal(error))?;
         if of_metadata.is_empty() {
             described
                 .into_iter()
@@ -348,7 +348,9 @@ impl Ingest {
         permit: &mut Permit,
     ) -> Result<Decoded> {
         if matches!(format, Format::LokiJson | Format::OtlpJson) {
-            permit.grow(body.len() * JSON_MEMORY_FACTOR)?;
+            let usual = body.len() * JSON_MEMORY_FACTOR;
+            let is_loki = matches!(format, Format::LokiJson);
+            permit.grow(if is_loki { loki::reading_bytes(&body, usual) } else { usual })?;
         }
         let (tenant, signal) = (permit.tenant().clone(), permit.signal());
         let (permit, judge) = (RefCell::new(permit), RefCell::new(judge));
@@ -390,7 +392,10 @@ impl Ingest {
             return Ok(Refusals::default());
         };
         // Whatever went wrong past decoding is not the sender's fault, so it must try again.
-        self.sink.write(batch).await.map_err(|error| Error::Unavailable(error.to_string()))
+        self.sink.write(batch).await.map_err(|error| match error {
+            Error::Overloaded(_) => error,
+            _ => Error::Unavailable(error.to_string()),
+        })
     }
 }
 

@@ -356,6 +356,25 @@ impl Permit {
         }
     }
 
+    /// The reply to a request whose parts, of so many bytes, a writer had no room for.
+    pub fn settle_overload(&mut self, refusal: Error, parts_bytes: usize) -> Error {
+        let mut held = self.admission.held.lock();
+        if parts_bytes <= self.admission.budget_bytes {
+            // Writers that refuse small requests too are overloaded, and that ends.
+            held.shortages.clear();
+            return refusal;
+        }
+        self.granted_bytes = 0;
+        if held.refuse_large(self, parts_bytes).is_transient() {
+            return refusal;
+        }
+        Error::Limit(format!(
+            "split among the ranges, the request takes {} MiB, for which the writers have no room \
+             (--memory): send smaller batches or resources",
+            parts_bytes >> 20
+        ))
+    }
+
     /// Waits behind the flow's other requests, so that other flows never wait behind them all.
     /// `writers` tells whether the flow has credit.
     pub async fn take_turn(&mut self, writers: impl Fn(&Self) -> Result<()>) -> Result<Turn> {

@@ -38,6 +38,25 @@ struct Entry<'a>(
     #[serde(borrow, default)] Option<&'a RawValue>,
 );
 
+/// What reading a body takes, which is more than `usual` if its lists have very short items.
+pub(crate) fn reading_bytes(body: &[u8], usual: usize) -> usize {
+    /// A stream, or an entry in a vector that is doubling.
+    const ITEM_BYTES: usize = 48;
+    if body.iter().filter(|&&byte| byte == b',').count() * ITEM_BYTES <= usual {
+        return usual;
+    }
+    let (mut items, mut is_quoted, mut bytes) = (0, false, body.iter());
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'\\' => _ = bytes.next(),
+            b'"' => is_quoted = !is_quoted,
+            b',' if !is_quoted => items += 1,
+            _ => {}
+        }
+    }
+    usual.max(items * ITEM_BYTES)
+}
+
 pub(crate) fn decode_json(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
     let repaired = Repaired::new(body);
     lines::decode(context, body.len(), |lines| push_streams(lines, &repaired))

@@ -9,7 +9,7 @@ use treering_core::{
     proto::{Fields, Value},
 };
 
-pub(crate) use self::json::decode_json;
+pub(crate) use self::json::{decode_json, reading_bytes};
 use crate::{
     decoded::{Context, Decoded, excerpt},
     gaps,

@@ -14,7 +14,7 @@ use peak_alloc::PeakAlloc;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Runtime};
 use tower::ServiceExt;
-use treering_core::{Batch, Key, Refusals, Result, Signal, Sink, Tenant, Timestamp};
+use treering_core::{Batch, Error, Key, Refusals, Result, Signal, Sink, Tenant, Timestamp};
 use treering_ingest::{Config, Ingest};
 
 pub const MAX_REQUEST_BYTES: usize = 2 << 20;
@@ -111,11 +111,15 @@ pub struct Reply {
 }
 
 #[derive(Default)]
-struct Kept(Mutex<Vec<Arc<dyn Batch>>>);
+struct Kept(Mutex<Vec<Arc<dyn Batch>>>, Mutex<Option<Error>>);
 
 #[async_trait]
 impl Sink for Kept {
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
+        if let Some(refusal) = self.1.lock().clone() {
+            (0..batch.places().len() as u32).for_each(|row| drop(batch.encode(&[row], &[])));
+            return Err(refusal);
+        }
         self.0.lock().push(batch);
         Ok(Refusals::default())
     }
@@ -145,6 +149,15 @@ impl Gateway {
             ..Config::unlimited(NOW)
         };
         Self { router: Ingest::router(kept.clone(), config), runtime, kept, _alone }
+    }
+
+    /// From now on each row goes to a range of its own, whose writer has no room.
+    pub fn fill_writers(&self) {
+        *self.kept.1.lock() = Some(Error::Overloaded("overloaded".into()));
+    }
+
+    pub fn wait(&self, time: Duration) {
+        self.runtime.block_on(tokio::time::advance(time));
     }
 
     pub fn post(&self, endpoint: Endpoint, encoding: &str, body: Vec<u8>) -> Reply {

@@ -257,6 +257,44 @@ fn no_body_takes_much_more_memory_than_it_was_granted() {
 }
 
 #[test]
+fn a_loki_push_pays_for_the_items_of_its_lists_and_not_for_the_commas_of_its_lines() {
+    let gateway = Gateway::with_memory(2 * MAX_REQUEST_BYTES);
+    let values = r#"{"streams":[{"stream":{"a":"b"},"values":["#;
+    let line = format!(r#"["1","\"{}"]"#, "1,".repeat(500));
+    for (before, item, after, status) in [
+        (values, "0", "]}]}", 413),
+        (r#"{"streams":["#, "null", "]}", 413),
+        (values, &line, "]}]}", 204),
+    ] {
+        let items = fill(WHOLE * 3 / 4, format!("{item},"));
+        let items = if status == 204 { &items[..(item.len() + 1) * 1000] } else { &items };
+        let body = [before.as_bytes(), items, item.as_bytes(), after.as_bytes()].concat();
+        let reply = gateway.post(LokiJson, "", body);
+        assert!(reply.peak_bytes <= 6 * MAX_REQUEST_BYTES, "{item:.9}: {}", reply.peak_bytes);
+        assert_eq!(reply.status, status, "{item:.9}: {}", reply.text);
+    }
+}
+
+#[test]
+fn parts_that_never_fit_the_writers_get_413_unless_small_requests_are_refused_too() {
+    let spans = |count: u8| {
+        let span = |id| message(2, &[bytes(1, [id; 16]), bytes(2, [1; 8]), fixed64(7, 1)]);
+        let resource = pair(1, "a", bytes(1, fill(HALF / 8, "a")));
+        message(1, &[bytes(1, resource), bytes(2, Vec::from_iter((1..=count).flat_map(span)))])
+    };
+    for (is_overloaded, last) in [(false, 413), (true, 503)] {
+        let gateway = Gateway::with_memory(8 * MAX_REQUEST_BYTES);
+        let post = |count| gateway.post(Otlp(Traces), "", spans(count)).status;
+        gateway.fill_writers();
+        for _ in 0..10 {
+            assert!(post(200) == 503 && (!is_overloaded || post(1) == 503));
+            gateway.wait(Duration::from_secs(60));
+        }
+        assert_eq!([post(200), post(1)], [last, 503]);
+    }
+}
+
+#[test]
 fn a_body_that_inflates_past_the_limit_is_refused_without_being_held() {
     let gateway = Gateway::new();
     let zeros = vec![0; 16 * MAX_REQUEST_BYTES];

@@ -164,6 +164,18 @@ async fn one_search_of_a_stored_line_is_bounded_but_a_list_of_words_is_not_refus
 }
 
 #[tokio::test]
+#[should_panic = "one line held a core"]
+async fn known_issue_a_search_just_under_its_limit_stops_after_a_second() {
+    let mut random = StdRng::seed_from_u64(1);
+    let text: String = (0..250_000).map(|_| if random.random() { 'a' } else { 'b' }).collect();
+    let store = Store::new(Layout::Head, &[Line::new(r#"app="a""#, START, &text, "")]).await;
+    let query = format!("{{app=`a`}} | regexp `(?P<found>[ab]*a{}[cd])`", "[ab]{1000}".repeat(4));
+    let began = std::time::Instant::now();
+    let _ = store.range(&query, &[]).await;
+    assert!(began.elapsed().as_millis() < 1500, "one line held a core for {:?}", began.elapsed());
+}
+
+#[tokio::test]
 async fn thousands_of_line_filters_all_apply() {
     let line = |n: i64| Line::new(r#"app="a""#, START + n, &format!("id={n}."), "");
     let store = Store::new(Layout::Flushed, &(0..3002).map(line).collect::<Vec<_>>()).await;

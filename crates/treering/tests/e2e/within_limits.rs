@@ -7,7 +7,7 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::{
-    harness::{Cluster, now_millis, signal},
+    harness::{Cluster, HTTP, eventually, get_json, now_millis, signal},
     senders::{deliver, loki_push, nanos, remote_write, series},
     tenants::load_limits,
 };
@@ -52,6 +52,28 @@ fn history_takes_no_share_of_the_clusters_limit_until_it_reaches_the_present() {
     assert_eq!(send("old120", 80, 490), "");
     assert!(send("old120", 35, 490).starts_with("480 refused"));
     assert!(send("flood", 2000, 4000).contains("max_global_series_per_user"));
+}
+
+#[test]
+#[should_panic = "deleted series still count"]
+fn known_issue_deleted_series_leave_room_for_new_ones() {
+    // The time-out only shortens the wait for `processed`.
+    let settings = [("TREERING_TENANT_SERIES", "1"), ("TREERING_QUERY_TIMEOUT", "5s")];
+    let cluster = Cluster::start(1, &settings);
+    let url = cluster.url(0);
+    let send = |name| {
+        deliver(remote_write(
+            url,
+            vec![series(&[("__name__", name)], &[(now_millis() - 1000, 1.0)])],
+        ))
+        .0
+    };
+    let delete = HTTP.post(format!("{url}/api/v1/admin/tsdb/delete_series?match[]=old"));
+    assert_eq!([send("old"), deliver(delete).0], [204, 204]);
+    eventually("the purge", || {
+        (get_json(url, "/api/v1/deletions", &[])[0]["status"] == "processed").then_some(())
+    });
+    assert_eq!(send("new"), 204, "deleted series still count");
 }
 
 #[test]
