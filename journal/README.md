@@ -181,7 +181,8 @@ Each entry records one design decision: the problem, the options with their meas
 - [outside-check-followers](outside-check-followers.md): The check of standbys, summaries and deletion.
 - [outside-check-archive](outside-check-archive.md): The check of the archive, promotions and exports.
 - [outside-check-last](outside-check-last.md): Every promise of 0.5.0, its check, and the faults that were planted.
-- [outside-check-after-0.5.0](outside-check-after-0.5.0.md): The runs of damage and loss end, and fail. The simulation does not yet pass at the product's tick.
+- [outside-check-after-0.5.0](outside-check-after-0.5.0.md): The runs of damage and loss end, and what they showed.
+- [cost-of-fixes](cost-of-fixes.md): The incident on one machine, before and after the fixes since 0.5.0.
 - [against-the-specs](against-the-specs.md): The code, read beside the specifications and run with real clients.
 - [admitted-faults](admitted-faults.md): What became of the faults that 0.3.0 admitted.
 - [weakened-tests](weakened-tests.md): Tests that had been dropped or loosened were put back.
