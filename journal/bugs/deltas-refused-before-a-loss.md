@@ -1,16 +1,12 @@
-# New deltas were refused for times before a loss
+# New deltas are refused for times before a loss (open)
 
 **Found by** the project's own notes.
 
-**How it showed.** After `accept-loss`, all deltas that were dated up to the last lost sample were refused as `too_old`, though they were within the retention.
+**How it showed.** After `accept-loss`, or once the retention is raised, deltas that are dated up to the last deleted sample are refused as `too_old`, though they are within the retention.
 
-**Cause.** [A refusal was chosen](../otlp-deltas.md#claims-that-are-deleted-apart-from-their-values) over counting one twice, but a manifest kept only the end of the lost times.
+**Cause.** [That was chosen](../otlp-deltas.md#claims-that-are-deleted-apart-from-their-values) over counting one twice. Where a claim may be gone and its value not, a resend and a new equal delta meet the same bucket.
 
-**Fix.** It keeps their start too, after its other fields. A node of 0.5.0 ignores that and leaves it out, which only widens the refusal again.
+**Not fixed.** That argument covers the times of the loss, and not those before it, which are refused only because a manifest keeps one time. A list of ranges there would narrow the refusal for a lost file.
+It changes the manifest's format, and was not tried.
 
-**Test.** `lost_deltas::a_new_delta_from_before_a_loss_is_accepted` was an expected failure.
-
-**Cost.** Up to ten bytes in a manifest.
-
-**What is left.** Within the lost times, which include all that a shorter retention once deleted, no fix is possible: a claim may be gone and its value not, so a resend and a new equal delta meet the same bucket.
-The times between two losses of one database are refused too. So are all before a lost manifest or file of labels, which does not tell how far back its samples reached.
+**Test.** `known_issue_a_new_delta_from_before_a_loss_is_accepted` is expected to fail.

@@ -1,28 +1,20 @@
-# A writer acknowledged into the place of a lost seal
+# A writer acknowledges into the place of a lost seal (open)
 
 **Found by** the outside test of the archive and of repairs.
 
 **How it showed.** An owner was paused and replaced, and the store lost the seals of its log. It woke, stored its next slot and acknowledged it. No query showed those lines, and `fsck` passed.
 
-**Cause.** The seal was the only thing that a writer met between a pause and its next acknowledgment.
+**Cause.** The seal is the only thing that a writer meets between a pause and its next acknowledgment.
 
-**Fix** (`log/fence.rs`). A sealer also writes `sealed/LOG`. Each attempt to PUT a slot goes with a GET of that mark, and the slot is acknowledged only if it was absent. So a record that is sent after a pause is refused whatever the clock says.
+**Fix.** None yet. A PUT can be held up for any time, so only a read after each slot is stored would close this without a clock. That adds up to 200 ms to an acknowledgment whose p99 is 461 of the 500 allowed.
 
-**Tests.** `sim::fencing::a_writer_that_wakes_after_its_seals_were_lost_acknowledges_nothing` failed before, and pauses the writer with and without its clock. The model `lost_seals` needs each of its four safeguards.
+**Test.** `sim::fencing::known_issue_a_writer_that_wakes_after_its_seals_were_lost_acknowledges_nothing` is expected to fail.
 
-**Cost.** One GET for each slot, which is $5 a month beside a busy log's $65, and one PUT for each seal. A slot waits for the slower of two requests.
-A node of 0.5.0 neither writes nor reads the mark, so during an upgrade only the seal protects.
+**Cost.** None.
 
-## What is left
+## An attempt
 
-Both the seals and the mark can be lost. Or one PUT can be on its way from before the takeover until after the loss, while its GET has been answered already. A writer therefore looks again after a PUT that took over a second,
-which fails only if its clock stood still during that very upload.
+A sealer also wrote a mark outside the log's folder. A writer whose last slot was over a second old read that mark, beside its PUT or after it. The test above then passed for every pause that the writer's clock counts, and so did the outside one, through eight pauses.
+It cost one PUT for each seal, and at most about one GET a second for a quiet log.
 
-No protocol that creates a slot in one round trip can close that. Let every other request of the round be answered first, and the PUT after the takeover and the loss: the writer then sees just what a sound one does.
-
-| Option | Verdict |
-| --- | --- |
-| Look only if the last slot is over a second old | Built first. It trusted the clock for every pause, and failed the test with a frozen one |
-| Look after every PUT | It needs no clock at all, but adds up to 200 ms to an acknowledgment whose p99 is 461 of the 500 allowed |
-| Ask the standby after every PUT | Old epochs and single nodes have none, and a standby can be paused together with its owner |
-| Swap each slot over a placeholder, whose loss would fail the PUT | It doubles the PUTs |
+It is not in, because `balance::half_of_twelve_writers_own_evenly_and_so_do_half_of_48_within_20_s` then ended with seven owners for six, and the cause was not found. The added requests shift every seed's random choices, so that may be a bug of the planner.

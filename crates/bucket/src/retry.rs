@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use treering_core::{Error, Result};
 
 use super::{
-    Bucket, CONTROL_REQUESTS, Class, DATA_WRITES, SLOT_WRITES,
+    Bucket, Class, DATA_WRITES, SLOT_WRITES,
     progress::{Cut, Direction, Link, Race},
 };
 
@@ -50,8 +50,6 @@ pub struct Effort {
     pub hedges: AtomicU64,
     pub retries: AtomicU64,
     pub(super) slots: Arc<Class>,
-    /// The reads that go with them.
-    pub(super) looks: Arc<Class>,
     pub(super) uploads: Arc<Class>,
     link: Arc<Link>,
     pub(super) conditional_writes: UnderWay,
@@ -71,7 +69,6 @@ impl Effort {
             hedges,
             retries,
             slots,
-            looks: Class::of_reads(CONTROL_REQUESTS),
             uploads,
             link,
             conditional_writes,

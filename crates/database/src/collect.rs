@@ -164,8 +164,7 @@ async fn seal_log(
     } else if map.floor < seals_expire {
         Ok(Remains::SealsUntil(seals_expire))
     } else {
-        let seals = objects.into_iter().map(|seal| seal.location);
-        cx.delete([log.seal_mark()].into_iter().chain(seals).collect()).await;
+        cx.delete(objects.into_iter().map(|seal| seal.location).collect()).await;
         Ok(Remains::Nothing)
     }
 }

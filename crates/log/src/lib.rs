@@ -4,7 +4,6 @@
 
 mod batches;
 mod end;
-mod fence;
 mod fetch;
 mod format1;
 mod log;
@@ -50,10 +49,6 @@ impl LogId {
 
     pub fn end(self) -> Path {
         layout::log_ends().join(self.to_string())
-    }
-
-    pub fn seal_mark(self) -> Path {
-        layout::seal_marks().join(self.to_string())
     }
 
     /// The log whose folder lies in `writer`, or whose end that is.

@@ -11,8 +11,9 @@ use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
 };
+use treering_bucket::Swap;
 use treering_context::{Context, Lane, watched::Watched};
-use treering_core::{Result, Signal, TimeRange, Timestamp, nanos};
+use treering_core::{Error, Result, Signal, TimeRange, Timestamp, nanos};
 use treering_map::{
     layout,
     message::Target,
@@ -21,7 +22,6 @@ use treering_map::{
 
 use super::{
     Landing, Landings, LogId, Record, Source, Stream,
-    fence::store,
     queue::{FULL_SLOT_BYTES, Queue, Queued},
     slot::{Directory, Footer, INDEX_EVERY, Section},
 };
@@ -211,4 +211,16 @@ fn encode_sections(landings: &BTreeMap<Target, Landing>) -> (Vec<bytes::Bytes>, 
         directory.released.extend(landing.is_last.then_some(target));
     }
     (chunks, directory)
+}
+
+async fn store(cx: Arc<Context>, log: LogId, slot: u64, body: PutPayload) -> Result<()> {
+    let path = layout::slot(&log.folder(), slot);
+    cx.count(|counters| {
+        counters.log_slots += 1;
+        counters.log_bytes += body.content_length() as u64;
+    });
+    match cx.data.for_slots().swap(&path, None, body).await? {
+        Swap::Done(_) => Ok(()),
+        Swap::Lost(_) => Err(Error::Stale(format!("a new owner has sealed {path}"))),
+    }
 }

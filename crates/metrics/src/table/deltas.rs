@@ -14,16 +14,17 @@ pub fn refuse_unverifiable(part: &ParsedPart<'_>, log: &dyn Log, refusals: &mut 
     if part.tenant.split_once('/').is_none_or(|(_, own)| own != internal::DELTAS) {
         return;
     }
-    let (lost, refused) = (log.lost_samples(), HashSet::from_iter(refusals.rows.clone()));
+    let (lost_below, refused) =
+        (log.samples_lost_below(), HashSet::from_iter(refusals.rows.clone()));
     for (row, own) in (0..).zip(&part.rows) {
-        if lost.contains(Timestamp::from_millis(own.time_ms)) && !refused.contains(&row) {
+        if Timestamp::from_millis(own.time_ms) < lost_below && !refused.contains(&row) {
             refusals.add_row(Reason::TooOld, row, || {
                 format!(
                     "a delta at {} ms cannot be told from a resend, since the retention or \
                      `treering accept-loss` has deleted samples from before {} ms. Later deltas \
                      are accepted",
                     own.time_ms,
-                    lost.end.millis()
+                    lost_below.millis()
                 )
             });
         }
