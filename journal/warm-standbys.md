@@ -58,7 +58,7 @@ The later builds have other changes too, such as a shorter tick and a new rule f
 | So is the coordinator, after five other faults | | **9.14** | | **4.86** |
 
 The targets are 2 s for a query and 1.5 s for a write. **A node that loses only the store misses both.** It gives signs of life, and a write's delay is reported only when it ends, so it is
-found by probes, after 3.3 s. In the last row the standby already owned a log, and its core was full for 7 s. A cut between nodes was run only in the simulation. Such a node [now makes way by itself](bugs/owner-cut-from-store-holds-writes.md).
+found by probes, after 3.3 s. In the last row the standby already owned a log, and its core was full for 7 s. A cut between nodes was run only in the simulation.
 
 With 24 nodes on those 12 cores, and one killed every 20 s, four times, the acknowledgments' p99 was 0.41 to 0.50 s, against a target of 1.2. The longest query took 1.77 s and none failed.
 [Before](cheap-standbys.md#at-the-peak), it took 14 s and 78 failed.

@@ -175,5 +175,3 @@ Another reader, who wrote none of them, compared these with their forms in 0.5.0
 | The simulated store dates tampered objects at second 1 | As strict. They are as old as before for every rule that goes by age |
 | The outside check's `names` | Stricter: part of a file's name no longer passes for it. A message with the whole name was wrongly a failure |
 | The outside check's count of refused exemplars | Right. It owes more exemplars than before where only their points were refused. It trusts the message's total, as it did |
-
-`nothing_moves_while_all_are_late_…` once checked that writes are on time within 22 s of the others' recovery. `and_one_whose_writes_wait_for_a_core_even_if_everybodys_did_before` has that check, with the same seed and bound, in the default layout.

@@ -54,8 +54,6 @@ pub struct Effort {
     link: Arc<Link>,
     pub(super) conditional_writes: UnderWay,
     pub(super) listings: UnderWay,
-    /// When the store last answered, or else was first asked. The requests that are under way keep it.
-    silent_since: Mutex<Weak<Mutex<Instant>>>,
     /// The state of a generator for jitter, which a simulation must be able to replay.
     jitter: AtomicU64,
 }
@@ -63,26 +61,8 @@ pub struct Effort {
 impl Effort {
     pub(super) fn new() -> Self {
         let (slots, uploads) = (Class::of_writes(SLOT_WRITES), Class::of_writes(DATA_WRITES));
-        let (hedges, retries, link, conditional_writes, listings, silent_since, jitter) =
-            Default::default();
-        Self {
-            hedges,
-            retries,
-            slots,
-            uploads,
-            link,
-            conditional_writes,
-            listings,
-            silent_since,
-            jitter,
-        }
-    }
-
-    fn await_answer(&self) -> Arc<Mutex<Instant>> {
-        let mut shared = self.silent_since.lock();
-        let since = shared.upgrade().unwrap_or_else(|| Arc::new(Instant::now().into()));
-        *shared = Arc::downgrade(&since);
-        since
+        let (hedges, retries, link, conditional_writes, listings, jitter) = Default::default();
+        Self { hedges, retries, slots, uploads, link, conditional_writes, listings, jitter }
     }
 }
 
@@ -144,12 +124,6 @@ impl Bucket {
         oldest.max(self.is_failing().then_some(Duration::from_secs(1))).unwrap_or_default()
     }
 
-    /// For how long requests have been under way while none has succeeded.
-    pub fn silence(&self) -> Duration {
-        let since = self.effort.silent_since.lock().upgrade();
-        since.map_or(Duration::ZERO, |since| since.lock().elapsed())
-    }
-
     /// The age of the oldest listing that is under way.
     pub fn list_latency(&self) -> Duration {
         self.effort.listings.oldest().unwrap_or_default()
@@ -196,7 +170,7 @@ impl Bucket {
         };
         let is_awaited_write = matches!(transfer, Transfer::Write(_));
         let _under_way = is_awaited_write.then(|| self.effort.conditional_writes.begin());
-        let (started, silent_since) = (Instant::now(), self.effort.await_answer());
+        let started = Instant::now();
         let race = Race::new(self.effort.link.clone());
         let mut running = FuturesUnordered::new();
         let (mut failures, mut turn_to_hedge, mut troubled_since) = (0, None, started);
@@ -252,7 +226,6 @@ impl Bucket {
                 let cause = match finished {
                     Ok(Err(Error::Unavailable(cause) | Error::Overloaded(cause))) => cause,
                     Ok(outcome) => {
-                        *silent_since.lock() = Instant::now();
                         window.note_success();
                         upload.inspect(|&bytes| self.retries.note_success(bytes));
                         if let (Transfer::Read(bytes) | Transfer::Write(bytes), 0) =

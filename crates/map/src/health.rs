@@ -32,9 +32,6 @@ pub struct Delays {
     /// A PUT of its log has just failed, as can happen to any.
     #[serde(default)]
     pub has_retried: bool,
-    /// It has just had its standby take over, since the store answered only that one.
-    #[serde(default)]
-    pub has_made_way: bool,
     /// Whether its last ping of each of a few other members was answered.
     pub pings: Vec<(MemberId, bool)>,
     pub writes: WriteDelays,

@@ -106,7 +106,7 @@ pub enum Request {
     Vouch(Vec<Target>),
     /// From an owner to a standby that has left the map. Gives whether it has stopped without ever serving.
     Dismiss(Target),
-    /// From the coordinator or the owner, to a standby: take this member's databases now. Gives `()`.
+    /// From the coordinator to a standby: take this member's databases now. Gives `()`.
     Promote { owner: MemberId },
     /// From a gateway that cannot reach the coordinator: ask it for this. Gives `()`.
     PassOn(Needs),
@@ -118,11 +118,6 @@ pub enum Request {
     IsCompacting { database: DatabaseId, stem: String },
     /// From a lone coordinator, to a newcomer that cannot call it: end this term. Gives `()`.
     Invite(Lease),
-    /// From an owner that the store does not answer. Gives whether its standby has loaded its databases,
-    /// once the store has answered that.
-    CanReplace { owner: MemberId },
-    /// Gives for how long the store has answered none of this node's requests.
-    StoreSilence,
 }
 
 impl Request {

@@ -145,7 +145,6 @@ impl Node {
         cx.spawn(Lane::Control, membership.keep_beating());
         cx.spawn(Lane::Control, commands::keep_warning_of_ignored_flags(cx.clone()));
         cx.spawn(Lane::Control, writer.clone().keep_following_map());
-        cx.spawn(Lane::Control, writer.clone().keep_checking_store());
         cx.spawn(Lane::Ingest, writer.followers.clone().keep_listening());
         cx.spawn(Lane::Ingest, writer.followers.clone().keep_within_memory());
         cx.spawn(Lane::Compaction, writer.followers.clone().keep_preheating());
@@ -300,8 +299,6 @@ impl Parts {
                 writer.promote_over(owner);
                 reply(Ok(()))
             }
-            Request::CanReplace { owner } => reply(Ok(writer.can_replace(owner).await)),
-            Request::StoreSilence => reply(Ok(self.cx.data.silence())),
             Request::Promoted(targets) => {
                 self.cx.view.note_promoted(targets);
                 reply(Ok(()))

@@ -1,10 +1,6 @@
 //! Heartbeats: everything that a member tells the coordinator, and what it hears back.
 
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -141,8 +137,6 @@ impl Membership {
             {
                 let mut heartbeat = Heartbeat { to: map.coordinator, ..self.describe() };
                 heartbeat.delays.stall = stall;
-                heartbeat.delays.has_made_way =
-                    self.writer.has_made_way.swap(false, Ordering::Relaxed);
                 heartbeat.delays.writes = cx.write_delays.take(cx.now());
                 let mut state = self.state.lock();
                 if state.coordinator.replace(coordinator) != Some(coordinator) {

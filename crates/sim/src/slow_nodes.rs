@@ -30,7 +30,7 @@ impl Cluster {
         self.world.hosts().into_iter().filter(owns).collect()
     }
 
-    pub fn standby_of(&self, owner: &Host) -> Arc<Host> {
+    fn standby_of(&self, owner: &Host) -> Arc<Host> {
         let (map, owner) = (self.world.store.map().unwrap(), owner.node().map(|own| own.id()));
         let database = map.awake().find(|own| own.holding.owner() == owner).unwrap();
         let address = map.address(database.holding.standby().unwrap().member).unwrap();

@@ -1,5 +1,4 @@
-//! Tells a node that has stopped, or has lost the store, from one whose query is slow.
-//! All who wait for a node share its pings.
+//! Tells a node that has stopped from one whose query is slow. All who wait for a node share its pings.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -11,7 +10,6 @@ use treering_core::{Error, Joint};
 use treering_map::{MemberId, message::Request};
 
 use super::ownerless::{PROBE_WITHIN, SILENCE};
-use crate::writer::cut_off::silences;
 
 /// Each member's last ping, with when it left.
 #[derive(Default)]
@@ -28,23 +26,13 @@ impl Probes {
     fn ping(&self, cx: &Arc<Context>, member: MemberId) -> Joint<bool> {
         let (mut pings, now, caller) = (self.0.lock(), cx.now(), cx.clone());
         pings.retain(|_, (left_at, _)| now < *left_at + PROBE_WITHIN);
-        let ping = async move { Ok(is_at_work(&caller, member).await) };
+        let ping = async move {
+            let (map, gone) = (caller.view.map(), || Error::Stale("it has left".into()));
+            let address = map.address(member).ok_or_else(gone)?;
+            caller.call::<()>(address, &Request::Ping, PROBE_WITHIN).await
+        };
         // Apart from the query, which may wait long for a core at either end.
-        let start =
-            || (now, Joint::new(cx.run(Lane::Control, ping).map(|reply| reply == Ok(true))));
+        let start = || (now, Joint::new(cx.run(Lane::Control, ping).map(|reply| reply.is_ok())));
         pings.entry(member).or_insert_with(start).1.clone()
-    }
-}
-
-async fn is_at_work(cx: &Context, member: MemberId) -> bool {
-    let map = cx.view.map();
-    let Some(address) = map.address(member) else { return false };
-    match cx.call::<Duration>(address, &Request::StoreSilence, PROBE_WITHIN).await {
-        // If the store is silent here too, no other node would do better.
-        Ok(silence) => {
-            silence < silences(cx).1.max(cx.data.silence().max(cx.control.silence()) * 2)
-        }
-        // This is how a node of 0.5.0 answers a request that it does not know.
-        Err(error) => matches!(error, Error::Unavailable(_)),
     }
 }

@@ -1,6 +1,5 @@
 //! The writer role: opens the databases that the map grants, and serves their writes and reads.
 
-pub(crate) mod cut_off;
 mod feed;
 mod inbox;
 mod intake;
@@ -13,8 +12,7 @@ mod watch;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::AtomicBool},
-    time::Duration,
+    sync::Arc,
 };
 
 use futures::future::join_all;
@@ -71,8 +69,6 @@ pub(crate) struct Writer {
     failures: Notify,
     /// How late signs of life, and this node's own timers, have been.
     delays: Mutex<Lapses>,
-    /// Set until a heartbeat reports it.
-    pub has_made_way: AtomicBool,
     pub demand: Demand,
     pub spilled: Demand,
     pub followers: Arc<Followers>,
@@ -93,7 +89,6 @@ impl Writer {
             tenures: Mutex::default(),
             failures: Notify::new(),
             delays: Mutex::default(),
-            has_made_way: AtomicBool::new(false),
             inbox: inbox::Inbox::default(),
             intake: intake::Intake::new(&cx.config),
             cx,
@@ -191,7 +186,7 @@ impl Writer {
 
     pub async fn keep_relieving_memory(self: Arc<Self>) {
         loop {
-            tokio::time::sleep(Duration::from_millis(100)).await;
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
             let databases = self.open_databases().into_iter().map(|own| own.1);
             treering_database::relieve_memory(&self.shared, &Vec::from_iter(databases));
         }

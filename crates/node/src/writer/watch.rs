@@ -20,7 +20,7 @@ use super::{Writer, tenure::Tenure};
 /// With a third of the members lost, more than half of six are among them once in ten draws.
 const WITNESSES: usize = 6;
 /// A timer that fires later than this shows that its own process was not running.
-pub(super) const OWN_STALL: Duration = Duration::from_millis(50);
+const OWN_STALL: Duration = Duration::from_millis(50);
 /// A silence must last this many times the longest delay that this node has lately seen.
 const SILENCE_PER_DELAY: u32 = 3;
 
@@ -60,12 +60,12 @@ impl Writer {
 
     /// Where most members see such delays, as in a cluster that is short of cores, a promotion would
     /// only add work.
-    pub(super) fn is_usual(&self, delay: Duration) -> bool {
+    fn is_usual(&self, delay: Duration) -> bool {
         delay < self.delays.lock().worst(self.cx.now()) * SILENCE_PER_DELAY
     }
 
     /// The databases of `owner` for which this node stands by.
-    pub(super) fn followed(&self, owner: MemberId) -> Vec<Arc<Tenure>> {
+    fn followed(&self, owner: MemberId) -> Vec<Arc<Tenure>> {
         let (map, mut tenures) = (self.cx.view.map(), self.all_tenures());
         let owner_of = |tenure: &Tenure| map.holding(tenure.target.database)?.owner();
         tenures.retain(|tenure| tenure.is_following() && owner_of(tenure) == Some(owner));

@@ -206,16 +206,6 @@ impl Roster {
         let (health, work) = (&mut self.health, Work::Probe(probe));
         let reading = |&(member, delay)| Reading::new(member, delay, delay);
         health.compare(work, &Vec::from_iter(delays.iter().map(reading)), now);
-        for &(member, delay) in delays {
-            let record = health.records.entry((member, work)).or_default();
-            if now < std::mem::take(&mut record.accused_until)
-                && record.was_unfit
-                && !health.is_outlier(member)
-            {
-                tracing::info!(%member, ?work, ?delay, has_made_way = true, "a member is slow");
-                health.convict(member, Work::Writes, now);
-            }
-        }
         let is_undecided =
             |id| !health.record(id, work).late_for.is_zero() && !health.is_outlier(id);
         delays.iter().any(|&(id, _)| is_undecided(id))

@@ -127,8 +127,6 @@ struct Record {
     was_nearly_late: bool,
     /// The last probe took long enough to make writes late.
     was_unfit: bool,
-    /// Until then, one such probe makes it an outlier.
-    accused_until: Duration,
 }
 
 impl Record {
@@ -169,12 +167,9 @@ impl Outlier {
         self.work.rule().probation * (1 << self.doublings)
     }
 
-    /// Whether it has yet to pass the test that it failed. A member whose links work can serve
-    /// requests, so a relapse only keeps databases from it for longer.
+    /// Whether it has yet to pass the test that it failed.
     fn needs_cordon(&self, now: Duration) -> bool {
-        let rule = self.work.rule();
-        let length = if rule.cordon == Cordon::Slow { self.probation() } else { rule.probation };
-        self.work == Work::Writes || now < self.late_at + length
+        self.work == Work::Writes || now < self.late_at + self.probation()
     }
 }
 
@@ -209,12 +204,6 @@ impl Health {
         self.outliers.insert(id, Outlier { is_cordoned: true, ..Outlier::new(work, 0, now) });
     }
 
-    /// A member that has made way has no more writes that could be late, so only a probe is awaited.
-    pub fn accuse(&mut self, id: MemberId, now: Duration) {
-        let probes = self.records.entry((id, Work::Probe(Probe::Write))).or_default();
-        probes.accused_until = now + STILL_LATE_FOR;
-    }
-
     /// Whether most owners' writes have lately been very late, whatever their CPU says.
     pub fn is_overloaded(&self) -> bool {
         self.judged_at < self.overloaded_until
@@ -234,18 +223,11 @@ impl Health {
 
     fn awaits_probe(&self, id: MemberId, now: Duration) -> bool {
         let writes = self.record(id, Work::Writes);
-        let probes = self.record(id, Work::Probe(Probe::Write));
-        let is_late = writes.was_nearly_late
+        writes.was_nearly_late
             && !writes.late_for.is_zero()
+            && !self.is_outlier(id)
             && now < writes.read_at + MEANWHILE
-            && probes.read_at < writes.read_at;
-        (is_late || now < probes.accused_until) && !self.is_outlier(id)
-    }
-
-    fn convict(&mut self, member: MemberId, work: Work, now: Duration) {
-        let before = self.recovered.remove(&member);
-        let doublings = before.map_or(0, |(_, times)| MOST_DOUBLINGS.min(times + 1));
-        self.outliers.insert(member, Outlier::new(work, doublings, now));
+            && self.record(id, Work::Probe(Probe::Write)).read_at < writes.read_at
     }
 
     /// Called once a round for each member.
@@ -314,8 +296,7 @@ impl Health {
             tracing::trace!(?work, %member, ?delay, ?whole, ?limit, is_excused, ?late_for);
             *was_unfit =
                 work == Work::Probe(Probe::Write) && delay > FIT_WITHIN.max(control * 3 / 2);
-            // That the controls have failed too does not show that an outlier is well.
-            if *was_unfit || matches!(work, Work::Probe(probe) if delay >= probe.timeout()) {
+            if *was_unfit {
                 self.outliers.entry(member).and_modify(|own| own.unfit_at = now);
             }
             // Writes that are only a little late must be so more often.
@@ -345,7 +326,9 @@ impl Health {
                 }
             } else if *late_for == rule.tolerated && is_confirmed && has_room {
                 tracing::info!(%member, ?work, ?delay, ?whole, ?limit, needs_probe, "a member is slow");
-                self.convict(member, work, now);
+                let before = self.recovered.remove(&member);
+                let doublings = before.map_or(0, |(_, times)| MOST_DOUBLINGS.min(times + 1));
+                self.outliers.insert(member, Outlier::new(work, doublings, now));
             }
         }
     }

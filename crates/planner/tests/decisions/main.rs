@@ -1,6 +1,5 @@
 //! The planner alone, among members that do at once whatever the map says. No cluster runs.
 
-mod health;
 mod overload;
 mod placement;
 mod versions;
