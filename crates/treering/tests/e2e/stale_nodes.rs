@@ -41,7 +41,8 @@ fn a_gateway_that_was_paused_follows_the_rules_that_came_meanwhile() {
 fn one_that_cannot_confirm_a_tenants_retention_refuses_nothing_for_good() {
     let cluster = Cluster::start(1, &[]);
     let shop = shop(&cluster);
-    assert_eq!(load_limits(&shop, "limits: {retention_period: 1h}").0, 204);
+    let shorten = HTTP.put(format!("{}/admin/limits?delete_older=true", shop.url));
+    assert_eq!(shop.send(shorten.body("limits: {retention_period: 1h}")).0, 204);
     let old = json!([{"stream": {"app": "a"}, "values": [[nanos(shop.now - 7_200_000), "x"]]}]);
     assert_eq!(shop.send(loki_push(shop.url, old.clone())).0, 400);
     let rule = json!({"fault": "slow_down", "operations": ["get"], "key_contains": "dev/map"});
