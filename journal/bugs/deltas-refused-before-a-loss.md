@@ -10,3 +10,5 @@
 It changes the manifest's format, and was not tried.
 
 **Test.** `known_issue_a_new_delta_from_before_a_loss_is_accepted` is expected to fail.
+
+**An attempt was undone.** Commit 1e713677 stored where the lost times begin. With it, a resent delta of a lost slot was accepted again, and `after_a_slot_is_given_up_the_deltas_of_its_times_are_refused` failed.

@@ -34,3 +34,5 @@ The times go into the manifest if they take under 256 bytes, and otherwise into 
 
 **Still open** for a file that a compaction or an earlier release wrote, and for the times of a log's gap. Flushes stay unmerged for six minutes, so that takes a longer lag, or a closed database.
 `known_issue_so_are_they_beside_a_lost_file_that_was_merged` is expected to fail. A spare of each merged file would be kept for the whole retention, and was not built. A lost slot may hold any series' newest sample, and nothing else records that.
+
+**The outside test of that fix** found `lost-list-of-last-times-refuses-deltas`, which is open. If the store loses the list itself, `accept-loss` says that samples are gone, though none is, and new deltas of those times are refused.

@@ -18,3 +18,13 @@ A sealer also wrote a mark outside the log's folder. A writer whose last slot wa
 It cost one PUT for each seal, and at most about one GET a second for a quiet log.
 
 It is not in, because `balance::half_of_twelve_writers_own_evenly_and_so_do_half_of_48_within_20_s` then ended with seven owners for six, and the cause was not found. The added requests shift every seed's random choices, so that may be a bug of the planner.
+
+## A second attempt was undone
+
+Commit 2616a6ed kept a mark apart from the log, and read it beside each slot's PUT. Its script, test and model passed. But each acknowledgment then waited for a GET, and the outside test of the fix found two stalls that take only an ordinary fault:
+
+- Three unanswered GETs held the whole log until a timeout. With a tenth of requests unanswered, that showed within 90 s.
+- With 60% of GETs throttled, writes took 2 to 4 s where they had taken 0.3, and up to a third got 503.
+
+Six simulations also failed in the one whole run that had it, beside [other changes](simulation-ran-off-the-defaults.md). The next attempt must hedge that GET as a slot's PUT is hedged.
+The deletion of [a replaced owner's files](paused-owner-stores-deleted-lines.md), 14c8c024, was undone with it.

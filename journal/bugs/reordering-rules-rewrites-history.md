@@ -43,3 +43,11 @@
 **Fix.** It goes by the rules with the same fixed labels, if there are any.
 
 **Test.** `and_one_that_reads_an_earlier_namesake_while_a_third_rule_moves`.
+
+## Many reorderings slow running totals (open)
+
+**Found by** the same test, as `reorderings-starve-running-totals`. After eight moves, wrong samples were still growing 180 s after a late batch.
+
+**Likely cause.** Each former version is checked at every time up to the present, with a query for each.
+
+**An attempt.** Stopping at a version's end was written, but two tests of it passed without it too, so it was not kept.

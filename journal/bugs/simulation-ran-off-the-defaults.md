@@ -22,3 +22,13 @@ The simulation was run at 200 ms, with the outcomes below, but **still ticks at 
 The false cordon under store errors did not show again.
 
 **Cost.** Seeds of a node's later databases go as fast as its first one's. The simulation stores more slots, and so takes longer. Neither was measured.
+
+## A second attempt was undone
+
+Commits 1e7cc886 to 378d3d2e ran the simulation at 200 ms. They mended seed 307253 and two faults of the planner, and had an owner that loses only the store make way, which cut that wait from 3.9 to 1.0 s on real nodes.
+These failed in the one whole run that had them. That run also had [a new fence](lost-seal-loses-acknowledged-lines.md), and which change is at fault has not been traced:
+
+- `a_store_that_fails_or_is_slow_for_all_moves_no_lease`, `nodes_that_are_starved_more_and_more_keep_their_leases` and `no_lease_is_lost_while_a_tenth_of_store_requests_fail`
+- `half_of_twelve_writers_own_evenly_…`, `a_store_that_throttles_gets_fewer_slots_…` and `a_refused_accept_loss_closes_no_gap_…`
+
+The second of those also fails for a few seeds in a hundred without the fence, so its passing seeds hide a bug: nodes that all keep pausing can replace one needlessly.
