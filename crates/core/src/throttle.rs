@@ -3,7 +3,7 @@
 //! Gateways tell one node what they have taken, and it tells them how far all together are ahead of the rate.
 //! Until the next answer, each assumes that it takes its usual share of the flow. With no answer, that share is equal.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem::take, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -82,11 +82,18 @@ struct Account {
     debt: Debt,
     share: f64,
     untold: Intake,
+    /// It is reported although it takes nothing, or the sums would never learn of a raised rate.
+    was_refused: bool,
 }
 
 impl Account {
     fn new(rates: Amounts, now: Instant) -> Self {
-        Self { debt: Debt::none(now), share: 0.0, untold: Intake { rates, taken: [0.0; 2] } }
+        Self {
+            debt: Debt::none(now),
+            share: 0.0,
+            untold: Intake { rates, taken: [0.0; 2] },
+            was_refused: false,
+        }
     }
 
     fn charge(&mut self, taken: Amounts, gateways: usize, now: Instant) {
@@ -96,8 +103,15 @@ impl Account {
 }
 
 impl Throttle {
-    pub fn excess(&self, flow: Flow, rates: Amounts, now: Instant) -> Option<(f64, &'static str)> {
-        self.flows.get(&flow)?.debt.excess(rates, now)
+    pub fn excess(
+        &mut self,
+        flow: Flow,
+        rates: Amounts,
+        now: Instant,
+    ) -> Option<(f64, &'static str)> {
+        let own = self.flows.get_mut(&flow)?;
+        own.untold.rates = rates;
+        own.debt.excess(rates, now).inspect(|_| own.was_refused = true)
     }
 
     pub fn take(&mut self, flow: Flow, taken: Amounts, rates: Amounts, now: Instant) {
@@ -107,9 +121,11 @@ impl Throttle {
     }
 
     pub fn report(&mut self) -> BTreeMap<Flow, Intake> {
-        let busy = self.flows.iter_mut().filter(|own| own.1.untold.taken != [0.0; 2]);
-        let told = |own: &mut Intake| Intake { taken: std::mem::take(&mut own.taken), ..*own };
-        busy.map(|(&flow, own)| (flow, told(&mut own.untold))).collect()
+        let tell = |(&flow, own): (&Flow, &mut Account)| {
+            let (taken, was_refused) = (take(&mut own.untold.taken), take(&mut own.was_refused));
+            (was_refused || taken != [0.0; 2]).then_some((flow, Intake { taken, ..own.untold }))
+        };
+        self.flows.iter_mut().filter_map(tell).collect()
     }
 
     /// Takes the answer to the last report, which is empty if none came.
@@ -169,7 +185,9 @@ impl Totals {
         let balance = |Total { rates, debt, recent, by_gateway }: &Total| Balance {
             rates: *rates,
             owed: debt.left(*rates, now),
-            share: by_gateway.get(&gateway).map_or(0.0, |own| own.at(recent.1) / recent.0),
+            share: by_gateway
+                .get(&gateway)
+                .map_or(0.0, |own| own.at(recent.1) / recent.0.max(f64::MIN_POSITIVE)),
         };
         self.0.iter().map(|(&flow, total)| (flow, balance(total))).collect()
     }

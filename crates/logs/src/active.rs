@@ -71,11 +71,22 @@ struct Past {
 }
 
 impl Past {
+    fn period_of(time: Timestamp) -> i64 {
+        time.0.div_euclid(nanos(PERIOD))
+    }
+
+    /// Whether a stream is active at this time, by its old lines.
+    fn had(&self, time: Timestamp, stream: u64) -> bool {
+        let of = |back| self.by_period.get(&(Self::period_of(time) - back));
+        (0..2).filter_map(of).any(|own| own.contains(stream))
+    }
+
     fn admit(&mut self, time: Timestamp, stream: u64, service: u32, limit: usize) -> bool {
-        let period = time.0.div_euclid(nanos(PERIOD));
-        // History has no bound, and memory has. Forgetting other periods can only admit more.
+        let period = Self::period_of(time);
+        // History has no bound, and memory has. The period before says which streams go on.
         if (self.streams + self.by_period.len() * PAST_PERIOD_COST) / 4 > limit {
-            self.by_period = self.by_period.remove_entry(&period).into_iter().collect();
+            self.by_period.retain(|own, _| (period - 1..=period).contains(own));
+            self.by_period.shrink_to_fit();
             self.streams = self.by_period.values().map(Arrivals::len).sum();
         }
         let own = self.by_period.entry(period).or_default();
@@ -115,12 +126,12 @@ impl ActiveStreams {
         for (position, &(id, last)) in streams.iter().enumerate() {
             let (hash, service) = (id.label_hash() as u64, id.service());
             let is_active = |of: &Period| of.streams.contains(&hash) || of.carried.contains(&hash);
+            // A late stream that its own period has no room for is judged like a live one.
             if last.plus_nanos(nanos(PERIOD)) < cluster_time
                 && !is_active(recent)
                 && !is_active(earlier)
+                && recent.past.admit(last, hash, service, limit)
             {
-                refused
-                    .extend((!recent.past.admit(last, hash, service, limit)).then_some(position));
                 continue;
             }
             let has_arrived = arrivals.as_mut().is_some_and(|own| own.admit(hash, service, limit));
@@ -134,8 +145,10 @@ impl ActiveStreams {
                 };
                 let was_carried = recent.carried.remove(&hash) || earlier.carried.remove(&hash);
                 if held(recent) + held(earlier) >= limit {
+                    let goes_on = recent.past.had(last, hash) || earlier.past.had(last, hash);
                     if was_carried
-                        || has_arrived && recent.carried.len() + earlier.carried.len() < limit
+                        || (has_arrived || goes_on)
+                            && recent.carried.len() + earlier.carried.len() < limit
                     {
                         recent.carried.insert(hash);
                     } else {

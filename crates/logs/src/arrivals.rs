@@ -45,6 +45,10 @@ impl Arrivals {
         self.streams.insert(stream)
     }
 
+    pub fn contains(&self, stream: u64) -> bool {
+        self.streams.contains(&stream)
+    }
+
     pub fn len(&self) -> usize {
         self.streams.len()
     }

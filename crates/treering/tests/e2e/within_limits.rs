@@ -118,3 +118,34 @@ fn a_tenant_has_its_whole_rate_at_one_gateway_and_no_more_at_all_of_them() {
     // Each gateway may take one request too many.
     assert!(share < 2.0, "{share}");
 }
+
+#[test]
+fn a_throttled_tenant_follows_a_rate_that_is_raised() {
+    let cluster = Cluster::start(1, &[]);
+    load_limits(&cluster, "limits: {ingestion_rate: 1}");
+    let request = |count: i64| {
+        let samples = Vec::from_iter((0..count).map(|back| (now_millis() - back, 1.0)));
+        remote_write(cluster.url(0), vec![series(&[("__name__", "m")], &samples)])
+    };
+    assert_eq!(deliver(request(15_000)).0, 204);
+    assert_eq!(request(1).send().unwrap().status(), 503);
+    load_limits(&cluster, "limits: {ingestion_rate: 1000}");
+    assert_eq!(deliver(request(1)).0, 204);
+}
+
+#[test]
+fn the_streams_of_a_late_sender_go_on_beside_runaways_until_they_are_live() {
+    let cluster = Cluster::start(1, &[("TREERING_TENANT_STREAMS", "100")]);
+    let now = now_millis();
+    let push = |minutes_ago: i64, app: &str, pods: std::ops::Range<i64>| {
+        let time = nanos(now - minutes_ago * 60_000);
+        let stream = |pod| json!({"stream": {"app": app, "pod": pod}, "values": [[time, "x"]]});
+        deliver(loki_push(cluster.url(0), pods.map(stream).collect())).0
+    };
+    assert_eq!(push(40, "steady", 0..40), 204);
+    for minutes_ago in [30, 20, 11, 1] {
+        let new_pods = minutes_ago * 1000..minutes_ago * 1000 + 200;
+        assert_eq!(["a", "b"].map(|app| push(minutes_ago, app, new_pods.clone())), [400; 2]);
+        assert_eq!(push(minutes_ago, "steady", 0..40), 204, "{minutes_ago} minutes ago");
+    }
+}
