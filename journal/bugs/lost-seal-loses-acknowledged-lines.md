@@ -26,5 +26,5 @@ Commit 2616a6ed kept a mark apart from the log, and read it beside each slot's P
 - Three unanswered GETs held the whole log until a timeout. With a tenth of requests unanswered, that showed within 90 s.
 - With 60% of GETs throttled, writes took 2 to 4 s where they had taken 0.3, and up to a third got 503.
 
-Six simulations also failed in the one whole run that had it, beside [other changes](simulation-ran-off-the-defaults.md). The next attempt must hedge that GET as a slot's PUT is hedged.
+Eight simulations also failed in the one whole run that had it, beside [other changes](simulation-ran-off-the-defaults.md). The next attempt must hedge that GET as a slot's PUT is hedged.
 The deletion of [a replaced owner's files](paused-owner-stores-deleted-lines.md), 14c8c024, was undone with it.

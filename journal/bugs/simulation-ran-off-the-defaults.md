@@ -30,5 +30,6 @@ These failed in the one whole run that had them. That run also had [a new fence]
 
 - `a_store_that_fails_or_is_slow_for_all_moves_no_lease`, `nodes_that_are_starved_more_and_more_keep_their_leases` and `no_lease_is_lost_while_a_tenth_of_store_requests_fail`
 - `half_of_twelve_writers_own_evenly_…`, `a_store_that_throttles_gets_fewer_slots_…` and `a_refused_accept_loss_closes_no_gap_…`
+- `nor_with_the_default_flush_interval`, and seed 12 of `every_answer_is_exact_or_fails_whatever_is_damaged`
 
 The second of those also fails for a few seeds in a hundred without the fence, so its passing seeds hide a bug: nodes that all keep pausing can replace one needlessly.
