@@ -14,3 +14,16 @@ Moving each to a millisecond of its own was weighed. It would double what was al
 **Test.** `deltas_that_the_targets_rules_merge_are_added_up_or_named` failed before.
 
 **Cost.** Under such rules, one or two more reads for each metric and window. Not measured. Metrics are read one at a time, so a rule that gives two metrics of deltas one name can still merge them in silence, as can an import with no right to read its target.
+
+## Still open
+
+The outside test of this fix found these. None has a test in the project yet.
+
+| Trigger | Effect | Cause |
+| --- | --- | --- |
+| The senders reach the target after the import | 35 for 20. This fix brought it, and stays because the old bug was a silent loss | The sum has no claims, so all but one of them move aside |
+| A metric has been quiet for 65 minutes | 19 for 12, or from 0.5.0 under such a rule 5 for 15 | Deltas are found by their metadata |
+| Each cluster got another, equal delta of one series and millisecond | 5 for 10 | Equal values pass for one before their claims are compared |
+| Moved deltas are imported under a rule | 30 for 21 | Series are paired by the source's labels |
+
+Sending each delta with its fingerprint, for the target to claim as it does a sender's, would replace all of this comparing. It has not been tried.

@@ -14,3 +14,5 @@ A new coordinator starts the minute again, since the last may just have dropped 
 **Tests.** Both tests in `planner/tests/decisions/versions.rs` failed before, and so did the rolling upgrade of `tests/upgrades.py`, which pauses each old node.
 
 **Cost.** New behaviour starts a minute later. The last old node is still locked out if it is away for longer, since nothing tells it from one that was killed. It then has to be replaced, as it was about to be.
+
+The outside test of this fix saw no wait when the last old node was the coordinator and was stopped with SIGTERM. Presumably 0.5.0 raises the version itself, in its last map.
