@@ -1,7 +1,7 @@
 //! Finds the OTLP deltas that were sent to two clusters, and that each has at another millisecond.
 //!
 //! Equal values that lie close together are common, and most are distinct deltas. So they are
-//! compared by their claims. Of a source that gives none, only a swap is taken for a copy:
+//! compared by their claims. Where the clusters share none, only a swap is taken for a copy:
 //! each cluster gave one millisecond to the value that the other has just before.
 
 use std::{
@@ -37,7 +37,7 @@ pub fn unless_held(
     let mut lacking = HashMap::new();
     for (labels, sides) in by_labels([&all, &decode(held)?])? {
         let known =
-            claims_for(&labels).filter_map(|own| claims.get(&own)).find(|own| !own[0].is_empty());
+            claims_for(&labels).filter_map(|own| claims.get(&own)).find(|own| share_any(own));
         let own =
             known.map_or_else(|| lacking_by_swaps(&sides), |own| lacking_by_claims(&sides, own));
         lacking.insert(labels, own);
@@ -49,6 +49,11 @@ pub fn unless_held(
         series.histograms.retain(|own| is_wanted(own.millis));
     }
     Ok(encode(all))
+}
+
+/// Clusters that share no claim may have given one delta two fingerprints, as two releases do.
+fn share_any([own, held]: &[Samples; 2]) -> bool {
+    !BTreeSet::from_iter(own.values()).is_disjoint(&held.values().collect())
 }
 
 pub fn decode(all: Vec<Bytes>) -> Result<Vec<Series>> {

@@ -92,6 +92,16 @@ fn deltas_that_two_clusters_gave_other_milliseconds_count_once() {
 }
 
 #[test]
+fn so_do_deltas_that_they_also_gave_other_fingerprints() {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let start = now_millis() - 60_000;
+    // Other nanoseconds stand for another release's fingerprints.
+    send_deltas(&old, start, &[(5, 5), (6, 7)]);
+    send_deltas(&new, start, &[(8, 7), (7, 5)]);
+    assert_eq!(sum_after_import(&old, &new, start), 12.0);
+}
+
+#[test]
 fn equal_deltas_that_were_split_between_two_clusters_all_count() {
     let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
     let start = now_millis() - 60_000;
