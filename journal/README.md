@@ -14,6 +14,7 @@ Each entry records one design decision: the problem, the options with their meas
 - [planner](planner.md): The coordinator's decisions are a pure function.
 - [map-encoding](map-encoding.md): The map has named fields, and is polled with a conditional GET.
 - [archive](archive.md): Old epochs leave the stored map for immutable volumes.
+- [upgrades-checked](upgrades-checked.md): Kills, a restore and a rolling upgrade, from the released binaries.
 - [upgrade-at-one-point](upgrade-at-one-point.md): The upgrade to format 3 happens at one moment, and the map gains a cluster version.
 - [settings](settings.md): Settings followed a vote of the nodes' flags. **Replaced by [settings-by-command](settings-by-command.md).**
 - [settings-by-command](settings-by-command.md): Flags found a cluster, and only commands change it.

@@ -15,9 +15,12 @@ Moving each to a millisecond of its own was weighed. It would double what was al
 
 **Cost.** Under such rules, one or two more reads for each metric and window. Not measured. Metrics are read one at a time, so a rule that gives two metrics of deltas one name can still merge them in silence, as can an import with no right to read its target.
 
+**The fix doubled deltas that the target had got before its rule,** as the outside test of it showed (`import-after-new-rule-doubles-all-deltas`). They were added up before the import looked for them in the target.
+It now looks first. `deltas_that_the_target_got_before_it_had_a_rule_are_not_added_up` failed before.
+
 ## Still open
 
-The outside test of this fix found these. None has a test in the project yet.
+The outside test of this fix found these. Only the first has a test in the project, `known_issue_deltas_that_were_added_up_count_once_if_their_senders_come_later`.
 
 | Trigger | Effect | Cause |
 | --- | --- | --- |

@@ -38,8 +38,15 @@ pub fn metadata(stream: &Labels, line: &str, shown: &Labels) -> Labels {
     };
     let mut sent = Labels::from_iter(shown.iter().map(unrenamed));
     let of_stream = level::FIELDS.iter().find_map(|&name| stream.get(name));
-    let others = set_of(&sent, level::LABEL);
-    let added = level::detect(of_stream.map(|own| level::named(own)), &others, line);
-    sent.retain(|name, value| name != level::LABEL || Some(value.as_str()) != added);
+    let of_stream = of_stream.map(|own| level::named(own));
+    let (given, mut others) = (sent.get(level::LABEL), set_of(&sent, level::LABEL));
+    let given = given.map(String::as_str);
+    if level::detect(of_stream, &others, line) == given {
+        // The line may be dated before the target's identity switch, where older rules apply.
+        level::add_as_format_2(&mut others, of_stream, line);
+        if others.get(level::LABEL) == given {
+            sent.remove(level::LABEL);
+        }
+    }
     sent
 }

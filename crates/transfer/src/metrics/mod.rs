@@ -181,7 +181,7 @@ impl<'a> Prometheus<'a> {
     ) -> Result<u64> {
         let (Window { first_ms, last_ms }, mut names) = (window, self.all_names.clone());
         names.extend(self.names(&[("start", first_ms / 1000), ("end", last_ms / 1000 + 1)]).await?);
-        let reads = stream::iter(names).map(|name| self.read_unheld(name, first_ms, last_ms));
+        let reads = stream::iter(names).map(|name| self.read_merged(name, first_ms, last_ms));
         let take = async |series| take(Batch::Series(series)).await;
         in_batches(reads.buffer_unordered(READS_AT_ONCE), Bytes::len, take).await?;
         Ok(self.failed_reads.take())
@@ -189,10 +189,10 @@ impl<'a> Prometheus<'a> {
 
     async fn read_unheld(&self, name: String, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {
         let Some(target) = self.source.target().filter(|_| self.deltas.contains(&name)) else {
-            return self.read_merged(name, first_ms, last_ms).await;
+            return self.read_metric(name, first_ms, last_ms).await;
         };
         let (from, to) = (first_ms - deltas::MARGIN_MS, last_ms + deltas::MARGIN_MS);
-        let all = self.read_merged(name.clone(), from, to).await?;
+        let all = self.read_metric(name.clone(), from, to).await?;
         let target = Self { keeps_replicas_apart: true, ..Self::unasked(target) };
         let held = target.read_metric(name.clone(), from, to).await.context(UNREAD_TARGET)?;
         let mut claims = [Vec::new(), Vec::new()];
@@ -204,7 +204,7 @@ impl<'a> Prometheus<'a> {
     }
 
     async fn read_merged(&self, name: String, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {
-        let all = self.read_metric(name.clone(), first_ms, last_ms).await?;
+        let all = self.read_unheld(name.clone(), first_ms, last_ms).await?;
         let Some((rules, untyped)) = self.relabelling.as_ref().filter(|_| all.len() > 1) else {
             return Ok(all);
         };

@@ -77,7 +77,7 @@ fn send_deltas(cluster: &Cluster, millis: i64, deltas: &[(i64, i64)]) {
 
 fn sum_after_import(old: &Cluster, new: &Cluster, last: i64) -> f64 {
     import(old, new, "metrics", [last - 5000, last + 5000]);
-    only_value(&promql(new.url(0), "sum_over_time(d[1m])", last))
+    only_value(&promql(new.url(0), "sum(sum_over_time(d[1m]))", last))
 }
 
 #[test]
@@ -128,23 +128,54 @@ fn equal_deltas_that_two_clusters_gave_other_milliseconds_count_once() {
     assert_eq!(sum_after_import(&old, &new, start), 2620.0);
 }
 
+fn drop_pods(cluster: &Cluster) {
+    let limits = HTTP.put(format!("{}/admin/limits", cluster.url(0)));
+    assert_eq!(deliver(limits.body("limits: {drop_labels: [pod]}")).0, 204);
+}
+
+/// Sends a 5 from each of three pods.
+fn send_of_pods(cluster: &Cluster, start: i64, [name, kind, field]: [&str; 3]) -> String {
+    let points = [1, 2, 3].map(|pod| {
+        let attributes = json!([{"key": "pod", "value": {"intValue": pod}}]);
+        json!({"timeUnixNano": start * 1_000_000 + 5, field: 5, "attributes": attributes})
+    });
+    let metric = json!({"name": name, kind: {"aggregationTemporality": 1, "dataPoints": points}});
+    let body = json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": [metric]}]}]});
+    let request = HTTP.post(format!("{}/v1/metrics", cluster.url(0))).json(&body);
+    let (status, reply) = deliver(request);
+    assert_eq!(status, 200);
+    reply
+}
+
+#[test]
+fn deltas_that_the_target_got_before_it_had_a_rule_are_not_added_up() {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let start = now_millis() - 60_000;
+    send_of_pods(&old, start, ["d", "sum", "asInt"]);
+    send_of_pods(&new, start, ["d", "sum", "asInt"]);
+    drop_pods(&new);
+    assert_eq!(sum_after_import(&old, &new, start), 15.0);
+}
+
+#[test]
+#[should_panic = "a sum has no claims"]
+fn known_issue_deltas_that_were_added_up_count_once_if_their_senders_come_later() {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let start = now_millis() - 60_000;
+    drop_pods(&new);
+    send_of_pods(&old, start, ["d", "sum", "asInt"]);
+    assert_eq!(sum_after_import(&old, &new, start), 15.0);
+    send_of_pods(&new, start, ["d", "sum", "asInt"]);
+    let sum = only_value(&promql(new.url(0), "sum_over_time(d[1m])", start));
+    assert_eq!(sum, 15.0, "a sum has no claims");
+}
+
 #[test]
 fn deltas_that_the_targets_rules_merge_are_added_up_or_named() {
     let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let limits = HTTP.put(format!("{}/admin/limits", new.url(0)));
-    assert_eq!(deliver(limits.body("limits: {drop_labels: [pod]}")).0, 204);
+    drop_pods(&new);
     let start = now_millis() - 60_000;
-    let send = |name: &str, kind: &str, field: &str| {
-        let points = [1, 2, 3].map(|pod| {
-            let attributes = json!([{"key": "pod", "value": {"intValue": pod}}]);
-            json!({"timeUnixNano": start * 1_000_000 + 5, field: 5, "attributes": attributes})
-        });
-        let metric =
-            json!({"name": name, kind: {"aggregationTemporality": 1, "dataPoints": points}});
-        let body = json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": [metric]}]}]});
-        let request = HTTP.post(format!("{}/v1/metrics", old.url(0))).json(&body);
-        assert_eq!(deliver(request), (200, "{}".into()));
-    };
+    let send = |name, kind, field| assert_eq!(send_of_pods(&old, start, [name, kind, field]), "{}");
     send("d", "sum", "asInt");
     send("g", "gauge", "asInt");
     send("h", "histogram", "count");
@@ -327,4 +358,12 @@ fn a_stream_with_a_label_of_its_level_is_imported_again_and_again() {
         import(&old, &new, "logs", [start, start + 5000]);
     }
     assert_eq!(all_lines(&new), all_lines(&old));
+}
+
+#[test]
+fn a_level_is_left_out_only_if_an_upgraded_target_would_add_it_too() {
+    let shown = [("detected_level".to_owned(), "error".to_owned())].into();
+    let sent = |line| treering_ingest::as_sent::metadata(&[].into(), line, &shown);
+    assert!(sent("level=error").is_empty());
+    assert_eq!(sent(r#"{"player":{"level":"info"},"level":"error"}"#), shown);
 }
