@@ -6,13 +6,15 @@
 
 **Cause.** A line is known by what was sent. The import sent what a query shows: with the level and `service_name` that a gateway adds, with `_extracted` on clashing names, and with OTLP's names translated.
 
-**Fix.** The import leaves out what the target would add anyway, and undoes the renaming, by the gateway's own code. From cluster version 4, a line with a position is known whatever its spelling and types.
+**Fix.** The import leaves out what the target would add anyway, and undoes the renaming, by the gateway's own code.
+
+**Undone.** Lines with a position were also made to ignore spellings and types, which cured those of OTLP. The outside test of that read 1 of 3 lines that differed only so (`position-merges-types-and-spellings`), and a loss is worse than a double.
 
 **Test.** `lines_count_once_if_their_sender_comes_after_the_import` failed before.
 
-**Cost.** Two lines that agree in stream, time, position and all that a query shows count once, even if their names were spelled differently. The import detects each line's level, which was not measured.
+**Cost.** The import detects each line's level, which was not measured.
 
-**Still open** for a line with no position if it has whole seconds or a key, if translation changed its names, as with most of OTLP, or if its sender itself gave the level or service that would be added. A source does not say how such a line was sent. The test first had a line with such a level, which doubled. That case was right before this fix.
+**Still open** for a line if it has whole seconds or a key but no position, if translation changed its names, as with most of OTLP, or if its sender itself gave the level or service that would be added. A source does not say how such a line was sent. The test first had a line with such a level, which doubled. That case was right before this fix.
 `known_issue_so_do_lines_of_whole_seconds` shows it. An origin for imported lines that matches every twin was weighed, but would drop the twins that the source did not have yet. An `--end` that the senders have passed avoids it.
 
 **The fix changed the levels of old lines** in a target that 0.4.0 had founded, as the outside test of it showed (`import-loses-levels-in-upgraded-bucket`). Lines from before the identity switch get that release's level.

@@ -1,7 +1,7 @@
 //! Checks log streams and lines from any protocol, adds what Grafana relies on, and batches them.
 
 use treering_core::{Error, LabelsRef, Reason, Refusals, Result, SERVICE_NAME, Timestamp};
-use treering_logs::{Identity, Line, LogBatchBuilder, POSITIONS};
+use treering_logs::{Identity, Line, LogBatchBuilder};
 
 use crate::{
     decoded::{Context, Decoded, excerpt},
@@ -242,17 +242,12 @@ impl<'a> Lines<'a> {
                     .into_iter()
                     .chain(gaps)
                     .chain(finer);
-                let mut dropped = dropped.fold(forms, u64::wrapping_add);
-                // A position says which line it is, in whichever protocol and spelling it comes.
-                if dropped != 0 && finer.is_some() && metadata.first_of(&POSITIONS).is_some() {
-                    dropped = gaps.unwrap_or_default();
-                }
                 self.batch.push_line(&Line {
                     time,
                     text: line,
                     metadata: packed,
                     derived: level.map(|level| (level::LABEL, level)),
-                    dropped,
+                    dropped: dropped.fold(forms, u64::wrapping_add),
                 });
             }
         }

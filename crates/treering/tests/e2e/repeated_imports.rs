@@ -302,7 +302,7 @@ fn all_lines(cluster: &Cluster) -> Value {
 }
 
 /// Each line is sent to the source, then imported, and only then sent to the target.
-fn send_after_import(nanos_past_second: i64) -> [Value; 2] {
+fn send_after_import(nanos_past_second: i64, late_by_otlp: bool) -> [Value; 2] {
     let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
     let start = now_millis() / 1000 * 1000 - 60_000;
     let [first, second] =
@@ -322,29 +322,38 @@ fn send_after_import(nanos_past_second: i64) -> [Value; 2] {
     let record =
         json!({"timeUnixNano": first, "body": {"intValue": 1}, "attributes": pair("log.offset")});
     let logs = json!({"resource": {"attributes": pair("host.id")}, "scopeLogs": [{"logRecords": [record]}]});
-    let send = |url: &str| {
+    let send = |url: &str, by_otlp| {
         deliver(loki_push(url, streams.clone()));
-        deliver(HTTP.post(format!("{url}/v1/logs")).json(&json!({"resourceLogs": [logs]})));
+        if by_otlp {
+            deliver(HTTP.post(format!("{url}/v1/logs")).json(&json!({"resourceLogs": [logs]})));
+        }
     };
-    send(old.url(0));
+    send(old.url(0), true);
     import(&old, &new, "logs", [start, start + 5000]);
     assert_eq!(all_lines(&old).as_array().unwrap().len(), 10);
     assert_eq!(all_lines(&new), all_lines(&old));
-    send(new.url(0));
+    send(new.url(0), late_by_otlp);
     [&old, &new].map(all_lines)
 }
 
 #[test]
 fn lines_count_once_if_their_sender_comes_after_the_import() {
-    let [sent, stored] = send_after_import(7);
+    let [sent, stored] = send_after_import(7, false);
     assert_eq!(stored, sent);
 }
 
 #[test]
 #[should_panic = "the import's request is not the sender's"]
 fn known_issue_so_do_lines_of_whole_seconds() {
-    let [sent, stored] = send_after_import(0);
+    let [sent, stored] = send_after_import(0, false);
     assert_eq!(stored, sent, "the import's request is not the sender's");
+}
+
+#[test]
+#[should_panic = "the import has translated names"]
+fn known_issue_so_do_lines_of_otlp() {
+    let [sent, stored] = send_after_import(7, true);
+    assert_eq!(stored, sent, "the import has translated names");
 }
 
 #[test]
