@@ -18,15 +18,4 @@ Moving each to a millisecond of its own was weighed. It would double what was al
 **The fix doubled deltas that the target had got before its rule,** as the outside test of it showed (`import-after-new-rule-doubles-all-deltas`). They were added up before the import looked for them in the target.
 It now looks first. `deltas_that_the_target_got_before_it_had_a_rule_are_not_added_up` failed before.
 
-## Still open
-
-The outside test of this fix found these. Only the first has a test in the project, `known_issue_deltas_that_were_added_up_count_once_if_their_senders_come_later`.
-
-| Trigger | Effect | Cause |
-| --- | --- | --- |
-| The senders reach the target after the import | 35 for 20. This fix brought it, and stays because the old bug was a silent loss | The sum has no claims, so all but one of them move aside |
-| A metric has been quiet for 65 minutes | 19 for 12, or from 0.5.0 under such a rule 5 for 15 | Deltas are found by their metadata |
-| Each cluster got another, equal delta of one series and millisecond | 5 for 10 | Equal values pass for one before their claims are compared |
-| Moved deltas are imported under a rule | 30 for 21 | Series are paired by the source's labels |
-
-Sending each delta with its fingerprint, for the target to claim as it does a sender's, would replace all of this comparing. It has not been tried.
+[Other cases are still open](import-of-deltas-is-not-exact.md).

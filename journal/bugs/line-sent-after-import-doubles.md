@@ -17,5 +17,4 @@
 **Still open** for a line if it has whole seconds or a key but no position, if translation changed its names, as with most of OTLP, or if its sender itself gave the level or service that would be added. A source does not say how such a line was sent. The test first had a line with such a level, which doubled. That case was right before this fix.
 `known_issue_so_do_lines_of_whole_seconds` shows it. An origin for imported lines that matches every twin was weighed, but would drop the twins that the source did not have yet. An `--end` that the senders have passed avoids it.
 
-**The fix changed the levels of old lines** in a target that 0.4.0 had founded, as the outside test of it showed (`import-loses-levels-in-upgraded-bucket`). Lines from before the identity switch get that release's level.
-So a level is now left out only if both detectors give it. `a_level_is_left_out_only_if_an_upgraded_target_would_add_it_too` holds that.
+The fix also [changed the levels of old lines](import-loses-levels-in-upgraded-bucket.md) at first.
