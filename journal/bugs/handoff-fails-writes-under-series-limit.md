@@ -13,3 +13,5 @@ and needs no coordinator then. Room is also dealt while a database is reported t
 **Tests.** `within_limits::new_series_far_below_the_clusters_limit_wait_for_no_share_while_nodes_stop`, and two in `grants`. All failed before.
 
 **Cost.** Each answer has an entry for every tenant with the limit. Not measured.
+
+**The outside test of this fix** found `many-tenants-swamp-the-dealer`, which is open. Every quota is dealt to every node at each report. With 20 nodes and 5,000 tenants, in a debug build on two cores, first series waited 1 to 4.5 s, and once got 503 for 10 s.

@@ -14,3 +14,5 @@ Dealing shares for each past time was weighed. An import would then wait two rou
 **Test.** `within_limits::history_takes_no_share_of_the_clusters_limit_until_it_reaches_the_present`.
 
 **Cost.** Series whose samples are all over an hour old can reach the limit on each writer. A sender that catches up from over an hour behind waits for shares, and is refused if its tenant is at the limit by then.
+
+**The outside test of this fix** found `catch-up-refuses-established-series`, which is open. Series that were stored without a gap from 3 hours behind get 400 on reaching the last hour, if newer ones have filled the limit. 0.5.0 took them, past the limit.
