@@ -178,14 +178,14 @@ Another reader, who wrote none of them, compared these with their forms in 0.5.0
 
 ## With the fixes of limits
 
-A second reader judged the first four, by reading them.
+A second reader judged the first three, by reading them.
 
 | Test | Verdict |
 | --- | --- |
 | `a_service_that_runs_away_on_a_new_owner_…` | **Looser.** It admits exactly 41 streams, and before at most 40 |
 | `the_limits_drop_and_relabel_…` | **Looser.** It no longer checks equal shares of a rate, which are gone |
 | The dealer's unit test | **Looser.** It allows a refusal on a partial sum |
-| `slow_matchers_stop_with_their_query` | **Looser.** Its input is halved under the same 200 ms. Its best of three trials came after that reading |
+| `slow_matchers_stop_with_their_query` | **Looser,** with no second reader yet. It allows [400 ms for 200](bugs/test-of-fsck-outwaits-its-flush.md) |
 | `a_check_of_a_large_bucket_…`, and the outside check's cures before its timing | No second reader yet |
 
 Three new tests were never seen to fail: those of an import's retries, of its levels, and of late streams' places.

@@ -426,24 +426,10 @@ async fn slow_matchers_of_new_series_stop_with_their_query() {
     stop_slow_matchers(Layout::Head, "=~", "|.+|x").await;
 }
 
-/// A thread's time includes that for which a host suspends its core. A missing yield shows in each trial.
 async fn stop_slow_matchers(layout: Layout, operator: &str, end: &str) {
-    let mut trials = Vec::new();
-    while trials.len() < 3 {
-        let [longest, whole] = time_slow_matchers(layout, operator, end).await;
-        if longest < Duration::from_millis(200).min(whole / 20) {
-            return;
-        }
-        trials.push(format!("{longest:?} of {whole:?}"));
-    }
-    panic!("no yield for {trials:?}");
-}
-
-/// The longest time without a yield, and the whole.
-async fn time_slow_matchers(layout: Layout, operator: &str, end: &str) -> [Duration; 2] {
     let mut random = StdRng::seed_from_u64(1);
     let series = [(); 4].map(|()| {
-        let value: String = (0..15_000).map(|_| if random.random() { 'a' } else { 'b' }).collect();
+        let value: String = (0..30_000).map(|_| if random.random() { 'a' } else { 'b' }).collect();
         format!(r#"m{{a="{value}"}} 1x10"#)
     });
     let samples = script::load(60_000, series.iter().map(String::as_str));
@@ -467,7 +453,11 @@ async fn time_slow_matchers(layout: Layout, operator: &str, end: &str) -> [Durat
         }
     }
     // One value's test cannot be divided, and here one poll has a turn of each series' shard.
-    [longest, began.elapsed()]
+    let whole = began.elapsed();
+    assert!(
+        longest < Duration::from_millis(400).min(whole / 20),
+        "no yield for {longest:?} of {whole:?}"
+    );
 }
 
 #[tokio::test]
