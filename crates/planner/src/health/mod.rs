@@ -167,9 +167,12 @@ impl Outlier {
         self.work.rule().probation * (1 << self.doublings)
     }
 
-    /// Whether it has yet to pass the test that it failed.
+    /// Whether it has yet to pass the test that it failed. A member whose links work can serve
+    /// requests, so a relapse only keeps databases from it for longer.
     fn needs_cordon(&self, now: Duration) -> bool {
-        self.work == Work::Writes || now < self.late_at + self.probation()
+        let rule = self.work.rule();
+        let length = if rule.cordon == Cordon::Slow { self.probation() } else { rule.probation };
+        self.work == Work::Writes || now < self.late_at + length
     }
 }
 
@@ -296,7 +299,8 @@ impl Health {
             tracing::trace!(?work, %member, ?delay, ?whole, ?limit, is_excused, ?late_for);
             *was_unfit =
                 work == Work::Probe(Probe::Write) && delay > FIT_WITHIN.max(control * 3 / 2);
-            if *was_unfit {
+            // That the controls have failed too does not show that an outlier is well.
+            if *was_unfit || matches!(work, Work::Probe(probe) if delay >= probe.timeout()) {
                 self.outliers.entry(member).and_modify(|own| own.unfit_at = now);
             }
             // Writes that are only a little late must be so more often.
