@@ -70,6 +70,8 @@ pub(crate) struct Placer {
     /// The writers that stay, and when they last changed, unless owners have been evened since.
     staying: BTreeSet<MemberId>,
     changed_at: Option<Duration>,
+    /// That change was one of writers that were told to stop.
+    is_shrinking: bool,
     /// How many owners there were when they were last evened. A standby that takes its owner's place
     /// changes nobody's share.
     evened_among: Option<usize>,
@@ -104,6 +106,8 @@ impl Placer {
             map.members.iter().filter(|(id, own)| own.roles.writer && roster.stays(map, **id));
         let staying = BTreeSet::from_iter(staying.map(|(&id, _)| id));
         if staying != self.staying {
+            let is_leaving = |id| map.members.get(id).is_some_and(|own| own.leaving);
+            self.is_shrinking = self.staying.difference(&staying).any(is_leaving);
             (self.staying, self.changed_at) = (staying, Some(now));
             // A fault distorts the loads, and its takers have enough to do.
             self.uneven = Streak::default();
@@ -132,7 +136,9 @@ impl Placer {
         let present = databases()
             .filter_map(|own| successor(map, roster, &own).or(self.moves.destination(&own)));
         let present = BTreeSet::from_iter(present.filter(|id| self.staying.contains(id)));
-        let (count, is_resized) = self.owners.count(map, roster, &present, &self.staying, now);
+        let has_shrunk = has_changed && self.is_shrinking;
+        let (count, is_resized) =
+            self.owners.count(map, roster, &present, &self.staying, has_shrunk, now);
         // A standby outside the active zone can take over though no writer has come or gone.
         let is_reserve = |id: &MemberId| map.members[id].is_reserve;
         if present.iter().any(is_reserve)

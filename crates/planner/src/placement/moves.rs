@@ -99,7 +99,8 @@ pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys:
     for database @ Placement { id, holding, .. } in owned.into_iter().rev() {
         let taker = moves.0.get(&id).filter(|own| own.started_at.is_some()).map(|own| own.to);
         let next_owner = holding.next_owner().filter(|_| holding.is_moving()).or(taker);
-        if let Some(next_standby) = next_owner.and_then(|own| standbys.of(own))
+        if let Some(next_standby) =
+            next_owner.and_then(|to| standbys.after_move(map, holding.owner()?, to))
             && may_load(map, id, next_standby)
         {
             map.replicas.entry(id).or_default().insert(next_standby);
@@ -115,6 +116,14 @@ pub(super) fn carry_out(map: &mut Map, roster: &Roster, moves: &Moves, standbys:
             continue;
         };
         let is_ready = is_warm(map, roster, id, wanted);
+        let unguarded = holding.owner().filter(|_| !is_ready && present.is_none());
+        let stand_in = unguarded.and_then(|owner| {
+            standbys.stand_ins(map, owner).find(|&own| is_warm(map, roster, id, own))
+        });
+        if let Some(stand_in) = stand_in {
+            map.appoint(id, stand_in);
+            continue;
+        }
         if !is_ready && taker.is_none() && present != Some(wanted) {
             let count = loading.entry(wanted).or_default();
             if *count >= MOST_LOADING {

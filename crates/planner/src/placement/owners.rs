@@ -34,13 +34,15 @@ pub(super) struct Owners {
 }
 
 impl Owners {
-    /// How many there should be, and whether their load has just changed that.
+    /// How many there should be, and whether their load has just changed that. If the cluster `has_shrunk`,
+    /// spare ones go at once, or databases would be evened now and again soon.
     pub fn count(
         &mut self,
         map: &Map,
         roster: &Roster,
         present: &BTreeSet<MemberId>,
         writers: &BTreeSet<MemberId>,
+        has_shrunk: bool,
         now: Duration,
     ) -> (usize, bool) {
         let mean_of = |members: &BTreeSet<MemberId>| {
@@ -60,7 +62,8 @@ impl Owners {
         let is_strained = mean > STRAINED && mean > mean_of(writers) * UNEVEN;
         let is_resized = self.strained.take_if_lasted(is_strained, STRAINED_FOR, now)
             | self.spare.take_if_lasted(needed < present.len(), SPARE_FOR, now);
-        (if is_resized { needed } else { usual.max(present.len()) }, is_resized)
+        let kept = if has_shrunk { needed.min(present.len()) } else { present.len() };
+        (if is_resized { needed } else { usual.max(kept) }, is_resized)
     }
 }
 

@@ -30,6 +30,24 @@ impl Standbys {
         self.by_owner.get(&owner).copied()
     }
 
+    /// Who should load a database that is moving, so as to stand by for its taker at once. Its owner
+    /// cannot, so another stands in for that one.
+    pub fn after_move(&self, map: &Map, from: MemberId, to: MemberId) -> Option<MemberId> {
+        let wanted = self.of(to)?;
+        if wanted != from {
+            return Some(wanted);
+        }
+        let others = self.stand_ins(map, to).filter(|&id| id != from);
+        others.min_by_key(|&id| Some(id) != self.of(from))
+    }
+
+    /// The standbys that would not be lost with `owner`.
+    pub fn stand_ins(&self, map: &Map, owner: MemberId) -> impl Iterator<Item = MemberId> {
+        let zone = |id| map.members.get(&id).and_then(|member| member.zone.as_ref());
+        let is_apart = move |&id: &MemberId| zone(id).is_none() || zone(id) != zone(owner);
+        self.by_owner.values().copied().filter(move |&id| id != owner).filter(is_apart)
+    }
+
     /// For how many logs a member stands by.
     pub fn logs_of(&self, member: MemberId) -> usize {
         self.by_owner.values().filter(|&&standby| standby == member).count()

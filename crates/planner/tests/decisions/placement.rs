@@ -145,10 +145,9 @@ fn nothing_loads_a_leavers_databases_until_it_has_flushed_and_each_then_moves_on
     }
 }
 
-/// Thirteen writers have seven owners, and one that is no longer needed stays for 90 s.
+/// Thirteen writers have seven owners.
 #[test]
-#[should_panic = "a log too many"]
-fn known_issue_half_own_soon_after_a_shrink_even_if_one_leaver_is_heard_late() {
+fn half_own_soon_after_a_shrink_even_if_one_leaver_is_heard_late() {
     let mut bench = Bench::owning(HALF_OF_A_DOZEN, 12);
     bench.join(12..48);
     bench.run(seconds(20));
@@ -182,10 +181,9 @@ fn a_new_holder_has_loaded_a_database_before_its_standby_is_dismissed() {
     standbys_stay_warm_in_a_growth(HALF_OF_A_DOZEN);
 }
 
-/// An owner cannot follow its own database, so it loads that anew if it is the taker's standby.
+/// An owner cannot follow its own database, though it may be the taker's standby.
 #[test]
-#[should_panic = "a cold standby"]
-fn known_issue_so_has_each_new_standby_where_all_own() {
+fn so_has_each_new_standby_where_all_own() {
     standbys_stay_warm_in_a_growth(ALL_OWN_UP_TO);
 }
 
