@@ -6,7 +6,7 @@
 
 **Fix.** After writers have been told to stop, the owners that the load does not need retire at once. After a fault they still wait, since its takers have enough to do.
 
-**Test.** The planner's `half_own_soon_after_a_shrink_even_if_one_leaver_is_heard_late`, which was expected to fail. The simulation's `half_of_twelve_writers_own_evenly_…` runs at the default tick again.
+**Test.** The planner's `half_own_soon_after_a_shrink_even_if_one_leaver_is_heard_late`, which was expected to fail. The simulation's `half_of_twelve_writers_own_evenly_…` **still fails at the default tick,** and keeps the longer one that it always had.
 
 **Cost.** Those handoffs come sooner after the shrink, and a slow restart of one writer can move one owner's databases away and back. It concerns only clusters in which some writers own nothing.
 

@@ -1,4 +1,4 @@
-# The simulation and the planner's tests ran off the product's defaults (open in part)
+# The simulation and the planner's tests ran off the product's defaults
 
 **Found by** [the change of the tick](../acknowledgment-gate.md), and a review of the checks.
 
@@ -6,18 +6,18 @@
 
 **Cause.** The flag and `Config::new` each had a default, and only the flag's was changed. The planner's tests had a constant of their own.
 
-**Fix.** The planner's tests share `ALL_OWN_UP_TO` with the product. Their override is named `HALF_OF_A_DOZEN`, and most tests of placement run in both layouts.
-The simulation was run at 200 ms, with the outcomes below, but **still ticks at 275 ms**.
+**Fix.** `Config::new` has the product's tick, and `the_flags_defaults_are_those_of_a_nodes_config` keeps the two equal. The planner's tests share `ALL_OWN_UP_TO` with the product.
+The overrides are named `LONGER_TICK` and `HALF_OF_A_DOZEN`, and most tests of placement run in both layouts.
 
 | Failed on the defaults | Cause | Outcome |
 | --- | --- | --- |
 | The last seeds came late | Each database took its share of half the time left anew, so four took 73% of the notice | Fixed: the pace never slows within a round |
 | A read waited 180 ms in a handoff | It waited for a slot, a second after the handoff. By the code, a leaver could close a dismissed standby's lease before retiring it, and then could not say that it had never served | It now acts on the map before it closes, and the test passes. Other changes moved the draws too, so that does not prove the cause |
-| 6.31 PUTs a second for a limit of 6, and 8.50 for 8 | The limits included a log of 3.64 slots a second, which now has 5 | Beside the log's, they are within the same 2.36 and 4.36. The tests must say so when the tick changes |
+| 6.31 PUTs a second for a limit of 6, and 8.50 for 8 | The limits included a log of 3.64 slots a second, which now has 5 | The tests bound the PUTs beside the log's by the same 2.36 and 4.36 |
 | No compaction where one was expected | Twenty writes in a row no longer spanned a flush | The test writes on both sides of one |
-| Seven owners of twelve, where half should own | A leaver that is heard late is counted, and thirteen writers have seven owners. One too many stays for 90 s | **Open.** It costs one log's PUTs meanwhile. The planner has the expected failure |
-| Where all own, a new standby had not loaded its database | It was the database's last owner, which cannot follow what it owns | **Open,** as an expected failure. Until it has loaded, a failover waits for the lease |
-| Seed 307253: a node was not ready 30 s after the last fault | By its log, a member that could not reach the store was declared well while all had store errors. It was then cordoned again, which doubles its probation to 40 s | **Open.** A probe that times out should probably renew the probation, whatever the controls' times |
+| Seven owners of twelve, where half should own | A leaver that is heard late is counted, and thirteen writers have seven owners. One too many stays for 90 s | [Fixed](shrink-leaves-a-log-too-many.md) |
+| Where all own, a new standby had not loaded its database | It was the database's last owner, which cannot follow what it owns | [Fixed](last-owner-is-a-cold-standby.md) |
+| Seed 307253: a node was not ready 30 s after the last fault | By its log, a member that could not reach the store was declared well while all had store errors. It was then cordoned again, which doubles its probation to 40 s | [Fixed](relapse-keeps-node-unready.md) |
 
 The false cordon under store errors did not show again.
 

@@ -71,7 +71,7 @@ impl Config {
             max_future: None,
             ranges_per_writer: None,
             cores: 1,
-            log_interval: Duration::from_millis(275),
+            log_interval: Duration::from_millis(200),
             flush_bytes: 128 << 20,
             flush_interval: Duration::from_secs(300),
             memory_bytes: 2 << 30,

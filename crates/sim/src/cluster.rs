@@ -17,6 +17,10 @@ use super::{
 
 pub const SEEDS: u64 = 20;
 pub const DAY: Duration = Duration::from_secs(86_400);
+/// In place of the default, as an operator sets it who wants fewer PUTs.
+pub const LONGER_TICK: Duration = Duration::from_millis(275);
+/// In place of the default `all_own_up_to`, so that a dozen nodes show what a very large cluster does.
+pub const HALF_OF_A_DOZEN: usize = 6;
 
 pub fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)

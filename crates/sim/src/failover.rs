@@ -8,7 +8,7 @@ use treering_context::Config;
 use treering_map::{Cordon, DEFAULT_RANGES_PER_WRITER, Lease, Roles, Scaling};
 
 use super::{
-    cluster::{Cluster, SEEDS, seconds, worst_of},
+    cluster::{Cluster, HALF_OF_A_DOZEN, SEEDS, seconds, worst_of},
     simulate,
     world::{Host, World},
 };
@@ -28,7 +28,7 @@ impl Cluster {
         Self::start(
             seed,
             machines,
-            Config { ranges_per_writer, all_own_up_to: 6, ..Config::new("") },
+            Config { ranges_per_writer, all_own_up_to: HALF_OF_A_DOZEN, ..Config::new("") },
         )
         .await
     }

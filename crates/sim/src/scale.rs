@@ -7,7 +7,7 @@ use treering_context::Config;
 use treering_map::Scaling;
 
 use super::{
-    cluster::{Cluster, seconds},
+    cluster::{Cluster, LONGER_TICK, seconds},
     simulate,
     world::ONE_OF_THREE,
 };
@@ -72,7 +72,7 @@ fn busy_gateways(
 
 #[test]
 fn a_busy_gateway_sends_a_writer_few_messages_whatever_their_clocks_say() {
-    for tick in [200, 275].map(Duration::from_millis) {
+    for tick in [Config::new("").log_interval, LONGER_TICK] {
         let [aligned, apart] =
             [2_000_000, 90_000_000_000].map(|skew| busy_gateways(12, tick, skew));
         println!("p50, p99 and messages a tick: {aligned:?} with good clocks, {apart:?} with bad");
@@ -146,9 +146,12 @@ fn a_large_cluster_hears_of_a_takeover_before_its_map_does() {
 }
 
 /// The longest write while 38 of 60 nodes, each with so many cores, stop at once.
-fn longest_write_while_most_stop(cores: f64) -> Duration {
+fn longest_write_while_most_stop(
+    start: impl AsyncFn(u64, usize) -> Cluster,
+    cores: f64,
+) -> Duration {
     simulate(async {
-        let cluster = Cluster::half_owning(0, 60).await;
+        let cluster = start(0, 60).await;
         let (hosts, gap) = (cluster.world.hosts(), Duration::from_millis(300));
         cluster.clients.avoided.lock().extend(4..60);
         hosts.iter().for_each(|host| host.cpu.limit(cores));
@@ -165,13 +168,18 @@ fn longest_write_while_most_stop(cores: f64) -> Duration {
 
 #[test]
 fn no_write_waits_long_when_most_nodes_stop_at_once() {
-    assert!(longest_write_while_most_stop(1.0) < Duration::from_millis(1500));
+    assert!(longest_write_while_most_stop(Cluster::usual, 1.0) < Duration::from_millis(1500));
+}
+
+#[test]
+fn nor_when_only_half_of_them_own() {
+    assert!(longest_write_while_most_stop(Cluster::half_owning, 1.0) < Duration::from_millis(1500));
 }
 
 #[test]
 #[should_panic(expected = "handoffs crowd out writes")]
 fn known_issue_nor_if_each_has_a_thirtieth_of_a_core() {
-    let longest = longest_write_while_most_stop(1.0 / 30.0);
+    let longest = longest_write_while_most_stop(Cluster::half_owning, 1.0 / 30.0);
     assert!(longest < Duration::from_millis(1500), "handoffs crowd out writes");
 }
 

@@ -305,3 +305,30 @@ impl Args {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args as _, Command};
+
+    use super::*;
+
+    /// The simulation runs on the latter.
+    #[test]
+    fn the_flags_defaults_are_those_of_a_nodes_config() {
+        let (command, config) =
+            (Args::augment_args(Command::new("serve")), treering_context::Config::new(""));
+        let default = |name: &str| {
+            let flag = command.get_arguments().find(|flag| flag.get_id() == name).unwrap();
+            parse_duration(flag.get_default_values()[0].to_str().unwrap()).unwrap()
+        };
+        assert_eq!(
+            ["log_interval", "flush_interval", "quiet_after", "query_timeout"].map(default),
+            [
+                config.log_interval,
+                config.flush_interval,
+                config.quiet_after,
+                config.delete_after - DELETION_MARGIN
+            ]
+        );
+    }
+}
