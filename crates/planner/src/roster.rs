@@ -13,7 +13,7 @@ use treering_map::{
     health::WriteDelay,
     heartbeat::{Heartbeat, HeartbeatReply, Lapses},
     message::{LeaseReport, ScaleRequest, Target},
-    timers::{FRESH_FOR, HEARTBEAT_EVERY, LEASE, LONGEST_LEASE, SUSPECT_AFTER},
+    timers::{FRESH_FOR, HEARTBEAT_EVERY, LEASE, LONGEST_LEASE, MAP_WRITE_GAP, SUSPECT_AFTER},
 };
 
 use super::{health::Health, time::MemberTimes, wakes::Sleepers};
@@ -101,6 +101,8 @@ pub struct Roster {
     pub(super) leaving_archive: BTreeSet<u32>,
     /// No writer can acknowledge a record for an epoch with a lower id.
     pub sealed_below: u32,
+    /// By then, all members that were told to stop together have said so.
+    leavers_known_at: Duration,
     /// How far ahead of the cluster a record has been, and when.
     senders_lead: (Duration, Duration),
 }
@@ -199,6 +201,12 @@ impl Roster {
                 peer.steady_since = now;
             }
             peer.lapses.note(silence, now);
+            if heartbeat.member.leaving
+                && !peer.last.member.leaving
+                && now >= self.leavers_known_at + MAP_WRITE_GAP
+            {
+                self.leavers_known_at = now + HEARTBEAT_EVERY;
+            }
             if heartbeat.delays.writes.slowest.is_empty() {
                 heartbeat.delays.writes = std::mem::take(&mut peer.last.delays.writes);
             }
@@ -236,7 +244,8 @@ impl Roster {
         let late = self.silences(map, now).filter(|&(_, since, _)| now >= since + LATE_AFTER);
         let ends: Vec<_> = late.map(|(_, _, lost_at)| lost_at).collect();
         let (Some(&first), Some(&last)) = (ends.iter().min(), ends.iter().max()) else {
-            return (Duration::ZERO, false);
+            // Or else the first leavers' databases would go to the last.
+            return (self.leavers_known_at.saturating_sub(now), false);
         };
         // Members that fail together were last heard up to a heartbeat apart.
         let are_most = ends.len() > 1 && ends.len() * 2 >= map.members.len();

@@ -9,7 +9,7 @@ use treering_core::{Key, Signal};
 use treering_map::Scaling;
 
 use super::{
-    cluster::{Cluster, HALF_OF_A_DOZEN, LONGER_TICK, seconds},
+    cluster::{Cluster, HALF_OF_A_DOZEN, seconds},
     simulate,
     toy::Record,
 };
@@ -68,12 +68,7 @@ fn twelve_writers_own_evenly_and_so_do_48_within_20_s() {
 
 #[test]
 fn half_of_twelve_writers_own_evenly_and_so_do_half_of_48_within_20_s() {
-    // At the default tick, a spare owner's databases move twice: `journal/bugs/shrink-leaves-a-log-too-many.md`.
-    grow_and_shrink(
-        &Config { all_own_up_to: HALF_OF_A_DOZEN, log_interval: LONGER_TICK, ..busy(4) },
-        6,
-        0,
-    );
+    grow_and_shrink(&Config { all_own_up_to: HALF_OF_A_DOZEN, ..busy(4) }, 6, 0);
 }
 
 fn grow_and_shrink(config: &Config, owners: usize, moved_twice: u64) {

@@ -2,7 +2,7 @@
 //!
 //! `TREERING_SEEDS=500` sets how many seeds run, and `TREERING_FIRST_SEED` the first. To replay
 //! one with its log: `TREERING_SEEDS=1 TREERING_FIRST_SEED=7 RUST_LOG=info cargo test -p
-//! treering-sim the_promises -- --nocapture`.
+//! treering-sim the_promises -- --nocapture`. `TREERING_SHIFT=1` gives every scenario other seeds.
 
 #![cfg(test)]
 
@@ -72,6 +72,7 @@ use tracing_subscriber::{
     EnvFilter,
     fmt::{format::Writer, time::FormatTime},
 };
+use treering_context::Config;
 use treering_map::safeguard::{REMOVED, Safeguard};
 
 struct SimulatedTime(Instant);
@@ -127,6 +128,16 @@ fn first_failure(seeds: Range<u64>, removed: Option<Safeguard>) -> Option<(u64, 
 fn the_promises_hold_under_random_faults() {
     let first = number_from("TREERING_FIRST_SEED", 0);
     assert_eq!(first_failure(first..first + number_from("TREERING_SEEDS", 100), None), None);
+}
+
+#[test]
+fn they_also_hold_with_every_setting_at_its_default() {
+    let ranges_per_writer = Some(treering_map::DEFAULT_RANGES_PER_WRITER);
+    for seed in 0..12 {
+        let defaults = |_| Config { ranges_per_writer, ..Config::new("") };
+        let run = simulate(chaos::run_with(seed, defaults));
+        assert_eq!(run.violations, Vec::<String>::new(), "seed {seed}");
+    }
 }
 
 #[test]

@@ -253,8 +253,25 @@ fn describe(path: &Path, bytes: &[u8], seconds: i64) -> ObjectMeta {
     }
 }
 
+/// Each member's state, and for how many databases it is the owner and the standby.
+fn summarize(map: &Map) -> String {
+    let members = map.members.iter().map(|(&id, member)| {
+        let owned = map.awake().filter(|own| own.holding.owner() == Some(id)).count();
+        let standbys = map.awake().filter_map(|own| own.holding.standby());
+        let followed = standbys.filter(|own| own.member == id).count();
+        let state = match (member.cordon, member.leaving) {
+            (Some(cordon), _) => format!(" {cordon:?}"),
+            (None, true) => " leaving".into(),
+            (None, false) => String::new(),
+        };
+        format!("{}:{owned}+{followed}{state}", member.address)
+    });
+    Vec::from_iter(members).join(", ")
+}
+
 /// The third promise, and that no clock deletes data early.
 fn check_succession(world: &World, old: &Map, new: &Map) {
+    tracing::debug!("map {}: {}", new.generation, summarize(new));
     let is_routed_alike = new.epochs.iter().all(|epoch| {
         match old.epochs.iter().find(|earlier| earlier.id == epoch.id) {
             Some(earlier) => {

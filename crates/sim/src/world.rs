@@ -190,6 +190,7 @@ impl World {
     pub fn new(seed: u64, config: Config, latency_millis: Range<u64>) -> Arc<Self> {
         let (hosts, cuts, firewalled, mute, straggler_rate, write_messages, violations) =
             Default::default();
+        let seed = seed + (super::number_from("TREERING_SHIFT", 0) << 32);
         let (began, random) = (Instant::now(), Mutex::new(StdRng::seed_from_u64(seed)));
         let store = Store::new(latency_millis);
         Arc::new(Self {

@@ -137,8 +137,11 @@ impl Placer {
             .filter_map(|own| successor(map, roster, &own).or(self.moves.destination(&own)));
         let present = BTreeSet::from_iter(present.filter(|id| self.staying.contains(id)));
         let has_shrunk = has_changed && self.is_shrinking;
+        // A newcomer cannot own until it has been called, and a standby would be made an owner in its place.
+        let is_reached = |id: &MemberId| roster.peers.get(id).is_none_or(|own| own.is_reachable);
+        let reached = BTreeSet::from_iter(self.staying.iter().copied().filter(is_reached));
         let (count, is_resized) =
-            self.owners.count(map, roster, &present, &self.staying, has_shrunk, now);
+            self.owners.count(map, roster, &present, &reached, has_shrunk, now);
         // A standby outside the active zone can take over though no writer has come or gone.
         let is_reserve = |id: &MemberId| map.members[id].is_reserve;
         if present.iter().any(is_reserve)

@@ -161,6 +161,23 @@ fn half_own_soon_after_a_shrink_even_if_one_leaver_is_heard_late() {
 }
 
 #[test]
+fn no_standby_becomes_an_owner_in_place_of_a_newcomer_that_is_yet_to_be_called() {
+    let mut bench = Bench::owning(HALF_OF_A_DOZEN, 12);
+    bench.run(seconds(20));
+    let (first, map) = (bench.stored.len(), bench.map().clone());
+    let heartbeat = bench.heartbeat(MemberId(12), Default::default());
+    bench.planner.roster.answer(heartbeat, &map, bench.now);
+    bench.run(seconds(1) / 2);
+    assert_eq!(bench.map().members.len(), 13);
+    bench.join(12..13);
+    bench.run(seconds(20));
+    let owners = |map: &Map| BTreeSet::from_iter(map.awake().map(|own| own.holding.owner()));
+    let mut new = BTreeSet::from_iter(bench.stored[first..].iter().flat_map(|own| owners(&own.1)));
+    new.retain(|id| !owners(&map).contains(id));
+    assert_eq!(new, [Some(MemberId(12))].into());
+}
+
+#[test]
 fn an_owner_that_stops_is_replaced_by_its_standby_alone() {
     // One that has four databases of its own then passes three on.
     for (layout, logs_and_moves) in [(ALL_OWN_UP_TO, (11, 7)), (HALF_OF_A_DOZEN, (6, 8))] {
