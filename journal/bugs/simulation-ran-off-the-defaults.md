@@ -18,6 +18,7 @@ The overrides are named `LONGER_TICK` and `HALF_OF_A_DOZEN`, and most tests of p
 | Seven owners of twelve, where half should own | A leaver that is heard late is counted, and thirteen writers have seven owners. One too many stays for 90 s | [Fixed](shrink-leaves-a-log-too-many.md) |
 | Where all own, a new standby had not loaded its database | It was the database's last owner, which cannot follow what it owns | [Fixed](last-owner-is-a-cold-standby.md) |
 | Seed 307253: a node was not ready 30 s after the last fault | By its log, a member that could not reach the store was declared well while all had store errors. It was then cordoned again, which doubles its probation to 40 s | [Fixed](relapse-keeps-node-unready.md) |
+| A slot was read 25 times, for a limit of 24 | A replay that came during a shared read waited for the next, though this one brought its section | Fixed: it takes its section from that read. Seven seeds then gave 17 to 20 |
 
 The false cordon under store errors did not show again.
 

@@ -1,7 +1,7 @@
 //! Reads the small sections that several replays want of one slot with one request.
 //!
-//! A slot has one batch in flight, and whoever comes meanwhile joins the next. So the requests follow the
-//! number of slots and not of databases, and the longer they queue, the fewer there are.
+//! A slot has one batch in flight, and whoever comes meanwhile joins the next, unless this one brings its section.
+//! So the requests follow the number of slots and not of databases, and the longer they queue, the fewer there are.
 
 use std::{
     collections::BTreeMap,
@@ -48,7 +48,7 @@ impl Batches {
             shared = &mut receiver => shared,
             _leading = queue.in_flight.lock() => {
                 let groups = neighbours(std::mem::take(&mut queue.wanted.lock()));
-                join_all(groups.into_iter().map(|(all, group)| deal(all.start, download(all), group))).await;
+                join_all(groups.into_iter().map(|(all, group)| queue.deal(all.clone(), download(all), group))).await;
                 receiver.await
             }
         };
@@ -88,12 +88,22 @@ fn neighbours(mut wanted: Vec<Wanted>) -> Vec<(Range<u64>, Vec<Wanted>)> {
     groups
 }
 
-async fn deal(start: u64, download: impl Future<Output = Result<Bytes>>, group: Vec<Wanted>) {
-    let Ok(all) = download.await else { return };
-    for (range, reader) in group {
-        if let Some(own) = all.get((range.start - start) as usize..(range.end - start) as usize) {
-            // A slice would keep the whole reply for as long as its reader waits for a core.
-            let _ = reader.send(Bytes::copy_from_slice(own));
+impl Queue {
+    async fn deal(
+        &self,
+        Range { start, end }: Range<u64>,
+        download: impl Future<Output = Result<Bytes>>,
+        mut group: Vec<Wanted>,
+    ) {
+        let Ok(all) = download.await else { return };
+        let is_covered = |(range, _): &mut Wanted| start <= range.start && range.end <= end;
+        group.extend(self.wanted.lock().extract_if(.., is_covered));
+        for (range, reader) in group {
+            if let Some(own) = all.get((range.start - start) as usize..(range.end - start) as usize)
+            {
+                // A slice would keep the whole reply for as long as its reader waits for a core.
+                let _ = reader.send(Bytes::copy_from_slice(own));
+            }
         }
     }
 }

@@ -118,6 +118,7 @@ fn the_replays_of_a_log_that_is_too_long_to_hold_share_their_requests() {
         world.boot(0);
         sleep(seconds(20)).await;
         let most = cluster.most_reads("/log/");
+        println!("the most reads of one slot: {most}");
         assert!((1..=24).contains(&most), "a slot was read {most} times");
         expect_writes_within(&cluster, seconds(2)).await;
     });
