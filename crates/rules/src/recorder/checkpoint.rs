@@ -16,6 +16,7 @@ use super::{
     times::Times,
     track::Track,
     upgrade::{OldCheckpoint, Upgrade},
+    watch::SeenDistant,
 };
 use crate::{
     Ruler,
@@ -59,6 +60,8 @@ pub struct Checkpoint {
     /// By recorder, the times from before the last of those that have been found right since.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub(super) verified: BTreeMap<u64, Times>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) seen_distant: SeenDistant,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -159,6 +162,7 @@ impl Recording {
         checkpoint.next_ms =
             self.tracks.iter().map(|own| (own.version.recorder.id, own.next_ms)).collect();
         checkpoint.unrevised_ms = self.tracks.iter().filter_map(Track::unrevised_ms).min();
+        checkpoint.seen_distant.clone_from(&self.watch.seen_distant);
         checkpoint.changed_ms = *changed_ms;
         checkpoint.noticed.clone_from(&self.watch.removals.noticed);
         let verified = |own: &Track| {

@@ -118,6 +118,7 @@ impl Recording {
             ruler,
         };
         this.watch.removals = Arc::new(Removals::new(this.checkpoint.noticed.clone()));
+        this.watch.seen_distant = this.checkpoint.seen_distant.clone();
         this.replace(stored);
         for Track { version, verified, .. } in &mut this.tracks {
             *verified = this.checkpoint.verified.remove(&version.recorder.id).unwrap_or_default();

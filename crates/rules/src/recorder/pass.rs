@@ -27,9 +27,13 @@ pub struct Batch {
 
 impl Batch {
     pub fn admits(&self, version: &Version) -> bool {
-        self.rules.len() < RULES_AT_ONCE
+        !self.is_full()
             && !self.metrics.contains(&version.metric)
             && !version.reads_any(&self.metrics)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.rules.len() >= RULES_AT_ONCE
     }
 
     pub fn add(&mut self, at: usize, version: &Version, times: Grid) {
@@ -63,12 +67,22 @@ impl Recording {
         let missed = self.tracks.iter_mut().map(|own| own.reach(sample_ms)).max().unwrap_or(0);
         counter!("treering_rule_group_times_missed_total").increment(missed);
         // Each time of a recursive rule builds on the one before, so rounds take them in order.
-        let is_ring_behind = self.tracks.iter().any(|own| {
+        let from_ms = sample_ms - self.pace.depth_ms(0);
+        let (spent, others): (Vec<_>, Vec<_>) =
+            (0..self.tracks.len()).partition(|&at| self.tracks[at].is_spent_at(from_ms));
+        let is_ring_behind = others.iter().map(|&at| &self.tracks[at]).any(|own| {
             own.version.is_recursive
                 && !own.is_failing
                 && own.missing_ms().is_some_and(|ms| ms < own.reached_ms)
         });
-        for at in 0..self.tracks.len() {
+        // These depend on no other, so they go together.
+        for at in spent {
+            if pass.batch.is_full() {
+                self.evaluate_batch(&mut pass).await;
+            }
+            pass.batch.rules.extend(self.tracks[at].take_present(from_ms).map(|own| (at, own)));
+        }
+        for at in others {
             let version = self.tracks[at].version.clone();
             if !pass.batch.admits(&version) {
                 self.evaluate_batch(&mut pass).await;
@@ -85,9 +99,7 @@ impl Recording {
                 failed.insert(version.metric.clone());
                 continue;
             }
-            let Some(times) = track.take_present(sample_ms - self.pace.depth_ms(0)) else {
-                continue;
-            };
+            let Some(times) = track.take_present(from_ms) else { continue };
             if pass.writes.is_full() || version.reads_any(&pass.writes.metrics) {
                 pass.writes.store(&*self.ruler.config.sink, &mut self.tracks).await;
                 pass.confirmed = Arc::default();

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
+use futures::future::try_join_all;
 use treering_core::{Backend, Error, Labels, METRIC_NAME, MatchOp, Matcher, Query, Result};
 use treering_eval::{Grid, Pacer};
 use treering_metrics::{ENDED_NAN, MAX_REVISIONS, RECORDED_BY, Recorder, WITHDRAWN_NAN};
@@ -242,16 +243,17 @@ impl Reconciler<'_> {
         if !is_ordered || time_ms == recorder.first_ms && !self.knows_predecessors() {
             return Ok(false);
         }
-        for Unseen { output, label: (name, value) } in unseen.iter() {
+        let is_hidden = async |at: usize| {
+            let Unseen { output, label: (name, value) } = &unseen[at];
             let labels = output.with(name, value);
             let selector = Vec::from_iter(labels.iter().map(|own| Matcher::equal(own.0, own.1)));
             let (text, timing) = (selector_text(&selector) + "[1ms]", Timing::instant(time_ms));
             let found = treering_promql::evaluate(self.input, self.query, &text, timing).await?;
-            if !matches!(found.data, Data::Matrix(all) if all.is_empty()) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+            Ok::<_, Error>(matches!(found.data, Data::Matrix(all) if all.is_empty()))
+        };
+        Ok(!try_join_all(Vec::from_iter((0..unseen.len()).map(|at| is_hidden(at))))
+            .await?
+            .contains(&false))
     }
 
     fn inputs(&self, times: Grid) -> Vec<(Source, Reach)> {

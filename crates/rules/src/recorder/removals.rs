@@ -40,7 +40,7 @@ struct Retention {
     highest_ms: i64,
 }
 
-fn hash(value: impl Serialize) -> u64 {
+pub fn hash(value: impl Serialize) -> u64 {
     xxh3_64(to_json(&value).as_bytes())
 }
 

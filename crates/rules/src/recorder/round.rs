@@ -23,7 +23,12 @@ enum Urgency {
 }
 
 fn is_in_ring(track: &Track) -> bool {
-    track.version.is_recursive && !track.is_failing
+    track.version.is_recursive && !track.is_failing && !is_spent(track)
+}
+
+/// Whether its next times depend on no other rule's.
+fn is_spent(track: &Track) -> bool {
+    !track.is_failing && track.round_ms().is_some_and(|own| track.is_spent_at(own))
 }
 
 impl Recording {
@@ -76,9 +81,11 @@ impl Recording {
     /// behind the passes, each of which builds on the wrong samples.
     fn take_batch(&mut self, first: usize) -> Batch {
         let (mut batch, time_ms) = (Batch::default(), self.tracks[first].round_ms());
-        let is_ring = is_in_ring(&self.tracks[first]);
+        let (is_ring, are_spent) = (is_in_ring(&self.tracks[first]), is_spent(&self.tracks[first]));
         for (at, track) in self.tracks.iter_mut().enumerate().skip(first) {
-            if at > first && !(is_ring && is_in_ring(track) && track.round_ms() == time_ms) {
+            if are_spent && is_spent(track) && !batch.is_full() {
+                batch.rules.extend(track.take_past().map(|times| (at, times)));
+            } else if at > first && !(is_ring && is_in_ring(track) && track.round_ms() == time_ms) {
                 continue;
             } else if !batch.admits(&track.version) {
                 break;
@@ -107,10 +114,15 @@ impl Recording {
             self.retry = (now_ms + wait_ms, (2 * wait_ms).min(RETRY_MS[1]));
         }
         let joins = |own: &Track| is_retried || !own.is_failing;
+        // A ring's own revisions make its earlier times stale. If it went back, it would never get on.
+        let is_ring_busy = self.tracks.iter().any(|own| is_in_ring(own) && own.is_in_round());
+        let revises = |own: &Track| joins(own) && !(is_ring_busy && own.version.is_recursive);
         let is_stale =
-            |stretch: &_| self.tracks.iter().any(|own| joins(own) && own.is_stale(stretch));
+            |stretch: &_| self.tracks.iter().any(|own| revises(own) && own.is_stale(stretch));
         let mut revised = self.pace.take_turns(now_ms, self.sample_ms(now_ms), is_stale);
         revised.extend(doubted);
-        self.tracks.iter_mut().filter(|own| joins(own)).for_each(|own| own.join_round(&revised));
+        for track in self.tracks.iter_mut().filter(|own| joins(own)) {
+            track.join_round(if revises(track) { &revised } else { &[] });
+        }
     }
 }

@@ -13,6 +13,11 @@ impl Times {
         self.0.first().cloned()
     }
 
+    /// The start of the stretch that has `millis`, or else that time itself.
+    pub fn start_around(&self, millis: i64) -> i64 {
+        self.0.iter().find(|own| own.contains(&millis)).map_or(millis, |own| own.start)
+    }
+
     pub fn newest(&self, stretches: usize) -> Self {
         Self(self.0[self.0.len().saturating_sub(stretches)..].to_vec())
     }

@@ -90,7 +90,13 @@ impl Track {
     }
 
     pub fn has_ended(&self) -> bool {
-        self.end_ms().is_some_and(|end_ms| end_ms < self.next_ms)
+        self.is_spent_at(i64::MAX)
+    }
+
+    /// Whether it has ended its series before `millis`. From then on it reads no input, and only
+    /// withdraws what an evaluator recorded that did not know of its end.
+    pub fn is_spent_at(&self, millis: i64) -> bool {
+        self.end_ms().is_some_and(|end_ms| end_ms < self.next_ms.min(millis))
     }
 
     /// The last time that it may evaluate.
@@ -124,8 +130,11 @@ impl Track {
 
     /// Has the round under way take all times from `millis` on, which build on one that has changed.
     pub fn revise_from(&mut self, millis: i64) {
-        self.distrust(millis..i64::MAX);
-        self.round.extend(self.stale.take(millis..self.last_ms() + 1));
+        let end_ms = self.end_ms().map_or(i64::MAX, |own| own + 1);
+        if millis < end_ms {
+            self.distrust(millis..end_ms);
+            self.round.extend(self.stale.take(millis..end_ms.min(self.last_ms() + 1)));
+        }
     }
 
     /// Notes a write. Only the times `within` a stretch are revised.
@@ -161,7 +170,8 @@ impl Track {
     pub fn take_present(&mut self, from_ms: i64) -> Option<Grid> {
         let (step, last_ms) = (self.version.recorder.interval_ms, self.last_ms());
         let missing_ms = self.missing_ms()?;
-        let from_ms = from_ms.clamp(last_ms - (self.times_at_once() as i64 - 1) * step, last_ms);
+        let most = self.times_at_once(from_ms) as i64;
+        let from_ms = from_ms.clamp(last_ms - (most - 1) * step, last_ms);
         let stale = self.stale.take(from_ms..last_ms + 1).first();
         let start = self
             .version
@@ -174,7 +184,12 @@ impl Track {
     pub fn join_round(&mut self, revised: &[Range<i64>]) {
         let end_ms = self.last_ms() + 1;
         let missing = self.missing_ms().map(|own| own..end_ms);
-        for stretch in revised.iter().chain(&missing) {
+        // A recursive rule would revise the later times of a stretch in vain before the earlier ones.
+        let whole = |own: &Range<i64>| match self.version.is_recursive {
+            true => self.stale.start_around(own.start)..own.end,
+            false => own.clone(),
+        };
+        for stretch in Vec::from_iter(revised.iter().map(whole)).iter().chain(&missing) {
             self.round.extend(self.stale.take(stretch.start..stretch.end.min(end_ms)));
         }
         self.round.add(missing.unwrap_or_default());
@@ -195,7 +210,7 @@ impl Track {
             self.version.recorder.interval_ms,
             self.version.recorder.time_from(self.round.first()?.start),
         );
-        let limit_ms = (self.last_ms() + 1).min(start + self.times_at_once() as i64 * step);
+        let limit_ms = (self.last_ms() + 1).min(start + self.times_at_once(start) as i64 * step);
         let mut end_ms = start;
         while let Some(next) =
             self.round.first().filter(|own| own.start < limit_ms.min(end_ms + BRIDGED_TIMES * step))
@@ -213,8 +228,9 @@ impl Track {
         })
     }
 
-    fn times_at_once(&self) -> usize {
-        let most = if self.version.needs_instants() { 1 } else { self.most_times };
+    fn times_at_once(&self, from_ms: i64) -> usize {
+        let needs_instants = self.version.needs_instants() && !self.is_spent_at(from_ms);
+        let most = if needs_instants { 1 } else { self.most_times };
         (MAX_SAMPLES / self.series_count.max(1)).clamp(1, most)
     }
 

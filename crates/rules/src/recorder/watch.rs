@@ -10,15 +10,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use treering_core::{
-    Backend, DatabaseId, KeySet, Query, Result, Revision, Scope, Signal, Tenant, TimeRange,
-    Timestamp,
+    Backend, KeySet, Query, Result, Revision, Scope, Signal, Tenant, TimeRange, Timestamp,
 };
 
 use treering_eval::Grid;
 
 use super::{
     reconcile::last_of,
-    removals::{Removals, Source},
+    removals::{Removals, Source, hash},
 };
 use crate::Ruler;
 
@@ -101,11 +100,14 @@ struct Watched {
     keys: KeySet,
     reach: Reach,
     /// A database that is not here counts as changed wherever it has ever been written.
-    seen: BTreeMap<DatabaseId, Revision>,
-    /// The same for [`Depth::Distant`], where such a database counts as unchanged. Otherwise each new
-    /// evaluator would go through a whole day.
-    seen_distant: BTreeMap<DatabaseId, Revision>,
+    seen: Seen,
 }
+
+/// The revisions at the last [`Depth::Distant`] look, by a hash of each source, and then by epoch and
+/// range. Checkpoints hold them, or each new evaluator would have to go through a whole day. A database
+/// that is not here counts as unchanged.
+pub type SeenDistant = BTreeMap<u64, Seen>;
+type Seen = BTreeMap<u32, BTreeMap<u32, Revision>>;
 
 /// Which times a look is for. Distant ones need more databases, and are looked at less often.
 #[derive(Clone, Copy)]
@@ -117,6 +119,7 @@ pub enum Depth {
 #[derive(Default)]
 pub struct Watch {
     signals: BTreeMap<Source, Watched>,
+    pub seen_distant: SeenDistant,
     pub removals: Arc<Removals>,
     /// When the last look that succeeded began.
     pub looked_ms: Option<i64>,
@@ -163,16 +166,18 @@ impl Watch {
             (ruler.config.host.policy().await?, self.signals.keys().zip(&surveys));
         self.removals =
             Arc::new(self.removals.after(surveyed, policy, [times.start, ruler.now_millis()]));
-        for ((&(_, signal), watched), survey) in self.signals.iter_mut().zip(surveys) {
+        for ((source @ &(_, signal), watched), survey) in self.signals.iter_mut().zip(surveys) {
             let (seen, unknown) = match depth {
                 Depth::Recent => (&mut watched.seen, Some(Revision::default())),
-                Depth::Distant => (&mut watched.seen_distant, None),
+                Depth::Distant => (self.seen_distant.entry(hash(source)).or_default(), None),
             };
             for (id, changes) in &survey.databases {
-                let last = seen.get(id).copied().or(unknown).into_iter();
+                let last = seen.entry(id.epoch).or_default().insert(id.range, changes.revision());
+                let last = last.or(unknown).into_iter();
                 written.extend(last.flat_map(|own| changes.since(own)).map(|time| (signal, time)));
             }
-            *seen = survey.databases.iter().map(|own| (own.0, own.1.revision())).collect();
+            let first_epoch = survey.databases.iter().map(|own| own.0.epoch).min();
+            seen.retain(|&epoch, _| Some(epoch) >= first_epoch);
         }
         Ok(written)
     }

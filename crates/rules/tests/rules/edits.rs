@@ -187,6 +187,22 @@ async fn two_rules_that_read_each_other_are_revised_in_time_after_an_edit_of_one
 }
 
 #[tokio::test(start_paused = true)]
+async fn so_are_they_after_many_reorderings() {
+    let cluster = Cluster::start(1).await;
+    let total = record("total", "(sum(last) or vector(0)) + (count(raw) or vector(0))");
+    let (last, other) = (record("last", "total"), record("other", "vector(1)"));
+    for rules in [json!([total, last, other]), json!([other, total, last])].iter().cycle().take(9) {
+        cluster.store("ns", &group("g", "5s", rules.clone()).to_string()).await;
+        cluster.wait(20).await;
+    }
+    cluster.faults.cold_samples.store(true, Relaxed);
+    cluster.write(&[("__name__", "raw")], &[(START_MS, 1.0)]).await;
+    cluster.wait(240).await;
+    let earlier = Vec::from_iter(cluster.samples("total").await.iter().take(50).map(|own| own.1));
+    assert_eq!(earlier, Vec::from_iter((1..=50).map(f64::from)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_rename_is_in_force_whole_while_the_store_holds_up_the_rest() {
     for (tenths, names) in (0..8).flat_map(|own| [(own, ["old", "new"]), (own, ["new", "old"])]) {
         let cluster = Cluster::start(1).await;

@@ -511,7 +511,6 @@ async fn a_record_that_is_hours_late_revises_chained_rules() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "known issue"]
-async fn known_issue_so_does_one_that_arrives_while_its_group_changes_evaluators() {
-    assert!(is_revised_after_hours(false).await, "known issue");
+async fn so_does_one_that_arrives_while_its_group_changes_evaluators() {
+    assert!(is_revised_after_hours(false).await);
 }
