@@ -1,6 +1,6 @@
 //! `treering backup`: a target is never worse after a run than before it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::{BTreeMap, BTreeSet}, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use object_store::path::Path;
@@ -73,6 +73,68 @@ fn flipped(bytes: &Bytes) -> Option<Bytes> {
     Some(bytes.iter().map(|byte| byte ^ 1).collect())
 }
 
+/// With each state that the target passes through.
+async fn copy_in_steps(from: &Arc<World>, to: &Arc<World>) -> (Copied, Vec<Objects>) {
+    let mut states = vec![objects(to)];
+    let watch = async {
+        loop {
+            sleep(Duration::from_millis(1)).await;
+            states.push(objects(to));
+            states.dedup();
+        }
+    };
+    let copied = tokio::select! {
+        biased;
+        never = watch => never,
+        done = copy(from, to) => done.unwrap(),
+    };
+    (copied, states)
+}
+
+fn store_groups(world: &World, edition: u64) {
+    for at in 0..32 {
+        let bytes = format!("group {edition}").into();
+        world.store.tamper(&format!("rules/groups/{at:02}").into(), Some(bytes));
+    }
+}
+
+fn editions(world: &World) -> usize {
+    BTreeSet::from_iter(world.store.find("rules/groups/").into_iter().map(|own| own.1)).len()
+}
+
+#[test]
+fn a_backup_has_the_rules_of_one_moment_although_they_are_being_loaded() {
+    simulate(async {
+        let cluster = source().await;
+        for tenths in 0..20 {
+            let load = async {
+                sleep(Duration::from_millis(100 * tenths)).await;
+                store_groups(&cluster.world, tenths);
+            };
+            let (safe, ()) = tokio::join!(backup_of(&cluster.world), load);
+            assert_eq!(editions(&safe), 1, "after {tenths} tenths of a second");
+        }
+    });
+}
+
+#[test]
+fn and_restores_those_of_one_moment_wherever_its_run_stopped() {
+    simulate(async {
+        let cluster = source().await;
+        store_groups(&cluster.world, 0);
+        let safe = backup_of(&cluster.world).await;
+        store_groups(&cluster.world, 1);
+        let (_, states) = copy_in_steps(&cluster.world, &safe).await;
+        store_groups(&cluster.world, 0);
+        for stopped in states.iter().map(prefix) {
+            assert_eq!(editions(&*backup_of(&stopped).await), 1);
+            copy(&cluster.world, &stopped).await.unwrap();
+            let restored = backup_of(&stopped).await.store.find("rules/");
+            assert_eq!(restored, cluster.world.store.find("rules/"));
+        }
+    });
+}
+
 #[test]
 fn a_run_that_stops_after_any_write_leaves_a_backup_that_restores_and_updates() {
     simulate(async {
@@ -88,20 +150,8 @@ fn a_run_that_stops_after_any_write_leaves_a_backup_that_restores_and_updates() 
                 cluster.clients.send(Signal::Logs, cluster.clients.records(5, 64, past)).await;
                 sleep(seconds(10)).await;
             }
-            let mut states = vec![objects(&safe)];
-            let watch = async {
-                loop {
-                    sleep(Duration::from_millis(1)).await;
-                    states.push(objects(&safe));
-                    states.dedup();
-                }
-            };
-            tokio::select! {
-                biased;
-                _ = watch => {}
-                done = copy(&cluster.world, &safe) => assert!(done.unwrap().new_files > 0),
-            }
-            assert!(states.len() > 6);
+            let (copied, states) = copy_in_steps(&cluster.world, &safe).await;
+            assert!(copied.new_files > 0 && states.len() > 6);
             for stopped in states.iter().map(prefix) {
                 assert!(sound_lines(&stopped).await >= before);
                 assert!(sound_lines(&backup_of(&stopped).await).await >= before);

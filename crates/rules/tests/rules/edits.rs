@@ -87,6 +87,26 @@ async fn earlier_times_keep_their_groups_earlier_order() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn and_the_place_of_an_alert_that_they_read() {
+    let alert = json!({"alert": "Flaps", "expr": "vector(time() % 8) < 4"});
+    let [count, edited] =
+        ["", " * 1"].map(|more| record("n", &format!("count(ALERTS) or vector(0){more}")));
+    let usual = json!([count, alert]);
+    let (moved, edited) = (json!([alert, count]), json!([edited, alert]));
+    for (old, new) in [(&usual, &moved), (&moved, &usual), (&usual, &json!([count])), (&usual, &edited)] {
+        let mut cluster = Cluster::start(1).await;
+        cluster.store("ns", &group("g", "2s", old.clone()).to_string()).await;
+        cluster.wait(60).await;
+        let before = cluster.samples("n").await;
+        cluster.store("ns", &group("g", "2s", new.clone()).to_string()).await;
+        cluster.wait(30).await;
+        cluster.restart("a", 0).await;
+        cluster.wait(150).await;
+        assert_eq!(cluster.samples("n").await[..25], before[..25], "{old} to {new}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_renamed_group_ends_no_series_when_its_later_times_are_revised() {
     let cluster = Cluster::start(1).await;
     let named = |name| {

@@ -242,3 +242,35 @@ async fn an_older_copy_of_a_group_applies_only_from_its_return() {
         assert!(steps(&after).iter().all(|&own| own < 5000), "{after:?}");
     }
 }
+
+/// How many samples a group adds to the past, if an older copy brings it back so long after its deletion.
+async fn backfilled_by_a_deleted_group(secs: u64, is_running: bool) -> usize {
+    let mut cluster = Cluster::start(1).await;
+    cluster.store("ns", &group("g", "20s", json!([{"record": "r", "expr": 1}])).to_string()).await;
+    cluster.wait(60).await;
+    let restore = cluster.back_up_rules().await;
+    cluster.call("DELETE", "/config/v1/rules/ns/g", "").await;
+    cluster.wait(secs).await;
+    let (before, restored_ms) = (cluster.samples("r").await, cluster.now_ms());
+    restore.await;
+    if !is_running {
+        cluster.restart("a", 0).await;
+    }
+    cluster.wait(400).await;
+    let after = cluster.samples("r").await;
+    assert!(after.last().unwrap().0 > restored_ms);
+    after.iter().filter(|own| own.0 < restored_ms && !before.contains(own)).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_does_one_of_a_group_that_has_been_deleted_or_renamed() {
+    for (secs, is_running) in [(100, true), (100, false), (5000, true), (5000, false)] {
+        assert_eq!(backfilled_by_a_deleted_group(secs, is_running).await, 0, "after {secs} s");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "known issue"]
+async fn known_issue_even_if_that_was_hours_ago() {
+    assert_eq!(backfilled_by_a_deleted_group(4 * 3600, true).await, 0, "known issue");
+}

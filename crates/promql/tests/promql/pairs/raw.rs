@@ -22,6 +22,14 @@ struct ReadQuery {
     last_ms: i64,
     #[prost(message, repeated, tag = "3")]
     equals: Vec<Equals>,
+    #[prost(message, optional, tag = "4")]
+    hints: Option<Hints>,
+}
+
+#[derive(Message)]
+struct Hints {
+    #[prost(int64, tag = "7")]
+    range_ms: i64,
 }
 
 #[derive(Message)]
@@ -49,8 +57,12 @@ struct Point {
 }
 
 async fn remote_read(local: &Local, metric: &str, millis: Range<i64>) -> Data {
+    hinted_read(local, metric, millis, None).await
+}
+
+async fn hinted_read(local: &Local, metric: &str, millis: Range<i64>, hints: Option<Hints>) -> Data {
     let equals = vec![Equals { name: "__name__".into(), value: metric.into() }];
-    let query = ReadQuery { first_ms: millis.start, last_ms: millis.end - 1, equals };
+    let query = ReadQuery { first_ms: millis.start, last_ms: millis.end - 1, equals, hints };
     let body = List { items: vec![query.encode_to_vec()] }.encode_to_vec();
     let body = Body::from(snap::raw::Encoder::new().compress_vec(&body).unwrap());
     let request = Request::post("/api/v1/read").extension(Query::default()).body(body).unwrap();
@@ -143,4 +155,33 @@ async fn a_healthy_pair_gives_each_scrape_once_however_seldom_it_scrapes() {
             remote_read(&store(&world.data(), Layout::Head).await, "source", 0..world.end_ms).await;
         assert_eq!(copy[0].1.len(), 40, "{world:?}");
     }
+}
+
+#[tokio::test]
+async fn the_copy_has_each_scrape_once_of_a_target_that_keeps_failing() {
+    for (working, phase_ms) in itertools::iproduct!([1, 2, 9], [900, 7000]) {
+        let period_ms = (working + 2) * 15_000;
+        let failures = (0..12).map(|n| n * period_ms + working * 15_000..(n + 1) * period_ms);
+        let replica = Replica { failures: failures.collect(), ..Replica::default() };
+        let replicas = vec![replica.clone(), Replica { phase_ms, ..replica }];
+        let world =
+            World { interval_ms: 15_000, end_ms: 12 * period_ms, replicas, ..World::default() };
+        for local in with_copy(&world, "source").await {
+            let count = number(&local, "count_over_time(source$)", &(-1..world.end_ms)).await;
+            let shown = ask(&local, "source", Timing::range(100, world.end_ms, 15_000)).await;
+            assert_eq!([count as i64, shown.len() as i64], [12 * working; 2], "{world:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_read_for_a_range_has_the_last_scrapes_of_a_replica_whose_clock_is_ahead() {
+    let mut world = skewed(Vec::new(), vec![5 * MINUTE]);
+    (world.replicas[0].skew_ms, world.replicas[1].skew_ms) = (40_000, 0);
+    let (local, window) = (store(&world.data(), Layout::Head).await, -1..world.end_ms + MINUTE);
+    let copy = hinted_read(&local, "build", window.clone(), Some(Hints { range_ms: MINUTE })).await;
+    let first = copy.iter().find(|own| own.0.get("version") == Some("0")).unwrap();
+    let dates = world.dates(&world.replicas[0], &(0..5 * MINUTE + 39_000));
+    let lacking = dates.iter().filter(|&&date| first.1.iter().all(|own| own.0 != date));
+    assert_eq!((dates.len(), lacking.count()), (20, 0));
 }
