@@ -186,6 +186,28 @@ impl Group {
         records.map(|rule| self.recipe(rule)).unique()
     }
 
+    /// The names of the alerts from a place on. Namesakes share their series, so the first one's place counts.
+    pub fn alerts_from(&self, place: usize) -> impl Iterator<Item = &String> {
+        let alerts = self.rules.iter().enumerate().filter(|own| own.1.record.is_empty());
+        alerts
+            .unique_by(|own| &own.1.alert)
+            .filter(move |own| own.0 >= place)
+            .map(|own| &own.1.alert)
+    }
+
+    /// For each recipe that may read alerts, how many of their names come before it.
+    pub fn readers_of_alerts(&self) -> BTreeMap<u64, usize> {
+        let (mut earlier, mut readers) = (BTreeSet::new(), BTreeMap::new());
+        for rule in &self.rules {
+            if rule.record.is_empty() {
+                earlier.insert(&rule.alert);
+            } else if crate::alerts::reads_alerts(&rule.expr) {
+                readers.insert(self.recipe(rule), earlier.len());
+            }
+        }
+        readers
+    }
+
     /// The recipes that go on in `next`. A rule does not if another passes it, edited or not, since its
     /// place decides which samples it sees.
     pub fn recipes_kept_by(&self, next: &Self) -> BTreeSet<u64> {
@@ -209,7 +231,16 @@ impl Group {
                 });
             BTreeSet::from_iter(places)
         });
-        old.intersection(&new).map(|own| own.0).filter(|_| self.limit() == next.limit()).collect()
+        let alerts =
+            [self, next].map(|own| (own.alerts_from(0).collect_vec(), own.readers_of_alerts()));
+        let has_same_later_alerts = |recipe: &u64| {
+            alerts
+                .iter()
+                .map(|(all, readers)| readers.get(recipe).map(|&at| &all[at..]))
+                .all_equal()
+        };
+        let kept = old.intersection(&new).map(|own| own.0).filter(has_same_later_alerts);
+        kept.filter(|_| self.limit() == next.limit()).collect()
     }
 
     /// What is left of it once it is deleted.

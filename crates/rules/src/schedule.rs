@@ -84,9 +84,11 @@ impl Tasks {
         let (now, is_own) = (ruler.now_millis(), |id| is_own(ruler, evaluators, id));
         let groups = ruler.catalog.with_deleted(|stored| !stored.is_forgotten(now));
 
-        let own = groups.iter().filter(|own| recorder::has_work(own) && is_own(own.key.id()));
+        let own = groups.iter().filter(|own| is_own(own.key.id()));
         let mut own = HashMap::from_iter(own.map(|own| ((own.key.clone(), own.created_ms), own)));
+        // A task may have series to end of rules that the catalog had no room to keep.
         self.groups.retain(|key, _| own.remove(key).is_some());
+        own.retain(|_, own| recorder::has_work(own));
 
         // A name that is in no group any more may still have alerts to end.
         let mut families = Family::of_groups(&groups, now, |name| is_own(name.id()));

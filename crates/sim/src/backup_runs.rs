@@ -1,6 +1,10 @@
 //! `treering backup`: a target is never worse after a run than before it.
 
-use std::{collections::{BTreeMap, BTreeSet}, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use object_store::path::Path;
@@ -39,7 +43,8 @@ fn check_group(bytes: &[u8]) -> Result<()> {
 async fn copy(from: &Arc<World>, to: &Arc<World>) -> Result<Copied> {
     let secret = Secret([to.pick(0..256) as u8; 32]);
     let checks = [("rules/groups", check_group as _)];
-    let others = OtherObjects { folders: &["rules"], checks: &checks, lost: Vec::new() };
+    let others =
+        OtherObjects { folders: &["rules"], linked: "rules", checks: &checks, lost: Vec::new() };
     copy_cluster([from, to].map(|own| Client::new(own, None, false) as _), others, secret).await
 }
 

@@ -369,8 +369,12 @@ fn a_copy_that_is_killed_after_any_write_leaves_no_map_or_a_sound_cluster() {
                     Client::new(&cluster.world, None, false),
                     Arc::new(ThrottledStore::new(to.clone() as Arc<dyn ObjectStore>, slow)),
                 ];
-                let others =
-                    treering_database::OtherObjects { folders: &[], checks: &[], lost: Vec::new() };
+                let others = treering_database::OtherObjects {
+                    folders: &[],
+                    linked: "rules",
+                    checks: &[],
+                    lost: Vec::new(),
+                };
                 let copy = copy_cluster(stores, others, Secret(Default::default()));
                 let ended = timeout(seconds(kill_after), copy).await;
                 if ended.is_ok() || to.head(&layout::map()).await.is_ok() {

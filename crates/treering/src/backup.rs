@@ -25,7 +25,12 @@ pub async fn run(Args { from, to }: Args) -> Result<()> {
         bucket.probe(&bucket.connect(Traffic::Command)?).await?;
     }
     let lost = missing_groups(stores[0].clone()).await?;
-    let others = OtherObjects { folders: &["rules", SPELLINGS_FOLDER], checks: &CHECKS, lost };
+    let others = OtherObjects {
+        folders: &["rules", SPELLINGS_FOLDER],
+        linked: "rules",
+        checks: &CHECKS,
+        lost,
+    };
     let Copied { files, new_files, new_bytes, open_databases } =
         copy_cluster(stores, others, Secret(rand::random())).await?;
     println!("{to} has {files} files: copied {new_files}, of {}", ByteSize(new_bytes));

@@ -3,6 +3,7 @@
 //! The target's map defines the copy. A run first checks everything and adds the files, which that map
 //! does not name. Only then does it replace anything, and it deletes after the new map is stored.
 
+mod moment;
 mod source;
 mod target;
 mod unmarked;
@@ -44,6 +45,8 @@ pub struct Copied {
 /// The objects of gateways and rules. A cluster replaces them, but never deletes one.
 pub struct OtherObjects<'a> {
     pub folders: &'a [&'a str],
+    /// The one whose objects must all be of one moment.
+    pub linked: &'a str,
     /// For those folders, or folders in them, whose objects can be checked.
     pub checks: &'a [(&'a str, Check)],
     /// Each names an object that the source is known to have lost.
@@ -92,11 +95,8 @@ pub async fn copy_cluster(
         return Err(damaged("the target keeps its earlier copy"));
     }
 
-    let mut kept = BTreeSet::new();
-    for objects in small {
-        each(&objects, async |(path, bytes)| target.replace(path, bytes.clone()).await).await?;
-        kept.extend(objects.into_iter().map(|(path, _)| path));
-    }
+    moment::write(&target, &small, &others.linked.into()).await?;
+    let mut kept = BTreeSet::from_iter(small.into_iter().flatten().map(|(path, _)| path));
     let manifests = all.iter().filter_map(|(&id, own)| Some((id, own.as_ref()?)));
     let manifests = BTreeMap::from_iter(manifests.filter(|(_, own)| own.version > 0));
     // Queries of a database without a manifest must fail, and not find it empty.

@@ -1,8 +1,6 @@
 //! Reading and checking the source of a copy. Nothing here changes what the target's map names,
 //! unless that is damaged.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use object_store::path::Path;
 use parking_lot::Mutex;
@@ -13,10 +11,11 @@ use treering_core::{DatabaseId, Error, FileMeta, Result};
 use treering_map::{Map, Token, layout, policy};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{AT_ONCE, Copied, OtherObjects, Target, each};
+use super::{
+    AT_ONCE, Copied, OtherObjects, Target, each, is_unused_copy,
+    moment::{self, Objects},
+};
 use crate::manifest::{Manifest, Stored, check_base};
-
-type Objects = Vec<(Path, Bytes)>;
 
 pub(super) struct Copier<'a> {
     from: &'a Bucket,
@@ -50,17 +49,20 @@ impl<'a> Copier<'a> {
             let bytes: Bytes = read_either(self.from, map.policy.id.paths(), checked).await?;
             objects.extend(map.policy.id.paths().map(|path| (path, bytes.clone())));
         }
-        let mut paths = BTreeSet::from([layout::upgrade_marker()]);
-        for folder in others.folders.iter().map(|&own| Path::from(own)) {
-            paths.extend(self.from.list(&folder).await?.into_iter().map(|own| own.location));
-            paths.extend(self.to.paths_in(&folder));
+        let folders = Vec::from_iter(others.folders.iter().map(|&own| Path::from(own)));
+        let copied = folders.iter().flat_map(|own| self.to.paths_in(own));
+        let paths = copied.chain([layout::upgrade_marker()]).collect();
+        let mut all = moment::read(self.from, &folders, &others.linked.into(), paths).await?;
+        if is_unused_copy(map) {
+            all.extend(
+                moment::unfinished(self.from).await?.into_iter().map(|own| (own.0, Some(own.1))),
+            );
         }
-        let read = async |path| Ok((self.from.get(&path).await?, path));
-        for (found, path) in each(paths, read).await? {
+        for (path, found) in all {
             let check = others.checks.iter().find(|own| path.prefix_matches(&own.0.into()));
             match (found, check.map(|own| own.1)) {
-                (Some(found), Some(check)) => match check(&found.bytes) {
-                    Ok(()) => objects.push((path, found.bytes)),
+                (Some(found), Some(check)) => match check(&found) {
+                    Ok(()) => objects.push((path, found)),
                     Err(error) => self.damage.lock().push(as_damage(error.in_object(path))?),
                 },
                 (None, Some(check)) => {
@@ -70,7 +72,7 @@ impl<'a> Copier<'a> {
                         self.damage.lock().push(format!("object {path} is missing: {cure}"));
                     }
                 }
-                (found, None) => marks.extend(found.map(|found| (path, found.bytes))),
+                (found, None) => marks.extend(found.map(|found| (path, found))),
             }
         }
         Ok([objects, marks])

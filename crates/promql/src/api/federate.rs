@@ -15,7 +15,7 @@ pub(super) async fn federate(call: Call) -> Result<impl IntoResponse, Failure> {
     let (mut all, mut pacer) = (Vec::new(), Pacer::default());
     for matchers in call.lookup()?.selectors.into_iter().filter(|own| !own.is_empty()) {
         let millis = now_ms - lookback + 1..=now_ms;
-        all.extend(select(&*call.backend, &call.query, matchers, millis).await?);
+        all.extend(select(&*call.backend, &call.query, matchers, millis, lookback).await?);
     }
     let (mut metrics, mut labels) = (BTreeSet::new(), BTreeSet::new());
     for series in &all {

@@ -12,7 +12,7 @@ use treering_eval::{Grid, Pacer};
 
 use super::{lookup::MAX_SELECTORS, reply::Failure};
 use crate::{
-    replica_list,
+    Timing, replica_list,
     scan::{Extent, RawSeries, Task},
     syntax::Edges,
 };
@@ -37,6 +37,15 @@ struct ReadQuery {
     last_ms: i64,
     #[prost(message, repeated, tag = "3")]
     matchers: Vec<LabelMatcher>,
+    #[prost(message, optional, tag = "4")]
+    hints: Option<ReadHints>,
+}
+
+#[derive(Message)]
+struct ReadHints {
+    /// That of the range selector which the samples are for, if they are for one.
+    #[prost(int64, tag = "7")]
+    range_ms: i64,
 }
 
 #[derive(Message)]
@@ -127,7 +136,7 @@ pub(super) async fn read(
 ) -> Result<impl IntoResponse, Failure> {
     let (mut results, mut patterns, mut pacer) =
         (List::default(), Tally::default(), Pacer::default());
-    for ReadQuery { first_ms, last_ms, matchers } in decode(&body, &query)? {
+    for ReadQuery { first_ms, last_ms, matchers, hints } in decode(&body, &query)? {
         let compile = |LabelMatcher { operator, name, value }| {
             let operator =
                 OPERATORS.get(operator as usize).ok_or_else(|| malformed("unknown matcher"))?;
@@ -139,7 +148,9 @@ pub(super) async fn read(
         if let Some(overrides) = &overrides {
             overrides.check_blocked(query.tenant(), |own| is_blocked_by(own, &matchers, &query))?;
         }
-        let mut all = select(&*backend, &query, matchers, first_ms..=last_ms).await?;
+        let is_range = hints.is_some_and(|own| own.range_ms > 0);
+        let lookback = if is_range { 0 } else { Timing::instant(last_ms).lookback };
+        let mut all = select(&*backend, &query, matchers, first_ms..=last_ms, lookback).await?;
         all.sort_unstable_by(|a, b| a.labels.iter().cmp(b.labels.iter()));
         let mut result = List::default();
         for series in all {
@@ -180,6 +191,7 @@ pub(super) async fn select(
     query: &Query,
     matchers: Vec<Matcher>,
     millis: RangeInclusive<i64>,
+    lookback: i64,
 ) -> Result<Vec<RawSeries>> {
     if millis.is_empty() {
         return Ok(Vec::new());
@@ -187,7 +199,7 @@ pub(super) async fn select(
     let [first, last] = [*millis.start(), *millis.end()]
         .map(|own| own.clamp(Timestamp::MIN.millis() + 1, Timestamp::MAX.millis() - 1));
     let ends = Grid { start: last, step: 1, len: 1 };
-    let extent = Extent { ends, width: last - first + 1, edges: Edges::Plain, lookback: 0 };
+    let extent = Extent { ends, width: last - first + 1, edges: Edges::Plain, lookback };
     let weigh = |all: &mut Vec<RawSeries>| all.iter().map(RawSeries::memory_bytes).sum();
     let shows_lists = replica_list::is_asked_for(&matchers);
     let replies = Task::Raw(matchers, extent).scatter(backend, query, weigh).await?;

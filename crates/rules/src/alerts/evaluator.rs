@@ -404,7 +404,7 @@ impl Evaluator {
     fn times_per_query(&self) -> i64 {
         let reads_itself = || {
             reads_alerts(&self.rule.expr)
-                && series_of(self.member.definition()).iter().any(self.rule.may_select())
+                && series_of(&self.member.definition().alert).iter().any(self.rule.may_select())
         };
         let is_alone = !self.unseen.is_empty() || self.rule.needs_instants() || reads_itself();
         if is_alone { 1 } else { TIMES_PER_QUERY }

@@ -108,7 +108,7 @@ impl Inputs {
             for (place, other) in others.iter().enumerate() {
                 if other.record.is_empty() {
                     let is_other = reads_alerts && other.alert != rule.name;
-                    if is_other && series_of(other).iter().any(&may_select) {
+                    if is_other && series_of(&other.alert).iter().any(&may_select) {
                         alerts.insert((&stored.key, place), (&*other.alert, place < earlier));
                     }
                 } else if rule.may_read(&other.record) {
@@ -236,7 +236,8 @@ impl Inputs {
 
 /// What a rule may select of its own alerts, and of the rules after it in its group.
 pub fn unseen(Member { stored, place, .. }: &Member, rule: &Rule) -> Arc<[Unseen]> {
-    let (may_select, mut all) = (rule.may_select(), unseen_alerts(&stored.group, *place, rule));
+    let (may_select, mut all) =
+        (rule.may_select(), unseen_alerts(stored.group.alerts_from(*place), rule));
     for other in &stored.group.rules[*place..] {
         if !other.record.is_empty() && rule.may_read(&other.record) {
             let output = output(&other.record, [&stored.group.labels, &other.labels]);
@@ -250,19 +251,15 @@ pub fn unseen(Member { stored, place, .. }: &Member, rule: &Rule) -> Arc<[Unseen
 }
 
 /// What a rule may select of the alerts from its place on.
-pub fn unseen_alerts(group: &Group, place: usize, rule: &Rule) -> Vec<Unseen> {
+pub fn unseen_alerts<'a>(later: impl Iterator<Item = &'a String>, rule: &Rule) -> Vec<Unseen> {
     if !reads_alerts(&rule.expr) {
         return Vec::new();
     }
-    let (may_select, (earlier, others)) = (rule.may_select(), group.rules.split_at(place));
-    // Namesakes share their series, and the reader must see those of an earlier one.
-    let is_unseen = |own: &&Definition| {
-        own.record.is_empty() && earlier.iter().all(|other| other.alert != own.alert)
+    let may_select = rule.may_select();
+    let unseen = |name: &String| {
+        series_of(name).map(|output| Unseen { output, label: (NAME_LABEL, name.clone()) })
     };
-    let unseen = |own: &Definition| {
-        series_of(own).map(|output| Unseen { output, label: (NAME_LABEL, own.alert.clone()) })
-    };
-    others.iter().filter(is_unseen).flat_map(unseen).filter(|own| may_select(&own.output)).collect()
+    later.flat_map(unseen).filter(|own| may_select(&own.output)).collect()
 }
 
 /// The reader's group, and those of the tenants that it reads.
@@ -272,7 +269,7 @@ fn source_groups(ruler: &Ruler, reader: &Member, rule: &Rule) -> Vec<Arc<Stored>
 }
 
 /// The labels that all series of an alerting rule have.
-pub fn series_of(rule: &Definition) -> [Labels; 2] {
-    let series = |metric| Labels::from_pairs([(METRIC_NAME, metric), (NAME_LABEL, &*rule.alert)]);
+pub fn series_of(alert: &str) -> [Labels; 2] {
+    let series = |metric| Labels::from_pairs([(METRIC_NAME, metric), (NAME_LABEL, alert)]);
     ALERT_METRICS.map(series)
 }

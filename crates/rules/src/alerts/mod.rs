@@ -23,7 +23,10 @@ use tokio::{
 };
 use treering_core::{Error, Result, Timestamp};
 
-pub use self::inputs::{Inputs, unseen_alerts};
+pub use self::{
+    alert::reads_alerts,
+    inputs::{Inputs, unseen_alerts},
+};
 pub use self::{
     alert::{Alert, Alerts, NAME_LABEL, bytes},
     checkpoint::Checkpoint,

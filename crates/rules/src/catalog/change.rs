@@ -352,7 +352,10 @@ fn trim_former(groups: &mut Groups, now: i64) {
     for stored in owners {
         let used = used.entry(stored.key.tenant.clone()).or_default();
         let mut fits = |former: &Former| {
-            let bytes = former.group.bytes() + former.group.rules.len() * size_of::<Definition>();
+            let Former { group, spans, .. } = former;
+            let names = spans.alerts.iter().map(|own| size_of::<String>() + own.len());
+            let bytes =
+                group.bytes() + group.rules.len() * size_of::<Definition>() + names.sum::<usize>();
             let fits =
                 now <= former.until_ms + OUTAGE_TOLERANCE_MS && *used + bytes <= MAX_FORMER_BYTES;
             *used += if fits { bytes } else { 0 };

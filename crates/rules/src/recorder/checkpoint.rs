@@ -113,7 +113,10 @@ impl Checkpoint {
     /// Returns the group once the catalog's is no older than the one that made this checkpoint.
     pub(super) async fn catch_up(&self, ruler: &Ruler, mut stored: Arc<Stored>) -> Arc<Stored> {
         while stored.changed_ms < self.changed_ms {
-            let next_ms = self.changed_ms.max(self.time_ms.unwrap_or(0)) + 1;
+            // A group with no rules left soon makes no more passes.
+            let last_ms =
+                if self.rules.is_empty() { Some(ruler.now_millis()) } else { self.time_ms };
+            let next_ms = self.changed_ms.max(last_ms.unwrap_or(0)) + 1;
             if let Err(error) = ruler.catalog.begin_anew(&stored, next_ms).await {
                 tracing::warn!(%error, group = stored.key.name, "a group of rules has gone back");
             }
@@ -134,7 +137,7 @@ impl Recording {
     /// Stores one after each pass, and once the group has caught up.
     pub(super) async fn store_checkpoint(&mut self) {
         self.note_progress();
-        if std::mem::replace(&mut self.is_checkpoint_stored, true) || !self.has_rules() {
+        if std::mem::replace(&mut self.is_checkpoint_stored, true) {
             return;
         }
         self.checkpoint.blocked = self.blocked();

@@ -44,7 +44,7 @@ use self::{
     doubt::Doubt,
     reconcile::{Reconciler, Revisions, last_of},
     removals::Removals,
-    succession::{Predecessors, is_replaced},
+    succession::{Predecessors, handed_over_ms},
     track::Track,
     versions::{Version, edited_ms, versions},
     watch::{Depth, Noting, Pace, Read, Watch},
@@ -375,8 +375,13 @@ impl Recording {
         };
         counter!("treering_rule_times_evaluated_total").increment(times.len as u64);
         let (ruler, tenant) = (self.ruler.clone(), self.stored.key.tenant.clone());
-        let is_ending = last_of(times) >= version.span.end;
-        let may_move = is_ending && !is_replaced(&self.ruler.catalog, &self.stored, &version);
+        let is_ending = self.tracks[at]
+            .end_ms()
+            .is_some_and(|own| (times.start..=last_of(times)).contains(&own));
+        let handed_over_ms = match is_ending {
+            true => handed_over_ms(&self.ruler.catalog, &self.stored, &version),
+            false => version.span.end,
+        };
         let verified = self.tracks[at].verified.clone();
         let work = async move |ruler: Arc<Ruler>, query: Query| {
             confirmed.get().inspect(|&&known| _ = query.confirmed_generation().set(known));
@@ -393,7 +398,7 @@ impl Recording {
                 query: &query,
                 version: &version,
                 predecessors: &predecessors,
-                may_move,
+                handed_over_ms,
             };
             let revisions = reconciler.reconcile(times, known).await;
             query.confirmed_generation().get().inspect(|&&own| _ = confirmed.set(own));
@@ -443,6 +448,9 @@ impl Recording {
                 track.note_answer(times, 0, Some(&error));
                 // A query that is too slow holds back no alert, but is tried again in its turn.
                 let is_final = !may_pass(&error) && !matches!(error, Error::Timeout(_));
+                if is_final {
+                    track.note_refusal(times);
+                }
                 track.finish(times, !may_pass(&error), is_final);
                 track.is_failing = !is_final;
                 is_final

@@ -14,7 +14,7 @@ use super::{
 use crate::{catalog::Stored, lines::Stream};
 
 fn metrics_of(stored: &Stored) -> impl Iterator<Item = &str> {
-    stored.group.rules.iter().map(|rule| &*rule.record).filter(|own| !own.is_empty())
+    super::succession::metrics(&stored.group)
 }
 
 impl Recording {

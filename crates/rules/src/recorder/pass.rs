@@ -96,7 +96,7 @@ impl Recording {
             if track.is_failing && self.ruler.now_millis() >= late_ms
                 || version.is_recursive && is_behind
             {
-                failed.insert(version.metric.clone());
+                failed.extend(track.is_failing.then(|| version.metric.clone()));
                 continue;
             }
             let Some(times) = track.take_present(from_ms) else { continue };

@@ -130,8 +130,8 @@ pub struct Reconciler<'a> {
     pub version: &'a Version,
     /// Empty unless the times begin with the version's first.
     pub predecessors: &'a [Predecessor],
-    /// Whether a rule that begins just after the version's end may be the same rule, moved.
-    pub may_move: bool,
+    /// A rule that has begun by this time may be the same rule, edited or moved.
+    pub handed_over_ms: i64,
 }
 
 impl Reconciler<'_> {
@@ -251,9 +251,7 @@ impl Reconciler<'_> {
             let found = treering_promql::evaluate(self.input, self.query, &text, timing).await?;
             Ok::<_, Error>(matches!(found.data, Data::Matrix(all) if all.is_empty()))
         };
-        Ok(!try_join_all(Vec::from_iter((0..unseen.len()).map(|at| is_hidden(at))))
-            .await?
-            .contains(&false))
+        Ok(!try_join_all(Vec::from_iter((0..unseen.len()).map(is_hidden))).await?.contains(&false))
     }
 
     fn inputs(&self, times: Grid) -> Vec<(Source, Reach)> {
@@ -342,13 +340,12 @@ impl Reconciler<'_> {
         end_ms: i64,
     ) -> Result<()> {
         let any = Matcher::new(RECORDED_BY, MatchOp::NotEqual, "")?;
-        let grace_ms = if self.may_move { KNOWN_WITHIN_MS } else { 0 };
         let after_ms = end_ms - self.version.recorder.interval_ms + 1;
         for Points { labels, points } in self.read(any, after_ms, end_ms + LOOKBACK_MS).await? {
             let other = labels.get(RECORDED_BY).and_then(|text| text.parse::<Recorder>().ok());
             let Some(other) = other else { continue };
             let next_ms = other.time_from(after_ms.max(other.first_ms));
-            let is_in_time = next_ms - other.interval_ms < self.version.span.end + grace_ms;
+            let is_in_time = next_ms - other.interval_ms < self.handed_over_ms;
             let newest = points.into_iter().rfind(|own| other.time_at(own.0) == next_ms);
             let is_taken = match newest.map(|own| Sample::stored(own.1)) {
                 Some(Sample::Value(_)) => next_ms != end_ms,

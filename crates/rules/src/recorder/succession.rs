@@ -67,19 +67,22 @@ fn records(group: &Group) -> impl Iterator<Item = &Definition> {
     group.rules.iter().filter(|rule| !rule.record.is_empty())
 }
 
+pub fn metrics(group: &Group) -> impl Iterator<Item = &str> {
+    records(group).map(|own| &*own.record)
+}
+
 fn editions(stored: &Stored) -> impl Iterator<Item = (&Group, &Spans, Option<i64>)> {
     let former = stored.former.iter().filter(|own| own.spans.end_ms.is_some());
     let former = former.map(|own| (&own.group, &own.spans, Some(own.until_ms)));
     former.chain([(&stored.group, &stored.spans, None)])
 }
 
-/// By metric, the rules of `known` that record what one of `groups` does.
+/// By metric, the rules of `known` that record one of these.
 fn namesakes<'a>(
     known: &'a [Arc<Stored>],
-    groups: impl Iterator<Item = &'a Group>,
+    metrics: impl IntoIterator<Item = &'a str>,
 ) -> HashMap<&'a str, Vec<Entry<'a>>> {
-    let mut all =
-        HashMap::from_iter(groups.flat_map(records).map(|own| (&*own.record, Vec::new())));
+    let mut all = HashMap::from_iter(metrics.into_iter().map(|own| (own, Vec::new())));
     for stored in known {
         for (group, spans, until_ms) in editions(stored) {
             for rule in records(group) {
@@ -122,7 +125,8 @@ pub fn moved_starts(
             is_kept => Some((is_kept.is_some(), edited_ms(own.stored, now))),
         },
     };
-    let namesakes = namesakes(known, changes.iter().filter_map(|own| own.1.as_ref()));
+    let namesakes =
+        namesakes(known, changes.iter().filter_map(|own| own.1.as_ref()).flat_map(metrics));
     let candidates = HashMap::from_iter(namesakes.iter().map(|(&metric, entries)| {
         (metric, Vec::from_iter(entries.iter().filter_map(|own| Some((own, candidate(own)?)))))
     }));
@@ -150,18 +154,27 @@ pub fn moved_starts(
     changes.iter().map(starts).collect()
 }
 
-/// Whether the catalog shows that a version did not end by a move in two requests: the edit that ended
-/// it began another of its metric, or its own group had one again just after.
-pub fn is_replaced(catalog: &Catalog, stored: &Stored, version: &Version) -> bool {
-    let end_ms = version.span.end;
-    catalog.with_deleted(|other| other.key.tenant == stored.key.tenant).iter().any(|other| {
-        let has_stayed = other.key == stored.key && other.revived_ms < end_ms;
-        let starts = end_ms..=end_ms + if has_stayed { KNOWN_WITHIN_MS } else { 0 };
-        editions(other).any(|(group, spans, _)| {
-            let mut namesakes = records(group).filter(|own| own.record == version.metric);
-            namesakes.any(|own| starts.contains(&spans.start_ms(group.recipe(own))))
-        })
-    })
+/// The time by which a rule must have begun, to go on with the series of a version that is over.
+///
+/// That is its end, or the end of successors that were over before their first time. A move in two
+/// requests gets a while longer, unless the catalog shows that there was none: the edit began another
+/// rule of its metric, or its own group had one again just after.
+pub fn handed_over_ms(catalog: &Catalog, stored: &Stored, version: &Version) -> i64 {
+    let known = catalog.with_deleted(|other| other.key.tenant == stored.key.tenant);
+    let (all, mut end_ms) = (namesakes(&known, [&*version.metric]), version.span.end);
+    let all = &all[&*version.metric];
+    let timeless_end = |own: &Entry, start_ms: i64| {
+        let end_ms = own.spans.end_ms.filter(|_| own.start_ms() == start_ms)?;
+        (start_ms < end_ms && end_ms <= own.recorder().first_ms).then_some(end_ms)
+    };
+    while let Some(next_ms) = all.iter().filter_map(|own| timeless_end(own, end_ms)).max() {
+        end_ms = next_ms;
+    }
+    let is_replaced = all.iter().any(|own| {
+        let has_stayed = own.stored.key == stored.key && own.stored.revived_ms < end_ms;
+        (end_ms..=end_ms + if has_stayed { KNOWN_WITHIN_MS } else { 0 }).contains(&own.start_ms())
+    });
+    end_ms + if is_replaced { 0 } else { KNOWN_WITHIN_MS }
 }
 
 /// A version that is over, and that would end its series only after its successor's first time.
@@ -240,7 +253,7 @@ impl Predecessors {
             let own =
                 known.iter().filter(|own| own.key == stored.key).flat_map(|own| editions(own));
             self.by_successor.clear();
-            for entries in namesakes(&known, own.map(|own| own.0)).values() {
+            for entries in namesakes(&known, own.flat_map(|own| metrics(own.0))).values() {
                 for next in entries.iter().filter(|own| own.stored.key == stored.key) {
                     self.by_successor.insert(next.recorder(), Predecessor::all_of(next, entries));
                 }

@@ -34,6 +34,8 @@ pub struct Track {
     stale: Times,
     /// Those that the round under way has yet to evaluate.
     round: Times,
+    /// Those whose first query was refused. They are revised once the present succeeds.
+    refused: Times,
     /// Those that it has found or made right since the last deletion or repair.
     pub verified: Times,
     reaches: BTreeMap<Signal, Reach>,
@@ -56,6 +58,7 @@ impl Track {
             is_failing: false,
             stale: Times::default(),
             round: Times::default(),
+            refused: Times::default(),
             verified: Times::default(),
             reaches: BTreeMap::new(),
             series_count: 0,
@@ -161,6 +164,7 @@ impl Track {
 
     pub fn give_up_before(&mut self, backfilled_ms: i64, revised_ms: i64) {
         self.next_ms = self.next_ms.max(backfilled_ms);
+        self.refused.take(i64::MIN..backfilled_ms);
         for times in [&mut self.stale, &mut self.round, &mut self.verified] {
             times.take(i64::MIN..revised_ms);
         }
@@ -251,12 +255,20 @@ impl Track {
         if times.len == self.most_times && error.is_none() {
             self.most_times = (2 * self.most_times).min(MAX_TIMES);
         }
+        if last_of(times) >= self.next_ms && error.is_none() {
+            self.stale.extend(std::mem::take(&mut self.refused));
+        }
         // A recursive rule does not come to the present while an earlier time fails.
         if last_of(times) == self.last_ms()
             || self.version.is_recursive && times.start >= self.next_ms
         {
             self.state.error = error.map(Error::to_string);
         }
+    }
+
+    pub fn note_refusal(&mut self, times: Grid) {
+        let start = self.version.recorder.time_from(times.start.max(self.next_ms));
+        self.refused.add(start..last_of(times) + 1);
     }
 
     /// Leaves all but the last of a pass's times to a round.

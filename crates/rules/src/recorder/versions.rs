@@ -38,6 +38,12 @@ pub struct Spans {
     /// The recipe that came next after each of those, which keeps their order among the others.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     followers: BTreeMap<u64, Option<u64>>,
+    /// [`Group::readers_of_alerts`] among those.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    readers: BTreeMap<u64, usize>,
+    /// The names of the group's alerts at that time, if it had such readers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub alerts: Vec<String>,
 }
 
 impl Spans {
@@ -59,7 +65,10 @@ impl Spans {
         let order = old.group.recipes().map(Some).chain([None]).tuple_windows();
         let followers = order.filter_map(|(own, next)| Some((own?, next)));
         let followers = followers.filter(|own| starts_ms.contains_key(&own.0)).collect();
-        Self { starts_ms, end_ms: Some(edited_ms(old, now)), followers }
+        let mut readers = old.group.readers_of_alerts();
+        readers.retain(|own, _| starts_ms.contains_key(own));
+        let alerts = old.group.alerts_from(0).filter(|_| !readers.is_empty()).cloned().collect();
+        Self { starts_ms, end_ms: Some(edited_ms(old, now)), followers, readers, alerts }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -193,7 +202,10 @@ pub fn versions(stored: &Stored, upgraded_ms: i64) -> Vec<Version> {
             let start_ms = spans.start_ms(recipe);
             let recorder = recorder(stored.key.id(), group, recipe, start_ms);
             let start_ms = if start_ms == BEFORE_UPGRADE { upgraded_ms } else { start_ms };
-            let unseen = unseen_alerts(group, place, &rule).into();
+            let unseen = match spans.readers.get(&recipe) {
+                Some(&earlier) => unseen_alerts(spans.alerts.iter().skip(earlier), &rule).into(),
+                None => unseen_alerts(group.alerts_from(place), &rule).into(),
+            };
             let version = Version {
                 recorder,
                 author: author.clone(),

@@ -93,7 +93,9 @@ async fn and_the_place_of_an_alert_that_they_read() {
         ["", " * 1"].map(|more| record("n", &format!("count(ALERTS) or vector(0){more}")));
     let usual = json!([count, alert]);
     let (moved, edited) = (json!([alert, count]), json!([edited, alert]));
-    for (old, new) in [(&usual, &moved), (&moved, &usual), (&usual, &json!([count])), (&usual, &edited)] {
+    for (old, new) in
+        [(&usual, &moved), (&moved, &usual), (&usual, &json!([count])), (&usual, &edited)]
+    {
         let mut cluster = Cluster::start(1).await;
         cluster.store("ns", &group("g", "2s", old.clone()).to_string()).await;
         cluster.wait(60).await;
@@ -281,4 +283,71 @@ async fn a_former_rule_gains_no_right_from_the_author_of_its_successor() {
     cluster.wait(120).await;
     assert!(before.len() >= 9);
     assert_eq!(cluster.samples("total").await, before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_times_that_a_rule_had_no_right_to_are_recorded_once_it_has() {
+    for author in ["guest", "operator"] {
+        let mut cluster = Cluster::start(1).await;
+        let mut rules = group("g", "2s", json!([record("total", "vector(1)")]));
+        (rules["source_tenants"], cluster.author) = (json!(["shop"]), "guest");
+        cluster.store("ns", &rules.to_string()).await;
+        cluster.wait(400).await;
+        cluster.faults.revoked_guest.store(true, Relaxed);
+        cluster.wait(40).await;
+        cluster.faults.revoked_guest.store(author != "guest", Relaxed);
+        cluster.author = author;
+        cluster.store("ns", &rules.to_string()).await;
+        cluster.wait(60).await;
+        assert_eq!(steps(&cluster.samples("total").await), [2000], "{author}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_edited_running_total_ends_its_former_series_although_its_node_learns_late() {
+    let (cluster, mut edited_ms) = (Cluster::start(3).await, 0);
+    for team in ["a", "b", "c"] {
+        let groups = (0..9).map(|at| {
+            let mut rule = record(&format!("t{at}"), &format!("(max(t{at}) or vector(0)) + 1"));
+            rule["labels"] = json!({"team": team});
+            group(&format!("g{at}"), "2s", json!([rule]))
+        });
+        cluster.store("ns", &file(groups)).await;
+        edited_ms = cluster.now_ms();
+        cluster.wait(31).await;
+    }
+    assert_eq!([cluster.now("{team=~'a|b'}").await, cluster.now("{team='c'}").await], [0, 9]);
+    assert!(cluster.samples("{team=~'a|b'}").await.iter().all(|own| own.0 < edited_ms));
+    for at in 0..9 {
+        assert_counts_on(&cluster, &format!("t{at}")).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_edit_and_a_rename_within_one_interval_end_no_series() {
+    let cluster = Cluster::start(1).await;
+    for (name, more, secs) in [("g", "", 150), ("g", " + 0", 9), ("new", " + 0", 150)] {
+        let groups = (0..40).map(|at| {
+            let expr = format!("(sum(t{at}) or vector(0)) + 1{more}");
+            group(&format!("{name}{at}"), "15s", json!([record(&format!("t{at}"), &expr)]))
+        });
+        cluster.store("ns", &file(groups)).await;
+        cluster.wait(secs).await;
+    }
+    for at in 0..40 {
+        assert_counts_on(&cluster, &format!("t{at}")).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_group_ends_its_series_although_the_catalog_has_no_room_for_it() {
+    let cluster = Cluster::start(1).await;
+    let expr = format!("vector(1){}", " ".repeat(10_000));
+    let rules = Value::from_iter((0..30).map(|at| record(&format!("r{at}"), &expr)));
+    cluster.store("ns", &group("g", "5s", rules).to_string()).await;
+    cluster.wait(30).await;
+    assert_eq!(cluster.now("r0").await, 1);
+    cluster.call("DELETE", "/config/v1/rules/ns", "").await;
+    cluster.wait(40).await;
+    assert_eq!(cluster.now("r0").await, 0);
 }

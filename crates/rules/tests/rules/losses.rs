@@ -272,5 +272,5 @@ async fn so_does_one_of_a_group_that_has_been_deleted_or_renamed() {
 #[tokio::test(start_paused = true)]
 #[should_panic = "known issue"]
 async fn known_issue_even_if_that_was_hours_ago() {
-    assert_eq!(backfilled_by_a_deleted_group(4 * 3600, true).await, 0, "known issue");
+    assert_eq!(backfilled_by_a_deleted_group(4 * 3600, false).await, 0, "known issue");
 }

@@ -59,6 +59,19 @@ struct ReadQuery {
     last_ms: i64,
     #[prost(message, repeated, tag = "3")]
     matchers: Vec<Matcher>,
+    #[prost(message, optional, tag = "4")]
+    hints: Option<ReadHints>,
+}
+
+/// A range asks Treering for all samples of an HA pair. Other stores read the times in place of the query's.
+#[derive(Message)]
+struct ReadHints {
+    #[prost(int64, tag = "3")]
+    first_ms: i64,
+    #[prost(int64, tag = "4")]
+    last_ms: i64,
+    #[prost(int64, tag = "7")]
+    range_ms: i64,
 }
 
 #[derive(Message)]
@@ -271,8 +284,10 @@ impl<'a> Prometheus<'a> {
                 value: ".*".into(),
             });
         }
+        let hints = ReadHints { first_ms, last_ms, range_ms: last_ms - first_ms + 1 };
+        let hints = (!self.keeps_replicas_apart).then_some(hints);
         let query = ReadRequest {
-            queries: vec![ReadQuery { first_ms, last_ms, matchers }],
+            queries: vec![ReadQuery { first_ms, last_ms, matchers, hints }],
             reply_types: self.reads_chunks.then_some(CHUNKS_REPLY).into_iter().collect(),
         };
         let request =

@@ -214,6 +214,12 @@ impl<'a> Timelines<'a> {
             let marker_ms = around(&own.markers, start, end).0?;
             (around(&own.values, start, end).0 < Some(marker_ms)).then_some(marker_ms)
         };
+        // A marker that its replica soon takes back is a failed scrape, which leaves no successor.
+        let all_resume = || {
+            self.all.iter().all(|own| {
+                ending(own).is_none_or(|ms| !between(&own.values, ms, ms + MAX_HOLE_MS).is_empty())
+            })
+        };
         let carries_on = |own: &Timeline<'_>, ended_ms: i64| {
             let (latest_ms, next_ms) = around(&own.values, start, end);
             // Endings within a minute of each other are one ending, seen by two clocks.
@@ -228,7 +234,7 @@ impl<'a> Timelines<'a> {
                     && (next <= end + MAX_HOLE_MS || is_next_scrape(latest, next))
             };
             ending(own).is_none()
-                && own_end_ms.is_none_or(|own| own > ended_ms + MAX_HOLE_MS)
+                && own_end_ms.is_none_or(|own| own > ended_ms + MAX_HOLE_MS || all_resume())
                 && latest_ms.is_some_and(|own| {
                     own >= ended_ms || next_ms.is_some_and(|next| comes(own, next))
                 })
@@ -311,7 +317,13 @@ impl<'a> Timelines<'a> {
             let near_ms = (with_jitter(interval_ms) - interval_ms) / 2;
             let is_missed = match (before, after) {
                 (Some(before), Some((_, after))) => {
-                    after - before > with_jitter(interval_ms)
+                    let (values, step_ms) = (&self.all[replica].values, with_jitter(interval_ms));
+                    let is_last = between(values, time, time + step_ms).is_empty();
+                    let is_first = between(values, time - step_ms - 1, time - 1).is_empty();
+                    // Beside a hole that it has too, it only saw the same scrape at another moment.
+                    after - before > step_ms
+                        && !(is_last && time - before < interval_ms)
+                        && !(is_first && after - time < interval_ms)
                         && (time - before).min(after - time) > near_ms
                 }
                 (Some(before), None) => time - before >= interval_ms,

@@ -113,6 +113,8 @@ pub fn needs_to_merge() -> Needs {
 }
 
 /// A pair's samples as those of one series. `None` is a stale marker, where an instant selector ends it.
+///
+/// A reader with a lookback gets no sample while the series is ended, since that would revive it.
 pub fn merged(series: &Series<'_>, extent: &Extent) -> Result<Vec<(i64, Option<Value>)>> {
     let (mut buffers, start, end) =
         (Vec::new(), extent.ends.start - extent.width, extent.ends.start);
@@ -126,11 +128,11 @@ pub fn merged(series: &Series<'_>, extent: &Extent) -> Result<Vec<(i64, Option<V
         extent.width + HISTORY_MS,
         is_counter,
     );
-    let values = picks.into_iter().filter(|own| shows(own.1));
+    let values = picks.into_iter().filter(|own| extent.lookback == 0 || shows(own.1));
     let values = values.map(|own| (own.1, pair.readings(start, end).value(own)));
     let markers = pair.timelines.markers(start, end).dedup();
     let markers = markers.filter(|&time| !shows(time)).map(|time| (time, None));
-    Ok(values.merge_by(markers, |a, b| a.0 < b.0).collect())
+    Ok(values.merge_by(markers, |a, b| a.0 <= b.0).dedup_by(|a, b| a.0 == b.0).collect())
 }
 
 impl<'a> Pair<'a> {

@@ -60,7 +60,12 @@ async fn remote_read(local: &Local, metric: &str, millis: Range<i64>) -> Data {
     hinted_read(local, metric, millis, None).await
 }
 
-async fn hinted_read(local: &Local, metric: &str, millis: Range<i64>, hints: Option<Hints>) -> Data {
+async fn hinted_read(
+    local: &Local,
+    metric: &str,
+    millis: Range<i64>,
+    hints: Option<Hints>,
+) -> Data {
     let equals = vec![Equals { name: "__name__".into(), value: metric.into() }];
     let query = ReadQuery { first_ms: millis.start, last_ms: millis.end - 1, equals, hints };
     let body = List { items: vec![query.encode_to_vec()] }.encode_to_vec();
