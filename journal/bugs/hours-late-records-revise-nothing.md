@@ -15,5 +15,7 @@ The catalog forgets former rules after an hour. So a version's first stale marke
 
 **Cost.** One more survey a minute for each group. A late sender makes every rule on its databases evaluate those times again, at most every 5 minutes. Neither was measured.
 
-**Still open.** Such a record is missed if it arrives between one evaluator's last survey and the next one's first, as `known_issue_so_does_one_that_arrives_while_its_group_changes_evaluators` shows.
-The checkpoint would have to hold the revision of every database of the day. Records that are over a day late, or are for a rule that was edited over an hour ago, revise nothing either.
+**Across a move.** Such a record was missed if it came between one evaluator's last survey and the next one's first. A checkpoint now holds the revision of each database of the day that the group reads, at about 35 bytes each.
+`so_does_one_that_arrives_while_its_group_changes_evaluators` failed before.
+
+**Still open.** Records that are over a day late, or are for a rule that was edited over an hour ago, revise nothing.

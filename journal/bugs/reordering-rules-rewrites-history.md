@@ -44,10 +44,18 @@
 
 **Test.** `and_one_that_reads_an_earlier_namesake_while_a_third_rule_moves`.
 
-## Many reorderings slow running totals (open)
+## Many reorderings starved running totals
 
 **Found by** the same test, as `reorderings-starve-running-totals`. After eight moves, wrong samples were still growing 180 s after a late batch.
 
-**Likely cause.** Each former version is checked at every time up to the present, with a query for each.
+| Cause | Fix |
+| --- | --- |
+| Each former version was checked at every time up to the present, one query after another | Past its end, a version takes many times in a query, beside other such versions |
+| Before each revision, a rule asked in turn whether each later version was hidden from it | It asks at once |
+| The ring's own revisions made its earlier times stale, and it went back to them before it had reached the present | It finishes its sweep first, and takes a stale stretch from its start |
 
-**An attempt.** Stopping at a version's end was written, but two tests of it passed without it too, so it was not kept.
+**Test.** `so_are_they_after_many_reorderings` failed before. Of its 50 samples, the first fix mended 6 and the second 24. The script was not kept, so it was not run again.
+
+**Attempts that failed.** Two earlier tests passed without any fix, since their reads took no time. Finishing the sweep, without taking stretches whole, made an older stretch wait behind a sweep that was in vain, and failed the test of one edit.
+
+**Cost.** A running total's old times are revised sooner, so a sender that is always minutes late costs it more queries. That was not measured.

@@ -18,7 +18,7 @@ use super::{
 use crate::{
     Ruler,
     catalog::{Former, Stored},
-    group::{Definition, Group},
+    group::Definition,
     lines::Stream,
     recorder::{self, Beginning, LOOKBACK_MS, recorders},
     rule::{Rule, output},

@@ -492,11 +492,14 @@ async fn many_recursive_rules_catch_up_and_keep_back_no_other_revision() {
 }
 
 /// Sends a record that is two hours late, and tells whether the sum of that time comes to have it.
-async fn is_revised_after_hours(is_running: bool) -> bool {
+async fn is_revised_after_hours(is_running: bool, is_edited: bool) -> bool {
     let mut cluster = Cluster::start(1).await;
     let rules = [record("sum", "sum(load) or vector(0)"), record("twice", "2 * sum")];
     cluster.store("ns", &group("g", "1m", json!(rules)).to_string()).await;
     cluster.wait(7500).await;
+    if is_edited {
+        cluster.store("ns", &group("g", "30s", json!(rules)).to_string()).await;
+    }
     if !is_running {
         cluster.restart("a", 0).await;
     }
@@ -507,10 +510,16 @@ async fn is_revised_after_hours(is_running: bool) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn a_record_that_is_hours_late_revises_chained_rules() {
-    assert!(is_revised_after_hours(true).await);
+    assert!(is_revised_after_hours(true, false).await);
 }
 
 #[tokio::test(start_paused = true)]
 async fn so_does_one_that_arrives_while_its_group_changes_evaluators() {
-    assert!(is_revised_after_hours(false).await);
+    assert!(is_revised_after_hours(false, false).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "known issue"]
+async fn known_issue_and_one_for_a_rule_that_has_been_edited_since() {
+    assert!(is_revised_after_hours(true, true).await, "known issue");
 }
