@@ -60,6 +60,7 @@ async fn remote_write(
     let format = match message.map(|name| name.trim_matches('"')) {
         None | Some("prometheus.WriteRequest") => Format::RemoteWrite1,
         Some("io.prometheus.write.v2.Request") => Format::RemoteWrite2,
+        Some(crate::IMPORT_MESSAGE) => Format::Import,
         Some(_) => return unsupported(header::CONTENT_TYPE, body).await.into_response(),
     };
     if media_type(&headers) == JSON {

@@ -107,6 +107,7 @@ pub struct Ingest {
 pub(crate) enum Format {
     RemoteWrite1,
     RemoteWrite2,
+    Import,
     LokiProtobuf,
     LokiJson,
     OtlpProtobuf,
@@ -284,7 +285,7 @@ impl Ingest {
                 judge.read_missed().await.map_err(|error| Error::Unavailable(error.to_string()))?;
             } else {
                 let write = |claims| self.write(Some(claims));
-                shared.moves = otlp::settle(permit.tenant(), &decoded.deltas.claims, write).await?;
+                shared.moves = otlp::settle(permit.tenant(), &decoded.deltas, write).await?;
                 if shared.moves.is_empty() {
                     return Ok(decoded);
                 }
@@ -380,6 +381,7 @@ impl Ingest {
         match format {
             Format::RemoteWrite1 => remote_write::decode_v1(&context, &body),
             Format::RemoteWrite2 => remote_write::decode_v2(&context, &body),
+            Format::Import => remote_write::imported::decode(&context, &body),
             Format::LokiProtobuf => loki::decode_protobuf(&context, &body),
             Format::LokiJson => loki::decode_json(&context, &body),
             Format::OtlpProtobuf => otlp::decode(&context, signal, body),

@@ -12,13 +12,11 @@ use treering_client::{Target, parse_url, print, stored, success};
 use url::Url;
 
 use super::{
-    Batch, Scope, Signal, Source, logs, metrics,
+    Batch, PROTOBUF, Scope, Signal, Source, logs, metrics,
     retries::Retries,
     show_millis,
     source::{Reader, TIMEOUT},
 };
-
-const PROTOBUF: &str = "application/x-protobuf";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,9 +36,9 @@ pub async fn run(Args { source, source_token, scope, target }: Args) -> Result<(
     let (windows, signal) = (scope.windows()?, scope.signal);
     let post = |path| target.request(Method::POST, path);
     let write = match signal {
-        Signal::Metrics => metrics::protobuf(post("/api/v1/write")?),
-        Signal::Logs => post("/loki/api/v1/push")?.header("content-type", "application/json"),
-        Signal::Traces => post("/v1/traces")?.header("content-type", PROTOBUF),
+        Signal::Metrics => post("/api/v1/write")?.header("content-encoding", "snappy"),
+        Signal::Logs => post("/loki/api/v1/push")?,
+        Signal::Traces => post("/v1/traces")?,
     };
     let write = scope.as_tenant(write).timeout(TIMEOUT);
     let root = Client::builder().build()?.get(source);
@@ -56,7 +54,7 @@ pub async fn run(Args { source, source_token, scope, target }: Args) -> Result<(
     }
     let mut reader = Reader::new(&source, signal).await?;
     if let Reader::Metrics(prometheus) = &mut reader {
-        prometheus.keeps_replicas_apart = true;
+        prometheus.prepare_import().await?;
     }
     let retries = Retries::default();
     let copy = async |window| {
@@ -108,19 +106,25 @@ async fn send(
     let is_otlp = matches!(batch, Batch::Spans(_));
     let is_lines = matches!(batch, Batch::Lines(..));
     let key = if let Batch::Lines(_, key) = &batch { key.clone() } else { None };
-    let body: Bytes = match batch {
-        Batch::Series(series) => metrics::write_body(series)?.into(),
-        Batch::Lines(streams, _) => logs::push_body(&streams).into(),
-        Batch::Spans(spans) => spans.encode_to_vec().into(),
+    let (kind, body): (String, Bytes) = match batch {
+        Batch::Series(series) => {
+            (metrics::write_type(&series), metrics::write_body(series)?.into())
+        }
+        Batch::Lines(streams, _) => ("application/json".into(), logs::push_body(&streams).into()),
+        Batch::Spans(spans) => (PROTOBUF.into(), spans.encode_to_vec().into()),
     };
     let attempt = async || {
         let request = write.try_clone().context("--token is not valid")?.body(body.clone());
         let request = key.iter().fold(request, |own, key| own.header("idempotency-key", key));
-        target.reach(request).await
+        target.reach(request.header("content-type", &kind)).await
     };
     let reply =
         retries.send(attempt, |own| own.status() == StatusCode::SERVICE_UNAVAILABLE).await?;
     let status = reply.status();
+    ensure!(
+        status != StatusCode::UNSUPPORTED_MEDIA_TYPE || !kind.contains("proto="),
+        "--url cannot take the source's OTLP deltas: upgrade its nodes"
+    );
     if status == StatusCode::BAD_REQUEST || status == StatusCode::OK && is_lines {
         // A line that is named as a repeat is stored.
         let text = reply.text().await?;

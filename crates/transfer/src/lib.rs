@@ -22,6 +22,7 @@ use source::Source;
 use treering_client::{parse_time, show_time};
 use treering_core::{Tenant, Timestamp};
 
+const PROTOBUF: &str = "application/x-protobuf";
 const HOUR_MS: i64 = 3_600_000;
 /// About the most in one [`Batch`].
 const BATCH_BYTES: usize = 2 << 20;

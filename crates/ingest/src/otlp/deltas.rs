@@ -17,6 +17,8 @@
 //! Replicas that have one resource, and export at the same times, send equal deltas that are
 //! no retries. Nothing can tell those from a resend, so such deltas are refused.
 
+mod imported;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -29,6 +31,8 @@ use treering_core::{
 use treering_metrics::SampleBatch;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
+pub(crate) use self::imported::Imported;
+pub use self::imported::{claims_for, delta_id, likely_attempts};
 use super::{
     point::{Instrument, Shape, number, text_of},
     source::{Rules, Source},
@@ -38,6 +42,8 @@ use crate::{
     samples::Refused,
 };
 
+/// A delta takes this much in the tables of claims and copies.
+pub(crate) const DELTA_BYTES: usize = 192;
 const MILLISECOND: u64 = 1_000_000;
 /// How far back each attempt may move a point. Each costs a round trip to the bucket.
 const REACHES_MS: [u64; 8] = [0, 16, 128, 1024, 1024, 1024, 1024, 1024];
@@ -84,6 +90,8 @@ impl Moves {
 pub(crate) struct Deltas {
     /// These are settled before any record is stored.
     pub claims: Vec<Claim>,
+    /// Those of an import's source, which are stored first where they find room.
+    pub copied: Vec<Claim>,
     /// How many points of each service were refused for want of a sender.
     unnamed: BTreeMap<String, u64>,
     /// The number of the current `Metric` message.
@@ -217,16 +225,6 @@ fn claim_labels((name, series): (u64, u128)) -> Labels {
     Labels::from_sorted([(METRIC_NAME, format!("{name:x}")), ("series", format!("{series:x}"))])
 }
 
-/// The labels that the claims for a stored series may have. Its name does not show whether it is
-/// part of a histogram.
-pub fn claims_for(stored: &Labels) -> impl Iterator<Item = Labels> {
-    let name = stored.get(METRIC_NAME).unwrap_or_default();
-    let suffix = ["_bucket", "_sum"].into_iter().find(|own| name.ends_with(own));
-    let readings =
-        [(Shape::Number, "")].into_iter().chain(suffix.map(|own| (Shape::Histogram, own)));
-    readings.map(|(shape, suffix)| claim_labels(hashes_of(shape, suffix, stored)))
-}
-
 fn series_hash(name: u64, labels: &str) -> u128 {
     xxh3_128(labels.as_bytes()) ^ u128::from(name)
 }
@@ -304,35 +302,48 @@ impl Claim {
     fn value(&self) -> u32 {
         self.fingerprint ^ self.relabelling
     }
+
+    fn add_to(&self, batch: &mut SampleBatch, millis: i64) {
+        batch.series(claim_labels((self.name, self.series)).iter());
+        batch.float(millis, self.value().into());
+    }
 }
 
 /// The millisecond that a claim tries, with those that go with it.
 fn millis_at(claim: &Claim, attempt: usize) -> i64 {
     let seed = if attempt < ATTEMPTS_AS_SENT { claim.fingerprint } else { claim.value() };
+    claim.millis.saturating_sub(distance_ms(seed, attempt))
+}
+
+fn distance_ms(seed: u32, attempt: usize) -> i64 {
     let draw = xxh3_64_with_seed(&seed.to_le_bytes(), attempt as u64);
-    let back = draw.checked_rem(REACHES_MS[attempt]).map_or(0, |back| back + 1);
-    claim.millis - back as i64
+    draw.checked_rem(REACHES_MS[attempt]).map_or(0, |back| back as i64 + 1)
 }
 
 /// Stores the claims, and returns the points that have to move.
 pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
     tenant: &Tenant,
-    claims: &[Claim],
+    Deltas { claims, copied, .. }: &Deltas,
     write: impl Fn(Arc<dyn Batch>) -> F,
 ) -> Result<Moves> {
+    let tenant = tenant.internal(internal::DELTAS);
+    if !copied.is_empty() {
+        let mut batch = SampleBatch::new(&tenant);
+        copied.iter().for_each(|claim| claim.add_to(&mut batch, claim.millis));
+        write(Arc::new(batch)).await?;
+    }
     let mut moves = Moves::default();
     let mut pending = Vec::from_iter(claims.chunk_by(|_, next| !next.moves_point));
     for attempt in 0..REACHES_MS.len() {
         if pending.is_empty() {
             break;
         }
-        let mut batch = SampleBatch::new(&tenant.internal(internal::DELTAS));
+        let mut batch = SampleBatch::new(&tenant);
         let mut rows = Vec::new();
         for (number, &delta) in pending.iter().enumerate() {
             let millis = millis_at(&delta[0], attempt);
             for claim in delta {
-                batch.series(claim_labels((claim.name, claim.series)).iter());
-                batch.float(millis, claim.value().into());
+                claim.add_to(&mut batch, millis);
                 rows.push((number, claim));
                 moves.millis.extend((attempt > 0).then_some(((claim.point, claim.series), millis)));
             }
@@ -384,7 +395,8 @@ mod tests {
             }
             Ok(refusals)
         };
-        let moves = settle(&Tenant::default(), &[0, 1, 2, 3].map(claim), write).await.unwrap();
+        let deltas = Deltas { claims: [0, 1, 2, 3].map(claim).into(), ..Deltas::default() };
+        let moves = settle(&Tenant::default(), &deltas, write).await.unwrap();
         let outcome = |point| match moves.refused.get(&point) {
             Some((reason, _)) => Err(*reason),
             None => Ok(moves.millis_of(&claim(point))),

@@ -17,9 +17,9 @@ use prost::Message;
 use treering_core::{Error, Reason, Result, Signal, proto::Fields};
 use treering_traces::SpanBatch;
 
-pub use self::deltas::claims_for;
+pub use self::deltas::{claims_for, delta_id, likely_attempts};
 pub(crate) use self::{
-    deltas::{Deltas, Moves, no_sender_cause, settle},
+    deltas::{DELTA_BYTES, Deltas, Imported, Moves, no_sender_cause, settle},
     logs::{STREAM_ATTRIBUTES, is_label},
 };
 use crate::{

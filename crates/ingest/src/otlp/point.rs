@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
     collisions::Collisions,
-    deltas::{Delta, Deltas},
+    deltas::{DELTA_BYTES, Delta, Deltas},
     exponential::exponential,
     isolated,
     marks::{Labelled, STREAM_ID, mark},
@@ -30,8 +30,6 @@ use crate::{
 };
 
 const NO_RECORDED_VALUE: u64 = 1;
-/// A delta takes this much in the tables of claims and copies.
-const DELTA_BYTES: usize = 192;
 /// A series takes this much in the tables of collisions.
 const SERIES_BYTES: usize = 48;
 /// PromQL finds a series for this long after its last sample, unless it is ended.

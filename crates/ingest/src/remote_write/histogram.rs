@@ -20,7 +20,7 @@ pub(super) fn push(samples: &mut Samples<'_>, message: &[u8]) -> Result<()> {
     }
 }
 
-fn read(message: Fields<'_>) -> Result<(i64, Histogram), Malformed> {
+pub(super) fn read(message: Fields<'_>) -> Result<(i64, Histogram), Malformed> {
     let (mut histogram, mut millis) = (Histogram::default(), 0);
     for field in message.clone() {
         match field? {

@@ -6,29 +6,26 @@
 
 mod chunks;
 mod deltas;
-mod merged;
 mod streamed;
 
-use std::{
-    cell::Cell,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::{cell::Cell, collections::BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use deltas::Deltas;
 use futures::{StreamExt, TryFutureExt, stream};
 use prost::Message;
-use reqwest::{Method, RequestBuilder, StatusCode};
+use reqwest::{Method, StatusCode};
 use serde::Deserialize;
 use serde_json::Value;
 pub use streamed::{Label, Series};
-use treering_core::{Labels, METRIC_NAME, relabel::Relabel};
-use treering_ingest::claims_for;
+use treering_core::METRIC_NAME;
+use treering_ingest::IMPORT_MESSAGE;
 use treering_segments::replica::REPLICA_LIST_LABEL;
 
 use super::{
-    Batch, HOUR_MS, Source, Window, show_millis,
-    source::{UNREAD_TARGET, ask, body, excerpt, in_batches, reach},
+    Batch, HOUR_MS, PROTOBUF, Source, Window, show_millis,
+    source::{ask, body, excerpt, in_batches, reach},
 };
 
 /// As long as one of Prometheus's smallest blocks.
@@ -99,19 +96,20 @@ pub struct Prometheus<'a> {
     reads_claims: bool,
     /// In a range, Prometheus does not list a name that it has only out of order.
     all_names: BTreeSet<String>,
-    /// The metrics of which both this and the target, as two Treerings, may have moved deltas.
-    deltas: BTreeSet<String>,
-    /// The target's rules for a source that is a Treering, and that source's [`Self::untyped`] names.
-    relabelling: Option<(Vec<Relabel>, BTreeSet<String>)>,
+    is_treering: bool,
+    deltas: Option<Deltas<'a>>,
     failed_reads: Cell<u64>,
-}
-
-pub fn protobuf(request: RequestBuilder) -> RequestBuilder {
-    request.header("content-type", "application/x-protobuf").header("content-encoding", "snappy")
 }
 
 fn compressed(message: &impl Message) -> Result<Vec<u8>> {
     Ok(snap::raw::Encoder::new().compress_vec(&message.encode_to_vec())?)
+}
+
+pub fn write_type(series: &[Bytes]) -> String {
+    match series.iter().any(deltas::has_deltas) {
+        true => format!("{PROTOBUF};proto={IMPORT_MESSAGE}"),
+        false => PROTOBUF.into(),
+    }
 }
 
 pub fn write_body(series: Vec<Bytes>) -> Result<Vec<u8>> {
@@ -123,43 +121,32 @@ impl<'a> Prometheus<'a> {
         let mut own = Self::unasked(source);
         let build = own.build().await.context("cannot learn the source's version")?;
         let version = build["version"].as_str().unwrap_or_default();
-        if let Some(target) = source.target().filter(|_| build["application"] == "Treering") {
-            own.deltas = Self::unasked(target).untyped().await.context(UNREAD_TARGET)?;
-            let rules = merged::rules_of(target).await.context(UNREAD_TARGET)?;
-            if !rules.is_empty() {
-                own.relabelling = Some((rules, own.untyped().await?));
-            }
-        }
+        own.is_treering = build["application"] == "Treering";
         own.reads_chunks = READ_BY_CHUNKS.iter().any(|release| version.starts_with(release));
         own.all_names = own.names(&[]).await?;
         Ok(own)
     }
 
+    /// Makes it read series as they are stored, and deltas with their claims.
+    pub async fn prepare_import(&mut self) -> Result<()> {
+        self.keeps_replicas_apart = true;
+        if self.is_treering {
+            self.deltas = Some(Deltas::new(self.source).await?);
+        }
+        Ok(())
+    }
+
     fn unasked(source: &'a Source) -> Self {
-        let (reads_chunks, all_names, deltas, failed_reads) = Default::default();
         Self {
             source,
             keeps_replicas_apart: false,
+            reads_chunks: false,
             reads_claims: false,
-            relabelling: None,
-            reads_chunks,
-            all_names,
-            deltas,
-            failed_reads,
+            all_names: BTreeSet::new(),
+            is_treering: false,
+            deltas: None,
+            failed_reads: Cell::new(0),
         }
-    }
-
-    /// The names of the series whose metadata has no type, like that of deltas.
-    async fn untyped(&self) -> Result<BTreeSet<String>> {
-        #[derive(Deserialize)]
-        struct Metadata {
-            data: BTreeMap<String, Vec<Value>>,
-        }
-        let reply = ask(self.source.request(Method::GET, "/api/v1/metadata")?).await?;
-        let Metadata { mut data } = serde_json::from_slice(&reply).context(NOT_PROMETHEUS)?;
-        data.retain(|_, all| all.iter().any(|own| own["type"] == "unknown"));
-        let series = |family| ["", "_bucket", "_count", "_sum"].map(|own| format!("{family}{own}"));
-        Ok(data.keys().flat_map(series).collect())
     }
 
     /// Null for a source that does not describe its build as Prometheus does.
@@ -194,69 +181,28 @@ impl<'a> Prometheus<'a> {
     ) -> Result<u64> {
         let (Window { first_ms, last_ms }, mut names) = (window, self.all_names.clone());
         names.extend(self.names(&[("start", first_ms / 1000), ("end", last_ms / 1000 + 1)]).await?);
-        let reads = stream::iter(names).map(|name| self.read_merged(name, first_ms, last_ms));
+        let reads = stream::iter(names).map(|name| self.read_to_copy(name, window));
         let take = async |series| take(Batch::Series(series)).await;
         in_batches(reads.buffer_unordered(READS_AT_ONCE), Bytes::len, take).await?;
+        self.deltas.iter().for_each(Deltas::end_window);
         Ok(self.failed_reads.take())
     }
 
-    async fn read_unheld(&self, name: String, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {
-        let Some(target) = self.source.target().filter(|_| self.deltas.contains(&name)) else {
-            return self.read_metric(name, first_ms, last_ms).await;
-        };
-        let (from, to) = (first_ms - deltas::MARGIN_MS, last_ms + deltas::MARGIN_MS);
-        let all = self.read_metric(name.clone(), from, to).await?;
-        let target = Self { keeps_replicas_apart: true, ..Self::unasked(target) };
-        let held = target.read_metric(name.clone(), from, to).await.context(UNREAD_TARGET)?;
-        let mut claims = [Vec::new(), Vec::new()];
-        if !all.is_empty() && !held.is_empty() {
-            claims[0] = self.read_claims(&name, from, to).await?;
-            claims[1] = target.read_claims(&name, from, to).await.context(UNREAD_TARGET)?;
-        }
-        deltas::unless_held([all, held], claims, first_ms..=last_ms)
-    }
-
-    async fn read_merged(&self, name: String, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {
-        let all = self.read_unheld(name.clone(), first_ms, last_ms).await?;
-        let Some((rules, untyped)) = self.relabelling.as_ref().filter(|_| all.len() > 1) else {
-            return Ok(all);
-        };
-        let claims = deltas::decode(self.read_claims(&name, first_ms, last_ms).await?)?;
-        let claims = claims.iter().map(deltas::labels_of).collect::<Result<BTreeSet<_>>>()?;
-        let is_delta = |labels: &Labels| {
-            let has_claims = claims_for(labels).any(|own| claims.contains(&own));
-            (has_claims || !untyped.contains(&name)).then_some(has_claims)
-        };
-        let (all, has_clash) = merged::add_up(all, rules, is_delta)?;
-        if has_clash {
-            eprintln!(
-                "cannot add up the samples of {name} that the tenant's relabelling merges, from {}: \
-                 if they are OTLP deltas, only the first of each millisecond counts",
-                show_millis(first_ms)
-            );
-            self.failed_reads.update(|own| own + 1);
-        }
+    async fn read_to_copy(&self, name: String, window: Window) -> Result<Vec<Bytes>> {
+        let all = self.read_metric(&name, window.first_ms, window.last_ms).await?;
+        let Some(deltas) = self.deltas.as_ref().filter(|_| !all.is_empty()) else { return Ok(all) };
+        let (all, is_exact) = deltas.plan(&name, all, window).await?;
+        self.failed_reads.update(|own| own + u64::from(!is_exact));
         Ok(all)
     }
 
-    /// 0.5.0 gives none.
-    async fn read_claims(&self, name: &str, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {
-        let (reader, mut all) =
-            (Self { reads_claims: true, ..Self::unasked(self.source) }, Vec::new());
-        for labels in claims_for(&Labels::from_sorted([(METRIC_NAME, name)])) {
-            let hash = labels.get(METRIC_NAME).unwrap_or_default();
-            all.extend(reader.read_metric(hash.into(), first_ms, last_ms).await?);
-        }
-        Ok(all)
-    }
-
-    async fn read_metric(&self, name: String, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {
+    async fn read_metric(&self, name: &str, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {
         if self.reads_chunks {
-            return self.read_chunks(&name, first_ms, last_ms).await;
+            return self.read_chunks(name, first_ms, last_ms).await;
         }
         let (mut series, mut pending) = (Vec::new(), vec![(first_ms, last_ms)]);
         while let Some((first_ms, last_ms)) = pending.pop() {
-            match self.ask_for(&name, first_ms, last_ms).await {
+            match self.ask_for(name, first_ms, last_ms).await {
                 Ok(reply) => {
                     let reply = Bytes::from(snap::raw::Decoder::new().decompress_vec(&reply)?);
                     for result in List::decode(reply)?.items {
@@ -290,8 +236,8 @@ impl<'a> Prometheus<'a> {
             queries: vec![ReadQuery { first_ms, last_ms, matchers, hints }],
             reply_types: self.reads_chunks.then_some(CHUNKS_REPLY).into_iter().collect(),
         };
-        let request =
-            protobuf(self.source.request(Method::POST, "/api/v1/read")?).body(compressed(&query)?);
+        let request = self.source.request(Method::POST, "/api/v1/read")?.body(compressed(&query)?);
+        let request = request.header("content-type", PROTOBUF).header("content-encoding", "snappy");
         let request = request.query(self.reads_claims.then_some(("claims", true)).as_slice());
         ask(request.header("x-prometheus-remote-read-version", "0.1.0")).await
     }

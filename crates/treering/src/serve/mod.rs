@@ -5,6 +5,7 @@ mod admin;
 mod args;
 mod authors;
 mod caches;
+mod claims;
 mod connections;
 mod deletions;
 mod disk_cache;
@@ -164,6 +165,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         queries: registry.clone(),
     };
     let own = usage.tenant_routes().merge(limits::tenant_routes(node.clone()));
+    let own = own.merge(claims::routes(node.clone()));
     routes = routes.merge(access.require(&[Right::Read], own));
     let tenants = usage.admin_routes().merge(queries::routes(members, registry.clone()));
     routes = routes.merge(access.require(&[Right::Admin], tenants)).merge(page::files());

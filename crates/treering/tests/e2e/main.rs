@@ -15,6 +15,7 @@ mod erasure;
 mod federation;
 mod fixture;
 mod harness;
+mod imported_deltas;
 mod lifecycle;
 mod lost_deltas;
 mod lost_objects;

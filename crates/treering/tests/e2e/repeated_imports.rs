@@ -1,6 +1,6 @@
 //! An import adds nothing that its target has, from an earlier import or from the senders.
 
-use std::{collections::HashMap, ops::Range, process::Command};
+use std::{collections::HashMap, ops::Range};
 
 use axum::{
     extract::Query,
@@ -9,14 +9,12 @@ use axum::{
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{
-        Cluster, HTTP, TREERING, get_json, now_millis, only_value, promql, stand_in, treering,
-    },
+    harness::{Cluster, HTTP, get_json, now_millis, only_value, stand_in, treering},
     moving_out::transfer,
     senders::{deliver, loki_push, nanos, otlp_spans, span},
 };
 
-fn import(old: &Cluster, new: &Cluster, signal: &str, times: [i64; 2]) {
+pub fn import(old: &Cluster, new: &Cluster, signal: &str, times: [i64; 2]) {
     let [start, end] = times.map(|millis| (millis / 1000).to_string());
     let (from, to) = (old.url(0), new.url(0));
     treering(&["import", from, "--signal", signal, "--start", &start, "--end", &end, "--url", to]);
@@ -63,134 +61,6 @@ fn a_span_that_was_sent_to_both_counts_once_although_the_source_has_changed_it()
     import(&old, &new, "traces", [start - 5000, start + 5000]);
     let trace = get_json(new.url(0), "/api/traces/1", &[]).to_string();
     assert_eq!(trace.matches("\"spanId\"").count(), 2, "{trace}");
-}
-
-/// Sends the deltas of one millisecond, each with its nanoseconds and its value.
-fn send_deltas(cluster: &Cluster, millis: i64, deltas: &[(i64, i64)]) {
-    let point = |&(at, value)| json!({"timeUnixNano": i64::saturating_add(millis * 1_000_000, at), "asInt": value});
-    let points = Vec::from_iter(deltas.iter().map(point));
-    let metric = json!({"name": "d", "sum": {"aggregationTemporality": 1, "dataPoints": points}});
-    let body = json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": [metric]}]}]});
-    let request = HTTP.post(format!("{}/v1/metrics", cluster.url(0))).json(&body);
-    assert_eq!(deliver(request), (200, "{}".into()));
-}
-
-fn sum_after_import(old: &Cluster, new: &Cluster, last: i64) -> f64 {
-    import(old, new, "metrics", [last - 5000, last + 5000]);
-    only_value(&promql(new.url(0), "sum(sum_over_time(d[1m]))", last))
-}
-
-#[test]
-fn deltas_that_two_clusters_gave_other_milliseconds_count_once() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() - 60_000;
-    send_deltas(&old, start - 500, &[(6, 6)]);
-    send_deltas(&old, start, &[(5, 5), (6, 6)]);
-    send_deltas(&new, start, &[(6, 6), (5, 5)]);
-    assert_eq!(sum_after_import(&old, &new, start), 17.0);
-    assert_eq!(sum_after_import(&old, &new, start), 17.0);
-}
-
-#[test]
-fn so_do_deltas_that_they_also_gave_other_fingerprints() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() - 60_000;
-    // Other nanoseconds stand for another release's fingerprints.
-    send_deltas(&old, start, &[(5, 5), (6, 7)]);
-    send_deltas(&new, start, &[(8, 7), (7, 5)]);
-    assert_eq!(sum_after_import(&old, &new, start), 12.0);
-}
-
-#[test]
-fn equal_deltas_that_were_split_between_two_clusters_all_count() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() - 60_000;
-    for (cluster, back) in [(&old, 900), (&new, 400), (&new, 5), (&old, 0)] {
-        send_deltas(cluster, start - back, &[(7, 1)]);
-    }
-    assert_eq!(sum_after_import(&old, &new, start), 4.0);
-}
-
-#[test]
-fn equal_deltas_that_two_clusters_gave_other_milliseconds_count_once() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() - 60_000;
-    for millis in (0..10).map(|pair| start - pair * 100) {
-        send_deltas(&old, millis, &[(5, 1), (6, 1)]);
-        send_deltas(&new, millis, &[(6, 1), (5, 1)]);
-    }
-    send_deltas(&old, start - 2000, &[(5, 100), (6, 200), (7, 300)]);
-    send_deltas(&new, start - 2000, &[(7, 300), (5, 100), (6, 200)]);
-    // The target has only the one that the source moved.
-    send_deltas(&old, start - 3000, &[(5, 1000), (6, 1000)]);
-    send_deltas(&new, start - 3000, &[(6, 1000)]);
-    assert_eq!(sum_after_import(&old, &new, start), 2620.0);
-    assert_eq!(sum_after_import(&old, &new, start), 2620.0);
-}
-
-fn drop_pods(cluster: &Cluster) {
-    let limits = HTTP.put(format!("{}/admin/limits", cluster.url(0)));
-    assert_eq!(deliver(limits.body("limits: {drop_labels: [pod]}")).0, 204);
-}
-
-/// Sends a 5 from each of three pods.
-fn send_of_pods(cluster: &Cluster, start: i64, [name, kind, field]: [&str; 3]) -> String {
-    let points = [1, 2, 3].map(|pod| {
-        let attributes = json!([{"key": "pod", "value": {"intValue": pod}}]);
-        json!({"timeUnixNano": start * 1_000_000 + 5, field: 5, "attributes": attributes})
-    });
-    let metric = json!({"name": name, kind: {"aggregationTemporality": 1, "dataPoints": points}});
-    let body = json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": [metric]}]}]});
-    let request = HTTP.post(format!("{}/v1/metrics", cluster.url(0))).json(&body);
-    let (status, reply) = deliver(request);
-    assert_eq!(status, 200);
-    reply
-}
-
-#[test]
-fn deltas_that_the_target_got_before_it_had_a_rule_are_not_added_up() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() - 60_000;
-    send_of_pods(&old, start, ["d", "sum", "asInt"]);
-    send_of_pods(&new, start, ["d", "sum", "asInt"]);
-    drop_pods(&new);
-    assert_eq!(sum_after_import(&old, &new, start), 15.0);
-}
-
-#[test]
-#[should_panic = "a sum has no claims"]
-fn known_issue_deltas_that_were_added_up_count_once_if_their_senders_come_later() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() - 60_000;
-    drop_pods(&new);
-    send_of_pods(&old, start, ["d", "sum", "asInt"]);
-    assert_eq!(sum_after_import(&old, &new, start), 15.0);
-    send_of_pods(&new, start, ["d", "sum", "asInt"]);
-    let sum = only_value(&promql(new.url(0), "sum_over_time(d[1m])", start));
-    assert_eq!(sum, 15.0, "a sum has no claims");
-}
-
-#[test]
-fn deltas_that_the_targets_rules_merge_are_added_up_or_named() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    drop_pods(&new);
-    let start = now_millis() - 60_000;
-    let send = |name, kind, field| assert_eq!(send_of_pods(&old, start, [name, kind, field]), "{}");
-    send("d", "sum", "asInt");
-    send("g", "gauge", "asInt");
-    send("h", "histogram", "count");
-    for _ in 0..2 {
-        assert_eq!(sum_after_import(&old, &new, start), 15.0);
-    }
-    let value = |name| only_value(&promql(new.url(0), name, start));
-    assert_eq!(["g", "h_count", "h_bucket"].map(value), [5.0, 15.0, 15.0]);
-
-    send("e", "exponentialHistogram", "count");
-    let from = (start / 1000).to_string();
-    let words = ["import", old.url(0), "--start", &from, "--url", new.url(0)];
-    let output = Command::new(TREERING).args(words).output().unwrap();
-    let said = String::from_utf8(output.stderr).unwrap();
-    assert!(!output.status.success() && said.contains("the samples of e that"), "{said}");
 }
 
 fn count_lines(cluster: &Cluster, app: &str) -> f64 {

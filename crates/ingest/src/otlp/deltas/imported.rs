@@ -1,0 +1,77 @@
+//! The claims of deltas that come from another cluster.
+//!
+//! The source's claims are copied first, wherever their milliseconds are free. Each delta then
+//! tries the milliseconds that its sender would, and so ends where that sender finds it.
+
+use treering_core::{Labels, LabelsRef, METRIC_NAME, proto::Malformed};
+use treering_metrics::REPLICA_LIST_LABEL;
+
+use super::{Claim, Deltas, Moves, REACHES_MS, Shape, claim_labels, distance_ms, hashes_of};
+
+/// A series as its source stored it, and as it is stored here.
+#[derive(Clone, Copy)]
+pub(crate) struct Imported(Claim);
+
+impl Imported {
+    /// `reading` is the position of its claims in [`claims_for`].
+    pub fn new(
+        labels: &LabelsRef<'_>,
+        reading: u64,
+        relabelled: Option<&Labels>,
+    ) -> Result<Self, Malformed> {
+        let labels = Labels::from_packed(labels.packed());
+        let reading = readings(&labels).nth(reading as usize).ok_or(Malformed)?;
+        let (name, series) = hashes(reading, relabelled.unwrap_or(&labels));
+        let relabelling = (series ^ hashes(reading, &labels).1) as u32;
+        let (point, millis, fingerprint) = Default::default();
+        Ok(Self(Claim { point, name, series, millis, fingerprint, relabelling, moves_point: true }))
+    }
+
+    pub fn claim(self, fingerprint: u32, millis: i64) -> Claim {
+        Claim { fingerprint, millis, ..self.0 }
+    }
+}
+
+impl Deltas {
+    /// Adds the claim of an imported delta, and returns its millisecond.
+    pub fn import(&mut self, mut claim: Claim, moves: &Moves) -> i64 {
+        claim.point = self.claims.len();
+        self.claims.push(claim);
+        moves.millis_of(&claim)
+    }
+}
+
+/// A series' name does not show whether it is part of a histogram.
+fn readings(stored: &Labels) -> impl Iterator<Item = (Shape, &'static str)> + use<> {
+    let name = stored.get(METRIC_NAME).unwrap_or_default();
+    let suffix = ["_bucket", "_sum"].into_iter().find(|own| name.ends_with(own));
+    [(Shape::Number, "")].into_iter().chain(suffix.map(|own| (Shape::Histogram, own)))
+}
+
+fn hashes((shape, suffix): (Shape, &str), stored: &Labels) -> (u64, u128) {
+    // That label is added after the claim is made.
+    hashes_of(shape, suffix, &stored.retain(|name| name != REPLICA_LIST_LABEL))
+}
+
+/// The labels that the claims may have for a series that was `sent`, and is `stored`.
+pub fn claims_for(sent: &Labels, stored: &Labels) -> Vec<Labels> {
+    readings(sent).map(|reading| claim_labels(hashes(reading, stored))).collect()
+}
+
+/// What a claim's value says of its delta, which no relabelling changes.
+pub fn delta_id(claims: &Labels, value: u32) -> u32 {
+    let series = claims.get("series").and_then(|own| u128::from_str_radix(own, 16).ok());
+    value ^ series.unwrap_or_default() as u32
+}
+
+/// The milliseconds that a stored claim has tried, up to its own. No cluster stores them, so this
+/// is the longest run of attempts that it can have lost.
+pub fn likely_attempts(value: u32, millis: i64, is_claimed: impl Fn(i64) -> bool) -> Vec<i64> {
+    let run = |won| {
+        let first = millis + distance_ms(value, won);
+        (0..=won).map(move |attempt| first - distance_ms(value, attempt))
+    };
+    let is_lost = |at| at != millis && is_claimed(at);
+    let won = (1..REACHES_MS.len()).rfind(|&won| run(won).take(won).all(is_lost));
+    run(won.unwrap_or(0)).collect()
+}
