@@ -11,7 +11,7 @@ One that begins in the past needs a share when its samples reach the last hour. 
 
 Dealing shares for each past time was weighed. An import would then wait two rounds for every four minutes of history that has a new series.
 
-**Test.** `within_limits::history_takes_no_share_of_the_clusters_limit_until_it_reaches_the_present`.
+**Test.** `within_limits::history_takes_no_share_of_the_clusters_limit_and_may_catch_up`.
 
 **Cost.** Series whose samples are all over an hour old can reach the limit on each writer. A sender that catches up from over an hour behind waits for shares, and is refused if its tenant is at the limit by then.
 

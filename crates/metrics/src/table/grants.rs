@@ -26,6 +26,9 @@ struct Reported {
 /// What a grant allows.
 pub struct Allowance {
     pub left: usize,
+    /// For series that reach the present from over an hour behind. They were admitted at their own
+    /// time, so they have a whole limit beside the series that began meanwhile, and need no share.
+    pub left_to_catch_up: usize,
     /// The tenant is known to have reached its limit...
     pub is_at_limit: bool,
     /// ...and to have used the room beside its runaways too.
@@ -66,7 +69,9 @@ impl Grants {
         let used = used.saturating_add_signed(-moved);
         // Series that are yet to be reported are left out, since they may raise the ceiling.
         let all = others.map(|of| (own.used.min(used) + of.used, own.runaway + of.runaway));
+        let known = used + others.map_or(0, |of| of.used);
         Allowance {
+            left_to_catch_up: ceiling(limit, limit).saturating_add(limit).saturating_sub(known),
             left: share.saturating_sub(used),
             is_at_limit: all.is_some_and(|(used, _)| used >= limit),
             is_at_ceiling: all.is_some_and(|(used, runaway)| used >= ceiling(limit, runaway)),

@@ -335,8 +335,9 @@ impl SeriesLimit {
         let of = |&standing| counts.get(&Pool { epoch, standing })?.by_tenant.get(tenant);
         let used = STANDINGS.iter().filter_map(of).map(|own| own.peak(now)).sum();
         let allowed = self.grants.lock().allowance(quota, limit, used);
-        room.reached = allowed.is_at_limit.then_some(limit);
+        room.reached = (allowed.is_at_limit && !claim.goes_on).then_some(limit);
         let (left, bound) = match allowed.is_at_ceiling {
+            _ if claim.goes_on => (allowed.left_to_catch_up, Bound::Cluster(limit)),
             true => (0, Bound::Cluster(limit)),
             false => (allowed.left, Bound::Share),
         };

@@ -32,7 +32,12 @@ fn deal(writer: &MetricsEngine, share: usize, used_by_others: usize) {
 
 /// How many of some pods are refused for good, or none if the sender must wait.
 async fn send(database: &Stepped, pods: Range<u32>) -> Option<u64> {
-    let rows = Vec::from_iter(pods.map(|pod| (labels(&format!("up,pod={pod}")), 0, float(1.0))));
+    send_at(database, pods, 0).await
+}
+
+async fn send_at(database: &Stepped, pods: Range<u32>, millis: i64) -> Option<u64> {
+    let rows =
+        Vec::from_iter(pods.map(|pod| (labels(&format!("up,pod={pod}")), millis, float(1.0))));
     let mut write = database.table.write(part(&rows), Bounds::ALL, database);
     let outcome = loop {
         match futures::poll!(&mut write) {
@@ -87,4 +92,17 @@ async fn a_tenant_at_its_limit_is_not_held_up_by_a_database_that_goes() {
     deal(&writer, 20, 29);
     drop(leaving);
     assert_eq!(send(&own, 0..11).await, Some(1));
+}
+
+#[tokio::test]
+async fn series_that_catch_up_have_one_more_limit_beside_those_that_began_meanwhile() {
+    let (writer, minutes) = (writer(), 60_000);
+    let own = take_over(&writer, 0..1).await;
+    deal(&writer, 1, 0);
+    assert_eq!(send_at(&own, 100..149, -80 * minutes).await, Some(0));
+    deal(&writer, 1, 48);
+    assert_eq!(send_at(&own, 100..140, -35 * minutes).await, Some(0));
+    assert_eq!(send(&own, 1..2).await, Some(1));
+    deal(&writer, 41, 58);
+    assert_eq!(send_at(&own, 100..149, -30 * minutes).await, Some(6));
 }

@@ -36,7 +36,7 @@ fn new_series_far_below_the_clusters_limit_wait_for_no_share_while_nodes_stop() 
 }
 
 #[test]
-fn history_takes_no_share_of_the_clusters_limit_until_it_reaches_the_present() {
+fn history_takes_no_share_of_the_clusters_limit_and_may_catch_up() {
     let cluster = Cluster::start(4, &[]);
     load_limits(&cluster, "limits: {max_global_series_per_user: 500}");
     let send = |name: &str, minutes_ago: i64, pods: u32| {
@@ -50,7 +50,8 @@ fn history_takes_no_share_of_the_clusters_limit_until_it_reaches_the_present() {
         assert_eq!(send(&format!("old{minutes_ago}"), minutes_ago, 490), "");
     }
     assert_eq!(send("old120", 80, 490), "");
-    assert!(send("old120", 35, 490).starts_with("480 refused"));
+    assert_eq!([send("old120", 35, 490), send("old120", 0, 490)], ["", ""]);
+    assert!(send("newer", 0, 490).contains("max_global_series_per_user"));
     assert!(send("flood", 2000, 4000).contains("max_global_series_per_user"));
 }
 
