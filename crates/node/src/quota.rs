@@ -26,8 +26,47 @@ const UNCOUNTED_FOR: Duration = Duration::from_secs(30);
 pub(crate) struct Quotas {
     /// When each came. What it says is held includes what was then granted.
     reports: BTreeMap<MemberId, (Duration, Report)>,
+    /// Their sums, so that an answer takes no longer for more writers.
+    totals: BTreeMap<Quota, Total>,
     /// By epoch, since when some database has not been counted.
     uncounted_since: BTreeMap<u32, Duration>,
+}
+
+/// The sum of some writers' uses of one quota.
+#[derive(Clone, Copy, Default)]
+struct Total {
+    /// As the latest of them has it.
+    limit: usize,
+    reports: usize,
+    /// How many of them have series, or want some.
+    users: usize,
+    used: usize,
+    runaway: usize,
+    shares: usize,
+    waiting: usize,
+}
+
+/// Adds a report with `usize::wrapping_add`, or takes it out with `usize::wrapping_sub`.
+fn tally(totals: &mut BTreeMap<Quota, Total>, report: &Report, apply: fn(usize, usize) -> usize) {
+    for (&quota, own) in &report.uses {
+        let sum = totals.entry(quota).or_default();
+        *sum = Total {
+            limit: own.limit,
+            reports: apply(sum.reports, 1),
+            users: apply(sum.users, is_in_use(own).into()),
+            used: apply(sum.used, own.used),
+            runaway: apply(sum.runaway, own.runaway),
+            shares: apply(sum.shares, own.held.max(own.used)),
+            waiting: apply(sum.waiting, own.waiting.unwrap_or(0)),
+        };
+        if sum.reports == 0 {
+            totals.remove(&quota);
+        }
+    }
+}
+
+fn is_in_use(own: &Use) -> bool {
+    own.used > 0 || own.wants_more
 }
 
 impl Quotas {
@@ -50,13 +89,18 @@ impl Quotas {
         writer: MemberId,
         mut report: Report,
     ) -> BTreeMap<Quota, Grant> {
-        self.reports.retain(|&id, (at, _)| id != writer && now <= *at + SILENCE);
+        let is_over =
+            |&id: &MemberId, own: &mut (Duration, Report)| id == writer || now > own.0 + SILENCE;
+        for (_, (_, over)) in self.reports.extract_if(.., is_over) {
+            tally(&mut self.totals, &over, usize::wrapping_sub);
+        }
         let other_reports = || self.reports.values().map(|own| &own.1);
         // Every writer gets a share of each limit that is in use, so that a standby has one when it takes over.
-        let all = other_reports().flat_map(|own| &own.uses).chain(&report.uses);
-        let in_use = all.filter(|own| own.1.used > 0 || own.1.wants_more);
-        let mut limits = BTreeMap::new();
-        limits.extend(in_use.map(|(&quota, own)| (quota, own.limit)));
+        let theirs =
+            self.totals.iter().filter(|own| own.1.users > 0).map(|(&of, sum)| (of, sum.limit));
+        let own =
+            report.uses.iter().filter(|own| is_in_use(own.1)).map(|(&of, own)| (of, own.limit));
+        let limits = BTreeMap::from_iter(theirs.chain(own));
         let epochs = BTreeSet::from_iter(limits.keys().map(|quota| quota.0));
         self.uncounted_since.retain(|epoch, _| epochs.contains(epoch));
 
@@ -93,14 +137,21 @@ impl Quotas {
                 is_apart
             };
             let may_refuse = is_apart(own_ranges);
-            let others = Vec::from_iter(other_reports().map(|own| (own, is_apart(ranges(own)))));
-            let round = Round { others, is_whole, is_exact };
+            let sharing = Vec::from_iter(other_reports().filter(|own| !is_apart(ranges(own))));
+            let round = Round {
+                totals: &self.totals,
+                writers: self.reports.len() + 1,
+                sharing,
+                is_whole,
+                is_exact,
+            };
             for (&quota, &limit) in limits.range((epoch, 0)..=(epoch, u64::MAX)) {
                 let may_refuse = may_refuse && report.uses.contains_key(&quota);
                 let own = report.uses.entry(quota).or_insert(Use { limit, ..Use::default() });
                 grants.insert(quota, round.grant(quota, own, may_refuse));
             }
         }
+        tally(&mut self.totals, &report, usize::wrapping_add);
         self.reports.insert(writer, (now, report));
         grants
     }
@@ -108,8 +159,11 @@ impl Quotas {
 
 /// What the reports say of one epoch.
 struct Round<'a> {
-    /// The other writers', each with whether it may be added to this writer's.
-    others: Vec<(&'a Report, bool)>,
+    /// The sums of the other writers' reports.
+    totals: &'a BTreeMap<Quota, Total>,
+    writers: usize,
+    /// Those among them that have a database which another has counted.
+    sharing: Vec<&'a Report>,
     /// Each database is in them at least once, or exactly once.
     is_whole: bool,
     is_exact: bool,
@@ -117,17 +171,12 @@ struct Round<'a> {
 
 impl Round<'_> {
     fn grant(&self, quota: Quota, own: &mut Use, may_refuse: bool) -> Grant {
-        let (mut sure, mut used, mut their_shares, mut waiting) =
-            (Others::default(), own.used, 0, own.waiting.unwrap_or(0));
-        for &(report, is_apart) in &self.others {
-            let Some(other) = report.uses.get(&quota) else { continue };
-            used += other.used;
-            their_shares += other.held.max(other.used);
-            waiting += other.waiting.unwrap_or(0);
-            if is_apart {
-                sure.used += other.used;
-                sure.runaway += other.runaway;
-            }
+        let theirs = self.totals.get(&quota).copied().unwrap_or_default();
+        let (used, waiting) = (own.used + theirs.used, own.waiting.unwrap_or(0) + theirs.waiting);
+        let mut sure = Others { used: theirs.used, runaway: theirs.runaway };
+        for other in self.sharing.iter().filter_map(|report| report.uses.get(&quota)) {
+            sure.used -= other.used;
+            sure.runaway -= other.runaway;
         }
         // A runaway must not get at the room past the limit, so that is dealt last.
         let is_full = may_refuse && own.used + sure.used >= own.limit;
@@ -135,8 +184,8 @@ impl Round<'_> {
         let free = most.saturating_sub(used);
         let asked = own.waiting.unwrap_or(if own.wants_more { free } else { 0 });
         // Writers keep a quarter of the rest between them, and so seldom wait.
-        let wanted = own.used + asked + free.saturating_sub(waiting) / 4 / (self.others.len() + 1);
-        let dealt = if self.is_whole { wanted.min(most.saturating_sub(their_shares)) } else { 0 };
+        let wanted = own.used + asked + free.saturating_sub(waiting) / 4 / self.writers;
+        let dealt = if self.is_whole { wanted.min(most.saturating_sub(theirs.shares)) } else { 0 };
         let kept = if self.is_exact { 0 } else { own.held.min(most.saturating_sub(sure.used)) };
         let share = dealt.max(kept).max(own.used);
         own.held = own.held.max(share);
@@ -210,5 +259,22 @@ mod tests {
         assert_eq!(report(5, 3, &[], 0), (0, Some(40)));
         (6..35).for_each(|second| assert_eq!(report(second, 2, &[1], 40), (40, Some(0))));
         assert_eq!(report(35, 2, &[1], 40), (100, Some(0)));
+    }
+
+    #[test]
+    fn an_answer_for_many_tenants_takes_no_longer_among_many_writers() {
+        let [few, many] = [2, 100].map(|writers: u64| {
+            let mut quotas = Quotas::default();
+            let own = Use { limit: 1000, used: 1, ..Use::default() };
+            let answer = |turn| {
+                let uses = (0..1000).map(|seed| ((0, seed), own)).collect();
+                let (report, started) =
+                    (Report { databases: Vec::new(), uses }, cpu_time::ThreadTime::now());
+                quotas.deal_among(|_| &[], Duration::ZERO, MemberId(turn % writers), report);
+                started.elapsed()
+            };
+            Vec::from_iter((0..writers + 20).map(answer)).into_iter().rev().take(20).min().unwrap()
+        });
+        assert!(many < 4 * few, "{many:?} and {few:?}");
     }
 }
