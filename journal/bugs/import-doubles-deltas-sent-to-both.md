@@ -40,3 +40,5 @@ Leaving out just those would lose one: the copy may lie where the source has ano
 
 **That doubled deltas with exemplars from a source that had been upgraded,** as the outside test of it showed: 19 for 12. Their fingerprints differ between the releases.
 So a series whose claims match nowhere goes by swaps again, and four distinct deltas that form one by chance count as two. `so_do_deltas_that_they_also_gave_other_fingerprints` failed before.
+
+All of this was later [replaced by sending the claims](import-of-deltas-is-not-exact.md).

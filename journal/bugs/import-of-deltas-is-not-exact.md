@@ -1,4 +1,4 @@
-# An import of deltas is still not exact (open)
+# An import of deltas was not exact (partly open)
 
 **Found by** the outside test of [two](import-doubles-deltas-sent-to-both.md) [fixes](import-under-drop-labels-merges-deltas.md) of imports. Each case repeated, and its control passed. The causes were read.
 
@@ -10,6 +10,24 @@
 | `import-under-rule-doubles-moved-deltas` | 30 for 21 | Series are paired by the source's labels |
 | `imported-sum-doubles-late-deltas`, new with those fixes | 35 for 20, in silence | A sum that the import made has no claims |
 
-Only the last has a test, `known_issue_deltas_that_were_added_up_count_once_if_their_senders_come_later`. The fix that brought it stays, because the old bug was a silent loss.
+**Fix.** The import sends each delta with the source's claim, under a content type that 0.5.0 refuses. The target first copies the source's claims wherever their milliseconds are free, and then settles each delta as it does a sender's.
+The sums, the rule of swaps, and the use of metadata to find deltas are gone.
 
-Sending each delta with its fingerprint, for the target to claim as it does a sender's, would replace all of this comparing. It has not been tried.
+A claim's value, combined with the hash of its series, is the same under any relabelling. By that the import leaves out what the target has, even under other labels.
+Deltas from before either cluster's version 4 may have no claim or another. One that could be a copy is left out, and named in an error. `/api/v1/status/claims` gives that time.
+
+**Tests.** Five of `imported_deltas` failed before. Three earlier tests went with the mechanisms that they described. One of those had taken four distinct deltas for two.
+A random check sent 600 sums and histograms to two clusters in different orders, in 13 mixes of rules and density. Every total was exact after one import and after two.
+
+**Cost.** One or two more reads for each metric and window, and up to eight more round trips for a request with deltas. Neither was measured.
+Imported deltas now have a sender's limits: several hundred in one series and millisecond are refused, where a sum took any number, and so are those of times at which the target has lost samples. Swapped deltas of 0.5.0 give an error, though their total is right.
+
+## Still open
+
+No cluster stores a moved delta's own millisecond, or the fingerprint that it had before relabelling. If the delta must move again in the target, the import may put it where its sender will not look. It then counts again if that sender comes later.
+The import prints a note when that can happen. In the random check it happened only where the source relabelled. `known_issue_a_delta_that_both_clusters_relabel_and_move_counts_once_if_its_sender_comes_later` shows it.
+
+| Weighed | Why not |
+| --- | --- |
+| Refuse such deltas | Their import is exact, and most history has no sender left. They could never be copied |
+| Choose a moved delta's millisecond by what no relabelling changes | It moves every crowded delta elsewhere than 0.5.0 did, so imports from upgraded clusters would have the fault instead |

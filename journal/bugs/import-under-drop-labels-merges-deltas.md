@@ -18,4 +18,4 @@ Moving each to a millisecond of its own was weighed. It would double what was al
 **The fix doubled deltas that the target had got before its rule,** as the outside test of it showed (`import-after-new-rule-doubles-all-deltas`). They were added up before the import looked for them in the target.
 It now looks first. `deltas_that_the_target_got_before_it_had_a_rule_are_not_added_up` failed before.
 
-[Other cases are still open](import-of-deltas-is-not-exact.md).
+All of this was later [replaced by sending the claims](import-of-deltas-is-not-exact.md).
