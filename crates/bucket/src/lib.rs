@@ -116,7 +116,7 @@ impl Bucket {
 
     /// A handle for a writer's own slots, which every acknowledgment waits for.
     pub fn for_slots(&self) -> Self {
-        Self { writes: self.effort.slots.clone(), ..self.clone() }
+        Self { reads: self.effort.looks.clone(), writes: self.effort.slots.clone(), ..self.clone() }
     }
 
     /// A handle that returns the last error once `timeout` has passed.
@@ -197,6 +197,17 @@ impl Bucket {
         expected: Option<&UpdateVersion>,
         body: PutPayload,
     ) -> Result<Swap> {
+        Ok(self.swap_beside(path, expected, body, || ()).await?.0)
+    }
+
+    /// The same, but each attempt begins by calling `beside`. It gives what the deciding attempt got.
+    pub async fn swap_beside<T>(
+        &self,
+        path: &Path,
+        expected: Option<&UpdateVersion>,
+        body: PutPayload,
+        beside: impl Fn() -> T,
+    ) -> Result<(Swap, T)> {
         let attempt = || async {
             let mode = expected.cloned().map_or(PutMode::Create, PutMode::Update);
             let refusal = match self.store.put_opts(path, body.clone(), mode.into()).await {
@@ -221,6 +232,10 @@ impl Bucket {
                 // A 409 between two attempts in flight can leave the object as it was.
                 _ => Err(unavailable(refusal)),
             }
+        };
+        let attempt = || async {
+            let begun = beside();
+            Ok((attempt().await?, begun))
         };
         self.rewrites.until_due(path).await;
         let swap = self.persist(Transfer::Write(body.content_length() as u64), attempt).await;

@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until};
 use treering_core::{Error, Result};
 
 use super::{
-    Bucket, Class, DATA_WRITES, SLOT_WRITES,
+    Bucket, CONTROL_REQUESTS, Class, DATA_WRITES, SLOT_WRITES,
     progress::{Cut, Direction, Link, Race},
 };
 
@@ -50,6 +50,8 @@ pub struct Effort {
     pub hedges: AtomicU64,
     pub retries: AtomicU64,
     pub(super) slots: Arc<Class>,
+    /// The reads that go with them.
+    pub(super) looks: Arc<Class>,
     pub(super) uploads: Arc<Class>,
     link: Arc<Link>,
     pub(super) conditional_writes: UnderWay,
@@ -62,7 +64,8 @@ impl Effort {
     pub(super) fn new() -> Self {
         let (slots, uploads) = (Class::of_writes(SLOT_WRITES), Class::of_writes(DATA_WRITES));
         let (hedges, retries, link, conditional_writes, listings, jitter) = Default::default();
-        Self { hedges, retries, slots, uploads, link, conditional_writes, listings, jitter }
+        let looks = Class::of_reads(CONTROL_REQUESTS);
+        Self { hedges, retries, slots, looks, uploads, link, conditional_writes, listings, jitter }
     }
 }
 

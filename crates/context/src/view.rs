@@ -13,7 +13,7 @@ use treering_core::{DatabaseId, Error, Result, TimeRange};
 use treering_map::{
     Lease, Map, MemberId, StoredMap, layout,
     message::{Hint, Target},
-    timers::{FRESH_FOR, POLL_EVERY, POLL_GAP, STALL},
+    timers::{FRESH_FOR, LEASE, POLL_EVERY, POLL_GAP, STALL},
 };
 
 use crate::{Clock, archive::decode_map, backup, store_clock::StoreClock, watched::Watched};
@@ -58,6 +58,8 @@ pub struct View {
     last_read: Mutex<Object>,
     store_clock: Mutex<StoreClock>,
     poll_wanted: Notify,
+    /// When the last heartbeat was sent that [`Self::note_word`] accepted.
+    word_at: Mutex<Duration>,
 }
 
 impl View {
@@ -79,8 +81,8 @@ impl View {
             damage: None,
             promoted: Arc::default(),
         });
-        let (store_clock, poll_wanted) = (store_clock.into(), Notify::new());
-        Self { clock, seen, last_read: object.into(), store_clock, poll_wanted }
+        let (store_clock, (poll_wanted, word_at)) = (store_clock.into(), Default::default());
+        Self { clock, seen, last_read: object.into(), store_clock, poll_wanted, word_at }
     }
 
     pub fn seen(&self) -> Seen {
@@ -116,6 +118,20 @@ impl View {
     pub fn age(&self) -> Duration {
         let confirmed_at = self.seen.read(|seen| seen.confirmed_at);
         self.clock.monotonic().saturating_sub(confirmed_at)
+    }
+
+    /// Whether this node would have heard if it had lost a lease, as far as its clock can tell.
+    pub fn is_in_touch(&self) -> bool {
+        self.age() < LEASE || self.clock.monotonic() < *self.word_at.lock() + LEASE
+    }
+
+    /// The coordinator knows of no later leases. After a lapse it may have been replaced itself, so only
+    /// the bucket can end one.
+    pub fn note_word(&self, sent_at: Duration) {
+        if self.is_in_touch() {
+            let mut word_at = self.word_at.lock();
+            *word_at = sent_at.max(*word_at);
+        }
     }
 
     /// How long the map has gone unwritten, by the store's clock.

@@ -164,7 +164,8 @@ async fn seal_log(
     } else if map.floor < seals_expire {
         Ok(Remains::SealsUntil(seals_expire))
     } else {
-        cx.delete(objects.into_iter().map(|seal| seal.location).collect()).await;
+        let seals = objects.into_iter().map(|seal| seal.location);
+        cx.delete([log.seal_mark()].into_iter().chain(seals).collect()).await;
         Ok(Remains::Nothing)
     }
 }

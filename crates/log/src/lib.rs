@@ -1,9 +1,10 @@
 //! A writer's write-ahead log, which all its databases share. `docs/internals/log.md` describes it.
 //!
-//! Durability rests on conditional writes alone. Nothing here trusts a lease or a clock.
+//! In a store that loses nothing, durability rests on conditional writes alone, and on no lease or clock.
 
 mod batches;
 mod end;
+mod fence;
 mod fetch;
 mod format1;
 mod log;
@@ -49,6 +50,10 @@ impl LogId {
 
     pub fn end(self) -> Path {
         layout::log_ends().join(self.to_string())
+    }
+
+    pub fn seal_mark(self) -> Path {
+        layout::seal_marks().join(self.to_string())
     }
 
     /// The log whose folder lies in `writer`, or whose end that is.

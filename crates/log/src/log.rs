@@ -3,7 +3,11 @@
 //! Records queue until the next tick, and then go out as one slot while earlier slots may still
 //! be in flight. Slots are handed to their databases strictly in order.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
 
 use futures::{FutureExt, future::BoxFuture};
 use object_store::PutPayload;
@@ -11,9 +15,8 @@ use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
 };
-use treering_bucket::Swap;
 use treering_context::{Context, Lane, watched::Watched};
-use treering_core::{Error, Result, Signal, TimeRange, Timestamp, nanos};
+use treering_core::{Result, Signal, TimeRange, Timestamp, nanos};
 use treering_map::{
     layout,
     message::Target,
@@ -39,6 +42,8 @@ pub(super) struct Log {
     pub(super) cx: Arc<Context>,
     pub(super) id: LogId,
     pub queue: Watched<Queue>,
+    /// The generation of the map when the last look began that found no mark of a seal.
+    pub(super) unmarked_at: AtomicU64,
 }
 
 struct Flight {
@@ -56,7 +61,8 @@ struct Past {
 
 impl Log {
     pub fn start(cx: &Arc<Context>, id: LogId, first: Target) -> (Arc<Self>, (Stream, Landings)) {
-        let log = Arc::new(Self { cx: cx.clone(), id, queue: Watched::default() });
+        let (queue, unmarked_at) = Default::default();
+        let log = Arc::new(Self { cx: cx.clone(), id, queue, unmarked_at });
         let stream = log.queue.update(|queue| log.stream(queue, first));
         let writing = log.clone();
         cx.spawn(Lane::Log, async move {
@@ -115,10 +121,11 @@ impl Log {
         queue.in_flight.is_empty() || !(is_full || data.slowdown() > 1)
     }
 
-    async fn send_slots(&self, flights: mpsc::Sender<Flight>) {
+    async fn send_slots(self: &Arc<Self>, flights: mpsc::Sender<Flight>) {
         let (mut past, mut newest) = (Past { directories: Vec::new() }, Timestamp::MIN);
         loop {
             self.queue.until(Queue::has_work).await;
+            let early = self.look_early();
             self.tick().await;
             self.queue.until(|queue| self.has_room(queue)).await;
             let Ok(place) = flights.reserve().await else { return };
@@ -126,6 +133,7 @@ impl Log {
                 (queue.take_slot(self.cx.now()), queue.stored_below, queue.needed_from)
             });
             let (sections, mut directory) = encode_sections(&landings);
+            let early = early.filter(|_| sections.is_empty());
             let ends = directory.sections.iter().map(|section| section.time.end);
             newest = ends.fold(newest, Timestamp::max);
             let (log, directories) = (self.id, vec![Arc::new(directory.clone())]);
@@ -136,7 +144,8 @@ impl Log {
             let footer = footer.encode();
             let chunks = [header].into_iter().chain(sections).chain([footer.clone()]);
             let body = PutPayload::from_iter(chunks);
-            let stored = self.cx.run(Lane::Log, store(self.cx.clone(), log, slot, body)).boxed();
+            let store = self.clone().store(slot, body, landings.keys().copied().collect(), early);
+            let stored = self.cx.run(Lane::Log, store).boxed();
             place.send(Flight { landings, footer, needed_from, stored });
         }
     }
@@ -211,16 +220,4 @@ fn encode_sections(landings: &BTreeMap<Target, Landing>) -> (Vec<bytes::Bytes>, 
         directory.released.extend(landing.is_last.then_some(target));
     }
     (chunks, directory)
-}
-
-async fn store(cx: Arc<Context>, log: LogId, slot: u64, body: PutPayload) -> Result<()> {
-    let path = layout::slot(&log.folder(), slot);
-    cx.count(|counters| {
-        counters.log_slots += 1;
-        counters.log_bytes += body.content_length() as u64;
-    });
-    match cx.data.for_slots().swap(&path, None, body).await? {
-        Swap::Done(_) => Ok(()),
-        Swap::Lost(_) => Err(Error::Stale(format!("a new owner has sealed {path}"))),
-    }
 }

@@ -130,6 +130,11 @@ impl Queue {
         self.databases.get(&target).is_some_and(|database| database.stage < Stage::Closed)
     }
 
+    /// Whether a database would still apply and acknowledge a slot.
+    pub fn acknowledges(&self, target: Target) -> bool {
+        self.databases.get(&target).is_some_and(|database| !database.landings.is_closed())
+    }
+
     pub fn awaits_release(&self, target: Target) -> bool {
         self.databases.get(&target).is_some_and(|database| database.stage < Stage::Released)
     }

@@ -24,7 +24,7 @@ use super::{
     LogId, Source, Tail,
     batches::Batches,
     end::{self, End},
-    format1,
+    fence, format1,
     log::MAX_SLOTS_IN_FLIGHT,
     replayers::{Found, Replayer},
     slot::{self, Directory, Footer, INDEX_EVERY, SEAL_BYTES, Span},
@@ -263,7 +263,8 @@ impl Scanner {
             if self.is_at_tail {
                 let paths = (self.next..self.next + seals).map(|n| layout::slot(&self.folder, n));
                 let put = async |path| self.bucket.offer(&path, slot::seal()).await;
-                try_join_all(paths.map(put)).await?;
+                let mark = self.source.log().map(|log| fence::mark(&self.bucket, log));
+                futures::try_join!(try_join_all(paths.map(put)), try_join_all(mark))?;
                 seals = (seals * 4).min(MOST_SEALS);
             }
             // Even if the seal was stored: its place may have been free for having been trimmed.

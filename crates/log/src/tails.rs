@@ -127,8 +127,9 @@ async fn seal(bucket: Bucket, log: LogId, next: u64) -> Sealed {
     };
     // These two only notice a bucket that has lost slots, so they need not follow the seal.
     let after = next.checked_sub(2).map(|slot| layout::slot(&folder, slot));
-    let (slots, listed, noted) = futures::try_join!(
+    let (slots, (), listed, noted) = futures::try_join!(
         unannounced,
+        super::fence::mark(&bucket, log),
         bucket.list_after(&folder, after.as_ref()),
         end::read(&bucket, log)
     )?;

@@ -123,6 +123,11 @@ pub fn log_ends() -> Path {
     Path::from("ends")
 }
 
+/// Holds a second copy of each sealed log's seal.
+pub fn seal_marks() -> Path {
+    Path::from("sealed")
+}
+
 /// Padded, so that a listing is in slot order.
 pub fn slot(log: &Path, slot: u64) -> Path {
     log.clone().join(format!("{slot:012}"))

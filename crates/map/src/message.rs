@@ -103,6 +103,7 @@ pub enum Request {
     /// From a standby whose owner's sign of life is so late. Gives a [`Testimony`].
     Witness { owner: MemberId, late_by: Duration },
     /// From an owner, with its standby's leases. Gives those under which that is still only following.
+    /// The owner may add its own, which are given back if they hold. 0.5.0 gives none of those.
     Vouch(Vec<Target>),
     /// From an owner to a standby that has left the map. Gives whether it has stopped without ever serving.
     Dismiss(Target),

@@ -16,6 +16,7 @@ mod followers;
 mod fresh_reads;
 mod horizon;
 mod lost_claims;
+mod lost_seals;
 mod repeats;
 mod retention;
 mod revisions;

@@ -167,6 +167,7 @@ impl Membership {
     }
 
     async fn beat(self: Arc<Self>, coordinator: Lease, address: String, heartbeat: Heartbeat) {
+        let sent_at = heartbeat.sent_at;
         let (cx, request) = (&self.cx, Request::Heartbeat(Box::new(heartbeat)));
         let HeartbeatReply { changed, is_wake_overdue, light } =
             match cx.call(&address, &request, LEASE).await {
@@ -178,6 +179,8 @@ impl Membership {
         *self.writer.others_wait.lock() = is_wake_overdue.then_some(light);
         if changed > map.generation {
             cx.view.poll_soon();
+        } else {
+            cx.view.note_word(sent_at);
         }
         let mut state = self.state.lock();
         if state.coordinator == Some(coordinator) {

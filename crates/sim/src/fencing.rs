@@ -4,7 +4,6 @@
 use std::sync::Arc;
 
 use tokio::{sync::oneshot, time::sleep};
-use treering_context::Config;
 use treering_core::{DatabaseId, Error, Fence, Signal, Sink};
 use treering_map::{
     layout,
@@ -16,7 +15,6 @@ use super::{
     cluster::{Cluster, DAY, seconds},
     simulate,
     toy::ToyBatch,
-    world::Host,
 };
 
 fn violations_after_a_late_flush(seed: u64) -> Vec<String> {
@@ -66,42 +64,6 @@ fn without_the_manifests_token_it_loses_acknowledged_records() {
         let violations = violations_after_a_late_flush(seed);
         let is_loss = |violation: &String| violation.contains("lacks the acknowledged");
         assert!(violations.iter().any(is_loss), "seed {seed}: {violations:?}");
-    }
-}
-
-/// Pauses an owner that has records in hand, and loses the seals with which it is replaced.
-fn lose_the_seals(seed: u64, pause: fn(&Host)) {
-    simulate(async {
-        let cluster = Cluster::start(seed, 1, Config::new("")).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
-        cluster.send_now(Signal::Logs, 2).await;
-        let (sleeper, records) = (world.hosts()[0].clone(), clients.records(5, 64, world.now()));
-        clients.expect(Signal::Logs, &records);
-        let (node, batch) = (cluster.node(0), ToyBatch::new(Signal::Logs, records));
-        let write = sleeper.run(async move { node.write(batch).await });
-        sleep(world.millis(0..200)).await;
-        pause(&sleeper);
-        sleep(seconds(1) / 4).await;
-        let log = cluster.manifest(DatabaseId { epoch: 0, range: 0 }).await.logs[0].source.log();
-        treering_log::close_log(&cluster.bucket(), log.unwrap()).await.unwrap();
-        sleep(seconds(1)).await;
-        let mut slots = cluster.take_away("/log/");
-        slots.retain(|(_, bytes)| bytes.len() > 12);
-        let is_before_the_seal = slots.len() > 2;
-        cluster.put_back(slots);
-        // Or it would open the database again, and rightly acknowledge.
-        world.store.faults.lock().unwritable = Some("manifest");
-        sleeper.resume();
-        let is_acknowledged = write.await.unwrap().is_ok();
-        assert!(is_before_the_seal || !is_acknowledged, "it acknowledged in a seal's place");
-    });
-}
-
-#[test]
-#[should_panic = "it acknowledged in a seal's place"]
-fn known_issue_a_writer_that_wakes_after_its_seals_were_lost_acknowledges_nothing() {
-    for pause in [Host::pause, Host::freeze] {
-        (0..20).for_each(|seed| lose_the_seals(seed, pause));
     }
 }
 

@@ -34,6 +34,7 @@ mod links;
 mod listings;
 mod log;
 mod lost_manifests;
+mod lost_seals;
 mod memory;
 mod mistakes;
 mod openings;

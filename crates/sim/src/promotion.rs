@@ -74,7 +74,7 @@ fn has_standbys(map: &Map) -> bool {
 }
 
 impl Cluster {
-    async fn with_standbys(seed: u64, machines: usize) -> Self {
+    pub(super) async fn with_standbys(seed: u64, machines: usize) -> Self {
         let cluster = Self::usual(seed, machines).await;
         cluster.world.until_map(has_standbys).await;
         cluster
@@ -276,12 +276,12 @@ fn a_store_that_is_slow_for_all_promotes_nobody() {
     }
 }
 
-const OWNER: usize = 0;
-const COORDINATOR: usize = 1;
-const STANDBY: usize = 2;
+pub(super) const OWNER: usize = 0;
+pub(super) const COORDINATOR: usize = 1;
+pub(super) const STANDBY: usize = 2;
 
 /// One database, at the moment when the map that appoints its standby is stored.
-async fn trio(seed: u64) -> Cluster {
+pub(super) async fn trio(seed: u64) -> Cluster {
     let world = World::new(seed, Config::new(""), 20..200);
     let with = |writer| Config {
         roles: Roles { writer, coordinator: !writer, ..Roles::ALL },
@@ -297,7 +297,7 @@ async fn trio(seed: u64) -> Cluster {
 
 impl Cluster {
     /// No other node hears of it, and the owner, which is idle, meets no seal.
-    async fn promote_unnoticed(&self) {
+    pub(super) async fn promote_unnoticed(&self) {
         let (clients, standby) = (&self.clients, &self.world.hosts()[STANDBY]);
         self.world.isolate(STANDBY);
         standby.raise_false_alarm().await;

@@ -192,11 +192,16 @@ impl Writer {
         tenures.is_retired(target)
     }
 
-    /// Those of the leases under which this node has never served.
+    /// Those of the leases under which this node has never served, and those by which, as far as it
+    /// knows, another owns.
     pub async fn vouch(self: &Arc<Self>, targets: Vec<Target>) -> BTreeSet<Target> {
         let mut following = BTreeSet::new();
         for target in targets {
+            let owner = self.cx.view.map().holding(target.database).and_then(Holding::lease);
+            let is_others =
+                owner.is_some_and(|own| own.token == target.token && own.member != self.cx.id);
             let vouches = match safeguard::holds(Safeguard::OnlyFollowerVouches) {
+                _ if is_others => self.cx.view.is_in_touch(),
                 // A process never goes back to an older map, so it has not forgotten this lease.
                 true if self.cx.view.map().generation < target.token.0 => true,
                 true => {

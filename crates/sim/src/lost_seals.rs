@@ -1,0 +1,151 @@
+//! A replaced writer acknowledges nothing although the store has lost its log's seals, and a sound one is
+//! not held up by proving that.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use treering_context::Config;
+use treering_core::{DatabaseId, Signal, Sink};
+
+use super::{
+    cluster::{Cluster, seconds},
+    promotion::{COORDINATOR, OWNER, STANDBY, trio},
+    simulate,
+    toy::ToyBatch,
+    world::Host,
+};
+
+impl Cluster {
+    /// Returns how many slots are left.
+    fn lose_all_seals(&self) -> usize {
+        let mut slots = self.take_away("/log/");
+        slots.retain(|(_, bytes)| bytes.len() > 12);
+        self.put_back(slots.clone());
+        slots.len()
+    }
+
+    /// Sends records through the replaced owner, which can read neither the map nor the mark.
+    async fn write_past_the_seals(&self) {
+        let (world, clients) = (&self.world, &self.clients);
+        self.lose_all_seals();
+        world.store.faults.lock().cut_off.insert((OWNER, true));
+        world.store.faults.lock().unreadable = Some("sealed/".into());
+        let (owner, records) = (world.hosts()[OWNER].clone(), clients.records(5, 64, world.now()));
+        clients.expect(Signal::Logs, &records);
+        owner.resume();
+        let reply = clients.try_send(&owner, Signal::Logs, &records).await;
+        assert!(reply.is_err(), "it acknowledged in a seal's place");
+    }
+
+    fn looks(&self) -> u64 {
+        let reads = self.world.store.reads.lock();
+        reads.iter().filter(|own| own.0.as_ref().starts_with("sealed/")).map(|own| own.1).sum()
+    }
+}
+
+/// Pauses an owner that has records in hand, and loses the seals with which it is replaced.
+fn lose_the_seals(seed: u64, pause: fn(&Host)) {
+    simulate(async {
+        let cluster = Cluster::start(seed, 1, Config::new("")).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        cluster.send_now(Signal::Logs, 2).await;
+        let (sleeper, records) = (world.hosts()[0].clone(), clients.records(5, 64, world.now()));
+        clients.expect(Signal::Logs, &records);
+        let (node, batch) = (cluster.node(0), ToyBatch::new(Signal::Logs, records));
+        let write = sleeper.run(async move { node.write(batch).await });
+        sleep(world.millis(0..200)).await;
+        pause(&sleeper);
+        sleep(seconds(1) / 4).await;
+        let log = cluster.manifest(DatabaseId { epoch: 0, range: 0 }).await.logs[0].source.log();
+        treering_log::close_log(&cluster.bucket(), log.unwrap()).await.unwrap();
+        sleep(seconds(1)).await;
+        let is_before_the_seal = cluster.lose_all_seals() > 2;
+        // Or it would open the database again, and rightly acknowledge.
+        world.store.faults.lock().unwritable = Some("manifest");
+        sleeper.resume();
+        let is_acknowledged = write.await.unwrap().is_ok();
+        assert!(is_before_the_seal || !is_acknowledged, "it acknowledged in a seal's place");
+    });
+}
+
+#[test]
+fn a_writer_that_wakes_after_its_seals_were_lost_acknowledges_nothing() {
+    for pause in [Host::pause, Host::freeze] {
+        (0..20).for_each(|seed| lose_the_seals(seed, pause));
+    }
+}
+
+#[test]
+fn nor_does_one_whose_standby_has_taken_over_unnoticed() {
+    for seed in 0..8 {
+        simulate(async {
+            let cluster = trio(seed).await;
+            cluster.send_now(Signal::Logs, 8).await;
+            cluster.world.store.faults.lock().unwritable = Some("map");
+            cluster.promote_unnoticed().await;
+            if seed % 2 == 0 {
+                cluster.world.cuts.lock().retain(|&(from, to)| from + to != OWNER + STANDBY);
+            }
+            cluster.write_past_the_seals().await;
+        });
+    }
+}
+
+#[test]
+fn nor_one_that_was_alone_and_cannot_read_the_mark() {
+    for seed in 0..8 {
+        simulate(async {
+            let cluster = Cluster::start(seed, 1, Config::new("")).await;
+            cluster.send_now(Signal::Logs, 2).await;
+            cluster.world.hosts()[OWNER].pause();
+            cluster.world.add_machines(1);
+            cluster.world.isolate(OWNER);
+            sleep(seconds(20)).await;
+            cluster.write_past_the_seals().await;
+        });
+    }
+}
+
+#[test]
+fn an_owner_with_a_standby_makes_no_request_for_its_proof() {
+    simulate(async {
+        let cluster = Cluster::with_standbys(1, 3).await;
+        cluster.longest_wait(sleep(seconds(5))).await;
+        let before = cluster.looks();
+        cluster.longest_wait(sleep(seconds(20))).await;
+        assert_eq!(cluster.looks(), before);
+    });
+}
+
+#[test]
+fn a_mark_that_cannot_be_read_holds_no_write_for_over_500_ms() {
+    for machines in [1, 3] {
+        simulate(async {
+            let cluster = Cluster::start(2, machines, Config::new("")).await;
+            cluster.world.store.faults.lock().unreadable = Some("sealed/".into());
+            let wait = cluster.longest_wait(sleep(seconds(30))).await;
+            let slack = cluster.world.config.log_interval + Duration::from_millis(300);
+            assert!(wait < slack, "{wait:?} with {machines} nodes");
+            // Nor does it stop a writer that has been paused.
+            cluster.world.hosts()[0].pause();
+            sleep(seconds(3)).await;
+            cluster.world.hosts()[0].resume();
+            assert!(cluster.longest_wait(sleep(seconds(10))).await < seconds(2));
+            cluster.audit(0).await;
+        });
+    }
+}
+
+#[test]
+fn an_owner_that_hears_from_nobody_goes_on_by_the_mark() {
+    simulate(async {
+        let cluster = trio(3).await;
+        sleep(seconds(2)).await;
+        for machine in [COORDINATOR, STANDBY] {
+            cluster.world.hosts()[machine].pause();
+            cluster.clients.avoided.lock().insert(machine);
+        }
+        let wait = cluster.longest_wait(sleep(seconds(4))).await;
+        assert!(wait < cluster.world.config.log_interval + Duration::from_millis(300), "{wait:?}");
+    });
+}
