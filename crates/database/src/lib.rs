@@ -28,6 +28,7 @@ pub mod repair;
 mod replay;
 mod showing;
 mod state;
+mod strays;
 pub mod summary;
 mod sweep;
 mod upgrade;
@@ -271,5 +272,9 @@ impl Drop for Database {
             self.shared.budget.replace(signal, told, 0);
         }
         self.shared.budget.replace_series(*self.series_bytes.get_mut(), 0);
+        let stems = self.state.read(|state| state.stems_in_use.clone());
+        if !stems.is_empty() {
+            self.cx.spawn(Lane::Flush, strays::delete(self.cx.clone(), self.target, stems));
+        }
     }
 }

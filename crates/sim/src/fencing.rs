@@ -4,9 +4,10 @@
 use std::sync::Arc;
 
 use tokio::{sync::oneshot, time::sleep};
+use treering_context::Config;
 use treering_core::{DatabaseId, Error, Fence, Signal, Sink};
 use treering_map::{
-    layout,
+    Scaling, layout,
     safeguard::{REMOVED, Safeguard},
 };
 
@@ -65,6 +66,53 @@ fn without_the_manifests_token_it_loses_acknowledged_records() {
         let is_loss = |violation: &String| violation.contains("lacks the acknowledged");
         assert!(violations.iter().any(is_loss), "seed {seed}: {violations:?}");
     }
+}
+
+/// They may have records that were deleted while it slept.
+#[test]
+fn the_files_that_a_replaced_owner_stores_as_it_wakes_are_deleted() {
+    simulate(async {
+        let cluster = Cluster::start(1, 1, Config::new("")).await;
+        let (world, sleeper) = (&cluster.world, cluster.world.hosts()[0].clone());
+        // A database whose epoch ends is listed as it closes.
+        cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
+        cluster.send_now(Signal::Logs, 2).await;
+        let token = cluster.manifest(DatabaseId { epoch: 0, range: 0 }).await.token;
+        let its_files = || cluster.objects_with(&format!("db/0-0/segments/{}-", token.0));
+        sleeper.pause();
+        world.add_machines(1);
+        sleep(seconds(900)).await;
+        assert_eq!(its_files(), 0);
+        sleeper.resume();
+        sleep(seconds(10)).await;
+        assert!(its_files() > 0, "it learnt of its successor before it flushed");
+        sleep(seconds(300)).await;
+        assert_eq!(its_files(), 0, "nothing lists them, and they stay");
+        assert_eq!(cluster.clients.audit(&world.hosts()[1]).await, 10);
+        assert_eq!(cluster.problems().await, "");
+    });
+}
+
+#[test]
+fn but_not_those_that_it_committed_without_hearing_so() {
+    simulate(async {
+        let cluster = Cluster::start(1, 1, Config::new("")).await;
+        let world = &cluster.world;
+        cluster.send_now(Signal::Logs, 2).await;
+        for step in ["segments", "manifest"] {
+            let (trap, sprung) = oneshot::channel();
+            world.store.faults.lock().trap = Some((step, trap));
+            sprung.await.unwrap();
+        }
+        let files = world.store.find("segments");
+        world.hosts()[0].pause();
+        world.add_machines(1);
+        sleep(seconds(30)).await;
+        world.hosts()[0].resume();
+        sleep(seconds(300)).await;
+        assert_eq!(world.store.find("segments"), files);
+        assert_eq!(cluster.problems().await, "");
+    });
 }
 
 #[test]
