@@ -365,10 +365,10 @@ pub trait Log: Send + Sync {
         Timestamp::MIN
     }
 
-    /// The database may have deleted samples from before this time, and none from after it. It
-    /// rises before the table learns of such a deletion.
-    fn samples_lost_below(&self) -> Timestamp {
-        Timestamp::MIN
+    /// The database may have deleted samples of these times, and of no others. They grow before the
+    /// table learns of such a deletion.
+    fn lost_samples(&self) -> TimeRange {
+        TimeRange::EMPTY
     }
 }
 

@@ -274,6 +274,17 @@ impl Refusals {
         }
     }
 
+    /// Takes back the refusals for one reason of some rows, which are to get another.
+    pub fn withdraw(&mut self, reason: Reason, is_chosen: impl Fn(u32) -> bool) {
+        let before = self.rows.len();
+        (self.rows, self.reasons) =
+            self.by_row().filter(|&(row, why)| why != reason || !is_chosen(row)).unzip();
+        self.by_reason.retain_mut(|own| {
+            own.count -= if own.reason == reason { (before - self.rows.len()) as u64 } else { 0 };
+            own.count > 0
+        });
+    }
+
     /// Leaves a reason out of the reply.
     pub fn hide(&mut self, reason: Reason) {
         self.by_reason.retain(|own| own.reason != reason);

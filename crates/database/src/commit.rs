@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use treering_bucket::Swap;
-use treering_core::{Result, Signal, Timestamp};
+use treering_core::{Result, Signal, TimeRange};
 use treering_map::{
     Holding, Map, layout,
     message::Target,
@@ -94,13 +94,14 @@ impl Database {
         Ok(())
     }
 
-    /// Records that a signal's records from before `end` are about to be deleted, if they are samples.
-    pub(super) async fn announce_loss(&self, signal: Signal, end: Timestamp) -> Result<()> {
-        let end = end.min(self.cx.view.map().horizon);
-        if signal != Signal::Metrics || self.manifest().samples_lost_below >= Some(end) {
+    /// Records that a signal's records of some times are about to be deleted, if they are samples.
+    pub(super) async fn announce_loss(&self, signal: Signal, time: TimeRange) -> Result<()> {
+        let time = TimeRange::new(time.start, time.end.min(self.cx.view.map().horizon));
+        let is_known = self.manifest().lost_samples.is_some_and(|lost| lost.hull(time) == lost);
+        if signal != Signal::Metrics || is_known {
             return Ok(());
         }
-        self.commit(|next| next.lose_samples_below(end), None).await
+        self.commit(|next| next.lose_samples(time), None).await
     }
 
     /// Brings the backup up to date.

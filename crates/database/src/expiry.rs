@@ -57,7 +57,7 @@ impl Database {
         self.spawn(Lane::Flush, async move {
             let (_turn, mut damaged) = (turn, BTreeSet::new());
             while let Some((signal, job)) = database.next_purge(floor, &damaged) {
-                database.announce_loss(signal, floor).await?;
+                database.announce_loss(signal, TimeRange::new(Timestamp::MIN, floor)).await?;
                 let rewrite = database.compact(signal, job);
                 damaged.extend(database.deleting_below(floor, rewrite).await?.1);
             }

@@ -65,8 +65,8 @@ impl Log for Appender<'_> {
         self.database.cx.view.map().time
     }
 
-    fn samples_lost_below(&self) -> Timestamp {
-        self.database.manifest().samples_lost_below.unwrap_or(Timestamp::MIN)
+    fn lost_samples(&self) -> TimeRange {
+        self.database.manifest().lost_samples.unwrap_or(TimeRange::EMPTY)
     }
 }
 

@@ -35,7 +35,7 @@ pub(super) fn decode(bytes: &[u8], at: &Path) -> Result<Manifest> {
         tables,
         next_sequence,
         last_flush,
-        samples_lost_below: None,
+        lost_samples: None,
     };
     manifest.drop_flushed_logs();
     Ok(manifest)

@@ -18,13 +18,13 @@ pub use stored::{Backup, Listed, Stored, backup_version, is_backup_whole};
 pub(crate) use stored::{copy_to_backup, listed_logs, superseded};
 use treering_context::Context;
 use treering_core::{
-    Changes, Engine, FileList, FileMeta, Result, Signal, TimeRange, Timestamp, Weigh,
+    Changes, Engine, FileList, FileMeta, Result, Signal, TimeRange, Timestamp, Weigh, wire,
 };
 use treering_log::Source;
 use treering_map::{Dormant, Map, Token, Usage, layout};
 
 const MAGIC: &layout::Magic = b"TRMANI\x03\x00";
-/// Its body lacks [`Manifest::samples_lost_below`]. No node of 0.4.0 claims a manifest of a later number.
+/// Its body lacks [`Manifest::lost_samples`]. No node of 0.4.0 claims a manifest of a later number.
 const FORMAT_2_MAGIC: &layout::Magic = b"TRMANI\x02\x00";
 
 /// A place in the chain of a database's logs.
@@ -99,15 +99,25 @@ pub struct Manifest {
     /// Above the sequence of every committed flush.
     pub next_sequence: u64,
     pub last_flush: Option<Timestamp>,
-    /// The retention or `accept-loss` may have deleted samples from before this. It never falls, and
-    /// is stored after the other fields.
+    /// The retention or `accept-loss` may have deleted samples of these times. They never shrink, and
+    /// are stored after the other fields.
     #[serde(skip)]
-    pub samples_lost_below: Option<Timestamp>,
+    pub lost_samples: Option<TimeRange>,
 }
 
 impl Manifest {
     pub fn encode(&self) -> Bytes {
-        layout::encode(MAGIC, &(self, self.samples_lost_below))
+        match self.lost_samples {
+            Some(lost) => layout::encode(MAGIC, &(self, Some(lost.end), lost.start)),
+            None => layout::encode(MAGIC, &(self, None::<Timestamp>)),
+        }
+    }
+
+    /// Nodes of 0.5.0 ignore the start of the lost times, and leave it out.
+    fn decode_body(body: &[u8]) -> Result<Self> {
+        let ((manifest, end), rest): ((Self, Option<Timestamp>), _) = wire::take(body)?;
+        let start = if rest.is_empty() { Timestamp::MIN } else { wire::decode(rest)? };
+        Ok(Self { lost_samples: end.map(|end| TimeRange::new(start, end)), ..manifest })
     }
 
     /// Its lists of files are left for [`FileSet::resolve`].
@@ -115,8 +125,9 @@ impl Manifest {
         let mut manifest: Self = match bytes.first_chunk() {
             Some(format1::MAGIC) => format1::decode(bytes, at),
             Some(FORMAT_2_MAGIC) => layout::decode(FORMAT_2_MAGIC, bytes, at),
-            _ => layout::decode(MAGIC, bytes, at)
-                .map(|(manifest, samples_lost_below)| Self { samples_lost_below, ..manifest }),
+            _ => layout::unframe(MAGIC, bytes)
+                .and_then(Self::decode_body)
+                .map_err(|error| error.in_object(at)),
         }?;
         // Format 2 gave no cause to a gap whose log it had guessed to be whole, and was still watching.
         let gaps = manifest.tables.iter_mut().flat_map(|table| &mut table.gaps);
@@ -127,7 +138,11 @@ impl Manifest {
     }
 
     pub fn lose_samples_below(&mut self, end: Timestamp) {
-        self.samples_lost_below = self.samples_lost_below.max(Some(end));
+        self.lose_samples(TimeRange::new(Timestamp::MIN, end));
+    }
+
+    pub fn lose_samples(&mut self, time: TimeRange) {
+        self.lost_samples = Some(self.lost_samples.map_or(time, |lost| lost.hull(time)));
     }
 
     /// About what its tables hold once they have loaded their files.

@@ -94,7 +94,7 @@ impl Database {
     async fn prepare_loss(&self, signal: Signal, object: &Path, time: TimeRange) -> Result<()> {
         note_loss(&self.cx.data, object, &describe_loss(signal, self.target.database, time))
             .await?;
-        self.or_fail(self.announce_loss(signal, time.end).await)
+        self.or_fail(self.announce_loss(signal, time).await)
     }
 
     /// Whatever can be read of its gap is kept.
@@ -164,6 +164,12 @@ impl Database {
         };
         let gaps = table.gaps.iter().filter(needs_it);
         let time = gaps.fold(file.time, |all, gap| all.hull(gap.time));
+        if self.cx.engine(signal).is_dictionary(file) {
+            // Its series may since have been given earlier samples.
+            self.or_fail(
+                self.announce_loss(signal, TimeRange::new(Timestamp::MIN, time.end)).await,
+            )?;
+        }
         self.prepare_loss(signal, object, time).await?;
         self.or_fail(self.commit_repair(signal, Timestamp::MAX, let_go).await)?;
         Ok(Some(Verdict::GivenUp(time)))

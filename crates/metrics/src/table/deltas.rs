@@ -14,17 +14,20 @@ pub fn refuse_unverifiable(part: &ParsedPart<'_>, log: &dyn Log, refusals: &mut 
     if part.tenant.split_once('/').is_none_or(|(_, own)| own != internal::DELTAS) {
         return;
     }
-    let (lost_below, refused) =
-        (log.samples_lost_below(), HashSet::from_iter(refusals.rows.clone()));
+    let lost = log.lost_samples();
+    let is_lost = |row: u32| lost.contains(Timestamp::from_millis(part.rows[row as usize].time_ms));
+    // A conflict would move the delta, perhaps out of the lost times.
+    refusals.withdraw(Reason::Conflict, is_lost);
+    let refused = HashSet::from_iter(refusals.rows.clone());
     for (row, own) in (0..).zip(&part.rows) {
-        if Timestamp::from_millis(own.time_ms) < lost_below && !refused.contains(&row) {
+        if is_lost(row) && !refused.contains(&row) {
             refusals.add_row(Reason::TooOld, row, || {
                 format!(
                     "a delta at {} ms cannot be told from a resend, since the retention or \
                      `treering accept-loss` has deleted samples from before {} ms. Later deltas \
                      are accepted",
                     own.time_ms,
-                    lost_below.millis()
+                    lost.end.millis()
                 )
             });
         }

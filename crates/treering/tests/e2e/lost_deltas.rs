@@ -108,8 +108,7 @@ fn after_a_slot_is_given_up_the_deltas_of_its_times_are_refused() {
 }
 
 #[test]
-#[should_panic = "too_old"]
-fn known_issue_a_new_delta_from_before_a_loss_is_accepted() {
+fn a_new_delta_from_before_a_loss_is_accepted() {
     let (cluster, at) = without_a_slot();
     check_accepted(cluster.url(0), at - DAY_MS);
 }
