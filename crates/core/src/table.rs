@@ -176,6 +176,11 @@ pub trait Engine: Send + Sync + 'static {
         false
     }
 
+    /// Whether a file only repeats what others have, so that no record goes with it.
+    fn is_spare(&self, _file: &FileMeta) -> bool {
+        false
+    }
+
     /// What stays in the list in place of a file whose loss an operator has accepted, if anything
     /// must. It has a size of zero, and is never fetched.
     fn tombstone(&self, _lost: &FileMeta) -> Option<FileMeta> {

@@ -203,6 +203,10 @@ impl Engine for MetricsEngine {
         terms::wanted(selection)
     }
 
+    fn is_spare(&self, file: &FileMeta) -> bool {
+        is_spare(file)
+    }
+
     fn is_dictionary(&self, file: &FileMeta) -> bool {
         Labels::holds(file) || Mark::holds(file)
     }

@@ -271,6 +271,10 @@ impl Engine for SpanEngine {
         verify_file(files, list, file, bounds, floor).await.map(|()| file.records)
     }
 
+    fn is_spare(&self, file: &FileMeta) -> bool {
+        is_spare(file)
+    }
+
     fn tombstone(&self, lost: &FileMeta) -> Option<FileMeta> {
         index::tombstone(lost)
     }

@@ -26,6 +26,8 @@ enum Verdict {
         was_missed: bool,
     },
     GivenUp(TimeRange),
+    /// It is given up, and had no record.
+    Spare,
     /// It is sound, but needed another that was given up earlier.
     Mended,
     /// It is a log that had lost its end, and is now taken to be whole.
@@ -54,24 +56,24 @@ impl Database {
                 if let None | Some(Verdict::Sound { was_missed: false }) = verdict {
                     continue;
                 }
-                if let Some(Verdict::GivenUp(time)) = verdict {
-                    losses.push(describe_loss(signal, database, time));
-                    let signal = signal.as_str();
-                    tracing::warn!(%database, %object, signal, "a loss has been accepted");
-                }
-                if let Some(Verdict::Mended) = verdict {
-                    let signal = signal.as_str();
-                    losses.push(format!(
-                        "nothing: all {signal} of database {database} are found again"
-                    ));
-                }
-                if let Some(Verdict::Ended) = verdict {
-                    let signal = signal.as_str();
-                    losses.push(format!(
-                        "nothing: the {signal} of database {database} are whole again, unless \
+                let name = signal.as_str();
+                losses.extend(match verdict {
+                    Some(Verdict::GivenUp(time)) => {
+                        tracing::warn!(%database, %object, signal = name, "a loss has been accepted");
+                        Some(describe_loss(signal, database, time))
+                    }
+                    Some(Verdict::Spare) => {
+                        Some(format!("nothing: it had none of the {name} of database {database}"))
+                    }
+                    Some(Verdict::Mended) => {
+                        Some(format!("nothing: all {name} of database {database} are found again"))
+                    }
+                    Some(Verdict::Ended) => Some(format!(
+                        "nothing: the {name} of database {database} are whole again, unless \
                          {object} had later slots than it has now"
-                    ));
-                }
+                    )),
+                    None | Some(Verdict::Sound { .. }) => None,
+                });
                 self.or_fail(self.write_backup().await)?;
                 goes_on = goes_on.clone().and(reopen_if_sequential(signal));
                 if self.state.read(|state| state.tables[signal as usize].is_damaged) {
@@ -157,6 +159,10 @@ impl Database {
             drop_from(&mut table.files);
             table.gaps.iter_mut().for_each(|gap| drop_from(&mut gap.files));
         };
+        if self.cx.engine(signal).is_spare(file) {
+            self.or_fail(self.commit(let_go, None).await)?;
+            return Ok(Some(Verdict::Spare));
+        }
         // Its own times end with the records that could be read, and a gap's may need it too.
         let needs_it = |gap: &&Gap| {
             self.cx.engine(signal).is_dictionary(file)
