@@ -200,17 +200,32 @@ fn a_lost_log_is_not_collected_while_a_manifest_cannot_be_read() {
 }
 
 #[test]
-fn once_a_note_is_back_no_error_names_a_slot_that_never_was() {
+fn a_note_that_is_put_back_restores_every_answer() {
     simulate(async {
         let (cluster, note) = damage_a_note(0).await;
         cluster.world.boot(0);
         sleep(seconds(30)).await;
-        cluster.put_back(vec![note.clone()]);
-        sleep(seconds(160)).await;
         cluster.assert_queries_name(&note.0).await;
-        cluster.end_the_log().await;
+        cluster.put_back(vec![note]);
+        sleep(seconds(160)).await;
+        assert_eq!(cluster.problems().await, "");
         assert_eq!(count(&cluster, Signal::Logs).await, 60);
     });
+}
+
+#[test]
+fn but_not_if_it_shows_that_slots_are_lost() {
+    for lost in [1, 3, 12] {
+        simulate(async {
+            let (cluster, note) = damage_a_note(lost).await;
+            let log = treering_log::LogId::parse(&note.0).unwrap().folder();
+            cluster.world.boot(0);
+            sleep(seconds(30)).await;
+            cluster.put_back(vec![note]);
+            sleep(seconds(600)).await;
+            cluster.assert_queries_name(&log).await;
+        });
+    }
 }
 
 #[test]
