@@ -207,10 +207,11 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
     // A report since the manifests were read says nothing of what they list now.
     let may_be_needed = |Target { database, token }| {
         map.holding(database).is_some() && map.is_unreported(database, token)
+            || map.ended.get(&database).is_some_and(|all| all.iter().any(|own| own.token == token))
             || is_behind(&later, database)
             || unreadable.contains(&database)
     };
-    let is_free = |Owners { known, may_be_more }| {
+    let is_free = |Owners { known, may_be_more, .. }| {
         !known.into_iter().any(may_be_needed) && (unreadable.is_empty() || !may_be_more)
     };
     for (log, garbage) in sealed.into_iter().filter(|(log, _)| !needed.contains(log)) {

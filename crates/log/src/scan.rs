@@ -109,6 +109,7 @@ pub fn is_seal(object: &ObjectMeta) -> bool {
 /// Whose sections a log has, among the slots that its writer has kept.
 pub struct Owners {
     pub known: BTreeSet<Target>,
+    pub released: BTreeSet<Target>,
     /// It has lost slots, which may have been anyone's.
     pub may_be_more: bool,
 }
@@ -118,7 +119,8 @@ pub async fn owners_in(bucket: &Bucket, log: LogId, cache: Option<Cache>) -> Res
     let index = Scanner { cache, ..scanner }.look().await?;
     let sections = index.directories.range(index.needed_from..).flat_map(|(_, own)| &own.sections);
     let known = sections.map(|section| section.target).filter(|&own| own != Target::NOBODY);
-    Ok(Owners { known: known.collect(), may_be_more: !index.doubtful(0).is_empty() })
+    let released = index.directories.values().flat_map(|own| own.released.clone()).collect();
+    Ok(Owners { known: known.collect(), released, may_be_more: !index.doubtful(0).is_empty() })
 }
 
 /// Whether a log has a sound note, and neither that nor a listing shows a slot from `first` on.

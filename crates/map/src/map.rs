@@ -236,7 +236,7 @@ pub struct Map {
     #[serde(default)]
     pub replicas: BTreeMap<DatabaseId, BTreeSet<MemberId>>,
     /// Each member's last lease that has ended, oldest first, while a manifest that lacks its claim
-    /// would be accepted.
+    /// or its log would be accepted.
     pub ended: BTreeMap<DatabaseId, Vec<Lease>>,
 }
 

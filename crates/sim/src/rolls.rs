@@ -151,9 +151,18 @@ fn put_back_an_old_copy(restarts: usize) {
         }
         cluster.kill(0).await;
         put_manifests(&cluster.world, &copy);
+        if restarts == 0 {
+            make_old(&cluster.world, |_| {});
+        }
         cluster.world.boot(0);
         sleep(seconds(15)).await;
-        cluster.assert_queries_name(&layout::manifest(DATABASE)).await;
+        let path = layout::manifest(DATABASE);
+        cluster.assert_queries_name(&path).await;
+        assert!(cluster.problems().await.contains(path.as_ref()));
+        sleep(seconds(900)).await;
+        assert_eq!(cluster.node(0).accept_loss(path.as_ref()).await.unwrap().len(), 1);
+        sleep(seconds(30)).await;
+        assert_eq!(cluster.problems().await, "");
     });
 }
 
@@ -163,7 +172,51 @@ fn a_manifest_from_a_backup_of_0_5_0_is_refused_by_name_after_an_upgrade() {
 }
 
 #[test]
-#[should_panic = "Ok("]
-fn known_issue_so_is_one_that_is_put_back_before_any_later_owner() {
+fn so_is_one_that_is_put_back_before_any_later_owner() {
     put_back_an_old_copy(0);
+}
+
+#[test]
+fn the_true_manifest_then_restores_every_record_and_so_does_a_sound_backup_of_it() {
+    for is_backup_sound in [false, true] {
+        simulate(async {
+            let cluster = Cluster::start(4, 1, Config::new("")).await;
+            cluster.send_now(Signal::Logs, 4).await;
+            sleep(seconds(5)).await;
+            cluster.kill(0).await;
+            let sound = cluster.world.store.find("manifest");
+            put_manifests(&cluster.world, &old_copy(&cluster.world).await);
+            make_old(&cluster.world, |_| {});
+            if is_backup_sound {
+                cluster.put_back(sound[1..].to_vec());
+            }
+            cluster.world.boot(0);
+            sleep(seconds(900)).await;
+            if !is_backup_sound {
+                cluster.put_back(sound);
+                sleep(seconds(160)).await;
+            }
+            assert_eq!(cluster.audit(0).await, 20);
+        });
+    }
+}
+
+#[test]
+fn but_not_that_of_an_owner_that_closed_its_database_and_died_before_the_map_knew() {
+    simulate(async {
+        let cluster = Cluster::start(5, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 4).await;
+        sleep(seconds(5)).await;
+        let (world, node) = (&cluster.world, cluster.node(0));
+        let holding = world.store.map().unwrap().holding(DATABASE).unwrap();
+        world.store.faults.lock().deletes_singly = true;
+        world.store.faults.lock().undeletable = Some("/log/".into());
+        world.hosts()[0].run(async move { node.shutdown().await }).await;
+        cluster.kill(0).await;
+        assert_eq!(manifest(world).await.logs, []);
+        make_old(world, |map| map.set_holding(DATABASE, holding));
+        world.boot(0);
+        sleep(seconds(15)).await;
+        assert_eq!(cluster.audit(0).await, 20);
+    });
 }

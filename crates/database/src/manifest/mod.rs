@@ -121,7 +121,7 @@ impl Manifest {
     }
 
     /// Its lists of files are left for [`FileSet::resolve`].
-    fn decode(bytes: &[u8], at: &Path) -> Result<Self> {
+    pub(crate) fn decode(bytes: &[u8], at: &Path) -> Result<Self> {
         let mut manifest: Self = match bytes.first_chunk() {
             Some(format1::MAGIC) => format1::decode(bytes, at),
             Some(FORMAT_2_MAGIC) => layout::decode(FORMAT_2_MAGIC, bytes, at),

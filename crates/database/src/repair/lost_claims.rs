@@ -16,6 +16,7 @@ use treering_map::{
     safeguard::{self, Safeguard},
 };
 
+use super::old_copies::{is_old_copy, refuse_old_copy};
 use crate::manifest::{Manifest, Stored};
 
 const AT_ONCE: usize = 32;
@@ -54,8 +55,11 @@ pub async fn keep_noting_leases(cx: Arc<Context>) {
     }
 }
 
-/// Whether a log has records under a lease that `manifest` knows nothing of.
+/// Whether a log has records under a lease that `manifest` knows nothing of, or has left out.
 pub async fn lacks_a_claim(cx: &Context, id: DatabaseId, manifest: &Manifest) -> Result<bool> {
+    if is_old_copy(cx, id, manifest).await? {
+        return Ok(true);
+    }
     let suspects = suspects(cx, id, manifest, Token(u64::MAX));
     if suspects.is_empty() {
         return Ok(false);
@@ -71,6 +75,7 @@ pub(crate) async fn restore_claims_before(
     claimant: Target,
     stored: Stored,
 ) -> Result<Stored> {
+    refuse_old_copy(cx, claimant.database, &stored).await?;
     let suspects = suspects(cx, claimant.database, &stored.manifest, claimant.token);
     if suspects.is_empty() {
         return Ok(stored);

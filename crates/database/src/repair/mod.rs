@@ -10,6 +10,7 @@ mod given_up;
 mod losses;
 mod lost_claims;
 mod manifests;
+mod old_copies;
 mod rest;
 
 pub(crate) use closed::Closed;
