@@ -342,26 +342,33 @@ fn a_gap_that_format_2_had_guessed_to_be_filled_awaits_the_command() {
 /// Puts back the slots up to the last that `ends/` knows of, and returns the others.
 async fn restore_in_part(seed: u64) -> (Cluster, Vec<(Path, Bytes)>) {
     let (cluster, mut slots) = lose_a_busy_log(seed, Config::new("")).await;
-    let rest = slots.split_off(slots.len() - 2);
+    let manifest = cluster.manifest(FIRST).await;
+    let known = Vec::from_iter(manifest.gaps().flat_map(|gap| gap.slots(FIRST)));
+    let last = slots.iter().rposition(|own| known.iter().any(|slot| slot.path() == own.0));
+    let rest = slots.split_off(last.unwrap() + 1);
     cluster.put_back(slots);
     (cluster, rest)
 }
 
 #[test]
 fn a_refused_accept_loss_closes_no_gap_while_its_log_is_coming_back() {
-    simulate(async {
-        let (cluster, rest) = restore_in_part(0).await;
+    let unnoted_slots = async |seed| {
+        let (cluster, rest) = restore_in_part(seed).await;
         for gap in cluster.manifest(FIRST).await.gaps() {
             assert!(cluster.node(0).accept_loss(&gap.object).await.is_err());
         }
         sleep(seconds(20)).await;
         cluster.query_each_signal().await;
-        cluster.put_back(rest);
+        cluster.put_back(rest.clone());
         sleep(seconds(160)).await;
         cluster.end_the_log().await;
         cluster.clients.audit(&cluster.world.hosts()[0]).await;
         cluster.assert_only_queries_failed();
-    });
+        rest.len()
+    };
+    let counts = Vec::from_iter((0..6).map(|seed| simulate(unnoted_slots(seed))));
+    println!("slots after the note: {counts:?}");
+    assert!(counts.iter().any(|&count| count >= 2));
 }
 
 #[test]
