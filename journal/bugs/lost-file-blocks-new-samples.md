@@ -35,4 +35,7 @@ The times go into the manifest if they take under 256 bytes, and otherwise into 
 **Still open** for a file that a compaction or an earlier release wrote, and for the times of a log's gap. Flushes stay unmerged for six minutes, so that takes a longer lag, or a closed database.
 `known_issue_so_are_they_beside_a_lost_file_that_was_merged` is expected to fail. A spare of each merged file would be kept for the whole retention, and was not built. A lost slot may hold any series' newest sample, and nothing else records that.
 
-**The outside test of that fix** found `lost-list-of-last-times-refuses-deltas`, which is open. If the store loses the list itself, `accept-loss` says that samples are gone, though none is, and new deltas of those times are refused.
+**The outside test of that fix** found that if the store lost the list itself, `accept-loss` said that samples were gone, and new deltas of those times were refused. It now gives up a spare of samples or spans as "nothing".
+`lost_deltas::a_flushs_list_of_last_times_is_given_up_with_no_loss_and_no_refusal` shows it.
+
+**One command for each slot** is still needed where many slots with known times are lost. Each is a gap of its own, so that giving one up leaves the others to be restored. `known_issue_many_lost_slots_are_given_up_in_one_command` is expected to fail.

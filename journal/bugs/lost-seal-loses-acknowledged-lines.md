@@ -1,30 +1,28 @@
-# A writer acknowledges into the place of a lost seal (open)
+# A writer acknowledged into the place of a lost seal
 
 **Found by** the outside test of the archive and of repairs.
 
 **How it showed.** An owner was paused and replaced, and the store lost the seals of its log. It woke, stored its next slot and acknowledged it. No query showed those lines, and `fsck` passed.
 
-**Cause.** The seal is the only thing that a writer meets between a pause and its next acknowledgment.
+**Cause.** The seal was the only thing that a writer met between a pause and its next acknowledgment.
 
-**Fix.** None yet. A PUT can be held up for any time, so only a read after each slot is stored would close this without a clock. That adds up to 200 ms to an acknowledgment whose p99 is 461 of the 500 allowed.
+**Fix** (`log/fence.rs`). A sealer also writes `sealed/LOG`. Each attempt to PUT a slot goes with [a second proof](../../docs/internals/log.md#takeover): the standbys' word, or else a GET that finds no mark. Either ends the wait.
 
-**Test.** `sim::fencing::known_issue_a_writer_that_wakes_after_its_seals_were_lost_acknowledges_nothing` is expected to fail.
+**Tests.** `sim::lost_seals` has a writer that is paused, frozen, or replaced by its standby unnoticed. The first two were an expected failure. Others there hold that an owner with a standby makes no GET, and that an unreadable mark delays no write.
+The model `lost_seals` has the mark and the standby's word, but not the limit of 225 ms.
 
-**Cost.** None.
+**Cost.** One small call to each standby for each slot, and one PUT for each seal. A slot with a database that has no standby takes a GET, which is $5 a month beside a busy log's $65, and waits for it for up to 225 ms.
 
-## An attempt
+## What is left
 
-A sealer also wrote a mark outside the log's folder. A writer whose last slot was over a second old read that mark, beside its PUT or after it. The test above then passed for every pause that the writer's clock counts, and so did the outside one, through eight pauses.
-It cost one PUT for each seal, and at most about one GET a second for a quiet log.
+- Both the seals and the mark can be lost. `known_issue_nor_if_the_mark_is_lost_too` is expected to fail. A node of 0.5.0 writes no mark, so its seals are alone.
+- A writer whose clock stood still does not know that it was away. It still acknowledges if that happened in the middle of one upload, or if it has no standby and its look takes over 225 ms.
+- The slot that the woken writer stores stays in the seal's place, unacknowledged. What a later replay makes of it has not been tested.
 
-It is not in, because `balance::half_of_twelve_writers_own_evenly_and_so_do_half_of_48_within_20_s` then ended with seven owners for six, and the cause was not found. The added requests shift every seed's random choices, so that may be a bug of the planner.
+No protocol that stores a slot in one round trip can close the case of the upload. Let every other request be answered first, and the PUT after the takeover and the loss: the writer then sees just what a sound one does.
 
-## A second attempt was undone
-
-Commit 2616a6ed kept a mark apart from the log, and read it beside each slot's PUT. Its script, test and model passed. But each acknowledgment then waited for a GET, and the outside test of the fix found two stalls that take only an ordinary fault:
-
-- Three unanswered GETs held the whole log until a timeout. With a tenth of requests unanswered, that showed within 90 s.
-- With 60% of GETs throttled, writes took 2 to 4 s where they had taken 0.3, and up to a third got 503.
-
-Eight simulations also failed in the one whole run that had it, beside [other changes](simulation-ran-off-the-defaults.md). The next attempt must hedge that GET as a slot's PUT is hedged.
-The deletion of [a replaced owner's files](paused-owner-stores-deleted-lines.md), 14c8c024, was undone with it.
+| Attempt | Outcome |
+| --- | --- |
+| Look only if the last slot is over a second old | It failed with a frozen clock |
+| Wait for a look beside every PUT (2616a6ed) | Undone. Three unanswered GETs held a log until their timeout, throttled GETs gave a third of writes 503, and an unreadable mark stopped a writer |
+| Give the standbys 50 ms before the look | With a standby lost, a write took 524 ms, and four reads in a row 1.2 s. It is now 10 ms, and a slot that only reads wait for begins its look early |

@@ -11,15 +11,20 @@ and the copy's replay points, which it now keeps, give every record.
 
 **Test.** `sim::backup_runs::a_manifest_from_a_backup_hides_no_record_of_the_live_logs` has both cases.
 
-**Cost.** None. The manifests in a backup that 0.5.0 wrote keep the fault until the next run replaces them: nothing tells them from those of a database that was closed.
+**Cost.** None.
 
 Lowering only the version was the first plan. With its token left, the copy would refuse the claim that lists the log again, and with its replay points at the end it would skip that log.
 
-## What is left of it for backups of 0.5.0
+## Backups of 0.5.0
 
-Such a manifest is refused by name once the map knows of a later one, so within seconds of the first newer node that owns the database. `a_manifest_from_a_backup_of_0_5_0_is_refused_by_name_after_an_upgrade` holds that, and needed no change.
-The loss therefore takes all of these: 0.5.0 is killed, the database has not flushed since the backup, both manifests are lost, and the backup's are put back before a newer node has opened it.
-`known_issue_so_is_one_that_is_put_back_before_any_later_owner` is expected to fail.
+Their manifests look like those of a closed database. One is refused by name once the map knows of a later one. That left a loss if 0.5.0 was killed, and the copy was put back before a newer node had opened the database.
 
-The manifest cannot tell, but the log can: an owner releases a database there before it closes it. The map no longer names that owner, though, so every wake during an upgrade would have to read every log, and ahead of their collection.
-A wrong verdict would shut a sound database. That was weighed, and not built.
+**Fix** (`repair/old_copies.rs`). An owner releases a database in its log before it closes it. During an upgrade, the map now names the last owner until the next has reported.
+If a manifest of that owner lists no log, while its log has records and no release, the next owner takes the copy's version from it. It is then refused by name like any other, and the log is kept.
+
+**Tests.** `sim::rolls::so_is_one_that_is_put_back_before_any_later_owner` was an expected failure. It now has a map of 0.5.0 too, and goes on to `accept-loss`. The two after it restore the true manifest, and open one that was really closed.
+
+**Cost.** One more lease in the map for a few seconds after each move in an upgrade. If a closed database's owner dies before the map knows, and the store also loses its release, it needs `accept-loss`, which keeps its files.
+`fsck --store` does not see the copy until a node has tried to open it, and a node of 0.5.0 never does.
+
+The first form refused the manifest that `accept-loss` had written, too.
