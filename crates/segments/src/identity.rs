@@ -4,7 +4,7 @@ use treering_core::{Key, KeyRange, KeySet, Labels, LabelsRef, METRIC_NAME, Tenan
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 use crate::{
-    recorded::RECORDED_BY,
+    recorded::{RECORDED_BY, Recorder},
     replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels},
 };
 
@@ -75,6 +75,14 @@ impl ShortHash {
     #[inline]
     pub fn of(hash: u128, variant: Variant) -> Self {
         Self { prefix: (hash >> 96) as u32, check: (hash >> 32) as u64 & !1 ^ u64::from(variant.0) }
+    }
+
+    /// That of the series which a query shows for these labels, if a rule has recorded them.
+    #[inline]
+    pub fn shown_for(tenant: &str, packed: &str) -> Option<Self> {
+        Recorder::label_of(&LabelsRef::from_packed(packed))?;
+        let shown = Labels::from_packed(packed).with(RECORDED_BY, "");
+        Some(Self::of(series_hash(tenant, shown.packed()), Variant::NONE))
     }
 
     /// The bits that all variants of a series share.

@@ -15,8 +15,9 @@ use treering_core::{FileMeta, Files, KeySet, Labels, Result, budget::spawn};
 use crate::{
     codec::dictionary::Dictionary,
     id::Id,
-    identity::{ShortHash, Variant},
+    identity::{ShortHash, Variant, unpack_stored},
     life::{Marks, holds_living},
+    recorded::RECORDED_BY,
     segment::Segment,
 };
 
@@ -50,6 +51,16 @@ impl Living {
         self.rows.iter().map(move |&(row, first_ms)| {
             (block.ids[row], block.label(block.row(row)[0]).1, block.short_hash(row), first_ms)
         })
+    }
+
+    /// See [`ShortHash::shown_for`].
+    pub fn shown(&self, position: usize, scratch: &mut String) -> Option<ShortHash> {
+        let (block, row) = (&self.dictionary, self.rows[position].0);
+        let mut names = block.row(row)[1..].iter().map(|&own| block.label(own).0);
+        names.find(|&name| name >= RECORDED_BY).filter(|&name| name == RECORDED_BY)?;
+        block.stored(row, scratch);
+        let (tenant, packed) = unpack_stored(scratch);
+        ShortHash::shown_for(tenant, packed)
     }
 
     /// Replaces `out` with the stored form of the series at a position, and returns its variant.

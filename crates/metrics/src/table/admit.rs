@@ -106,6 +106,13 @@ fn refuse_series(part: &ParsedPart<'_>, row: u32, room: Option<Room>, refusals: 
                 name()
             )
         }),
+        Some(Room { bound: Bound::Forms, .. }) => refusals.add_row(reason, row, || {
+            format!(
+                "tenant {tenant} has respelled or relabelled its series too often within an hour, so \
+                 another form of {} cannot be added: drop the resource attributes that keep changing",
+                name()
+            )
+        }),
         Some(Room { own: 0, series, .. }) => refusals.add_row(reason, row, || {
             format!(
                 "tenant {tenant} is at its limit of {series} active series on one writer \
@@ -282,27 +289,9 @@ impl State {
         out: &mut Admission,
     ) -> Result<(), Room> {
         let (hot, tick) = (self.series.hot(slot), Tick::of(time_ms));
-        let is_awaited = hot.has(Hot::AWAITED);
-        let mut moves = is_awaited || tick > Tick::of(hot.newest_ms());
+        let mut moves = hot.has(Hot::AWAITED) || tick > Tick::of(hot.newest_ms());
         if moves {
-            let newest = self.series.life(slot).newest;
-            let claim = Claim::new(Some(newest), tick);
-            if is_awaited && claim.goes_on {
-                // A seeded series is not refused, but counts from its first sample.
-                out.claims.note(true);
-            } else if tick > newest {
-                let names = self.series.id(slot).names();
-                out.claims.make(&mut self.tenants, tenant, claim, names)?;
-            }
-            if claim.goes_on && !is_awaited {
-                self.tenants.prolong(self.series.cold(slot).tenant, newest, tick.max(newest));
-                moves = false;
-            } else {
-                self.series.count_in(&mut self.tenants, slot, -1);
-            }
-            if !claim.goes_on {
-                self.series.cold_mut(slot).since = tick;
-            }
+            moves = self.claim_tick(tenant, slot, tick, &mut out.claims)?;
             // The row that gave a new series its first time may have been refused.
             self.note_late(slot, time_ms);
         }
@@ -313,6 +302,40 @@ impl State {
             self.series.count_in(&mut self.tenants, slot, 1);
         }
         Ok(())
+    }
+
+    /// Lets a series count for a sample at `tick`. Returns whether it is out of the count until that is staged.
+    #[inline]
+    fn claim_tick(
+        &mut self,
+        tenant: &str,
+        slot: u32,
+        tick: Tick,
+        claims: &mut Claims,
+    ) -> Result<bool, Room> {
+        let holder = self.series.holder_for(slot);
+        let (Life { first, newest }, is_awaited) =
+            (self.series.life(holder), self.series.hot(holder).has(Hot::AWAITED));
+        let claim = Claim::new(Some(newest), tick);
+        if is_awaited && claim.goes_on {
+            // A seeded series is not refused, but counts from its first sample.
+            claims.note(true);
+        } else if tick > newest {
+            claims.make(&mut self.tenants, tenant, claim, self.series.id(slot).names())?;
+        }
+        if claim.goes_on && !self.series.hot(slot).has(Hot::AWAITED | Hot::SUPERSEDED) {
+            self.tenants.prolong(self.series.cold(slot).tenant, newest, tick.max(newest));
+            return Ok(false);
+        }
+        self.series.count_in(&mut self.tenants, slot, -1);
+        if holder == slot || is_awaited || tick > newest {
+            if holder != slot {
+                self.supersede(holder);
+            }
+            self.series.hot_mut(slot).set(Hot::SUPERSEDED, false);
+            self.series.cold_mut(slot).since = if claim.goes_on { first } else { tick };
+        }
+        Ok(true)
     }
 
     /// Moves the start of a series' spell back over its late samples, as far as they have no gap.
@@ -354,6 +377,7 @@ impl State {
                 && let Some(slot) = self.add(part, at, (first_ms, flags), out)
             {
                 self.series.hot_mut(slot).set_newest_ms(first_ms);
+                self.count_new(slot, false);
             }
         }
     }
@@ -371,7 +395,10 @@ impl State {
             (None, None) => self
                 .claim_place(part.tenant, new, time_ms, out)
                 .map_err(Some)
-                .and_then(|()| self.add(part, at, (time_ms, Hot::SAMPLED), out).ok_or(None)),
+                .and_then(|has_claimed| {
+                    let slot = self.add(part, at, (time_ms, Hot::SAMPLED), out);
+                    slot.inspect(|&slot| self.count_new(slot, has_claimed)).ok_or(None)
+                }),
         };
         if let Err(room) = slot {
             out.refused.insert(series, room);
@@ -381,23 +408,28 @@ impl State {
         slot.ok()
     }
 
+    /// Returns false if the series needs none, since a relative has one. It then goes on, even at the limit.
     fn claim_place(
         &mut self,
         tenant: &str,
         new: &Labelled<'_>,
         time_ms: i64,
         out: &mut Admission,
-    ) -> Result<(), Room> {
-        // A series that is respelled or relabelled goes on, even at the limit.
-        if self.series.variants(new.hash).count() == 1 {
-            out.claims.note(true);
-            return Ok(());
+    ) -> Result<bool, Room> {
+        let (set, tick) = (&self.series, Tick::of(time_ms));
+        let relatives = set.relatives(new.hash, ShortHash::shown_for(tenant, new.packed));
+        let (holder, claim) = (set.holder(relatives.iter().copied()), Claim::new(None, tick));
+        if holder.is_none_or(|own| !Life::continues(set.life(own).newest, tick)) {
+            let names = Id { family: new.family, group: new.group, ordinal: 0 }.names();
+            return out.claims.make(&mut self.tenants, tenant, claim, names).map(|()| true);
         }
-        let names = Id { family: new.family, group: new.group, ordinal: 0 }.names();
-        out.claims.make(&mut self.tenants, tenant, Claim::new(None, Tick::of(time_ms)), names)
+        if relatives.len() > 1 {
+            out.claims.supersede(&mut self.tenants, tenant, claim)?;
+        }
+        Ok(false)
     }
 
-    /// Fails once the database has no more ids.
+    /// Fails once the database has no more ids. The caller must count the series.
     fn add(
         &mut self,
         part: &ParsedPart<'_>,
@@ -412,7 +444,9 @@ impl State {
         let slot = self.series.push(new.hash, id, first_ms, self.tenants.number(tenant));
         out.store_labels((id, first_ms), part, at);
         self.series.hot_mut(slot).set(Hot::TOUCHED | flags, true);
-        self.series.count_in(&mut self.tenants, slot, 1);
+        if let Some(shown) = ShortHash::shown_for(tenant, new.packed) {
+            self.series.note_recorded(slot, shown);
+        }
         Some(slot)
     }
 

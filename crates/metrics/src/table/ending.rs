@@ -103,7 +103,7 @@ impl State {
             if ends && series.cold(slot).tenant != Cold::NO_TENANT {
                 ending.end(series.id(slot), hot.newest_ms());
                 series.count_in(tenants, slot, -1);
-                if !hot.has(Hot::AWAITED) {
+                if !hot.has(Hot::AWAITED | Hot::SUPERSEDED) {
                     tenants.forget(series.cold(slot).tenant, series.life(slot).newest);
                 }
             }

@@ -21,6 +21,8 @@ use crate::life::Tick;
 
 /// What a series costs a writer: about 70 bytes for good, and the rest in unflushed samples.
 const BYTES_PER_SERIES: u64 = 256;
+/// A tenant may have this many times its limit in superseded series, if the memory affords them.
+const SUPERSEDED_PER_PLACE: usize = 16;
 const LEAST_RUNAWAY: usize = 1000;
 /// A metric's keys lie in so many stretches, and so usually on as many writers.
 const WRITERS_PER_METRIC: usize = 4;
@@ -71,9 +73,14 @@ pub enum Standing {
     Expected,
     /// It is probably gone, and only takes memory.
     Silent,
+    /// A relative has its place, so it only takes memory too.
+    Superseded,
 }
 
-const STANDINGS: [Standing; 3] = [Standing::Sampled, Standing::Expected, Standing::Silent];
+const STANDINGS: [Standing; 4] =
+    [Standing::Sampled, Standing::Expected, Standing::Silent, Standing::Superseded];
+/// Those of the series that have places of their own.
+const PLACED: [Standing; 3] = [Standing::Sampled, Standing::Expected, Standing::Silent];
 
 /// From the first sample of a series' latest spell to its newest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -135,6 +142,8 @@ pub enum Bound {
     Share,
     Cluster(usize),
     Runaway(usize),
+    /// The memory for superseded series.
+    Forms,
 }
 
 impl Room {
@@ -293,7 +302,7 @@ impl SeriesLimit {
         counts: &'a HashMap<Pool, Counts>,
         epoch: u32,
     ) -> Vec<(Quota, Use, Vec<&'a Census>)> {
-        let pools = STANDINGS.map(|standing| counts.get(&Pool { epoch, standing }));
+        let pools = PLACED.map(|standing| counts.get(&Pool { epoch, standing }));
         let (now, mut uses) = (self.present_claim(), Vec::new());
         let all = pools.into_iter().flatten().flat_map(|own| &own.by_tenant);
         for (tenant, censuses) in all.into_group_map() {
@@ -333,7 +342,7 @@ impl SeriesLimit {
             return room;
         }
         let of = |&standing| counts.get(&Pool { epoch, standing })?.by_tenant.get(tenant);
-        let used = STANDINGS.iter().filter_map(of).map(|own| own.peak(now)).sum();
+        let used = PLACED.iter().filter_map(of).map(|own| own.peak(now)).sum();
         let allowed = self.grants.lock().allowance(quota, limit, used);
         room.reached = (allowed.is_at_limit && !claim.goes_on).then_some(limit);
         let (left, bound) = match allowed.is_at_ceiling {
@@ -384,7 +393,7 @@ impl SeriesLimit {
         let of = |&standing| {
             counts.get(&Pool { epoch, standing })?.by_tenant.get(tenant)?.by_name.get(&name)
         };
-        STANDINGS.iter().filter_map(of).sum::<i64>() as usize
+        PLACED.iter().filter_map(of).sum::<i64>() as usize
     }
 
     /// New series keep all tenants together under 1.5 times what is affordable, and each under twice
@@ -445,6 +454,20 @@ impl SeriesLimit {
         Room { shared, ..room }
     }
 
+    /// Superseded series share memory of their own as the others do, so a small tenant always has room.
+    fn room_to_supersede(&self, epoch: u32, tenant: &str, claim: Claim) -> usize {
+        let counts = self.counts.lock();
+        let pool = counts.get(&Pool { epoch, standing: Standing::Superseded });
+        let [all, own] =
+            [pool.map(|all| &all.total), pool.and_then(|all| all.by_tenant.get(tenant))]
+                .map(|census| census.map_or(0, |census| census.peak(Some(claim))));
+        let limits = self.overrides.of(seed_of(tenant));
+        let limit = limits.series.unwrap_or(self.per_tenant);
+        let limit = limits.global_series.map_or(limit, |global| global.min(limit));
+        let shared = self.affordable.saturating_sub((2 * all + own).div_ceil(3));
+        shared.min(limit.saturating_mul(SUPERSEDED_PER_PLACE).saturating_sub(own))
+    }
+
     /// How many of some tenants' series would have had room as new ones, the largest tenant's first.
     fn due(&self, tenants: impl Iterator<Item = usize>) -> usize {
         let largest_first = tenants.sorted_unstable().rev();
@@ -479,8 +502,8 @@ fn seed_of(tenant: &str) -> u64 {
 /// Its counts are by [`Standing`].
 struct Tenant {
     name: Arc<str>,
-    told: [Census; 3],
-    untold: [Census; 3],
+    told: [Census; 4],
+    untold: [Census; 4],
     forgotten: Forgotten,
 }
 
@@ -604,6 +627,8 @@ pub struct Claims {
     granted: Granted,
     /// How many must wait for a larger share.
     waiting: usize,
+    /// How many more series may be superseded before the limit is asked again.
+    supersedable: usize,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -670,6 +695,24 @@ impl Claims {
             self.rooms.insert(claim, (room, now));
             room
         })
+    }
+
+    /// Grants the memory for another form of a series that has a place.
+    pub fn supersede(
+        &mut self,
+        tenants: &mut Tenants,
+        tenant: &str,
+        claim: Claim,
+    ) -> Result<(), Room> {
+        if self.supersedable == 0 {
+            tenants.tell(tenant);
+            self.supersedable = tenants.limit.room_to_supersede(tenants.epoch(), tenant, claim);
+        }
+        if self.supersedable == 0 {
+            return Err(Room { own: 0, bound: Bound::Forms, ..self.room(tenants, tenant, claim) });
+        }
+        self.supersedable -= 1;
+        Ok(())
     }
 
     /// Tells the limit what the part has added, and what it could not yet.

@@ -15,6 +15,7 @@ mod gap;
 mod generation;
 mod grants;
 mod index;
+mod kin;
 mod limit;
 mod loss;
 mod message;

@@ -171,8 +171,10 @@ impl State {
             self.note_ordinal(id.ordinal);
         }
         let mut known = Vec::with_capacity(count);
+        let (mut recorded, mut scratch) = (Vec::new(), String::new());
         while let Some(block) = blocks.try_next().await? {
-            known.extend(block.rows().map(|(id, tenant, hash, first_ms)| {
+            known.extend(block.rows().enumerate().map(|(at, (id, tenant, hash, first_ms))| {
+                recorded.extend(block.shown(at, &mut scratch).map(|shown| (hash, shown)));
                 let tenant = self.tenants.number(tenant);
                 Known { id, tenant, hash, first_ms }
             }));
@@ -196,7 +198,15 @@ impl State {
             }
             tokio::task::yield_now().await;
         }
+        for some in recorded.chunks(SERIES_AT_ONCE) {
+            some.iter().for_each(|&(hash, shown)| self.restore_recorded(hash, shown));
+            tokio::task::yield_now().await;
+        }
         Ok(names)
+    }
+
+    fn restore_recorded(&mut self, hash: ShortHash, shown: ShortHash) {
+        self.series.find(hash).into_iter().for_each(|slot| self.series.note_recorded(slot, shown));
     }
 
     /// Ends recovery, once. A series of which it met no sample may only have been seeded. The files do
@@ -210,6 +220,9 @@ impl State {
             let hot = self.series.hot_mut(slot);
             hot.set(Hot::AWAITED, !hot.has(Hot::SAMPLED));
             self.series.cold_mut(slot).since = self.series.life(slot).newest;
+        }
+        self.series.choose_holders();
+        for slot in 0..self.series.count() as u32 {
             self.series.count_in(&mut self.tenants, slot, 1);
         }
         self.tenants.arrive();
@@ -259,6 +272,9 @@ impl State {
             }
             let tenant = self.tenants.number(name);
             self.restore(&Known { id, tenant, hash, first_ms }, names);
+            if let Some(shown) = ShortHash::shown_for(name, row.packed) {
+                self.restore_recorded(hash, shown);
+            }
             rows.push(row);
         }
         self.active.postings.add(name, &rows);

@@ -8,6 +8,7 @@
 
 use super::{
     chunks::Tail,
+    kin::Kin,
     limit::{Life, Standing, Tenants},
     prefetch::prefetch,
 };
@@ -59,6 +60,8 @@ impl Hot {
     pub const EXPECTED: u16 = 1 << 9;
     /// The set has had another variant of it.
     pub const HAS_VARIANTS: u16 = 1 << 3;
+    /// One of its [`Kin`] has its place under the limit.
+    pub const SUPERSEDED: u16 = 1 << 10;
 
     #[inline]
     pub fn newest_ms(&self) -> i64 {
@@ -93,6 +96,7 @@ impl Hot {
     #[inline]
     fn standing(&self) -> Standing {
         match (self.has(Self::AWAITED), self.has(Self::EXPECTED)) {
+            _ if self.has(Self::SUPERSEDED) => Standing::Superseded,
             (false, _) => Standing::Sampled,
             (true, true) => Standing::Expected,
             (true, false) => Standing::Silent,
@@ -200,6 +204,7 @@ pub struct SeriesSet {
     pages: Vec<(Box<Page>, u64)>,
     freezes: u64,
     count: usize,
+    pub kin: Kin,
 }
 
 impl SeriesSet {
@@ -209,7 +214,8 @@ impl SeriesSet {
             0 => Shard::default(),
             count => Shard::with_room(count),
         };
-        Self { shards: std::array::from_fn(shard), pages: Vec::new(), freezes: 0, count: 0 }
+        let (pages, kin) = Default::default();
+        Self { shards: std::array::from_fn(shard), pages, freezes: 0, count: 0, kin }
     }
 
     pub fn count(&self) -> usize {
@@ -218,7 +224,7 @@ impl SeriesSet {
 
     pub fn memory_bytes(&self) -> usize {
         let map: usize = self.shards.iter().map(|shard| size_of_val(&*shard.entries)).sum();
-        map + self.pages.len() * size_of::<Page>()
+        map + self.pages.len() * size_of::<Page>() + self.kin.memory_bytes()
     }
 
     /// Ends every series' chain.
@@ -265,7 +271,7 @@ impl SeriesSet {
     }
 
     /// Adds a series to its tenant's count with 1, or takes it out with -1. It must be out while its
-    /// [`Cold::since`], its newest tick or [`Hot::AWAITED`] changes.
+    /// [`Cold::since`], its newest tick or its standing changes.
     pub fn count_in(&self, tenants: &mut Tenants, slot: u32, change: i64) {
         let tenant = self.cold(slot).tenant;
         if tenant != Cold::NO_TENANT {
@@ -382,7 +388,30 @@ impl SeriesSet {
         for other in Vec::from_iter(self.variants(hash)) {
             self.hot_mut(other).set(Hot::HAS_VARIANTS, true);
             self.hot_mut(slot).set(Hot::HAS_VARIANTS, true);
+            [slot, other].into_iter().for_each(|own| self.kin.add(hash.shared(), own));
         }
+    }
+
+    /// Notes what a query shows for a series that a rule records.
+    pub fn note_recorded(&mut self, slot: u32, shown: ShortHash) {
+        self.find(shown)
+            .into_iter()
+            .chain([slot])
+            .for_each(|own| self.kin.add(shown.shared(), own));
+    }
+
+    /// The slots that would be the kin of a new series.
+    pub fn relatives(&self, hash: ShortHash, shown: Option<ShortHash>) -> Vec<u32> {
+        let mut all = match shown {
+            Some(shown) => Vec::from_iter(self.find(shown)),
+            None => Vec::from_iter(self.variants(hash)),
+        };
+        if shown.is_some() || !all.is_empty() {
+            all.extend(self.kin.slots(shown.unwrap_or(hash).shared()));
+            all.sort_unstable();
+            all.dedup();
+        }
+        all
     }
 
     /// Drops the series that `keep` rejects, and closes the gaps. If there were any, returns each
@@ -412,6 +441,7 @@ impl SeriesSet {
             return None;
         }
         self.count = kept as usize;
+        self.kin.renumber(&moved);
         self.pages.truncate(self.count.div_ceil(PAGE_SERIES));
         for shard in &mut self.shards {
             shard.rebuild(self.count >> SHARD_BITS, |slot| moved[slot as usize]);

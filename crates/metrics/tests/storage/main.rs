@@ -9,6 +9,7 @@ mod gaps;
 mod grants;
 mod hot_names;
 mod hot_selectors;
+mod kin;
 mod late;
 mod limits;
 mod losses;

@@ -17,7 +17,7 @@ use crate::{
     millis,
 };
 
-const START_MS: i64 = 10 * HOUR_MS;
+pub const START_MS: i64 = 10 * HOUR_MS;
 
 fn epoch() -> Bounds {
     Bounds { time: millis(START_MS, 100 * HOUR_MS), ..Bounds::ALL }
@@ -45,7 +45,7 @@ fn without_labels(pods: Range<i64>, time_ms: i64, value: f64) -> Bytes {
 }
 
 /// Returns the outcome, and the record that was logged, if any.
-async fn send(database: &Stepped, part: Bytes) -> (Outcome, Option<Bytes>) {
+pub async fn send(database: &Stepped, part: Bytes) -> (Outcome, Option<Bytes>) {
     let mut write = database.table.write(part, epoch(), database);
     loop {
         if let Some(outcome) = (&mut write).now_or_never() {
@@ -197,7 +197,7 @@ async fn databases<const N: usize>(limit: SeriesLimit, epochs: [u32; N]) -> [Arc
 }
 
 /// A database of each of three epochs, on a writer that takes 100 series.
-async fn epochs() -> [Arc<Stepped>; 3] {
+pub async fn epochs() -> [Arc<Stepped>; 3] {
     databases(SeriesLimit::new(1 << 30, Some(100)), [0, 1, 2]).await
 }
 
@@ -208,7 +208,7 @@ async fn take_over(old: &mut Arc<Stepped>) {
     Arc::get_mut(old).unwrap().table = engine.open(files, list).await.unwrap();
 }
 
-async fn cut_over(old: &Stepped, new: &Stepped) {
+pub async fn cut_over(old: &Stepped, new: &Stepped) {
     for part in seeds(old, 0).await.0 {
         send(new, part).await;
     }
