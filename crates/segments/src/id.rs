@@ -60,9 +60,13 @@ impl Id {
     /// Hashes that stand for its metric, and for its service if it has one. No two of those are equal.
     #[inline]
     pub fn names(self) -> [Option<u32>; 2] {
-        const UNSALTED: u32 = u32::MAX >> 2;
         let service = self.group >> (BITS[CLUSTER] + BITS[TARGET]);
         [Some(self.family & UNSALTED), (service != 0).then_some(service | !UNSALTED)]
+    }
+
+    /// Whether one of those names stands for a metric.
+    pub fn names_metric(name: u32) -> bool {
+        name <= UNSALTED
     }
 
     /// Equal for one service's series of one family.
@@ -71,6 +75,9 @@ impl Id {
         self.prefix() >> (BITS[CLUSTER] + BITS[TARGET])
     }
 }
+
+/// The bits of a family that its metric name fixes.
+const UNSALTED: u32 = u32::MAX >> 2;
 
 const NAMESPACE: usize = 0;
 const SERVICE: usize = 1;

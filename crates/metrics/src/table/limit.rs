@@ -17,7 +17,7 @@ use treering_core::{
 };
 
 use super::{ending::ACTIVE_MS, forgotten::Forgotten, grants::Grants};
-use crate::life::Tick;
+use crate::{id::Id, life::Tick};
 
 /// What a series costs a writer: about 70 bytes for good, and the rest in unflushed samples.
 const BYTES_PER_SERIES: u64 = 256;
@@ -396,6 +396,17 @@ impl SeriesLimit {
         PLACED.iter().filter_map(of).sum::<i64>() as usize
     }
 
+    /// The series of a tenant's largest metric, or 0 if none is large.
+    fn largest_metric(&self, epoch: u32, tenant: &str) -> usize {
+        let names = {
+            let counts = self.counts.lock();
+            let of = |&standing| counts.get(&Pool { epoch, standing })?.by_tenant.get(tenant);
+            let names = PLACED.iter().filter_map(of).flat_map(|own| own.large_names.keys());
+            Vec::from_iter(names.copied().filter(|&name| Id::names_metric(name)))
+        };
+        names.into_iter().map(|name| self.series_of(epoch, tenant, name)).max().unwrap_or(0)
+    }
+
     /// New series keep all tenants together under 1.5 times what is affordable, and each under twice
     /// what is left of that. So the largest are refused first, and there is always room for a small one.
     fn room_on_writer(
@@ -629,6 +640,8 @@ pub struct Claims {
     waiting: usize,
     /// How many more series may be superseded before the limit is asked again.
     supersedable: usize,
+    /// What [`SeriesLimit::largest_metric`] said, once it was asked.
+    largest_metric: Option<usize>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -652,9 +665,15 @@ impl Claims {
             tenants.tell(tenant);
             let size = |name| tenants.limit.series_of(tenants.epoch(), tenant, name);
             let [metric, service] = names.map(|name| name.map_or(0, size));
-            if let Some(limit) =
-                room.reached.filter(|&own| metric.max(service) >= runaway_from(own))
-            {
+            // A service must be large even without a metric that has run away.
+            let largest = *self
+                .largest_metric
+                .get_or_insert_with(|| tenants.limit.largest_metric(tenants.epoch(), tenant));
+            let has_run_away = |least| {
+                let flood = if largest >= least { largest } else { 0 };
+                metric.max(service.saturating_sub(flood)) >= least
+            };
+            if let Some(limit) = room.reached.filter(|&own| has_run_away(runaway_from(own))) {
                 return Err(Room { own: 0, bound: Bound::Runaway(limit), ..room });
             }
             let large = runaway_among(room.series);

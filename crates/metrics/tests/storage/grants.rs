@@ -10,6 +10,7 @@ use treering_core::{
 use treering_metrics::{MetricsEngine, SeriesLimit};
 
 use crate::{
+    Row,
     churn::flush,
     durability::{Stepped, part},
     float, labels,
@@ -17,9 +18,13 @@ use crate::{
 };
 
 fn writer() -> MetricsEngine {
+    writer_under(49)
+}
+
+fn writer_under(limit: usize) -> MetricsEngine {
     let overrides = Overrides::default();
     let mut policy = Policy::default();
-    policy.defaults.limits.global_series = Some(49);
+    policy.defaults.limits.global_series = Some(limit);
     overrides.set_policy(policy.into());
     MetricsEngine::new(SeriesLimit::new(1 << 30, None).with_overrides(overrides))
 }
@@ -38,6 +43,10 @@ async fn send(database: &Stepped, pods: Range<u32>) -> Option<u64> {
 async fn send_at(database: &Stepped, pods: Range<u32>, millis: i64) -> Option<u64> {
     let rows =
         Vec::from_iter(pods.map(|pod| (labels(&format!("up,pod={pod}")), millis, float(1.0))));
+    send_rows(database, rows).await
+}
+
+async fn send_rows(database: &Stepped, rows: Vec<Row>) -> Option<u64> {
     let mut write = database.table.write(part(&rows), Bounds::ALL, database);
     let outcome = loop {
         match futures::poll!(&mut write) {
@@ -105,4 +114,32 @@ async fn series_that_catch_up_have_one_more_limit_beside_those_that_began_meanwh
     assert_eq!(send(&own, 1..2).await, Some(1));
     deal(&writer, 41, 58);
     assert_eq!(send_at(&own, 100..149, -30 * minutes).await, Some(6));
+}
+
+/// Fills a limit with series of the job `api`, of which this writer has `own`, spread over some metrics.
+/// Returns how many of three new series are then refused, of the first metric and of another in `job`.
+async fn refused_at(limit: usize, (own, metrics): (usize, usize), job: &str) -> [Option<u64>; 2] {
+    let writer = writer_under(limit);
+    let database = limited(&writer, Stepped::new().await).await;
+    let row = |text: String| (labels(&text), 0, float(1.0));
+    let flood = (0..own).map(|pod| row(format!("big{},job=api,pod={pod}", pod % metrics)));
+    deal(&writer, own, limit - own);
+    assert_eq!(send_rows(&database, flood.collect()).await, Some(0));
+    deal(&writer, own + 50, limit - own);
+    let few = |name, job| (0..3).map(|pod| row(format!("{name},job={job},pod=n{pod}"))).collect();
+    [send_rows(&database, few("big0", "api")).await, send_rows(&database, few("other", job)).await]
+}
+
+#[tokio::test]
+async fn a_runaway_metric_leaves_room_to_its_job_but_a_runaway_job_gets_none() {
+    assert_eq!(refused_at(8000, (2000, 1), "api").await, [Some(3), Some(0)]);
+    assert_eq!(refused_at(8000, (2000, 20), "api").await, [Some(3), Some(3)]);
+    assert_eq!(refused_at(8000, (2000, 20), "web").await, [Some(3), Some(0)]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "no room beside a small runaway")]
+async fn known_issue_a_metric_that_fills_a_small_limit_leaves_room_to_others() {
+    let refused = refused_at(2000, (500, 1), "web").await;
+    assert_eq!(refused, [Some(3), Some(0)], "no room beside a small runaway");
 }
