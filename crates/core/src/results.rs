@@ -28,7 +28,7 @@ use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Charge, Joint, Result, Scope, Shard, Signal, TimeRange, WeakJoint, wire};
-use costs::Costs;
+pub use costs::Costs;
 use known::Known;
 pub use spread::Helpers;
 pub use whole::Whole;
@@ -56,6 +56,11 @@ pub trait Stepped: Serialize + Sized + Send + Sync + 'static {
     fn time(&self) -> TimeRange;
 
     fn compute(self, shard: &Shard) -> impl Future<Output = Result<Bytes>> + Send;
+
+    /// Whether [`Self::compute`] calls [`Costs::measure`], at a moment of its own choice.
+    fn measures_itself(&self) -> bool {
+        false
+    }
 
     /// The task as its language's worker takes it, if other nodes may compute some of its steps.
     fn encoded(self) -> Option<Bytes> {
@@ -120,7 +125,7 @@ pub struct Results {
     cache: Cache<Question, Arc<Entry>, ByBytes>,
     running: Mutex<HashMap<Question, WeakJoint<Result<Arc<Entry>>>>>,
     tickets: AtomicU64,
-    costs: Costs,
+    pub costs: Costs,
 }
 
 impl Results {
@@ -286,12 +291,16 @@ impl Shard {
     /// The task's reply. Where results are cached, it computes only the steps that are not known.
     pub async fn reusing<T: Stepped>(&self, task: T) -> Result<Bytes> {
         match self.databases.results() {
+            Some(results) if task.measures_itself() => results.reply(self, task).await,
             Some(results) => {
                 // Unlike a reply, a cost holds for any time, but only for as many steps.
                 let steps = task.steps();
                 let like = question(self, &task.at(0..2))
                     ^ (steps.end - steps.start).max(1).ilog2() as u128;
-                results.costs.measure(like, &self.query, results.clone().reply(self, task)).await
+                results
+                    .costs
+                    .measure(like, &self.query, results.clone().reply(self, task), |_| true)
+                    .await
             }
             None => self.compute(&task, task.steps()).await,
         }

@@ -15,7 +15,7 @@ const LEAST_WORTH_KEEPING: Duration = Duration::from_millis(4);
 /// What is left of a cost after a run that did not end, so that no question is shut out for good.
 const FADING: f64 = 0.9;
 
-pub(super) struct Costs(Cache<Question, Duration>);
+pub struct Costs(Cache<Question, Duration>);
 
 struct Run<'a> {
     costs: &'a Costs,
@@ -26,15 +26,17 @@ struct Run<'a> {
 }
 
 impl Costs {
-    pub fn new() -> Self {
+    pub(super) fn new() -> Self {
         Self(Cache::new(ENTRIES))
     }
 
+    /// Unless its outcome `is_whole`, others have borne a part of the work's cost.
     pub async fn measure<T>(
         &self,
         question: Question,
         query: &Query,
         work: impl Future<Output = crate::Result<T>>,
+        is_whole: impl Fn(&T) -> bool,
     ) -> crate::Result<T> {
         let (last, used_before) = (self.0.get(&question), query.rank().used);
         let least = last.unwrap_or_default().mul_f64(FADING);
@@ -43,7 +45,12 @@ impl Costs {
             query.expect(used_before + last);
             tokio::task::yield_now().await;
         }
-        work.await.inspect(|_| run.least = Duration::ZERO)
+        let outcome = work.await?;
+        if is_whole(&outcome) {
+            run.least = Duration::ZERO;
+        }
+        drop(run);
+        Ok(outcome)
     }
 }
 
@@ -76,7 +83,10 @@ mod tests {
                 Ok(budget::download(fetched_bytes, async move { class }).await)
             };
             let run = query.clone();
-            query.spawn(async move { costs.measure(question, &run, work).await }).await.unwrap()
+            query
+                .spawn(async move { costs.measure(question, &run, work, |_| true).await })
+                .await
+                .unwrap()
         };
         assert_eq!(first_class(1, 1 << 30).await, Class::Cheap);
         assert_eq!(first_class(2, 0).await, Class::Cheap);

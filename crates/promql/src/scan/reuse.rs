@@ -12,7 +12,7 @@ use treering_core::{
 };
 use treering_eval::Grid;
 
-use super::{Read, Reduce, Scan, Stage, Step, Task, columns, compute};
+use super::{Read, Reduce, Scan, Stage, Step, Task, columns, compute, shared::may_share};
 use crate::{notes::Notes, syntax::Position};
 
 /// The [`treering_core::Worker`] for metrics.
@@ -161,6 +161,10 @@ impl Stepped for Columns {
 
     async fn compute(self, shard: &Shard) -> Result<Bytes> {
         columns(shard, self.scan, self.reduce).await
+    }
+
+    fn measures_itself(&self) -> bool {
+        may_share(&self.scan, &self.reduce)
     }
 
     fn encoded(self) -> Option<Bytes> {

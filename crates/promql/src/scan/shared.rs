@@ -4,10 +4,14 @@
 //! of their own, so no result can be used again. But most of the work is finding and decoding the
 //! series. So tasks that arrive while a selector is being scanned wait, and go together in the next
 //! scan. That one begins after all of them arrived, so it misses no write that any must see.
+//!
+//! A task joins before it waits for a core, so the longer the queue, the less each task costs. That
+//! absorbs a cutover, after which each series must be found in two epochs.
 
 use std::{
     collections::HashMap,
-    sync::{Arc, LazyLock},
+    iter::zip,
+    sync::{Arc, LazyLock, Weak},
     time::Duration,
 };
 
@@ -15,98 +19,139 @@ use bytes::Bytes;
 use futures::{FutureExt, channel::oneshot};
 use parking_lot::Mutex;
 use treering_core::{Joint, Result, Shard, Stats, TimeRange, WeakJoint, wire};
+use treering_metrics::MAX_HOT_SPAN_MS;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Read, Reduce, Scan, job};
 
 /// The scan before may be held up for far longer, by the store or as a heavy query.
 const MAX_WAIT: Duration = Duration::from_millis(250);
+/// A second scan of a long task would cost more than that wait.
+const MAX_LONG_WAIT: Duration = Duration::from_secs(1);
 const MAX_TASKS: usize = 32;
-/// Tasks with more steps or time are mostly their own work, and would hold up the others.
+/// Tasks with more steps are mostly their own work, and would hold up the others.
 const MAX_STEPS: usize = 8;
-const MAX_TIME_NANOS: i64 = 7 * 60 * 1_000_000_000;
+/// Tasks of up to this time go together. A longer one goes only with those of its own length.
+const SHORT_MS: i64 = 7 * 60_000;
+/// Beyond this, a task is better served by summaries, which a scan for several cannot use.
+const LONG_MS: i64 = 65 * 60_000;
+const LONG_APART_MS: i64 = 2 * 60_000;
 
-/// Each task's reply and what that rests on, or `None` if a scan for
+/// Each task's reply by its place, and what that rests on, or `None` if a scan for
 /// several failed. That may be any one's fault, or that of the first one's limits.
-type Run = Result<Option<(Vec<Bytes>, Stats)>>;
+type Replies = Option<(HashMap<usize, Bytes>, Stats)>;
 
 /// The newest scan of each node, tenant, selector and set of keys.
 static NEWEST: LazyLock<Mutex<HashMap<u128, Pass>>> = LazyLock::new(Mutex::default);
 
 struct Pass {
     /// Whoever waits for it drives it, and it is cancelled when the last one leaves.
-    run: WeakJoint<Run>,
-    /// Taken as it begins.
-    tasks: Arc<Mutex<Vec<(Scan, Reduce)>>>,
+    run: WeakJoint<Result<Replies>>,
+    /// Taken as it begins, without those that have been shed or have moved.
+    members: Arc<Mutex<Vec<Weak<Member>>>>,
     /// Finishes when it has ended, in whichever way.
     ended: Joint<()>,
 }
 
-fn is_short(time: TimeRange) -> bool {
-    time.start.plus_nanos(MAX_TIME_NANOS) >= time.end
+struct Member {
+    shard: Shard,
+    task: (Scan, Reduce),
+}
+
+fn length_ms(time: TimeRange) -> i64 {
+    time.end.millis() - time.start.millis()
+}
+
+/// The most time that a scan may read if it has this task.
+fn room_ms(scan: &Scan) -> Option<i64> {
+    match length_ms(scan.source.time()) {
+        ..=SHORT_MS => Some(SHORT_MS),
+        // A scan for several could be too long for a hot selector.
+        own if own <= MAX_HOT_SPAN_MS + 1 => None,
+        own => (own <= LONG_MS).then_some(own + LONG_APART_MS),
+    }
+}
+
+pub fn may_share(scan: &Scan, reduce: &Reduce) -> bool {
+    reduce.labels().is_some()
+        && !matches!(scan.source.read, Read::InfoTime(_))
+        && scan.most_steps() <= MAX_STEPS
+        && room_ms(scan).is_some()
 }
 
 pub async fn columns(shard: &Shard, scan: Scan, reduce: Reduce) -> Result<Bytes> {
-    let is_light = reduce.labels().is_some()
-        && !matches!(scan.source.read, Read::InfoTime(_))
-        && scan.most_steps() <= MAX_STEPS
-        && is_short(scan.source.time());
     // A query that takes no cached result wants to be timed alone.
-    if let Some(results) = shard.databases.results().filter(|_| is_light) {
-        let node = Arc::as_ptr(&results).addr();
-        let key = wire::encode(&(
-            node,
+    if let Some(results) = shard.databases.results().filter(|_| may_share(&scan, &reduce)) {
+        let key = xxh3_128(&wire::encode(&(
+            Arc::as_ptr(&results).addr(),
             shard.query.tenant(),
             shard.query.is_member(),
             &shard.keys,
             &scan.source.matchers,
-        ));
-        if let Some((run, place)) = join(xxh3_128(&key), shard, &scan, &reduce)
-            && let Some((mut replies, read)) = run.wait().await?
-        {
+            room_ms(&scan),
+        )));
+        let member =
+            Arc::new(Member { shard: shard.clone(), task: (scan.clone(), reduce.clone()) });
+        let (run, place) = join(key, &member);
+        let was_alone = |own: &Replies| own.as_ref().is_some_and(|own| own.0.len() == 1);
+        let run = results.costs.measure(key, &shard.query, run.wait(), was_alone);
+        if let Some((replies, read)) = run.await? {
             shard.query.record(|stats| stats.merge(read));
-            return Ok(replies.swap_remove(place));
+            return Ok(replies[&place].clone());
         }
     }
     Ok(job::run(shard, vec![(scan, reduce)]).await?.remove(0))
 }
 
 /// The scan that a task is now part of, and its place there.
-fn join(key: u128, shard: &Shard, scan: &Scan, reduce: &Reduce) -> Option<(Joint<Run>, usize)> {
-    let (mut newest, task) = (NEWEST.lock(), (scan.clone(), reduce.clone()));
+fn join(key: u128, member: &Arc<Member>) -> (Joint<Result<Replies>>, usize) {
+    let (mut newest, time) = (NEWEST.lock(), member.task.0.source.time());
     let before = newest.get(&key);
     if let Some(pass) = before
         && let Some(run) = pass.run.upgrade()
     {
-        let mut tasks = pass.tasks.lock();
-        let times = tasks.iter().map(|(own, _)| own.source.time());
-        if !is_short(times.fold(scan.source.time(), TimeRange::hull)) {
-            return None;
-        } else if (1..MAX_TASKS).contains(&tasks.len()) {
-            tasks.push(task);
-            return Some((run, tasks.len() - 1));
+        let mut members = pass.members.lock();
+        let times = members.iter().filter_map(|own| Some(own.upgrade()?.task.0.source.time()));
+        if Some(length_ms(times.clone().fold(time, TimeRange::hull))) > room_ms(&member.task.0) {
+            return (open(member, None).0, 0);
+        } else if !members.is_empty() && times.count() < MAX_TASKS {
+            members.push(Arc::downgrade(member));
+            return (run, members.len() - 1);
         }
     }
-    let (before, shard) = (before.map(|pass| pass.ended.clone()), shard.clone());
-    let (tasks, (end, ended)) = (Arc::new(Mutex::new(vec![task])), oneshot::channel::<()>());
-    let own_tasks = tasks.clone();
+    let (run, pass) = open(member, before.map(|pass| pass.ended.clone()));
+    if newest.len() == newest.capacity() {
+        newest.retain(|_, pass| pass.ended.clone().wait().now_or_never().is_none());
+    }
+    newest.insert(key, pass);
+    (run, 0)
+}
+
+fn open(member: &Arc<Member>, before: Option<Joint<()>>) -> (Joint<Result<Replies>>, Pass) {
+    let (end, ended) = oneshot::channel::<()>();
+    let members = Arc::new(Mutex::new(vec![Arc::downgrade(member)]));
+    let (joined, is_long) = (members.clone(), room_ms(&member.task.0) > Some(SHORT_MS));
     let run = async move {
         let _end = end;
         if let Some(before) = before {
-            _ = tokio::time::timeout(MAX_WAIT, before.wait()).await;
+            _ = tokio::time::timeout(if is_long { MAX_LONG_WAIT } else { MAX_WAIT }, before.wait())
+                .await;
         }
-        let tasks = std::mem::take(&mut *own_tasks.lock());
-        let is_alone = tasks.len() == 1;
-        match job::run(&shard, tasks).await {
-            Ok(replies) => Ok(Some((replies, shard.query.stats().without_costs()))),
-            Err(error) if is_alone => Err(error),
+        let joined = std::mem::take(&mut *joined.lock()).into_iter().enumerate();
+        let (places, members): (Vec<_>, Vec<_>) =
+            joined.filter_map(|(place, own)| Some((place, own.upgrade()?))).unzip();
+        // Whoever polls this is a member.
+        let (shard, tasks) =
+            (&members[0].shard, members.iter().map(|own| own.task.clone()).collect());
+        match job::run(shard, tasks).await {
+            Ok(replies) => {
+                Ok(Some((zip(places, replies).collect(), shard.query.stats().without_costs())))
+            }
+            Err(error) if members.len() == 1 => Err(error),
             Err(_) => Ok(None),
         }
     };
     let run = Joint::new(run);
-    if newest.len() == newest.capacity() {
-        newest.retain(|_, pass| pass.ended.clone().wait().now_or_never().is_none());
-    }
-    newest.insert(key, Pass { run: run.downgrade(), tasks, ended: Joint::new(ended.map(drop)) });
-    Some((run, 0))
+    let pass = Pass { run: run.downgrade(), members, ended: Joint::new(ended.map(drop)) };
+    (run, pass)
 }

@@ -3,7 +3,11 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use treering_core::{Labels, Query, QueryLimits, Sink, Tenant, local::Local};
+use treering_core::{
+    Labels, Query, QueryLimits, Sink, Tenant, Timestamp,
+    budget::{Budget, Rank},
+    local::Local,
+};
 use treering_metrics::{MetricsEngine, STALE_NAN, SampleBatch};
 use treering_promql::{Timing, evaluate};
 
@@ -48,12 +52,64 @@ async fn ask(local: &Local, number: i64, memory_bytes: u64) -> (String, u64) {
     (format!("{answer:?}"), query.stats().records_scanned)
 }
 
+async fn empty() -> Local {
+    Local::new(Arc::new(MetricsEngine::default())).await.unwrap().with_worker(treering_promql::work)
+}
+
+fn assert_shared(together: &[(String, u64)], alone: &[(String, u64)]) {
+    assert!(together.iter().map(|own| &own.0).eq(alone.iter().map(|own| &own.0)));
+    let scanned = [together, alone].map(|all| all.iter().map(|own| own.1).sum::<u64>());
+    assert!(scanned[0] * 3 < scanned[1], "{scanned:?} samples were read, together and alone");
+}
+
+async fn ask_at(local: Local, query: Query, text: String, end_ms: i64) -> (String, u64) {
+    let answer = evaluate(&local, &query, &text, Timing::instant(end_ms)).await.unwrap();
+    (format!("{answer:?}"), query.stats().records_scanned)
+}
+
+#[tokio::test]
+async fn long_windows_across_a_cutover_share_scans() {
+    let local = empty().await;
+    scrape(&local, 0..120).await;
+    local.flush().await.unwrap();
+    local.scale(Timestamp::from_secs(720), 8).await.unwrap();
+    scrape(&local, 120..180).await;
+    let all = |local: &Local| {
+        join_all(
+            (0..20)
+                .map(|number| {
+                    let text = format!("max by (le) (rate(m_bucket[{}m]))", [15, 60][number % 2]);
+                    ask_at(local.clone(), Query::default(), text, 1_000_000 + 3456 * number as i64)
+                })
+                .collect::<Vec<_>>(),
+        )
+    };
+    assert_shared(&all(&local.cold().reusing_results()).await, &all(&local).await);
+}
+
+#[tokio::test]
+async fn queries_of_known_cost_share_a_scan_while_they_wait_for_a_core() {
+    let local = empty().await;
+    scrape(&local, 0..80).await;
+    let budget = Budget::start(Default::default(), tokio::runtime::Handle::current()).unwrap();
+    let (starter, shared) = (budget.query(Rank::default()), local.reusing_results());
+    let start = move |local: &Local, number: i64| {
+        let query = Query::default().on(Some(budget.query(Rank::default())));
+        let text = "max by (le) (quantile_over_time(0.5, m_bucket[5m]))".into();
+        query.spawn(ask_at(local.clone(), query.clone(), text, 450_000 + 1234 * number))
+    };
+    let mut alone = Vec::new();
+    for number in 0..20 {
+        alone.push(start(&shared, number).await);
+    }
+    shared.shard(&Query::default()).databases.results().unwrap().clear();
+    let all = starter.spawn(async move { Vec::from_iter((0..20).map(|own| start(&shared, own))) });
+    assert_shared(&join_all(all.await).await, &alone);
+}
+
 #[tokio::test]
 async fn queries_at_once_share_scans_and_keep_their_own_answers() {
-    let local = Local::new(Arc::new(MetricsEngine::default()))
-        .await
-        .unwrap()
-        .with_worker(treering_promql::work);
+    let local = empty().await;
     scrape(&local, 0..50).await;
     local.flush().await.unwrap();
     scrape(&local, 50..80).await;
@@ -61,9 +117,7 @@ async fn queries_at_once_share_scans_and_keep_their_own_answers() {
 
     let shared = local.cold().reusing_results();
     let together = join_all((0..20).map(|number| ask(&shared, number, 1 << 30))).await;
-    assert!(together.iter().map(|own| &own.0).eq(alone.iter().map(|own| &own.0)));
-    let scanned = |all: &[(String, u64)]| all.iter().map(|own| own.1).sum::<u64>();
-    assert!(scanned(&together) * 3 < scanned(&alone));
+    assert_shared(&together, &alone);
 
     // The query on whose account a scan runs has too little memory, or leaves. Neither fails another.
     let shared = local.cold().reusing_results();
