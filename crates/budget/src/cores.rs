@@ -37,6 +37,8 @@ const WIDEN_AFTER: Duration = Duration::from_millis(2);
 const LONG_POLL: Duration = Duration::from_millis(20);
 /// Queries that have waited for cores without a break for less than this are a burst, and no backlog.
 const BACKLOG_AFTER: Duration = Duration::from_millis(500);
+/// A queue's recent length is its mean over about this long.
+const BACKLOG_MEMORY: Duration = Duration::from_secs(1);
 /// How often queues and memory are looked at for queries to refuse.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 
@@ -59,6 +61,7 @@ struct State {
     cheap_since: Option<Instant>,
     /// Since when some query has been waiting for one.
     queued_since: Option<Instant>,
+    recent_backlog: f32,
     /// What writes leave, as of the last tick.
     cores_left: f64,
     /// For how many more seconds writes may stop all other work, as of `stop_checked_at`.
@@ -110,6 +113,7 @@ impl Cores {
             floors: FLOORS,
             cheap_since: None,
             queued_since: None,
+            recent_backlog: 0.0,
             cores_left: count as f64,
             stop_credit: LONGEST_STOP.as_secs_f64(),
             stop_checked_at: Instant::now(),
@@ -123,6 +127,12 @@ impl Cores {
     /// so one that left them nothing would fail them all.
     fn kept_for_queries(&self) -> usize {
         self.count / 4
+    }
+
+    fn waiting_for_each(&self, state: &State) -> f32 {
+        let floor = 1.0 / f64::from(LEAST_FLOORS[Class::Cheap as usize]);
+        let floor = floor.max(self.kept_for_queries() as f64);
+        (state.queue.waiting_queries() as f64 / state.cores_left.max(floor)) as f32
     }
 
     /// Takeovers have as many, since writes wait for them.
@@ -162,9 +172,14 @@ impl Budget {
         if state.queued_since.is_none_or(|since| since.elapsed() < BACKLOG_AFTER) {
             return 0.0;
         }
-        let floor = 1.0 / f64::from(LEAST_FLOORS[Class::Cheap as usize]);
-        let floor = floor.max(self.0.cores.kept_for_queries() as f64);
-        (state.queue.waiting_queries() as f64 / state.cores_left.max(floor)) as f32
+        self.0.cores.waiting_for_each(&state)
+    }
+
+    /// The same, unless more have been waiting of late. A busy node's queue empties whenever its
+    /// queries all wait for another node, and that is no room for more work.
+    pub fn recent_backlog(&self) -> f32 {
+        let now = self.backlog();
+        now.max(self.0.cores.state.lock().recent_backlog.floor())
     }
 
     /// Has the threads that are idle now do a chore of their own, such as freeing their pages.
@@ -318,6 +333,8 @@ impl Budget {
                 if self.0.memory.is_exhausted() {
                     state.queue.refuse_heavy(Refusal::Headroom);
                 }
+                let gap = self.0.cores.waiting_for_each(state) - state.recent_backlog;
+                state.recent_backlog += gap * REVIEW_EVERY.div_duration_f32(BACKLOG_MEMORY);
                 reviewed = Instant::now();
             }
             self.dispatch(state);

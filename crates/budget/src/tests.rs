@@ -195,6 +195,9 @@ async fn a_queue_that_clears_within_seconds_is_not_shed_but_shows_as_a_backlog()
         ends.iter().all(Result::is_ok) && ends.iter().flatten().any(|&backlog| backlog > 12.0),
         "{ends:?}"
     );
+    // A lull is no room for other nodes' tasks, until it has lasted.
+    assert!(budget.backlog() == 0.0 && budget.recent_backlog() > 0.0);
+    eventually(|| budget.recent_backlog() == 0.0).await;
 }
 
 #[tokio::test]

@@ -37,6 +37,8 @@ pub struct Tried {
     pub refusal: Option<Error>,
     /// It is not to be [gathered](super::gathering) again.
     pub is_spread: bool,
+    /// The usual workers of its query's gathered tasks.
+    pub gathering: Vec<MemberId>,
 }
 
 impl Tried {

@@ -40,7 +40,7 @@ impl Share {
 }
 
 /// One for each worker that should be tried next. They follow the scope's newest epoch, unless they are [gathered](super::gathering).
-pub fn shares(node: &Node, scope: &Scope, tried: &Tried) -> Vec<Share> {
+pub fn shares(node: &Node, scope: &Scope, tried: &mut Tried) -> Vec<Share> {
     let map = node.map();
     if map.epochs.is_empty() {
         return Vec::new();
@@ -96,24 +96,44 @@ pub fn shares(node: &Node, scope: &Scope, tried: &Tried) -> Vec<Share> {
     }
     let share = |(worker, keys)| Share::new(KeySet::from_iter(keys), worker);
     let mut shares: Vec<_> = by_worker.into_iter().map(share).collect();
-    shares.extend(gathered.iter().map(|own| gathered_share(own, &workers, tried)));
+    let rankings = Vec::from_iter(gathered.iter().map(|own| ranked(own, &workers)));
+    let choices = choose_gathering(&rankings, |id| !map.members[id].leaving, tried);
+    shares.extend(gathered.iter().zip(choices).map(|(own, choice)| Share {
+        is_gathered: true,
+        ..Share::new(KeySet::from_iter([own.keys]), choice)
+    }));
     if scope.time.start < map.time.plus_nanos(-RECENT_NANOS) {
         deal_helpers(&mut shares, &workers);
     }
     shares
 }
 
-/// Any worker may take it from a busy one, since all need copies.
-fn gathered_share(gathered: &Gathered<'_>, workers: &[Worker<'_>], tried: &Tried) -> Share {
+/// All workers, with the fittest first.
+fn ranked(gathered: &Gathered<'_>, workers: &[Worker<'_>]) -> Vec<MemberId> {
     let mut ranked = workers.to_vec();
     ranked.sort_by_cached_key(|&(address, id)| {
         Reverse((gathered.fitness(id), score(address, gathered.keys)))
     });
-    let ranked = Vec::from_iter(ranked.into_iter().map(|own| own.1));
-    let choice = ranked
-        .split_first()
-        .map_or(Choice::QUERIER, |(&usual, others)| tried.choose(usual, others));
-    Share { is_gathered: true, ..Share::new(KeySet::from_iter([gathered.keys]), choice) }
+    ranked.into_iter().map(|own| own.1).collect()
+}
+
+/// All workers need copies for a gathered task, so any that `stays` may take it from a busy one.
+/// But not one with as many of the query's tasks: that has the same load, and the two would only swap tasks.
+fn choose_gathering(
+    rankings: &[Vec<MemberId>],
+    stays: impl Fn(&MemberId) -> bool,
+    tried: &mut Tried,
+) -> Vec<Choice> {
+    if tried.gathering.is_empty() {
+        tried.gathering.extend(rankings.iter().filter_map(|own| own.first()));
+    }
+    let tasks_of = |id| tried.gathering.iter().filter(|&&own| own == id).count();
+    let choose = |ranked: &Vec<MemberId>| {
+        let Some((&usual, others)) = ranked.split_first() else { return Choice::QUERIER };
+        let is_freer = |id: &MemberId| stays(id) && tasks_of(*id) < tasks_of(usual).max(1);
+        tried.choose(usual, &Vec::from_iter(others.iter().copied().filter(is_freer)))
+    };
+    rankings.iter().map(choose).collect()
 }
 
 /// Deals out the workers that have no share, the same way each time, so that their caches serve again.
@@ -194,6 +214,21 @@ mod tests {
     fn a_wide_query_about_history_puts_neighbouring_shards_together() {
         let expected = [&[0; 6][..], &[1; 5], &[2; 5]].concat();
         assert_eq!(chosen(&KeySet::all(), &WORKERS, 100), expected);
+    }
+
+    #[test]
+    fn a_gathered_task_moves_only_to_a_worker_that_stays_and_has_fewer() {
+        let rankings = [[0, 1, 2, 3], [1, 0, 2, 3]].map(|own| own.map(MemberId).to_vec());
+        let bound = choose_gathering(&rankings, |id| id.0 < 2, &mut Tried::default());
+        assert!(bound.iter().all(|own| own.most_backlog.is_none()), "{bound:?}");
+
+        let (stays, mut tried) = (|id: &MemberId| id.0 != 2, Tried::default());
+        assert!(choose_gathering(&rankings, stays, &mut tried)[0].most_backlog.is_some());
+        tried.busy.push((MemberId(0), 9.0));
+        assert_eq!(
+            choose_gathering(&rankings[..1], stays, &mut tried)[0].worker,
+            Some(MemberId(3))
+        );
     }
 
     #[test]

@@ -40,10 +40,10 @@ struct Job<'a> {
 
 impl Job<'_> {
     /// Runs the task for all of `scope`, given what became of it at the workers that were `tried`.
-    fn spread(&self, scope: Scope, tried: Tried) -> BoxFuture<'_, Result<Replies>> {
+    fn spread(&self, scope: Scope, mut tried: Tried) -> BoxFuture<'_, Result<Replies>> {
         let shares = match tried.failed.len() {
             MAX_WORKERS_TRIED => vec![Share::new(scope.keys.clone(), Choice::QUERIER)],
-            _ => placement::shares(&self.here.node, &scope, &tried),
+            _ => placement::shares(&self.here.node, &scope, &mut tried),
         };
         async move {
             if shares.is_empty() && !scope.keys.is_empty() {

@@ -69,9 +69,11 @@ impl Worker {
             return Some(Answer::Hot);
         }
         let (most, Assignment { was_declined, keys, .. }) = (assignment.most_backlog?, assignment);
-        let is_cold = *was_declined && self.node.is_catching_up(keys);
-        let backlog = if is_cold { f32::MAX } else { self.budget.backlog() };
-        decline(backlog, if *was_declined { most } else { JAMMED_BACKLOG })
+        match was_declined {
+            false => decline(self.budget.backlog(), JAMMED_BACKLOG),
+            true if self.node.is_catching_up(keys) => decline(f32::MAX, most),
+            true => decline(self.budget.recent_backlog(), most),
+        }
     }
 
     /// Counts an ask. No querier could, since each sees only its own share of them.
