@@ -25,6 +25,11 @@ impl Key {
         Self(labels_hash & own | name_hash & !own)
     }
 
+    /// The keys that differ from it only in their last 32 bits, and so are of the same name.
+    pub fn of_same_name(self) -> KeyRange {
+        KeyRange::new(Self(self.0 & !SPREAD_MASK), Self(self.0 | SPREAD_MASK))
+    }
+
     /// The key of every span of a trace.
     #[inline]
     pub fn trace(tenant_seed: u64, trace_id: &[u8; 16]) -> Self {

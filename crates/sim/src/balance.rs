@@ -228,8 +228,7 @@ fn a_writer_that_joins_during_an_election_gets_its_share() {
 }
 
 #[test]
-#[should_panic = "the ranges are scattered"]
-fn known_issue_a_large_names_ranges_mostly_stay_together_as_writers_join_and_leave() {
+fn a_large_names_ranges_mostly_stay_together_as_writers_join_and_leave() {
     simulate(async {
         let cluster = Cluster::usual(1, 4).await;
         let (world, clients) = (&cluster.world, &cluster.clients);

@@ -8,6 +8,7 @@ use std::{
     time::Duration,
 };
 
+use treering_core::Key;
 use treering_map::{Holding, Lease, Map, MemberId, Placement, Token};
 
 use super::{JOINING_FOR, SETTLE_IN, Writers, loads::Loads, moves::Moves, successor};
@@ -75,6 +76,28 @@ impl<'a> Balancer<'a> {
         takers.min_by_key(|(_, share)| **share).map(|(&id, _)| id)
     }
 
+    /// The owner with most ranges of the large names in this one. Each further owner of a name
+    /// costs its queries a task, and a reading of the files of earlier epochs.
+    fn with_same_name(
+        &self,
+        map: &Map,
+        index: usize,
+        range: usize,
+        may_take: impl Fn(&Share) -> bool,
+    ) -> Option<MemberId> {
+        let (epoch, mut counts) = (&map.epochs[index], BTreeMap::<_, usize>::new());
+        let keys = epoch.keys(range);
+        let names = [keys.first, keys.last].map(Key::of_same_name).into_iter();
+        let names = names.map(|own| epoch.range_of(own.first)..epoch.range_of(own.last) + 1);
+        // Nearly every boundary cuts some name in two.
+        let others = names.filter(|own| own.len() > 2).flatten();
+        for owner in others.filter_map(|own| self.moves.destination(&map.placement(index, own))) {
+            *counts.entry(owner).or_default() += 1;
+        }
+        counts.retain(|id, _| self.shares.get(id).is_some_and(&may_take));
+        counts.into_iter().max_by_key(|own| own.1).map(|own| own.0)
+    }
+
     /// Finds an owner for each vacant database of an epoch, and hands each leaver's over.
     pub fn fill(&mut self, map: &mut Map, index: usize) {
         let epoch = &map.epochs[index];
@@ -96,13 +119,15 @@ impl<'a> Balancer<'a> {
             && weights.iter().all(|&weight| weight == weights[0]);
         let first_owners = is_new.then(|| self.first_owners(map, index));
         needy.sort_by_key(|database| Reverse(weights[database.id.range as usize]));
+        let mean = weights.iter().sum::<u64>() / self.shares.len() as u64;
         for database @ Placement { id, holding, .. } in needy {
             let range = id.range as usize;
             let standby = successor(map, self.roster, &database);
             let first = first_owners.as_ref().map(|owners| owners[range]);
-            let Some(member) = standby.or(first).or_else(|| self.lightest(|_| true)) else {
-                return;
-            };
+            let has_room = |own: &Share| own.weight_in_epoch + weights[range] / 2 < mean;
+            let member =
+                standby.or(first).or_else(|| self.with_same_name(map, index, range, has_room));
+            let Some(member) = member.or_else(|| self.lightest(|_| true)) else { return };
             self.add(member, weights[range]);
             if holding == Holding::Vacant {
                 map.set_holding(id, Holding::owned(Lease { member, token: Token(map.generation) }));
