@@ -97,6 +97,6 @@ async fn a_selector_is_hot_while_another_node_holds_its_ended_epoch_and_sees_lat
         }
         let mut parts = select(&reader, &matchers, time, Needs::default()).await.unwrap();
         let is_hot = matches!(parts.try_next().await.unwrap(), Some(Part::Hot(_)));
-        assert_eq!(is_hot, time_ms != 50_000);
+        assert!(is_hot, "{time_ms}");
     }
 }

@@ -123,6 +123,33 @@ async fn a_view_outlasts_late_writes_to_an_ended_epoch_on_another_node() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_selector_is_hot_before_a_new_epoch_has_its_first_sample() {
+    for is_flushed in [false, true] {
+        let (local, matchers) =
+            (local().await.reusing_results(), [Matcher::equal("__name__", "hot")]);
+        local.scale(Timestamp::from_secs(100), 2).await.unwrap();
+        write(&local, &scrape(0..1000, 90_000)).await;
+        if is_flushed {
+            local.flush().await.unwrap();
+        }
+        let (shard, time) = (shard(&local.after_a_move(), &Tenant::default()), millis(0, 120_000));
+        for ask in 0..8 {
+            let found = read(&shard, &matchers, time).await.unwrap();
+            assert_eq!(
+                found.values().map(|own| own.len() as i64).sum::<i64>(),
+                1000 * (ask - 3).max(1)
+            );
+            let mut parts = select(&shard, &matchers, time, Needs::default()).await.unwrap();
+            let is_hot = matches!(parts.try_next().await.unwrap(), Some(Part::Hot(_)));
+            assert!(is_hot || ask == 0, "ask {ask}");
+            if ask >= 4 {
+                write(&local, &scrape(ask..1000 + ask, 110_000 + ask)).await;
+            }
+        }
+    }
+}
+
 #[tokio::test]
 async fn an_owner_copies_only_the_series_with_a_readers_keys() {
     let (local, tenant) = (local().await, Tenant::default());

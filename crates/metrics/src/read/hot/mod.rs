@@ -122,7 +122,11 @@ impl Ask<'_> {
         }
         let (snapshots, window) =
             (selector.snapshots(Detail::All).await?, Millis::within(selector.time));
-        let is_live = |own| generations_of(own).any(|own| own.chunks.time().overlaps(window));
+        let is_live = |own: &Snapshot| {
+            // A new epoch is empty until the next scrape, and that is when plain reads cost most.
+            let is_new = snapshots[0].bounds.time.start < own.bounds.time.start;
+            generations_of(own).any(|own| is_new || own.chunks.time().overlaps(window))
+        };
         if has_erasures(&snapshots) || !snapshots.iter().any(is_live) {
             return Ok(Found::Cold(snapshots));
         }
