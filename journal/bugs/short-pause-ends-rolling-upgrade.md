@@ -15,4 +15,14 @@ A new coordinator starts the minute again, since the last may just have dropped 
 
 **Cost.** New behaviour starts a minute later. The last old node is still locked out if it is away for longer, since nothing tells it from one that was killed. It then has to be replaced, as it was about to be.
 
-The outside test of this fix saw no wait when the last old node was the coordinator and was stopped with SIGTERM. Presumably 0.5.0 raises the version itself, in its last map.
+## The last old node was the coordinator
+
+The outside test of this fix saw no wait when that node was stopped with SIGTERM. 0.5.0 raises the version itself, in the map that takes it off the list.
+
+**Fix.** While the map shows an older coordinator as leaving, members report its version as their highest. The next coordinator hears their real one, and waits its minute.
+
+**Test.** `a_coordinator_of_0_5_0_that_is_leaving_hears_of_no_higher_version` failed before.
+
+**Cost.** For those seconds, `treering status` shows the old version for every node.
+
+**Also weighed.** Having a new node take the office from an old one. That needs a new node with the coordinator's role, and one with a bad link would disturb the cluster.

@@ -49,6 +49,13 @@ impl Map {
         }
     }
 
+    /// The highest version that a member says it can run. A coordinator of 0.5.0 raises the version in the
+    /// map by which it leaves, and then cannot start again. So it hears of none above its own meanwhile.
+    pub fn version_to_report(&self) -> u32 {
+        let coordinator = self.coordinator.and_then(|term| self.members.get(&term.member));
+        coordinator.filter(|own| own.leaving).map_or(LATEST, |own| own.version.min(LATEST))
+    }
+
     /// The next generation, with no members. Every database that had an owner is claimed anew.
     #[must_use]
     pub fn without_members(&self) -> Self {

@@ -10,7 +10,13 @@ use treering_core::{
     policy::{Deletion, Expiry, Terms},
 };
 use treering_database::manifest::{Manifest, Position, Stored};
-use treering_map::{Holding, Map, layout, version};
+use treering_map::{
+    Holding, Map, Roles,
+    heartbeat::Ballot,
+    layout,
+    message::{self, Request},
+    version,
+};
 use treering_node::Draft;
 
 use super::{
@@ -119,6 +125,25 @@ fn what_an_old_node_would_erase_otherwise_is_stored_only_once_none_can_return() 
             store(&cluster, edit).await.unwrap();
         }
     });
+}
+
+/// It would raise the version in its last map, if all others said that they could run a higher one.
+#[test]
+fn a_coordinator_of_0_5_0_that_is_leaving_hears_of_no_higher_version() {
+    for (leaving, said) in [(false, version::LATEST), (true, 3)] {
+        simulate(async {
+            let cluster = Cluster::start(1, 1, Config::new("")).await;
+            let (world, roles) = (&cluster.world, Roles { coordinator: false, ..Roles::ALL });
+            world.hosts()[0].kill();
+            sleep(seconds(1)).await;
+            make_old(world, |map| map.members.values_mut().for_each(|own| own.leaving = leaving));
+            world.boot_with(1, Config { roles, ..Config::new("") });
+            sleep(seconds(5)).await;
+            let reply = cluster.node(1).handle(message::head(&Request::Canvass { rank: 0 })).await;
+            let ballot = message::split::<Result<Ballot>>(reply).unwrap().0.unwrap();
+            assert_eq!(ballot.heartbeat.member.version, said);
+        });
+    }
 }
 
 #[test]
