@@ -1,15 +1,17 @@
-# A database's opening waits 45 s after several faults (open)
+# A database's opening waited 45 s for a request that was lost
 
-**Found by** the simulation, with its tick set to the product's 200 ms: seed 199 of `the_promises_hold_under_random_faults`. To repeat it, set `log_interval` in `Config::new`.
+**Found by** the simulation: seed 199 of `the_promises_hold_under_random_faults`, at a5d1dcd8 with a tick of 200 ms.
 
-**How it shows.** A standby took seven databases over in a false alarm. A second later its own log was sealed, and the map then gave it some of them again. The others opened in under 50 ms.
-One, of an ended epoch, took 45.24 s, with no fault left. Writes to it got a retryable error meanwhile. It then opened unaided, and the audits and fsck found nothing wrong.
+**How it showed.** A node was given several databases just as its cut from the others ended. One took 45.24 s to open, with no fault left. Writes to it got a retryable error meanwhile.
 
-**Cause.** Not traced. The time is that of `HANDOFF_STEP`, so it very likely waited in `while_at_work` for a release, from an earlier owner that answered pings. Why none came is unknown.
-Nothing suggests that the tick is more than another draw.
+**Cause.** A new owner asks the last one to release its log, and waits for up to 45 s while that one answers pings. It asked once. If the request or its reply vanished in a cut, and later pings got through, it waited all that time.
+That fits the seed's log, and losing one such request gives the same wait.
 
-**Test.** None, since the seed needs the other tick.
+**Fix.** It asks again every 800 ms. A release can be repeated. A planned handoff's request cannot, but its owner serves on if the request is lost, and says that it has stopped if the reply is.
 
-**Later,** a review of the design found a way to such a wait. A standby that promotes itself takes its follower and stops it. If the map has just given the same node a new standby's lease, that lease keeps the stopped follower,
-and a handoff waits `HANDOFF_STEP` for it to become warm. That wait now fails at once, and such a standby reports that it has failed, so that it is replaced. `a_handoff_does_not_wait_for_a_follower_that_has_stopped` shows the first.
-Whether this was the cause of seed 199 is not known.
+**Test.** `so_does_one_whose_successor_asks_during_a_short_cut`, in the simulation's `promotion`, failed before.
+
+**Cost.** One more small message every 800 ms while a release is slow.
+
+**A wrong guess.** A standby's lease could keep a follower that had stopped, and a handoff then waited 45 s for it to become warm. That was fixed too, with `a_handoff_does_not_wait_for_a_follower_that_has_stopped`.
+It was not this case, in which the wait came after the claim had begun.

@@ -421,8 +421,13 @@ async fn ask_for_release(cx: &Context, writer: MemberId, address: &str, target: 
             && cx.view.map().members.get(&writer).is_some_and(|own| !own.leaving)
     };
     let request = Request::Release(target);
-    let _ =
-        while_at_work(RELEASE_WITHIN, cx.exchange::<()>(address, &request, None), is_well).await;
+    // Pings do not show that an earlier request, or its reply, got through.
+    let ask = || tokio::time::timeout(RELEASE_WITHIN, cx.exchange::<()>(address, &request, None));
+    let answer = async {
+        while ask().await.is_err() {}
+        Ok(())
+    };
+    let _ = while_at_work(RELEASE_WITHIN, answer, is_well).await;
 }
 
 fn plan(planned: &UnboundedSender<Planned>, slots: Vec<Slot>) {

@@ -218,6 +218,24 @@ fn a_database_whose_successor_vanishes_after_asking_for_it_opens_again() {
 }
 
 #[test]
+fn so_does_one_whose_successor_asks_during_a_short_cut() {
+    simulate(async {
+        let cluster = Cluster::with_standbys(1, 3).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        let database = world.store.map().unwrap().awake().next().unwrap();
+        let lease = database.holding.lease().unwrap();
+        *world.loses_next.lock() = Some(|request| matches!(request, Request::Release(_)));
+        let request = Request::Release(Target { database: database.id, token: lease.token });
+        cluster.node(world.machine_of(lease.member)).handle(message::head(&request)).await;
+        let write = clients.send(Signal::Logs, clients.records(200, 1024, world.now()));
+        timeout(seconds(4), write).await.expect("it has an owner again");
+        assert!(world.loses_next.lock().is_none());
+        assert_eq!(cluster.total(|counters| counters.databases_failed), 0, "no log was sealed");
+        cluster.audit(0).await;
+    });
+}
+
+#[test]
 fn a_standby_that_wakes_and_claims_with_a_log_that_has_been_deleted_makes_no_gap() {
     for seed in 0..4 {
         simulate(async {

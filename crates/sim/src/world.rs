@@ -24,6 +24,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
 use treering_context::{Clock, Config, Env, Lane, Spawner, Transport};
 use treering_core::{Cache, Error, Result, Signal, Timestamp, nanos};
+use treering_map::message::{Request, split_request};
 use treering_node::Node;
 
 use super::{
@@ -39,6 +40,8 @@ pub const ONE_OF_THREE: &str = "any";
 thread_local! {
     pub static PANICS: Cell<u64> = const { Cell::new(0) };
 }
+
+type Matches = fn(&Request) -> bool;
 
 pub struct World {
     began: Instant,
@@ -58,6 +61,8 @@ pub struct World {
     pub fenced: Mutex<BTreeSet<usize>>,
     /// Machines whose requests vanish, although they answer others'.
     pub mute: Mutex<BTreeSet<usize>>,
+    /// The next request that this holds for vanishes, as in a cut of a moment.
+    pub loses_next: Mutex<Option<Matches>>,
     /// The chance that a message is held up for seconds.
     pub straggler_rate: Mutex<f64>,
     pub write_messages: Mutex<u64>,
@@ -204,6 +209,7 @@ impl World {
             firewalled,
             fenced: Mutex::default(),
             mute,
+            loses_next: Mutex::default(),
             straggler_rate,
             write_messages,
             cross_zone_write_bytes: Mutex::default(),
@@ -365,6 +371,11 @@ impl Link {
     async fn exchange(&self, lane: Lane, address: &str, request: Vec<Bytes>) -> Result<Bytes> {
         let request = Bytes::from(request.concat());
         Work::Message(request.len()).charge();
+        let is_meant =
+            |holds: &mut Matches| split_request(request.clone()).is_ok_and(|own| holds(&own.0));
+        if self.world.loses_next.lock().take_if(is_meant).is_some() {
+            return pending().await;
+        }
         let (world, from, address) = (self.world.clone(), self.from, address.to_owned());
         let (mut sender, reply) = oneshot::channel();
         // A request that has left may still arrive, and be acted on, after its caller gave up.
