@@ -125,8 +125,10 @@ impl Writer {
     /// Ends once a sign of life that was `due` is too late.
     async fn until_silent(&self, owner: MemberId, due: Duration) {
         let cx = &self.cx;
+        // A stop shows only in part, since a sign of life is held back anyway.
+        let slack = (self.delays.lock().worst(cx.now()) * 2).min(SILENCE);
         loop {
-            let ask_at = due.max(cx.now()) + SILENCE - WITNESS_WAIT;
+            let ask_at = (due + slack).max(cx.now()) + SILENCE - WITNESS_WAIT;
             cx.sleep_until(ask_at).await;
             let late_by = ask_at + WITNESS_WAIT - due;
             if cx.now() <= ask_at + OWN_STALL && self.is_lost(owner, Some(late_by)).await {

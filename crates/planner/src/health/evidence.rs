@@ -48,6 +48,7 @@ impl Roster {
         let mut shares = Vec::from_iter(shares.map(|peer| peer.last.busy));
         shares.sort_unstable_by(f32::total_cmp);
         let middle = shares.get(shares.len() / 2).copied().unwrap_or_default();
+        self.health.waiting_at.retain(|_, at| now < *at + SETTLES_IN);
         let strain = |peer: &Peer| (peer.last.from, self.health.strain(&peer.last, middle, now));
         let mut strains = BTreeMap::from_iter(heard.clone().map(strain));
         self.health.crowded_out = self.crowded_out(map);
@@ -212,7 +213,7 @@ impl Roster {
     }
 }
 
-fn has_store_trouble(last: &Heartbeat) -> bool {
+pub(super) fn has_store_trouble(last: &Heartbeat) -> bool {
     last.delays.put > WORTH_A_PROBE || last.map_age > FRESH_FOR
 }
 

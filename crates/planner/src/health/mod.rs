@@ -190,6 +190,8 @@ pub(crate) struct Health {
     overloaded_until: Duration,
     /// When each member was last seen opening a database, handing one over, or throttled.
     unsettled_at: BTreeMap<MemberId, Duration>,
+    /// When each member was last seen waiting long for the store.
+    waiting_at: BTreeMap<MemberId, Duration>,
     /// The databases that were taken from a member for its late writes, with that member and
     /// when their owner was last late.
     taken: BTreeMap<DatabaseId, (MemberId, Duration)>,
@@ -234,18 +236,19 @@ impl Health {
     }
 
     /// Called once a round for each member.
-    fn strain(
-        &mut self,
-        &Heartbeat { from, busy, .. }: &Heartbeat,
-        median: f32,
-        now: Duration,
-    ) -> Strain {
+    fn strain(&mut self, last: &Heartbeat, median: f32, now: Duration) -> Strain {
+        let Heartbeat { from, busy, .. } = *last;
         let record = self.record(from, Work::Writes);
+        self.waiting_at.extend(evidence::has_store_trouble(last).then_some((from, now)));
         let usual = self.usual_shares.entry(from).or_default();
         if record.longest(now) <= Work::Writes.rule().harmless {
             usual.note_on_time(busy);
         }
-        usual.strain(busy, median)
+        match usual.strain(busy, median) {
+            // One that waits for the store uses little CPU too.
+            Strain::Starved if self.waiting_at.contains_key(&from) => Strain::Usual,
+            strain => strain,
+        }
     }
 
     /// Compares readings that were taken together.
@@ -261,11 +264,12 @@ impl Health {
             .records
             .iter()
             .filter(|&(&(_, own), record)| own == work && record.read_at >= since);
-        let mut far_behind = 0;
+        let (mut far_behind, mut stalls) = (0, Vec::new());
         let mut longest = Vec::from_iter(peers.map(|(&(id, _), record)| {
             // A member that has lately stopped is no control, though no work may have met that.
             let stall = (!matches!(work, Work::Pings | Work::Steal))
                 .then(|| self.record(id, Work::Running).longest(now));
+            stalls.extend(stall.filter(|_| work == Work::Writes));
             let longest = record.longest(now).max(stall.unwrap_or_default());
             far_behind += usize::from(longest > OVERLOADED_FROM && !self.crowded_out.contains(&id));
             longest
@@ -276,7 +280,8 @@ impl Health {
         let control =
             if rule.varies_with_load { median(&mut longest) } else { longest.into_iter().min() };
         let control = control.unwrap_or_default();
-        let limit = rule.harmless.max(control * 2);
+        // Where most members keep stopping, a write can meet stops of both its gateway and its writer.
+        let limit = rule.harmless.max((control + median(&mut stalls).unwrap_or_default()) * 2);
         if work == Work::Writes && control > OVERLOADED_FROM {
             self.overloaded_until = now + MEMORY;
         }
