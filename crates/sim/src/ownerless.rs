@@ -60,3 +60,20 @@ fn queries_without_owners_read_each_footer_once() {
         assert!((1..=2).contains(&most), "a slot was read {most} times");
     });
 }
+
+#[test]
+fn a_node_that_has_stopped_waits_for_no_owner_that_will_not_come() {
+    for (machines, limit) in [(1, seconds(1)), (3, seconds(13))] {
+        simulate(async {
+            let cluster = Cluster::usual(1, machines).await;
+            let (hosts, node) = (cluster.world.hosts(), cluster.node(0));
+            cluster.send_now(Signal::Logs, 1).await;
+            hosts[0].run(async move { node.shutdown().await }).await;
+            hosts[1..].iter().for_each(|host| host.kill());
+            let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
+            let answer = timeout(limit, cluster.clients.query(&hosts[0], all)).await;
+            let error = answer.expect("the query holds up the stop").unwrap_err();
+            assert!(error.is_transient() && error.to_string().contains("is stopping"), "{error}");
+        });
+    }
+}

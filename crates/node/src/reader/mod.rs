@@ -14,6 +14,7 @@ pub(crate) use ownerless::is_served;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use treering_context::{Context, Lane};
+use treering_coordinator::Candidate;
 use treering_core::{
     Bounds, Changes, Cutoffs, DatabaseId, Erased, Error, Extent, FileList, Query, Result, Scope,
     Selection, Signal, Snapshot, Survey, TimeRange, Timestamp, wire,
@@ -206,7 +207,7 @@ impl Reader {
         let without_owner = async {
             match self.ownerless.manifest_with(&self.cx, id, wanted).await {
                 Some(manifest) => stored(manifest.table(wanted.0)),
-                None => Err(self.until_cut_from_owner(id).await),
+                None => Err(self.until_hopeless(id).await),
             }
         };
         tokio::select! {
@@ -216,11 +217,19 @@ impl Reader {
         }
     }
 
-    /// Others hear such an owner, so no takeover will come. Another node may run the query.
-    async fn until_cut_from_owner(&self, id: DatabaseId) -> Error {
+    /// Ends once no owner that this node could read is to be expected. Another node may run the query.
+    async fn until_hopeless(&self, id: DatabaseId) -> Error {
+        let deadline = self.cx.now() + READ_DEADLINE;
         loop {
             sleep(CUT_CHECK).await;
             let map = self.cx.view.map();
+            let lacks_writer = !matches!(map.holding(id), Some(Holding::Dormant(_)))
+                && map.members.values().all(|member| member.leaving || !member.roles.writer);
+            if self.membership.is_gone() && (lacks_writer || self.cx.now() >= deadline) {
+                let cause = format!("this node is stopping, and no writer serves database {id}");
+                return Error::Unavailable(cause);
+            }
+            // Others hear an owner that is only cut from this node, so no takeover will come.
             let address = map.holding(id).and_then(|holding| map.address(holding.owner()?));
             if let Some(address) = address.filter(|address| self.cx.links.is_cut(address)) {
                 let own = &self.cx.config.address;
