@@ -24,13 +24,19 @@ The false cordon under store errors did not show again.
 
 **Cost.** Seeds of a node's later databases go as fast as its first one's. The simulation stores more slots, and so takes longer. Neither was measured.
 
-## A second attempt was undone
+## An attempt that was undone
 
-Commits 1e7cc886 to 378d3d2e ran the simulation at 200 ms. They mended seed 307253 and two faults of the planner, and had an owner that loses only the store make way, which cut that wait from 3.9 to 1.0 s on real nodes.
-These failed in the one whole run that had them. That run also had [a new fence](lost-seal-loses-acknowledged-lines.md), and which change is at fault has not been traced:
+Commits 1e7cc886 to 378d3d2e also had an owner make way if it lost only the store. That moved sound owners when a tenth of requests went unanswered. Eight simulations failed in the one whole run,
+which also had [a new fence](lost-seal-loses-acknowledged-lines.md), and all was taken back. The rest has since returned.
 
-- `a_store_that_fails_or_is_slow_for_all_moves_no_lease`, `nodes_that_are_starved_more_and_more_keep_their_leases` and `no_lease_is_lost_while_a_tenth_of_store_requests_fail`
-- `half_of_twelve_writers_own_evenly_…`, `a_store_that_throttles_gets_fewer_slots_…` and `a_refused_accept_loss_closes_no_gap_…`
-- `nor_with_the_default_flush_interval`, and seed 12 of `every_answer_is_exact_or_fails_whatever_is_damaged`
+## Other seeds
 
-The second of those also fails for a few seeds in a hundred without the fence, so its passing seeds hide a bug: nodes that all keep pausing can replace one needlessly.
+`TREERING_SHIFT` showed three tests to pass only by their seeds.
+
+| Test | Failed | Outcome |
+| --- | --- | --- |
+| `a_store_that_fails_or_is_slow_for_all_…` | 1 run of 6 | [Fixed](shared-delays-move-a-lease.md) |
+| `nodes_that_are_starved_…` | 4 of 6 | [Narrowed](shared-delays-move-a-lease.md) |
+| `a_store_that_throttles_…` | 6 of 6 | [Open](throttled-store-favours-one-writer.md) |
+
+Most scenarios still give a writer one range, where the product gives four. Those of failover use four, and so does `they_also_hold_with_every_setting_at_its_default`.
