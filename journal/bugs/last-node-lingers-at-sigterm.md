@@ -8,6 +8,6 @@
 
 **Fix.** Once a node has left, a read fails with 503 if the map has no writer that stays. It also does after 12 s, since the writers on the map may have been killed.
 
-**Test.** `a_node_that_has_stopped_waits_for_no_owner_that_will_not_come` failed before.
+**Test.** `a_node_that_has_stopped_waits_for_no_owner_that_will_not_come` failed before. One real node, or three, now stop in 6 s under that load.
 
 **Cost.** On a stopping node, a read outwaits a failover for 12 s at most. A query of the last node that has yet to read its databases still fails.

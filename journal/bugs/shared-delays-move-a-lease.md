@@ -8,7 +8,7 @@
 | All nodes kept pausing, and a standby took over in the first pause of 250 ms | Signs of life are held for 100 ms, so earlier pauses had shown only in part | A standby waits longer by twice the worst delay that it has lately seen, up to 200 ms |
 | They kept pausing, and an owner was cordoned for late writes | A write can meet the pauses of its gateway and of its writer, but was compared with one | The limit allows for the median member's pause too |
 
-**Tests.** With `TREERING_SHIFT` from 1 to 6, `a_store_that_fails_or_is_slow_for_all_moves_no_lease` failed once, and `nodes_that_are_starved_more_and_more_keep_their_leases` four times.
+**Tests.** With `TREERING_SHIFT` from 1 to 6, `a_store_that_fails_or_is_slow_for_all_moves_no_lease` failed once, and `nodes_that_are_starved_more_and_more_keep_their_leases` four times. They keep a seed for each row.
 With 0 to 11, the first now always passes, and the second fails once. In that seed most nodes have ended their pauses, and one that still stops for 1.6 s is cordoned, as a lone one should be.
 
 **Cost.** For a minute after a standby has seen a delay, its failover from a paused owner takes up to 200 ms longer. A killed owner is replaced as soon as before.

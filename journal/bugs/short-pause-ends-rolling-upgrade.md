@@ -21,7 +21,7 @@ The outside test of this fix saw no wait when that node was stopped with SIGTERM
 
 **Fix.** While the map shows an older coordinator as leaving, members report its version as their highest. The next coordinator hears their real one, and waits its minute.
 
-**Test.** `a_coordinator_of_0_5_0_that_is_leaving_hears_of_no_higher_version` failed before.
+**Test.** `a_coordinator_of_0_5_0_that_is_leaving_hears_of_no_higher_version` failed before. On real nodes, 0.5.0 now starts again after such a stop, and the version rises once it has left for good.
 
 **Cost.** For those seconds, `treering status` shows the old version for every node.
 

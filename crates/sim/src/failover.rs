@@ -10,7 +10,7 @@ use treering_map::{Cordon, DEFAULT_RANGES_PER_WRITER, Lease, Roles, Scaling};
 use super::{
     cluster::{Cluster, HALF_OF_A_DOZEN, SEEDS, seconds, worst_of},
     simulate,
-    world::{Host, World},
+    world::{Host, World, shifted},
 };
 
 const FAILOVER: Duration = Duration::from_millis(3500);
@@ -335,10 +335,11 @@ fn a_cordon_for_the_store_is_lifted_within_26_s_however_long_each_good_probe_tak
 
 #[test]
 fn a_store_that_fails_or_is_slow_for_all_moves_no_lease() {
-    for seed in 0..SEEDS * 2 {
+    // In the last, a coordinator was elected as the outage ended.
+    for (seed, shift) in (0..SEEDS * 2).map(|seed| (seed, 0)).chain([(34, 1)]) {
         simulate(async {
             let size = [2, 3, 5][seed as usize % 3];
-            let cluster = Cluster::usual(seed, size).await;
+            let cluster = Cluster::usual(shifted(seed, shift), size).await;
             let (faults, before) = (&cluster.world.store.faults, cluster.leases());
             let outage = async {
                 match seed % 4 {
@@ -361,7 +362,8 @@ fn a_store_that_fails_or_is_slow_for_all_moves_no_lease() {
 
 #[test]
 fn nodes_that_are_starved_more_and_more_keep_their_leases() {
-    for seed in 0..SEEDS {
+    // In the last two, a standby took over, and an owner was cordoned.
+    for seed in (0..SEEDS).chain([shifted(13, 1), shifted(10, 6)]) {
         simulate(async {
             let cluster = Cluster::usual(seed, 5).await;
             let (world, before) = (&cluster.world, cluster.leases());

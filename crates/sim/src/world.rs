@@ -41,6 +41,10 @@ thread_local! {
     pub static PANICS: Cell<u64> = const { Cell::new(0) };
 }
 
+pub fn shifted(seed: u64, shift: u64) -> u64 {
+    seed + (shift << 32)
+}
+
 type Matches = fn(&Request) -> bool;
 
 pub struct World {
@@ -195,7 +199,7 @@ impl World {
     pub fn new(seed: u64, config: Config, latency_millis: Range<u64>) -> Arc<Self> {
         let (hosts, cuts, firewalled, mute, straggler_rate, write_messages, violations) =
             Default::default();
-        let seed = seed + (super::number_from("TREERING_SHIFT", 0) << 32);
+        let seed = shifted(seed, super::number_from("TREERING_SHIFT", 0));
         let (began, random) = (Instant::now(), Mutex::new(StdRng::seed_from_u64(seed)));
         let store = Store::new(latency_millis);
         Arc::new(Self {
