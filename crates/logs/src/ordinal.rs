@@ -328,17 +328,24 @@ impl<K: Copy + Hash + Eq> Seen<K> {
 
 /// Adds to each ordinal how many identical entries came before. `rows` are by stream and time.
 pub(crate) fn count_identical(rows: &mut [Row], texts: &[u8]) {
-    let mut counts = HashMap::new();
+    let (mut counts, mut seen) = (HashMap::new(), Seen::default());
     let instants = rows.chunk_by_mut(|a, b| (a.stream, a.time) == (b.stream, b.time));
-    for row in instants.filter(|rows| rows.len() > 1).flatten() {
-        let text = &texts[row.text.clone()];
-        let line = (row.stream, row.time, row.ordinal, identity_of(text));
-        let (before, (origin, count)) = (counts.entry(line).or_insert(0), split(row.ordinal));
-        // A collector may batch a retry beside its original.
-        if *before > 0 && is_known_by_position(text) {
-            continue;
+    for rows in instants.filter(|rows| rows.len() > 1) {
+        let has_one_origin =
+            rows.iter().all(|row| split(row.ordinal).0 == split(rows[0].ordinal).0);
+        for row in rows {
+            let (text, key) = (&texts[row.text.clone()], (row.stream, row.time));
+            let line = (key, row.ordinal, identity_of(text));
+            let (before, (origin, count)) = (counts.entry(line).or_insert(0), split(row.ordinal));
+            // A collector may batch a retry beside its original.
+            while *before == 0 || !is_known_by_position(text) {
+                let count = (u64::from(count) + *before) % (1 << COUNT_BITS);
+                (row.ordinal, *before) = (origin.first_ordinal() | count, *before + 1);
+                // A twin whose origin is an alias of its own may have taken this count.
+                if has_one_origin || seen.insert_one(key, xxh3_128(line.2), row.ordinal) {
+                    break;
+                }
+            }
         }
-        row.ordinal = origin.first_ordinal() | ((u64::from(count) + *before) % (1 << COUNT_BITS));
-        *before += 1;
     }
 }

@@ -86,7 +86,7 @@ pub async fn run(Args { source, source_token, scope, target }: Args) -> Result<(
     }
     ensure!(
         failed_reads == 0,
-        "{failed_reads} reads failed, as shown above; the other metrics are copied"
+        "{failed_reads} parts could not be copied, as shown above; the rest is"
     );
     let records = if signal == Signal::Metrics { "samples" } else { signal.unit() };
     ensure!(

@@ -69,7 +69,7 @@ impl<'a> Reader<'a> {
     ) -> Result<u64> {
         match self {
             Self::Metrics(own) => own.read(window, take).await,
-            Self::Logs(source) => logs::read(source, window, take).await.map(|()| 0),
+            Self::Logs(source) => logs::read(source, window, take).await,
             Self::Traces(source) => traces::read(source, window, take).await.map(|()| 0),
         }
     }

@@ -233,3 +233,27 @@ async fn twins_with_the_offset_of_a_page_are_told_apart_by_when_they_were_observ
         assert_eq!(cluster.lines().await.len(), 4, "{time} {size}");
     }
 }
+
+#[tokio::test]
+async fn twins_of_one_request_both_count_if_only_one_has_an_observed_time() {
+    for (time, observed) in
+        [(SECOND, [7, -START]), (1_000_000, [7, -START]), (1_000_000, [-START, 7])]
+    {
+        let cluster = Cluster::new(Timestamp::MIN).await;
+        let log = [1, 2, 3, 4].map(|at| observed.map(|own| (at * time, 0, own))).concat();
+        for _ in 0..2 {
+            post(&cluster.gateway(Timestamp(START)), OTLP, &with_offsets(&log), None).await;
+        }
+        assert_eq!(cluster.lines().await.len(), 8, "{time} {observed:?}");
+    }
+}
+
+#[tokio::test]
+#[should_panic = "four pages were fetched"]
+async fn known_issue_twins_count_if_each_of_their_requests_has_the_offsets_of_several_pages() {
+    let cluster = Cluster::new(Timestamp::MIN).await;
+    for batch in [[(0, 0, 1), (0, 20, 2)], [(0, 0, 3), (0, 20, 4)]] {
+        post(&cluster.gateway(Timestamp(START)), OTLP, &with_offsets(&batch), None).await;
+    }
+    assert_eq!(cluster.lines().await.len(), 4, "four pages were fetched");
+}

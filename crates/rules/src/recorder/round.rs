@@ -7,6 +7,7 @@ use tokio::time::timeout;
 use super::{
     RETRY_MS, Recording, WAKE_EVERY_MS, needs_dividing,
     pass::{Batch, LOOK_TIMEOUT},
+    reconcile::last_of,
     track::Track,
 };
 
@@ -54,6 +55,15 @@ impl Recording {
         let (rules, mut writes) = (self.take_batch(at).rules, self.begin_writes());
         let answers = self.ask_all(&rules, &Arc::default(), Duration::MAX).await;
         drop(turn);
+        // A successor could not tell these samples from ones that were recorded before the removal.
+        let noticed_ms = self.watch.removals.noticed.at_ms;
+        if rules
+            .iter()
+            .any(|&(at, times)| self.tracks[at].next_ms <= last_of(times).min(noticed_ms))
+        {
+            self.is_checkpoint_stored = false;
+            self.store_checkpoint().await;
+        }
         for ((at, times), (answer, _)) in rules.into_iter().zip(answers) {
             match needs_dividing(&answer, times) {
                 true => self.tracks[at].halve(times),

@@ -228,3 +228,22 @@ async fn samples_that_were_lost_themselves_are_recorded_again() {
     cluster.wait(400).await;
     assert_eq!(cluster.samples("total").await.len(), 149);
 }
+
+#[tokio::test(start_paused = true)]
+async fn times_that_are_backfilled_after_a_loss_are_revised_although_their_evaluator_has_died() {
+    let mut cluster = recording_for_a_minute().await;
+    cluster.stop("a");
+    remove(&cluster, Removal::Loss, ("pod", "z"));
+    send(&cluster, "a", 61).await;
+    cluster.wait(60).await;
+    cluster.start_node("a");
+    while cluster.samples("total").await.len() < 50 {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    cluster.stop("a");
+    send(&cluster, "b", 70).await;
+    cluster.start_node("a");
+    cluster.wait(150).await;
+    let total = cluster.samples("total").await;
+    assert!(total[36..].iter().all(|own| own.1 == 2.0), "{total:?}");
+}

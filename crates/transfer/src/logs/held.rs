@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use treering_core::{CLASH_SUFFIX, SERVICE_NAME};
 
 use super::{Labels, Line, Stream, batches, read_pages};
-use crate::{Batch, Source, source::UNREAD_TARGET};
+use crate::{Batch, Source, show_millis, source::UNREAD_TARGET};
 
 /// This keeps a query's URL short.
 const SERVICES_AT_ONCE: usize = 32;
@@ -36,13 +36,14 @@ fn content(line: &Line) -> Content {
 ///
 /// Twins of a line that it has go with a key, or it would take them for resends. It still does that
 /// if they are older than the identity switch, so they are counted again afterwards, and as many
-/// more are sent as it dropped.
+/// more are sent as it dropped. So are twins that may have a position, of which it keeps one however
+/// they are sent. Returns how many such lines it lacks, and shows them.
 pub async fn take_lacking(
     page: Vec<Stream>,
     target: &Source,
     take: &impl AsyncFn(Batch) -> Result<()>,
-) -> Result<()> {
-    let mut tally = Tally::new();
+) -> Result<u64> {
+    let (mut tally, mut merged) = (Tally::new(), 0);
     for Stream { stream, values } in &page {
         let lines = tally.entry(stream.clone()).or_default();
         values.iter().for_each(|line| lines.entry(content(line)).or_default().in_source += 1);
@@ -50,11 +51,19 @@ pub async fn take_lacking(
     while !tally.is_empty() {
         count_held(&mut tally, target).await.context(UNREAD_TARGET)?;
         let mut held = 0;
-        for own in tally.values_mut().flat_map(HashMap::values_mut) {
+        for ((nanos, text, _), own) in tally.values_mut().flatten() {
             if own.in_target < own.in_source {
                 let dropped = own.expected.saturating_sub(own.in_target);
-                // The target keeps one line for a position. Any other refusal has been reported.
                 if dropped > own.in_target {
+                    // If it has none, it has reported a refusal, or has a rule that drops them.
+                    if let kept @ 1.. = own.in_target {
+                        eprintln!(
+                            "the target keeps {kept} of the {} lines {text:?} at {}, since they look alike and have one position",
+                            own.in_source,
+                            show_millis(nanos / 1_000_000)
+                        );
+                        merged += 1;
+                    }
                     own.in_source = own.in_target;
                     continue;
                 }
@@ -69,11 +78,14 @@ pub async fn take_lacking(
             }
         }
         tally.retain(|_, lines| {
-            lines.retain(|_, own| (1..own.in_source).contains(&std::mem::take(&mut own.in_target)));
+            lines.retain(|(.., metadata), own| {
+                let least = usize::from(metadata.is_empty() || own.in_source == 1);
+                (least..own.in_source).contains(&std::mem::take(&mut own.in_target))
+            });
             !lines.is_empty()
         });
     }
-    Ok(())
+    Ok(merged)
 }
 
 /// Takes from the tally either the twins of lines that the target has, or the others.

@@ -65,13 +65,15 @@ pub async fn read(
     source: &Source,
     window: Window,
     take: impl AsyncFn(Batch) -> Result<()>,
-) -> Result<()> {
+) -> Result<u64> {
+    let mut merged = 0;
     let names = get(source, "/loki/api/v1/labels", window.nanos())?;
     let names: Reply<_> = ask_json(names, "Loki").await?;
     for selector in selectors(names.data.unwrap_or_default()) {
         let take_page = async |streams: Vec<Stream>| {
             if let Some(target) = source.target() {
-                return held::take_lacking(streams, target, &take).await;
+                merged += held::take_lacking(streams, target, &take).await?;
+                return Ok(());
             }
             for batch in batches(streams) {
                 take(Batch::Lines(batch, None)).await?;
@@ -80,7 +82,7 @@ pub async fn read(
         };
         read_pages(source, &selector, window.nanos(), take_page).await?;
     }
-    Ok(())
+    Ok(merged)
 }
 
 fn get(source: &Source, path: &str, time: Range<i64>) -> Result<RequestBuilder> {

@@ -5,7 +5,7 @@ use prost::{Message, encoding};
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, HTTP, get_json, now_millis},
+    harness::{Cluster, HTTP, TREERING, get_json, now_millis},
     senders::deliver,
 };
 
@@ -98,4 +98,24 @@ fn lines_that_differ_only_in_bytes_that_are_not_utf_8_all_count_and_their_resend
             });
         }
     });
+}
+
+#[test]
+fn an_import_fails_by_name_if_it_cannot_keep_such_lines_apart() {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let second = now_millis() / 1000 - 60;
+    let values = json!([[format!("{second}000000000"), "caf???", {"log_offset": "7"}]]);
+    let body = json!({"streams": [{"stream": {"service_name": "shop"}, "values": values}]});
+    for ending in [0xe8, 0xe9] {
+        let request = HTTP.post(format!("{}/{LOKI}", old.url(0)));
+        let body = with_ending(body.to_string().as_bytes(), &[ending, b'-', b'-']);
+        assert!(deliver(request.header("content-type", "application/json").body(body)).0 < 300);
+    }
+    let start = second.to_string();
+    let args = ["import", old.url(0), "--signal", "logs", "--start", &start, "--url", new.url(0)];
+    for _ in 0..2 {
+        let output = std::process::Command::new(TREERING).args(args).output().unwrap();
+        let errors = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && errors.contains("1 of the 2 lines \"caf"), "{errors}");
+    }
 }
