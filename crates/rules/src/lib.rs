@@ -42,7 +42,7 @@ use treering_core::{
     Backend, Error, Query, Result, Scope, Sink, Survey, Tenant, Timestamp, policy::Policy,
 };
 
-pub use self::catalog::{GROUPS_FOLDER, check_groups, missing_groups};
+pub use self::catalog::{GROUPS_FOLDER, check_groups, have_same_groups, missing_groups};
 use self::{alerts::Turns, catalog::Catalog, notifier::Notifier, watermark::Watermark};
 
 /// Work that needs a [`Query`].

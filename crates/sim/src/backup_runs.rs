@@ -40,11 +40,21 @@ fn check_group(bytes: &[u8]) -> Result<()> {
     bytes.starts_with(b"group").then_some(()).ok_or(Error::Corrupt("it is no group".into()))
 }
 
+fn is_same(old: &[u8], new: &[u8]) -> bool {
+    let [old, new] = [old, new].map(|own| own.split(|&byte| byte == b',').next());
+    old == new
+}
+
 async fn copy(from: &Arc<World>, to: &Arc<World>) -> Result<Copied> {
     let secret = Secret([to.pick(0..256) as u8; 32]);
     let checks = [("rules/groups", check_group as _)];
-    let others =
-        OtherObjects { folders: &["rules"], linked: "rules", checks: &checks, lost: Vec::new() };
+    let others = OtherObjects {
+        folders: &["rules"],
+        linked: "rules",
+        is_same,
+        checks: &checks,
+        lost: Vec::new(),
+    };
     copy_cluster([from, to].map(|own| Client::new(own, None, false) as _), others, secret).await
 }
 
@@ -118,6 +128,25 @@ fn a_backup_has_the_rules_of_one_moment_although_they_are_being_loaded() {
             };
             let (safe, ()) = tokio::join!(backup_of(&cluster.world), load);
             assert_eq!(editions(&safe), 1, "after {tenths} tenths of a second");
+        }
+    });
+}
+
+#[test]
+fn loads_that_change_nothing_fail_no_backup() {
+    simulate(async {
+        let cluster = source().await;
+        let load = async {
+            for nonce in 0.. {
+                let bytes = format!("group 1, {nonce}").into();
+                cluster.world.store.tamper(&"rules/groups/01".into(), Some(bytes));
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = load => unreachable!(),
+            safe = backup_of(&cluster.world) => assert_eq!(editions(&safe), 1),
         }
     });
 }

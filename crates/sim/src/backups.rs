@@ -372,6 +372,7 @@ fn a_copy_that_is_killed_after_any_write_leaves_no_map_or_a_sound_cluster() {
                 let others = treering_database::OtherObjects {
                     folders: &[],
                     linked: "rules",
+                    is_same: PartialEq::eq,
                     checks: &[],
                     lost: Vec::new(),
                 };

@@ -28,6 +28,7 @@ pub async fn run(Args { from, to }: Args) -> Result<()> {
     let others = OtherObjects {
         folders: &["rules", SPELLINGS_FOLDER],
         linked: "rules",
+        is_same: treering_rules::have_same_groups,
         checks: &CHECKS,
         lost,
     };

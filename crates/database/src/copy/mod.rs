@@ -47,6 +47,8 @@ pub struct OtherObjects<'a> {
     pub folders: &'a [&'a str],
     /// The one whose objects must all be of one moment.
     pub linked: &'a str,
+    /// Whether two versions of one of its objects say the same.
+    pub is_same: fn(&[u8], &[u8]) -> bool,
     /// For those folders, or folders in them, whose objects can be checked.
     pub checks: &'a [(&'a str, Check)],
     /// Each names an object that the source is known to have lost.

@@ -10,7 +10,7 @@ use treering_bucket::Bucket;
 use treering_core::{Error, Result};
 use treering_map::layout;
 
-use super::{Target, each};
+use super::{OtherObjects, Target, each};
 
 pub type Objects = Vec<(Path, Bytes)>;
 
@@ -22,24 +22,28 @@ fn pending_path() -> Path {
     layout::scratch().join("backup-pending")
 }
 
-/// Some `folders` and `paths`. The `linked` folder is read until a listing shows no change since.
+/// Some `folders` and `paths`. The linked folder is read until a listing shows no change since.
 pub async fn read(
     bucket: &Bucket,
     folders: &[Path],
-    linked: &Path,
+    others: &OtherObjects<'_>,
     mut paths: BTreeSet<Path>,
 ) -> Result<BTreeMap<Path, Option<Bytes>>> {
     let get =
         async |path: Path| bucket.get(&path).await.map(|own| (path, own.map(|own| own.bytes)));
-    let mut all = BTreeMap::new();
+    let mut all = BTreeMap::<_, Option<Bytes>>::new();
     'folders: for folder in folders {
         let mut last = BTreeSet::new();
         for _ in 0..MOST_LISTINGS {
             let listed = bucket.list(folder).await?.into_iter();
             let listed = BTreeSet::from_iter(listed.map(|own| (own.location, own.e_tag)));
             let changed = Vec::from_iter(listed.difference(&last).map(|own| own.0.clone()));
-            all.extend(each(changed, get).await?);
-            if folder != linked || listed.is_subset(&last) {
+            let mut is_same = true;
+            for (path, new) in each(changed, get).await? {
+                let both = all.insert(path, new.clone()).flatten().zip(new);
+                is_same &= both.is_some_and(|(old, new)| (others.is_same)(&old, &new));
+            }
+            if is_same || folder.as_ref() != others.linked {
                 continue 'folders;
             }
             last = listed;

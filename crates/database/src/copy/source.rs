@@ -52,7 +52,7 @@ impl<'a> Copier<'a> {
         let folders = Vec::from_iter(others.folders.iter().map(|&own| Path::from(own)));
         let copied = folders.iter().flat_map(|own| self.to.paths_in(own));
         let paths = copied.chain([layout::upgrade_marker()]).collect();
-        let mut all = moment::read(self.from, &folders, &others.linked.into(), paths).await?;
+        let mut all = moment::read(self.from, &folders, others, paths).await?;
         if is_unused_copy(map) {
             all.extend(
                 moment::unfinished(self.from).await?.into_iter().map(|own| (own.0, Some(own.1))),

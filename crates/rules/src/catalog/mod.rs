@@ -412,6 +412,15 @@ pub fn check_groups(bytes: &[u8]) -> Result<()> {
     decode(bytes).map(drop)
 }
 
+/// Whether two versions of an object of `rules/` have the same groups. A mark has none.
+pub fn have_same_groups(old: &[u8], new: &[u8]) -> bool {
+    let [old, new] = [old, new].map(|bytes| {
+        let Shard { groups, intents, .. } = decode(bytes).ok()?;
+        Some((groups, Vec::from_iter(intents.iter().map(|own| own.nonce))))
+    });
+    old == new
+}
+
 /// The text is never whole in memory, since it repeats what groups share.
 fn decode(bytes: &[u8]) -> Result<Shard> {
     fn read<T: DeserializeOwned, I: DeserializeOwned>(bytes: &[u8]) -> Result<Contents<T, I>> {

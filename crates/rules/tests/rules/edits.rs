@@ -340,6 +340,28 @@ async fn an_edit_and_a_rename_within_one_interval_end_no_series() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn nor_do_two_renames_that_each_take_two_requests() {
+    let (cluster, mut last) = (Cluster::start(1).await, None);
+    for (name, secs) in [("first", 300), ("second", 20), ("third", 300)] {
+        for at in 0..40 {
+            let rule = record(&format!("t{at}"), &format!("(sum(t{at}) or vector(0)) + 1"));
+            cluster
+                .store("ns", &group(&format!("{name}{at}"), "30s", json!([rule])).to_string())
+                .await;
+            sleep(Duration::from_millis(5)).await;
+            if let Some(last) = last {
+                cluster.call("DELETE", &format!("/config/v1/rules/ns/{last}{at}"), "").await;
+            }
+        }
+        last = Some(name);
+        cluster.wait(secs).await;
+    }
+    for at in 0..40 {
+        assert_counts_on(&cluster, &format!("t{at}")).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_deleted_group_ends_its_series_although_the_catalog_has_no_room_for_it() {
     let cluster = Cluster::start(1).await;
     let expr = format!("vector(1){}", " ".repeat(10_000));

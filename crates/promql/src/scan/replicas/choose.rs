@@ -214,12 +214,6 @@ impl<'a> Timelines<'a> {
             let marker_ms = around(&own.markers, start, end).0?;
             (around(&own.values, start, end).0 < Some(marker_ms)).then_some(marker_ms)
         };
-        // A marker that its replica soon takes back is a failed scrape, which leaves no successor.
-        let all_resume = || {
-            self.all.iter().all(|own| {
-                ending(own).is_none_or(|ms| !between(&own.values, ms, ms + MAX_HOLE_MS).is_empty())
-            })
-        };
         let carries_on = |own: &Timeline<'_>, ended_ms: i64| {
             let (latest_ms, next_ms) = around(&own.values, start, end);
             // Endings within a minute of each other are one ending, seen by two clocks.
@@ -234,7 +228,7 @@ impl<'a> Timelines<'a> {
                     && (next <= end + MAX_HOLE_MS || is_next_scrape(latest, next))
             };
             ending(own).is_none()
-                && own_end_ms.is_none_or(|own| own > ended_ms + MAX_HOLE_MS || all_resume())
+                && own_end_ms.is_none_or(|own| own > ended_ms + MAX_HOLE_MS)
                 && latest_ms.is_some_and(|own| {
                     own >= ended_ms || next_ms.is_some_and(|next| comes(own, next))
                 })
@@ -342,6 +336,17 @@ impl<'a> Timelines<'a> {
             .map(move |own| &own.markers[between(&own.markers, start, end)])
             .kmerge()
             .copied()
+    }
+
+    /// The times of all replicas' values that follow a stale marker, in the same range.
+    pub fn after_markers(&self, start: i64, end: i64) -> impl Iterator<Item = i64> {
+        let each = self.all.iter().map(move |own| {
+            let markers = &own.markers[between(&own.markers, start - LOOKAHEAD_MS, end)];
+            markers.iter().filter_map(|&ms| {
+                around(&own.values, ms, ms).1.filter(|&own| own <= ms + LOOKAHEAD_MS)
+            })
+        });
+        each.kmerge().filter(move |&time| start < time && time <= end)
     }
 
     /// Whether a replica's latest sample is over a minute old, and its next scrape is late.

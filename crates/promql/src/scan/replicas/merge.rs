@@ -12,6 +12,17 @@ use super::{
 };
 use crate::functions::Samples;
 
+/// Whether a counter's sample was read before one that has an earlier date.
+pub fn is_misdated(
+    replicas: &[Samples<'_>],
+    late: Pick,
+    early: Pick,
+    is_counter: impl Fn(Readings<'_>) -> bool,
+) -> bool {
+    let readings = Readings { replicas, start: late.1 - CONTEXT_MS, end: late.1 + MAX_SKEW_MS };
+    late.0 != early.0 && is_counter(readings) && readings.is_older(late, early)
+}
+
 /// The samples after `start`, up to and including `end`. [`Timelines::fillers`] explains `reach_ms`.
 pub fn samples(
     timelines: &Timelines<'_>,
@@ -23,11 +34,9 @@ pub fn samples(
     let mut known = HashMap::new();
     let mut is_misdated = |late: Pick, early: Pick| {
         late.0 != early.0
-            && *known.entry((late, early)).or_insert_with(|| {
-                let (start, end) = (late.1 - CONTEXT_MS, late.1 + MAX_SKEW_MS);
-                let readings = Readings { replicas, start, end };
-                is_counter(readings) && readings.is_older(late, early)
-            })
+            && *known
+                .entry((late, early))
+                .or_insert_with(|| is_misdated(replicas, late, early, &is_counter))
     };
     const { assert!(MAX_HOLE_MS + MAX_SKEW_MS <= LOOKAHEAD_MS) };
     let mut all = Vec::new();

@@ -114,7 +114,8 @@ pub fn needs_to_merge() -> Needs {
 
 /// A pair's samples as those of one series. `None` is a stale marker, where an instant selector ends it.
 ///
-/// A reader with a lookback gets no sample while the series is ended, since that would revive it.
+/// A reader with a lookback gets no sample while the series is ended, since that would revive it. It
+/// gets one wherever the series returns, by whichever replica.
 pub fn merged(series: &Series<'_>, extent: &Extent) -> Result<Vec<(i64, Option<Value>)>> {
     let (mut buffers, start, end) =
         (Vec::new(), extent.ends.start - extent.width, extent.ends.start);
@@ -124,12 +125,27 @@ pub fn merged(series: &Series<'_>, extent: &Extent) -> Result<Vec<(i64, Option<V
     let picks = merge::samples(
         &pair.timelines,
         &pair.samples,
-        (start, end),
+        (start - MAX_SKEW_MS, end + MAX_SKEW_MS),
         extent.width + HISTORY_MS,
         is_counter,
     );
-    let values = picks.into_iter().filter(|own| extent.lookback == 0 || shows(own.1));
-    let values = values.map(|own| (own.1, pair.readings(start, end).value(own)));
+    let values = picks
+        .iter()
+        .copied()
+        .filter(|own| start < own.1 && own.1 <= end)
+        .filter(|own| extent.lookback == 0 || shows(own.1));
+    let returns = pair.timelines.after_markers(start, end).filter_map(|time| {
+        let shown = pair.timelines.instant(time - LOOKAHEAD_MS, time)?;
+        // By a wrong clock, it could be out of order with the samples around it.
+        let at = picks.partition_point(|own| own.1 < time);
+        let steps =
+            [picks[..at].last().map(|&own| (shown, own)), picks.get(at).map(|&own| (own, shown))];
+        let falls = |(late, early)| merge::is_misdated(&pair.samples, late, early, is_counter);
+        (extent.lookback > 0 && !shows(time - 1) && !steps.into_iter().flatten().any(falls))
+            .then_some((time, shown))
+    });
+    let values = values.map(|own| (own.1, own)).merge_by(returns, |a, b| a.0 <= b.0);
+    let values = values.map(|(time, own)| (time, pair.readings(i64::MIN, end).value(own)));
     let markers = pair.timelines.markers(start, end).dedup();
     let markers = markers.filter(|&time| !shows(time)).map(|time| (time, None));
     Ok(values.merge_by(markers, |a, b| a.0 <= b.0).dedup_by(|a, b| a.0 == b.0).collect())

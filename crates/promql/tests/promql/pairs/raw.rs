@@ -173,7 +173,7 @@ async fn the_copy_has_each_scrape_once_of_a_target_that_keeps_failing() {
             World { interval_ms: 15_000, end_ms: 12 * period_ms, replicas, ..World::default() };
         for local in with_copy(&world, "source").await {
             let count = number(&local, "count_over_time(source$)", &(-1..world.end_ms)).await;
-            let shown = ask(&local, "source", Timing::range(100, world.end_ms, 15_000)).await;
+            let shown = ask(&local, "source", Timing::range(7100, world.end_ms, 15_000)).await;
             assert_eq!([count as i64, shown.len() as i64], [12 * working; 2], "{world:?}");
         }
     }
@@ -189,4 +189,27 @@ async fn a_read_for_a_range_has_the_last_scrapes_of_a_replica_whose_clock_is_ahe
     let dates = world.dates(&world.replicas[0], &(0..5 * MINUTE + 39_000));
     let lacking = dates.iter().filter(|&&date| first.1.iter().all(|own| own.0 != date));
     assert_eq!((dates.len(), lacking.count()), (20, 0));
+}
+
+#[tokio::test]
+async fn a_label_that_changes_and_changes_back_shows_one_series_at_every_moment() {
+    for (seconds, replicas) in [(120, [(12, 0), (2, 0)]), (45, [(2, 0), (0, 20)])] {
+        let series = itertools::iproduct!(["a", "b"].into_iter().zip(replicas), ["0", "1"]);
+        let data = series.map(|((replica, (phase, skew)), state)| {
+            let has = |second: i64| (600..600 + seconds).contains(&second) == (state == "1");
+            let scrapes = (phase..1200).step_by(15).filter(|&own| has(own) || has(own - 15));
+            let sample = |own| Sample::Float(if has(own) { 1.0 } else { STALE_NAN });
+            let labels = [("__name__", "x"), ("state", state), ("__replica__", replica)];
+            (
+                Labels::from_pairs(labels),
+                scrapes.map(|own| ((own + skew) * 1000, sample(own))).collect(),
+            )
+        });
+        let pair = store(&data.collect(), Layout::Head).await;
+        let copy = store(&remote_read(&pair, "x", 0..20 * MINUTE).await, Layout::Head).await;
+        for local in [pair, copy] {
+            let counts = ask(&local, "count(x)", Timing::range(MINUTE, 15 * MINUTE, 1000)).await;
+            assert!(counts.len() == 841 && counts.iter().all(|own| own.1 == 1.0), "{seconds}");
+        }
+    }
 }
