@@ -14,3 +14,5 @@ A run that updates a backup first stores all of `rules/` in one object, and dele
 **Cost.** A LIST, a GET, a PUT and a DELETE more for a run. A run fails by name if the rules change between each two of 200 listings.
 
 Nodes that are started on an interrupted backup itself, which the manual advises against, do not read that object.
+
+**The first form of the fix** went by ETags alone. Its outside test stored unchanged groups 14 times a second, and no backup ended. An object that is read again now counts as changed only if its groups or intents are. `loads_that_change_nothing_fail_no_backup` covers that.

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Rejected on paper.** Dating the third version back to the first edit would record a definition for times before it was stored.
+
+**The outside test of this fix** found the same for two renames that each took two requests, in 6 of 60 groups. The version between may now begin up to 10 s from the end of the first. `nor_do_two_renames_that_each_take_two_requests` failed before.

@@ -231,9 +231,13 @@ impl Queue {
         let burst = if memory.is_short() { Duration::ZERO } else { BURST };
         let seats = self.seats;
         let for_cores = self.ready.iter().flat_map(|(&(class, _), ready)| {
-            let older_polls = move |born| {
-                running.iter().filter(|own| own.class == class && own.born < Some(born)).count()
-            };
+            // A task that yields is queued again before its thread has ended the poll.
+            let is_queued =
+                |own: &Place| ready.by_age.iter().any(|((_, born), _)| own.born == Some(*born));
+            let running =
+                Vec::from_iter(running.iter().filter(|own| own.class == class && !is_queued(own)));
+            let older_polls =
+                move |born| running.iter().filter(|own| own.born < Some(born)).count();
             let waiting = ready
                 .by_age
                 .iter()

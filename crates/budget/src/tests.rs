@@ -178,6 +178,19 @@ async fn a_standing_queue_is_shed_from_its_end_while_cheap_queries_go_on() {
 }
 
 #[tokio::test]
+async fn a_query_that_is_queued_again_before_its_poll_has_ended_takes_one_seat() {
+    let budget = budget(Config::default());
+    let heavy: Vec<_> = (0..4).map(|_| query(&budget, 100_000)).collect();
+    let mut runs: Vec<_> = heavy.iter().map(|q| Box::pin(q.run(compute(100)))).collect();
+    runs.iter_mut().for_each(|run| assert!(run.now_or_never().is_none()));
+    let polls = Vec::from_iter(heavy.iter().map(|own| own.usage().unwrap().place()));
+    budget.with_queue(|queue| {
+        (0..10).for_each(|_| queue.shed(&polls, &[], &budget.0.memory, Duration::from_secs(1)));
+    });
+    assert_eq!(join_all(runs).await, [Ok(()); 4]);
+}
+
+#[tokio::test]
 async fn a_queue_that_clears_within_seconds_is_not_shed_but_shows_as_a_backlog() {
     let (budget, until) = (budget(Config::default()), Instant::now() + Duration::from_secs(5));
     let naps = |budget: Budget| async move {

@@ -164,7 +164,8 @@ pub fn handed_over_ms(catalog: &Catalog, stored: &Stored, version: &Version) -> 
     let (all, mut end_ms) = (namesakes(&known, [&*version.metric]), version.span.end);
     let all = &all[&*version.metric];
     let timeless_end = |own: &Entry, start_ms: i64| {
-        let end_ms = own.spans.end_ms.filter(|_| own.start_ms() == start_ms)?;
+        let end_ms =
+            own.spans.end_ms.filter(|_| (own.start_ms() - start_ms).abs() <= KNOWN_WITHIN_MS)?;
         (start_ms < end_ms && end_ms <= own.recorder().first_ms).then_some(end_ms)
     };
     while let Some(next_ms) = all.iter().filter_map(|own| timeless_end(own, end_ms)).max() {
