@@ -18,3 +18,6 @@
 `known_issue_so_do_lines_of_whole_seconds` shows it. An origin for imported lines that matches every twin was weighed, but would drop the twins that the source did not have yet. An `--end` that the senders have passed avoids it.
 
 The fix also [changed the levels of old lines](import-loses-levels-in-upgraded-bucket.md) at first.
+
+`known_issue_a_line_with_its_own_level_counts_once_if_its_sender_comes_after_the_import` shows the case of the level. The source's files know who gave it, but no query shows that.
+Taking a given level for a derived one was weighed. It would merge lines that differ only in that.

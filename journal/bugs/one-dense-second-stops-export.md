@@ -20,3 +20,4 @@ A regex for "sorts before" was weighed, but grows with the square of the texts' 
 **Tests.** `one_stream_with_more_lines_at_an_instant_than_a_reply_may_have_is_copied_by_text` and `a_second_with_more_traces_than_a_reply_may_have_is_exported_by_id` failed before. They read through a proxy with Loki's limit of 5,000. No real Loki or Tempo was asked.
 
 **Limit.** Over 80,000 lines with one stream, time and text still stop the run, with a message that says so.
+`known_issue_more_identical_lines_than_a_reply_may_have_are_copied` shows it under a limit of 5,000.

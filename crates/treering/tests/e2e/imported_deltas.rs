@@ -216,3 +216,14 @@ fn known_issue_a_delta_that_both_clusters_relabel_and_move_counts_once_if_its_se
         "the source does not say where its sender would try next"
     );
 }
+
+#[test]
+#[should_panic = "nothing shows that they are deltas"]
+fn known_issue_deltas_without_claims_all_count_where_the_target_merges_them() {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let start = now_millis() - 60_000;
+    load_limits(&new, DROP_PODS);
+    send_of_pods(&old, start, SUM, &[1, 2, 3]);
+    let said = import_unclaimed(&old, &new, start);
+    assert_eq!(sum(&new, "d", start), 15.0, "nothing shows that they are deltas: {said:?}");
+}

@@ -246,3 +246,33 @@ fn a_level_is_left_out_only_if_an_upgraded_target_would_add_it_too() {
     assert!(sent("level=error").is_empty());
     assert_eq!(sent(r#"{"player":{"level":"info"},"level":"error"}"#), shown);
 }
+
+#[test]
+#[should_panic = "the source does not say who gave the level"]
+fn known_issue_a_line_with_its_own_level_counts_once_if_its_sender_comes_after_the_import() {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let start = now_millis() / 1000 * 1000 - 60_000;
+    let line =
+        json!([(start * 1_000_000 + 7).to_string(), "level=error", {"detected_level": "error"}]);
+    let streams = json!([{"stream": {"app": "a"}, "values": [line]}]);
+    deliver(loki_push(old.url(0), streams.clone()));
+    import(&old, &new, "logs", [start, start + 1000]);
+    assert_eq!(count_lines(&new, "a"), 1.0);
+    deliver(loki_push(new.url(0), streams));
+    assert_eq!(count_lines(&new, "a"), 1.0, "the source does not say who gave the level");
+}
+
+#[test]
+#[should_panic = "stopped: to go on"]
+fn known_issue_more_identical_lines_than_a_reply_may_have_are_copied() {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let start = now_millis() / 1000 * 1000 - 60_000;
+    let values = vec![json!([nanos(start), "refused"]); 5001];
+    assert_eq!(
+        deliver(loki_push(old.url(0), json!([{"stream": {"app": "a"}, "values": values}]))).0,
+        204
+    );
+    let (_serving, source) = with_low_limit(&old);
+    transfer(&["import", &source], "logs", [start, start + 1000], new.url(0));
+    assert_eq!(count_lines(&new, "a"), 5001.0);
+}

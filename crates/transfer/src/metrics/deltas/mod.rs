@@ -31,6 +31,7 @@ use crate::{
 
 /// A cluster stores a delta up to this much earlier, if its own millisecond is taken.
 const REACH_MS: i64 = 1024;
+const IF_SENT_LATER: &str = "One may count again if its sender has yet to send it to --url";
 
 #[derive(Clone)]
 pub struct Deltas<'a> {
@@ -47,8 +48,10 @@ pub struct Deltas<'a> {
 impl<'a> Deltas<'a> {
     pub async fn new(source: &'a Source) -> Result<Self> {
         let claimed_from = comparable_from(source).await?;
-        let source_relabels = !rules_of(source).await?.is_empty();
-        let mut terms = Terms { rules: Vec::new(), comparable_from: claimed_from, source_relabels };
+        if !rules_of(source).await?.is_empty() {
+            eprintln!("note: the source relabels samples. {IF_SENT_LATER}");
+        }
+        let mut terms = Terms { rules: Vec::new(), comparable_from: claimed_from };
         if let Some(target) = source.target() {
             terms.rules = rules_of(target).await.context(UNREAD_TARGET)?;
             terms.comparable_from =
@@ -136,8 +139,7 @@ impl<'a> Deltas<'a> {
         }
         if plan.moves_by_guess {
             eprintln!(
-                "note: deltas of {name} had to move to other milliseconds, from {from}. Each counts \
-                 once, but may count again if its sender has yet to send it to --url"
+                "note: deltas of {name} had to move to other milliseconds, from {from}. {IF_SENT_LATER}"
             );
         }
         !may_merge && plan.in_doubt == 0

@@ -24,8 +24,6 @@ pub struct Terms {
     pub rules: Vec<Relabel>,
     /// From this millisecond on, both clusters give a delta the same claim.
     pub comparable_from: i64,
-    /// Its claims then do not show which milliseconds a sender would try.
-    pub source_relabels: bool,
 }
 
 impl Terms {
@@ -222,8 +220,7 @@ impl<'a> Comparison<'a> {
         let taken = self.target.claim(&own.home_claims, at);
         let moves = has_rival
             || taken.is_some_and(|other| delta_id(&own.home_claims[other.0], other.1) != id);
-        let attempts = wire::tried(&self.source.claims[&own.claims[reading]], at).len();
-        moves && (attempts > 1 || self.terms.source_relabels)
+        moves && wire::tried(&self.source.claims[&own.claims[reading]], at).len() > 1
     }
 }
 
