@@ -277,4 +277,22 @@ mod tests {
         });
         assert!(many < 4 * few, "{many:?} and {few:?}");
     }
+
+    #[test]
+    #[should_panic = "every grant is repeated in every round"]
+    fn known_issue_a_round_without_news_costs_nothing_for_each_tenant() {
+        let mut quotas = Quotas::default();
+        let own = Use { limit: 1000, used: 1, ..Use::default() };
+        let uses = (0..1000).map(|seed| ((0, seed), own)).collect();
+        quotas.deal_among(
+            |_| &[],
+            Duration::ZERO,
+            MemberId(1),
+            Report { databases: Vec::new(), uses },
+        );
+        let mut idle =
+            || quotas.deal_among(|_| &[], Duration::ZERO, MemberId(2), Report::default());
+        idle();
+        assert!(idle().len() < 1000, "every grant is repeated in every round");
+    }
 }
