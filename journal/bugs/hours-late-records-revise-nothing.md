@@ -17,5 +17,6 @@ The catalog forgets former rules after an hour. So a version's first stale marke
 
 **Across a move.** Such a record was missed if it came between one evaluator's last survey and the next one's first. A checkpoint now holds the revision of each database of the day that the group reads, at about 35 bytes each.
 `so_does_one_that_arrives_while_its_group_changes_evaluators` failed before.
+The outside test of that fix found a running total that missed the record, since the survey came before its first evaluation. [A new evaluator now begins with one](restore-freezes-backfilled-samples.md). `a_running_total_takes_in_an_hours_late_record_that_came_during_an_outage` failed before.
 
 **Still open.** Records that are over a day late, or are for a rule that was edited over an hour ago, revise nothing.

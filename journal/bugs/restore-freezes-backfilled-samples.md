@@ -12,10 +12,12 @@
 
 **Found by** the outside test of the operator's tools, as `restore-freezes-samples-of-prompt-senders`: 37 to 41 of 487 samples stayed wrong.
 
-**Cause.** A group moved after its backfill was stored, and before its checkpoint was.
+**A wrong guess.** A group that moves between its backfill and its checkpoint does freeze those samples, so a backfill after a loss now stores its checkpoint first. But the script still failed, with 47 of 482.
 
-**Fix.** After a loss or a deletion, a backfill stores its checkpoint before its samples.
+**Cause.** A trace of each evaluation showed that the wrong times were the last four, which the first pass records. An evaluator learns what its rules read by evaluating them, so it noticed the loss only after that pass.
 
-**Test.** `times_that_are_backfilled_after_a_loss_are_revised_although_their_evaluator_has_died` failed before.
+**Fix.** A new evaluator of an existing group first evaluates its rules and stores nothing, for 2 s at most. A group that needs longer can still freeze its first pass.
 
-**Cost.** One more write for each query of such a backfill.
+**Tests.** `times_that_are_backfilled_after_a_loss_are_revised_although_their_evaluator_has_died` and `so_are_those_of_a_new_evaluators_first_pass` failed before.
+
+**Cost.** One more evaluation of a group that moves, and one more write for each query of such a backfill.

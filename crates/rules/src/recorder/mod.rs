@@ -123,6 +123,10 @@ impl Recording {
         for Track { version, verified, .. } in &mut this.tracks {
             *verified = this.checkpoint.verified.remove(&version.recorder.id).unwrap_or_default();
         }
+        let is_old = this.stored.created_ms < this.ruler.now_millis() - LOOKBACK_MS;
+        if is_old || this.checkpoint.time_ms.is_some() {
+            _ = timeout(pass::LOOK_TIMEOUT, this.rehearse()).await;
+        }
         this
     }
 

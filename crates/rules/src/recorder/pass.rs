@@ -6,6 +6,7 @@ use std::{
 };
 
 use foldhash::HashSet;
+use futures::future::join_all;
 use metrics::{counter, histogram};
 use tokio::time::{Instant, sleep, timeout};
 use treering_eval::Grid;
@@ -118,6 +119,23 @@ impl Recording {
         }
         (self.checkpoint.seconds, self.is_checkpoint_stored) =
             (started.elapsed().as_secs_f64(), false);
+    }
+
+    /// Evaluates the rules only to learn what they read, so that a new evaluator's first look covers
+    /// that. A loss that it noticed later would freeze the samples of its first pass.
+    pub(super) async fn rehearse(&mut self) {
+        let sample_ms = self.sample_ms(self.ruler.now_millis());
+        let current = (0..self.tracks.len()).filter(|&at| self.tracks[at].version.is_current());
+        for batch in Vec::from_iter(current).chunks(RULES_AT_ONCE) {
+            let evaluate = |&at: &usize| {
+                let recorder = self.tracks[at].version.recorder;
+                let times =
+                    Grid { start: recorder.time_at(sample_ms), step: recorder.interval_ms, len: 1 };
+                self.evaluate(at, times, Arc::default(), None)
+            };
+            let all = join_all(Vec::from_iter(batch.iter().map(evaluate))).await;
+            batch.iter().zip(all).for_each(|(&at, found)| _ = self.note_reads(at, found));
+        }
     }
 
     /// Alerts are evaluated elsewhere, and may themselves wait for the rules before them. If they are

@@ -373,3 +373,21 @@ async fn a_deleted_group_ends_its_series_although_the_catalog_has_no_room_for_it
     cluster.wait(40).await;
     assert_eq!(cluster.now("r0").await, 0);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "the metric has a gap"]
+async fn known_issue_a_rename_that_changes_labels_too_leaves_no_gap() {
+    let cluster = Cluster::start(1).await;
+    for name in ["old", "new"] {
+        let groups = (0..10).map(|at| {
+            let rule = json!({"record": format!("r{at}"), "expr": 1, "labels": {"team": name}});
+            group(&format!("{name}{at}"), "10s", json!([rule]))
+        });
+        cluster.store("ns", &file(groups)).await;
+        cluster.wait(60).await;
+    }
+    for at in 0..10 {
+        let gaps = cluster.now(&format!("max_over_time(absent(r{at})[90s:250ms])")).await;
+        assert_eq!(gaps, 0, "the metric has a gap");
+    }
+}

@@ -247,3 +247,21 @@ async fn times_that_are_backfilled_after_a_loss_are_revised_although_their_evalu
     let total = cluster.samples("total").await;
     assert!(total[36..].iter().all(|own| own.1 == 2.0), "{total:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn so_are_those_of_a_new_evaluators_first_pass() {
+    let mut cluster = recording_for_a_minute().await;
+    cluster.stop("a");
+    remove(&cluster, Removal::Loss, ("pod", "z"));
+    send(&cluster, "a", 61).await;
+    cluster.wait(60).await;
+    let known = cluster.samples("total").await.len();
+    cluster.start_node("a");
+    while cluster.samples("total").await.len() == known {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    send(&cluster, "b", 70).await;
+    cluster.wait(150).await;
+    let total = cluster.samples("total").await;
+    assert!(total[36..].iter().all(|own| own.1 == 2.0), "{total:?}");
+}

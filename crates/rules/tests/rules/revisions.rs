@@ -523,3 +523,18 @@ async fn so_does_one_that_arrives_while_its_group_changes_evaluators() {
 async fn known_issue_and_one_for_a_rule_that_has_been_edited_since() {
     assert!(is_revised_after_hours(true, true).await, "known issue");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_running_total_takes_in_an_hours_late_record_that_came_during_an_outage() {
+    let mut cluster = Cluster::start(1).await;
+    let total = record("total", "(sum(total) or vector(0)) + (sum(load) or vector(0))");
+    let rules = json!([record("plain", "vector(1)"), total]);
+    cluster.store("ns", &group("g", "1m", rules).to_string()).await;
+    cluster.wait(7500).await;
+    cluster.stop("a");
+    send(&cluster, "late", 7200).await;
+    cluster.wait(180).await;
+    cluster.start_node("a");
+    cluster.wait(600).await;
+    assert_eq!(cluster.now("total > 0").await, 1);
+}
