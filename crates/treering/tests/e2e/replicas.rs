@@ -4,6 +4,7 @@ use std::{
     process::Command,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     thread,
+    time::Instant,
 };
 
 use crate::{
@@ -37,7 +38,7 @@ fn a_hot_range_gets_a_replica_that_has_each_acknowledged_record_through_flushes(
     let is_done = AtomicBool::new(false);
     thread::scope(|scope| {
         let _ends_the_load = scopeguard::guard((), |()| is_done.store(true, Relaxed));
-        for _ in 0..8 {
+        let add_client = || {
             scope.spawn(|| {
                 let url =
                     format!("{owner}/api/v1/query?query=sum(quantile_over_time(0.5,hot[10m]))");
@@ -45,8 +46,16 @@ fn a_hot_range_gets_a_replica_that_has_each_acknowledged_record_through_flushes(
                     let _ = HTTP.get(&url).header("Cache-Control", "no-store").send();
                 }
             });
-        }
-        eventually("a replica", || (counter(&replica, FOLLOWER_READS) > 0).then_some(()));
+        };
+        // Each mostly waits for the store, so eight do not fill a fast core.
+        let (began, mut clients) = (Instant::now(), 0);
+        eventually("a replica", || {
+            while clients < (8 + began.elapsed().as_secs() / 2).min(32) {
+                add_client();
+                clients += 1;
+            }
+            (counter(&replica, FOLLOWER_READS) > 0).then_some(())
+        });
         for round in 1..=12 {
             let now = now_millis();
             write_all_signals(owner, (round - 1) * 20..round * 20, now - 1000);
