@@ -5,6 +5,9 @@
 **The case of 48 nodes still shows,** with the write path of 0a168df3, in which half of the nodes owned. From 94 s, half a minute after the joining, each of the benchmark's lines showed nothing acknowledged. The run was cut off at about 255 s, after the surge had ended, and not audited.
 A run whose store shared the nodes' two cores did the same. Its cause was not traced. Each node has a twenty-fourth of a core there.
 
+**It showed again** after the lost wake-up of flushes was fixed. Next to nothing was acknowledged from 90 to 250 s, which is 15 s past the surge's end. The machine ran out of memory from about 120 s, so only the start of that run counts.
+A run on a quiet machine had not ended when it was cut off at 570 s, and gave no timeline. Its logs, which include that stop, have 31 elections, 35 cordons, and 57 databases taken from owners that were only slow. No fix was tried.
+
 **Found by** the outside test of the incident: `scripts/narrow_incident.py --cpus A,B --up 200 --down 200`, which puts 48 nodes on 2 cores. The 36 that join bring
 no cores, as real ones would.
 

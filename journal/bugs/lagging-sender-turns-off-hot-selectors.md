@@ -11,7 +11,7 @@ It is the plain read with less to look at, so it needs no table of another node'
 
 A file that was listed after a survey may hold writes that only the next survey shows. So it counts as read only after the next catch-up.
 
-**Test.** `hot_selectors::a_view_outlasts_late_writes_to_an_ended_epoch_on_another_node`, and `model::histories_whose_ended_epochs_are_elsewhere_match_the_model` for the answers. In the outside script none of 2,069 failed, at 49 ms each against 21 before the cutover.
+**Test.** `hot_selectors::a_view_outlasts_late_writes_to_an_ended_epoch_on_another_node`, and `model::histories_whose_ended_epochs_are_elsewhere_match_the_model` for the answers. In the outside script none of 2,069 failed, at 49 ms each against 21 before the cutover. Four later runs on a quiet machine passed too, as did the control.
 
 **Cost.** Two more calls in a query that finds a change. The request for a copy may end in one more byte, which 0.5.0 ignores, and then sends more than is needed.
 

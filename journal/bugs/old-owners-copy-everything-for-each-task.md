@@ -13,6 +13,10 @@ The last scrapes of the old epoch also [kept views from being built](lagging-sen
 
 **Cost.** None in format or protocol.
 
-**What is left.** The cores were still full for about 5 s while all views were built, and the slowest query took 4.6 s. Afterwards an answer costs 36 ms of CPU against 16 before the cutover, as it did without the fix, with 24 tasks in place of four.
+**It showed again,** with 184 of 641 on a busy machine, and 62 of 1,595 in one of two runs on a quiet one. A selector turned hot only where its node had unflushed samples, and a new epoch has none until the next scrape.
+Until then every task was a plain read with a copy. Now an empty new epoch will do (`hot_selectors::a_selector_is_hot_before_a_new_epoch_has_its_first_sample`, which fails without that).
+An older test had asserted the cold read, and now asserts a hot one. In eight runs on the quiet machine no query failed.
+
+**What is left.** The slowest query of those runs took 0.2 to 3.8 s. Afterwards an answer costs 36 ms of CPU against 16 before the cutover, as it did without the fix, with 24 tasks in place of four.
 
 **Rejected on paper.** Flushing at the cutover itself. Senders are seconds behind, so a second flush would be needed.

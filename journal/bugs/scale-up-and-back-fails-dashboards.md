@@ -1,6 +1,6 @@
 # Four writers that grew to sixteen and shrank back fail their earlier load
 
-**This is open.**
+**This is mostly fixed.** Such a query still costs over twice the CPU, and 1 of 11 runs still failed some.
 
 **Found by** the outside test of cutovers.
 
@@ -9,7 +9,7 @@
 **Cause.** Leavers' ranges go to the lightest owner, so each survivor has some of every quarter of the metric. It then [read all of the older blocks](each-new-range-reads-whole-old-metric.md).
 Now it reads them once, but has most unflushed samples copied, and a copy of a new series has all its labels, which the reader must parse and hash.
 
-**Attempts,** one run each.
+**Earlier attempts,** one run each.
 
 | Attempt | CPU for an answer, before and after | Failed |
 | --- | --- | --- |
@@ -32,6 +32,30 @@ Other queries, after twelve nodes had joined and left, at 4 a second. Each is on
 
 **Rejected.** Hot selectors of over 10 minutes would suit the script, but only because its series are young. With 15 minutes of samples, their views would not fit.
 
-**To try next.** Keep a selector's join of the ended epoch between queries, since that epoch gains few series.
+**Why the queue did not clear.** Nodes that were 65% busy needed over 100%, and three things kept it so.
 
-**Test.** `sim::balance::known_issue_a_large_names_ranges_mostly_stay_together_as_writers_join_and_leave` is expected to fail. It shows the scattering, and not the 503s.
+| Cause | Fix | Test |
+| --- | --- | --- |
+| Only windows of up to 7 minutes shared a scan, though finding the series is what a cutover makes dear | Those of 10 to 65 minutes share with others of their length (`promql/src/scan/shared.rs`) | `shared_scans::long_windows_across_a_cutover_share_scans` |
+| A task of known cost queued before it joined a scan, so a queue led to little sharing | It joins first. A scan skips members that have left | `queries_of_known_cost_share_a_scan_while_they_wait_for_a_core` |
+| Evenly busy nodes swapped about a third of their tasks, since a queue empties while its tasks wait for copies | A taker goes by its queue of the last second. A gathered task moves neither to a leaver, nor to a node with as many of the query's tasks | `a_gathered_task_moves_only_to_a_worker_that_stays_and_has_fewer` |
+
+The first two tests fail without their fixes. The third tests a new function. A leaver's range now also goes to the owner with most ranges of its name
+(`sim::balance::a_large_names_ranges_mostly_stay_together_as_writers_join_and_leave`, which was expected to fail).
+
+| Build | Machine | Failed, of the queries in the 30 s from the departures |
+| --- | --- | --- |
+| Before | Busy | 1,300 of 2,547 |
+| Long windows share | Busy | 440 of 2,522, and 349 of 2,468 |
+| Also joining first, the recent queue, and placement | Busy | 40 of 2,373 |
+| Also the rule for gathered tasks | Busy | 6 of 2,568 |
+| Also a wait of 1 s for the scan before, not 250 ms | Quiet | None in ten runs, and **11 of 2,309** in one |
+
+No answer was wrong, and the control passed. The unfixed build was not run on the quiet machine.
+
+**Cost.** A long task waits up to a second for an earlier scan of its selector, and a shared scan reads no summaries. On four nodes, a gathered task stays with a busy worker.
+
+**Left.** With no queue an answer costs 53 ms against 23. The nodes stay full, and the slowest query of a departure took 0.7 to 3.2 s. Queries whose selectors all differ gain nothing from sharing.
+No test in the project shows the 503s, which need a load that is fitted to quiet cores. The next thing to try is to keep a selector's join of the ended epoch between queries.
+
+**A wrong guess** was that the handoffs stall queries. At a quarter of the load none took over 0.2 s.

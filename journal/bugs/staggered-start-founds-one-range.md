@@ -12,10 +12,12 @@
 
 | Option | Against it |
 | --- | --- |
-| Give a lone writer `--ranges-per-writer` ranges too | A single node writes four times the files. It is the simplest, and the next to try |
+| Give a lone writer `--ranges-per-writer` ranges too | A single node writes four times the files. Many outside tests of damage take a lone node's database to be `0-0`, and would have to be rewritten |
 | Replace an epoch that is still empty | Routing below the horizon would not be final, and the load may come first |
 | Hold the horizon in the past until the first write, and open a wider epoch then | A node is ready only while the horizon is ahead, and the first write would wait for a map and its backup |
 | Keep new nodes from being ready | The first is ready anyway, and would then be the only gateway too |
 | Wait longer for other nodes | Any wait is too short for some start |
+
+The first would do for this case. On a bucket that `treering init --history` had given four ranges, the outside script had no failed request, against 115 with one range, in one run each.
 
 **Test.** `sim::balance::known_issue_writers_that_start_just_after_the_first_take_work_within_20_s` is expected to fail.
