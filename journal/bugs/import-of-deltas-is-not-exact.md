@@ -19,7 +19,7 @@ Deltas from before either cluster's version 4 may have no claim or another. One 
 **Tests.** Five of `imported_deltas` failed before. Three earlier tests went with the mechanisms that they described. One of those had taken four distinct deltas for two.
 A random check sent 600 sums and histograms to two clusters in different orders, in 13 mixes of rules and density. Every total was exact after one import and after two.
 
-**Cost.** One or two more reads for each metric and window, and up to eight more round trips for a request with deltas. Neither was measured.
+**Cost.** One or two more reads for each metric and window, and up to eight more round trips for a request with deltas. In one run, 450,000 samples of deltas took 7.8 s on a test build, and 0.4 s on a release build from before.
 Imported deltas now have a sender's limits: several hundred in one series and millisecond are refused, where a sum took any number, and so are those of times at which the target has lost samples. Swapped deltas of 0.5.0 give an error, though their total is right.
 
 ## Still open
