@@ -174,6 +174,7 @@ impl Coordinator {
                 return None;
             }
             let (silence, timeout) = self.membership.silence();
+            roster.inherit_lease(timeout, cx.now());
             // It last answered up to a heartbeat before the first that it did not.
             let silent_since = cx.now().saturating_sub(silence + HEARTBEAT_EVERY);
             let incumbent = first.coordinator.map(|lease| lease.member);

@@ -85,6 +85,8 @@ pub struct Roster {
     absent_since: BTreeMap<MemberId, Duration>,
     /// The same, for those that have not been asked either.
     unasked_since: Duration,
+    /// The lease that this node gave its predecessor, and until when members get as long.
+    inherited_lease: (Duration, Duration),
     running_at: Duration,
     /// When this node's last pause ended. It may plan before its own heartbeat reports that.
     resumed_at: Duration,
@@ -122,6 +124,11 @@ impl Roster {
     /// Readies a candidate's roster for the write that would elect it.
     pub(super) fn resume(&mut self, now: Duration) {
         (self.running_at, self.unasked_since) = (now, now);
+    }
+
+    /// Where silences have lately been long, they count as usual until each member's own have been seen.
+    pub fn inherit_lease(&mut self, lease: Duration, now: Duration) {
+        self.inherited_lease = (lease, now + LONGEST_LEASE * 2);
     }
 
     /// Members that voted, or were not asked, can only now learn where to send their heartbeats.
@@ -229,10 +236,12 @@ impl Roster {
         now: Duration,
     ) -> impl Iterator<Item = (MemberId, Duration, Duration)> + 'a {
         let own = map.coordinator.map(|lease| lease.member);
+        let least = if now < self.inherited_lease.1 { self.inherited_lease.0 } else { LEASE };
         map.members.keys().filter(move |&&id| Some(id) != own).map(move |&id| {
-            let (since, timeout) = match self.peers.get(&id) {
-                Some(peer) => (peer.heard_at, peer.lapses.timeout(now)),
-                None => (self.absent_since.get(&id).copied().unwrap_or(self.unasked_since), LEASE),
+            let (since, timeout) = match (self.peers.get(&id), self.absent_since.get(&id)) {
+                (Some(peer), _) => (peer.heard_at, peer.lapses.timeout(now).max(least)),
+                (None, Some(&since)) => (since, LEASE),
+                (None, None) => (self.unasked_since, least),
             };
             (id, since, since + timeout)
         })
