@@ -189,3 +189,17 @@ A second reader judged the first three, by reading them.
 | `a_check_of_a_large_bucket_…`, and the outside check's cures before its timing | No second reader yet |
 
 Three new tests were never seen to fail: those of an import's retries, of its levels, and of late streams' places.
+
+## A second reading of later changes
+
+A reader who wrote none of these compared each with its earlier form.
+
+| Test | Verdict |
+| --- | --- |
+| `slow_matchers_stop_with_their_query` | **Looser:** 400 ms for 200. Its input and its bound of a twentieth are the original ones, so a missing yield still fails it |
+| `a_refused_accept_loss_closes_no_gap_…` | As strict. It restores up to the note, as its comment always said, and runs six seeds. One must still leave two slots out |
+| `a_note_that_is_put_back_restores_every_answer` | Stricter: every record must return with no command. A new test covers a note that shows a loss |
+| `so_is_one_that_is_put_back_before_any_later_owner` | **Narrower** than the expected failure that it replaces, since its map now has version 3. No test has such a copy at version 4 with no later owner. It also checks `fsck` and the cure |
+| `a_selector_is_hot_while_another_node_…` | Stricter: the selector must be hot at every step, and the answers are checked as before |
+| `history_takes_no_share_…` | **Looser,** as the behaviour is. History may now reach the present unrefused. New series are still refused, and a test of the table bounds the excess |
+| The tests of imported deltas | Three moved with their sums unchanged, and those of relabelling are wider. **`so_do_deltas_that_they_also_gave_other_fingerprints` is gone.** No test replaces its case, in which the two clusters share no claim |
