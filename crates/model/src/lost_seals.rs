@@ -18,6 +18,7 @@ enum Safeguard {
     LookWithEachAttempt,
     /// Without it, the model is that of a machine whose clock stops in the middle of a PUT.
     LookAfterSlowPut,
+    OnlyFollowerVouches,
 }
 
 struct LostSeals {
@@ -34,7 +35,7 @@ enum Place {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Attempt {
-    found_no_mark: bool,
+    is_proven: bool,
     is_stored: bool,
     began_before_takeover: bool,
     is_slow: bool,
@@ -56,6 +57,8 @@ enum Step {
     /// `Bucket::swap_beside`, whose two requests may arrive in either order.
     Send,
     Look,
+    /// The successor's word, which does as well as a look.
+    Ask,
     Put,
     Acknowledge,
     /// `Scanner::seal` sends these two together.
@@ -88,7 +91,7 @@ impl Model for LostSeals {
 
     fn actions(&self, _: &State, actions: &mut Vec<Step>) {
         use Step::*;
-        actions.extend([Send, Look, Put, Acknowledge, Seal, Mark, LoseSeals, LoseMark]);
+        actions.extend([Send, Look, Ask, Put, Acknowledge, Seal, Mark, LoseSeals, LoseMark]);
     }
 
     fn next_state(&self, last: &State, step: Step) -> Option<State> {
@@ -98,20 +101,25 @@ impl Model for LostSeals {
             Step::Send if next < SLOTS => {
                 let earlier = last.attempt.filter(|_| !self.holds(Safeguard::LookWithEachAttempt));
                 state.attempt = Some(Attempt {
-                    found_no_mark: earlier.is_some_and(|own| own.found_no_mark),
+                    is_proven: earlier.is_some_and(|own| own.is_proven),
                     began_before_takeover: last.replayed().is_none(),
                     ..Attempt::default()
                 });
             }
-            Step::Look if !last.has_mark => state.attempt.as_mut()?.found_no_mark = true,
+            Step::Look if !last.has_mark => state.attempt.as_mut()?.is_proven = true,
+            Step::Ask
+                if last.sealed_at.is_none() && !last.has_marked
+                    || !self.holds(Safeguard::OnlyFollowerVouches) =>
+            {
+                state.attempt.as_mut()?.is_proven = true;
+            }
             Step::Put if last.places[next] != Place::Seal => {
                 let attempt = state.attempt.as_mut().filter(|own| !own.is_stored)?;
                 (state.places[next], attempt.is_stored) = (Place::Slot, true);
-                attempt.found_no_mark &=
-                    !(attempt.is_slow && self.holds(Safeguard::LookAfterSlowPut));
+                attempt.is_proven &= !(attempt.is_slow && self.holds(Safeguard::LookAfterSlowPut));
             }
             Step::Acknowledge => {
-                state.attempt.take_if(|own| own.is_stored && own.found_no_mark)?;
+                state.attempt.take_if(|own| own.is_stored && own.is_proven)?;
                 state.acknowledged += 1;
             }
             Step::Seal if last.sealed_at.is_none() => {
@@ -154,7 +162,7 @@ fn a_replaced_writer_acknowledges_nothing_although_its_seals_or_their_mark_are_l
 #[test]
 fn each_safeguard_against_lost_seals_is_needed() {
     use Safeguard::*;
-    for safeguard in [Seal, Mark, LookWithEachAttempt, LookAfterSlowPut] {
+    for safeguard in [Seal, Mark, LookWithEachAttempt, LookAfterSlowPut, OnlyFollowerVouches] {
         refute(safeguard, LostSeals { removed: Some(safeguard) }, SEEN);
     }
 }

@@ -16,6 +16,7 @@ use super::{
     cluster::{Cluster, DAY, seconds},
     simulate,
     toy::ToyBatch,
+    world::Host,
 };
 
 fn violations_after_a_late_flush(seed: u64) -> Vec<String> {
@@ -69,8 +70,7 @@ fn without_the_manifests_token_it_loses_acknowledged_records() {
 }
 
 /// They may have records that were deleted while it slept.
-#[test]
-fn the_files_that_a_replaced_owner_stores_as_it_wakes_are_deleted() {
+fn store_files_on_waking(then: fn(&Host)) {
     simulate(async {
         let cluster = Cluster::start(1, 1, Config::new("")).await;
         let (world, sleeper) = (&cluster.world, cluster.world.hosts()[0].clone());
@@ -86,11 +86,23 @@ fn the_files_that_a_replaced_owner_stores_as_it_wakes_are_deleted() {
         sleeper.resume();
         sleep(seconds(10)).await;
         assert!(its_files() > 0, "it learnt of its successor before it flushed");
+        then(&sleeper);
         sleep(seconds(300)).await;
         assert_eq!(its_files(), 0, "nothing lists them, and they stay");
         assert_eq!(cluster.clients.audit(&world.hosts()[1]).await, 10);
         assert_eq!(cluster.problems().await, "");
     });
+}
+
+#[test]
+fn the_files_that_a_replaced_owner_stores_as_it_wakes_are_deleted() {
+    store_files_on_waking(|_| {});
+}
+
+#[test]
+#[should_panic = "nothing lists them, and they stay"]
+fn known_issue_so_are_they_if_it_then_dies() {
+    store_files_on_waking(Host::kill);
 }
 
 #[test]

@@ -408,6 +408,23 @@ fn a_whole_log_is_given_up_in_a_few_commands() {
 }
 
 #[test]
+#[should_panic = "gaps are left"]
+fn known_issue_many_lost_slots_are_given_up_in_one_command() {
+    simulate(async {
+        let cluster = Cluster::start(31, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 40).await;
+        cluster.kill(0).await;
+        let lost = &cluster.world.store.find("/log/")[5..15];
+        lost.iter().for_each(|slot| cluster.world.store.tamper(&slot.0, None));
+        cluster.world.boot(0);
+        sleep(seconds(15)).await;
+        let log = lost[0].0.as_ref().rsplit_once('/').unwrap().0;
+        let outcome = cluster.node(0).accept_loss(log).await;
+        assert_eq!(cluster.manifest(FIRST).await.gaps().count(), 0, "gaps are left: {outcome:?}");
+    });
+}
+
+#[test]
 fn a_slot_that_no_footer_describes_hides_no_later_times() {
     simulate(async {
         let cluster = Cluster::start(54, 1, Config::new("")).await;

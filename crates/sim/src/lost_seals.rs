@@ -44,7 +44,7 @@ impl Cluster {
 }
 
 /// Pauses an owner that has records in hand, and loses the seals with which it is replaced.
-fn lose_the_seals(seed: u64, pause: fn(&Host)) {
+fn lose_the_seals(seed: u64, pause: fn(&Host), loses_the_mark: bool) {
     simulate(async {
         let cluster = Cluster::start(seed, 1, Config::new("")).await;
         let (world, clients) = (&cluster.world, &cluster.clients);
@@ -60,6 +60,9 @@ fn lose_the_seals(seed: u64, pause: fn(&Host)) {
         treering_log::close_log(&cluster.bucket(), log.unwrap()).await.unwrap();
         sleep(seconds(1)).await;
         let is_before_the_seal = cluster.lose_all_seals() > 2;
+        if loses_the_mark {
+            cluster.take_away("sealed/");
+        }
         // Or it would open the database again, and rightly acknowledge.
         world.store.faults.lock().unwritable = Some("manifest");
         sleeper.resume();
@@ -71,8 +74,14 @@ fn lose_the_seals(seed: u64, pause: fn(&Host)) {
 #[test]
 fn a_writer_that_wakes_after_its_seals_were_lost_acknowledges_nothing() {
     for pause in [Host::pause, Host::freeze] {
-        (0..20).for_each(|seed| lose_the_seals(seed, pause));
+        (0..20).for_each(|seed| lose_the_seals(seed, pause, false));
     }
+}
+
+#[test]
+#[should_panic = "it acknowledged in a seal's place"]
+fn known_issue_nor_if_the_mark_is_lost_too() {
+    (0..20).for_each(|seed| lose_the_seals(seed, Host::pause, true));
 }
 
 #[test]
