@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use crate::{
     erasure::Team,
-    harness::{Cluster, HTTP, eventually, now_millis},
+    harness::{Cluster, HTTP, eventually, get_json, now_millis},
     reads::await_flushed,
     senders::{loki_push, nanos, otlp_spans, remote_write, series, span},
 };
@@ -181,6 +181,40 @@ fn nor_an_exemplar_that_is_dated_ahead_of_its_sample() {
     assert_ne!(exemplars(), json!([]));
     assert_eq!(team.post(TENANT, &[]).0, 204);
     assert_eq!(exemplars(), json!([]));
+}
+
+#[test]
+fn nor_a_series_whose_stale_marker_is_dated_ahead() {
+    let cluster = Cluster::start(1, &[]);
+    let team = Team { now: now_millis() + 90_000, ..shop(&cluster) };
+    let points = [(team.now - 15_000, 1.0), (team.now, f64::from_bits(0x7ff0_0000_0000_0002))];
+    let ended = series(&[("__name__", "load")], &points);
+    assert_eq!(team.send(remote_write(team.url, vec![ended])).0, 204);
+    let listed = || team.get("/api/v1/series", &[("match[]", "load")])["data"].take();
+    assert_ne!(listed(), json!([]));
+    assert_eq!(team.post(TENANT, &[]).0, 204);
+    assert_eq!(listed(), json!([]));
+}
+
+#[test]
+fn a_tenants_deletion_that_meets_a_passing_error_is_to_be_retried() {
+    let cluster = Cluster::start(1, &[("TREERING_FLUSH_INTERVAL", "1s")]);
+    let team = Team { now: now_millis() + 90_000, ..shop(&cluster) };
+    let streams = json!([{"stream": {"app": "a"}, "values": [[nanos(team.now), "x"]]}]);
+    assert_eq!(team.send(loki_push(team.url, streams)).0, 204);
+    eventually("the flush", || {
+        let status = get_json(team.url, "/admin/status", &[]);
+        (status["epochs"][0]["databases"][0]["usage"]["records"][1] == 1).then_some(())
+    });
+    assert!(team.post("/admin/empty-caches", &[]).0 < 300);
+    let faults = format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"]);
+    let rule = json!({"fault": "slow_down", "operations": ["get"], "key_contains": "/segments/"});
+    for (rules, status) in [(vec![rule], 503), (Vec::new(), 204)] {
+        HTTP.put(&faults).json(&json!({"rules": rules})).send().unwrap();
+        assert_eq!(team.post(TENANT, &[]).0, status);
+    }
+    let end = team.get("/api/v1/deletions", &[])[0]["end_time"].as_f64().unwrap();
+    assert!((0..2000).contains(&((end * 1e3).round() as i64 - team.now)));
 }
 
 #[test]

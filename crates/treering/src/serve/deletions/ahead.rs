@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use treering_core::{Backend, Query, Result, TimeRange, Timestamp, internal::EXEMPLARS};
-use treering_promql::{Data, Timing};
 
 const PRECISION_NANOS: i64 = 1_000_000_000;
 
@@ -29,17 +28,14 @@ pub async fn end_of_records(
 }
 
 async fn has_records(backend: &Arc<dyn Backend>, query: &Query, time: TimeRange) -> Result<bool> {
-    let (query, (window, last_ms)) = (&query.for_task(), super::window_of(time));
-    let series = format!(r#"count(last_over_time({{__name__=~".+"}}{window}))"#);
+    let query = &query.for_task();
     let of_exemplars = query.internal(EXEMPLARS);
     let (series, lines, exemplars, has_spans) = tokio::try_join!(
-        treering_promql::evaluate(&**backend, query, &series, Timing::instant(last_ms)),
+        // A look-up, since functions skip stale markers.
+        treering_promql::metric_names(&**backend, query, vec![Vec::new()], time, 1),
         treering_logql::lines(&**backend, query, Vec::new(), time, 1),
         treering_logql::lines(&**backend, &of_exemplars, Vec::new(), time, 1),
         treering_traceql::has_spans(backend.clone(), query.clone(), time),
     )?;
-    Ok(has_spans
-        || !lines.is_empty()
-        || !exemplars.is_empty()
-        || matches!(&series.data, Data::Vector(all) if !all.is_empty()))
+    Ok(has_spans || !lines.is_empty() || !exemplars.is_empty() || !series.is_empty())
 }

@@ -205,8 +205,13 @@ async fn tenant(
         present.plus_nanos(nanos(map.max_future.saturating_add(HORIZON_STEP))).max(map.horizon);
     let search =
         ahead::end_of_records(api.backend.clone(), query.clone(), TimeRange::new(present, reach));
-    // A tenant whose queries fail must still be deleted whole.
-    let end = query.until_deadline(query.run(search)).await.flatten().flatten().unwrap_or(reach);
+    let end = match query.until_deadline(query.run(search)).await.flatten().flatten() {
+        Err(error) if error.is_transient() || matches!(error, Error::Timeout(_)) => {
+            return Err(Error::Unavailable(format!("nothing is deleted yet: {error}")).into());
+        }
+        // A tenant whose queries fail for good must still be deleted whole.
+        found => found.unwrap_or(reach),
+    };
     let time = TimeRange::inclusive(Timestamp::MIN, end);
     api.delete(query.tenant(), None, "", vec![Subject::default()], time)
 }
