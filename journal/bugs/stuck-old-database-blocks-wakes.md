@@ -25,7 +25,7 @@ about every 20 s, and holds the others up for that long.
 If it was open at its writer's death, it cannot sleep, and keeps its turn. But its manifest tells about how much it will load, as a waiter's does. So once it has stalled for a minute, the coordinator reads both,
 and wakes one waiter at a time if the two fit the writers' memory together. `sim::turns::so_does_one_that_was_open_when_its_writer_died` was an expected failure. It costs one read of each stalled database's manifest.
 
-A waiter that does not fit beside the stuck database still waits, since that may go on loading at any time.
+A waiter that does not fit beside the stuck database still waits, since that may go on loading at any time. `known_issue_even_if_the_two_do_not_fit_in_memory_together` is expected to fail.
 
 **Rejected without building.**
 

@@ -106,15 +106,25 @@ fn a_database_that_cannot_open_lets_others_wake() {
 }
 
 /// Only an owner that has opened it can close the log that its manifest lists.
-#[test]
-fn so_does_one_that_was_open_when_its_writer_died() {
+fn wake_beside_one_that_was_open(shapes: &[Shape]) {
     simulate(async {
-        let history = History::new(0, &[(1, 30), (1, 30), (1, 30)]).await;
+        let history = History::new(0, shapes).await;
         history.send(0, 0).await;
         history.make_unreadable(0);
         history.restart().await;
         timeout(STORE_TIMEOUT, history.send(1, 0)).await.expect("the sound one wakes");
     });
+}
+
+#[test]
+fn so_does_one_that_was_open_when_its_writer_died() {
+    wake_beside_one_that_was_open(&[(1, 30), (1, 30), (1, 30)]);
+}
+
+#[test]
+#[should_panic = "the sound one wakes"]
+fn known_issue_even_if_the_two_do_not_fit_in_memory_together() {
+    wake_beside_one_that_was_open(&[(1, 55), (1, 55), (1, 10)]);
 }
 
 #[test]
