@@ -26,6 +26,11 @@ pub(super) fn is_too_soon(error: &StoreError) -> bool {
     error.to_string().contains("429 Too Many Requests")
 }
 
+/// Whether this is how S3 refuses a write that has raced another, of which neither may be stored.
+pub(super) fn is_race(error: &StoreError) -> bool {
+    error.to_string().contains("ConditionalRequestConflict")
+}
+
 /// The HTTP reply behind an error.
 fn reply(error: &StoreError) -> Option<&RetryError> {
     let first: &(dyn StdError + 'static) = error;
@@ -148,5 +153,12 @@ mod tests {
     async fn a_range_past_the_end_is_not_asked_for_again() {
         let found = bucket(Always(416, "")).download(&Path::from("a"), Some(99..200)).await;
         assert!(matches!(found, Err(Error::Corrupt(_))), "{found:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_offer_that_races_another_write_is_made_again() {
+        let bucket = bucket(Always(409, "<Error><Code>ConditionalRequestConflict</Code></Error>"));
+        let bucket = bucket.giving_up_after(Duration::from_secs(1));
+        assert!(bucket.offer(&Path::from("mark"), "seal".into()).await.is_err());
     }
 }

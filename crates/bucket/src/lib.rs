@@ -264,11 +264,11 @@ impl Bucket {
         }
     }
 
-    /// Like [`Self::put_if_absent`], but it reads nothing back. After a conflict with another write
-    /// in flight neither may have been stored, so the caller must look.
+    /// Like [`Self::put_if_absent`], but it reads nothing back.
     pub async fn offer(&self, path: &Path, body: PutPayload) -> Result<()> {
         let attempt = || async {
             match self.store.put_opts(path, body.clone(), PutMode::Create.into()).await {
+                Err(error) if errors::is_race(&error) => Err(unavailable(error)),
                 Ok(_) | Err(StoreError::AlreadyExists { .. }) => Ok(()),
                 Err(error) => Err(unavailable(error)),
             }
