@@ -156,7 +156,7 @@ fn receipt(path: &Path, checksum: u64, tag: &Option<String>) -> u64 {
     xxh3_64_with_seed(format!("{path} {tag}").as_bytes(), checksum)
 }
 
-/// Whether it has the very place and name of a manifest, a file, a policy or a backup map.
+/// Whether it has the very place and name of a manifest, a file, a policy, a backup map or a mark of rules.
 fn is_droppable(path: &Path) -> bool {
     let name = path.filename().unwrap_or_default();
     let is_in = |folder: Path| folder.join(name) == *path;
@@ -175,6 +175,7 @@ fn is_droppable(path: &Path) -> bool {
         (None, &[version, nonce, "a" | "b"]) => {
             is_in(policy::FOLDER.into()) && is_number(version) && is_hex(nonce, 16)
         }
+        (None, &[shard]) => is_in("rules/made".into()) && shard.len() == 2 && is_number(shard),
         (None, _) => false,
     }
 }
@@ -183,5 +184,16 @@ fn unless_lost(swap: Swap) -> Result<UpdateVersion> {
     match swap {
         Swap::Done(version) => Ok(version),
         Swap::Lost(_) => Err(Error::Invalid("something else is writing to the target".into())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mark_of_rules_that_the_source_has_given_up_is_dropped_and_no_rules_are() {
+        let paths = ["rules/made/07", "rules/groups/07", "rules/made/notes", "07"];
+        assert_eq!(paths.map(|path| is_droppable(&path.into())), [true, false, false, false]);
     }
 }
