@@ -32,3 +32,7 @@ In 100 s the plant gave 36 `Stale` and 47 `WrongTotal`, and the same run without
 
 It still ticks at 275 ms. At 200 ms, 500 seeds of the promises and about 340 of 380 tests pass, and 36 were not run to their end. `a_read_begun_after_a_cut_…` fails with seed 307253.
 By its log, a member that is cut from the store seems well while the store fails for all, is cordoned again for twice as long, and so is not ready 30 s after the faults.
+
+## Damage, after its mends
+
+On a development build and three busy cores, `damage` with seed 7112 played one round, and **failed** with one violation: [new traces could not be read](bugs/lost-span-file-blocks-new-traces.md) while a log's note was damaged.

@@ -28,3 +28,6 @@ If a manifest of that owner lists no log, while its log has records and no relea
 `fsck --store` does not see the copy until a node has tried to open it, and a node of 0.5.0 never does.
 
 The first form refused the manifest that `accept-loss` had written, too.
+
+**Still open,** as the outside test of this fix found, if the last owner had inherited its unflushed records and logged none. `known_issue_a_copy_is_refused_too_if_its_owner_had_only_inherited_its_records` is expected to fail.
+Asking for a release whether or not there are records would cover it, but could shut a closed database whose log has been deleted.

@@ -10,3 +10,6 @@
 
 **Tests.** `known_issue_so_does_one_that_takes_one_put_a_tick` is expected to fail. `a_store_that_throttles_…` keeps its case of 275 ms and five PUTs, which is a third of those wanted. It now also runs at 200 ms with a third.
 Both passed 12 other seeds, but their bytes came to within 2% of the limit.
+
+**A second reading.** The limits and seed are unchanged, and the case of 275 ms is the one that the test was written with. But on the product's tick the passing test is looser, with 6.7 PUTs a second for five.
+The old test was not wrong there: it shows this bug, and the expected failure keeps that case.

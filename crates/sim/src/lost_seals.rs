@@ -101,6 +101,24 @@ fn nor_does_one_whose_standby_has_taken_over_unnoticed() {
 }
 
 #[test]
+#[should_panic = "a replay has read the fenced slot"]
+fn known_issue_and_no_later_owner_replays_the_slot_that_it_stored() {
+    simulate(async {
+        let cluster = trio(1).await;
+        cluster.send_now(Signal::Logs, 8).await;
+        cluster.world.store.faults.lock().unwritable = Some("map");
+        cluster.promote_unnoticed().await;
+        cluster.write_past_the_seals().await;
+        *cluster.world.store.faults.lock() = Default::default();
+        cluster.world.cuts.lock().clear();
+        (0..3).for_each(|machine| drop(cluster.world.boot(machine)));
+        sleep(seconds(30)).await;
+        let lines = super::damage::count(&cluster, Signal::Logs).await;
+        assert!(lines <= 43, "a replay has read the fenced slot");
+    });
+}
+
+#[test]
 fn nor_one_that_was_alone_and_cannot_read_the_mark() {
     for seed in 0..8 {
         simulate(async {

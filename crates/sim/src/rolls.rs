@@ -245,3 +245,22 @@ fn but_not_that_of_an_owner_that_closed_its_database_and_died_before_the_map_kne
         assert_eq!(cluster.audit(0).await, 20);
     });
 }
+
+#[test]
+#[should_panic = "Ok("]
+fn known_issue_a_copy_is_refused_too_if_its_owner_had_only_inherited_its_records() {
+    simulate(async {
+        let cluster = Cluster::start(3, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 4).await;
+        cluster.world.store.faults.lock().unwritable = Some("segments");
+        cluster.world.boot(0);
+        sleep(seconds(15)).await;
+        cluster.kill(0).await;
+        cluster.world.store.faults.lock().unwritable = None;
+        put_manifests(&cluster.world, &old_copy(&cluster.world).await);
+        make_old(&cluster.world, |_| {});
+        cluster.world.boot(0);
+        sleep(seconds(15)).await;
+        cluster.assert_queries_name(&layout::manifest(DATABASE)).await;
+    });
+}

@@ -200,11 +200,11 @@ fn nor_a_series_whose_stale_marker_is_dated_ahead() {
 fn a_tenants_deletion_that_meets_a_passing_error_is_to_be_retried() {
     let cluster = Cluster::start(1, &[("TREERING_FLUSH_INTERVAL", "1s")]);
     let team = Team { now: now_millis() + 90_000, ..shop(&cluster) };
-    let streams = json!([{"stream": {"app": "a"}, "values": [[nanos(team.now), "x"]]}]);
-    assert_eq!(team.send(loki_push(team.url, streams)).0, 204);
+    let sample = series(&[("__name__", "load")], &[(team.now, 1.0)]);
+    assert_eq!(team.send(remote_write(team.url, vec![sample])).0, 204);
     eventually("the flush", || {
         let status = get_json(team.url, "/admin/status", &[]);
-        (status["epochs"][0]["databases"][0]["usage"]["records"][1] == 1).then_some(())
+        (status["epochs"][0]["databases"][0]["usage"]["records"][0] == 1).then_some(())
     });
     assert!(team.post("/admin/empty-caches", &[]).0 < 300);
     let faults = format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"]);

@@ -15,8 +15,8 @@ use crate::{
 };
 
 const DAY_MS: i64 = 86_400_000;
-/// Ends the name of the list of last times, in a flush of floats.
-const LIST: &str = "-2";
+/// In the name of the list of last times, in a flush of floats.
+const LIST: &str = "-2.";
 
 /// Sends a delta of 1 that ends some microseconds into a millisecond, and returns the reply.
 fn send(url: &str, millis: i64, micros: i64) -> Value {
@@ -95,7 +95,7 @@ fn a_flushs_list_of_last_times_is_given_up_with_no_loss_and_no_refusal() {
     let numbers = Vec::from_iter((0..500).map(|number: u32| number.to_string()));
     let many = numbers.iter().map(|n| series(&[("__name__", "load"), ("n", n)], &[(at, 1.0)]));
     assert_eq!(deliver(remote_write(cluster.url(0), many.collect())).0, 204);
-    let is_list = |file: &PathBuf| file.file_stem().unwrap().to_str().unwrap().ends_with(LIST);
+    let is_list = |file: &PathBuf| file.file_stem().unwrap().to_str().unwrap().contains(LIST);
     let list = |dir: &_| files(dir, "segments").into_iter().filter(is_list).collect();
     let (cluster, lost) = restart_without(cluster, list);
     let said = treering(&["accept-loss", &object(&lost[0]), "--url", cluster.url(0)]);
