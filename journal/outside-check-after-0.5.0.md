@@ -36,3 +36,4 @@ By its log, a member that is cut from the store seems well while the store fails
 ## Damage, after its mends
 
 On a development build and three busy cores, `damage` with seed 7112 played one round, and **failed** with one violation: [new traces could not be read](bugs/lost-span-file-blocks-new-traces.md) while a log's note was damaged.
+In `loss` with seed 7113, every promise held.

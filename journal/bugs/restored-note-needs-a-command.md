@@ -1,4 +1,4 @@
-# A restored note of a log's end still needed `accept-loss`
+# A restored note of a log's end still needs `accept-loss` (open)
 
 **Found by** the simulation of random damage, in 5 of 401 seeds. Its usual 20 seeds passed or failed as other changes shifted their draws.
 
@@ -6,10 +6,9 @@
 
 **Cause.** A damaged note leaves the same gap as a log that has lost its end, which only a command closes.
 
-**Fix.** The gap closes if the note was its cause, is sound again, and neither it nor a listing shows a later slot. An owner that had met the sound note would have made no gap.
+**An attempt was undone.** Commit 292981b9 closed the gap once a sound note showed no later slot, and all 401 seeds passed. But nothing tells a log's last note from an earlier one.
+The outside test lost 10 s of slots too, and put back an older copy of the note. Queries then gave 1 line of 25, with no error.
 
-**Tests.** `sim::gaps::a_note_that_is_put_back_restores_every_answer` replaces a test which required that failure. `but_not_if_it_shows_that_slots_are_lost` holds the limit. All 401 seeds now pass.
-
-**Cost.** If the slots after the note are lost too, and the note is restored well before them, that is [the loss that goes unnoticed](last-slot-lost-unnoticed.md), as it is when the note stays sound.
+**Tests.** `sim::gaps::known_issue_a_note_that_is_put_back_restores_every_answer` is expected to fail. The simulation of random damage is looser for this one case: it now runs the command, requires that nothing is given up, and then audits as before.
 
 `a_refused_accept_loss_closes_no_gap_…` also failed when draws shifted, by its own fault. It took the note to be at least two slots behind, and otherwise gave up a slot that was really lost. It now restores up to the noted slot, for six seeds.

@@ -28,7 +28,7 @@ pub use packed::{Packed, is_text};
 use parking_lot::Mutex;
 pub use queue::Landing;
 pub use replayers::Replayers;
-pub use scan::{Owners, Scanner, Slot, close_log, ends_before, is_seal, mark_collected, owners_in};
+pub use scan::{Owners, Scanner, Slot, close_log, is_seal, mark_collected, owners_in};
 use serde::{Deserialize, Serialize};
 pub use slot::Record;
 pub use stream::{Landings, Stream};

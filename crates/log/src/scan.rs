@@ -123,14 +123,6 @@ pub async fn owners_in(bucket: &Bucket, log: LogId, cache: Option<Cache>) -> Res
     Ok(Owners { known: known.collect(), released, may_be_more: !index.doubtful(0).is_empty() })
 }
 
-/// Whether a log has a sound note, and neither that nor a listing shows a slot from `first` on.
-pub async fn ends_before(bucket: &Bucket, log: LogId, first: u64) -> Result<bool> {
-    let is_noted = matches!(end::read(bucket, log).await?, Some(Ok(_)));
-    let source = Source::Shared { log, from: first };
-    let index = Scanner::new(bucket.clone(), source, Target::NOBODY, first).look().await?;
-    Ok(is_noted && index.cut_at.is_none() && index.sizes.is_empty() && index.stored_below <= first)
-}
-
 /// Seals a log, and returns a time above that of every record in it.
 pub async fn close_log(bucket: &Bucket, log: LogId) -> Result<Timestamp> {
     let objects = bucket.list(&log.folder()).await?;

@@ -49,6 +49,18 @@ impl Cluster {
         vec![found.swap_remove(world.pick(0..found.len() as u64) as usize)]
     }
 
+    /// Confirms the logs that wait for that only because their notes were damaged. Nothing may go with them.
+    async fn end_logs_of_restored_notes(&self) {
+        for _ in 0..4 {
+            let problems = self.problems().await;
+            let mut notes = problems.split("object ends/").filter_map(|own| own.split_once(' '));
+            let Some((log, _)) = notes.find(|own| own.1.starts_with("is back")) else { return };
+            let said = self.node(0).accept_loss(&format!("writer/{log}/log")).await.unwrap();
+            assert!(said.iter().all(|line| line.starts_with("nothing: ")), "{said:?}");
+            sleep(seconds(30)).await;
+        }
+    }
+
     async fn harm_and_restore(&self, earlier: &BTreeMap<Path, Bytes>) {
         let (world, mut harms) = (&self.world, Vec::<Harm>::new());
         for _ in 0..world.pick(1..3) {
@@ -103,6 +115,7 @@ fn every_answer_is_exact_or_fails_whatever_is_damaged() {
             };
             cluster.under_load(seconds(1) / 4, 6, story).await;
             sleep(seconds(200)).await;
+            cluster.end_logs_of_restored_notes().await;
             let failures = cluster.world.violations();
             let wrong = failures.iter().find(|what| what.contains("an answer"));
             assert_eq!(wrong, None, "seed {seed}");

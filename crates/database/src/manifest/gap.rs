@@ -5,7 +5,7 @@ use std::fmt::Display;
 use serde::{Deserialize, Serialize};
 use treering_bucket::Bucket;
 use treering_core::{DatabaseId, Error, Result, TimeRange, Timestamp};
-use treering_log::{LogId, Scanner, Slot, ends_before};
+use treering_log::{LogId, Scanner, Slot};
 use treering_map::message::Target;
 
 use super::{FileSet, LogEntry};
@@ -77,18 +77,6 @@ impl Gap {
             ),
         };
         Some(Self { object, cause, ..self.clone() })
-    }
-
-    /// Whether its logs' ends were in doubt only for their damaged notes, which are back and show no loss.
-    pub async fn is_vouched_for(&self, bucket: &Bucket) -> Result<bool> {
-        for &(entry, number) in self.slots.iter().filter(|own| own.1 & AND_THE_REST != 0) {
-            let log = entry.source.log().filter(|log| self.cause.contains(log.end().as_ref()));
-            let Some(log) = log else { return Ok(false) };
-            if !ends_before(bucket, log, number & !AND_THE_REST).await? {
-                return Ok(false);
-            }
-        }
-        Ok(true)
     }
 
     pub fn cause(&self) -> Error {

@@ -1,8 +1,7 @@
 //! Closing a gap once its lost slots are back, or have been given up.
 //!
 //! A gap closes by itself only if every slot that it needs is known by name. Nothing says where a log
-//! that lost its end stopped, so only an operator can close the gap that this leaves. A damaged note
-//! leaves the same gap, until it is back and shows that the log had lost nothing.
+//! that lost its end stopped, so only an operator can close the gap that this leaves.
 
 use std::{sync::Arc, time::Duration};
 
@@ -93,8 +92,8 @@ impl Database {
             (Salvage { lost: Some((slot, cause)), .. }, _) => {
                 Ok(Err(gap.waiting_for(&slot, &cause)))
             }
-            (_, Some(open)) if !gap.is_vouched_for(&self.cx.data).await? => Ok(Err(open)),
-            (whole, _) => Ok(Ok(self.write_salvage(whole).await?)),
+            (_, Some(open)) => Ok(Err(open)),
+            (whole, None) => Ok(Ok(self.write_salvage(whole).await?)),
         }
     }
 
