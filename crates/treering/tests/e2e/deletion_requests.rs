@@ -211,7 +211,8 @@ fn a_tenants_deletion_that_meets_a_passing_error_is_to_be_retried() {
     let rule = json!({"fault": "slow_down", "operations": ["get"], "key_contains": "/segments/"});
     for (rules, status) in [(vec![rule], 503), (Vec::new(), 204)] {
         HTTP.put(&faults).json(&json!({"rules": rules})).send().unwrap();
-        assert_eq!(team.post(TENANT, &[]).0, status);
+        let deletion = HTTP.post(format!("{}{TENANT}", team.url));
+        assert_eq!(deletion.header("X-Scope-OrgID", team.name).send().unwrap().status(), status);
     }
     let end = team.get("/api/v1/deletions", &[])[0]["end_time"].as_f64().unwrap();
     assert!((0..2000).contains(&((end * 1e3).round() as i64 - team.now)));
