@@ -4,13 +4,18 @@
 //! Each reserves what it is about to load, and keeps that until its first flush. When the reservations
 //! pass the headroom, only the oldest goes on. Those that wait are given back to the coordinator if another
 //! writer has far fewer databases, or if even the oldest finds no room.
+//!
+//! A follower loads only into memory that neither these nor the node's writes need, since its owner still serves.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 use treering_context::{Config, Context};
 use treering_core::{Error, Result};
 use treering_map::{Map, MemberId};
+
+use super::{memory::KEPT_PART, showing::Showing};
 
 /// What a replay holds for its listings and its requests.
 const REPLAY_BYTES: u64 = 1 << 20;
@@ -38,6 +43,8 @@ struct Queue {
     counts: [usize; 4],
     /// Since when the oldest has found no room.
     starved_since: Option<Duration>,
+    /// How many databases that are being handed to this node wait for room.
+    waiting_handoffs: usize,
 }
 
 struct Entry {
@@ -80,8 +87,50 @@ impl Admission {
 
     /// Whether an opening waits for memory that only other work can free.
     pub fn is_starved(&self) -> bool {
-        self.queue.lock().starved_since.is_some()
+        let queue = self.queue.lock();
+        queue.starved_since.is_some() || queue.waiting_handoffs > 0
     }
+
+    /// Waits until a follower's `file_bytes` fit beside the openings. That of a handoff has other
+    /// followers shed for it, and fails if that makes no room.
+    pub(crate) async fn until_room_to_follow(
+        &self,
+        file_bytes: u64,
+        is_handoff: impl Fn() -> bool,
+    ) -> Result<()> {
+        let mut handoff = None;
+        while !self.has_room_to_follow(file_bytes) {
+            handoff.take_if(|_| !is_handoff());
+            if is_handoff() {
+                let since = handoff.get_or_insert_with(|| {
+                    self.queue.lock().waiting_handoffs += 1;
+                    scopeguard::guard(self.cx.now(), |_| self.queue.lock().waiting_handoffs -= 1)
+                });
+                if self.cx.now() >= **since + STARVE_FOR * 2 {
+                    return Err(no_room());
+                }
+            }
+            tokio::time::sleep(LOOK_EVERY * 8).await;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn has_room_to_follow(&self, file_bytes: u64) -> bool {
+        let config = &self.cx.config;
+        // An estimate must not keep a follower from a node that is all but empty.
+        let wanted = (self.queue.lock().reserved_bytes + file_bytes).min(config.memory_bytes);
+        can_spare(config, wanted)
+    }
+}
+
+/// Whether as much would be left as keeps followers from being shed.
+fn can_spare(config: &Config, bytes: u64) -> bool {
+    config.headroom.bytes() >= bytes + config.memory_bytes / KEPT_PART
+}
+
+fn no_room() -> Error {
+    let cause = "overloaded: a writer has no memory left to open a database (--memory): add writers or memory if this lasts";
+    Error::Overloaded(cause.into())
 }
 
 impl Queue {
@@ -151,8 +200,7 @@ impl Reservation {
                 if has_better_place
                     || queue.starved_since.is_some_and(|since| now >= since.max(asked_at) + limit)
                 {
-                    let cause = "overloaded: a writer has no memory left to open a database (--memory): add writers or memory if this lasts";
-                    return Err(Error::Overloaded(cause.into()));
+                    return Err(no_room());
                 }
             }
             tokio::time::sleep(LOOK_EVERY).await;
@@ -191,10 +239,39 @@ impl Drop for Reservation {
     }
 }
 
-/// A follower has no reservation: it loads in its turn, and is shed when memory is short.
-pub(crate) async fn reserve(reservation: Option<&Reservation>, bytes: u64) -> Result<()> {
-    match reservation {
-        Some(reservation) => reservation.grow(bytes).await,
-        None => Ok(()),
+/// What a replay asks before it takes more memory.
+#[derive(Clone)]
+pub(crate) enum Allowance {
+    /// It has nothing to load.
+    Free,
+    Reserved(Arc<Reservation>),
+    /// Once its tables are loaded it asks no more, since it can then be shed.
+    Follower {
+        cx: Arc<Context>,
+        showing: Arc<Showing>,
+        refused: CancellationToken,
+    },
+}
+
+impl Allowance {
+    pub async fn take(&self, bytes: u64) -> Result<()> {
+        match self {
+            Self::Reserved(reservation) => reservation.grow(bytes).await,
+            Self::Follower { cx, showing, refused }
+                if !can_spare(&cx.config, bytes) && showing.is_loading() =>
+            {
+                refused.cancel();
+                Err(no_room())
+            }
+            Self::Free | Self::Follower { .. } => Ok(()),
+        }
+    }
+
+    pub fn reservation(&self) -> Option<&Arc<Reservation>> {
+        if let Self::Reserved(reservation) = self { Some(reservation) } else { None }
+    }
+
+    pub fn has_run_out(&self) -> bool {
+        matches!(self, Self::Follower { refused, .. } if refused.is_cancelled())
     }
 }

@@ -2,7 +2,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -30,6 +33,10 @@ const REMOTE_SILENCE: Duration = Duration::from_secs(300);
 const ASK_COMPACTOR_EVERY: Duration = Duration::from_secs(30);
 /// What a job usually holds. It needs this much headroom to start, or half its workspace if that is more.
 const JOB_BYTES: u64 = 256 << 20;
+/// With less, it makes do with the headroom, down to this part of its workspace.
+const LEAST_PART: u64 = 8;
+/// A job that has found no room for this long is given up, so that a smaller one can be planned.
+const REPLAN_AFTER: Duration = Duration::from_secs(30);
 
 /// This node's capacity for computing compactions, its own and others'.
 pub struct Compactor {
@@ -37,11 +44,14 @@ pub struct Compactor {
     permits: Semaphore,
     /// The database and stem of each job that is under way here.
     jobs: Mutex<Vec<Weak<(DatabaseId, String)>>>,
+    /// A job was given up for want of room, and no plan has found the whole workspace free since.
+    is_short: AtomicBool,
 }
 
 impl Compactor {
     pub fn new(cx: Arc<Context>) -> Self {
-        Self { permits: Semaphore::new(cx.config.compactions.max(1)), jobs: Mutex::default(), cx }
+        let permits = Semaphore::new(cx.config.compactions.max(1));
+        Self { permits, jobs: Mutex::default(), is_short: false.into(), cx }
     }
 
     /// Computes another node's compaction, or gives `None` if there is no room for one now. It fails
@@ -58,17 +68,58 @@ impl Compactor {
 
     async fn try_here(&self, work: Compaction) -> Result<Option<Vec<FileMeta>>> {
         let Ok(_permit) = self.permits.try_acquire() else { return Ok(None) };
-        if !self.has_room() {
-            return Ok(None);
-        }
-        self.compute(work).await.map(Some)
+        let Some(workspace) = self.room_for(&work) else { return Ok(None) };
+        self.compute(work, workspace).await.map(Some)
     }
 
-    /// A small node settles for less memory, or it would never compact.
-    fn has_room(&self) -> bool {
-        let config = &self.cx.config;
-        config.headroom.bytes()
-            >= JOB_BYTES.clamp(config.workspace.bytes / 2, config.workspace.bytes)
+    /// The workspace that a job could have now.
+    fn room(&self) -> Workspace {
+        let (whole, headroom) = (self.cx.config.workspace, self.cx.config.headroom.bytes());
+        let is_enough = headroom >= JOB_BYTES.clamp(whole.bytes / 2, whole.bytes);
+        if is_enough { whole } else { Workspace { bytes: headroom } }
+    }
+
+    /// A job's buffers shrink to the room. What its inputs take cannot, and may reach as far again
+    /// into the memory that the headroom leaves out.
+    fn room_for(&self, work: &Compaction) -> Option<Workspace> {
+        let (whole, room) = (self.cx.config.workspace, self.room());
+        let fits = room.bytes == whole.bytes
+            || room.bytes >= whole.bytes / LEAST_PART
+                && self.cx.engine(work.signal).fits(&work.job, Workspace { bytes: 2 * room.bytes });
+        fits.then_some(room)
+    }
+
+    /// Plans do not shrink for a passing shortage, nor while other compactors take the jobs.
+    fn room_to_plan_for(&self) -> Workspace {
+        let (whole, room) = (self.cx.config.workspace, self.room());
+        match self.is_short.fetch_and(room.bytes < whole.bytes, Relaxed) {
+            true => Workspace { bytes: room.bytes.max(whole.bytes / LEAST_PART) },
+            false => whole,
+        }
+    }
+
+    /// Waits a moment for a turn and for room here. It fails if there is none from `deadline` on.
+    async fn wait_here(
+        &self,
+        work: &Compaction,
+        deadline: Duration,
+    ) -> Result<Option<Vec<FileMeta>>> {
+        tokio::select! {
+            biased;
+            Ok(_permit) = self.permits.acquire(), if self.room_for(work).is_some() => {
+                if let Some(workspace) = self.room_for(work) {
+                    return self.compute(work.clone(), workspace).await.map(Some);
+                }
+            }
+            () = sleep(ASK_AGAIN_AFTER) => {}
+        }
+        // A job that is under way gives its memory back.
+        let is_busy = self.jobs.lock().iter().any(|job| job.strong_count() > 0);
+        if self.cx.now() < deadline || is_busy || self.room_for(work).is_some() {
+            return Ok(None);
+        }
+        self.is_short.store(true, Relaxed);
+        Err(Error::Overloaded("overloaded: this node is too near its --memory for the job".into()))
     }
 
     pub fn is_computing(&self, database: DatabaseId, stem: String) -> bool {
@@ -76,12 +127,12 @@ impl Compactor {
         self.jobs.lock().iter().filter_map(Weak::upgrade).any(|job| *job == wanted)
     }
 
-    async fn compute(&self, work: Compaction) -> Result<Vec<FileMeta>> {
+    async fn compute(&self, work: Compaction, workspace: Workspace) -> Result<Vec<FileMeta>> {
         let job = Arc::new((work.database, work.stem.clone()));
         self.jobs.lock().retain(|other| other.strong_count() > 0);
         self.jobs.lock().push(Arc::downgrade(&job));
         let engine = self.cx.engine(work.signal).clone();
-        let files = self.cx.files(work.database);
+        let files = self.cx.files(work.database).within(workspace);
         let task = async move {
             engine.compact(&work.job, &files.passing(), &files.writer(work.stem)).await
         };
@@ -90,19 +141,24 @@ impl Compactor {
 
     /// A job is planned for this node's memory, so it stays here if a compactor has too little.
     async fn compute_anywhere(&self, work: Compaction) -> Result<Vec<FileMeta>> {
-        match self.compute_on_a_compactor(work.clone()).await {
+        let deadline = self.cx.now() + REPLAN_AFTER;
+        match self.compute_on_a_compactor(work.clone(), deadline).await {
             Err(Error::Limit(_)) => {}
             computed => return computed,
         }
-        let _permit = self.permits.acquire().await;
-        while !self.has_room() {
-            sleep(ASK_AGAIN_AFTER).await;
+        loop {
+            if let Some(files) = self.wait_here(&work, deadline).await? {
+                return Ok(files);
+            }
         }
-        self.compute(work).await
     }
 
     /// Prefers a node that takes no writes, then this one, then any other with room.
-    async fn compute_on_a_compactor(&self, work: Compaction) -> Result<Vec<FileMeta>> {
+    async fn compute_on_a_compactor(
+        &self,
+        work: Compaction,
+        deadline: Duration,
+    ) -> Result<Vec<FileMeta>> {
         loop {
             let map = self.cx.view.map();
             let (idle, busy) = self.other_compactors(&map);
@@ -117,12 +173,10 @@ impl Compactor {
             if let Some(files) = self.try_one_of(&map, &busy, &work).await? {
                 return Ok(files);
             }
-            tokio::select! {
-                biased;
-                Ok(_permit) = self.permits.acquire(), if computes_here && self.has_room() => {
-                    return self.compute(work).await;
-                }
-                () = sleep(ASK_AGAIN_AFTER) => {}
+            if !computes_here {
+                sleep(ASK_AGAIN_AFTER).await;
+            } else if let Some(files) = self.wait_here(&work, deadline).await? {
+                return Ok(files);
             }
         }
     }
@@ -196,7 +250,7 @@ impl Database {
             let jobs = plan_around(
                 &**self.cx.engine(signal),
                 list,
-                (phase, self.cx.config.workspace),
+                (phase, self.shared.compactor.room_to_plan_for()),
                 is_withheld,
             );
             let is_settled = phase == Phase::Closed && jobs.is_empty() && running.is_empty();

@@ -10,7 +10,7 @@ use treering_core::{DatabaseId, Error, Replay, Result, Signal, Table, TimeRange}
 use treering_log::{Record, Slot};
 
 use super::{
-    admission::{Reservation, Stage, reserve},
+    admission::{Allowance, Stage},
     announce::Freeze,
     deferred::Deferred,
     flush::MEMORY_PER_LOG_BYTE,
@@ -151,7 +151,7 @@ pub(super) struct Fill {
     pub showing: Arc<Showing>,
     /// Cancelled if a file stays unreadable, which is then tried on.
     pub stuck: CancellationToken,
-    pub reservation: Option<Arc<Reservation>>,
+    pub allowance: Allowance,
 }
 
 impl Fill {
@@ -174,13 +174,13 @@ impl Fill {
             tokio::select! {
                 biased;
                 opened = &mut opening => {
-                    self.reservation.iter().filter(|_| is_stuck).for_each(|own| own.set_stage(Stage::Replaying));
+                    self.allowance.reservation().iter().filter(|_| is_stuck).for_each(|own| own.set_stage(Stage::Replaying));
                     return opened;
                 }
                 () = failing.notified(), if !is_stuck => {
                     is_stuck = true;
                     self.stuck.cancel();
-                    self.reservation.iter().for_each(|own| own.set_stage(Stage::Stuck));
+                    self.allowance.reservation().iter().for_each(|own| own.set_stage(Stage::Stuck));
                 }
                 () = tokio::time::sleep(WARN_EVERY) => {
                     tracing::warn!(database = %self.id, "a table's files are slow to load");
@@ -190,7 +190,7 @@ impl Fill {
     }
 
     async fn open(&self) -> Result<Replayed> {
-        reserve(self.reservation.as_deref(), 0).await?;
+        self.allowance.take(0).await?;
         loop {
             match self.load().await {
                 Err(Error::Unavailable(cause)) => {
@@ -263,9 +263,10 @@ impl Fill {
 
     /// Waits until there is memory for the records in the table and in its first flush.
     async fn admit(&self, feed: Feed) -> Result<Feed> {
-        if let Feed::Records(_, records) = &feed {
+        let is_deferred = self.is_follower && !is_sequential(self.signal);
+        if let (Feed::Records(_, records), false) = (&feed, is_deferred) {
             let bytes: u64 = records.iter().map(|own| weight(own.packed.plain_length())).sum();
-            reserve(self.reservation.as_deref(), bytes * MEMORY_PER_LOG_BYTE).await?;
+            self.allowance.take(bytes * MEMORY_PER_LOG_BYTE).await?;
         }
         Ok(feed)
     }

@@ -3,7 +3,13 @@
 //! It is a [`Replay`] that goes on for as long as the owner announces slots. It writes nothing, and
 //! it shows no slot that the owner has not shown.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use tokio::{
@@ -49,13 +55,14 @@ pub struct Follower {
     tidying: [Arc<tokio::sync::Mutex<()>>; 3],
     pub quiet: Mutex<Option<Quiet>>,
     shed: Notify,
+    has_declined: AtomicBool,
     stop: CancellationToken,
 }
 
 impl Follower {
     /// It loads nothing until it hears from an owner, and runs until [`Self::stop`].
     pub fn start(shared: Arc<Shared>, id: DatabaseId) -> Arc<Self> {
-        let (cx, (latest, showing, replay, is_queued, tidying, quiet, shed)) =
+        let (cx, (latest, showing, replay, is_queued, tidying, quiet, shed, has_declined)) =
             (shared.cx.clone(), Default::default());
         let stop = cx.stop.child_token();
         let follower = Arc::new(Self {
@@ -68,6 +75,7 @@ impl Follower {
             tidying,
             quiet,
             shed,
+            has_declined,
             stop,
         });
         cx.spawn_until(&follower.stop, Lane::Takeover, follower.clone().keep_following());
@@ -230,23 +238,41 @@ impl Follower {
     async fn keep_following(self: Arc<Self>) {
         let (mut replay, mut shed_for) = (self.replay.lock().await, SHED_FOR);
         loop {
-            let pause = tokio::select! {
+            let is_shed = tokio::select! {
                 biased;
-                () = self.shed.notified() => {
-                    tracing::warn!(database = %self.id, "too little memory to follow a database, so its failover would take seconds: add nodes or memory");
-                    let longer = (shed_for * 2).min(SHED_FOR * 8);
-                    std::mem::replace(&mut shed_for, longer)
-                }
+                () = self.shed.notified() => true,
                 never = self.keep_hurrying() => never,
                 Err(error) = self.follow(&mut replay) => {
                     tracing::info!(database = %self.id, %error, "a follower starts over");
-                    Duration::ZERO
+                    false
                 }
             };
-            *replay = None;
+            let has_run_out = replay.take().is_some_and(|own| own.allowance.has_run_out());
+            let mut pause = Duration::ZERO;
+            if is_shed || has_run_out {
+                self.warn_of_memory();
+                (pause, shed_for) = (shed_for, (shed_for * 2).min(SHED_FOR * 8));
+            }
+            if has_run_out && self.is_coming(&self.shared.cx.view.map()) {
+                self.decline();
+            }
             sleep(RESTART_AFTER).await;
             let _ = timeout(pause, self.shared.cx.view.until(|map| self.is_coming(map))).await;
         }
+    }
+
+    fn warn_of_memory(&self) {
+        tracing::warn!(database = %self.id, "too little memory to follow a database, so its failover would take seconds: add nodes or memory");
+    }
+
+    fn decline(&self) {
+        self.has_declined.store(true, Ordering::Relaxed);
+        self.stop();
+    }
+
+    /// Whether it has stopped since this node has no memory for the database that it is being handed.
+    pub fn has_declined(&self) -> bool {
+        self.has_declined.load(Ordering::Relaxed)
     }
 
     /// Loads ahead of queries while a handoff or a shutdown waits. It never returns.
@@ -296,6 +322,16 @@ impl Follower {
         self.is_queued.update(|is_queued| *is_queued = false);
         let (mut count, mut news) = self.after(0).await;
         let stored = self.load_manifest(&news).await?;
+        let Shared { cx, admission, .. } = &*self.shared;
+        let file_bytes = stored.manifest.opening_bytes(cx);
+        if !admission.has_room_to_follow(file_bytes) {
+            drop(turn);
+            self.warn_of_memory();
+            let room =
+                admission.until_room_to_follow(file_bytes, || self.is_coming(&cx.view.map()));
+            room.await.inspect_err(|_| self.decline())?;
+            return Err(Error::Stale("it has waited for memory".into()));
+        }
         let replay = replay.insert(Replay::of_follower(&self.shared, self.id, stored));
         replay.showing.hold_while_loading(turn);
         self.showing.update(|showing| *showing = replay.showing.clone());

@@ -18,6 +18,8 @@ const PART_COPIES: u64 = 2;
 const BACKLOG_FACTOR: u64 = 7;
 /// Tenants that have gone quiet are forgotten this often.
 const FORGET_EVERY: Duration = Duration::from_secs(60);
+/// Followers leave this part of the limit in the headroom.
+pub(crate) const KEPT_PART: u64 = 8;
 
 pub struct Budget {
     limit_bytes: u64,
@@ -168,7 +170,7 @@ impl Budget {
     pub fn has_room_to_follow(&self, followed_bytes: u64) -> bool {
         let own_bytes = self.held_bytes().iter().sum::<u64>();
         own_bytes + followed_bytes <= 2 * self.limit_bytes
-            && self.headroom.bytes() >= self.limit_bytes / 8
+            && self.headroom.bytes() >= self.limit_bytes / KEPT_PART
     }
 }
 

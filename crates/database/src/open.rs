@@ -106,7 +106,7 @@ impl Opening {
             unreachable!("a takeover or a handoff comes first")
         };
         let (cx, handed) = (shared.cx.clone(), replay.handed.take());
-        let reservation = replay.reservation.take();
+        let reservation = replay.allowance.reservation().cloned();
         let has_history = stored.manifest.logs.len() > 1;
         let mut backup =
             Backup { manifest: stored.manifest.clone(), version: stored.backup_version.clone() };

@@ -11,7 +11,10 @@ use futures::{
     stream,
 };
 use scopeguard::guard;
-use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::sync::{
+    Semaphore,
+    mpsc::{UnboundedSender, unbounded_channel},
+};
 use tokio_util::sync::CancellationToken;
 use treering_context::{Context, Lane};
 use treering_core::{DatabaseId, Error, Result, Signal};
@@ -24,7 +27,7 @@ use treering_map::{
 
 use super::{
     Announcement, Quiet, Release, Shared,
-    admission::{Reservation, reserve},
+    admission::Allowance,
     announce::{Freeze, Handed, Sections},
     at_work::while_at_work,
     fill::{Feed, Fill, Replayed, is_sequential},
@@ -35,6 +38,8 @@ use super::{
 
 /// A full log is over a thousand slots, and a round trip may take 200 ms.
 const SLOTS_AT_ONCE: usize = 512;
+/// What is still on its way does not show in the headroom.
+const BYTES_AT_ONCE: usize = 128 << 20;
 /// Announced slots are read whole, for all of a log's databases. A new follower shares only the last few.
 const FIRST_SLOTS: usize = 16;
 /// A tick and a PUT, with room to spare.
@@ -86,7 +91,7 @@ pub(crate) struct Replay {
     pub handed: Option<Handed>,
     /// Cancelled once a file has stayed unreadable.
     pub stuck: CancellationToken,
-    pub reservation: Option<Arc<Reservation>>,
+    pub allowance: Allowance,
 }
 
 impl Replay {
@@ -95,7 +100,7 @@ impl Replay {
         let stored = Stored::load(&cx.data, id, cx.view.map().least_version(id)).await?;
         let replay = Self::over(shared, id, stored, None);
         // A claim adds a log to the manifest, so none is made before there is room.
-        reserve(replay.reservation.as_deref(), 0).await?;
+        replay.allowance.take(0).await?;
         Ok(replay)
     }
 
@@ -119,7 +124,14 @@ impl Replay {
         let (showing, stuck) = (Arc::new(Showing::live(!is_follower)), CancellationToken::new());
         let file_bytes = manifest.opening_bytes(&cx);
         let is_empty = file_bytes == 0 && manifest.needed_logs().all(|log| Some(log.token) == own);
-        let reservation = (!is_follower && !is_empty).then(|| shared.admission.join(file_bytes));
+        let allowance = if is_follower {
+            let refused = CancellationToken::new();
+            Allowance::Follower { cx: cx.clone(), showing: showing.clone(), refused }
+        } else if is_empty {
+            Allowance::Free
+        } else {
+            Allowance::Reserved(shared.admission.join(file_bytes))
+        };
         let mut refills = Signal::ALL.map(|signal| {
             let (cx, manifest) = (cx.clone(), manifest.clone());
             let (showing, stuck) = (showing.clone(), stuck.clone());
@@ -132,17 +144,25 @@ impl Replay {
                 is_follower,
                 showing,
                 stuck,
-                reservation: reservation.clone(),
+                allowance: allowance.clone(),
             })
         });
         let (planned, mut plan) = unbounded_channel();
         let ends = guard(showing.clone(), |showing| showing.end());
-        let reserved = reservation.clone();
+        let allowed = allowance.clone();
         let tables = shared.cx.run(Lane::Takeover, async move {
             let (_ends, plan) = (ends, stream::poll_fn(|waker| plan.poll_recv(waker)));
-            let plan = plan.then(|next| admit(reserved.as_deref(), &manifest, next)).boxed();
-            let mut found =
-                plan.map_ok(|next| fetch(&cx, &manifest, next)).try_buffered(SLOTS_AT_ONCE);
+            let most_bytes = cx.config.workspace.scaled(BYTES_AT_ONCE);
+            let in_flight = Semaphore::new(most_bytes);
+            let admit = async |next: Planned| {
+                let bytes = stored_bytes(&manifest, &next);
+                let turn = in_flight.acquire_many(bytes.min(most_bytes as u64) as u32).await;
+                if matches!(next, Planned::Slot(..)) {
+                    allowed.take(bytes).await?;
+                }
+                Ok(fetch(&cx, &manifest, next).inspect(move |_| drop(turn)))
+            };
+            let mut found = plan.then(|next| admit(next)).boxed().try_buffered(SLOTS_AT_ONCE);
             while let Some(steps) = found.try_next().await? {
                 refills.iter_mut().zip(steps).for_each(|(refill, step)| refill.take(step));
             }
@@ -163,7 +183,7 @@ impl Replay {
             showing,
             handed: None,
             stuck,
-            reservation,
+            allowance,
         };
         replay.list_logs(own);
         replay
@@ -434,19 +454,12 @@ fn plan(planned: &UnboundedSender<Planned>, slots: Vec<Slot>) {
     slots.into_iter().for_each(|slot| _ = planned.send(Planned::Slot(slot, None)));
 }
 
-/// Waits until there is memory for a slot's sections as they are stored.
-async fn admit(
-    reservation: Option<&Reservation>,
-    manifest: &Manifest,
-    planned: Planned,
-) -> Result<Planned> {
-    if let Planned::Slot(slot, _) = &planned {
-        let each = Signal::ALL.into_iter().zip(manifest.first_needed(slot.owner.token));
-        let needed = each.filter(|own| slot.reaches(own.1) && slot.is_described());
-        let bytes = needed.filter_map(|own| slot.extent(own.0)).map(|own| own.1).sum();
-        reserve(reservation, bytes).await?;
-    }
-    Ok(planned)
+/// The size of the sections that are needed of a slot, if that is known.
+fn stored_bytes(manifest: &Manifest, planned: &Planned) -> u64 {
+    let Planned::Slot(slot, _) = planned else { return 0 };
+    let each = Signal::ALL.into_iter().zip(manifest.first_needed(slot.owner.token));
+    let needed = each.filter(|own| slot.reaches(own.1) && slot.is_described());
+    needed.filter_map(|own| slot.extent(own.0)).map(|own| own.1).sum()
 }
 
 async fn fetch(cx: &Context, manifest: &Manifest, planned: Planned) -> Result<[Step; 3]> {

@@ -117,6 +117,11 @@ impl Showing {
         self.0.until(|tables| !tables.is_live).await;
     }
 
+    /// Whether some table has yet to be shown for the first time.
+    pub fn is_loading(&self) -> bool {
+        self.0.read(|tables| tables.is_live && tables.entries.iter().any(Option::is_none))
+    }
+
     pub fn hold_while_loading(&self, turn: OwnedSemaphorePermit) {
         self.0.update(|tables| tables.turn = Some(turn).filter(|_| tables.is_live));
     }

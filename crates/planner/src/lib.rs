@@ -243,6 +243,7 @@ impl Planner {
             roster.requests.cut.extend(leases::straddling(map, map.floor));
         }
         self.placer.loads.update(map, roster, now);
+        self.placer.failures.update(map, roster, now);
         leases::update(map, roster, now);
         let listed = map.listed_epochs().map(|index| &map.epochs[index]);
         let leaving = listed.filter(|epoch| epoch.may_return_to_archive(backed_up));

@@ -1,9 +1,12 @@
 //! A writer whose memory for unflushed records fills.
 
+use std::time::Duration;
+
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use treering_context::Config;
-use treering_core::{Signal, Sink, Tenant};
+use treering_core::{Signal, Sink, Tenant, Workspace};
+use treering_map::Scaling;
 
 use super::{
     chaos::hurried,
@@ -92,4 +95,59 @@ fn series_open_an_epoch_only_if_they_fill_half_of_their_writer_and_then_only_one
             assert_eq!((cluster.audit(0).await as u64, cluster.client_errors()), (3 * series, 0));
         });
     }
+}
+
+#[test]
+fn a_node_of_1_gib_that_stays_at_three_quarters_of_it_compacts() {
+    simulate(async {
+        let config = Config { workspace: Workspace { bytes: 256 << 20 }, ..Config::new("") };
+        config.headroom.set(100 << 20);
+        let flush_interval = config.flush_interval;
+        let cluster = Cluster::start(1, 1, config).await;
+        cluster.under_load(seconds(20), 10, sleep(flush_interval * 6)).await;
+        assert!(cluster.total(|own| own.compactions) > 0);
+        cluster.audit(0).await;
+    });
+}
+
+/// Two writers with room own four databases, and are joined by one that has none.
+async fn with_a_full_writer() -> Cluster {
+    let cluster = Cluster::start(1, 2, Config::new("")).await;
+    cluster.node(0).scale(Scaling::Fixed(4)).await.unwrap();
+    sleep(seconds(400)).await;
+    cluster.under_load(Duration::from_millis(250), 100, sleep(seconds(5))).await;
+    let config = Config::new("");
+    config.headroom.set(0);
+    cluster.world.boot_with(2, config);
+    cluster
+}
+
+#[test]
+fn a_full_writer_loads_nothing_that_it_is_handed_and_the_owner_goes_on() {
+    simulate(async {
+        let cluster = with_a_full_writer().await;
+        for _ in 0..90 {
+            let records = cluster.clients.records(100, 1024, cluster.world.now());
+            let sent = timeout(seconds(5), cluster.clients.send(Signal::Metrics, records));
+            sent.await.expect("writes go on");
+            sleep(seconds(1)).await;
+        }
+        let counters = cluster.node(2).counters();
+        assert_eq!((counters.databases_owned, counters.followed_bytes), (0, 0));
+        cluster.audit(0).await;
+    });
+}
+
+#[test]
+fn a_database_that_a_full_writer_gives_back_goes_to_another() {
+    simulate(async {
+        let cluster = with_a_full_writer().await;
+        cluster.world.hosts()[..2].iter().for_each(|host| host.kill());
+        sleep(seconds(8)).await;
+        cluster.world.boot(0);
+        let records = cluster.clients.records(100, 1024, cluster.world.now());
+        let sent = timeout(seconds(45), cluster.clients.send(Signal::Metrics, records));
+        sent.await.expect("writes resume");
+        cluster.audit(0).await;
+    });
 }

@@ -95,7 +95,12 @@ impl Tenure {
         let map = view.until(|map| map.holding(database).is_some_and(is_coming)).await;
         let address = map.address(owner.member).ok_or_else(|| self.target.moved())?;
         let follower = writer.followers.get(database).ok_or_else(|| self.target.moved())?;
-        follower.warm_within(HANDOFF_STEP).await?;
+        let warm = follower.warm_within(HANDOFF_STEP).await;
+        if follower.has_declined() {
+            // Force would stop an owner that serves. The lease is reported as failed, and dismissed.
+            return std::future::pending().await;
+        }
+        warm?;
         follower.unpack().await?;
         self.begin_receiving();
         opening.resume(&follower).await;

@@ -8,10 +8,12 @@ use std::{
     time::Duration,
 };
 
-use treering_core::Key;
+use treering_core::{DatabaseId, Key};
 use treering_map::{Holding, Lease, Map, MemberId, Placement, Token};
 
-use super::{JOINING_FOR, SETTLE_IN, Writers, loads::Loads, moves::Moves, successor};
+use super::{
+    JOINING_FOR, SETTLE_IN, Writers, failures::Failures, loads::Loads, moves::Moves, successor,
+};
 use crate::{Roster, leases::may_follow};
 
 /// An owner's databases, counting those that are on their way to it but not those leaving it.
@@ -25,6 +27,7 @@ struct Share {
 pub(super) struct Balancer<'a> {
     roster: &'a Roster,
     loads: &'a Loads,
+    failures: &'a Failures,
     moves: &'a mut Moves,
     owners: &'a BTreeSet<MemberId>,
     /// Those of the owners that may be given a database.
@@ -36,6 +39,7 @@ impl<'a> Balancer<'a> {
         map: &Map,
         roster: &'a Roster,
         loads: &'a Loads,
+        failures: &'a Failures,
         moves: &'a mut Moves,
         writers: &Writers,
         owners: &'a BTreeSet<MemberId>,
@@ -43,7 +47,7 @@ impl<'a> Balancer<'a> {
         let takers = writers.iter().filter(|(id, _)| owners.contains(id));
         let share = |steady_for| Share { steady_for: Reverse(steady_for), ..Share::default() };
         let shares = takers.map(|(&id, &steady_for)| (id, share(steady_for))).collect();
-        let mut balancer = Self { roster, loads, moves, owners, shares };
+        let mut balancer = Self { roster, loads, failures, moves, owners, shares };
         for database in map.awake() {
             balancer.share_of(&database).into_iter().for_each(|share| share.in_all += 1);
         }
@@ -98,6 +102,12 @@ impl<'a> Balancer<'a> {
         counts.into_iter().max_by_key(|own| own.1).map(|own| own.0)
     }
 
+    /// The lightest of those that have not given the database back, or else the one that did so first.
+    fn next_to_try(&self, id: DatabaseId) -> Option<MemberId> {
+        let rank = |&(&member, &share): &(_, &Share)| (self.failures.last(id, member), share);
+        self.shares.iter().min_by_key(rank).map(|(&member, _)| member)
+    }
+
     /// Finds an owner for each vacant database of an epoch, and hands each leaver's over.
     pub fn fill(&mut self, map: &mut Map, index: usize) {
         let epoch = &map.epochs[index];
@@ -124,10 +134,13 @@ impl<'a> Balancer<'a> {
             let range = id.range as usize;
             let standby = successor(map, self.roster, &database);
             let first = first_owners.as_ref().map(|owners| owners[range]);
+            let first = first.filter(|&own| self.failures.last(id, own).is_none());
             let has_room = |own: &Share| own.weight_in_epoch + weights[range] / 2 < mean;
-            let member =
-                standby.or(first).or_else(|| self.with_same_name(map, index, range, has_room));
-            let Some(member) = member.or_else(|| self.lightest(|_| true)) else { return };
+            let member = standby.or(first).or_else(|| {
+                let member = self.with_same_name(map, index, range, has_room);
+                member.filter(|&own| self.failures.last(id, own).is_none())
+            });
+            let Some(member) = member.or_else(|| self.next_to_try(id)) else { return };
             self.add(member, weights[range]);
             if holding == Holding::Vacant {
                 map.set_holding(id, Holding::owned(Lease { member, token: Token(map.generation) }));
@@ -225,7 +238,11 @@ impl<'a> Balancer<'a> {
                 let heavy = self.shares[giver].weight_in_epoch;
                 let is_worth_it = is_far(heavy.max(mean), mean) || is_far(light.min(mean), mean);
                 let margin = if light == 0 { 0 } else { mean / 20 };
-                let helps = |own| is_worth_it && light + weight(own) + margin < heavy;
+                let helps = |own: &Placement| {
+                    is_worth_it
+                        && light + weight(own) + margin < heavy
+                        && self.failures.last(own.id, taker).is_none()
+                };
                 let worse = |own| (heavy - weight(own)).max(light + weight(own));
                 let helpful = owned.iter().enumerate().filter(|&(_, own)| helps(own));
                 let (position, best) =

@@ -6,6 +6,7 @@
 //! new holder first follows as a replica, so that the database always has a warm standby.
 
 mod balance;
+mod failures;
 mod loads;
 mod moves;
 mod owners;
@@ -18,6 +19,7 @@ use std::{
 };
 
 use balance::Balancer;
+use failures::Failures;
 pub(crate) use loads::Loads;
 use moves::Moves;
 use owners::Owners;
@@ -63,6 +65,7 @@ impl Streak {
 #[derive(Default)]
 pub(crate) struct Placer {
     pub loads: Loads,
+    pub failures: Failures,
     owners: Owners,
     moves: Moves,
     standbys: Standbys,
@@ -92,7 +95,7 @@ impl Placer {
     pub fn place(&mut self, map: &mut Map, roster: &Roster, now: Duration) {
         let writers = roster.available(map, now).filter(|(_, member, _)| member.roles.writer);
         let writers = Writers::from_iter(writers.map(|(id, _, steady_for)| (id, steady_for)));
-        self.moves.prune(map, roster, now);
+        self.moves.prune(map, roster, &self.failures, now);
         self.deal(map, roster, &writers, now);
         self.moves.start(now);
         self.standbys.pair(map, roster, &writers, &self.moves);
@@ -155,8 +158,15 @@ impl Placer {
         self.evened_among.take_if(|count| *count != present.len() || owners != present);
         let has_changed = has_changed && self.evened_among.replace(owners.len()).is_none();
 
-        let mut balancer =
-            Balancer::new(map, roster, &self.loads, &mut self.moves, writers, &owners);
+        let mut balancer = Balancer::new(
+            map,
+            roster,
+            &self.loads,
+            &self.failures,
+            &mut self.moves,
+            writers,
+            &owners,
+        );
         (0..map.epochs.len()).rev().for_each(|index| balancer.fill(map, index));
         let is_uneven = live.first().is_some_and(|&index| balancer.is_uneven(map, index))
             && roster.median_demand(map) < CALM_DEMAND;

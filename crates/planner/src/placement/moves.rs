@@ -8,7 +8,7 @@ use std::{
 use treering_core::DatabaseId;
 use treering_map::{Holding, Map, MemberId, Placement};
 
-use super::{is_warm, standbys::Standbys};
+use super::{failures::Failures, is_warm, standbys::Standbys};
 use crate::{Roster, leases::may_follow};
 
 /// Moves under way in the whole cluster. Each opens connections to the store, and from every gateway.
@@ -42,9 +42,10 @@ impl Moves {
     }
 
     /// Forgets the moves that have ended, or that events have overtaken.
-    pub fn prune(&mut self, map: &Map, roster: &Roster, now: Duration) {
+    pub fn prune(&mut self, map: &Map, roster: &Roster, failures: &Failures, now: Duration) {
         self.0.retain(|&id, own| {
             map.holding(id).and_then(Holding::owner) == Some(own.from)
+                && failures.last(id, own.to).is_none()
                 && [own.from, own.to].iter().all(|&member| roster.stays(map, member))
                 && own.started_at.is_none_or(|at| {
                     now < at + GIVE_UP_AFTER
