@@ -103,7 +103,9 @@ impl Budget {
         // Nor may a busier tenant's samples use that up, in the room that only samples have.
         let reserve = (8 * eighth - ceiling).min(counted[Signal::Metrics as usize]);
         let ceiling = ceiling + extra + (reserve as f64 * leeway) as u64;
-        if counted[signal as usize] >= eighth + extra && total >= ceiling {
+        let is_past_share = counted[signal as usize] >= eighth + extra && total >= ceiling;
+        // The shares rise with what is held, so they alone would never stop a quiet tenant.
+        if is_past_share || self.headroom.bytes() == 0 {
             return Err(Error::Overloaded(format!(
                 "overloaded: a writer has used its {} MiB for unflushed data, {} MiB of it on {} \
                  (--memory): add writers or memory if this lasts",
@@ -230,6 +232,14 @@ mod tests {
         let pair = || Some((admit(1).inspect(|own| budget.note_backlog(own, 1, now))?, admit(2)?));
         let _held = Vec::from_iter(std::iter::from_fn(pair));
         assert!(fill(&budget, Signal::Logs, 2).len() > 80);
+    }
+
+    #[test]
+    fn a_process_with_no_memory_left_refuses_quiet_tenants_too() {
+        let budget = Arc::new(Budget::new(80_000, Headroom::default()));
+        let _busiest = budget.admit(Signal::Metrics, false, 1, 5000, Duration::ZERO).unwrap();
+        budget.headroom.set(0);
+        assert_eq!(Signal::ALL.map(|signal| fill(&budget, signal, 2).len()), [0; 3]);
     }
 
     #[test]

@@ -48,7 +48,7 @@ pub fn measure() {
 }
 
 /// Four nodes with 12,000 unflushed records crash, and only the first starts again.
-async fn one_of_four_comes_back() -> Cluster {
+async fn restart_one_of_four() -> Cluster {
     let cluster = Cluster::start(1, 4, Config::new("")).await;
     cluster.node(0).scale(Scaling::Fixed(16)).await.unwrap();
     sleep(seconds(400)).await;
@@ -68,6 +68,12 @@ async fn one_of_four_comes_back() -> Cluster {
     });
     cluster.world.boot_with(0, config);
     sleep(seconds(60)).await;
+    cluster
+}
+
+/// The same, within its memory.
+async fn one_of_four_comes_back() -> Cluster {
+    let cluster = restart_one_of_four().await;
     let peak_bytes = PROCESS.with_borrow(|own| own.peak_bytes);
     assert!(peak_bytes <= USABLE_BYTES / 85 * 100, "it held {} MiB", peak_bytes >> 20);
     cluster
@@ -96,6 +102,13 @@ fn and_leaves_to_later_nodes_the_series_that_it_cannot_hold() {
         (1..4).for_each(|machine| drop(cluster.world.boot(machine)));
         expect_writes_within(&cluster, seconds(30)).await;
     });
+}
+
+#[test]
+#[should_panic = "writes resume"]
+fn known_issue_a_database_opens_although_its_log_passes_every_writers_memory() {
+    toy::RECORD_BYTES.set(1 << 20);
+    simulate(async { expect_writes_within(&restart_one_of_four().await, seconds(30)).await });
 }
 
 #[test]
