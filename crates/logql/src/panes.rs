@@ -336,10 +336,8 @@ impl Panes {
             });
             Self::slide_chain(&mut Vec::from_iter(chain), &mut steps);
         }
-        steps
-            .into_iter()
-            .map(|cell| cell.map_or(ABSENT, |cell| cell.value(op, windows.width)))
-            .collect()
+        // By reference, or the column would keep the cells' buffer, which is several times its size.
+        steps.iter().map(|cell| cell.map_or(ABSENT, |cell| cell.value(op, windows.width))).collect()
     }
 
     /// Slides over the panes with two stacks, so each is merged twice whatever the width. The

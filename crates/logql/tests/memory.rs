@@ -51,4 +51,22 @@ async fn fields_take_no_more_than_their_query_may_hold() {
         past_limit.extend((mib > QUERY_MIB + slack_mib).then_some((case, mib)));
     }
     assert_eq!(past_limit, []);
+    columns_take_what_they_are_charged().await;
+}
+
+/// The columns of 2,000 outlines and 1,800 steps just fit.
+async fn columns_take_what_they_are_charged() {
+    let line = |n: i64| {
+        let name = String::from_iter(n.to_string().bytes().map(|digit| char::from(digit + 58)));
+        Line::new(r#"app="a""#, START + n * SECOND, &format!("user {name} signed in"), "")
+    };
+    let mut store = Store::new(Layout::Head, &Vec::from_iter((0..2000).map(line))).await;
+    store.limits.memory_bytes = (QUERY_MIB << 20) as u64;
+    let [start, end] = [START, START + 3600 * SECOND].map(|own| own.to_string());
+    let params = [("query", "{app=`a`}"), ("start", &start), ("end", &end), ("step", "2")];
+    let before = HEAP.current_usage();
+    HEAP.reset_peak_usage();
+    store.call("patterns", &params).await.unwrap();
+    let mib = (HEAP.peak_usage() - before) >> 20;
+    assert!(mib <= QUERY_MIB + 8, "patterns took {mib} MiB");
 }

@@ -94,7 +94,7 @@ impl Step {
         } else if record.work.is_timed()
             && matches!(self, Self::Regexp(_) | Self::Drop(_) | Self::Keep(_))
         {
-            // Unlike filters, these cannot be stopped as they search.
+            // The search for groups cannot be stopped, nor can many short searches.
             record.work.may_search(record.line.len().max(record.added_bytes()), self.width())?;
         }
         match self {
@@ -113,6 +113,9 @@ impl Step {
             Self::Json => json::all_fields(record, wanted),
             Self::JsonPaths(fields) => json::chosen_fields(record, fields),
             Self::Logfmt(parser) => parser.apply(record, wanted),
+            Self::Regexp(regex)
+                if record.work.is_timed()
+                    && !regex.is_match_checked(record.line, || record.work.check_time())? => {}
             Self::Regexp(regex) => {
                 let outcome = capture(regex, record, wanted);
                 finish(record, "RegexpParserErr", outcome);
@@ -136,14 +139,24 @@ impl Step {
             }
             Self::Drop(choices) => {
                 for choice in choices {
-                    if choice.accepts(record.get_or_failure(&choice.name).unwrap_or_default()) {
+                    let value = record.get_or_failure(&choice.name).unwrap_or_default();
+                    if choice.accepts(value, || record.work.check_time())? {
                         record.remove(&choice.name);
                     }
                 }
             }
-            Self::Keep(choices) => record.retain(|name, value| {
-                choices.iter().any(|choice| choice.name == name && choice.accepts(value))
-            }),
+            Self::Keep(choices) => {
+                let (work, failure) =
+                    (std::mem::take(&mut record.work), std::cell::OnceCell::new());
+                record.retain(|name, value| {
+                    choices.iter().filter(|choice| choice.name == name).any(|choice| {
+                        let accepts = choice.accepts(value, || work.check_time());
+                        accepts.map_err(|error| failure.set(error)).unwrap_or(true)
+                    })
+                });
+                record.work = work;
+                failure.into_inner().map_or(Ok(()), Err)?;
+            }
         }
         record.room_for(record.added_bytes()).map(|()| true)
     }

@@ -118,8 +118,9 @@ pub struct LabelChoice {
 }
 
 impl LabelChoice {
-    pub fn accepts(&self, value: &str) -> bool {
-        self.condition.as_ref().is_none_or(|matcher| matcher.matches(value))
+    /// A long search calls `check`, which can stop it.
+    pub fn accepts(&self, value: &str, check: impl Fn() -> Result<()>) -> Result<bool> {
+        self.condition.as_ref().map_or(Ok(true), |matcher| matcher.matches_checked(value, check))
     }
 }
 

@@ -163,16 +163,31 @@ async fn one_search_of_a_stored_line_is_bounded_but_a_list_of_words_is_not_refus
     }
 }
 
-#[tokio::test]
-#[should_panic = "one line held a core"]
-async fn known_issue_a_search_just_under_its_limit_stops_after_a_second() {
+/// Runs a stage with a wide pattern in place of its `PATTERN` on a long line.
+async fn expect_search_to_stop(stage: &str) {
     let mut random = StdRng::seed_from_u64(1);
     let text: String = (0..250_000).map(|_| if random.random() { 'a' } else { 'b' }).collect();
     let store = Store::new(Layout::Head, &[Line::new(r#"app="a""#, START, &text, "")]).await;
-    let query = format!("{{app=`a`}} | regexp `(?P<found>[ab]*a{}[cd])`", "[ab]{1000}".repeat(4));
-    let began = std::time::Instant::now();
+    let pattern = format!("[ab]*a{}[cd]", "[ab]{1000}".repeat(4));
+    let query = format!("{{app=`a`}} | {}", stage.replace("PATTERN", &pattern));
+    let cpu_time = || rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    let began = cpu_time();
     let _ = store.range(&query, &[]).await;
-    assert!(began.elapsed().as_millis() < 1500, "one line held a core for {:?}", began.elapsed());
+    let used = std::time::Duration::try_from(cpu_time() - began).unwrap();
+    assert!(used.as_millis() < 1500, "one line held a core for {used:?}");
+}
+
+#[tokio::test]
+async fn a_search_just_under_its_limit_stops_after_a_second() {
+    expect_search_to_stop("regexp `(?P<found>PATTERN)`").await;
+    expect_search_to_stop("pattern `<all>` | drop all=~`PATTERN`").await;
+    expect_search_to_stop("pattern `<all>` | keep all=~`PATTERN`").await;
+}
+
+#[tokio::test]
+#[should_panic = "one line held a core"]
+async fn known_issue_so_does_one_that_matches_at_once_and_may_match_further_on() {
+    expect_search_to_stop("regexp `(?P<found>PATTERN|[ab])`").await;
 }
 
 #[tokio::test]

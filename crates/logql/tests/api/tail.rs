@@ -167,6 +167,27 @@ async fn a_tail_waits_for_room_in_its_nodes_memory_for_queries() {
     assert_eq!(until(&mut socket, "line").await, ["line"]);
 }
 
+/// As beside other tails, which all read their seconds again after a deletion.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "the tail opens"]
+async fn known_issue_a_tail_reads_smaller_pages_while_other_queries_hold_most_of_that_memory() {
+    let (first, text) = (now().0 - 100 * SECOND, "x".repeat(8000));
+    let line = |n| Line::new(r#"app="a""#, first + n * SECOND / 30, &text, "");
+    let store = Store::new(Layout::Head, &Vec::from_iter((0..3000).map(line))).await;
+    let config = budget::Config { query_bytes: 64 << 20, ..Default::default() };
+    let budget = Budget::start(config, tokio::runtime::Handle::current()).unwrap();
+    let _others = budget.hold_until_sent(vec![0; 52 << 20].into());
+    let query = Extension(
+        Query::new(store.tenant.clone(), store.limits).on(Some(budget.query(Default::default()))),
+    );
+    let router = treering_logql::router(Arc::new(store.local.clone())).layer(query);
+    let opening = open(router, &[("query", "{app=`a`}"), ("limit", "1")]);
+    let mut socket =
+        tokio::time::timeout(Duration::from_secs(15), opening).await.expect("the tail opens");
+    store.write(&[Line::new(r#"app="a""#, first + 1, "late", "")]).await;
+    assert_eq!(until(&mut socket, "late").await, ["late", &text]);
+}
+
 /// Answers nothing for a while, as during a takeover.
 struct Stalled(Store, tokio::time::Instant);
 
