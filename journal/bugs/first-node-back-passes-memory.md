@@ -17,4 +17,4 @@ If even the oldest finds no room, followers are shed, and after 5 s the waiting 
 **What did not work.** At first a database was given back only when the oldest starved. The node then stayed within its memory, but worked through all 24 for 54 s beside five idle writers.
 Reserving a whole replay beforehand was weighed: its size is known only after a scan, and only as compressed.
 
-**Left.** The coordinator does not know why a database came back, so it may deal it to the same full node if that one is still the lightest.
+**Left.** A database could be [dealt to the same full node again](full-writer-is-dealt-the-same-database.md), and [handoffs ignored memory](scale-down-passes-memory.md).

@@ -26,9 +26,11 @@ after a time-out of 2 s. So a pipeline whose filters have over 1,024 parts is ti
 long list of words on an ordinary long line.
 
 That left one search of a stored line, and one label filter's `or`, which could take many seconds. A filter's search that may make over 2²⁷ comparisons now steps
-through a lazy automaton and looks at the clock as it goes, so a list of words still passes. `regexp`, `drop` and `keep` cannot do that, and are judged beforehand.
-`one_search_of_a_stored_line_is_bounded_but_a_list_of_words_is_not_refused` failed before. A search just under the limit of 2³⁰ can still take seconds: 11 in a debug build on shared cores.
-`known_issue_a_search_just_under_its_limit_stops_after_a_second` is expected to fail.
+through a lazy automaton and looks at the clock as it goes, so a list of words still passes. `drop` and `keep` do the same, as does `regexp` to learn whether a line matches at all. All three are also judged beforehand.
+`one_search_of_a_stored_line_is_bounded_but_a_list_of_words_is_not_refused` failed before. So did `a_search_just_under_its_limit_stops_after_a_second`, with 7.5 s. It reads the thread's CPU time, as the limit does.
+
+**Still open.** The search for the groups of a line that matches cannot be stopped, and just under the limit of 2³⁰ it takes seconds.
+`known_issue_so_does_one_that_matches_at_once_and_may_match_further_on` is expected to fail.
 
 **Test.** `the_work_for_one_line_is_bounded_over_all_its_stages`. All five of its queries ran to their end without the fix. `wide_patterns_on_a_stored_line_are_bounded_too` has the filters, and ran for 27 s without it.
 

@@ -6,4 +6,8 @@
 
 **Cause.** [After a deletion](tail-skips-lines-after-a-deletion.md) all of a tenant's tails read their seconds again at once. A page shrinks only if it passes its own query's memory, and a failed poll keeps no progress.
 
-**Not yet tried.** Shrinking on the node's refusal too, and ignoring deletions of other signals.
+**An attempt, not kept.** A page shrank on the node's refusal too. A tail still did not open within 40 s while other queries held 52 of 64 MiB. Why was not traced.
+
+**Not yet tried.** Ignoring deletions of other signals.
+
+**Test.** `known_issue_a_tail_reads_smaller_pages_while_other_queries_hold_most_of_that_memory` is expected to fail. It has the shortage, and no deletion.
