@@ -8,6 +8,8 @@
 //! | 6, repeated | A claim of the source: its value (1) and millisecond (2) |
 //! | 7 | Which of [`crate::claims_for`] its claims are |
 
+use std::cell::LazyCell;
+
 use treering_core::{
     Result,
     proto::{Fields, Value},
@@ -17,7 +19,7 @@ use super::{Packer, histogram, push_float, read_float};
 use crate::{
     decoded::{Context, Decoded},
     otlp::{DELTA_BYTES, Deltas, Imported},
-    samples::Samples,
+    samples::{Samples, describe},
 };
 
 /// The `proto` of its Content-Type. A node that would skip those fields refuses it.
@@ -32,6 +34,7 @@ pub(crate) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
         let labels = packer.start_series(&mut samples)?;
         let imported = Imported::new(&labels, series.number(7)?, samples.relabelled.as_ref());
         let imported = samples.series_hash().map(|_| imported).transpose()?;
+        let name = LazyCell::new(|| describe(&labels));
         for field in series {
             match field? {
                 (2, Value::Bytes(sample)) => push_float(&mut samples, sample)?,
@@ -44,8 +47,12 @@ pub(crate) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
                     if number == 6 {
                         deltas.copied.extend(claim);
                     } else {
-                        let millis = claim.map_or(millis, |own| deltas.import(own, context.moves));
-                        push_delta(&mut samples, &message, millis)?;
+                        match claim.map_or(Ok(millis), |own| deltas.import(own, context.moves)) {
+                            Ok(millis) => push_delta(&mut samples, &message, millis)?,
+                            Err((reason, cause)) => {
+                                samples.refuse_sample((reason, format!("{}: {cause}", *name)))
+                            }
+                        }
                     }
                 }
                 _ => {}

@@ -170,8 +170,12 @@ fn import_unclaimed(old: &Cluster, new: &Cluster, last: i64) -> Result<(), Strin
         tokio::task::spawn_blocking(send).await.unwrap()
     };
     let (_serving, source) = stand_in(axum::Router::new().fallback(pass));
+    try_import(&source, new, last)
+}
+
+fn try_import(source: &str, new: &Cluster, last: i64) -> Result<(), String> {
     let from = (last / 1000 - 5).to_string();
-    let words = ["import", &source, "--start", &from, "--url", new.url(0)];
+    let words = ["import", source, "--start", &from, "--url", new.url(0)];
     let output = Command::new(TREERING).args(words).output().unwrap();
     output.status.success().then_some(()).ok_or_else(|| String::from_utf8(output.stderr).unwrap())
 }
@@ -226,4 +230,25 @@ fn known_issue_deltas_without_claims_all_count_where_the_target_merges_them() {
     send_of_pods(&old, start, SUM, &[1, 2, 3]);
     let said = import_unclaimed(&old, &new, start);
     assert_eq!(sum(&new, "d", start), 15.0, "nothing shows that they are deltas: {said:?}");
+}
+
+#[test]
+fn an_import_counts_the_deltas_that_find_no_millisecond_as_refused() {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let start = now_millis() - 60_000;
+    load_limits(&new, DROP_PODS);
+    send_of_pods(&old, start, SUM, &Vec::from_iter(0..1100));
+    let said = try_import(old.url(0), &new, start).unwrap_err();
+    let refused = 1100.0 - sum(&new, "d", start) / 5.0;
+    assert!(said.starts_with(&format!("{refused} refused")), "{refused}: {said}");
+    assert!(said.contains(r#"__name__="d""#), "{said}");
+}
+
+#[test]
+#[should_panic = "differs from its series' stored sample"]
+fn known_issue_a_delta_moves_for_the_stale_marker_of_a_merged_series() {
+    let (cluster, start) = (Cluster::start(1, &[]), now_millis() - 60_000);
+    load_limits(&cluster, DROP_PODS);
+    export(&cluster, ["d", "sum"], &[json!({"timeUnixNano": start * 1_000_000, "flags": 1})]);
+    send_of_pods(&cluster, start, SUM, &[1]);
 }

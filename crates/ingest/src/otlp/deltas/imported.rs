@@ -7,6 +7,7 @@ use treering_core::{Labels, LabelsRef, METRIC_NAME, proto::Malformed};
 use treering_metrics::REPLICA_LIST_LABEL;
 
 use super::{Claim, Deltas, Moves, REACHES_MS, Shape, claim_labels, distance_ms, hashes_of};
+use crate::samples::Refused;
 
 /// A series as its source stored it, and as it is stored here.
 #[derive(Clone, Copy)]
@@ -33,11 +34,11 @@ impl Imported {
 }
 
 impl Deltas {
-    /// Adds the claim of an imported delta, and returns its millisecond.
-    pub fn import(&mut self, mut claim: Claim, moves: &Moves) -> i64 {
+    /// Adds the claim of an imported delta, and returns its millisecond, or why it got none.
+    pub fn import(&mut self, mut claim: Claim, moves: &Moves) -> Result<i64, Refused> {
         claim.point = self.claims.len();
         self.claims.push(claim);
-        moves.millis_of(&claim)
+        moves.refused.get(&claim.point).cloned().map_or(Ok(moves.millis_of(&claim)), Err)
     }
 }
 

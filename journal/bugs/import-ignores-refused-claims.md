@@ -1,0 +1,11 @@
+# An import lost the deltas whose claims were refused
+
+**Found by** the outside test of [the fix](import-of-deltas-is-not-exact.md) that brought it.
+
+**How it showed.** 400 pods sent equal deltas on the minute, and the target dropped `instance`. The import said that all were stored, but the sum was short.
+
+**Cause.** An imported delta that lost every attempt was written at its last one, where an equal value passed for a resend. Only a sender's deltas heeded their claims' refusals.
+
+**Fix.** It is refused, and the import names its series and exits with an error.
+
+**Test.** `an_import_counts_the_deltas_that_find_no_millisecond_as_refused` failed before. **Cost.** None.
