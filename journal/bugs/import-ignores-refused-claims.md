@@ -9,3 +9,5 @@
 **Fix.** It is refused, and the import names its series and exits with an error.
 
 **Test.** `an_import_counts_the_deltas_that_find_no_millisecond_as_refused` failed before. **Cost.** None.
+
+**Still open.** Such deltas cannot be imported under that rule, although the sums that came before the claims took them all. `known_issue_an_import_takes_any_number_of_merged_deltas` shows it.

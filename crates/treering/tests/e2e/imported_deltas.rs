@@ -245,10 +245,30 @@ fn an_import_counts_the_deltas_that_find_no_millisecond_as_refused() {
 }
 
 #[test]
-#[should_panic = "differs from its series' stored sample"]
+#[should_panic = "1 conflict: the value 5"]
 fn known_issue_a_delta_moves_for_the_stale_marker_of_a_merged_series() {
     let (cluster, start) = (Cluster::start(1, &[]), now_millis() - 60_000);
     load_limits(&cluster, DROP_PODS);
     export(&cluster, ["d", "sum"], &[json!({"timeUnixNano": start * 1_000_000, "flags": 1})]);
     send_of_pods(&cluster, start, SUM, &[1]);
+}
+
+#[test]
+fn an_import_leaves_out_a_stale_marker_that_is_in_the_way_of_a_merged_delta() {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let start = now_millis() - 60_000;
+    load_limits(&new, DROP_PODS);
+    export(&old, ["d", "sum"], &[json!({"timeUnixNano": start * 1_000_000, "flags": 1})]);
+    send_of_pods(&old, start, SUM, &[1]);
+    assert_eq!(sum_after_import(&old, &new, start), 5.0);
+}
+
+#[test]
+#[should_panic = "more delta points than milliseconds"]
+fn known_issue_an_import_takes_any_number_of_merged_deltas() {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let start = now_millis() - 60_000;
+    load_limits(&new, DROP_PODS);
+    send_of_pods(&old, start, SUM, &Vec::from_iter(0..1100));
+    assert_eq!(sum_after_import(&old, &new, start), 5500.0);
 }

@@ -83,11 +83,20 @@ impl Plan {
         let mut comparison = Comparison::new(source, target, terms);
         let lacking = Vec::from_iter(all.iter().map(|own| comparison.lacking(own)));
         let (mut plan, mut places) = (Self::default(), HashMap::new());
+        let mut homes = HashMap::<_, Vec<_>>::new();
+        all.iter().for_each(|own| homes.entry(&own.home).or_default().push(own));
         for (own, lacking) in all.iter().zip(lacking) {
             let mut by_reading = BTreeMap::<_, Vec<_>>::new();
             for (at, value) in lacking.into_iter().filter(|own| millis.contains(&own.0)) {
                 if value.is_stale() {
-                    by_reading.entry(None).or_default().push((at, value));
+                    // A merged series goes on, and a marker, which has no claim, would be in a delta's way.
+                    let others = homes[&own.home].iter().filter(|other| other.labels != own.labels);
+                    let mut claims = others
+                        .flat_map(|other| &other.claims)
+                        .filter_map(|labels| source.claims.get(labels));
+                    if claims.all(|all| all.range(at - REACH_MS..=at + REACH_MS).next().is_none()) {
+                        by_reading.entry(None).or_default().push((at, value));
+                    }
                     continue;
                 } else if comparison.is_in_doubt(own, at) {
                     plan.in_doubt += 1;
