@@ -8,6 +8,9 @@
 
 **Fix.** It counts twins that have metadata again after sending them. It names those that the target lacks, copies the rest, and fails. The bytes that told them apart are not stored, so it cannot send them.
 
-**Test.** `an_import_fails_by_name_if_it_cannot_keep_such_lines_apart`. The outside script failed before the fix.
+**Test.** `an_import_fails_by_name_if_it_cannot_keep_such_lines_apart` failed before.
 
 **Cost.** One more query of the target for a page that has such twins.
+
+**The outside test of this fix** gave each line its own observed time, which a node ignores beside a position, and the merge was silent again. Lines with one time and one text with U+FFFD are now counted again too.
+Others that differ only so are a file that was read twice, and rightly count once. `even_if_they_were_observed_at_different_times` failed before.

@@ -24,6 +24,23 @@ struct Copies {
     /// How many the target would have, had it kept all that were last sent.
     expected: usize,
     to_send: usize,
+    /// Whether another line has its time and its text with U+FFFD, and so may have had other bytes.
+    has_lookalike: bool,
+    is_lookalike_held: bool,
+}
+
+fn note_lookalikes(lines: &mut HashMap<Content, Copies>) {
+    let mut by_text = HashMap::<_, Vec<_>>::new();
+    for ((nanos, text, _), own) in lines.iter_mut().filter(|own| own.0.1.contains('\u{fffd}')) {
+        by_text.entry((nanos, text)).or_default().push(own);
+    }
+    for alike in by_text.into_values().filter(|own| own.len() > 1) {
+        let is_held = alike.iter().any(|own| own.in_target > 0);
+        for own in alike {
+            own.has_lookalike = true;
+            own.is_lookalike_held |= is_held;
+        }
+    }
 }
 
 fn content(line: &Line) -> Content {
@@ -50,16 +67,17 @@ pub async fn take_lacking(
     }
     while !tally.is_empty() {
         count_held(&mut tally, target).await.context(UNREAD_TARGET)?;
+        tally.values_mut().for_each(note_lookalikes);
         let mut held = 0;
         for ((nanos, text, _), own) in tally.values_mut().flatten() {
             if own.in_target < own.in_source {
                 let dropped = own.expected.saturating_sub(own.in_target);
                 if dropped > own.in_target {
                     // If it has none, it has reported a refusal, or has a rule that drops them.
-                    if let kept @ 1.. = own.in_target {
+                    if own.in_target > 0 || own.is_lookalike_held {
                         eprintln!(
-                            "the target keeps {kept} of the {} lines {text:?} at {}, since they look alike and have one position",
-                            own.in_source,
+                            "the target lacks {} of the lines {text:?} at {}, since they look alike and have one position",
+                            own.in_source - own.in_target,
                             show_millis(nanos / 1_000_000)
                         );
                         merged += 1;
@@ -79,7 +97,8 @@ pub async fn take_lacking(
         }
         tally.retain(|_, lines| {
             lines.retain(|(.., metadata), own| {
-                let least = usize::from(metadata.is_empty() || own.in_source == 1);
+                let least =
+                    usize::from(metadata.is_empty() || own.in_source == 1 && !own.has_lookalike);
                 (least..own.in_source).contains(&std::mem::take(&mut own.in_target))
             });
             !lines.is_empty()

@@ -100,13 +100,13 @@ fn lines_that_differ_only_in_bytes_that_are_not_utf_8_all_count_and_their_resend
     });
 }
 
-#[test]
-fn an_import_fails_by_name_if_it_cannot_keep_such_lines_apart() {
+fn expect_import_to_name_merged_lines(observed: [&str; 2]) {
     let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
     let second = now_millis() / 1000 - 60;
-    let values = json!([[format!("{second}000000000"), "caf???", {"log_offset": "7"}]]);
-    let body = json!({"streams": [{"stream": {"service_name": "shop"}, "values": values}]});
-    for ending in [0xe8, 0xe9] {
+    for (ending, observed) in [0xe8, 0xe9].into_iter().zip(observed) {
+        let metadata = json!({"log_offset": "7", "observed_timestamp": observed});
+        let values = json!([[format!("{second}000000000"), "caf???", metadata]]);
+        let body = json!({"streams": [{"stream": {"service_name": "shop"}, "values": values}]});
         let request = HTTP.post(format!("{}/{LOKI}", old.url(0)));
         let body = with_ending(body.to_string().as_bytes(), &[ending, b'-', b'-']);
         assert!(deliver(request.header("content-type", "application/json").body(body)).0 < 300);
@@ -116,6 +116,19 @@ fn an_import_fails_by_name_if_it_cannot_keep_such_lines_apart() {
     for _ in 0..2 {
         let output = std::process::Command::new(TREERING).args(args).output().unwrap();
         let errors = String::from_utf8(output.stderr).unwrap();
-        assert!(!output.status.success() && errors.contains("1 of the 2 lines \"caf"), "{errors}");
+        assert!(
+            !output.status.success() && errors.contains("lacks 1 of the lines \"caf"),
+            "{errors}"
+        );
     }
+}
+
+#[test]
+fn an_import_fails_by_name_if_it_cannot_keep_such_lines_apart() {
+    expect_import_to_name_merged_lines(["1", "1"]);
+}
+
+#[test]
+fn even_if_they_were_observed_at_different_times() {
+    expect_import_to_name_merged_lines(["1", "2"]);
 }
