@@ -81,6 +81,11 @@ pub trait Sink: Send + Sync + 'static {
     /// Returns once every row is durable or refused for good. After an error, any may be stored.
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals>;
 
+    /// The rows that a write would refuse as deleted or expired. Nothing is stored.
+    async fn erased(&self, _batch: &Arc<dyn Batch>) -> Result<Refusals> {
+        Ok(Refusals::default())
+    }
+
     /// The policy by which to decode a request that has just arrived, if this has one.
     async fn policy_for_write(&self) -> Result<Option<Arc<Policy>>> {
         Ok(None)

@@ -231,6 +231,11 @@ impl<'a> Samples<'a> {
     #[inline]
     pub fn start_point(&mut self) -> u32 {
         self.has_refused_sample = false;
+        self.next_row()
+    }
+
+    #[inline]
+    pub fn next_row(&self) -> u32 {
         self.batch.len() as u32
     }
 

@@ -284,8 +284,11 @@ impl Ingest {
                 drop(decoded);
                 judge.read_missed().await.map_err(|error| Error::Unavailable(error.to_string()))?;
             } else {
+                let erased = self.sink.erased(&decoded.records).await;
+                let erased = erased.map_err(|error| Error::Unavailable(error.to_string()))?;
                 let write = |claims| self.write(Some(claims));
-                shared.moves = otlp::settle(permit.tenant(), &decoded.deltas, write).await?;
+                shared.moves =
+                    otlp::settle(permit.tenant(), &decoded.deltas, &erased, write).await?;
                 if shared.moves.is_empty() {
                     return Ok(decoded);
                 }

@@ -404,6 +404,10 @@ impl Sink for Node {
         self.write_unerased(&batch).await
     }
 
+    async fn erased(&self, batch: &Arc<dyn Batch>) -> Result<Refusals> {
+        self.refuse_erased(batch).await
+    }
+
     async fn policy_for_write(&self) -> Result<Option<Arc<Policy>>> {
         self.0.cx.policy(&*self.0.cx.map_for_write().await).await.map(Some)
     }

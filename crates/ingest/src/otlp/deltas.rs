@@ -56,6 +56,8 @@ const ATTEMPTS_AS_SENT: usize = 3;
 pub(crate) struct Claim {
     /// The number of its point in the request.
     point: usize,
+    /// Where that point's rows start and end among the request's samples. An import names none.
+    rows: (u32, u32),
     /// The hash of the point's metric name, which spreads claims over databases as names do.
     name: u64,
     series: u128,
@@ -152,6 +154,12 @@ impl Deltas {
         (self.point, self.sent) = (self.point + 1, None);
     }
 
+    #[inline]
+    pub(super) fn end_point(&mut self, rows: (u32, u32)) {
+        let own = self.claims.iter_mut().rev().take_while(|own| own.point == self.point);
+        own.for_each(|claim| claim.rows = rows);
+    }
+
     /// Refuses a delta that has no sender, or that got no millisecond after an earlier decoding.
     pub(super) fn admit(
         &mut self,
@@ -177,9 +185,17 @@ impl Deltas {
         let among = if is_event { 0 } else { self.metric };
         let copies = self.copies.entry((series, fingerprint, among)).or_default();
         let fingerprint = fingerprint.wrapping_add(std::mem::replace(copies, *copies + 1));
-        let (point, moves_point) = (self.point, is_finer);
-        self.sent =
-            Some(Claim { point, name, series, millis, fingerprint, relabelling: 0, moves_point });
+        let (point, rows, moves_point) = (self.point, (0, 0), is_finer);
+        self.sent = Some(Claim {
+            point,
+            rows,
+            name,
+            series,
+            millis,
+            fingerprint,
+            relabelling: 0,
+            moves_point,
+        });
         Ok(context.moves.refused.get(&point).cloned().map_or(Ok(()), Err))
     }
 
@@ -320,10 +336,16 @@ fn distance_ms(seed: u32, attempt: usize) -> i64 {
     draw.checked_rem(REACHES_MS[attempt]).map_or(0, |back| back as i64 + 1)
 }
 
-/// Stores the claims, and returns the points that have to move.
+fn example(refusals: &Refusals, reason: Reason) -> &str {
+    refusals.iter().find(|own| own.reason == reason).map_or("", |own| &own.example)
+}
+
+/// Stores the claims, and returns the points that have to move. One whose rows are all `erased` is
+/// refused first, since its claims would take room under the series limit.
 pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
     tenant: &Tenant,
     Deltas { claims, copied, .. }: &Deltas,
+    erased: &Refusals,
     write: impl Fn(Arc<dyn Batch>) -> F,
 ) -> Result<Moves> {
     let tenant = tenant.internal(internal::DELTAS);
@@ -334,6 +356,13 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
     }
     let mut moves = Moves::default();
     let mut pending = Vec::from_iter(claims.chunk_by(|_, next| !next.moves_point));
+    let reasons = HashMap::from_iter(erased.by_row());
+    pending.retain(|delta| {
+        let Claim { point, rows: (start, end), .. } = delta[0];
+        let reason = (start..end).try_fold(None, |_, row| reasons.get(&row).map(Some)).flatten();
+        moves.refused.extend(reason.map(|&why| (point, (why, example(erased, why).into()))));
+        reason.is_none()
+    });
     for attempt in 0..REACHES_MS.len() {
         if pending.is_empty() {
             break;
@@ -358,7 +387,7 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
                 "relabelling merges deltas of one millisecond, of which only one counts if they are \
                  dated before the start of cluster version 4"
             } else {
-                refusals.iter().find(|own| own.reason == reason).map_or("", |own| &own.example)
+                example(&refusals, reason)
             };
             moves.refused.insert(claim.point, (reason, cause.into()));
         }
@@ -379,6 +408,7 @@ mod tests {
     async fn only_a_conflict_moves_a_delta() {
         let claim = |point| Claim {
             point,
+            rows: (0, 0),
             name: 0,
             series: point as u128,
             millis: 5000,
@@ -396,7 +426,7 @@ mod tests {
             Ok(refusals)
         };
         let deltas = Deltas { claims: [0, 1, 2, 3].map(claim).into(), ..Deltas::default() };
-        let moves = settle(&Tenant::default(), &deltas, write).await.unwrap();
+        let moves = settle(&Tenant::default(), &deltas, &Refusals::default(), write).await.unwrap();
         let outcome = |point| match moves.refused.get(&point) {
             Some((reason, _)) => Err(*reason),
             None => Ok(moves.millis_of(&claim(point))),

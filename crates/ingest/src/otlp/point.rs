@@ -205,6 +205,7 @@ impl<'a> Points<'a> {
             Err(refused) => self.refuse(refused)?,
         }
         self.samples.end_point(first_row);
+        self.deltas.end_point((first_row, self.samples.next_row()));
         if self.follows_switch(self.millis) && !instrument.is_delta {
             self.end_former(instrument, point)?;
         }

@@ -43,6 +43,16 @@ impl Node {
         Ok(())
     }
 
+    pub(crate) async fn refuse_erased(&self, batch: &Arc<dyn Batch>) -> Result<Refusals> {
+        let (cx, map) = (&self.0.cx, self.0.cx.view.map());
+        let policy = cx.policy(&map).await?;
+        let (_, refusals) = Passed::of(batch, &policy, cx.age(&map));
+        if refusals.has(Reason::TooOld) {
+            self.check_rules(batch.tenant(), &policy, Proof::Bucket).await?;
+        }
+        Ok(refusals)
+    }
+
     /// Refuses the rows that are erased, and writes the others.
     pub(crate) async fn write_unerased(&self, batch: &Arc<dyn Batch>) -> Result<Refusals> {
         let (cx, mut map) = (&self.0.cx, self.0.cx.view.map());

@@ -24,8 +24,17 @@ impl Imported {
         let reading = readings(&labels).nth(reading as usize).ok_or(Malformed)?;
         let (name, series) = hashes(reading, relabelled.unwrap_or(&labels));
         let relabelling = (series ^ hashes(reading, &labels).1) as u32;
-        let (point, millis, fingerprint) = Default::default();
-        Ok(Self(Claim { point, name, series, millis, fingerprint, relabelling, moves_point: true }))
+        let (point, rows, millis, fingerprint) = Default::default();
+        Ok(Self(Claim {
+            point,
+            rows,
+            name,
+            series,
+            millis,
+            fingerprint,
+            relabelling,
+            moves_point: true,
+        }))
     }
 
     pub fn claim(self, fingerprint: u32, millis: i64) -> Claim {
