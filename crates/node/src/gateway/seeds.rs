@@ -13,12 +13,14 @@ use tokio::{
 };
 use treering_core::{Batch, DatabaseId, Error, Result, Seeds, Timestamp, nanos};
 use treering_log::Packed;
-use treering_map::{Epoch, Map, message::Target, timers::WRITE_DEADLINE};
+use treering_map::{Epoch, Map, timers::WRITE_DEADLINE};
 
 use super::{Gateway, Part, route::Split};
 
-/// A database that could not be seeded in time is still tried for so long after the cutover.
+/// What a database gains is still sent for so long after the cutover.
 const LAST_UNTIL: Duration = Duration::from_secs(60);
+/// One that has had no whole round, as after an outage, is tried for as long as its series are active.
+const FIRST_UNTIL: Duration = Duration::from_secs(3600);
 /// A batch is answered a tick and a PUT later, so this holds a node to about 100,000 series a second.
 const MOST_IN_FLIGHT: u32 = 32 << 10;
 /// Seeds compete with writes for the takers' ticks, so they are spread over half of the time that is
@@ -44,10 +46,11 @@ fn parts(next: &Epoch, batch: &dyn Batch) -> Vec<Part> {
     split.finish().map(part).collect()
 }
 
-/// The epoch after a database's, while that takes seeds.
-fn seeded_epoch(map: &Map, database: DatabaseId) -> Option<&Epoch> {
+/// The epoch after a database's, while that takes its seeds from the ordinal `since` on.
+fn seeded_epoch(map: &Map, database: DatabaseId, since: u32) -> Option<&Epoch> {
     let next = map.epoch(database.epoch + 1)?;
-    (next.announced..next.start.plus_nanos(nanos(LAST_UNTIL))).contains(&map.time).then_some(next)
+    let until = if since == 0 { FIRST_UNTIL } else { LAST_UNTIL };
+    (next.announced..next.start.plus_nanos(nanos(until))).contains(&map.time).then_some(next)
 }
 
 impl Gateway {
@@ -56,11 +59,12 @@ impl Gateway {
     pub async fn keep_seeding(self: Arc<Self>) {
         loop {
             let (map, stuck) = (self.cx.view.map(), Stuck::default());
-            let seeded = |(target, database): (Target, _)| {
-                Some((target, Arc::downgrade(&database), seeded_epoch(&map, target.database)?))
-            };
-            let mut left =
-                Vec::from_iter(self.writer.open_databases().into_iter().filter_map(seeded));
+            let seeded =
+                self.writer.open_databases().into_iter().filter_map(|(target, database)| {
+                    let next = seeded_epoch(&map, target.database, *database.seeded_below.lock())?;
+                    Some((target, Arc::downgrade(&database), next))
+                });
+            let mut left = Vec::from_iter(seeded);
             // It never slows within a round, or each database would take half of the time left anew.
             let mut pace = LONGEST_PER_SERIES;
             while let Some((target, database, next)) = left.pop() {
@@ -75,7 +79,7 @@ impl Gateway {
                 // The next owner of a database that has moved goes on after the last round that ended.
                 let is_needless = |map: &Map| {
                     !map.grants(target.database, target.token)
-                        || seeded_epoch(map, target.database).is_none()
+                        || seeded_epoch(map, target.database, since).is_none()
                 };
                 tokio::select! {
                     biased;
