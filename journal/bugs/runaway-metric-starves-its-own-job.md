@@ -10,5 +10,6 @@
 
 **Test.** `grants::a_runaway_metric_leaves_room_to_its_job_but_a_runaway_job_gets_none` failed before. **Cost.** A service that runs away beside another's runaway metric can take the extra tenth.
 
-**Still open** is the second, for limits under about 4,000: `known_issue_a_metric_that_fills_a_small_limit_leaves_room_to_others`. No fix was tried.
+**Still open** is the second, for limits under about 4,000: `known_issue_a_metric_that_fills_a_small_limit_leaves_room_to_others`.
+A threshold of 200 passed the outside test, but not one that sent 2,800 series of one metric in one request under a limit of 2,000, and expected 800 refusals.
 A lower threshold would take any large metric for a runaway, and [small limits would no longer be exact](runaway_metric_starves_other_services.md). Writers would have to report which metric was refused.

@@ -165,7 +165,7 @@ pub fn load_limits(cluster: &Cluster, text: &str) {
 }
 
 /// Sends `count` series, spread over so many metrics and jobs.
-fn send_spread(url: &str, name: &str, spread: (usize, usize), count: usize) -> (u16, String) {
+pub fn send_spread(url: &str, name: &str, spread: (usize, usize), count: usize) -> (u16, String) {
     let one = |at: usize| {
         let [name, job] = [spread.0, spread.1].map(|all| format!("{name}{}", at % all));
         let labels = [("__name__", &*name), ("job", &job), ("user", &at.to_string())];
@@ -179,7 +179,7 @@ fn count_spread(url: &str) -> usize {
 }
 
 /// Gives the time of the cutover.
-fn scale(url: &str, ranges: &str) -> i64 {
+pub fn scale(url: &str, ranges: &str) -> i64 {
     treering(&["scale", ranges, "--url", url]);
     let status: Value =
         serde_json::from_str(&treering(&["status", "--json", "--url", url])).unwrap();

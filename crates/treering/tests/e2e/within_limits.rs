@@ -7,9 +7,10 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::{
-    harness::{Cluster, HTTP, eventually, get_json, now_millis, signal},
+    harness::{Cluster, HTTP, eventually, get_json, now_millis, only_value, promql, signal},
     senders::{deliver, loki_push, nanos, remote_write, series},
-    tenants::load_limits,
+    tenants::{load_limits, scale, send_spread},
+    translation::{post, resource},
 };
 
 #[test]
@@ -149,4 +150,53 @@ fn the_streams_of_a_late_sender_go_on_beside_runaways_until_they_are_live() {
         assert_eq!(["a", "b"].map(|app| push(minutes_ago, app, new_pods.clone())), [400; 2]);
         assert_eq!(push(minutes_ago, "steady", 0..40), 204, "{minutes_ago} minutes ago");
     }
+}
+
+#[test]
+fn active_series_keep_their_places_after_an_outage_that_spans_a_cutover() {
+    let cluster = Cluster::start(1, &[("TREERING_MAX_FUTURE", "10s")]);
+    load_limits(&cluster, "limits: {max_global_series_per_user: 100}");
+    let send = |name, count| send_spread(cluster.url(0), name, (1, 1), count).0;
+    assert_eq!(send("old", 80), 204);
+    let cutover = scale(cluster.url(0), "3");
+    signal(cluster.nodes[0].pid, Signal::KILL);
+    std::thread::sleep(Duration::from_millis((cutover + 62_000 - now_millis()) as u64));
+    let _node = cluster.nodes[0].start_again();
+    let ready = || HTTP.get(format!("{}/ready", cluster.url(0))).send()?.error_for_status();
+    eventually("the node", || ready().ok());
+    for _ in 0..3 {
+        assert_eq!(send("flood", 500), 400);
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    assert_eq!(send("old", 80), 204);
+}
+
+#[test]
+fn deltas_that_are_expired_or_deleted_take_no_room() {
+    let cluster = Cluster::start(1, &[]);
+    let url = cluster.url(0);
+    let limits = "limits: {max_global_series_per_user: 50, \
+                  retention_series: [{selector: expired, period: 10m}]}";
+    let limits = HTTP.put(format!("{url}/admin/limits?delete_older=true")).body(limits);
+    assert_eq!(deliver(limits), (204, String::new()));
+    let deletion = HTTP.post(format!("{url}/api/v1/admin/tsdb/delete_series?match[]=deleted"));
+    assert_eq!(deliver(deletion).0, 204);
+    let nanos = (now_millis() - 1_200_000) * 1_000_000;
+    let metric = |name: &str, pods: u32, nanos: i64| {
+        let point = |pod| {
+            let pod = json!({"key": "pod", "value": {"intValue": pod}});
+            json!({"timeUnixNano": nanos, "asInt": 1, "attributes": [pod]})
+        };
+        let points = Vec::from_iter((0..pods).map(point));
+        json!({"name": name, "sum": {"aggregationTemporality": 1, "dataPoints": points}})
+    };
+    // The last two share a millisecond, so one has to move.
+    let metrics =
+        [("expired", 60, 100), ("deleted", 60, 100), ("kept", 30, 100), ("kept", 30, 200)];
+    let metrics = metrics.map(|(name, pods, offset)| metric(name, pods, nanos + offset));
+    for some in [&metrics[..2], &metrics, &metrics] {
+        let reply = post(url, "metrics", &json!({"resourceMetrics": [resource(&[], json!(some))]}));
+        assert_eq!(reply["partialSuccess"]["rejectedDataPoints"], "120", "{reply}");
+    }
+    assert_eq!(only_value(&promql(url, "sum(sum_over_time(kept[1h]))", now_millis())), 60.0);
 }
