@@ -12,3 +12,4 @@
 **Cost.** A node whose databases nobody has room for takes up to 96 s to hand over before it stops. A quiet tenant is refused with the others above 85% of `--memory`.
 
 **What did not suffice.** With the first fix alone, a debug build still took 296 and 248 MiB of 256, and 548 of 512.
+With both it took 465 of 512, in one run. The case of 256 MiB was not run again, and a standby that takes over still unpacks its lines and spans without a look at memory.

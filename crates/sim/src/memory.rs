@@ -99,9 +99,19 @@ fn series_open_an_epoch_only_if_they_fill_half_of_their_writer_and_then_only_one
 
 #[test]
 fn a_node_of_1_gib_that_stays_at_three_quarters_of_it_compacts() {
+    expect_compactions(100 << 20);
+}
+
+#[test]
+#[should_panic = "own.compactions"]
+fn known_issue_so_does_one_that_stays_at_83_percent() {
+    expect_compactions(20 << 20);
+}
+
+fn expect_compactions(headroom_bytes: u64) {
     simulate(async {
         let config = Config { workspace: Workspace { bytes: 256 << 20 }, ..Config::new("") };
-        config.headroom.set(100 << 20);
+        config.headroom.set(headroom_bytes);
         let flush_interval = config.flush_interval;
         let cluster = Cluster::start(1, 1, config).await;
         cluster.under_load(seconds(20), 10, sleep(flush_interval * 6)).await;
