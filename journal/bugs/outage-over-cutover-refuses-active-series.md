@@ -11,3 +11,5 @@
 **Test.** `within_limits::active_series_keep_their_places_after_an_outage_that_spans_a_cutover` failed before.
 
 **Cost.** An old database that is opened anew in that hour sends its seeds once more, unpaced.
+
+**Failed runs.** With this change, `nodes_that_are_starved_more_and_more_keep_their_leases` failed at seed 7, and after a first [fix for shared delays](shared-delays-move-a-lease.md) at seed 25769803786. It passed once a new coordinator allowed for silences.

@@ -143,3 +143,19 @@ async fn known_issue_a_metric_that_fills_a_small_limit_leaves_room_to_others() {
     let refused = refused_at(2000, (500, 1), "web").await;
     assert_eq!(refused, [Some(3), Some(0)], "no room beside a small runaway");
 }
+
+#[tokio::test]
+#[should_panic(expected = "a steady job is taken for a runaway")]
+async fn known_issue_a_large_steady_job_may_grow_beside_a_runaway_metric() {
+    // The runaway is on other writers.
+    let writer = writer_under(20_000);
+    let database = limited(&writer, Stepped::new().await).await;
+    let row = |pod| (labels(&format!("m{},job=api,pod={pod}", pod % 60)), 0, float(1.0));
+    deal(&writer, 1200, 0);
+    assert_eq!(send_rows(&database, (0..1200).map(row).collect()).await, Some(0));
+    writer.limit().uses(Timestamp(0));
+    let grant = Grant { share: 1250, others: Some(Others { used: 18_800, runaway: 18_800 }) };
+    writer.limit().set_grants([((0, Tenant::default().seed()), grant)].into());
+    let refused = send_rows(&database, (1200..1203).map(row).collect()).await;
+    assert_eq!(refused, Some(0), "a steady job is taken for a runaway");
+}
