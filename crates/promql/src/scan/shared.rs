@@ -18,7 +18,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, channel::oneshot};
 use parking_lot::Mutex;
-use treering_core::{Joint, Result, Shard, Stats, TimeRange, WeakJoint, wire};
+use treering_core::{Joint, Result, Shard, Stats, TimeRange, WeakJoint, budget::Account, wire};
 use treering_metrics::MAX_HOT_SPAN_MS;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -127,6 +127,15 @@ fn join(key: u128, member: &Arc<Member>) -> (Joint<Result<Replies>>, usize) {
     (run, 0)
 }
 
+/// What a scan for several holds must not take the query of its `shard` past its own limit.
+async fn run_apart(shard: &Shard, tasks: Vec<(Scan, Reduce)>) -> Result<Vec<Bytes>> {
+    let account = Account::current().filter(|own| own.rank().is_some());
+    let apart = Shard { query: shard.query.on(account), ..shard.clone() };
+    let replies = job::run(&apart, tasks).await;
+    shard.query.record(|stats| stats.merge(apart.query.stats()));
+    replies
+}
+
 fn open(member: &Arc<Member>, before: Option<Joint<()>>) -> (Joint<Result<Replies>>, Pass) {
     let (end, ended) = oneshot::channel::<()>();
     let members = Arc::new(Mutex::new(vec![Arc::downgrade(member)]));
@@ -143,7 +152,11 @@ fn open(member: &Arc<Member>, before: Option<Joint<()>>) -> (Joint<Result<Replie
         // Whoever polls this is a member.
         let (shard, tasks) =
             (&members[0].shard, members.iter().map(|own| own.task.clone()).collect());
-        match job::run(shard, tasks).await {
+        let replies = match members.len() {
+            1 => job::run(shard, tasks).await,
+            _ => run_apart(shard, tasks).await,
+        };
+        match replies {
             Ok(replies) => {
                 Ok(Some((zip(places, replies).collect(), shard.query.stats().without_costs())))
             }

@@ -88,6 +88,22 @@ async fn long_windows_across_a_cutover_share_scans() {
 }
 
 #[tokio::test]
+async fn queries_that_fit_alone_are_not_refused_for_the_memory_of_their_scan() {
+    let local = empty().await.reusing_results();
+    scrape(&local, 0..5).await;
+    local.flush().await.unwrap();
+    let fits = async |local: &Local, memory_bytes, number: i64| {
+        let query =
+            Query::new(Tenant::default(), QueryLimits { memory_bytes, ..QueryLimits::default() });
+        let text = "count(sum by (pod, le) (rate(m_bucket[30m])))";
+        evaluate(local, &query, text, Timing::instant(60_000 + number)).await.is_ok()
+    };
+    assert!(fits(&local, 8 << 20, 0).await);
+    let cold = local.cold().reusing_results();
+    assert_eq!(join_all((1..=20).map(|number| fits(&cold, 8 << 20, number))).await, [true; 20]);
+}
+
+#[tokio::test]
 async fn queries_of_known_cost_share_a_scan_while_they_wait_for_a_core() {
     let local = empty().await;
     scrape(&local, 0..80).await;
