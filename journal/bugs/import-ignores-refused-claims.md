@@ -11,3 +11,4 @@
 **Test.** `an_import_counts_the_deltas_that_find_no_millisecond_as_refused` failed before. **Cost.** None.
 
 **Still open.** Such deltas cannot be imported under that rule, although the sums that came before the claims took them all. `known_issue_an_import_takes_any_number_of_merged_deltas` shows it.
+Nor can any delta be imported for times that a shorter retention once deleted in the target. The outside script `import-after-expiry-merges-deltas` now gets `too_old` for all 30, as a sender does.

@@ -25,7 +25,7 @@ Imported deltas now have a sender's limits: several hundred in one series and mi
 ## Still open
 
 No cluster stores a moved delta's own millisecond, or the fingerprint that it had before relabelling. If the delta must move again in the target, the import may put it where its sender will not look. It then counts again if that sender comes later.
-The import prints a note when that can happen. In the random check it happened only where the source relabelled. `known_issue_a_delta_that_both_clusters_relabel_and_move_counts_once_if_its_sender_comes_later` shows it.
+The import prints a note when that can happen. In two runs of the random check it was common where the source relabelled, and twice added 2 to a crowded series' total of about 880. `known_issue_a_delta_that_both_clusters_relabel_and_move_counts_once_if_its_sender_comes_later` shows it.
 
 | Weighed | Why not |
 | --- | --- |
