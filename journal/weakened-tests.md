@@ -198,8 +198,18 @@ A reader who wrote none of these compared each with its earlier form.
 | --- | --- |
 | `slow_matchers_stop_with_their_query` | **Looser:** 400 ms for 200. Its input and its bound of a twentieth are the original ones, so a missing yield still fails it |
 | `a_refused_accept_loss_closes_no_gap_…` | As strict. It restores up to the note, as its comment always said, and runs six seeds. One must still leave two slots out |
-| `a_note_that_is_put_back_restores_every_answer` | Stricter: every record must return with no command. A new test covers a note that shows a loss |
+| `a_note_that_is_put_back_restores_every_answer` | Stricter, but its fix [was undone](bugs/restored-note-needs-a-command.md), so it is expected to fail |
 | `so_is_one_that_is_put_back_before_any_later_owner` | **Narrower** than the expected failure that it replaces, since its map now has version 3. No test has such a copy at version 4 with no later owner. It also checks `fsck` and the cure |
 | `a_selector_is_hot_while_another_node_…` | Stricter: the selector must be hot at every step, and the answers are checked as before |
 | `history_takes_no_share_…` | **Looser,** as the behaviour is. History may now reach the present unrefused. New series are still refused, and a test of the table bounds the excess |
 | The tests of imported deltas | Three moved with their sums unchanged, and those of relabelling are wider. **`so_do_deltas_that_they_also_gave_other_fingerprints` is gone.** No test replaces its case, in which the two clusters share no claim |
+
+Another reader, who wrote none of them, judged these.
+
+| Test | Verdict |
+| --- | --- |
+| `every_answer_is_exact_or_fails_whatever_is_damaged` | **Looser.** It runs `accept-loss` for a log whose note is back, and requires that nothing is lost. That steps round an open bug, which has its own expected failure. It must go when that bug does |
+| `a_hot_range_gets_a_replica_…` | The same checks and time limit, under a load that grows from 8 clients to 32. It no longer shows that 8 are enough |
+| `a_search_just_under_its_limit_stops_after_a_second` | Stricter: it was expected to fail, and has two more stages. It times the thread and not the clock, which is what holds a core |
+
+`loads_that_change_nothing_fail_no_backup`, and the new simulations of lost seals, were not run without their fixes.

@@ -14,3 +14,5 @@
 
 **The outside test of this fix** gave each line its own observed time, which a node ignores beside a position, and the merge was silent again. Lines with one time and one text with U+FFFD are now counted again too.
 Others that differ only so are a file that was read twice, and rightly count once. `even_if_they_were_observed_at_different_times` failed before.
+
+**Not traced.** In one of that test's 200 random imports, a twin of plain text with a bare `offset` was lost in silence. A simpler form of the case passed.

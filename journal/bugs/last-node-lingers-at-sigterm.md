@@ -11,3 +11,5 @@
 **Test.** `a_node_that_has_stopped_waits_for_no_owner_that_will_not_come` failed before. One real node, or three, now stop in 6 s under that load.
 
 **Cost.** On a stopping node, a read outwaits a failover for 12 s at most. A query of the last node that has yet to read its databases still fails.
+
+**The outside test of this fix** found that the 12 s also cut short the read of a dormant database from a slow store, which needs no writer. Such a read now goes on. `but_it_waits_for_the_manifest_of_a_dormant_database` covers it.

@@ -77,3 +77,19 @@ fn a_node_that_has_stopped_waits_for_no_owner_that_will_not_come() {
         });
     }
 }
+
+#[test]
+fn but_it_waits_for_the_manifest_of_a_dormant_database() {
+    simulate(async {
+        let cluster = Cluster::usual(1, 3).await;
+        let (hosts, node) = (cluster.world.hosts(), cluster.node(0));
+        cluster.send_now(Signal::Logs, 1).await;
+        let past = TimeRange::new(TimeRange::ALL.start, cluster.world.now());
+        node.scale(treering_map::Scaling::Fixed(2)).await.unwrap();
+        sleep(seconds(1800)).await;
+        hosts[0].run(async move { node.shutdown().await }).await;
+        cluster.world.store.faults.lock().slow.insert(0, (14_000..14_001, true));
+        let all = selection(Signal::Logs, KeySet::all(), past);
+        assert_eq!(cluster.clients.query(&hosts[0], all).await.unwrap(), 5);
+    });
+}

@@ -223,9 +223,11 @@ impl Reader {
         loop {
             sleep(CUT_CHECK).await;
             let map = self.cx.view.map();
-            let lacks_writer = !matches!(map.holding(id), Some(Holding::Dormant(_)))
-                && map.members.values().all(|member| member.leaving || !member.roles.writer);
-            if self.membership.is_gone() && (lacks_writer || self.cx.now() >= deadline) {
+            let needs_writer = !matches!(map.holding(id), Some(Holding::Dormant(_)));
+            let has_none =
+                map.members.values().all(|member| member.leaving || !member.roles.writer);
+            if self.membership.is_gone() && needs_writer && (has_none || self.cx.now() >= deadline)
+            {
                 let cause = format!("this node is stopping, and no writer serves database {id}");
                 return Error::Unavailable(cause);
             }
