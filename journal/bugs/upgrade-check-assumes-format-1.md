@@ -10,3 +10,10 @@
 once for each version. Format 1 is judged as before.
 
 **Test.** The cases `stopping_all` in `check::tests`: two batches may count twice only under format 2, and an unchanged resend across the upgrade may not. The history that had failed passes with the format added to it.
+
+## It took format 3 for format 1 too
+
+`rolling-upgrade` from 1a51bcd1, with seed 301 and test builds, reported `Doubled` 47 times and `WrongTotal` 398 times, beginning while only that release ran. The fix above had named format 2 alone, and now holds from 2 on.
+
+Judged again, that history has neither: 41,569 answers held through 26 faults, and writes paused for 1.19 s. It still fails with three `UndueRefusal`, in which a repeat was counted as rejected.
+Each of those replies came from a node that had not been upgraded yet, and that is a bug of 1a51bcd1 which has been fixed since.

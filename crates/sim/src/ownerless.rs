@@ -88,8 +88,12 @@ fn but_it_waits_for_the_manifest_of_a_dormant_database() {
         node.scale(treering_map::Scaling::Fixed(2)).await.unwrap();
         sleep(seconds(1800)).await;
         hosts[0].run(async move { node.shutdown().await }).await;
-        cluster.world.store.faults.lock().slow.insert(0, (14_000..14_001, true));
+        cluster.world.store.faults.lock().unreadable = Some("manifest".into());
+        let heal = async {
+            sleep(seconds(14)).await;
+            cluster.world.store.faults.lock().unreadable = None;
+        };
         let all = selection(Signal::Logs, KeySet::all(), past);
-        assert_eq!(cluster.clients.query(&hosts[0], all).await.unwrap(), 5);
+        assert_eq!(tokio::join!(cluster.clients.query(&hosts[0], all), heal).0.unwrap(), 5);
     });
 }

@@ -139,10 +139,10 @@ pub fn check(history: &[Entry], settings: &Settings, damages: &Damages, report: 
         })
     };
     let upgrade = history.iter().find(|it| matches!(it.event, Event::Upgrade));
-    let was_format_2 = history.iter().any(|it| matches!(it.event, Event::OldFormat(2)));
+    let was_later = history.iter().any(|it| matches!(it.event, Event::OldFormat(2..)));
     // What format 1 stored is a repeat of every copy. Other lines count as under one version.
     let is_of_format_1 = |request: &Entry| {
-        !was_format_2 && upgrade.is_some_and(|upgrade| upgrade.start_us > request.start_us)
+        !was_later && upgrade.is_some_and(|upgrade| upgrade.start_us > request.start_us)
     };
     let lines = writes()
         .filter(|write| write.1 == Signal::Logs && !is_of_format_1(write.0))

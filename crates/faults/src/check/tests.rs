@@ -614,9 +614,13 @@ fn a_resent_line_may_count_again_only_if_its_clock_may_have_whole_seconds_and_it
     };
     let (rebatched, twice) = ([&[single][..], &[single, other]], [single, single, other]);
     upgrading(1, &rebatched, &[other]).lists(&twice).breaks(&[Doubled]);
-    upgrading(2, &rebatched, &[other]).lists(&twice).breaks(&[]);
-    upgrading(2, &rebatched, &[single]).lists(&[single, single, single, other]).breaks(&[Doubled]);
-    upgrading(2, &[&[single, other]], &[single, other]).lists(&twice).breaks(&[Doubled]);
+    for format in [2, 3] {
+        upgrading(format, &rebatched, &[other]).lists(&twice).breaks(&[]);
+        upgrading(format, &rebatched, &[single])
+            .lists(&[single, single, single, other])
+            .breaks(&[Doubled]);
+        upgrading(format, &[&[single, other]], &[single, other]).lists(&twice).breaks(&[Doubled]);
+    }
 }
 
 #[test]
