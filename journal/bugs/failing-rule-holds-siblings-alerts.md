@@ -10,4 +10,8 @@
 
 **Test.** `a_rule_that_needs_a_lost_file_holds_back_only_the_alerts_that_rest_on_it` failed before.
 
-**Cost.** None. After an outage or a takeover, the whole group still waits.
+**Cost.** None.
+
+**After a takeover** the whole group still waited, since the new evaluator took any doubt for an outage's. It now goes by that list. `even_after_a_takeover` failed before.
+
+**Still open** after an outage, whose doubt ends only for a whole group: `known_issue_or_an_outage`. Each rule would need a doubt of its own. That has not been tried.

@@ -1,4 +1,4 @@
-# An older copy of the rules backfilled a group that had been renamed (partly open)
+# An older copy of the rules backfilled a group that had been renamed
 
 **Found by** the outside test of the operator's tools.
 
@@ -12,4 +12,6 @@
 
 **Cost.** A deleted group stores a checkpoint at each of its times for an hour more.
 
-**Still open.** Checkpoints are sought only as far back as times are backfilled. Past that, the group looks like one whose nodes were all down, and is backfilled for 65 minutes. `known_issue_even_if_that_was_hours_ago` shows it.
+**Hours later.** Checkpoints were sought only as far back as times are backfilled. Past that, the group looked like one whose nodes were all down, and was backfilled for 65 minutes.
+An evaluator that finds none there now reads the newest of any age. `even_if_that_was_hours_ago` failed before.
+That is one more query for each group after a stop of hours. If it fails or takes over 10 s, the group is backfilled as before, so that a damaged old epoch stops no rule.

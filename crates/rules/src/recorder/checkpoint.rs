@@ -8,7 +8,7 @@ use std::{
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{
     Beginning, RETRY_MS, Recording,
@@ -27,6 +27,7 @@ use crate::{
 
 /// Of each rule's verified times. A successor verifies the others again.
 const MAX_STRETCHES: usize = 4;
+const DISTANT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -107,7 +108,23 @@ impl Checkpoint {
                 Ok(Self::upgraded(&stored, old.unwrap_or_default()))
             }
         });
-        found.await.unwrap_or_else(|| Self::upgraded(stored, OldCheckpoint::default()))
+        let mut this =
+            found.await.unwrap_or_else(|| Self::upgraded(stored, OldCheckpoint::default()));
+        if this.time_ms.is_none() && stored.changed_ms < since_ms {
+            this.changed_ms = Self::emptied_ms(ruler, stored).await.unwrap_or(this.changed_ms);
+        }
+        this
+    }
+
+    /// When the group lost its last rule, if its newest checkpoint of any age says so. That may lie
+    /// in an old epoch, whose faults must not keep the group from the present.
+    async fn emptied_ms(ruler: &Arc<Ruler>, stored: &Stored) -> Option<i64> {
+        let (stream, since_ms) = (stream(stored), stored.changed_ms);
+        let found = ruler.query(&stored.key.tenant, async move |ruler, query| {
+            stream.newest::<Self>(&*ruler.config.backend, &query, since_ms).await
+        });
+        let last = timeout(DISTANT_TIMEOUT, found).await.ok()?.ok()??;
+        last.rules.is_empty().then_some(last.changed_ms)
     }
 
     /// Returns the group once the catalog's is no older than the one that made this checkpoint.

@@ -25,8 +25,8 @@ pub struct Doubt {
 }
 
 impl Doubt {
-    pub fn after(settled_ms: i64) -> Self {
-        Self { settled_ms, complete_ms: None, is_ending: false, has_outage: true }
+    pub fn after(settled_ms: i64, has_outage: bool) -> Self {
+        Self { settled_ms, complete_ms: None, is_ending: false, has_outage }
     }
 }
 
@@ -87,7 +87,7 @@ impl Recording {
             let settled_ms = self.doubt.map_or(complete_ms, |own| own.settled_ms.min(complete_ms));
             let has_outage =
                 self.ruler.watermark() < time_ms || self.doubt.is_some_and(|own| own.has_outage);
-            self.doubt = Some(Doubt { has_outage, ..Doubt::after(settled_ms) });
+            self.doubt = Some(Doubt::after(settled_ms, has_outage));
         } else if let Some(doubt) = &mut self.doubt {
             doubt.complete_ms.get_or_insert(self.ruler.now_millis());
         }

@@ -107,7 +107,7 @@ impl Recording {
             checkpoint.settled_ms.filter(|_| checkpoint.settled_ms < checkpoint.time_ms);
         let mut this = Self {
             pace: Pace::new(period_ms(&stored), ruler.now_millis()),
-            doubt: settled_ms.map(Doubt::after),
+            doubt: settled_ms.map(|own| Doubt::after(own, checkpoint.blocked.is_empty())),
             tracks: Vec::new(),
             is_checkpoint_stored: true,
             predecessors: Predecessors::default(),

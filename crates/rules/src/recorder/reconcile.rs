@@ -333,7 +333,8 @@ impl Reconciler<'_> {
     }
 
     /// A version that is over leaves a series to a rule that gives it at that rule's next time, as
-    /// when it has moved, or that has ended it. At the very same time, that rule's value wins anyway.
+    /// when it has moved, or that ends it sooner or with its first samples. At the very same time, that
+    /// rule's value wins anyway.
     async fn keep_those_without_successor(
         &self,
         ended: &mut HashSet<Labels>,
@@ -349,7 +350,7 @@ impl Reconciler<'_> {
             let newest = points.into_iter().rfind(|own| other.time_at(own.0) == next_ms);
             let is_taken = match newest.map(|own| Sample::stored(own.1)) {
                 Some(Sample::Value(_)) => next_ms != end_ms,
-                Some(Sample::Ended) => next_ms < end_ms,
+                Some(Sample::Ended) => next_ms < end_ms || end_ms < other.first_ms,
                 Some(Sample::Withdrawn) | None => false,
             };
             if is_in_time && is_taken {

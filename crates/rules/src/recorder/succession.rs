@@ -4,7 +4,7 @@
 //! predecessor's time, and begins by that one's `query_offset`. It also takes over its series, and ends
 //! those that it does not give in the write that has its own first samples.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ptr, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
 use itertools::Itertools;
@@ -42,6 +42,15 @@ impl Entry<'_> {
 
     fn recorder(&self) -> Recorder {
         recorder(self.stored.key.id(), self.group, self.recipe, self.start_ms())
+    }
+
+    /// It has none if it was over before its first.
+    fn has_times(&self) -> bool {
+        self.spans.end_ms.is_none_or(|own| self.recorder().first_ms < own)
+    }
+
+    fn output(&self) -> Labels {
+        output(&self.rule.record, [&self.group.labels, &self.rule.labels])
     }
 
     /// What it shares with another rule, the most telling first.
@@ -161,24 +170,27 @@ pub fn moved_starts(
 /// rule of its metric, or its own group had one again just after.
 pub fn handed_over_ms(catalog: &Catalog, stored: &Stored, version: &Version) -> i64 {
     let known = catalog.with_deleted(|other| other.key.tenant == stored.key.tenant);
-    let (all, mut end_ms) = (namesakes(&known, [&*version.metric]), version.span.end);
-    let all = &all[&*version.metric];
+    let all = namesakes(&known, [&*version.metric]);
+    handed_over_among(&all[&*version.metric], &stored.key, version.span.end)
+}
+
+fn handed_over_among(all: &[Entry], key: &GroupKey, mut end_ms: i64) -> i64 {
     let timeless_end = |own: &Entry, start_ms: i64| {
         let end_ms =
             own.spans.end_ms.filter(|_| (own.start_ms() - start_ms).abs() <= KNOWN_WITHIN_MS)?;
-        (start_ms < end_ms && end_ms <= own.recorder().first_ms).then_some(end_ms)
+        (start_ms < end_ms && !own.has_times()).then_some(end_ms)
     };
     while let Some(next_ms) = all.iter().filter_map(|own| timeless_end(own, end_ms)).max() {
         end_ms = next_ms;
     }
     let is_replaced = all.iter().any(|own| {
-        let has_stayed = own.stored.key == stored.key && own.stored.revived_ms < end_ms;
+        let has_stayed = own.stored.key == *key && own.stored.revived_ms < end_ms;
         (end_ms..=end_ms + if has_stayed { KNOWN_WITHIN_MS } else { 0 }).contains(&own.start_ms())
     });
     end_ms + if is_replaced { 0 } else { KNOWN_WITHIN_MS }
 }
 
-/// A version that is over, and that would end its series only after its successor's first time.
+/// A version that is over, and whose series end at its successor's first time instead of its own next.
 #[derive(Clone)]
 pub struct Predecessor {
     pub recorder: Recorder,
@@ -195,15 +207,15 @@ impl Predecessor {
             .any(|own| own.iter().all(|(name, value)| series.get(name) == Some(value)))
     }
 
-    fn all_of(next: &Entry, namesakes: &[Entry]) -> Vec<Self> {
+    /// Those whose series would otherwise show beside those of `next`.
+    fn overlapping(next: &Entry, namesakes: &[Entry]) -> Vec<Self> {
         let first_ms = next.recorder().first_ms;
         let lost = namesakes.iter().filter(|own| own.until_ms.is_some());
         let lost = HashSet::from_iter(lost.map(|own| (own.spans.end_ms, &own.rule.expr)));
         let has_only_moved = |own: &Entry| lost.contains(&(Some(own.start_ms()), &own.rule.expr));
         let is_just_over = |own: &&Entry| {
             own.spans.end_ms.is_some_and(|end_ms| {
-                (end_ms..end_ms + own.group.interval_ms()).contains(&first_ms)
-                    && own.recorder().first_ms < end_ms
+                (end_ms..end_ms + own.group.interval_ms()).contains(&first_ms) && own.has_times()
             })
         };
         let claims = namesakes
@@ -216,14 +228,14 @@ impl Predecessor {
             // Where both write at one time, a value shows rather than an end. But a rule that reads its own
             // series must not find there the end that a less likely successor gave.
             let is_rival = |other: &&Entry| {
+                let comes_after = next.spans.end_ms.is_some_and(|own| own <= other.start_ms());
                 own.claim_of(other) >= Some(claim)
+                    && !(comes_after && next.has_times())
                     && (other.rule.expr == own.rule.expr || !has_only_moved(other))
                     && Some(other.start_ms() - KNOWN_WITHIN_MS) <= own.spans.end_ms
                     && (other.recorder().first_ms != first_ms || own.claim_of(other) > Some(claim))
             };
-            let labels =
-                |own: &Entry| output(&own.rule.record, [&own.group.labels, &own.rule.labels]);
-            let rivals = namesakes.iter().filter(is_rival).map(labels);
+            let rivals = namesakes.iter().filter(is_rival).map(Entry::output);
             (first_ms < last_ms + recorder.interval_ms).then(|| Self {
                 recorder,
                 last_ms,
@@ -231,6 +243,51 @@ impl Predecessor {
             })
         };
         claims.k_largest_by_key(MAX_PREDECESSORS, |own| own.0).filter_map(predecessor).collect()
+    }
+
+    /// Those whose series would otherwise end before those of `next` begin. A wrong guess would keep
+    /// a removed rule's series on show, so only the likeliest count.
+    fn awaiting(next: &Entry, namesakes: &[Entry]) -> Vec<Self> {
+        let (start_ms, first_ms) = (next.start_ms(), next.recorder().first_ms);
+        let claims = namesakes.iter().filter_map(|own| {
+            let end_ms = own.spans.end_ms?;
+            let interval_ms = own.group.interval_ms().max(next.group.interval_ms());
+            let is_near = (first_ms - LOOKBACK_MS..=first_ms).contains(&end_ms)
+                && start_ms <= end_ms + interval_ms + KNOWN_WITHIN_MS;
+            let claim = own.claim_of(next).filter(|_| is_near && own.has_times())?;
+            Some((claim, own, end_ms))
+        });
+        let likeliest = claims
+            .k_largest_by_key(MAX_PREDECESSORS, |own| own.0)
+            .filter(|own| start_ms <= handed_over_among(namesakes, &own.1.stored.key, own.2))
+            .max_set_by_key(|own| own.0);
+        let predecessor = |(claim, own, end_ms): ((bool, [bool; 3]), &Entry, i64)| {
+            let recorder = own.recorder();
+            let last_ms = recorder.time_at(end_ms - 1);
+            let (_, [has_expr, _, has_labels]) = claim;
+            // The very same rule goes on with the same series.
+            if has_expr && has_labels || first_ms <= last_ms + recorder.interval_ms {
+                return None;
+            }
+            let mut rivals = Vec::new();
+            for other in namesakes.iter().filter(|other| !ptr::eq(*other, next)) {
+                if other.spans.end_ms.is_some_and(|own| own <= end_ms) || !other.has_times() {
+                    continue;
+                }
+                if own.claim_of(other) >= Some(claim)
+                    && (last_ms..first_ms).contains(&other.recorder().first_ms)
+                {
+                    return None;
+                }
+                rivals.extend((other.start_ms() <= first_ms).then_some(other));
+            }
+            Some(Self {
+                recorder,
+                last_ms,
+                rivals: rivals.into_iter().map(Entry::output).collect(),
+            })
+        };
+        likeliest.into_iter().filter_map(predecessor).collect()
     }
 }
 
@@ -256,7 +313,11 @@ impl Predecessors {
             self.by_successor.clear();
             for entries in namesakes(&known, own.flat_map(|own| metrics(own.0))).values() {
                 for next in entries.iter().filter(|own| own.stored.key == stored.key) {
-                    self.by_successor.insert(next.recorder(), Predecessor::all_of(next, entries));
+                    let mut all = Predecessor::overlapping(next, entries);
+                    if next.has_times() {
+                        all.extend(Predecessor::awaiting(next, entries));
+                    }
+                    self.by_successor.insert(next.recorder(), all);
                 }
             }
             self.by_successor.retain(|_, own| !own.is_empty());

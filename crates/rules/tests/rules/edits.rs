@@ -139,7 +139,8 @@ async fn a_renamed_group_ends_no_series_when_its_later_times_are_revised() {
 }
 
 async fn assert_counts_on(cluster: &Cluster, selector: &str) {
-    let all = cluster.samples(selector).await;
+    let mut all = cluster.samples(selector).await;
+    all.sort_by_key(|own| own.0);
     let is_right = all.iter().zip(1..).all(|(own, count)| own.1 == f64::from(count));
     assert!(all.len() > 15 && is_right, "{selector}: {all:?}");
 }
@@ -374,20 +375,64 @@ async fn a_deleted_group_ends_its_series_although_the_catalog_has_no_room_for_it
     assert_eq!(cluster.now("r0").await, 0);
 }
 
+/// A group with one running total, of all series of its metric.
+fn total_of_team(at: u32, name: &str, interval: &str, team: &str) -> Value {
+    let mut rule = record(&format!("t{at}"), &format!("(sum(t{at}) or vector(0)) + 1"));
+    rule["labels"] = json!({"team": team});
+    group(&format!("{name}{at}"), interval, json!([rule]))
+}
+
+async fn assert_has_always_one_series(cluster: &Cluster, metric: &str) {
+    let faults = format!("max_over_time(absent(count({metric}) == 1)[200s:100ms])");
+    assert_eq!(cluster.now(&faults).await, 0, "{metric} has a gap, or two series");
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic = "the metric has a gap"]
-async fn known_issue_a_rename_that_changes_labels_too_leaves_no_gap() {
+async fn new_labels_leave_no_gap_although_their_group_gets_other_times() {
+    let renamed = ("new", "10s", "b", 120);
+    let cases: [&[_]; 5] = [
+        &[renamed],
+        &[("old", "17s", "b", 120)],
+        &[("brief", "10s", "c", 2), renamed],
+        &[("new", "10s", "b", 2), ("old", "10s", "a", 120)],
+        &[("new", "10s", "b", 13), ("old", "10s", "a", 13), renamed],
+    ];
+    for edits in cases {
+        let cluster = Cluster::start(2).await;
+        for &(name, interval, team, secs) in [("old", "10s", "a", 120)].iter().chain(edits) {
+            let groups = (0..10).map(|at| total_of_team(at, name, interval, team));
+            cluster.store("ns", &file(groups)).await;
+            cluster.wait(secs).await;
+        }
+        println!("{edits:?}");
+        for metric in (0..10).map(|at| format!("t{at}")) {
+            assert_has_always_one_series(&cluster, &metric).await;
+            assert_counts_on(&cluster, &metric).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_series_waits_for_no_namesake_that_has_not_replaced_it() {
     let cluster = Cluster::start(1).await;
-    for name in ["old", "new"] {
-        let groups = (0..10).map(|at| {
-            let rule = json!({"record": format!("r{at}"), "expr": 1, "labels": {"team": name}});
-            group(&format!("{name}{at}"), "10s", json!([rule]))
+    let editions = [
+        [("edited", "a"), ("deleted", "b"), ("old", "c")],
+        [("edited", "d"), ("added", "e"), ("new", "c")],
+    ];
+    for edition in editions {
+        let groups = (0..10).flat_map(|at| {
+            edition.map(|(name, team)| {
+                // Only the first metric gains a rule.
+                let metrics = ["r", "s"].into_iter().take(if name == "added" { 1 } else { 2 });
+                let rule =
+                    |own| json!({"record": format!("{own}{at}"), "expr": 1, "labels": {"team": team}});
+                let interval = if ["c", "e"].contains(&team) { "60s" } else { "5s" };
+                group(&format!("{name}{at}"), interval, metrics.map(rule).collect())
+            })
         });
         cluster.store("ns", &file(groups)).await;
-        cluster.wait(60).await;
+        cluster.wait(120).await;
     }
-    for at in 0..10 {
-        let gaps = cluster.now(&format!("max_over_time(absent(r{at})[90s:250ms])")).await;
-        assert_eq!(gaps, 0, "the metric has a gap");
-    }
+    assert_eq!(cluster.now("{team='a'} offset 114s").await, 0);
+    assert_eq!(cluster.now("{__name__=~'s.', team='b'} offset 114s").await, 0);
 }

@@ -220,6 +220,36 @@ async fn a_rule_that_needs_a_lost_file_holds_back_only_the_alerts_that_rest_on_i
     }
 }
 
+/// Whether an alert fires in time, if a sibling of its input has needed a lost file since before a stop.
+async fn fires_beside_a_failing_rule(stopped_secs: u64) -> bool {
+    let mut cluster = Cluster::start(1).await;
+    let rules = json!([
+        {"record": "long", "expr": "rate(x[2d]) or vector(1)"},
+        {"record": "sound", "expr": between(150, 900)},
+        {"alert": "OnSound", "expr": "sound"},
+    ]);
+    cluster.store("ns", &group("g", "5s", rules).to_string()).await;
+    cluster.wait(30).await;
+    *cluster.faults.lost.lock() = Some((Signal::Metrics, START_MS - 3_600_000));
+    cluster.wait(20).await;
+    cluster.stop("a");
+    cluster.wait(stopped_secs).await;
+    cluster.start_node("a");
+    cluster.wait_until(180).await;
+    cluster.alertmanager.is_firing("OnSound")
+}
+
+#[tokio::test(start_paused = true)]
+async fn even_after_a_takeover() {
+    assert!(fires_beside_a_failing_rule(0).await);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "the alert waits"]
+async fn known_issue_or_an_outage() {
+    assert!(fires_beside_a_failing_rule(20).await, "the alert waits");
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_older_copy_of_a_group_applies_only_from_its_return() {
     for is_running in [true, false] {
@@ -270,7 +300,8 @@ async fn so_does_one_of_a_group_that_has_been_deleted_or_renamed() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "known issue"]
-async fn known_issue_even_if_that_was_hours_ago() {
-    assert_eq!(backfilled_by_a_deleted_group(4 * 3600, false).await, 0, "known issue");
+async fn even_if_that_was_hours_ago() {
+    for is_running in [true, false] {
+        assert_eq!(backfilled_by_a_deleted_group(4 * 3600, is_running).await, 0);
+    }
 }
