@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 
 use treering_core::{CLASH_SUFFIX, SERVICE_NAME};
+pub use treering_logs::OBSERVED;
+use treering_logs::{OFFSET, POSITIONS};
 
 use crate::{
     label_set::{Clash, LabelSet},
@@ -20,6 +22,11 @@ fn set_of(labels: &Labels, left_out: &str) -> LabelSet {
     labels.iter().filter(|own| own.0 != left_out).for_each(|(name, value)| set.push(name, value));
     set.pack(Clash::RenameInOrder);
     set
+}
+
+/// Whether it depends on its request if a line with this metadata is known by a position.
+pub fn has_bare_offset(shown: &Labels) -> bool {
+    shown.contains_key(OFFSET) && !POSITIONS.iter().any(|&name| shown.contains_key(name))
 }
 
 /// Without a service that a gateway would add anyway, unless that is its only label.

@@ -57,6 +57,7 @@ pub use catalog::{StreamVolume, each_stream, volumes};
 pub use engine::LogEngine;
 pub use fine_clocks::FineClocks;
 pub use levels::is_level;
+pub use origin::{OBSERVED, OFFSET, POSITIONS};
 pub use output::{Block, Run};
 pub use prefilter::Prefilter;
 pub use scan::{Order, Scan, Select, selector_keys};

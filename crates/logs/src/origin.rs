@@ -24,10 +24,10 @@ use crate::{
 
 const MILLISECOND_NANOS: i64 = 1_000_000;
 /// The metadata that has the time at which an OTLP sender read a line.
-pub(crate) const OBSERVED: &str = "observed_timestamp";
-pub(crate) const OFFSET: &str = "offset";
+pub const OBSERVED: &str = "observed_timestamp";
+pub const OFFSET: &str = "offset";
 /// The metadata in which agents put a line's place in its source.
-pub(crate) const POSITIONS: [&str; 4] =
+pub const POSITIONS: [&str; 4] =
     ["log_file_record_number", "log_file_record_offset", "log_offset", "log_record_uid"];
 
 /// Whether the line has something that a twin would not share.

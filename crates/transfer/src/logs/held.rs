@@ -7,6 +7,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Context, Result};
 use treering_core::{CLASH_SUFFIX, SERVICE_NAME};
+use treering_ingest::as_sent::{OBSERVED, has_bare_offset};
 
 use super::{Labels, Line, Stream, batches, read_pages};
 use crate::{Batch, Source, show_millis, source::UNREAD_TARGET};
@@ -15,6 +16,7 @@ use crate::{Batch, Source, show_millis, source::UNREAD_TARGET};
 const SERVICES_AT_ONCE: usize = 32;
 
 type Content = (i64, String, Labels);
+type ContentOf = fn(&Line) -> Content;
 type Tally = HashMap<Labels, HashMap<Content, Copies>>;
 
 #[derive(Default)]
@@ -24,6 +26,10 @@ struct Copies {
     /// How many the target would have, had it kept all that were last sent.
     expected: usize,
     to_send: usize,
+    /// How many of the source's need not be sent, and have yet to be passed over.
+    to_skip: usize,
+    /// The target's twins, by all their metadata.
+    held: HashMap<Labels, usize>,
     /// Whether another line has its time and its text with U+FFFD, and so may have had other bytes.
     has_lookalike: bool,
     is_lookalike_held: bool,
@@ -49,24 +55,54 @@ fn content(line: &Line) -> Content {
     (line.nanos, line.text.clone(), metadata)
 }
 
-/// Gives `take` lines of the page, so that the target has as many copies of each.
+fn unobserved(line: &Line) -> Content {
+    let mut content = content(line);
+    content.2.remove(OBSERVED);
+    content
+}
+
+/// Gives `take` the page's lines that the target lacks. Returns how many it merges, and shows them.
+pub async fn take_lacking(
+    mut page: Vec<Stream>,
+    target: &Source,
+    take: &impl AsyncFn(Batch) -> Result<()>,
+) -> Result<u64> {
+    let merged = make_up(&page, content, target, take).await?;
+    // The target may have taken a line with a bare offset for its twin, read again and observed anew.
+    let mut readings = HashMap::<_, BTreeSet<_>>::new();
+    for Stream { stream, values } in &mut page {
+        values.retain(|line| has_bare_offset(&line.labels.metadata));
+        for line in values {
+            let observed = line.labels.metadata.get(OBSERVED).cloned();
+            readings.entry((stream.clone(), unobserved(line))).or_default().insert(observed);
+        }
+    }
+    page.retain_mut(|Stream { stream, values }| {
+        values.retain(|line| readings[&(stream.clone(), unobserved(line))].len() > 1);
+        !values.is_empty()
+    });
+    Ok(merged + make_up(&page, unobserved, target, take).await?)
+}
+
+/// Gives `take` lines of the page, so that the target has as many copies of each content.
 ///
 /// Twins of a line that it has go with a key, or it would take them for resends. It still does that
 /// if they are older than the identity switch, so they are counted again afterwards, and as many
 /// more are sent as it dropped. So are twins that may have a position, of which it keeps one however
 /// they are sent. Returns how many such lines it lacks, and shows them.
-pub async fn take_lacking(
-    page: Vec<Stream>,
+async fn make_up(
+    page: &[Stream],
+    content: ContentOf,
     target: &Source,
     take: &impl AsyncFn(Batch) -> Result<()>,
 ) -> Result<u64> {
     let (mut tally, mut merged) = (Tally::new(), 0);
-    for Stream { stream, values } in &page {
+    for Stream { stream, values } in page {
         let lines = tally.entry(stream.clone()).or_default();
         values.iter().for_each(|line| lines.entry(content(line)).or_default().in_source += 1);
     }
     while !tally.is_empty() {
-        count_held(&mut tally, target).await.context(UNREAD_TARGET)?;
+        count_held(&mut tally, content, target).await.context(UNREAD_TARGET)?;
         tally.values_mut().for_each(note_lookalikes);
         let mut held = 0;
         for ((nanos, text, _), own) in tally.values_mut().flatten() {
@@ -86,17 +122,19 @@ pub async fn take_lacking(
                     continue;
                 }
                 own.to_send = own.in_source - own.in_target + dropped;
+                own.to_skip = own.in_source - own.to_send;
                 own.expected = own.in_target + own.to_send;
                 held += own.in_target;
             }
         }
         for key in [None, Some(format!("import-beside-{held}"))] {
-            for batch in batches(to_send(&page, &mut tally, key.is_some())) {
+            for batch in batches(to_send(page, content, &mut tally, key.is_some())) {
                 take(Batch::Lines(batch, key.clone())).await?;
             }
         }
         tally.retain(|_, lines| {
             lines.retain(|(.., metadata), own| {
+                own.held.clear();
                 let least =
                     usize::from(metadata.is_empty() || own.in_source == 1 && !own.has_lookalike);
                 (least..own.in_source).contains(&std::mem::take(&mut own.in_target))
@@ -108,12 +146,23 @@ pub async fn take_lacking(
 }
 
 /// Takes from the tally either the twins of lines that the target has, or the others.
-fn to_send(page: &[Stream], tally: &mut Tally, wants_twins: bool) -> Vec<Stream> {
+fn to_send(
+    page: &[Stream],
+    content: ContentOf,
+    tally: &mut Tally,
+    wants_twins: bool,
+) -> Vec<Stream> {
     let of_stream = |Stream { stream, values }: &Stream| {
         let lines = tally.get_mut(stream)?;
         let sent = values.iter().filter_map(|line| {
             let own = lines.get_mut(&content(line));
             let own = own.filter(|own| (own.in_target > 0) == wants_twins)?;
+            if let Some(held @ 1..) = own.held.get_mut(&line.labels.metadata)
+                && own.to_skip > 0
+            {
+                (*held, own.to_skip) = (*held - 1, own.to_skip - 1);
+                return None;
+            }
             own.to_send = own.to_send.checked_sub(1)?;
             Some(line.clone())
         });
@@ -122,7 +171,7 @@ fn to_send(page: &[Stream], tally: &mut Tally, wants_twins: bool) -> Vec<Stream>
     page.iter().filter_map(of_stream).collect()
 }
 
-async fn count_held(tally: &mut Tally, target: &Source) -> Result<()> {
+async fn count_held(tally: &mut Tally, content: ContentOf, target: &Source) -> Result<()> {
     let times = || tally.values().flat_map(HashMap::keys).map(|line| line.0);
     let Some((first, last)) = times().min().zip(times().max()) else { return Ok(()) };
     let patterns = service_patterns(tally);
@@ -133,8 +182,12 @@ async fn count_held(tally: &mut Tally, target: &Source) -> Result<()> {
                 stream.remove(SERVICE_NAME);
             }
             let Some(lines) = tally.get_mut(&stream) else { continue };
-            for line in &values {
-                lines.entry(content(line)).and_modify(|own| own.in_target += 1);
+            for line in values {
+                let Some(own) = lines.get_mut(&content(&line)) else { continue };
+                own.in_target += 1;
+                if own.in_source > 1 {
+                    *own.held.entry(line.labels.metadata).or_default() += 1;
+                }
             }
         }
         Ok(())

@@ -92,6 +92,38 @@ fn twins_of_which_the_target_has_some_are_made_up_to_their_number() {
     }
 }
 
+/// The source has these twins, and the target those. Returns the lines of both after each import.
+fn import_twins(in_source: &[Value], in_target: &[Value]) -> [[Value; 2]; 2] {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let start = now_millis() / 1000 * 1000 - 60_000;
+    for (cluster, all) in [(&old, in_source), (&new, in_target)] {
+        let values = Vec::from_iter(all.iter().map(|own| json!([nanos(start + 7), "x", own])));
+        let streams = json!([{"stream": {"app": "a"}, "values": values}]);
+        assert_eq!(deliver(loki_push(cluster.url(0), streams)).0, 204);
+    }
+    assert_eq!(count_lines(&old, "a"), in_source.len() as f64);
+    [(); 2].map(|()| {
+        import(&old, &new, "logs", [start, start + 1000]);
+        [&old, &new].map(all_lines)
+    })
+}
+
+#[test]
+fn a_twin_with_a_bare_offset_is_not_taken_for_a_second_reading_of_the_one_that_is_held() {
+    let twins = [json!({"offset": "1"}), json!({"offset": "1", "observed_timestamp": "5"})];
+    for held in twins.chunks(1) {
+        import_twins(&twins, held).iter().for_each(|[sent, stored]| assert_eq!(stored, sent));
+    }
+}
+
+#[test]
+fn of_twins_with_other_levels_the_one_that_is_lacking_is_copied() {
+    let twins = [json!({"detected_level": "warn"}), json!({"detected_level": "info"})];
+    for held in twins.chunks(1) {
+        import_twins(&twins, held).iter().for_each(|[sent, stored]| assert_eq!(stored, sent));
+    }
+}
+
 #[test]
 fn a_crowded_second_of_another_service_in_the_target_stops_no_import() {
     let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
