@@ -11,6 +11,8 @@
 //! other points', so it may need several claims. Each moves only its own series, so that the others
 //! stay where they were stored under earlier rules.
 //!
+//! Under relabelling a stale marker claims its millisecond too, so that others' deltas move for it.
+//!
 //! 0.5.0 claimed by the labels that were sent, and may have stored any point that is dated before
 //! cluster version 4. Only that claim moves such a point, which is refused if it loses another.
 //!
@@ -32,7 +34,7 @@ use treering_metrics::SampleBatch;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 pub(crate) use self::imported::Imported;
-pub use self::imported::{claims_for, delta_id, likely_attempts};
+pub use self::imported::{claims_for, delta_id, likely_origins};
 use super::{
     point::{Instrument, Shape, number, text_of},
     source::{Rules, Source},
@@ -50,6 +52,8 @@ const REACHES_MS: [u64; 8] = [0, 16, 128, 1024, 1024, 1024, 1024, 1024];
 /// These attempts take no account of relabelling, so that a resend across a change of rules that
 /// merges nothing finds its place. The others part the equal points of series that were merged.
 const ATTEMPTS_AS_SENT: usize = 3;
+/// The value of every stale marker's claim.
+const MARKER: u32 = 0;
 
 /// Its labels and its value are part of the storage format.
 #[derive(Clone, Copy)]
@@ -67,6 +71,8 @@ pub(crate) struct Claim {
     relabelling: u32,
     /// Whether it tries another millisecond if it loses. If not, it goes with the claim before it.
     moves_point: bool,
+    /// How many milliseconds it tries. Only a stale marker tries one.
+    attempts: u8,
 }
 
 /// The deltas that did not get their own millisecond, by their point's number in the request.
@@ -80,6 +86,10 @@ pub(crate) struct Moves {
 impl Moves {
     pub fn is_empty(&self) -> bool {
         self.millis.is_empty() && self.refused.is_empty()
+    }
+
+    fn check(&self, point: usize) -> Result<(), Refused> {
+        self.refused.get(&point).cloned().map_or(Ok(()), Err)
     }
 
     fn millis_of(&self, claim: &Claim) -> i64 {
@@ -195,8 +205,32 @@ impl Deltas {
             fingerprint,
             relabelling: 0,
             moves_point,
+            attempts: REACHES_MS.len() as u8,
         });
-        Ok(context.moves.refused.get(&point).cloned().map_or(Ok(()), Err))
+        Ok(context.moves.check(point))
+    }
+
+    /// Refuses a stale marker whose millisecond a delta had after an earlier decoding.
+    pub(super) fn admit_marker(
+        &mut self,
+        context: &Context<'_>,
+        marker: &Delta<'_>,
+    ) -> Result<(), Refused> {
+        let (name, millis) = (marker.instrument.name_hash, marker.millis);
+        let may_merge =
+            !context.relabel.is_empty() && millis > context.finer_identity_from.millis();
+        self.sent = may_merge.then(|| Claim {
+            point: self.point,
+            rows: (0, 0),
+            name,
+            series: series_hash(name, marker.labels),
+            millis,
+            fingerprint: MARKER,
+            relabelling: 0,
+            moves_point: true,
+            attempts: 1,
+        });
+        context.moves.check(self.point)
     }
 
     /// Makes the claim for the current point's series with this suffix, if the point is a delta.
@@ -216,7 +250,8 @@ impl Deltas {
         let mut claim = sent;
         if let Some(stored) = relabelled {
             let (name, series) = hashes_of(shape, suffix, stored);
-            claim = Claim { name, series, relabelling: (series ^ claim.series) as u32, ..claim };
+            let relabelling = if sent.is_marker() { 0 } else { (series ^ sent.series) as u32 };
+            claim = Claim { name, series, relabelling, ..claim };
         }
         let is_same = |last: &Claim| (last.point, last.series) == (claim.point, claim.series);
         let is_made = !sent.moves_point && claim.series == sent.series;
@@ -315,6 +350,10 @@ impl Delta<'_> {
 }
 
 impl Claim {
+    fn is_marker(&self) -> bool {
+        self.attempts == 1
+    }
+
     fn value(&self) -> u32 {
         self.fingerprint ^ self.relabelling
     }
@@ -333,7 +372,8 @@ fn millis_at(claim: &Claim, attempt: usize) -> i64 {
 
 fn distance_ms(seed: u32, attempt: usize) -> i64 {
     let draw = xxh3_64_with_seed(&seed.to_le_bytes(), attempt as u64);
-    draw.checked_rem(REACHES_MS[attempt]).map_or(0, |back| back as i64 + 1)
+    draw.checked_rem(REACHES_MS[attempt.min(REACHES_MS.len() - 1)])
+        .map_or(0, |back| back as i64 + 1)
 }
 
 fn example(refusals: &Refusals, reason: Reason) -> &str {
@@ -363,7 +403,7 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
         moves.refused.extend(reason.map(|&why| (point, (why, example(erased, why).into()))));
         reason.is_none()
     });
-    for attempt in 0..REACHES_MS.len() {
+    for attempt in 0.. {
         if pending.is_empty() {
             break;
         }
@@ -382,7 +422,10 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
         // Only a conflict lasts. After any other refusal, a resend may get this millisecond.
         let lost = refused().filter(|((_, own), why)| own.moves_point && *why == Reason::Conflict);
         let lost = BTreeSet::from_iter(lost.map(|((number, _), _)| number));
-        for ((_, claim), reason) in refused().filter(|((number, _), _)| !lost.contains(number)) {
+        // A marker needs its claim only to be in no delta's way.
+        let failed =
+            refused().filter(|((number, own), _)| !lost.contains(number) && !own.is_marker());
+        for ((_, claim), reason) in failed {
             let cause = if reason == Reason::Conflict {
                 "relabelling merges deltas of one millisecond, of which only one counts if they are \
                  dated before the start of cluster version 4"
@@ -392,11 +435,15 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
             moves.refused.insert(claim.point, (reason, cause.into()));
         }
         pending = lost.into_iter().map(|number| pending[number]).collect();
+        for own in pending.extract_if(.., |own| usize::from(own[0].attempts) == attempt + 1) {
+            let cause = if own[0].is_marker() {
+                "a point with no recorded value has the series and millisecond of a delta"
+            } else {
+                "a series has more delta points than milliseconds to keep them in: add them up in the sender"
+            };
+            moves.refused.insert(own[0].point, (Reason::Conflict, cause.into()));
+        }
     }
-    let cause = "a series has more delta points than milliseconds to keep them in: add them up in the sender";
-    moves
-        .refused
-        .extend(pending.iter().map(|own| (own[0].point, (Reason::Conflict, cause.into()))));
     Ok(moves)
 }
 
@@ -415,6 +462,7 @@ mod tests {
             fingerprint: 1,
             relabelling: 0,
             moves_point: true,
+            attempts: 8,
         };
         let write = async |batch: Arc<dyn Batch>| {
             let mut refusals = Refusals::default();

@@ -17,7 +17,7 @@ use prost::Message;
 use treering_core::{Error, Reason, Result, Signal, proto::Fields};
 use treering_traces::SpanBatch;
 
-pub use self::deltas::{claims_for, delta_id, likely_attempts};
+pub use self::deltas::{claims_for, delta_id, likely_origins};
 pub(crate) use self::{
     deltas::{DELTA_BYTES, Deltas, Imported, Moves, no_sender_cause, settle},
     logs::{STREAM_ATTRIBUTES, is_label},

@@ -385,11 +385,14 @@ impl<'a> Points<'a> {
             );
             return Ok(Err((Reason::Conflict, cause)));
         }
-        if !instrument.is_delta || self.stale || millis == 0 {
+        if !instrument.is_delta || millis == 0 {
             return Ok(Ok(()));
         }
         self.samples.expand(DELTA_BYTES)?;
         let delta = Delta { point, instrument, rules, labels, stream, millis };
+        if self.stale {
+            return Ok(self.deltas.admit_marker(self.context, &delta));
+        }
         self.deltas.admit(self.context, &self.source, &delta)
     }
 
@@ -463,12 +466,14 @@ impl<'a> Points<'a> {
         }
         let count = self.common_count + 1 + usize::from(extra.is_some());
         self.samples.series_of_lengths(&series, count, self.name_lengths)?;
-        if let Some(hash) = self.samples.series_hash().filter(|_| !self.stale) {
-            self.context.memory.keep(SERIES_BYTES)?;
-            // Streams collide only by translation. Those that relabelling merges are meant to merge.
+        if let Some(hash) = self.samples.series_hash() {
             let relabelled = self.samples.relabelled.as_ref();
-            let sent = relabelled.map_or(hash, |_| xxh3_64(series.packed().as_bytes()));
-            self.collisions.note(sent, self.stream);
+            if !self.stale {
+                self.context.memory.keep(SERIES_BYTES)?;
+                // Streams collide only by translation. Those that relabelling merges are meant to merge.
+                let sent = relabelled.map_or(hash, |_| xxh3_64(series.packed().as_bytes()));
+                self.collisions.note(sent, self.stream);
+            }
             let claimed = self.deltas.claim(self.context.moves, self.shape, suffix, relabelled);
             self.millis = claimed.unwrap_or(self.millis);
         }

@@ -81,12 +81,14 @@ fn load_limits(cluster: &Cluster, text: &'static str) {
     assert_eq!(deliver(HTTP.put(format!("{}/admin/limits", cluster.url(0))).body(text)).0, 204);
 }
 
+fn point_of(millis: i64, field: &str, pod: u32) -> Value {
+    let attributes = json!([{"key": "pod", "value": {"intValue": pod}}]);
+    json!({"timeUnixNano": millis * 1_000_000 + 5, field: 5, "zeroCount": 5, "sum": 5, "attributes": attributes})
+}
+
 /// Sends a 5 from each pod.
 fn send_of_pods(cluster: &Cluster, millis: i64, [name, kind, field]: [&str; 3], pods: &[u32]) {
-    let point = |pod| {
-        let attributes = json!([{"key": "pod", "value": {"intValue": pod}}]);
-        json!({"timeUnixNano": millis * 1_000_000 + 5, field: 5, "zeroCount": 5, "sum": 5, "attributes": attributes})
-    };
+    let point = |&pod| point_of(millis, field, pod);
     export(cluster, [name, kind], &Vec::from_iter(pods.iter().map(point)));
 }
 
@@ -122,6 +124,20 @@ fn deltas_that_both_clusters_have_under_other_rules_count_once() {
         load_limits(cluster, limits);
         assert_eq!(sum_after_import(&old, &new, start), 30.0 * round as f64);
     }
+}
+
+#[test]
+fn deltas_that_the_source_moved_and_the_target_merges_count_once_if_their_senders_come_later() {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    load_limits(&new, DROP_PODS);
+    let start = now_millis() - 60_000;
+    let point = |at: u32| point_of(start - i64::from(at / 80) * 1100, "asInt", at % 10);
+    let send = |cluster| export(cluster, ["d", "sum"], &Vec::from_iter((0..4000).map(point)));
+    send(&old);
+    import(&old, &new, "metrics", [start - 60_000, start + 5000]);
+    assert_eq!(sum(&new, "d", start), 20_000.0);
+    send(&new);
+    assert_eq!(sum(&new, "d", start), 20_000.0);
 }
 
 #[test]
@@ -233,6 +249,26 @@ fn known_issue_deltas_without_claims_all_count_where_the_target_merges_them() {
 }
 
 #[test]
+#[should_panic = "they pass for four deltas"]
+fn known_issue_deltas_that_two_clusters_gave_other_milliseconds_and_fingerprints_count_once() {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let start = now_millis() - 60_000;
+    // Other nanoseconds stand for anything that changes a fingerprint on the way to one cluster.
+    send_deltas(&old, start, &[(5, 5), (6, 7)]);
+    send_deltas(&new, start, &[(8, 7), (7, 5)]);
+    assert_eq!(sum_after_import(&old, &new, start), 12.0, "they pass for four deltas");
+}
+
+#[test]
+fn an_import_takes_hundreds_of_merged_deltas_of_one_millisecond() {
+    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let start = now_millis() - 60_000;
+    load_limits(&new, DROP_PODS);
+    send_of_pods(&old, start, SUM, &Vec::from_iter(0..700));
+    assert_eq!([(); 2].map(|()| sum_after_import(&old, &new, start)), [3500.0; 2]);
+}
+
+#[test]
 fn an_import_counts_the_deltas_that_find_no_millisecond_as_refused() {
     let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
     let start = now_millis() - 60_000;
@@ -245,12 +281,18 @@ fn an_import_counts_the_deltas_that_find_no_millisecond_as_refused() {
 }
 
 #[test]
-#[should_panic = "1 conflict: the value 5"]
-fn known_issue_a_delta_moves_for_the_stale_marker_of_a_merged_series() {
+fn a_delta_moves_for_the_stale_marker_of_a_merged_series() {
     let (cluster, start) = (Cluster::start(1, &[]), now_millis() - 60_000);
     load_limits(&cluster, DROP_PODS);
-    export(&cluster, ["d", "sum"], &[json!({"timeUnixNano": start * 1_000_000, "flags": 1})]);
-    send_of_pods(&cluster, start, SUM, &[1]);
+    let marker = |pod: u32| {
+        let attributes = json!([{"key": "pod", "value": {"intValue": pod}}]);
+        json!({"timeUnixNano": start * 1_000_000, "flags": 1, "attributes": attributes})
+    };
+    for kind @ [name, shape, _] in [SUM, ["h", "histogram", "count"]].repeat(2) {
+        export(&cluster, [name, shape], &[7, 8].map(marker));
+        send_of_pods(&cluster, start, kind, &[1, 2]);
+    }
+    assert_eq!(["d", "h_count", "h_bucket"].map(|own| sum(&cluster, own, start)), [10.0; 3]);
 }
 
 #[test]

@@ -3,11 +3,18 @@
 //! The source's claims are copied first, wherever their milliseconds are free. Each delta then
 //! tries the milliseconds that its sender would, and so ends where that sender finds it.
 
+use std::collections::{BTreeMap, HashMap};
+
 use treering_core::{Labels, LabelsRef, METRIC_NAME, proto::Malformed};
 use treering_metrics::REPLICA_LIST_LABEL;
 
-use super::{Claim, Deltas, Moves, REACHES_MS, Shape, claim_labels, distance_ms, hashes_of};
+use super::{
+    Claim, Deltas, MARKER, Moves, REACHES_MS, Shape, claim_labels, distance_ms, hashes_of,
+};
 use crate::samples::Refused;
+
+/// An import can wait for more round trips than a sender. These fill three quarters of a second.
+const ATTEMPTS: u8 = 48;
 
 /// A series as its source stored it, and as it is stored here.
 #[derive(Clone, Copy)]
@@ -34,11 +41,13 @@ impl Imported {
             fingerprint,
             relabelling,
             moves_point: true,
+            attempts: ATTEMPTS,
         }))
     }
 
     pub fn claim(self, fingerprint: u32, millis: i64) -> Claim {
-        Claim { fingerprint, millis, ..self.0 }
+        let relabelling = if fingerprint == MARKER { 0 } else { self.0.relabelling };
+        Claim { fingerprint, millis, relabelling, ..self.0 }
     }
 }
 
@@ -47,7 +56,7 @@ impl Deltas {
     pub fn import(&mut self, mut claim: Claim, moves: &Moves) -> Result<i64, Refused> {
         claim.point = self.claims.len();
         self.claims.push(claim);
-        moves.refused.get(&claim.point).cloned().map_or(Ok(moves.millis_of(&claim)), Err)
+        moves.check(claim.point).map(|()| moves.millis_of(&claim))
     }
 }
 
@@ -74,14 +83,23 @@ pub fn delta_id(claims: &Labels, value: u32) -> u32 {
     value ^ series.unwrap_or_default() as u32
 }
 
-/// The milliseconds that a stored claim has tried, up to its own. No cluster stores them, so this
-/// is the longest run of attempts that it can have lost.
-pub fn likely_attempts(value: u32, millis: i64, is_claimed: impl Fn(i64) -> bool) -> Vec<i64> {
-    let run = |won| {
-        let first = millis + distance_ms(value, won);
-        (0..=won).map(move |attempt| first - distance_ms(value, attempt))
+/// The own milliseconds of those of a series' claims that seem to have moved, by their stored ones.
+///
+/// No cluster stores them. A claim can have come from any at which it would have lost all its earlier
+/// attempts. Deltas move in crowds, so this chooses the one from which most claims can have come.
+pub fn likely_origins(claims: &BTreeMap<i64, u32>) -> HashMap<i64, i64> {
+    let possible = |(&millis, &value): (&i64, &u32)| {
+        (0..REACHES_MS.len()).filter_map(move |won| {
+            let first = millis + distance_ms(value, won);
+            let mut lost = (0..won).map(|attempt| first - distance_ms(value, attempt));
+            lost.all(|at| at != millis && claims.contains_key(&at)).then_some(first)
+        })
     };
-    let is_lost = |at| at != millis && is_claimed(at);
-    let won = (1..REACHES_MS.len()).rfind(|&won| run(won).take(won).all(is_lost));
-    run(won.unwrap_or(0)).collect()
+    let mut crowds = HashMap::<_, usize>::new();
+    claims.iter().flat_map(possible).for_each(|first| *crowds.entry(first).or_default() += 1);
+    let moved = claims.iter().filter_map(|claim| {
+        let first = possible(claim).max_by_key(|first| crowds[first])?;
+        (first != *claim.0).then_some((*claim.0, first))
+    });
+    moved.collect()
 }

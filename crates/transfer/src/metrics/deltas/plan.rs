@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use treering_core::{Labels, relabel::Relabel};
-use treering_ingest::{claims_for, delta_id};
+use treering_ingest::{claims_for, delta_id, likely_origins};
 
 use super::{
     REACH_MS,
@@ -60,6 +60,8 @@ struct Comparison<'a> {
     source: &'a Stored,
     target: &'a Stored,
     terms: &'a Terms,
+    /// The [`likely_origins`] of each of the source's series of claims.
+    origins: HashMap<&'a Labels, HashMap<i64, i64>>,
     /// The target's claims, by their delta and millisecond.
     by_id: BTreeMap<(u32, i64), Vec<&'a Labels>>,
     /// The target's series, by the labels of their claims.
@@ -113,8 +115,9 @@ impl Plan {
             }
             for (reading, samples) in by_reading {
                 if let Some(reading) = reading {
-                    let claims = &source.claims[&own.claims[reading]];
-                    plan.series.extend(wire::deltas(own.labels, &samples, (reading, claims)));
+                    let claims = (reading, &source.claims[&own.claims[reading]]);
+                    let origins = &comparison.origins[&own.claims[reading]];
+                    plan.series.extend(wire::deltas(own.labels, &samples, claims, origins));
                 } else {
                     plan.series.extend(wire::plain(own.labels, &samples));
                     if !terms.rules.is_empty() && samples.iter().any(|own| !own.1.is_stale()) {
@@ -141,7 +144,8 @@ impl<'a> Comparison<'a> {
                 claimants.entry(claims).or_default().push(labels);
             }
         }
-        Self { source, target, terms, by_id, claimants, matched: HashSet::new() }
+        let origins = source.claims.iter().map(|own| (own.0, likely_origins(own.1))).collect();
+        Self { source, target, terms, origins, by_id, claimants, matched: HashSet::new() }
     }
 
     /// A series' samples, less those that the target has for certain.
@@ -229,7 +233,7 @@ impl<'a> Comparison<'a> {
         let taken = self.target.claim(&own.home_claims, at);
         let moves = has_rival
             || taken.is_some_and(|other| delta_id(&own.home_claims[other.0], other.1) != id);
-        moves && wire::tried(&self.source.claims[&own.claims[reading]], at).len() > 1
+        moves && self.origins[&own.claims[reading]].contains_key(&at)
     }
 }
 

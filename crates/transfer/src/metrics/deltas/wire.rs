@@ -1,11 +1,10 @@
 //! Encodes series as [`treering_ingest::IMPORT_MESSAGE`] has them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
 use prost::Message;
 use treering_core::{Labels, proto::Fields};
-use treering_ingest::likely_attempts;
 
 use super::{REACH_MS, stored::Value};
 use crate::metrics::{Label, chunks::Sample};
@@ -79,12 +78,14 @@ pub fn deltas(
     labels: &Labels,
     all: &[(i64, &Value)],
     (reading, claims): (usize, &BTreeMap<i64, u32>),
+    origins: &HashMap<i64, i64>,
 ) -> impl Iterator<Item = Bytes> {
     all.chunks(SAMPLES_PER_PIECE).map(move |some| {
         let mut series = Series { reading: reading as u64, ..piece(labels) };
         for &(at, own) in some {
             let (value, (sample, histogram)) = (claims[&at], dated(own, 0));
-            series.deltas.push(Claim { value, millis: tried(claims, at)[0], sample, histogram });
+            let millis = *origins.get(&at).unwrap_or(&at);
+            series.deltas.push(Claim { value, millis, sample, histogram });
         }
         // A sender must meet the rivals that it met in the source, even those that are not imported.
         let near = claims.range(some[0].0 - REACH_MS..=some[some.len() - 1].0 + REACH_MS);
@@ -94,9 +95,4 @@ pub fn deltas(
             rivals.map(|(&millis, &value)| Claim { value, millis, ..Claim::default() }).collect();
         series.encode_to_vec().into()
     })
-}
-
-/// The milliseconds that the claim at this one has most likely tried.
-pub fn tried(claims: &BTreeMap<i64, u32>, millis: i64) -> Vec<i64> {
-    likely_attempts(claims[&millis], millis, |at| claims.contains_key(&at))
 }
