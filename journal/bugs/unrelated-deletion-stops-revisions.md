@@ -15,5 +15,10 @@ A series that first appears between the look-up and the deletion is treated as i
 
 **Cost.** Such a deletion makes one more look-up, for 5 s at most, and takes up to 1 kB more in the policy. Checkpoints are about 60 bytes longer for each rule, for a day after a deletion.
 
-**Still open.** If the deletion matches the rule's own metric or over 100 metrics, or is of lines, a record that arrives before its time has been found unchanged is left out.
-`known_issue_nor_does_one_of_another_pod_just_before_a_late_record` shows it. To tell, the deletion would have to keep the labels of what it takes.
+**Other series of the rule's metric, and lines.** A deletion now also lists the series or streams that it matches, up to 10,000. It stores at most 48 hashes, of the labels that they all have and of those labels' values.
+A rule ignores it if each selector asks for other values of such a label, by `=` or a list. The values' hashes have 16 bits, so they give no deleted text away, and a collision only keeps a sample as it is.
+A label that some series lack proves nothing, since a look-up hides those of replicas.
+`revisions::nor_does_one_that_finds_only_other_series_of_the_metric` and `…_other_streams` failed before. Each deletion of series or lines costs one more look-up, for 5 s at most.
+
+**Still open.** If a rule excludes the deleted series only by a pattern or a negation, or excludes deleted lines only by a filter, a record that arrives before its time has been found unchanged is left out. So it is after a larger deletion, or a failed look-up.
+`known_issue_even_if_a_pattern_excludes_what_it_found` shows it. A pattern needs the deleted labels' text, which must not stay in the policy. The deletion could try each rule's selectors itself. That has not been tried.

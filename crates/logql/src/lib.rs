@@ -65,7 +65,16 @@ pub async fn streams_read(
     text: &str,
     time: TimeRange,
 ) -> Result<BTreeSet<Labels>> {
-    let selectors = selectors(text, query.limits())?;
+    streams_of(backend, query, selectors(text, query.limits())?, time).await
+}
+
+/// The streams that pass any of the selectors, and that have a line in `time`.
+pub async fn streams_of(
+    backend: &dyn Backend,
+    query: &Query,
+    selectors: Vec<Vec<Matcher>>,
+    time: TimeRange,
+) -> Result<BTreeSet<Labels>> {
     Streams { selectors, time, shape: Shape::Whole }.fetch(Source { backend, query }).await
 }
 

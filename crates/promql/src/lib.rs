@@ -17,7 +17,7 @@ mod syntax;
 mod timing;
 mod values;
 
-pub use api::{ReplicaNames, TIME, metric_names, router};
+pub use api::{ReplicaNames, TIME, metric_names, router, series_of};
 pub use engine::{Answer, Data, Points, evaluate};
 pub use histogram::Histogram;
 pub use inspect::{MayHave, labels_given, may_select, metrics_read, selector, selectors};

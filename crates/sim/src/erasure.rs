@@ -62,6 +62,7 @@ fn delete_within(policy: &mut Policy, erases: &mut TimeRange, time: TimeRange) {
         (*erases, terms.erased_by) = (time, version);
         terms.deletions.push(Deletion {
             metrics: None,
+            found: Default::default(),
             id,
             version,
             requested: Timestamp::MIN,

@@ -63,6 +63,7 @@ fn delete(terms: &mut Terms, signal: Signal, subject: Arc<Subject>) {
     terms.deletions.retain(|own| own.id != id);
     terms.deletions.push(Deletion {
         metrics: None,
+        found: Default::default(),
         id,
         version: 1,
         requested: Timestamp(0),

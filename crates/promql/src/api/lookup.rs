@@ -50,6 +50,17 @@ pub async fn metric_names(
     gather(backend, query, task, limit).await
 }
 
+/// The first of those series.
+pub async fn series_of(
+    backend: &dyn Backend,
+    query: &Query,
+    selectors: Vec<Vec<Matcher>>,
+    time: TimeRange,
+    limit: usize,
+) -> Result<Vec<Labels>> {
+    gather(backend, query, Task::Series(Lookup { selectors, time, limit }), limit).await
+}
+
 async fn gather<T: Item>(
     backend: &dyn Backend,
     query: &Query,

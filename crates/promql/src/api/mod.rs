@@ -26,7 +26,10 @@ use treering_eval::{
 };
 
 use self::reply::Reply;
-pub use self::{internal::ReplicaNames, lookup::metric_names};
+pub use self::{
+    internal::ReplicaNames,
+    lookup::{metric_names, series_of},
+};
 use crate::Timing;
 
 /// Grafana turns features on by the version of Prometheus that a server reports.

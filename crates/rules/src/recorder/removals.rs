@@ -8,8 +8,7 @@ use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    METRIC_NAME, MatchOp, Matcher, Signal, Subject, Survey, Tenant, TimeRange, Timestamp,
-    policy::{Deletion, Policy},
+    MatchOp, Matcher, Signal, Subject, Survey, Tenant, TimeRange, Timestamp, policy::Policy,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -158,7 +157,7 @@ impl Removals {
             }
             for deletion in &terms.deletions {
                 if deletion.signal.is_none_or(|own| own == *signal)
-                    && selectors.iter().any(|own| may_take_metric(deletion, own))
+                    && selectors.iter().any(|own| deletion.may_take_from(own))
                 {
                     deletion.subjects.iter().for_each(|own| add(&mut past, own, deletion.time));
                 }
@@ -168,11 +167,6 @@ impl Removals {
         ongoing.extend(past.take(i64::MIN..self.noticed.at_ms + 1));
         ongoing
     }
-}
-
-fn may_take_metric(deletion: &Deletion, selector: &[Matcher]) -> bool {
-    let is_name = |own: &&Matcher| (own.name(), own.op()) == (METRIC_NAME, MatchOp::Equal);
-    selector.iter().filter(is_name).all(|own| deletion.may_take_metric(own.value()))
 }
 
 /// Whether a series or stream may belong to a subject and pass a selector too.

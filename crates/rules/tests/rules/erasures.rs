@@ -7,8 +7,8 @@ use std::{
 
 use serde_json::json;
 use treering_core::{
-    Erasure, Matcher, Signal, Subject, TimeRange, Timestamp,
-    policy::{Deletion, Expiry},
+    Erasure, Labels, Matcher, Signal, Subject, TimeRange, Timestamp,
+    policy::{Deletion, Expiry, Found},
 };
 
 use crate::{START_MS, cluster::Cluster, group, record, steps};
@@ -32,6 +32,7 @@ fn remove(cluster: &Cluster, removal: Removal, (name, value): (&str, &str)) {
             terms.deletions.push(Deletion {
                 compiled_bytes: 0,
                 metrics: None,
+                found: Default::default(),
                 id: String::new(),
                 version: terms.erased_by,
                 requested: now,
@@ -144,15 +145,48 @@ async fn nor_after_a_restart() {
     assert!(total.len() > 80 && total.iter().all(|own| own.1 == 2.0), "{total:?}");
 }
 
+/// The first recorded sum of a selector, if a pod is deleted just before another's late record comes.
+/// The deleted pod adds 1, the late one 10, and one that stays 100.
+async fn sums_around_a_deletion<const N: usize>(selectors: [&str; N]) -> [f64; N] {
+    let cluster = Cluster::start(1).await;
+    let pod = |app, pod| [("__name__", "raw"), ("app", app), ("pod", pod)];
+    cluster.write(&pod("other", "z"), &[(START_MS - 1000, 1.0)]).await;
+    cluster.write(&pod("read", "a"), &[(START_MS - 1000, 100.0)]).await;
+    let rules = (0..N).map(|at| record(&format!("r{at}"), &format!("sum({})", selectors[at])));
+    cluster.store("ns", &group("g", "2s", rules.collect()).to_string()).await;
+    cluster.wait(61).await;
+    remove(&cluster, Removal::Deletion, ("pod", "z"));
+    let found = Found::of(&[Labels::from_pairs(pod("other", "z"))]);
+    cluster.change_terms(|terms| terms.deletions[0].found = found.clone());
+    cluster.write(&pod("read", "b"), &[(START_MS - 1000, 10.0)]).await;
+    cluster.wait(150).await;
+    let mut sums = [0.0; N];
+    for (at, sum) in sums.iter_mut().enumerate() {
+        *sum = cluster.samples(&format!("r{at}")).await[0].1;
+    }
+    sums
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_just_before_a_late_record_keeps_only_the_samples_that_it_may_have_changed() {
+    let selectors = [
+        "raw{app='read'}",
+        "raw{app=~'read|x'}",
+        "raw{app=~'read|other'}",
+        "raw{app!='x'}",
+        "raw{zone=''}",
+    ];
+    assert_eq!(sums_around_a_deletion(selectors).await, [110.0, 110.0, 101.0, 101.0, 101.0]);
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic = "the late record is left out"]
-async fn known_issue_nor_does_one_of_another_pod_just_before_a_late_record() {
-    let cluster = recording_for_a_minute().await;
-    remove(&cluster, Removal::Deletion, ("pod", "z"));
-    send(&cluster, "b", -1).await;
-    cluster.wait(150).await;
-    let total = cluster.samples("total").await;
-    assert!(total.iter().all(|own| own.1 == 2.0), "the late record is left out");
+async fn known_issue_even_if_a_pattern_excludes_what_it_found() {
+    assert_eq!(
+        sums_around_a_deletion(["raw{app=~'r.*'}"]).await,
+        [110.0],
+        "the late record is left out"
+    );
 }
 
 #[tokio::test(start_paused = true)]

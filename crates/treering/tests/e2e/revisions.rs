@@ -5,37 +5,62 @@ use serde_json::json;
 use crate::{
     deletion_requests::shop,
     harness::{Cluster, HTTP, eventually},
-    senders::{remote_write, series},
+    senders::{loki_push, remote_write, series},
 };
 
-#[test]
-fn a_deletion_that_finds_only_other_metrics_keeps_back_no_revision() {
+/// Deletes the user of a metric or stream `gone`, while a rule's input gets late records.
+fn assert_is_revised(expr: &str, gone: &str, deleted: &str) {
     let cluster = Cluster::start(1, &[]);
-    let team = shop(&cluster);
-    let send = |name: &str, user: &str| {
-        let own = series(&[("__name__", name), ("user", user)], &[(team.now - 1000, 1.0)]);
-        assert_eq!(team.send(remote_write(team.url, vec![own])).0, 204);
+    let (team, is_logql) = (shop(&cluster), gone == "lines");
+    let send = |name: &str, app: &str, user: &str| {
+        let millis = team.now - 1000;
+        let samples = series(&[("__name__", name), ("app", app), ("user", user)], &[(millis, 1.0)]);
+        let lines = json!({"stream": {"app": app, "user": user}, "values": [[format!("{millis}000001"), "x"]]});
+        let request = match is_logql {
+            true => loki_push(team.url, json!([lines])),
+            false => remote_write(team.url, vec![samples]),
+        };
+        assert_eq!(team.send(request).0, 204);
+    };
+    let [rules, deletions, parameter] = match is_logql {
+        true => ["/loki/api/v1/rules", "/loki/api/v1/delete", "query"],
+        false => ["/config/v1/rules", "/api/v1/admin/tsdb/delete_series", "match[]"],
     };
     let holds = |query: &str| {
         shop(&cluster).get("/api/v1/query", &[("query", query)])["data"]["result"].get(0).map(drop)
     };
-    send("logins", "gone");
-    send("raw", "punctual");
+    send(gone, "other", "gone");
+    send("raw", "read", "punctual");
     let group =
-        json!({"name": "g", "interval": "1s", "rules": [{"record": "total", "expr": "sum(raw)"}]});
-    let load = HTTP.post(format!("{}/config/v1/rules/n", team.url)).body(group.to_string());
+        json!({"name": "g", "interval": "1s", "rules": [{"record": "total", "expr": expr}]});
+    let load = HTTP.post(format!("{}{rules}/n", team.url)).body(group.to_string());
     assert_eq!(team.send(load).0, 202);
     eventually("recorded samples", || holds("count_over_time(total[1h]) > 2"));
     // Each is late, so no time is ever found to be right as it stands.
     let count = std::thread::scope(|scope| {
         let deletion = scope.spawn(|| {
-            let parameters = [("match[]", "{user='gone'}")];
-            assert_eq!(team.post("/api/v1/admin/tsdb/delete_series", &parameters).0, 204);
+            let parameters = [(parameter, deleted), ("start", "1000000000")];
+            assert_eq!(team.post(deletions, &parameters).0, 204);
             let done = format!("timestamp(total) > {}", shop(&cluster).now / 1000 + 3);
             eventually("a later evaluation", || holds(&done));
         });
         let users = (0..).take_while(|_| !deletion.is_finished());
-        users.inspect(|user: &u32| send("raw", &user.to_string())).count() + 1
+        users.inspect(|user: &u32| send("raw", "read", &user.to_string())).count() + 1
     });
     eventually("the revisions", || holds(&format!("min_over_time(total[1h]) == {count}")));
+}
+
+#[test]
+fn a_deletion_that_finds_only_other_metrics_keeps_back_no_revision() {
+    assert_is_revised("sum(raw)", "logins", "{user='gone'}");
+}
+
+#[test]
+fn nor_does_one_that_finds_only_other_series_of_the_metric() {
+    assert_is_revised("sum(raw{app='read'})", "raw", "raw{user='gone'}");
+}
+
+#[test]
+fn nor_does_one_that_finds_only_other_streams() {
+    assert_is_revised("sum(count_over_time({app=~`read|too`}[5m]))", "lines", "{user=`gone`}");
 }

@@ -76,8 +76,12 @@ pub fn routes(node: Node, backend: Arc<dyn Backend>, queries: Frontend) -> Route
 /// Storing takes seconds and no query's resources, so it follows the query and its time-out.
 async fn store_if_checked(State(api): State<Api>, mut response: Response) -> Reply {
     if let Some(Checked(tenant, mut deletion)) = response.extensions_mut().remove() {
-        let query = api.queries.query(tenant.clone(), false);
-        deletion.metrics = names::metrics_taken(api.backend.clone(), query, &deletion).await;
+        let query = || api.queries.query(tenant.clone(), false);
+        let (metrics, found) = tokio::join!(
+            names::metrics_taken(api.backend.clone(), query(), &deletion),
+            names::labels_taken(api.backend.clone(), query(), &deletion),
+        );
+        (deletion.metrics, deletion.found) = (metrics, found.unwrap_or_default());
         api.store(tenant, deletion).await?;
     }
     Ok(response)
@@ -261,6 +265,7 @@ impl Api {
             compiled_bytes,
             time,
             metrics: None,
+            found: Default::default(),
         };
         Ok((StatusCode::NO_CONTENT, Extension(Checked(tenant.clone(), deletion))).into_response())
     }
