@@ -202,7 +202,7 @@ A reader who wrote none of these compared each with its earlier form.
 | `so_is_one_that_is_put_back_before_any_later_owner` | **Narrower** than the expected failure that it replaces, since its map now has version 3. No test has such a copy at version 4 with no later owner. It also checks `fsck` and the cure |
 | `a_selector_is_hot_while_another_node_…` | Stricter: the selector must be hot at every step, and the answers are checked as before |
 | `history_takes_no_share_…` | **Looser,** as the behaviour is. History may now reach the present unrefused. New series are still refused, and a test of the table bounds the excess |
-| The tests of imported deltas | Three moved with their sums unchanged, and those of relabelling are wider. **`so_do_deltas_that_they_also_gave_other_fingerprints` is gone.** No test replaces its case, in which the two clusters share no claim |
+| The tests of imported deltas | Three moved with their sums unchanged, and those of relabelling are wider. **`so_do_deltas_that_they_also_gave_other_fingerprints` is now [an expected failure](bugs/import-of-deltas-is-not-exact.md#other-fingerprints-in-each-cluster),** with the same deltas and total |
 
 Another reader, who wrote none of them, judged these.
 

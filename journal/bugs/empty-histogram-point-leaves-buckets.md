@@ -12,3 +12,5 @@ Refusing the point would leave all its series alive. The manual now says which s
 **Test.** `known_issue_a_histogram_point_with_no_value_and_no_bounds_ends_every_bucket` is expected to fail.
 
 A second reading of that translator agrees: its one loop over buckets runs over the point's own bounds. No Prometheus with an OTLP receiver was run.
+
+**No fix was tried.** It would have to differ from Prometheus, whose stale markers the manual promises. A summary's quantiles stay in the same way.

@@ -39,6 +39,6 @@ Leaving out just those would lose one: the copy may lie where the source has ano
 **Cost.** Two to four more reads for each metric of deltas that both clusters have in a window. Not measured. A source of 0.5.0 gives no claims, so the rule of swaps and its faults remain for it.
 
 **That doubled deltas with exemplars from a source that had been upgraded,** as the outside test of it showed: 19 for 12. Their fingerprints differ between the releases.
-So a series whose claims match nowhere goes by swaps again, and four distinct deltas that form one by chance count as two. `so_do_deltas_that_they_also_gave_other_fingerprints` failed before.
+So a series whose claims match nowhere goes by swaps again, and four distinct deltas that form one by chance count as two. `so_do_deltas_that_they_also_gave_other_fingerprints` failed before. It is [now an expected failure](import-of-deltas-is-not-exact.md#other-fingerprints-in-each-cluster).
 
 All of this was later [replaced by sending the claims](import-of-deltas-is-not-exact.md).

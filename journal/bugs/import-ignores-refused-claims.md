@@ -10,5 +10,19 @@
 
 **Test.** `an_import_counts_the_deltas_that_find_no_millisecond_as_refused` failed before. **Cost.** None.
 
-**Still open.** Such deltas cannot be imported under that rule, although the sums that came before the claims took them all. `known_issue_an_import_takes_any_number_of_merged_deltas` shows it.
-Nor can any delta be imported for times that a shorter retention once deleted in the target. The outside script `import-after-expiry-merges-deltas` now gets `too_old` for all 30, as a sender does.
+## Hundreds of merged deltas
+
+That left such deltas refused, although the sums that came before the claims took them all.
+
+**Fix.** An imported delta tries 48 milliseconds, of which the first eight are a sender's. The 400 pods are now copied exactly.
+
+**Test.** `an_import_takes_hundreds_of_merged_deltas_of_one_millisecond` had 25 of 700 refused before.
+
+**Cost.** Up to 40 more round trips for such a request. A sender that comes later finds that second fuller, and is refused if its eight attempts fail, even for a delta that the import has stored.
+
+## Still open
+
+By calculation, refusals begin at about 800 deltas, and a second has no room for many more than 1,000. `known_issue_an_import_takes_any_number_of_merged_deltas` shows it. Sums took any number, but [doubled late deltas](import-of-deltas-is-not-exact.md).
+
+Nor can any delta be imported for times whose samples the target has lost, to a shorter retention or to `accept-loss`. It gets `too_old`, [as a sender does](deltas-refused-before-a-loss.md): `known_issue_an_import_brings_new_deltas_of_lost_times`.
+**No fix was tried.** One seems possible, since an import can see that no sample of the metric lacks its claim. It would have to tell the owner so, and a part of samples has no field for that.

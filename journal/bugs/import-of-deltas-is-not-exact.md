@@ -31,3 +31,31 @@ The import prints a note when that can happen. In two runs of the random check i
 | --- | --- |
 | Refuse such deltas | Their import is exact, and most history has no sender left. They could never be copied |
 | Choose a moved delta's millisecond by what no relabelling changes | It moves every crowded delta elsewhere than 0.5.0 did, so imports from upgraded clusters would have the fault instead |
+| Store each moved delta's own millisecond, and each relabelled one's first fingerprint, in a second hidden series | It would be exact for new deltas under equal rules, but changes the format and takes room under the series limit |
+
+None of those three was built. If the source relabels and the target does not, a late sender doubles every delta, since it writes to other series. That is [a retry across a change of rules](retry-across-drop-labels-doubles.md).
+
+### Imports beside live senders
+
+**How it showed.** In the outside test of this fix, under kills, 8 of 44 tenants had 1 or 2 too many. With no kills, 2 of 45 did. Only the target relabelled.
+
+**Cause.** The import guesses a moved delta's own millisecond. It took the longest run of attempts that the delta can have lost, and in a crowd a longer run fits by chance.
+
+**Partial fix.** It takes the millisecond from which most of the series' claims can have come. The same test, with kills, then had 45 exact totals of 45.
+`deltas_that_the_source_moved_and_the_target_merges_count_once_if_their_senders_come_later` read 20,060 for 20,000 before. The cost, a table of a metric's claims in the import, was not measured.
+
+**Where that failed.** It does not help if a series' deltas have neighbouring milliseconds. A model of the placing gave these shares of wrong guesses, each among about 60,000 deltas:
+
+| A series' deltas | Longest run | Largest crowd |
+| --- | --- | --- |
+| Eight in one millisecond | 0.25% | None |
+| Eight within 10 ms | 11.2% | 10.6% |
+| 20 a second, at random | 2.0% | 2.0% |
+
+No guess can be exact: a delta that moved 5 ms leaves the same kind of claim as one that was dated 5 ms earlier. `known_issue_so_do_those_of_neighbouring_milliseconds` shows it.
+
+### Other fingerprints in each cluster
+
+A delta whose nanoseconds or exemplars are changed on the way to one cluster passes for another delta there. The rule of swaps hid some of those, but lost distinct deltas, which leave the same samples.
+The test of that rule is kept as `known_issue_deltas_that_two_clusters_gave_other_milliseconds_and_fingerprints_count_once`.
+It stood for a source of 0.5.0, whose fingerprints leave out exemplars. With a real one, the total was right, and the import named the two samples that it left out.

@@ -21,3 +21,5 @@ The fix also [changed the levels of old lines](import-loses-levels-in-upgraded-b
 
 `known_issue_a_line_with_its_own_level_counts_once_if_its_sender_comes_after_the_import` shows the case of the level. The source's files know who gave it, but no query shows that.
 Taking a given level for a derived one was weighed. It would merge lines that differ only in that.
+
+The undone change above was the one attempt, for OTLP. None was made for whole seconds, keys or a given level.

@@ -21,3 +21,4 @@ A regex for "sorts before" was weighed, but grows with the square of the texts' 
 
 **Limit.** Over 80,000 lines with one stream, time and text still stop the run, with a message that says so.
 `known_issue_more_identical_lines_than_a_reply_may_have_are_copied` shows it under a limit of 5,000.
+No fix was tried for that. Loki's API cannot page among such lines, though a metric query could count them.

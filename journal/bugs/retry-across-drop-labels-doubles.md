@@ -12,4 +12,6 @@
 | Claim each sample by the labels that were sent | It is exact, but stores the very series that the rule is there to avoid |
 | Apply a change only to records dated after it | It is exact, as cluster versions are. But a rule against a flood would wait minutes for the horizon, and late records would keep a label that is dropped as a secret |
 
+**None of these was tried.** The first row shows that no fix is exact once a rule is removed, unless more is stored or the change waits.
+
 **Test.** `known_issue_a_retry_after_a_label_is_dropped_counts_once` is expected to fail.

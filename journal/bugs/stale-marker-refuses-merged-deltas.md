@@ -1,4 +1,4 @@
-# One pod's stale marker gets another pod's delta refused (partly open)
+# One pod's stale marker gets another pod's delta refused
 
 **Found by** the outside test of the fix to imports.
 
@@ -8,6 +8,10 @@
 
 **Fix** for imports: a marker is left out if a series that it merges with has a delta within a second. `an_import_leaves_out_a_stale_marker_that_is_in_the_way_of_a_merged_delta` failed before.
 
-**Not tried** for senders. Markers could claim their milliseconds as deltas do. Dropping them under relabelling would keep a series from ending where nothing is merged.
+**Fix** for senders: if the tenant has rules, a delta metric's marker claims its millisecond, so deltas move for it. All markers share one claim. A marker that comes second is refused, as it was.
 
-**Test.** `known_issue_a_delta_moves_for_the_stale_marker_of_a_merged_series` is expected to fail.
+**Test.** `a_delta_moves_for_the_stale_marker_of_a_merged_series` was an expected failure. In 24 random mixes of markers and deltas from concurrent senders, every total was exact, after a resend and an import too.
+
+**Cost.** Such a marker takes a second round trip, and a sample of the hidden series.
+
+**Limit.** A marker makes no claim if it is dated before cluster version 4, was stored before the tenant had rules, or came by an import. A delta that meets one is still refused as a `conflict`: `known_issue_a_delta_moves_for_a_marker_from_before_the_rules`.

@@ -126,18 +126,30 @@ fn deltas_that_both_clusters_have_under_other_rules_count_once() {
     }
 }
 
-#[test]
-fn deltas_that_the_source_moved_and_the_target_merges_count_once_if_their_senders_come_later() {
+/// Imports 50 bursts from ten pods, each over so many milliseconds. Returns what their senders then add.
+fn excess_of_late_bursts(length_ms: u32) -> f64 {
     let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
     load_limits(&new, DROP_PODS);
     let start = now_millis() - 60_000;
-    let point = |at: u32| point_of(start - i64::from(at / 80) * 1100, "asInt", at % 10);
+    let back = |at: u32| i64::from(at / 80 * 1100 + at / 10 % length_ms);
+    let point = |at| point_of(start - back(at), "asInt", at % 10);
     let send = |cluster| export(cluster, ["d", "sum"], &Vec::from_iter((0..4000).map(point)));
     send(&old);
     import(&old, &new, "metrics", [start - 60_000, start + 5000]);
     assert_eq!(sum(&new, "d", start), 20_000.0);
     send(&new);
-    assert_eq!(sum(&new, "d", start), 20_000.0);
+    sum(&new, "d", start) - 20_000.0
+}
+
+#[test]
+fn deltas_that_the_source_moved_and_the_target_merges_count_once_if_their_senders_come_later() {
+    assert_eq!(excess_of_late_bursts(1), 0.0);
+}
+
+#[test]
+#[should_panic = "the source does not say which of them it moved"]
+fn known_issue_so_do_those_of_neighbouring_milliseconds() {
+    assert_eq!(excess_of_late_bursts(8), 0.0, "the source does not say which of them it moved");
 }
 
 #[test]
@@ -293,6 +305,15 @@ fn a_delta_moves_for_the_stale_marker_of_a_merged_series() {
         send_of_pods(&cluster, start, kind, &[1, 2]);
     }
     assert_eq!(["d", "h_count", "h_bucket"].map(|own| sum(&cluster, own, start)), [10.0; 3]);
+}
+
+#[test]
+#[should_panic = "1 conflict: the value 5"]
+fn known_issue_a_delta_moves_for_a_marker_from_before_the_rules() {
+    let (cluster, start) = (Cluster::start(1, &[]), now_millis() - 60_000);
+    export(&cluster, ["d", "sum"], &[json!({"timeUnixNano": start * 1_000_000, "flags": 1})]);
+    load_limits(&cluster, DROP_PODS);
+    send_of_pods(&cluster, start, SUM, &[1]);
 }
 
 #[test]

@@ -10,6 +10,7 @@ use crate::{
         Cluster, TREERING, eventually, get_json, now_millis, only_value, promql, signal, treering,
     },
     lost_objects::{object, slots},
+    repeated_imports::import,
     senders::{deliver, remote_write, series},
     translation::{post, resource},
 };
@@ -128,6 +129,16 @@ fn after_a_slot_is_given_up_the_deltas_of_its_times_are_refused() {
 fn a_new_delta_from_before_a_loss_is_accepted() {
     let (cluster, at) = without_a_slot();
     check_accepted(cluster.url(0), at - DAY_MS);
+}
+
+#[test]
+#[should_panic = "cannot be told from a resend"]
+fn known_issue_an_import_brings_new_deltas_of_lost_times() {
+    let (source, (cluster, at)) = (Cluster::start(1, &[]), without_a_slot());
+    let before = total(cluster.url(0), at);
+    assert_eq!(send(source.url(0), at, 300), json!({}));
+    import(&source, &cluster, "metrics", [at - 5000, at + 5000]);
+    assert_eq!(total(cluster.url(0), at), before + 1.0);
 }
 
 #[test]
