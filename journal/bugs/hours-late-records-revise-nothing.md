@@ -19,4 +19,5 @@ The catalog forgets former rules after an hour. So a version's first stale marke
 `so_does_one_that_arrives_while_its_group_changes_evaluators` failed before.
 The outside test of that fix found a running total that missed the record, since the survey came before its first evaluation. [A new evaluator now begins with one](restore-freezes-backfilled-samples.md). `a_running_total_takes_in_an_hours_late_record_that_came_during_an_outage` failed before.
 
-**Still open.** Records that are over a day late, or are for a rule that was edited over an hour ago, revise nothing.
+**Still open.** Records that are over a day late, or over 65 minutes late for a rule that has been edited since, revise nothing: `known_issue_and_one_for_a_rule_that_has_been_edited_since`.
+No fix for either was tried. The catalog would have to keep former rules for a day, and nodes of 0.5.0 drop them after an hour.

@@ -28,3 +28,4 @@ A reply leaves it out, unless the request names it. A rule still gets it.
 **Cost.** One look at the first labels of each series in a join or reply. Not measured.
 
 **Still open.** `without` puts listed and unlisted series in two groups, and the reply then shows the label on one: `known_issue_named_replicas_share_a_group_with_a_server_that_has_no_twin`. Alerts and `/api/v1/alerts` show it too.
+The fix that was undone is the only attempt at these.
