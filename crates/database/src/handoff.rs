@@ -32,7 +32,8 @@ impl Opening {
             return Err(Error::Stale("the owner's log has a gap".into()));
         }
         // Now, so that no read or write waits for it after the release.
-        if let Some(stored) = &mut self.claimed {
+        if let (Some(replay), Some(stored)) = (&self.replay, &mut self.claimed) {
+            replay.note_seals(stored);
             let mut backup = Backup { version: stored.backup_version.clone(), ..Backup::default() };
             backup.write(&cx.data, self.target, stored.manifest.clone()).await?;
             stored.backup_version = backup.version;

@@ -100,11 +100,12 @@ impl Opening {
     /// nothing before its backup is written.
     pub async fn finish(self, stop: CancellationToken) -> Result<Arc<Database>> {
         let Self { shared, target, is_direct, .. } = self;
-        let (Some(mut replay), Some((stream, landings)), Some(stored)) =
+        let (Some(mut replay), Some((stream, landings)), Some(mut stored)) =
             (self.replay, self.stream, self.claimed)
         else {
             unreachable!("a takeover or a handoff comes first")
         };
+        replay.note_seals(&mut stored);
         let (cx, handed) = (shared.cx.clone(), replay.handed.take());
         let reservation = replay.allowance.reservation().cloned();
         let has_history = stored.manifest.logs.len() > 1;

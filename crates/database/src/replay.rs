@@ -195,9 +195,7 @@ impl Replay {
         self.logs.retain(|known| manifest.logs.contains(&known.log));
         let listed = manifest.logs.iter().filter(|log| Some(log.token) != own);
         for &log in listed.skip(self.logs.len()) {
-            let from = manifest.first_needed(log.token).into_iter().min().unwrap_or_default();
-            let owner = Target { database: self.id, token: log.token };
-            let mut scanner = Scanner::new(shared.cx.data.clone(), log.source, owner, from);
+            let mut scanner = manifest.scanner(shared.cx.data.clone(), self.id, log);
             scanner.replayer =
                 log.source.log().map(|log| shared.replayers.join(log, shared.cx.config.workspace));
             let tail = log.source.log().map(|log| shared.tails.of(log));
@@ -241,8 +239,11 @@ impl Replay {
         let may_add = |token| token > old.token && (!is_frozen || Some(token) == own);
         let is_in_order = new.version >= old.version
             && new.logs.iter().all(|log| old.logs.contains(log) || may_add(log.token));
+        let ends_alike = self.logs.iter_mut().all(|Reading { log, scanner, .. }| {
+            new.seals.get(&log.token).is_none_or(|&place| scanner.expect_seal(place))
+        });
         let ([Some(metrics), Some(logs), Some(traces)], true) =
-            (Signal::ALL.map(step), is_in_order)
+            (Signal::ALL.map(step), is_in_order && ends_alike)
         else {
             return Err(Error::Stale("the manifest has changed under a replay".into()));
         };
@@ -398,9 +399,16 @@ impl Replay {
         if self.is_pinned_by(claimed)
             && let Some(Reading { scanner, .. }) = self.logs.last_mut()
         {
+            scanner.end_after(&last);
             plan(&self.planned, last);
-            scanner.has_ended = true;
         }
+    }
+
+    /// Adds the seals that it has found to a manifest that is about to be the backup.
+    pub fn note_seals(&self, claimed: &mut Stored) {
+        let found =
+            self.logs.iter().filter_map(|own| Some((own.log.token, own.scanner.sealed_at()?)));
+        Arc::make_mut(&mut claimed.manifest).seals.extend(found);
     }
 
     /// Finds the end of each log, and starts to replay what is left.

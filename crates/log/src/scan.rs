@@ -1,7 +1,8 @@
 //! Finding one database's sections in another writer's log, and sealing that log.
 //!
 //! A database's part of a log ends at its release, or else at the first seal that no later slot
-//! knows to have been stored. Any other seal lies where a slot was trimmed.
+//! knows to have been stored. Any other seal lies where a slot was trimmed. A seal can be lost, so
+//! whoever finds it records its place, and later readers go by that.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -152,6 +153,10 @@ pub struct Scanner {
     /// Every slot before this has been returned, or has nothing that is needed.
     pub next: u64,
     pub has_ended: bool,
+    /// The place of the seal that ends the database's part. Every slot before it was stored.
+    sealed_at: Option<u64>,
+    /// The log has lost its end, so its seal may lie where a slot was.
+    is_cut: bool,
     /// Whether `next` was free when the log was last listed, or its writer last heard.
     is_at_tail: bool,
     /// Whether it was a listing that said so.
@@ -212,11 +217,31 @@ impl Scanner {
             folder,
             next,
             has_ended,
+            sealed_at: None,
+            is_cut: false,
             is_at_tail,
             has_listed,
             replayer,
             cache,
         }
+    }
+
+    pub fn sealed_at(&self) -> Option<u64> {
+        self.sealed_at
+    }
+
+    /// Goes by the place where an earlier owner found the seal. Returns false if it is too late for that.
+    pub fn expect_seal(&mut self, place: u64) -> bool {
+        let fits = self.sealed_at.map_or(self.next <= place, |own| own == place);
+        (self.sealed_at, self.is_at_tail) = (Some(place), false);
+        self.has_ended |= self.next >= place;
+        fits
+    }
+
+    /// Takes the seal after the slots that [`Self::seal_tail`] gave for the log's end.
+    pub fn end_after(&mut self, last: &[Slot]) {
+        self.next += last.len() as u64;
+        (self.has_ended, self.sealed_at) = (true, Some(self.next));
     }
 
     /// Its writer has just said what lies before `slot`.
@@ -233,7 +258,8 @@ impl Scanner {
     }
 
     pub fn is_at_announced_tail(&self) -> bool {
-        self.is_at_tail && !self.has_listed && !self.has_ended && safeguard::holds(Safeguard::Seal)
+        let is_open = !self.has_ended && self.sealed_at.is_none();
+        self.is_at_tail && !self.has_listed && is_open && safeguard::holds(Safeguard::Seal)
     }
 
     /// Seals the log there, and gives the database's slots before the seal, unless it takes a listing to
@@ -288,6 +314,7 @@ impl Scanner {
         let mut index = self.settled_look().await?;
         let mut slots = Vec::new();
         self.next = self.next.max(index.needed_from);
+        let limit = limit.min(self.sealed_at.unwrap_or(u64::MAX));
         while !self.has_ended
             && self.next < limit
             && (self.next < index.stored_below || index.sizes.contains_key(&self.next))
@@ -313,8 +340,14 @@ impl Scanner {
         }
         if let (cut_at @ Some(_), false) = (index.cut_at, self.has_ended) {
             slots.push(Slot { cut_at, ..Slot::at(self.source, self.owner, self.next) });
+            self.is_cut = true;
         }
-        self.has_ended |= self.next < limit && index.seals.contains(&self.next);
+        if !self.has_ended && self.next < limit && index.seals.contains(&self.next) {
+            let is_known = !self.is_cut && self.source.log().is_some();
+            (self.has_ended, self.sealed_at) =
+                (true, self.sealed_at.or(is_known.then_some(self.next)));
+        }
+        self.has_ended |= self.sealed_at.is_some_and(|place| self.next >= place);
         (self.is_at_tail, self.has_listed) = (true, true);
         Ok(slots)
     }
@@ -365,7 +398,8 @@ impl Scanner {
         if let Some((last, _)) = index.sizes.last_key_value() {
             index.stored_below = last.saturating_sub(MAX_SLOTS_IN_FLIGHT as u64 - 1);
         }
-        let end = end.filter(|_| !index.seals.contains(&COLLECTED));
+        let is_kept = !index.seals.contains(&COLLECTED);
+        let end = end.filter(|_| is_kept);
         if let (Some(Err(_)), false) = (&end, self.has_listed) {
             index.cut_at =
                 (self.next.max(index.stored_below)..).find(|own| !index.sizes.contains_key(own));
@@ -380,6 +414,9 @@ impl Scanner {
                 && (last.slot >= self.next
                     || !has_announced && self.list_from(last.slot).await?.iter().all(is_seal));
             index.cut_at = is_cut.then_some(last.slot);
+        }
+        if let Some(place) = self.sealed_at.filter(|_| is_kept) {
+            (index.stored_below, index.cut_at) = (place, None);
         }
         match self.source {
             Source::Shared { log, .. } => self.read_footers(log, &mut index).await?,

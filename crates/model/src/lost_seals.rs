@@ -9,6 +9,7 @@ use crate::{prove, refute};
 
 const SLOTS: usize = 3;
 const SEEN: &str = "the successor has every acknowledged slot";
+const ALIKE: &str = "a later owner replays the same slots as the successor";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Safeguard {
@@ -19,6 +20,8 @@ enum Safeguard {
     /// Without it, the model is that of a machine whose clock stops in the middle of a PUT.
     LookAfterSlowPut,
     OnlyFollowerVouches,
+    /// `Manifest::seals`.
+    RecordedPlace,
 }
 
 struct LostSeals {
@@ -50,6 +53,7 @@ struct State {
     acknowledged: usize,
     sealed_at: Option<usize>,
     has_marked: bool,
+    replayed_later: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -66,6 +70,7 @@ enum Step {
     Mark,
     LoseSeals,
     LoseMark,
+    ReplayLater,
 }
 
 impl State {
@@ -92,6 +97,7 @@ impl Model for LostSeals {
     fn actions(&self, _: &State, actions: &mut Vec<Step>) {
         use Step::*;
         actions.extend([Send, Look, Ask, Put, Acknowledge, Seal, Mark, LoseSeals, LoseMark]);
+        actions.push(ReplayLater);
     }
 
     fn next_state(&self, last: &State, step: Step) -> Option<State> {
@@ -137,6 +143,12 @@ impl Model for LostSeals {
                 state.attempt.iter_mut().for_each(|own| own.is_slow = own.began_before_takeover);
             }
             Step::LoseMark if may_lose => (state.has_mark, state.has_lost) = (false, true),
+            Step::ReplayLater => {
+                let recorded =
+                    Some(last.replayed()?).filter(|_| self.holds(Safeguard::RecordedPlace));
+                let found = last.places.iter().position(|&place| place != Place::Slot);
+                state.replayed_later = recorded.or(found);
+            }
             _ => return None,
         }
         Some(state)
@@ -146,6 +158,9 @@ impl Model for LostSeals {
         vec![
             Property::always(SEEN, |_, state: &State| {
                 state.replayed().is_none_or(|replayed| state.acknowledged <= replayed)
+            }),
+            Property::always(ALIKE, |_, state: &State| {
+                state.replayed_later.is_none_or(|later| Some(later) == state.replayed())
             }),
             Property::sometimes("a slot lands in a lost seal's place", |_, state: &State| {
                 state.replayed().is_some_and(|end| end > 0 && state.places[end] == Place::Slot)
@@ -165,4 +180,5 @@ fn each_safeguard_against_lost_seals_is_needed() {
     for safeguard in [Seal, Mark, LookWithEachAttempt, LookAfterSlowPut, OnlyFollowerVouches] {
         refute(safeguard, LostSeals { removed: Some(safeguard) }, SEEN);
     }
+    refute(RecordedPlace, LostSeals { removed: Some(RecordedPlace) }, ALIKE);
 }

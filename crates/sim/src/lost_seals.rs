@@ -9,6 +9,7 @@ use treering_core::{DatabaseId, Signal, Sink};
 
 use super::{
     cluster::{Cluster, seconds},
+    damage::count,
     promotion::{COORDINATOR, OWNER, STANDBY, trio},
     simulate,
     toy::ToyBatch,
@@ -35,6 +36,15 @@ impl Cluster {
         owner.resume();
         let reply = clients.try_send(&owner, Signal::Logs, &records).await;
         assert!(reply.is_err(), "it acknowledged in a seal's place");
+    }
+
+    async fn restart_without_faults(&self) {
+        self.world.hosts().iter().for_each(|host| drop(self.world.boot(host.machine)));
+        // No flush that was on its way may land.
+        sleep(seconds(1)).await;
+        *self.world.store.faults.lock() = Default::default();
+        self.world.cuts.lock().clear();
+        sleep(seconds(30)).await;
     }
 
     fn looks(&self) -> u64 {
@@ -101,21 +111,61 @@ fn nor_does_one_whose_standby_has_taken_over_unnoticed() {
 }
 
 #[test]
-#[should_panic = "a replay has read the fenced slot"]
-fn known_issue_and_no_later_owner_replays_the_slot_that_it_stored() {
-    simulate(async {
-        let cluster = trio(1).await;
-        cluster.send_now(Signal::Logs, 8).await;
-        cluster.world.store.faults.lock().unwritable = Some("map");
-        cluster.promote_unnoticed().await;
-        cluster.write_past_the_seals().await;
-        *cluster.world.store.faults.lock() = Default::default();
-        cluster.world.cuts.lock().clear();
-        (0..3).for_each(|machine| drop(cluster.world.boot(machine)));
-        sleep(seconds(30)).await;
-        let lines = super::damage::count(&cluster, Signal::Logs).await;
-        assert!(lines <= 43, "a replay has read the fenced slot");
-    });
+fn and_no_later_owner_replays_the_slot_that_it_stored() {
+    for seed in 0..8 {
+        simulate(async {
+            let cluster = trio(seed).await;
+            cluster.send_now(Signal::Logs, 8).await;
+            cluster.world.store.faults.lock().unwritable = Some("map");
+            cluster.promote_unnoticed().await;
+            cluster.write_past_the_seals().await;
+            cluster.restart_without_faults().await;
+            assert!(count(&cluster, Signal::Logs).await <= 43, "a replay has read the fenced slot");
+            assert_eq!(cluster.problems().await, "");
+        });
+    }
+}
+
+#[test]
+fn however_many_owners_have_come_and_gone_without_a_flush() {
+    for owners in 1..4 {
+        simulate(async {
+            let cluster = Cluster::start(owners, 1, Config::new("")).await;
+            cluster.send_now(Signal::Logs, 2).await;
+            cluster.world.store.faults.lock().unwritable = Some("segments");
+            cluster.world.hosts()[OWNER].pause();
+            for _ in 0..owners {
+                cluster.world.boot(1);
+                cluster.world.isolate(OWNER);
+                sleep(seconds(20)).await;
+            }
+            cluster.write_past_the_seals().await;
+            cluster.restart_without_faults().await;
+            assert_eq!(count(&cluster, Signal::Logs).await, 10);
+        });
+    }
+}
+
+#[test]
+fn the_place_of_a_seal_shows_that_the_slots_before_it_are_lost() {
+    for lost in [1, 12] {
+        simulate(async {
+            let cluster = Cluster::start(52, 1, Config::new("")).await;
+            cluster.send_now(Signal::Logs, 12).await;
+            let slots = cluster.world.store.find("/log/").split_off(12 - lost);
+            cluster.world.store.faults.lock().unwritable = Some("segments");
+            cluster.world.boot(0);
+            sleep(seconds(15)).await;
+            cluster.take_away("ends/");
+            slots.iter().for_each(|slot| cluster.world.store.tamper(&slot.0, None));
+            cluster.restart_without_faults().await;
+            cluster.assert_queries_name(&slots[0].0).await;
+            cluster.put_back(slots);
+            sleep(seconds(160)).await;
+            assert_eq!(count(&cluster, Signal::Logs).await, 60);
+            assert_eq!(cluster.problems().await, "");
+        });
+    }
 }
 
 #[test]

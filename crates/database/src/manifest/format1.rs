@@ -36,6 +36,7 @@ pub(super) fn decode(bytes: &[u8], at: &Path) -> Result<Manifest> {
         next_sequence,
         last_flush,
         lost_samples: None,
+        seals: Default::default(),
     };
     manifest.drop_flushed_logs();
     Ok(manifest)

@@ -5,7 +5,7 @@ mod format1;
 mod gap;
 mod stored;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 pub(crate) use file_set::check_base;
@@ -16,12 +16,14 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 pub use stored::{Backup, Listed, Stored, backup_version, is_backup_whole};
 pub(crate) use stored::{copy_to_backup, listed_logs, superseded};
+use treering_bucket::Bucket;
 use treering_context::Context;
 use treering_core::{
-    Changes, Engine, FileList, FileMeta, Result, Signal, TimeRange, Timestamp, Weigh, wire,
+    Changes, DatabaseId, Engine, FileList, FileMeta, Result, Signal, TimeRange, Timestamp, Weigh,
+    wire,
 };
-use treering_log::Source;
-use treering_map::{Dormant, Map, Token, Usage, layout};
+use treering_log::{Scanner, Source};
+use treering_map::{Dormant, Map, Token, Usage, layout, message::Target};
 
 const MAGIC: &layout::Magic = b"TRMANI\x03\x00";
 /// Its body lacks [`Manifest::lost_samples`]. No node of 0.4.0 claims a manifest of a later number.
@@ -103,21 +105,30 @@ pub struct Manifest {
     /// are stored after the other fields.
     #[serde(skip)]
     pub lost_samples: Option<TimeRange>,
+    /// Where owners have found the seals of `logs`. Each stores that in the backup before it serves, so
+    /// that all replay the same slots whatever becomes of a seal. They are stored last.
+    #[serde(skip)]
+    pub seals: BTreeMap<Token, u64>,
 }
 
 impl Manifest {
     pub fn encode(&self) -> Bytes {
-        match self.lost_samples {
-            Some(lost) => layout::encode(MAGIC, &(self, Some(lost.end), lost.start)),
-            None => layout::encode(MAGIC, &(self, None::<Timestamp>)),
+        let (start, end) = self.lost_samples.map(|lost| (lost.start, lost.end)).unzip();
+        let seals = BTreeMap::from_iter(self.seals_of(&self.logs));
+        match (start, seals.is_empty()) {
+            (None, true) => layout::encode(MAGIC, &(self, end)),
+            (Some(start), true) => layout::encode(MAGIC, &(self, end, start)),
+            _ => layout::encode(MAGIC, &(self, end, start.unwrap_or(Timestamp::MIN), seals)),
         }
     }
 
-    /// Nodes of 0.5.0 ignore the start of the lost times, and leave it out.
+    /// Nodes of 0.5.0 ignore the start of the lost times and the seals, and leave them out.
     fn decode_body(body: &[u8]) -> Result<Self> {
         let ((manifest, end), rest): ((Self, Option<Timestamp>), _) = wire::take(body)?;
-        let start = if rest.is_empty() { Timestamp::MIN } else { wire::decode(rest)? };
-        Ok(Self { lost_samples: end.map(|end| TimeRange::new(start, end)), ..manifest })
+        let (start, rest) =
+            if rest.is_empty() { (Timestamp::MIN, rest) } else { wire::take(rest)? };
+        let seals = if rest.is_empty() { BTreeMap::new() } else { wire::decode(rest)? };
+        Ok(Self { lost_samples: end.map(|end| TimeRange::new(start, end)), seals, ..manifest })
     }
 
     /// Its lists of files are left for [`FileSet::resolve`].
@@ -166,6 +177,23 @@ impl Manifest {
         self.tables
             .each_ref()
             .map(|table| table.replay_from.clamp(start, Position::after(token)).slot)
+    }
+
+    /// Reads what any signal needs of one of its logs.
+    pub fn scanner(&self, bucket: Bucket, database: DatabaseId, log: LogEntry) -> Scanner {
+        let LogEntry { token, source } = log;
+        let from = self.first_needed(token).into_iter().min().unwrap_or_default();
+        let mut scanner = Scanner::new(bucket, source, Target { database, token }, from);
+        if let Some(&place) = self.seals.get(&token) {
+            scanner.expect_seal(place);
+        }
+        scanner
+    }
+
+    /// The seals that it has of these logs.
+    fn seals_of(&self, logs: &[LogEntry]) -> impl Iterator<Item = (Token, u64)> {
+        let shared = self.logs.iter().filter(|log| logs.contains(log));
+        shared.filter_map(|log| Some((log.token, *self.seals.get(&log.token)?)))
     }
 
     pub fn drop_flushed_logs(&mut self) {

@@ -143,9 +143,10 @@ impl Stored {
         let ((own, version), (backup, backup_version)) = (own.unzip(), backup.unzip());
         let (manifest, damage) = match (own, backup) {
             (Some(Err(newer @ Error::Newer(_))), _) => return Err(newer),
-            (Some(Ok(own)), Some(Ok(backup)))
+            (Some(Ok(mut own)), Some(Ok(backup)))
                 if own.version >= backup.version || !safeguard::holds(Safeguard::ManifestToken) =>
             {
+                own.seals.extend(backup.seals_of(&own.logs));
                 (own, None)
             }
             (own, Some(Ok(backup))) => {
@@ -233,7 +234,8 @@ impl Stored {
 }
 
 impl Backup {
-    /// Success also proves that no later owner has deleted anything yet.
+    /// Success also proves that no later owner has deleted anything yet, and that no earlier one has served
+    /// with a log that ended elsewhere.
     pub async fn write(
         &mut self,
         bucket: &Bucket,
@@ -243,7 +245,9 @@ impl Backup {
         let (path, body) = (layout::backup_manifest(owner.database), next.encode());
         // One from an owner whose log is not listed here has records that this manifest lacks.
         let is_forebear = |found: Manifest| {
-            found.token == owner.token || next.logs.iter().any(|log| log.token == found.token)
+            let agrees = |(token, place)| next.seals.get(&token) == Some(&place);
+            let is_listed = next.logs.iter().any(|log| log.token == found.token);
+            found.token == owner.token || is_listed && found.seals_of(&next.logs).all(agrees)
         };
         loop {
             match bucket.swap(&path, self.version.as_ref(), body.clone().into()).await {

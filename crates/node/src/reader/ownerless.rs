@@ -17,7 +17,6 @@ use treering_database::{
     lacks_a_claim,
     manifest::{LogEntry, Manifest, Stored},
 };
-use treering_log::Scanner;
 use treering_map::{
     Holding, Map,
     message::{Request, Target},
@@ -153,9 +152,8 @@ pub(crate) async fn is_served(cx: &Context, database: DatabaseId) -> bool {
 async fn look(cx: &Context, database: DatabaseId) -> Look {
     let load = || Stored::load(&cx.data, database, cx.view.map().least_version(database));
     let Stored { manifest, damage, .. } = load().await?;
-    let scan = async |&LogEntry { token, source }| {
-        let from = manifest.first_needed(token).into_iter().min().unwrap_or_default();
-        let mut scanner = Scanner::new(cx.data.clone(), source, Target { database, token }, from);
+    let scan = async |&log: &LogEntry| {
+        let mut scanner = manifest.scanner(cx.data.clone(), database, log);
         scanner.cache = Some(cx.env.cache.clone());
         scanner.read_on().await
     };

@@ -9,8 +9,7 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use object_store::{ObjectStoreExt, memory::InMemory, path::Path};
 use tokio::sync::Semaphore;
 use treering_core::{Bounds, Cache, DatabaseId, Error, Files, Result, Signal, Table};
-use treering_log::{Record, Scanner, Slot};
-use treering_map::message::Target;
+use treering_log::{Record, Slot};
 
 use super::{Checker, DATABASE_BYTES, FsckReport};
 use crate::{
@@ -93,13 +92,12 @@ impl Logs<'_> {
 
     async fn check_log(
         &self,
-        LogEntry { token, source }: LogEntry,
+        log: LogEntry,
         tables: &mut [Replayed; 3],
         report: &mut FsckReport,
     ) -> Result<()> {
-        let (bucket, first_needed) = (&self.checker.bucket, self.manifest.first_needed(token));
-        let (owner, from) = (Target { database: self.id, token }, first_needed.into_iter().min());
-        let slots = Scanner::new(bucket.clone(), source, owner, from.unwrap_or(0)).read_on().await;
+        let (bucket, first_needed) = (&self.checker.bucket, self.manifest.first_needed(log.token));
+        let slots = self.manifest.scanner(bucket.clone(), self.id, log).read_on().await;
         let room = &Semaphore::new(PIECE_BYTES as usize);
         let admit = |slot: Slot| async move {
             let bytes = Signal::ALL.map(|signal| slot.extent(signal).map_or(0, |own| own.1));
