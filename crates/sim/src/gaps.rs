@@ -423,8 +423,7 @@ fn a_whole_log_is_given_up_in_a_few_commands() {
 }
 
 #[test]
-#[should_panic = "gaps are left"]
-fn known_issue_many_lost_slots_are_given_up_in_one_command() {
+fn many_lost_slots_are_given_up_in_one_command() {
     simulate(async {
         let cluster = Cluster::start(31, 1, Config::new("")).await;
         cluster.send_now(Signal::Logs, 40).await;
@@ -434,8 +433,34 @@ fn known_issue_many_lost_slots_are_given_up_in_one_command() {
         cluster.world.boot(0);
         sleep(seconds(15)).await;
         let log = lost[0].0.as_ref().rsplit_once('/').unwrap().0;
-        let outcome = cluster.node(0).accept_loss(log).await;
+        assert!(cluster.node(0).accept_loss(log).await.is_err(), "that only confirms a log's end");
+        cluster.put_back(vec![lost[3].clone()]);
+        let outcome = cluster.node(0).accept_loss(&format!("{log}/all")).await;
         assert_eq!(cluster.manifest(FIRST).await.gaps().count(), 0, "gaps are left: {outcome:?}");
+        assert_eq!((outcome.unwrap().len(), count(&cluster, Signal::Logs).await), (9, 155));
+        assert_eq!(cluster.problems().await, "");
+    });
+}
+
+#[test]
+fn so_is_a_whole_log_but_no_slot_of_another() {
+    simulate(async {
+        let (cluster, slots) = lose_a_busy_log(3, Config::new("")).await;
+        let log = slots[0].0.as_ref().rsplit_once('/').unwrap().0;
+        cluster.send_now(Signal::Logs, 4).await;
+        let mut later = cluster.world.store.find("/log/");
+        later.retain(|own| !own.0.as_ref().starts_with(log));
+        let other = later.remove(later.len() - 3);
+        cluster.restart_with(&other.0, None).await;
+        cluster.node(0).accept_loss(&format!("{log}/all")).await.unwrap();
+        sleep(seconds(15)).await;
+        cluster.assert_queries_name(&other.0).await;
+        cluster.put_back(vec![other]);
+        sleep(seconds(160)).await;
+        assert_eq!(
+            (count(&cluster, Signal::Logs).await, cluster.problems().await),
+            (20, String::new())
+        );
     });
 }
 

@@ -46,7 +46,7 @@ impl Database {
             for gap in &self.manifest().table(signal).gaps {
                 let error = match self.look_into(signal, gap).await {
                     Ok(Ok(written)) => {
-                        self.close_gap(signal, gap, written).await?;
+                        self.close_gaps(signal, vec![(gap.clone(), written)]).await?;
                         reopen_if_sequential(signal)?;
                         continue;
                     }
@@ -159,23 +159,27 @@ impl Database {
         self.write_frozen(table, sequence).await
     }
 
-    /// Puts what was salvaged in the gap's place.
-    pub(crate) async fn close_gap(
-        &self,
-        signal: Signal,
-        gap: &Gap,
-        (stem, files): Written,
-    ) -> Result<()> {
+    /// Puts what was salvaged in each gap's place.
+    pub(crate) async fn close_gaps(&self, signal: Signal, gaps: Vec<(Gap, Written)>) -> Result<()> {
+        let Some(end) = gaps.iter().map(|own| own.0.time.end).max() else { return Ok(()) };
         let next_sequence = self.state.read(|state| state.next_sequence);
         let change = |next: &mut Manifest| {
             let table = &mut next.tables[signal as usize];
-            table.gaps.retain(|other| other.object != gap.object);
-            table.files.set(treering_core::with_flushed(table.files.list(), files, &stem));
+            for (gap, (stem, files)) in &gaps {
+                table.gaps.retain(|other| other.object != gap.object);
+                table.files.set(treering_core::with_flushed(
+                    table.files.list(),
+                    files.clone(),
+                    stem,
+                ));
+            }
             next.next_sequence = next.next_sequence.max(next_sequence);
         };
-        self.commit_repair(signal, gap.time.end, change).await?;
-        self.release_stem(&stem, true);
-        tracing::info!(database = %self.target.database, object = gap.object, "a gap is closed");
+        self.commit_repair(signal, end, change).await?;
+        for (gap, (stem, _)) in &gaps {
+            self.release_stem(stem, true);
+            tracing::info!(database = %self.target.database, object = gap.object, "a gap is closed");
+        }
         Ok(())
     }
 

@@ -1,8 +1,10 @@
 //! An owner's side of `accept-loss`. It looks at the object again, and gives up only what needs it.
 
+use futures::future::try_join_all;
 use itertools::Itertools;
 use object_store::path::Path;
 use treering_core::{DatabaseId, Error, FileMeta, Result, Signal, TimeRange, Timestamp};
+use treering_log::LogId;
 use treering_map::layout;
 
 use crate::{
@@ -10,6 +12,10 @@ use crate::{
     manifest::{FileSet, Gap, Manifest, Stored, TableEntry},
     repair::{gaps::reopen_if_sequential, given_up::note_loss},
 };
+
+/// After a log's folder, it names every slot of that log.
+const ALL_SLOTS: &str = "/all";
+const GAPS_AT_ONCE: usize = 8;
 
 /// Whether a database's own objects are at fault. An outdated map must open no epoch.
 pub fn is_damage(error: &Error) -> bool {
@@ -31,7 +37,7 @@ enum Verdict {
     /// It is sound, but needed another that was given up earlier.
     Mended,
     /// It is a log that had lost its end, and is now taken to be whole.
-    Ended,
+    Ended(Path),
 }
 
 impl Database {
@@ -48,32 +54,32 @@ impl Database {
         let (mut losses, mut is_needed, mut goes_on) = (Vec::new(), false, Ok(()));
         let give_up = async {
             for signal in Signal::ALL {
-                let verdict = match self.give_up_slot(signal, object).await? {
-                    None => self.give_up_file(signal, object).await?,
-                    verdict => verdict,
-                };
-                is_needed |= verdict.is_some();
-                if let None | Some(Verdict::Sound { was_missed: false }) = verdict {
+                let mut verdicts = self.give_up_slots(signal, object).await?;
+                if verdicts.is_empty() {
+                    verdicts.extend(self.give_up_file(signal, object).await?);
+                }
+                is_needed |= !verdicts.is_empty();
+                if verdicts.iter().all(|own| matches!(own, Verdict::Sound { was_missed: false })) {
                     continue;
                 }
                 let name = signal.as_str();
-                losses.extend(match verdict {
-                    Some(Verdict::GivenUp(time)) => {
+                losses.extend(verdicts.into_iter().filter_map(|verdict| match verdict {
+                    Verdict::GivenUp(time) => {
                         tracing::warn!(%database, %object, signal = name, "a loss has been accepted");
                         Some(describe_loss(signal, database, time))
                     }
-                    Some(Verdict::Spare) => {
+                    Verdict::Spare => {
                         Some(format!("nothing: it had none of the {name} of database {database}"))
                     }
-                    Some(Verdict::Mended) => {
+                    Verdict::Mended => {
                         Some(format!("nothing: all {name} of database {database} are found again"))
                     }
-                    Some(Verdict::Ended) => Some(format!(
+                    Verdict::Ended(log) => Some(format!(
                         "nothing: the {name} of database {database} are whole again, unless \
-                         {object} had later slots than it has now"
+                         {log} had later slots than it has now"
                     )),
-                    None | Some(Verdict::Sound { .. }) => None,
-                });
+                    Verdict::Sound { .. } => None,
+                }));
                 self.or_fail(self.write_backup().await)?;
                 goes_on = goes_on.clone().and(reopen_if_sequential(signal));
                 if self.state.read(|state| state.tables[signal as usize].is_damaged) {
@@ -93,47 +99,73 @@ impl Database {
     }
 
     /// Comes before the commit that gives records up.
-    async fn prepare_loss(&self, signal: Signal, object: &Path, time: TimeRange) -> Result<()> {
-        note_loss(&self.cx.data, object, &describe_loss(signal, self.target.database, time))
-            .await?;
-        self.or_fail(self.announce_loss(signal, time).await)
+    async fn prepare_losses(
+        &self,
+        signal: Signal,
+        object: &Path,
+        times: &[TimeRange],
+    ) -> Result<()> {
+        let losses = times.iter().map(|&time| describe_loss(signal, self.target.database, time));
+        let losses = Vec::from_iter(losses.unique());
+        try_join_all(losses.iter().map(|loss| note_loss(&self.cx.data, object, loss))).await?;
+        for &time in times {
+            self.or_fail(self.announce_loss(signal, time).await)?;
+        }
+        Ok(())
     }
 
-    /// Whatever can be read of its gap is kept.
-    async fn give_up_slot(&self, signal: Signal, object: &Path) -> Result<Option<Verdict>> {
+    /// Closes the gap of one slot, or all that wait for a log, in one commit. Whatever can be read is kept.
+    async fn give_up_slots(&self, signal: Signal, object: &Path) -> Result<Vec<Verdict>> {
         let (manifest, database) = (self.manifest(), self.target.database);
-        let mut gaps = manifest.table(signal).gaps.iter();
-        let ends_it = |gap: &Gap| gap.open_ends().any(|log| log.folder() == *object);
+        let all_of = object.as_ref().strip_suffix(ALL_SLOTS).filter(|own| own.ends_with("/log"));
+        let is_named =
+            |path: &str| all_of.map_or(path == object.as_ref(), |log| path.starts_with(log));
+        let ended =
+            |gap: &Gap| gap.open_ends().map(LogId::folder).find(|log| is_named(log.as_ref()));
         let has_it = |gap: &&Gap| {
-            gap.object == object.as_ref()
-                || ends_it(gap)
-                || gap.slots(database).any(|slot| slot.path() == *object)
+            is_named(&gap.object)
+                || ended(gap).is_some()
+                || gap.slots(database).any(|slot| is_named(slot.path().as_ref()))
         };
-        let Some(gap) = gaps.find(has_it) else {
-            return Ok(None);
+        let gaps = manifest.table(signal).gaps.iter().filter(has_it).cloned();
+        let gaps = Vec::from_iter(gaps.take(all_of.map_or(1, |_| usize::MAX)));
+        let salvage = async |gap: Gap| {
+            let slots = gap.needed_slots(&self.cx.data, database).await?;
+            Result::<_>::Ok((self.salvage(signal, &gap, slots).await?, gap))
         };
-        let slots = gap.needed_slots(&self.cx.data, database).await?;
-        let salvage = self.salvage(signal, gap, slots).await?;
-        let verdict = match salvage.lost.clone() {
-            None if ends_it(gap) => Verdict::Ended,
-            // More of its log may be on the way, and the command names only a slot that is back.
-            None if gap.open_ends().next().is_some() => {
-                return Ok(Some(Verdict::Sound { was_missed: false }));
+        let (mut verdicts, mut closed) = (Vec::new(), Vec::new());
+        for some in gaps.chunks(GAPS_AT_ONCE) {
+            let mut lost_times = Vec::new();
+            for (salvage, gap) in try_join_all(some.iter().cloned().map(salvage)).await? {
+                verdicts.push(match (&salvage.lost, ended(&gap)) {
+                    (None, Some(log)) => Verdict::Ended(log),
+                    // More of its log may be on the way, and the command names only a slot that is back.
+                    (None, None) if gap.open_ends().next().is_some() => {
+                        verdicts.push(Verdict::Sound { was_missed: false });
+                        continue;
+                    }
+                    (None, None) => Verdict::Sound { was_missed: true },
+                    (Some((lost, _)), _) if is_named(lost) => {
+                        lost_times.push(gap.time);
+                        Verdict::GivenUp(gap.time)
+                    }
+                    (Some((lost, cause)), _) => {
+                        let waiting = gap.waiting_for(lost, cause);
+                        self.or_fail(self.replace_gap(signal, &gap, waiting).await)?;
+                        if all_of.is_some() {
+                            continue;
+                        }
+                        let waits =
+                            format!("database {database} is not waiting for object {object}");
+                        return Err(Error::Invalid(format!("{waits}, but {cause}")));
+                    }
+                });
+                closed.push((gap, self.write_salvage(salvage).await?));
             }
-            None => Verdict::Sound { was_missed: true },
-            Some((lost, _)) if lost == object.as_ref() => Verdict::GivenUp(gap.time),
-            Some((lost, cause)) => {
-                self.or_fail(self.replace_gap(signal, gap, gap.waiting_for(&lost, &cause)).await)?;
-                let waits = format!("database {database} is not waiting for object {object}");
-                return Err(Error::Invalid(format!("{waits}, but {cause}")));
-            }
-        };
-        let written = self.write_salvage(salvage).await?;
-        if let Verdict::GivenUp(time) = verdict {
-            self.prepare_loss(signal, object, time).await?;
+            self.prepare_losses(signal, object, &lost_times).await?;
         }
-        self.or_fail(self.close_gap(signal, gap, written).await)?;
-        Ok(Some(verdict))
+        self.or_fail(self.close_gaps(signal, closed).await)?;
+        Ok(verdicts)
     }
 
     async fn give_up_file(&self, signal: Signal, object: &Path) -> Result<Option<Verdict>> {
@@ -176,7 +208,7 @@ impl Database {
                 self.announce_loss(signal, TimeRange::new(Timestamp::MIN, time.end)).await,
             )?;
         }
-        self.prepare_loss(signal, object, time).await?;
+        self.prepare_losses(signal, object, &[time]).await?;
         self.or_fail(self.commit_repair(signal, Timestamp::MAX, let_go).await)?;
         Ok(Some(Verdict::GivenUp(time)))
     }

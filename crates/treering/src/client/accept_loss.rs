@@ -8,6 +8,7 @@ use super::{Target, print};
 #[derive(clap::Args)]
 pub struct Args {
     /// The object, as a failed query or `treering fsck` names it. Restoring it later has no effect.
+    /// `writer/ID/log/all` stands for every lost slot of that log.
     object: String,
     #[command(flatten)]
     target: Target,
