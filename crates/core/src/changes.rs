@@ -79,6 +79,12 @@ impl Changes {
         first.map(|first| first.1).max().unwrap_or_default()
     }
 
+    /// The token of the last change, if that added records.
+    pub fn last_writer(&self) -> Option<u64> {
+        let removed = self.last_removal().max(self.last_loss().unwrap_or_default());
+        (self.marked > removed).then_some(self.marked.token)
+    }
+
     /// About the time below which the last removal may have taken records, even if the floor has fallen since.
     pub fn removed_below(&self) -> Timestamp {
         let removal = self.last_removal();

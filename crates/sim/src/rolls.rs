@@ -22,6 +22,7 @@ use treering_node::Draft;
 use super::{
     backup_runs::backup_of,
     cluster::{Cluster, seconds},
+    damage::count,
     simulate,
     store::Client,
     world::World,
@@ -247,9 +248,8 @@ fn but_not_that_of_an_owner_that_closed_its_database_and_died_before_the_map_kne
     });
 }
 
-#[test]
-#[should_panic = "Ok("]
-fn known_issue_a_copy_is_refused_too_if_its_owner_had_only_inherited_its_records() {
+/// Its owner has logged nothing. The `edit` stands for what that owner has committed.
+fn put_back_a_copy_from_after_a_takeover(edit: fn(&mut Manifest)) {
     simulate(async {
         let cluster = Cluster::start(3, 1, Config::new("")).await;
         cluster.send_now(Signal::Logs, 4).await;
@@ -258,10 +258,69 @@ fn known_issue_a_copy_is_refused_too_if_its_owner_had_only_inherited_its_records
         sleep(seconds(15)).await;
         cluster.kill(0).await;
         cluster.world.store.faults.lock().unwritable = None;
-        put_manifests(&cluster.world, &old_copy(&cluster.world).await);
+        let sound = cluster.world.store.find("manifest");
+        let mut copy = old_copy(&cluster.world).await;
+        edit(&mut copy);
+        put_manifests(&cluster.world, &copy);
         make_old(&cluster.world, |_| {});
         cluster.world.boot(0);
         sleep(seconds(15)).await;
         cluster.assert_queries_name(&layout::manifest(DATABASE)).await;
+        sleep(seconds(900)).await;
+        cluster.put_back(sound);
+        sleep(seconds(160)).await;
+        assert_eq!(count(&cluster, Signal::Logs).await, 20);
     });
+}
+
+/// Any commit stores the marks of the records that were replayed.
+fn flush_another_signal(copy: &mut Manifest) {
+    let changes = &mut copy.tables[Signal::Logs as usize].changes;
+    changes.mark(copy.token.0, TimeRange::new(Timestamp(0), Timestamp(1)));
+    changes.publish();
+    copy.version += 1;
+    copy.tables[Signal::Metrics as usize].version = copy.version;
+}
+
+#[test]
+fn a_copy_is_refused_too_if_its_owner_had_only_inherited_its_records() {
+    put_back_a_copy_from_after_a_takeover(|_| {});
+}
+
+#[test]
+fn and_if_it_had_flushed_another_signal() {
+    put_back_a_copy_from_after_a_takeover(flush_another_signal);
+}
+
+#[test]
+#[should_panic = "Ok("]
+fn known_issue_and_if_it_had_compacted_that_signals_files() {
+    put_back_a_copy_from_after_a_takeover(|copy| {
+        flush_another_signal(copy);
+        copy.tables[Signal::Logs as usize].version = copy.version;
+    });
+}
+
+#[test]
+fn but_not_the_manifest_of_an_heir_that_closed_its_database_and_deleted_its_log() {
+    for requests in [0, 4] {
+        simulate(async {
+            let cluster = Cluster::start(5, 1, Config::new("")).await;
+            cluster.send_now(Signal::Logs, requests).await;
+            cluster.world.boot(0);
+            sleep(seconds(15)).await;
+            let (world, node) = (&cluster.world, cluster.node(0));
+            let holding = world.store.map().unwrap().holding(DATABASE).unwrap();
+            let log = format!("writer/{}", node.id());
+            world.hosts()[0].run(async move { node.shutdown().await }).await;
+            cluster.kill(0).await;
+            cluster.take_away(&log);
+            cluster.take_away("ends/");
+            assert_eq!(manifest(world).await.logs, []);
+            make_old(world, |map| map.set_holding(DATABASE, holding));
+            world.boot(0);
+            sleep(seconds(15)).await;
+            assert_eq!(count(&cluster, Signal::Logs).await, requests * 5);
+        });
+    }
 }
