@@ -38,4 +38,6 @@ The times go into the manifest if they take under 256 bytes, and otherwise into 
 **The outside test of that fix** found that if the store lost the list itself, `accept-loss` said that samples were gone, and new deltas of those times were refused. It now gives up a spare of samples or spans as "nothing".
 `lost_deltas::a_flushs_list_of_last_times_is_given_up_with_no_loss_and_no_refusal` shows it.
 
-**One command for each slot** is still needed where many slots with known times are lost. Each is a gap of its own, so that giving one up leaves the others to be restored. `known_issue_many_lost_slots_are_given_up_in_one_command` is expected to fail.
+**One command for each slot** was needed where many slots with known times were lost. Each is a gap of its own, so that giving one up leaves the others to be restored.
+`accept-loss writer/ID/log/all` now closes all of a log's gaps, with one commit for each signal, and keeps the slots that are back. `gaps::many_lost_slots_are_given_up_in_one_command` shows it.
+As an expected failure, that test named the log's folder. But errors advise that command to confirm a log's end, so it must go on giving up nothing, which the test now checks too.

@@ -17,7 +17,11 @@ The model `lost_seals` has the mark and the standby's word, but not the limit of
 
 - Both the seals and the mark can be lost. `known_issue_nor_if_the_mark_is_lost_too` is expected to fail. A node of 0.5.0 writes no mark, so its seals are alone.
 - A writer whose clock stood still does not know that it was away. It still acknowledges if that happened in the middle of one upload, or if it has no standby and its look takes over 225 ms.
-- The slot that the woken writer stores stays in the seal's place, unacknowledged. [A later replay reads it](slot-in-lost-seals-place.md).
+- The slot that the woken writer stores stays in the seal's place, unacknowledged. [No later replay reads it](slot-in-lost-seals-place.md).
+
+The recorded place of a seal does not help the first case. It binds readers, and there the writer has acknowledged. Replaying that slot is no cure either, since the successor has given out the same series ids.
+The writer would have to read a third object, such as each database's backup manifest. That was not built: it takes a GET for each database and slot, and only raises the number of objects that must be lost.
+If the store loses all that a successor wrote, a writer that is cut off from other nodes sees just what it would if they had all died, and must then go on.
 
 No protocol that stores a slot in one round trip can close the case of the upload. Let every other request be answered first, and the PUT after the takeover and the loss: the writer then sees just what a sound one does.
 

@@ -29,5 +29,17 @@ If a manifest of that owner lists no log, while its log has records and no relea
 
 The first form refused the manifest that `accept-loss` had written, too.
 
-**Still open,** as the outside test of this fix found, if the last owner had inherited its unflushed records and logged none. `known_issue_a_copy_is_refused_too_if_its_owner_had_only_inherited_its_records` is expected to fail.
-Asking for a release whether or not there are records would cover it, but could shut a closed database whose log has been deleted.
+## An owner that had only inherited its records
+
+The outside test of that fix found that such an owner's log shows nothing, so its copy was accepted.
+
+**Fix.** The copy itself shows it in two ways. Closing takes a commit, so a closed manifest never has the version of its claim. And any commit stores the marks of the records that were replayed, so a table with that owner's marks and no change to its files has not been flushed.
+
+**Tests.** In `sim::rolls`, `a_copy_is_refused_too_if_its_owner_had_only_inherited_its_records` and the one after it fail without the fix. Another opens a database that was really closed, and whose log is gone.
+
+**Still open** if that owner's commits hide the marks: a compaction of the same signal before its first flush, or a deletion by the retention. `known_issue_and_if_it_had_compacted_that_signals_files` is expected to fail.
+
+| Option | Why not |
+| --- | --- |
+| Ask for a release whether or not the owner logged records | It would shut a closed database whose log has been deleted, in an ordinary upgrade |
+| Look for sections in earlier owners' logs | The copy has lost its replay points, and those logs outlive their flush, so this has the same fault |

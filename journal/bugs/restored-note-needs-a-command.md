@@ -9,6 +9,9 @@
 **An attempt was undone.** Commit 292981b9 closed the gap once a sound note showed no later slot, and all 401 seeds passed. But nothing tells a log's last note from an earlier one.
 The outside test lost 10 s of slots too, and put back an older copy of the note. Queries then gave 1 line of 25, with no error.
 
+**No reader can do better.** In one history a writer stores a slot, goes idle and dies, and its note is cut to its magic and put back. In the other it goes on to store more slots, which are lost, and that earlier note is put back.
+The slots and notes are the same at each step, and only the first may be answered. A seal's recorded place does not tell them apart, since it is found after the damage. It would take a second copy of each note, and so twice their PUTs.
+
 **Tests.** `sim::gaps::known_issue_a_note_that_is_put_back_restores_every_answer` is expected to fail. The simulation of random damage is looser for this one case: it now runs the command, requires that nothing is given up, and then audits as before.
 
 `a_refused_accept_loss_closes_no_gap_…` also failed when draws shifted, by its own fault. It took the note to be at least two slots behind, and otherwise gave up a slot that was really lost. It now restores up to the noted slot, for six seeds.

@@ -110,8 +110,7 @@ fn nor_does_one_whose_standby_has_taken_over_unnoticed() {
     }
 }
 
-#[test]
-fn and_no_later_owner_replays_the_slot_that_it_stored() {
+fn replay_after_a_fenced_slot(loses_the_backup: bool) {
     for seed in 0..8 {
         simulate(async {
             let cluster = trio(seed).await;
@@ -119,11 +118,25 @@ fn and_no_later_owner_replays_the_slot_that_it_stored() {
             cluster.world.store.faults.lock().unwritable = Some("map");
             cluster.promote_unnoticed().await;
             cluster.write_past_the_seals().await;
+            if loses_the_backup {
+                cluster.take_away("manifest-spare");
+            }
             cluster.restart_without_faults().await;
             assert!(count(&cluster, Signal::Logs).await <= 43, "a replay has read the fenced slot");
             assert_eq!(cluster.problems().await, "");
         });
     }
+}
+
+#[test]
+fn and_no_later_owner_replays_the_slot_that_it_stored() {
+    replay_after_a_fenced_slot(false);
+}
+
+#[test]
+#[should_panic = "a replay has read the fenced slot"]
+fn known_issue_nor_if_the_backup_manifest_is_lost_too() {
+    replay_after_a_fenced_slot(true);
 }
 
 #[test]
