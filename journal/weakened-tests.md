@@ -212,4 +212,4 @@ Another reader, who wrote none of them, judged these.
 | `a_hot_range_gets_a_replica_…` | The same checks and time limit, under a load that grows from 8 clients to 32. It no longer shows that 8 are enough |
 | `a_search_just_under_its_limit_stops_after_a_second` | Stricter: it was expected to fail, and has two more stages. It times the thread and not the clock, which is what holds a core |
 
-`loads_that_change_nothing_fail_no_backup`, and the new simulations of lost seals, were not run without their fixes.
+`loads_that_change_nothing_fail_no_backup` fails without its fix. So do the three simulations of a replaced writer's acknowledgments without its second proof, and the three of later replays without the recorded place of a seal.
