@@ -37,3 +37,5 @@ By its log, a member that is cut from the store seems well while the store fails
 
 On a development build and three busy cores, `damage` with seed 7112 played one round, and **failed** with one violation: [new traces could not be read](bugs/lost-span-file-blocks-new-traces.md) while a log's note was damaged.
 In `loss` with seed 7113, every promise held.
+
+With the places of seals on record, seed 7112 **failed** with the same one violation. Two minutes of `promotions`, with seed 1 and a flush every 60 s, held.

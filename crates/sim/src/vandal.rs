@@ -98,30 +98,41 @@ impl Cluster {
     }
 }
 
+fn damage_at_random(seed: u64) {
+    simulate(async {
+        let flush_interval = seconds([4, 30][seed as usize % 2]);
+        let config = Config { flush_interval, flush_bytes: 20_000, ..hurried(DAY) };
+        let cluster = Cluster::start(seed, 3, config).await;
+        let story = async {
+            for _ in 0..4 {
+                let earlier = BTreeMap::from_iter(cluster.world.store.find(""));
+                sleep(cluster.world.millis(5000..20_000)).await;
+                cluster.harm_and_restore(&earlier).await;
+            }
+        };
+        cluster.under_load(seconds(1) / 4, 6, story).await;
+        sleep(seconds(200)).await;
+        cluster.end_logs_of_restored_notes().await;
+        let failures = cluster.world.violations();
+        let wrong = failures.iter().find(|what| what.contains("an answer"));
+        assert_eq!(wrong, None, "seed {seed}");
+        cluster.clients.audit(&cluster.world.hosts()[0]).await;
+        assert_eq!(cluster.world.violations()[failures.len()..], [""; 0], "seed {seed}");
+        assert_eq!(cluster.problems().await, "", "seed {seed}");
+    });
+}
+
 #[test]
 fn every_answer_is_exact_or_fails_whatever_is_damaged() {
     let first = number_from("TREERING_FIRST_SEED", 0);
     for seed in first..first + number_from("TREERING_SEEDS", SEEDS) {
-        simulate(async {
-            let flush_interval = seconds([4, 30][seed as usize % 2]);
-            let config = Config { flush_interval, flush_bytes: 20_000, ..hurried(DAY) };
-            let cluster = Cluster::start(seed, 3, config).await;
-            let story = async {
-                for _ in 0..4 {
-                    let earlier = BTreeMap::from_iter(cluster.world.store.find(""));
-                    sleep(cluster.world.millis(5000..20_000)).await;
-                    cluster.harm_and_restore(&earlier).await;
-                }
-            };
-            cluster.under_load(seconds(1) / 4, 6, story).await;
-            sleep(seconds(200)).await;
-            cluster.end_logs_of_restored_notes().await;
-            let failures = cluster.world.violations();
-            let wrong = failures.iter().find(|what| what.contains("an answer"));
-            assert_eq!(wrong, None, "seed {seed}");
-            cluster.clients.audit(&cluster.world.hosts()[0]).await;
-            assert_eq!(cluster.world.violations()[failures.len()..], [""; 0], "seed {seed}");
-            assert_eq!(cluster.problems().await, "", "seed {seed}");
-        });
+        damage_at_random(seed);
     }
+}
+
+/// Any change to the simulation's draws can hide this, so a pass shows no fix.
+#[test]
+#[should_panic = "lacks the acknowledged"]
+fn known_issue_so_it_is_if_a_standby_takes_over_from_two_older_manifests() {
+    damage_at_random(104);
 }
