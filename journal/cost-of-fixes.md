@@ -1,13 +1,14 @@
 # What the fixes cost
 
-The incident still audits exact after the fixes since 0.5.0. Over a whole run, they cost no CPU, memory, requests or money that three runs can show.
-Queries' p99 is lower over the whole run, but higher after a kill.
+The incident still audits exact after the fixes since 0.5.0. Before any fault, acknowledgments are as quick as they were, although each slot now needs a call or a GET for its fence.
+Over a whole run, their p99 is about 3% higher, and **around a kill they are slower.** Three runs show no cost in CPU, peak memory or money over a whole run.
 
 This is one machine of 32 cores (AMD EPYC) with an eighth of Larkspur's load. It is not the full size.
 
 ## Method
 
-`1a51bcd1` (old) and `f0a5a4a5` (new) ran alternately, three times each, with no warm-up. No run was repeated or left out.
+`1a51bcd1` (old) and `80e24be8` (new) ran alternately, three times each, with no warm-up. No run was repeated or left out.
+Later commits were not timed, among them `bb04a076`, which records where a log was sealed.
 
 ```sh
 cargo build --release -p treering
@@ -15,9 +16,67 @@ SHORT=1 scripts/incident target/release/treering NEW_DIR 9400
 ```
 
 In 182 s, 6 writers of one core grow to 24, with a cutover, a slow node, a kill, a pause and departures. The store answers in 20 to 200 ms.
-The scripts and `crates/load` are the same in both commits.
+The script and the generator's source are the same in both commits.
 
 ## Every run
+
+| | Old 1 | Old 2 | Old 3 | New 1 | New 2 | New 3 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Exit status | 1 | 0 | 0 | 0 | 0 | 0 |
+| Audit | exact | exact | exact | exact | exact | exact |
+| Wrong answers | 0 | 0 | 0 | 0 | 0 | 0 |
+| Failed queries, all in the surge | 171 | 0 | 0 | 0 | 0 | 0 |
+| Acknowledgment p50, ms | 308 | 307 | 304 | 305 | 307 | 307 |
+| Acknowledgment p99, ms | 616 | 617 | 591 | 620 | 654 | 634 |
+| Longest acknowledgment, ms | 3,490 | 3,000 | 2,950 | 2,630 | 2,830 | 2,990 |
+| Acknowledgments over 500 ms, % | 2.06 | 1.67 | 1.69 | 1.62 | 1.89 | 1.82 |
+| Acknowledgment p50 before the incident, ms | 297 | 295 | 293 | 295 | 297 | 296 |
+| Acknowledgment p99 before the incident, ms | 412 | 410 | 411 | 410 | 414 | 409 |
+| Acknowledgment p99 after the kill, ms | 539 | 404 | 501 | 820 | 695 | 594 |
+| Longest acknowledgment after the kill, ms | 823 | 745 | 714 | 958 | 2,830 | 2,990 |
+| Acknowledgment p99 after the pause, ms | 676 | 802 | 679 | 671 | 892 | 975 |
+| Longest acknowledgment after the pause, ms | 2,990 | 3,000 | 2,950 | 2,630 | 2,790 | 2,840 |
+| Query p99, ms | 4,080 | 947 | 756 | 1,180 | 1,020 | 1,470 |
+| Query p99 before the incident, ms | 228 | 231 | 231 | 225 | 240 | 234 |
+| Query p99 in the surge, ms | 5,620 | 1,740 | 817 | 1,940 | 1,540 | 2,120 |
+| Query p99 after the kill, ms | 631 | 496 | 518 | 680 | 584 | 612 |
+| Queries failed or over 1 s, % | 6.02 | at most 1 | at most 1 | 1.32 | 1.06 | 2.02 |
+| Cores | 8.2 | 8.3 | 7.8 | 7.6 | 8.4 | 8.3 |
+| Peak memory, GiB | 26.5 | 24.7 | 25.1 | 24.7 | 25.7 | 25.0 |
+| PUTs a second | 127 | 128 | 127 | 127 | 125 | 128 |
+| GETs a second | 420 | 469 | 479 | 454 | 462 | 463 |
+| Of those, under `sealed/` | 0 | 0 | 0 | 4 | 4 | 4 |
+| Monthly bill, scaled by load, $ | 11,066 | 11,349 | 11,290 | 11,236 | 11,182 | 11,464 |
+| The same if requests follow writers, $ | 4,570 | 4,636 | 4,579 | 4,590 | 4,619 | 4,723 |
+| CPUs' wait for the shared host, s | 2 | 49 | 3 | 3 | 7 | 6 |
+
+Each audit found all of about 151M samples, 12.5M lines and 20M spans. About 64% of the answers under load could be checked.
+The first of the 171 failures was a 503, "overloaded". Short runs overstate fixed costs, so these bills compare only with each other.
+
+**The benchmark's verdict accepts none of the six runs.** In each, faults included, over 1% of acknowledgments took more than 500 ms. Two old runs met the target for queries, and no new one did.
+All but Old 2 and New 3 marked the test store as a limit (`is_a_limit`).
+
+## What differs
+
+These are the main figures whose ranges do not overlap:
+
+| | Old | New | |
+| --- | ---: | ---: | --- |
+| Acknowledgment p99, whole run, ms | 591–617 | 620–654 | worse |
+| Acknowledgment p99 after the kill, ms | 404–539 | 594–820 | worse |
+| Longest acknowledgment after the kill, ms | 714–823 | 958–2,990 | worse |
+| Memory before the incident, GiB | 4.4–4.5 | 4.6 | worse |
+| Bill before the incident, $ a month | 8,144–8,150 | 8,212–8,324 | worse |
+| Longest acknowledgment after the pause, ms | 2,950–3,000 | 2,630–2,840 | better |
+
+Three runs a side separate by chance for one figure in ten, and over a hundred were printed, so these are leads rather than proof.
+
+**The waits of 2.8 and 3.0 s after the kill were not traced.** If the kill caused them, they break the promise of 1.5 s. But that phase ends as the pause begins, and every run has a wait of that length in the pause's phase,
+so they may be requests that were in flight to the paused node.
+
+## An earlier comparison
+
+The same method compared `1a51bcd1` with `f0a5a4a5`, which had no such fence. Its lower p99 of queries did not repeat above.
 
 | | Old 1 | Old 2 | Old 3 | New 1 | New 2 | New 3 |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: |
@@ -41,26 +100,3 @@ The scripts and `crates/load` are the same in both commits.
 | Monthly bill, scaled by load, $ | 11,322 | 11,538 | 11,352 | 11,244 | 11,436 | 11,122 |
 | The same if requests follow writers, $ | 4,657 | 4,699 | 4,618 | 4,542 | 4,663 | 4,645 |
 | CPUs' wait for the shared host, s | 1 | 27 | 102 | 2 | 2 | 47 |
-
-Each audit found all of about 151M samples, 12.5M lines and 20M spans. About 64% of the answers under load could be checked.
-The first of the 406 failures was a 503, "overloaded". Short runs overstate fixed costs, so these bills compare only with each other.
-
-**The benchmark's verdict accepts none of the six runs.** In each, faults included, over 1% of acknowledgments took more than 500 ms. Only New 1 met the target for queries.
-
-## What differs
-
-Of the figures for a whole run, only queries' p99 and their late share have ranges that do not overlap. These are the main such differences, phases included:
-
-| | Old | New | |
-| --- | ---: | ---: | --- |
-| Query p99, whole run, ms | 1,840–6,790 | 579–1,740 | better |
-| Acknowledgment p99 in the surge, ms | 471–623 | 408–443 | better |
-| Longest acknowledgment with a slow node, ms | 1,210–1,910 | 953–1,110 | better |
-| Query p99 after the kill, ms | 452–613 | 707–1,550 | worse |
-| Query p99 before the incident, ms | 214–230 | 235–242 | worse |
-| Memory's bill before the incident, $ a month | 115.3–120.2 | 121.9–122.5 | worse |
-
-Three runs a side separate by chance for one figure in ten, and over a hundred were compared, so these are leads rather than proof. Their causes were not examined.
-Queries failed in only one old run, so three clean runs do not prove that fault gone, and the surge's p99 is still over 2 s in two new runs.
-
-Every run marked the test store as a limit (`is_a_limit`), as did the kill's phase in all but Old 3. The host held back Old 2, Old 3 and New 3, which may flatter the new commit.

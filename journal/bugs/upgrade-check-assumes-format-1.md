@@ -17,3 +17,6 @@ once for each version. Format 1 is judged as before.
 
 Judged again, that history has neither: 41,569 answers held through 26 faults, and writes paused for 1.19 s. It still fails with three `UndueRefusal`, in which a repeat was counted as rejected.
 Each of those replies came from a node that had not been upgraded yet, and that is a bug of 1a51bcd1 which has been fixed since.
+
+A second reader confirmed that from the history. The three replies came 15, 23 and 6 s before their nodes were replaced, and the first before any new node ran. The gateway words the reply, so no later release can prevent that one.
+Upgraded nodes named only repeats in 30 replies, and rejected nothing in any. So this scenario can fail from 1a51bcd1 whatever the new build does.
