@@ -6,7 +6,7 @@
 
 **Cause.** The store has room for one PUT at each tick, and the same writer comes first each time. Its slots are never refused, so it never slows down. At 4.9 a second, the p99 was under 10 s in all of 12 seeds.
 
-**Tried,** over eight seeds each: a slower return to the usual tick, and shorter or longer pauses between retries. About half of the seeds or more failed with each. Counting a writer's other refused PUTs against its tick was not tried.
+**Tried,** over eight seeds each: a slower return to the usual tick, and shorter or longer pauses between retries. About half of the seeds or more failed with each. Two more changes failed on the first seed: letting a throttled log tick ahead of the others (a p99 of 31 s, and 2.7 times the bytes), and counting a writer's other refused PUTs against its tick (18 s, and 2.3 times).
 
 **Tests.** `known_issue_so_does_one_that_takes_one_put_a_tick` is expected to fail. `a_store_that_throttles_…` keeps its case of 275 ms and five PUTs, which is a third of those wanted. It now also runs at 200 ms with a third.
 Both passed 12 other seeds, but their bytes came to within 2% of the limit.
