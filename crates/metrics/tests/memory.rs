@@ -2,6 +2,7 @@
 
 use std::{
     alloc::{GlobalAlloc, Layout, System},
+    collections::BTreeSet,
     ops::Range,
     sync::{
         Arc,
@@ -10,13 +11,20 @@ use std::{
 };
 
 use futures::TryStreamExt;
+use rand::{
+    SeedableRng,
+    distr::{Alphanumeric, SampleString},
+    rngs::SmallRng,
+};
 use tokio::sync::Mutex;
 use treering_core::{
-    Labels, Phase, Query, QueryLimits, Result, Sink, Tenant, TimeRange, Timestamp, local::Local,
+    Labels, Phase, Query, QueryLimits, Result, Sink, Tenant, TimeRange, Timestamp, Workspace,
+    local::Local,
 };
 use treering_metrics::{Histogram, MetricsEngine, SampleBatch, Span, select};
 
 const MIB: usize = 1 << 20;
+const LONG_SERIES: usize = 30_000;
 
 static HELD: AtomicUsize = AtomicUsize::new(0);
 static PEAK: AtomicUsize = AtomicUsize::new(0);
@@ -129,4 +137,45 @@ async fn late_samples_at_scattered_times_are_looked_up_a_block_at_a_time() {
     // Every other one meets a stored sample.
     let late = |batch: &mut SampleBatch, pod| batch.float(2 * pod * STEPS / PODS + pod % 2, 0.5);
     assert_eq!(within(16, "a write", write(&local, 0..PODS, late)).await, PODS as u64 / 2);
+}
+
+/// 120 MB of labels that hardly compress, in the workspace of a node with 256 MiB.
+async fn with_long_labels() -> Local {
+    let local = Local::new(Arc::new(MetricsEngine::default())).await.unwrap();
+    let (local, mut rng) =
+        (local.within(Workspace { bytes: 64 << 20 }), SmallRng::seed_from_u64(1));
+    for request in 1..=LONG_SERIES / 1000 {
+        let mut batch = SampleBatch::new(&Tenant::default());
+        for _ in 0..1000 {
+            let value = Alphanumeric.sample_string(&mut rng, 4000);
+            batch.series(Labels::from_pairs([("__name__", "m"), ("text", &value)]).iter());
+            batch.float(0, 1.0);
+        }
+        assert_eq!(local.write(Arc::new(batch)).await.unwrap().count(), 0);
+        if request % 5 == 0 {
+            local.flush().await.unwrap();
+        }
+    }
+    local
+}
+
+async fn seed_long_labels_within(most_mib: usize) {
+    let (_turn, local) = (TURN.lock().await, with_long_labels().await);
+    local.reopen().await.unwrap();
+    let seeds = local.tables()[0].seeds(0).0;
+    let keys = seeds.map_ok(|own| Vec::from_iter(own.places().iter().map(|place| place.0)));
+    let keys = within(most_mib, "seeding", keys.try_concat()).await.unwrap();
+    assert_eq!([keys.len(), BTreeSet::from_iter(keys).len()], [LONG_SERIES; 2]);
+}
+
+#[tokio::test]
+async fn series_with_long_labels_are_seeded_within_the_workspace() {
+    seed_long_labels_within(64).await;
+}
+
+/// A node of 256 MiB that holds 195 refuses writes once it takes 22 more.
+#[tokio::test]
+#[should_panic = "seeding took"]
+async fn known_issue_and_within_what_a_node_at_its_series_limit_has_left() {
+    seed_long_labels_within(22).await;
 }

@@ -10,7 +10,7 @@ use futures::{
     FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use treering_core::{FileMeta, Files, KeySet, Labels, Result, budget::spawn};
+use treering_core::{Extent, FileMeta, Files, KeySet, Labels, Result, Weigh, budget::spawn};
 
 use crate::{
     codec::dictionary::Dictionary,
@@ -24,6 +24,8 @@ use crate::{
 /// No block holds more series, so a damaged count reserves little.
 const MAX_BLOCK_SERIES: u32 = 32 << 10;
 const BLOCKS_AT_ONCE: usize = 256;
+/// A load of long labels ends sooner, so that all loads take about a quarter of the workspace.
+const LOAD_BYTES: usize = 4 << 20;
 const PARALLEL_LOADS: usize = 32;
 const PARALLEL_DECODES: usize = 16;
 
@@ -43,6 +45,10 @@ impl Living {
             dictionary.ids.iter().enumerate().filter(|(_, id)| !marks.ended_ms.contains_key(id));
         let rows = living.map(|(row, &id)| (row, marks.first_ms(id, dictionary.life(row).first)));
         Ok(Self { rows: rows.collect(), dictionary })
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.dictionary.weight_bytes() + size_of_val(&self.rows[..])
     }
 
     /// Each series' id, tenant, hash and first time.
@@ -85,10 +91,19 @@ pub async fn living(
     let series: usize = blocks.map(|block| block.series.min(MAX_BLOCK_SERIES) as usize).sum();
     let (series, marks) = (series.saturating_sub(marks.ended_ms.len()), Arc::new(marks));
 
-    let mut loads = Vec::new();
+    let (mut loads, load_bytes) = (Vec::new(), files.workspace().scaled(LOAD_BYTES));
     for segment in labels {
         let extents: Vec<_> = segment.blocks().map(|block| block.extent).collect();
-        for extents in extents.chunks(BLOCKS_AT_ONCE) {
+        let (mut count, mut bytes) = (0, 0);
+        let ends_load = |extent: &Extent| {
+            (count, bytes) = (count + 1, bytes + extent.length as usize);
+            let is_full = count == BLOCKS_AT_ONCE || bytes >= load_bytes;
+            if is_full {
+                (count, bytes) = (0, 0);
+            }
+            is_full
+        };
+        for extents in extents.split_inclusive(ends_load) {
             let (segment, extents) = (segment.clone(), extents.to_vec());
             let load = async move {
                 let blocks = segment.fetch(&extents).await?.into_iter();

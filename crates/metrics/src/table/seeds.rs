@@ -1,14 +1,19 @@
 //! Reads a table's active series back, for the next epoch.
 //!
 //! They go in their order of arrival. Senders repeat that order, so it keeps a part's series together
-//! in the new table's memory, and their names out of its log.
+//! in the new table's memory, and their names out of its log. Labels that do not fit the workspace are
+//! read in windows, each of which keeps that order.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use treering_core::{
-    Batch, FileMeta, Files, Key, Result, Seeds, Signal, Tenant, Timestamp, budget::give_way,
+    Batch, FileMeta, Files, Key, Result, Seeds, Signal, Tenant, Timestamp, Workspace,
+    budget::give_way,
 };
 
 use super::{
@@ -26,6 +31,8 @@ use crate::{
 
 /// A table takes about two milliseconds for so many.
 const BATCH_SERIES: usize = 2048;
+/// A batch of long labels ends sooner, at this size in an ample workspace.
+const BATCH_BYTES: usize = 4 << 20;
 /// The lock is let go after so many slots.
 const SLOTS_AT_ONCE: u32 = 64 << 10;
 const NOWHERE: u32 = u32::MAX;
@@ -37,6 +44,12 @@ struct Active {
     seed: Seed,
     /// The source that has its labels, and their place there.
     labels: (u32, u32),
+}
+
+impl Active {
+    fn arrival(&self) -> (u32, u32) {
+        (self.ordinal, self.family)
+    }
 }
 
 enum Source {
@@ -78,16 +91,8 @@ impl SampleTable {
         let (files, unflushed) =
             (self.files.passing(), generations.iter().map(|own| own.postings.clone()).collect());
         let batches = async move {
-            let sources = locate(&mut series, unflushed, &files, &list).await?;
-            series.retain(|own| own.labels.0 != NOWHERE);
-            series.sort_by_key(|own| own.tenant);
-            let mut done = 0;
-            Result::<_>::Ok(stream::iter(std::iter::from_fn(move || {
-                let rest = &series[done..series.len().min(done + BATCH_SERIES)];
-                let some = rest.chunk_by(|a, b| a.tenant == b.tenant).next()?;
-                done += some.len();
-                Some(Ok(Box::new(SeedBatch::of(some, &sources)) as Box<dyn Batch>))
-            })))
+            let locator = Locator::open(series, unflushed, &files, &list).await?;
+            Result::<_>::Ok(stream::try_unfold(locator, Locator::next_batch))
         };
         (stream::once(batches).try_flatten().boxed(), until)
     }
@@ -110,38 +115,83 @@ impl SampleTable {
     }
 }
 
-/// Sorts series by ordinal, and finds their labels.
-async fn locate(
-    series: &mut Vec<Active>,
+/// Finds the labels of series, and holds a window of them at a time.
+struct Locator {
+    /// In their order of arrival.
+    series: Vec<Active>,
     unflushed: Vec<Arc<Postings>>,
-    files: &Files,
-    list: &[FileMeta],
-) -> Result<Vec<Source>> {
-    let key = |own: &Active| (own.ordinal, own.family);
-    series.sort_by_key(key);
-    series.dedup_by_key(|own| key(own));
-    let mut note = |id: crate::Id, labels| {
-        if let Ok(at) = series.binary_search_by_key(&(id.ordinal, id.family), key) {
-            series[at].labels = labels;
-        }
-    };
-    let mut sources = Vec::new();
-    for postings in unflushed {
-        for (count, (id, place)) in (1..).zip(Vec::from_iter(postings.all())) {
-            note(id, (sources.len() as u32, place));
-            if count % BATCH_SERIES == 0 {
-                give_way().await;
+    blocks: BoxStream<'static, Result<Living>>,
+    workspace: Workspace,
+    window: Vec<Source>,
+    /// The window's series that are yet to be sent, by their positions in `series`.
+    ready: VecDeque<u32>,
+}
+
+impl Locator {
+    async fn open(
+        mut series: Vec<Active>,
+        unflushed: Vec<Arc<Postings>>,
+        files: &Files,
+        list: &[FileMeta],
+    ) -> Result<Self> {
+        series.sort_by_key(Active::arrival);
+        series.dedup_by_key(|own| own.arrival());
+        let blocks = stored::living(files, list).await?.2.fuse().boxed();
+        let (window, ready) = Default::default();
+        Ok(Self { series, unflushed, blocks, workspace: files.workspace(), window, ready })
+    }
+
+    async fn next_batch(mut self) -> Result<Option<(Box<dyn Batch>, Self)>> {
+        while self.ready.is_empty() {
+            self.read_window().await?;
+            if self.window.is_empty() {
+                return Ok(None);
             }
         }
-        sources.push(Source::Unflushed(postings));
+        let some = self.ready.iter().take(BATCH_SERIES).map(|&at| &self.series[at as usize]);
+        let tenant = self.series[self.ready[0] as usize].tenant;
+        let some = Vec::from_iter(some.take_while(|own| own.tenant == tenant));
+        let batch = SeedBatch::of(&some, &self.window, self.workspace.scaled(BATCH_BYTES));
+        self.ready.drain(..batch.series.len());
+        Ok(Some((Box::new(batch), self)))
     }
-    let (_, _, mut blocks) = stored::living(files, list).await?;
-    while let Some(block) = blocks.try_next().await? {
-        (0..).zip(block.rows()).for_each(|(at, row)| note(row.0, (sources.len() as u32, at)));
-        sources.push(Source::Flushed(block.into()));
-        give_way().await;
+
+    /// Replaces the window with the next, which is empty once all labels have been read.
+    async fn read_window(&mut self) -> Result<()> {
+        self.window.clear();
+        for postings in std::mem::take(&mut self.unflushed) {
+            for (count, (id, place)) in (1..).zip(Vec::from_iter(postings.all())) {
+                self.note(id, place);
+                if count % BATCH_SERIES == 0 {
+                    give_way().await;
+                }
+            }
+            self.window.push(Source::Unflushed(postings));
+        }
+        let mut held_bytes = 0;
+        while held_bytes <= self.workspace.bytes / 2
+            && let Some(block) = self.blocks.try_next().await?
+        {
+            (0..).zip(block.rows()).for_each(|(at, row)| self.note(row.0, at));
+            held_bytes += block.memory_bytes() as u64;
+            self.window.push(Source::Flushed(block.into()));
+            give_way().await;
+        }
+        let ready = self.ready.make_contiguous();
+        ready.sort_unstable();
+        ready.sort_by_key(|&at| self.series[at as usize].tenant);
+        Ok(())
     }
-    Ok(sources)
+
+    /// Notes that the window's next source has a series' labels. Only the first such source counts.
+    fn note(&mut self, id: crate::Id, place: u32) {
+        if let Ok(at) = self.series.binary_search_by_key(&(id.ordinal, id.family), Active::arrival)
+            && self.series[at].labels.0 == NOWHERE
+        {
+            self.series[at].labels = (self.window.len() as u32, place);
+            self.ready.push_back(at as u32);
+        }
+    }
 }
 
 /// Some of one tenant's series.
@@ -154,7 +204,8 @@ struct SeedBatch {
 }
 
 impl SeedBatch {
-    fn of(active: &[Active], sources: &[Source]) -> Self {
+    /// Takes series until their labels reach `most_bytes`, and at least one.
+    fn of(active: &[&Active], sources: &[Source], most_bytes: usize) -> Self {
         let read =
             |&Active { labels: (source, place), .. }: &Active, out: &mut String| match &sources
                 [source as usize]
@@ -167,7 +218,7 @@ impl SeedBatch {
             };
         let (mut stored, mut labels, mut places, mut series) =
             <(String, String, Vec<_>, Vec<_>)>::default();
-        read(&active[0], &mut stored);
+        read(active[0], &mut stored);
         let tenant = Tenant::from_stored(unpack_stored(&stored).0);
         let mut hasher = Hasher::new(tenant.as_str());
         for own in active {
@@ -175,6 +226,9 @@ impl SeedBatch {
             labels.push_str(unpack_stored(&stored).1);
             places.push((hasher.identify(&labels[start..]).key, Timestamp::MIN));
             series.push((own.seed, variant, start..labels.len()));
+            if labels.len() >= most_bytes {
+                break;
+            }
         }
         Self { tenant, places, labels, series }
     }

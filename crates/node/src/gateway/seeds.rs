@@ -23,6 +23,8 @@ const LAST_UNTIL: Duration = Duration::from_secs(60);
 const FIRST_UNTIL: Duration = Duration::from_secs(3600);
 /// A batch is answered a tick and a PUT later, so this holds a node to about 100,000 series a second.
 const MOST_IN_FLIGHT: u32 = 32 << 10;
+/// Longer labels count as several series in flight. This is for an ample workspace.
+const BYTES_PER_SERIES: usize = 1024;
 /// Seeds compete with writes for the takers' ticks, so they are spread over half of the time that is
 /// left. But they go no slower than this.
 const LONGEST_PER_SERIES: Duration = Duration::from_micros(100);
@@ -107,18 +109,21 @@ impl Gateway {
         stuck: &Stuck,
     ) -> Result<()> {
         let (room, mut due_at) = (&Semaphore::new(MOST_IN_FLIGHT as usize), Instant::now());
+        let bytes_per_series = self.cx.config.workspace.scaled(BYTES_PER_SERIES).max(1);
         let paced = seeds.and_then(|batch| {
             let series = MOST_IN_FLIGHT.min(batch.places().len() as u32);
             let leaves_at = due_at.max(Instant::now() - CATCH_UP);
             due_at = leaves_at + pace * series;
             async move {
                 sleep_until(leaves_at).await;
-                Ok((batch, room.acquire_many(series).await))
+                let parts = parts(next, &*batch);
+                let bytes: usize = parts.iter().map(|part| part.encoded.plain_length()).sum();
+                let weight = ((bytes / bytes_per_series) as u32).clamp(series, MOST_IN_FLIGHT);
+                Ok((batch, parts, room.acquire_many(weight).await))
             }
         });
         let missed = &Mutex::new(None);
-        let send = async |(batch, _room): (Box<dyn Batch>, _)| {
-            let parts = parts(next, &*batch);
+        let send = async |(batch, parts, _room): (Box<dyn Batch>, Vec<Part>, _)| {
             try_join_all(parts.iter().map(|part| self.deliver_seeds(&*batch, part, stuck))).await?;
             if let Some(part) = parts.iter().find(|own| stuck.lock().contains(&own.database)) {
                 *missed.lock() = Some(part.database);
