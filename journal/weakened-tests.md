@@ -213,3 +213,13 @@ Another reader, who wrote none of them, judged these.
 | `a_search_just_under_its_limit_stops_after_a_second` | Stricter: it was expected to fail, and has two more stages. It times the thread and not the clock, which is what holds a core |
 
 `loads_that_change_nothing_fail_no_backup` fails without its fix. So do the three simulations of a replaced writer's acknowledgments without its second proof, and the three of later replays without the recorded place of a seal.
+
+## With recorded seals
+
+A reader who wrote none of these judged them, by reading.
+
+| Test | Verdict |
+| --- | --- |
+| `many_lost_slots_are_given_up_in_one_command` | Another command: it gives `log/all`, and the bare folder must be refused. Otherwise stricter |
+| `and_no_later_owner_replays…` | The same bound, with eight seeds and a clean `fsck`. Nodes now restart before the faults end, so it **no longer covers** a flush that lands in flight. It still has no lower bound |
+| `a_delta_moves_for_the_stale_marker_of_a_merged_series` | **Narrower** than the expected failure that it replaces. A marker with no pod that is sent after the rules has no test |
