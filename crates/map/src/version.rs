@@ -9,7 +9,9 @@ use treering_core::Timestamp;
 use crate::{Holding, Map, Secret};
 
 /// The highest version that this binary can run, and that of a cluster which it founds.
-pub const LATEST: u32 = FINER_IDENTITY;
+pub const LATEST: u32 = FENCED_UPGRADE;
+/// A bucket enters it by an upgrade that fences out the nodes of every earlier release.
+pub const FENCED_UPGRADE: u32 = 5;
 /// It tells apart records that differ only in things that translation drops, and version 3 ignored.
 pub const FINER_IDENTITY: u32 = 4;
 /// Stands for all releases up to 0.4.0, which knew no versions and cannot run beside a later one.
