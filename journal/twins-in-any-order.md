@@ -74,7 +74,7 @@ A finer clock's line that falls on a whole second follows the second row, once t
 
 The reply names each such repeat, in whatever order and however late the requests arrive. Only what has the form of a resend goes unnamed:
 a stream's very same lines again, earlier requests of one line joined, or lines from the middle of an earlier request.
-It reads `1 refused as a repeat, the rest stored: the line "retrying" at …`. A Loki push gets it with 400. The first
-on a connection, as after an agent's restart, gets it with 200. `treering_repeated_lines_total` counts all the repeats that are dropped.
+It reads `1 refused as a repeat, the rest stored: the line "retrying" at …`. A Loki push gets it with 200, where it
+[once got 400](bugs/rebatched-loki-push-gets-400.md). `treering_repeated_lines_total` counts all the repeats that are dropped.
 
 Lines that differ only in the spelling of a name, the type of a value or bytes that are not UTF-8 read alike, and are not twins.

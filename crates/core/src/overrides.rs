@@ -21,6 +21,11 @@ pub struct TenantLimits {
     pub query_memory_bytes: Option<u64>,
     /// The tenant vouches that no two of its senders of OTLP deltas share a resource.
     pub single_senders: bool,
+    /// Refuses log lines that have neither a position nor an `Idempotency-Key`, so that every line
+    /// counts exactly or is refused. It is off because Loki's agents send neither, and would lose
+    /// every line. Turn it on where counts must be exact, once all of the tenant's senders give one.
+    /// See `journal/unidentified-lines.md`.
+    pub reject_unidentified_lines: bool,
     /// Those above count on one node, and the rest in the whole cluster.
     pub global_series: Option<usize>,
     pub global_samples_per_sec: Option<u64>,

@@ -147,6 +147,8 @@ pub enum Reason {
     Deleted,
     /// By a rule in the limits. It is counted, and its sender is not told.
     Dropped,
+    /// A line with neither a position nor a key, of a tenant whose limits require one.
+    Unidentified,
 }
 
 impl Reason {
@@ -166,6 +168,7 @@ impl Reason {
             Self::Repeat => "repeat",
             Self::Deleted => "deleted",
             Self::Dropped => "dropped",
+            Self::Unidentified => "unidentified",
         }
     }
 }

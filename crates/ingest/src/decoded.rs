@@ -35,6 +35,8 @@ pub(crate) struct Context<'a> {
     pub finer_identity_from: Timestamp,
     /// The hash of the request's `Idempotency-Key`.
     pub request_key: Option<u64>,
+    /// See [`treering_core::TenantLimits::reject_unidentified_lines`].
+    pub rejects_unidentified_lines: bool,
     pub seen_metadata: &'a SeenMetadata,
     /// See [`treering_core::Overrides::last_removal`].
     pub last_removal: u64,

@@ -106,10 +106,9 @@ async fn loki_push(
         }
         _ => (Format::LokiProtobuf, vec![outer, Encoding::Snappy]),
     };
-    let has_reconnected = !sender.has_sent_before;
     match receive(ingest, sender, Signal::Logs, format, encodings, body).await {
-        // This is how an agent resumes after a restart, and on a 400 it would report its batch as lost.
-        Ok(Stored { refusals, .. }) if has_reconnected && refusals.only_repeats().is_some() => {
+        // A repeat is stored already, and on a 400 an agent would report its whole batch as dropped.
+        Ok(Stored { refusals, .. }) if refusals.only_repeats().is_some() => {
             format!("{refusals}\n").into_response()
         }
         stored => plain_reply(stored),

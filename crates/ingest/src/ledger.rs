@@ -30,15 +30,10 @@ pub(crate) struct Sender {
     pub tenant: Tenant,
     /// The hash of the request's `Idempotency-Key`.
     pub request_key: Option<u64>,
-    pub has_sent_before: bool,
     peer: Option<SocketAddr>,
     forwarded_for: Option<HeaderValue>,
     agent: Option<HeaderValue>,
 }
-
-/// Among a request's extensions, it says that another request came on its connection before.
-#[derive(Clone, Copy)]
-pub struct ReusedConnection;
 
 impl<S: Sync> FromRequestParts<S> for Sender {
     type Rejection = StatusCode;
@@ -49,7 +44,6 @@ impl<S: Sync> FromRequestParts<S> for Sender {
             tenant: extensions.get().cloned().ok_or(StatusCode::INTERNAL_SERVER_ERROR)?,
             request_key: (headers.get("idempotency-key").filter(|key| !key.is_empty()))
                 .map(|key| xxh3_64(key.as_bytes())),
-            has_sent_before: extensions.get::<ReusedConnection>().is_some(),
             peer: extensions.get().map(|peer: &ConnectInfo<SocketAddr>| peer.0),
             forwarded_for: headers.get("x-forwarded-for").cloned(),
             agent: headers.get(header::USER_AGENT).cloned(),

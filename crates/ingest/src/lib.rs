@@ -32,7 +32,7 @@ mod throughput;
 
 pub use body::discard;
 pub use http::refuse;
-pub use ledger::{Ledger, ReusedConnection, TenantUsage};
+pub use ledger::{Ledger, TenantUsage};
 pub use otlp::{claims_for, delta_id, likely_origins};
 pub use remote_write::imported::IMPORT_MESSAGE;
 pub use service::{Config, Ingest};

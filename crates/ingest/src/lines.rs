@@ -1,7 +1,7 @@
 //! Checks log streams and lines from any protocol, adds what Grafana relies on, and batches them.
 
 use treering_core::{Error, LabelsRef, Reason, Refusals, Result, SERVICE_NAME, Timestamp};
-use treering_logs::{Identity, Line, LogBatchBuilder};
+use treering_logs::{Identity, Line, LogBatchBuilder, POSITIONS};
 
 use crate::{
     decoded::{Context, Decoded, excerpt},
@@ -222,6 +222,17 @@ impl<'a> Lines<'a> {
             refuse(Reason::TooLarge, &|| {
                 format!(
                     "a line and its metadata may have {MAX_ENTRY_BYTES} bytes, and {:?} has more",
+                    excerpt(line)
+                )
+            });
+        } else if self.context.rejects_unidentified_lines
+            && self.context.request_key.is_none()
+            && !packed.clone().any(|(name, _)| POSITIONS.contains(&name))
+        {
+            refuse(Reason::Unidentified, &|| {
+                format!(
+                    "the tenant's reject_unidentified_lines requires an Idempotency-Key header or a \
+                     position such as log.file.record_offset, and the line {:?} has neither",
                     excerpt(line)
                 )
             });

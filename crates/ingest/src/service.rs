@@ -217,7 +217,8 @@ impl Ingest {
         let parts = PartsMemory::new(permit, expanded_bytes + rows * ROW_BYTES);
 
         // This comes first, or a retry would store the same samples under other labels.
-        if refusals.has(Reason::Dropped) || refusals.has(Reason::NoSender) {
+        let by_limits = [Reason::Dropped, Reason::NoSender, Reason::Unidentified];
+        if by_limits.into_iter().any(|reason| refusals.has(reason)) {
             self.sink.confirm_rules(&tenant, &policy, Proof::Bucket).await?;
         } else if signal == Signal::Metrics && !policy.terms(&tenant).relabel.is_empty() {
             self.sink.confirm_rules(&tenant, &policy, Proof::Clock).await?;
@@ -370,6 +371,7 @@ impl Ingest {
             identity_switch: self.sink.identity_switch(),
             finer_identity_from: self.sink.finer_identity_from(),
             request_key,
+            rejects_unidentified_lines: policy.terms(&tenant).limits.reject_unidentified_lines,
             seen_metadata: &self.seen_metadata,
             last_removal: self.config.overrides.last_removal(&tenant),
             fine_clocks: &self.fine_clocks,

@@ -15,7 +15,7 @@ use tower::ServiceExt;
 use treering_core::{
     Batch, Labels, Phase, Query, Refusals, Result, Sink, Tenant, TimeRange, Timestamp, local::Local,
 };
-use treering_ingest::{Config, Ingest, ReusedConnection};
+use treering_ingest::{Config, Ingest};
 use treering_logs::{LogEngine, Order, Select, scan};
 
 const SECOND: i64 = 1_000_000_000;
@@ -99,14 +99,10 @@ async fn post(gateway: &Router, path: &str, body: &[u8], key: Option<&str>) -> S
     if let Some(key) = key {
         request = request.header("Idempotency-Key", key);
     }
-    let request = request
-        .extension(ReusedConnection)
-        .extension(Tenant::default())
-        .body(Body::from(body.to_vec()))
-        .unwrap();
+    let request = request.extension(Tenant::default()).body(Body::from(body.to_vec())).unwrap();
     let (head, body) = gateway.clone().oneshot(request).await.unwrap().into_parts();
     let text = String::from_utf8(axum::body::to_bytes(body, 10_000).await.unwrap().into()).unwrap();
-    assert!(head.status.is_success() || text.contains(" refused"), "{}: {text}", head.status);
+    assert!(head.status.is_success() || text.contains(" refused, "), "{}: {text}", head.status);
     text
 }
 

@@ -37,6 +37,7 @@ impl Node {
         if (&applied.relabel, &applied.dropped_lines, &applied.expiries)
             != (&current.relabel, &current.dropped_lines, &current.expiries)
             || applied.limits.single_senders != current.limits.single_senders
+            || applied.limits.reject_unidentified_lines != current.limits.reject_unidentified_lines
         {
             return Err(Error::Unavailable("the tenant's limits have just changed".into()));
         }

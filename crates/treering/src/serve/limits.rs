@@ -83,6 +83,7 @@ struct Limits {
     max_estimated_memory_consumption_per_query: u64,
     /// As in the file of `--tenant-limits`.
     single_senders: bool,
+    reject_unidentified_lines: bool,
     metric_relabel_configs: Vec<Relabel>,
     drop_labels: Vec<String>,
     drop_lines: Vec<String>,
@@ -204,6 +205,7 @@ impl Limits {
             query_timeout: self.query_timeout.0,
             query_memory_bytes: set(self.max_estimated_memory_consumption_per_query),
             single_senders: self.single_senders,
+            reject_unidentified_lines: self.reject_unidentified_lines,
             global_series: set(self.max_global_series_per_user),
             global_samples_per_sec: set(self.ingestion_rate),
             global_bytes_per_sec: rates.map(set),

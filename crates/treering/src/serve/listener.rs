@@ -5,10 +5,7 @@ use std::{
     ops::Range,
     path::{Path, PathBuf},
     pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::Duration,
 };
 
@@ -229,11 +226,7 @@ async fn converse(
     Limits { until, max_stall, overdue }: Limits,
     end: CancellationToken,
 ) {
-    let is_used = AtomicBool::new(false);
     let service = service_fn(|mut request: Request<Incoming>| {
-        if is_used.swap(true, Relaxed) {
-            request.extensions_mut().insert(treering_ingest::ReusedConnection);
-        }
         request.extensions_mut().insert(ConnectInfo(peer));
         let is_old = Instant::now() > until;
         if is_old && request.version() == Version::HTTP_2 {

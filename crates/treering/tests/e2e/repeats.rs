@@ -1,10 +1,12 @@
 //! What the sender of a line that may be a repeat is told, and how it makes its counts exact.
 
 use reqwest::blocking::Client;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, HTTP, get_json, now_millis, only_value},
+    deletion_requests::{load_limits, shop},
+    erasure::Team,
+    harness::{Cluster, HTTP, get_json, now_millis, only_value, treering},
     senders::{deliver, loki_push, nanos},
 };
 
@@ -26,12 +28,10 @@ fn a_twin_at_a_batchs_edge_is_named_in_the_reply_or_counts_if_requests_have_keys
     let (first, second) = ([(1, "began"), (2, "retrying")], [(2, "retrying"), (3, "ended")]);
     let agent = Client::new();
 
-    for (app, next, node, status) in
-        [("stays", &agent, 0, 400), ("restarts", &Client::new(), 1, 200)]
-    {
+    for (app, next, node) in [("stays", &agent, 0), ("restarts", &Client::new(), 1)] {
         assert_eq!(push(&agent, 0, app, first, "").0, 204);
         let reply = push(next, node, app, second, "");
-        assert_eq!(reply.0, status, "{}", reply.1);
+        assert_eq!(reply.0, 200, "{}", reply.1);
         let named = r#"1 refused as a repeat, the rest stored: the line "retrying""#;
         assert!(reply.1.starts_with(named) && reply.1.contains("Idempotency-Key"), "{}", reply.1);
         assert_eq!(count(app), 3.0);
@@ -50,6 +50,57 @@ fn a_twin_at_a_batchs_edge_is_named_in_the_reply_or_counts_if_requests_have_keys
         assert_eq!(push(&agent, node, "keyed", lines, key).0, 204);
     }
     assert_eq!(count("keyed"), 6.0);
+
+    let report = treering(&["tenants", "--url", cluster.url(0)]);
+    assert!(report.contains("records of logs refused as repeat"), "{report}");
+    let log = std::fs::read_to_string(cluster.dir.path().join("node-0.log")).unwrap();
+    assert!(log.lines().any(|line| line.contains("WARN") && line.contains("repeat")), "{log}");
+}
+
+#[test]
+fn a_tenant_that_rejects_unidentified_lines_counts_each_line_exactly_or_refuses_it() {
+    let cluster = Cluster::start(2, &[]);
+    let strict = shop(&cluster);
+    let lenient = Team { name: "other", ..shop(&cluster) };
+    assert_eq!(load_limits(&strict, "overrides: {shop: {reject_unidentified_lines: true}}").0, 204);
+    let second = nanos(now_millis() / 1000 * 1000 - 5000);
+    let push = |team: &Team<'_>, metadata: &[Value], key: &str| {
+        let values = Vec::from_iter(metadata.iter().map(|each| json!([second, "GET /", each])));
+        let request = loki_push(team.url, json!([{"stream": {"app": "web"}, "values": values}]));
+        team.send(request.header("Idempotency-Key", key))
+    };
+    let count = |team: &Team<'_>| {
+        let query = r#"sum(count_over_time({app="web"}[5m]))"#;
+        only_value(&team.get("/loki/api/v1/query", &[("query", query)])["data"]["result"])
+    };
+
+    // A bare offset may be that of a page, and an empty position tells no two lines apart.
+    let mixed =
+        [json!({}), json!({"offset": "7"}), json!({"log.offset": ""}), json!({"log.offset": "7"})];
+    for _ in 0..2 {
+        let (status, text) = push(&strict, &mixed, "");
+        assert_eq!(status, 400, "{text}");
+        assert!(text.starts_with("3 refused, the rest stored; 3 unidentified: "), "{text}");
+        assert!(text.contains("Idempotency-Key"), "{text}");
+        assert_eq!(count(&strict), 1.0);
+    }
+    for key in ["1", "2", "2"] {
+        assert_eq!(push(&strict, &[json!({})], key).0, 204);
+    }
+    assert_eq!(count(&strict), 3.0);
+
+    let record = json!({"timeUnixNano": second, "body": {"stringValue": "GET /"}});
+    let export = json!({"resourceLogs": [{"scopeLogs": [{"logRecords": [record]}]}]});
+    let (_, text) = strict.send(HTTP.post(format!("{}/v1/logs", strict.url)).json(&export));
+    assert!(
+        text.contains(r#""rejectedLogRecords":"1""#) && text.contains("unidentified"),
+        "{text}"
+    );
+
+    assert_eq!(push(&lenient, &mixed, "").0, 204);
+    assert_eq!(count(&lenient), 4.0);
+    assert_eq!(load_limits(&strict, "").0, 204);
+    assert_eq!(push(&strict, &[json!({})], "").0, 204);
 }
 
 #[test]

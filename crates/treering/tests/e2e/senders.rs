@@ -105,7 +105,10 @@ pub fn write_all_signals(url: &str, ids: std::ops::Range<u64>, millis: i64) {
         scope.spawn(|| {
             // Part of a request that is sent again may be taken for twins, and named.
             let (status, text) = deliver(loki_push(url, lines.collect()));
-            assert!(status == 204 || text.contains(" refused as a repeat"), "{status}: {text}");
+            assert!(
+                status == 204 || status == 200 && text.contains(" refused as a repeat"),
+                "{status}: {text}"
+            );
         });
         assert_eq!(deliver(otlp_spans(url, spans.collect())), (200, "{}".into()));
     });
