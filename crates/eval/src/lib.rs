@@ -7,6 +7,7 @@
 mod accumulator;
 mod aggregate;
 mod binary;
+mod confinement;
 pub mod distribution;
 mod grid;
 mod grouping;
@@ -25,6 +26,7 @@ pub mod times;
 pub use accumulator::{Accumulator, Aggregation};
 pub use aggregate::Aggregator;
 pub use binary::BinaryOp;
+pub use confinement::Confinement;
 pub use grid::{Grid, MAX_STEPS};
 pub use grouping::{Grouping, Groups};
 pub use join::{Cardinality, Matching, SetOp};

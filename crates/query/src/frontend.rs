@@ -19,7 +19,7 @@ use treering_core::{
     Charge, Error, Overrides, Query, QueryLimits, Result, Tenant,
     budget::{Budget, Rank},
 };
-use treering_eval::http::Params;
+use treering_eval::{Confinement, http::Params};
 
 use crate::Registry;
 
@@ -70,6 +70,8 @@ impl Frontend {
             Err(refusal) => return Ok(refusal.into_response()),
         };
         let params = Params::of(&head, &body);
+        // The check of credentials has seen the URL, but no form.
+        Confinement::OF_READS.refuse(&head.headers, &params)?;
         // That of a deletion may be a secret.
         let names = TEXT_PARAMETERS.iter().filter(|_| !head.uri.path().contains("/delete"));
         let texts = Vec::from_iter(names.flat_map(|name| params.all(name)).map(str::trim));

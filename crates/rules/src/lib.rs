@@ -79,9 +79,14 @@ pub trait Host: Send + Sync + 'static {
     async fn run(&self, tenant: Tenant, job: Job) -> Result<()>;
 }
 
-/// Among the extensions of a request that stores rules, it names the credentials. It holds no secret.
+/// Among the extensions of a request that stores rules, it names the credentials.
 #[derive(Clone)]
-pub struct Author(pub String);
+pub struct Author {
+    /// Stored with the group. It holds no secret, and is the same for all of a user's passwords.
+    pub name: String,
+    /// Stands for this request's very password or token, and is never stored.
+    pub presented: String,
+}
 
 pub struct Config {
     pub host: Arc<dyn Host>,

@@ -186,10 +186,10 @@ async fn store(
     let upload = apart(&api.0, move || Upload::parse(&body, language)).await??;
     let &Upload { ref groups, is_file, .. } = &upload;
     drop(place);
-    let author = author.map(|own| own.0.0);
+    let presented = author.as_ref().map(|author| author.presented.as_str());
     for group in groups {
         if let Some(sources) = group.sources()? {
-            let verdict = api.0.config.host.may_read(author.as_deref(), &tenant, &sources);
+            let verdict = api.0.config.host.may_read(presented, &tenant, &sources);
             verdict.map_err(|cause| {
                 Failure(StatusCode::FORBIDDEN, format!("source_tenants: {cause}"))
             })?;
@@ -209,7 +209,8 @@ async fn store(
         let cause = format!("a tenant may have {MAX_TENANT_RULES} rules, and this makes {rules}");
         return Err(Error::Invalid(cause).into());
     }
-    let editor = Editor { author: author.as_deref(), now_ms: &|| api.0.now_millis() };
+    let author = author.as_ref().map(|author| author.name.as_str());
+    let editor = Editor { author, now_ms: &|| api.0.now_millis() };
     // An unchanged group is written too, or a delayed write of an earlier request could still land.
     match &groups[..] {
         [group] if !is_file => {

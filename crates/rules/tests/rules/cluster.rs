@@ -427,7 +427,10 @@ impl Cluster {
             ruler.reading_routes().merge(ruler.writing_routes()).merge(ruler.status_routes(false));
         let routes = routes
             .layer(Extension(self.tenant.clone()))
-            .layer(Extension(treering_rules::Author(self.author.into())))
+            .layer(Extension(treering_rules::Author {
+                name: self.author.into(),
+                presented: self.author.into(),
+            }))
             .layer(Extension(self.world.limited_query(self.tenant.clone())));
         let request = Request::builder().method(method).uri(path).body(body);
         let (head, body) = routes.oneshot(request.unwrap()).await.unwrap().into_parts();

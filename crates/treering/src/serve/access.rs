@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use axum::{
     Router,
     extract::Request,
-    http::{HeaderMap, StatusCode, header},
+    http::{HeaderMap, Method, StatusCode, header, request::Parts},
     middleware::{self, Next},
     response::{IntoResponse, Response},
 };
@@ -19,6 +19,7 @@ use parking_lot::RwLock;
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
 use treering_core::Tenant;
+use treering_eval::{Confinement, http::Params};
 use treering_logql::Permission;
 use treering_rules::Author;
 
@@ -33,7 +34,7 @@ pub enum Right {
     Read,
     Write,
     Delete,
-    /// Status, scaling and checks, which concern the whole cluster.
+    /// Shows its tenants' usage and queries. For all tenants, it also runs the cluster.
     Admin,
 }
 
@@ -121,6 +122,7 @@ impl Access {
                 !tenants.is_empty() || rights == [Right::Admin],
                 "credential {number} names no tenants: use [\"*\"] for all"
             );
+            let tenants = if tenants.is_empty() { vec![ANY_TENANT.into()] } else { tenants };
             for tenant in &tenants {
                 Tenant::new(tenant).with_context(|| format!("credential {number}"))?;
             }
@@ -132,50 +134,46 @@ impl Access {
     /// Guards the routes, and gives each request that passes the [`Tenant`] for which it has all
     /// these rights. One that outlives its reply, as a tail does, also gets its [`Permission`].
     pub fn require(&self, rights: &'static [Right], routes: Router) -> Router {
-        self.guard(rights, false, routes)
+        self.guard(rights, Reach::OneTenant, routes)
     }
 
     /// The same for queries, which may name several tenants, and then need the right for each.
     pub fn require_reading_each(&self, routes: Router) -> Router {
-        self.guard(&[Right::Read], true, routes)
+        self.guard(&[Right::Read], Reach::NamedTenants, routes)
     }
 
-    fn guard(&self, rights: &'static [Right], may_span: bool, routes: Router) -> Router {
+    /// Guards routes that show or change the whole cluster. Each request gets its [`Caller`].
+    pub fn require_admin_of_all(&self, routes: Router) -> Router {
+        self.guard(&[Right::Admin], Reach::AllTenants, routes)
+    }
+
+    /// Guards routes that themselves leave out the tenants that their [`Caller`] does not administer.
+    pub fn require_admin_of_any(&self, routes: Router) -> Router {
+        self.guard(&[Right::Admin], Reach::CallersTenants, routes)
+    }
+
+    fn guard(&self, rights: &'static [Right], reach: Reach, routes: Router) -> Router {
         let access = self.clone();
-        routes.route_layer(middleware::from_fn(move |mut request: Request, next: Next| {
-            let (access, secret) = (access.clone(), presented(request.headers()));
+        routes.route_layer(middleware::from_fn(move |request: Request, next: Next| {
+            let caller = Caller { access: access.clone(), secret: presented(request.headers()) };
             async move {
-                let outlives = request.headers().contains_key(header::UPGRADE);
-                let named = named_tenant(request.headers(), may_span && !outlives);
-                let tenant = match named.and_then(|named| access.check(rights, secret, named)) {
-                    Ok(tenant) => tenant,
-                    Err((status, message)) => {
-                        let denial = deny(&request, rights[0], status, message);
-                        treering_ingest::discard(request.into_body()).await;
-                        return denial;
-                    }
-                };
-                request.extensions_mut().insert(tenant.clone());
-                if rights == [Right::Read, Right::Write]
-                    && let Some(author) = access.author(secret)
-                {
-                    request.extensions_mut().insert(author);
-                }
-                if outlives {
-                    request.extensions_mut().insert(Permission::new(move || {
-                        let verdict = access.check(rights, secret, Some(tenant.clone()));
-                        verdict.map(drop).map_err(|(_, message)| message)
-                    }));
-                }
-                next.run(request).await
+                let (mut head, body) = request.into_parts();
+                let verdict = caller.admit(rights, reach, &mut head);
+                let request = Request::from_parts(head, body);
+                let Err((status, message)) = verdict else { return next.run(request).await };
+                let denial = deny(&request, rights[0], status, message);
+                treering_ingest::discard(request.into_body()).await;
+                denial
             }
         }))
     }
 
     fn author(&self, secret: Option<Fingerprint>) -> Option<Author> {
         let known = self.0.as_ref()?.read();
+        let secret = secret?;
         // Credentials that have just been removed get a name that has no rights.
-        Some(Author(known.get(&secret?).map(|own| own[0].author.clone()).unwrap_or_default()))
+        let name = known.get(&secret).map(|grants| grants[0].author.clone()).unwrap_or_default();
+        Some(Author { name, presented: hex::encode(secret) })
     }
 
     /// See [`treering_rules::Host::may_read`].
@@ -186,7 +184,11 @@ impl Access {
         sources: &Tenant,
     ) -> Result<(), String> {
         let Some(known) = &self.0 else { return Ok(()) };
-        let is_authors = |own: &(_, &Vec<Grant>)| author.is_none_or(|name| name == own.1[0].author);
+        let presented = author.and_then(|text| hex::decode(text).ok());
+        let is_authors = |(secret, grants): &(&Fingerprint, &Vec<Grant>)| {
+            author.is_none_or(|name| name == grants[0].author)
+                || presented.as_deref() == Some(&secret[..])
+        };
         let secrets = Vec::from_iter(known.read().iter().filter(is_authors).map(|own| *own.0));
         let verdicts = secrets.into_iter().map(|secret| {
             self.check(&[Right::Read, Right::Write], Some(secret), Some(tenant.clone()))?;
@@ -204,10 +206,7 @@ impl Access {
     ) -> Result<Tenant, Denial> {
         let Some(known) = &self.0 else { return Ok(named.unwrap_or_default()) };
         let known = known.read();
-        let grants = secret.and_then(|secret| known.get(&secret)).ok_or_else(|| {
-            let needed = "a known bearer token, or user and password, is needed";
-            (StatusCode::UNAUTHORIZED, needed.to_owned())
-        })?;
+        let grants = grants_of(&known, secret)?;
 
         let lacks = |tenant: &str| {
             rights.iter().find(|&&right| !grants.iter().any(|grant| grant.allows(right, tenant)))
@@ -228,22 +227,123 @@ impl Access {
         };
         let lacking = tenant.as_str().split('|').find_map(|own| Some((own, lacks(own)?)));
         let Some((tenant, right)) = lacking else { return Ok(tenant) };
-        let right = format!("{right:?}").to_lowercase();
-        Err((
-            StatusCode::FORBIDDEN,
-            format!("these credentials lack the {right} right for tenant {tenant}"),
-        ))
+        Err(lack(*right, tenant))
+    }
+}
+
+/// The tenants for which a request needs its rights.
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    OneTenant,
+    NamedTenants,
+    AllTenants,
+    /// At least one. The route shows no others.
+    CallersTenants,
+}
+
+/// A request's credentials, for a route whose rights depend on what it is asked.
+#[derive(Clone)]
+pub struct Caller {
+    access: Access,
+    secret: Option<Fingerprint>,
+}
+
+impl Caller {
+    /// A tenant of `None` stands for all of them, including those that do not exist yet.
+    pub fn needs(&self, right: Right, tenant: Option<&Tenant>) -> Result<(), Denial> {
+        let tenant = tenant.cloned().map_or_else(|| parse_tenant(ANY_TENANT), Ok)?;
+        self.access.check(&[right], self.secret, Some(tenant)).map(drop)
+    }
+
+    pub fn administers(&self, tenant: &Tenant) -> bool {
+        self.needs(Right::Admin, Some(tenant)).is_ok()
+    }
+
+    fn needs_for_any_tenant(&self, right: Right) -> Result<(), Denial> {
+        let Some(known) = &self.access.0 else { return Ok(()) };
+        let known = known.read();
+        if grants_of(&known, self.secret)?.iter().any(|grant| grant.rights.contains(&right)) {
+            return Ok(());
+        }
+        Err((StatusCode::FORBIDDEN, format!("these credentials lack the {} right", right.name())))
+    }
+
+    /// Checks a request, and adds the extensions that its route needs.
+    fn admit(self, rights: &'static [Right], reach: Reach, head: &mut Parts) -> Result<(), Denial> {
+        match reach {
+            Reach::AllTenants => rights.iter().try_for_each(|&right| self.needs(right, None))?,
+            Reach::CallersTenants => {
+                rights.iter().try_for_each(|&right| self.needs_for_any_tenant(right))?;
+            }
+            Reach::OneTenant | Reach::NamedTenants => self.admit_tenant(rights, reach, head)?,
+        }
+        let confinement =
+            if rights == [Right::Write] { Confinement::OF_WRITES } else { Confinement::OF_READS };
+        let unconfined = confinement.refuse(&head.headers, &Params::of(head, &[]));
+        unconfined.map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
+        if rights == [Right::Admin] {
+            head.extensions.insert(self);
+        }
+        Ok(())
+    }
+
+    fn admit_tenant(
+        &self,
+        rights: &'static [Right],
+        reach: Reach,
+        head: &mut Parts,
+    ) -> Result<(), Denial> {
+        // Over HTTP/2, a WebSocket opens with CONNECT.
+        let outlives = head.headers.contains_key(header::UPGRADE) || head.method == Method::CONNECT;
+        let named = named_tenant(&head.headers, reach == Reach::NamedTenants && !outlives)?;
+        let tenant = self.access.check(rights, self.secret, named)?;
+        head.extensions.insert(tenant.clone());
+        if rights == [Right::Read, Right::Write]
+            && let Some(author) = self.access.author(self.secret)
+        {
+            head.extensions.insert(author);
+        }
+        if outlives {
+            let Self { access, secret } = self.clone();
+            head.extensions.insert(Permission::new(move || {
+                let verdict = access.check(rights, secret, Some(tenant.clone()));
+                verdict.map(drop).map_err(|(_, message)| message)
+            }));
+        }
+        Ok(())
+    }
+}
+
+impl Right {
+    fn name(self) -> String {
+        format!("{self:?}").to_lowercase()
     }
 }
 
 impl Grant {
     fn allows(&self, right: Right, tenant: &str) -> bool {
-        let covers = self.tenants.iter().any(|name| name == ANY_TENANT || name == tenant);
-        self.rights.contains(&right) && (covers || right == Right::Admin)
+        self.rights.contains(&right)
+            && self.tenants.iter().any(|name| name == ANY_TENANT || name == tenant)
     }
 }
 
-type Denial = (StatusCode, String);
+pub type Denial = (StatusCode, String);
+
+fn grants_of(known: &Grants, secret: Option<Fingerprint>) -> Result<&Vec<Grant>, Denial> {
+    secret.and_then(|secret| known.get(&secret)).ok_or_else(|| {
+        let needed = "a known bearer token, or user and password, is needed";
+        (StatusCode::UNAUTHORIZED, needed.to_owned())
+    })
+}
+
+fn lack(right: Right, tenant: &str) -> Denial {
+    let whose =
+        if tenant == ANY_TENANT { "all tenants".into() } else { format!("tenant {tenant}") };
+    (
+        StatusCode::FORBIDDEN,
+        format!("these credentials lack the {} right for {whose}", right.name()),
+    )
+}
 
 fn parse_tenant(name: &str) -> Result<Tenant, Denial> {
     Tenant::federation(name.split('|'))
@@ -272,8 +372,8 @@ fn presented(headers: &HeaderMap) -> Option<Fingerprint> {
 
 fn deny(request: &Request, right: Right, status: StatusCode, message: String) -> Response {
     let headers = request.headers();
-    let (right, code) = (format!("{right:?}").to_lowercase(), status.as_str().to_owned());
-    metrics::counter!("treering_denied_requests_total", "right" => right, "status" => code)
+    let code = status.as_str().to_owned();
+    metrics::counter!("treering_denied_requests_total", "right" => right.name(), "status" => code)
         .increment(1);
     // A challenge would make a browser hold the page's request behind a password dialog.
     let is_from_page = headers.get("sec-fetch-mode").is_some_and(|mode| mode == "cors")

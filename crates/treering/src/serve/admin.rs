@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use axum::{
-    Json, Router,
-    extract::State,
+    Extension, Json, Router,
+    extract::{State, rejection::JsonRejection},
     http::StatusCode,
     response::{IntoResponse, Response},
     routing::{get, post},
@@ -15,7 +15,11 @@ use treering_core::{Error, Result, budget::Budget};
 use treering_map::{Scaling, SettingsChange};
 use treering_node::Node;
 
-use super::{page::MEMBER_HEADER, telemetry::Telemetry};
+use super::{
+    access::{Caller, Denial, Right},
+    page::MEMBER_HEADER,
+    telemetry::Telemetry,
+};
 
 pub struct Admin {
     node: Node,
@@ -92,12 +96,26 @@ async fn scale(State(admin): Shared, Json(scaling): Json<Scaling>) -> Response {
     }))
 }
 
-async fn settings(State(admin): Shared, Json(change): Json<SettingsChange>) -> Response {
-    reply(admin.node.configure(change).await.map(|map| map.generation))
+async fn settings(
+    State(admin): Shared,
+    Extension(caller): Extension<Caller>,
+    Json(change): Json<SettingsChange>,
+) -> Result<Response, Denial> {
+    if change.delete_before.is_some() {
+        caller.needs(Right::Delete, None)?;
+    }
+    Ok(reply(admin.node.configure(change).await.map(|map| map.generation)))
 }
 
-async fn accept_loss(State(admin): Shared, Json(object): Json<String>) -> Response {
-    reply(admin.node.accept_loss(&object).await)
+async fn accept_loss(
+    State(admin): Shared,
+    Extension(caller): Extension<Caller>,
+    object: Result<Json<String>, JsonRejection>,
+) -> Result<Response, Denial> {
+    // An object may hold any tenant's records.
+    caller.needs(Right::Delete, None)?;
+    let Json(object) = object.map_err(|refusal| (refusal.status(), refusal.body_text()))?;
+    Ok(reply(admin.node.accept_loss(&object).await))
 }
 
 async fn fsck(State(admin): Shared) -> Response {

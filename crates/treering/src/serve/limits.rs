@@ -1,12 +1,18 @@
 //! The file of tenants' limits, which lies in the bucket. Its names are those of Mimir, Loki and Tempo.
 
-use std::{cmp::Reverse, collections::BTreeMap, fmt, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::BTreeMap,
+    fmt,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use axum::{
     Extension, Json, Router,
     extract::{Query, State},
     http::{StatusCode, header},
-    response::IntoResponse,
+    response::{IntoResponse, Response},
     routing::get,
 };
 use serde::{
@@ -24,7 +30,10 @@ use treering_map::show_duration;
 use treering_metrics::MetricsEngine;
 use treering_node::{Draft, Node};
 
-use super::admin::Failure;
+use super::{
+    access::{Caller, Denial, Right},
+    admin::Failure,
+};
 
 /// Each is tried on every old series or stream of its tenant.
 const MAX_SELECTORS: usize = 32;
@@ -265,6 +274,30 @@ impl Parsed {
         Ok(Self { text, defaults, tenants })
     }
 
+    /// Refuses a file that would discard more records of a tenant for which the caller may not delete.
+    fn check_rights(
+        &self,
+        Draft { policy, map, .. }: &Draft<'_>,
+        caller: &Caller,
+    ) -> Result<(), Denial> {
+        let named = self.tenants.keys().chain(policy.tenants.keys()).map(Some);
+        for tenant in [None].into_iter().chain(named) {
+            let terms = tenant.map_or(&policy.defaults, |tenant| policy.terms(tenant));
+            let next = tenant.and_then(|tenant| self.tenants.get(tenant)).unwrap_or(&self.defaults);
+            let is_new = |rule| !terms.dropped_lines.erasures.contains(rule);
+            let discards_more = terms.shortened_by(&next.expiries).any(|expiry| expiry.period < map.retention)
+                || next.dropped_lines.erasures.iter().any(is_new)
+                // Each rule sees what those before it gave, so even removing one can drop more.
+                || !next.relabel.is_empty() && next.relabel != terms.relabel;
+            if discards_more {
+                caller.needs(Right::Delete, tenant).map_err(|(status, lack)| {
+                    (status, format!("that would discard records, and {lack}\n"))
+                })?;
+            }
+        }
+        Ok(())
+    }
+
     fn apply(
         &self,
         Draft { policy, map, until, erases, .. }: Draft<'_>,
@@ -345,12 +378,22 @@ async fn show(State(node): State<Node>) -> Result<impl IntoResponse, Failure> {
 
 async fn store(
     State(node): State<Node>,
+    Extension(caller): Extension<Caller>,
     Query(consent): Query<Consent>,
     text: String,
-) -> Result<StatusCode, Failure> {
+) -> Result<Response, Failure> {
     let parsed = tokio::task::spawn_blocking(|| Parsed::new(text)).await.map_err(Error::from)??;
-    node.change_limits(move |draft| parsed.apply(draft, consent.delete_older)).await?;
-    Ok(StatusCode::NO_CONTENT)
+    let denied = Arc::new(OnceLock::new());
+    let first_denial = denied.clone();
+    // The rights are checked against the very limits that the file replaces.
+    let change = node.change_limits(move |draft| match parsed.check_rights(&draft, &caller) {
+        Ok(()) => parsed.apply(draft, consent.delete_older),
+        Err(denial) => Err(invalid(&first_denial.get_or_init(|| denial).1)),
+    });
+    match (change.await, denied.get()) {
+        (Err(_), Some(denial)) => Ok(denial.clone().into_response()),
+        (outcome, _) => Ok(outcome.map(|()| StatusCode::NO_CONTENT)?.into_response()),
+    }
 }
 
 /// Keeps this node's limits, and its shares of those for the whole cluster, up to date.

@@ -153,9 +153,9 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     let incoming = Incoming { node: node.clone(), worker };
     let mut routes = peers.routes(&threads.budget, incoming).merge(admin.open_routes());
     let usage = page::usage(node.clone(), args.tls_ca.as_deref())?;
-    routes = routes.merge(access.require(&[Right::Admin], admin.routes().merge(usage)));
-    routes = routes.merge(access.require(&[Right::Admin], caches.routes()));
-    routes = routes.merge(access.require(&[Right::Admin], limits::routes(node.clone())));
+    routes = routes.merge(access.require_admin_of_all(admin.routes().merge(usage)));
+    routes = routes.merge(access.require_admin_of_all(caches.routes()));
+    routes = routes.merge(access.require_admin_of_all(limits::routes(node.clone())));
     let members = members::Members::new(node.clone(), args.tls_ca.as_deref())?;
     let registry = Registry::new(&node.id().to_string(), args.log_queries_longer_than);
     let usage = tenants::Usage {
@@ -168,7 +168,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     let own = own.merge(claims::routes(node.clone()));
     routes = routes.merge(access.require(&[Right::Read], own));
     let tenants = usage.admin_routes().merge(queries::routes(members, registry.clone()));
-    routes = routes.merge(access.require(&[Right::Admin], tenants)).merge(page::files());
+    routes = routes.merge(access.require_admin_of_any(tenants)).merge(page::files());
     if args.roles().gateway {
         routes = routes.merge(access.require(
             &[Right::Write],
@@ -210,6 +210,8 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     }
 
     tracing::info!(%url, store = %args.store, "serving");
+    // The tests of rights take their list of routes from this.
+    tracing::debug!(target: "treering::routes", ?routes);
     port.routes.open(routes);
     stop.await;
     tracing::info!("handing over and stopping");

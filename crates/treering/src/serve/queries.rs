@@ -1,7 +1,7 @@
-//! `/admin/queries`: lists and cancels the queries of all nodes.
+//! `/admin/queries`: lists and cancels the queries of all nodes, in the tenants that the caller administers.
 
 use axum::{
-    Json, Router,
+    Extension, Json, Router,
     extract::{Path, State},
     http::{HeaderMap, Method, StatusCode, Uri},
     response::{IntoResponse, Response},
@@ -10,7 +10,7 @@ use axum::{
 use serde::{Deserialize, Serialize};
 use treering_query::{Listed, Registry};
 
-use super::members::Members;
+use super::{access::Caller, members::Members};
 
 type Shared = State<(Members, Registry)>;
 
@@ -23,15 +23,26 @@ pub struct Report {
 }
 
 pub fn routes(members: Members, registry: Registry) -> Router {
-    let list_own = async |State((_, registry)): Shared| Json(registry.list());
-    let cancel_own =
-        async |State((_, registry)): Shared, Path(id): Path<String>| Json(registry.cancel(&id));
+    let list_own = async |State((_, registry)): Shared, Extension(caller): Extension<Caller>| {
+        Json(shown_to(&caller, &registry))
+    };
+    let cancel_own = async |State((_, registry)): Shared,
+                            Extension(caller): Extension<Caller>,
+                            Path(id): Path<String>| {
+        Json(
+            shown_to(&caller, &registry).iter().any(|query| query.id == id) && registry.cancel(&id),
+        )
+    };
     Router::new()
         .route("/admin/queries", get(list))
         .route("/admin/queries/own", get(list_own))
         .route("/admin/queries/{id}", delete(cancel))
         .route("/admin/queries/{id}/own", delete(cancel_own))
         .with_state((members, registry))
+}
+
+fn shown_to(caller: &Caller, registry: &Registry) -> Vec<Listed> {
+    registry.list().into_iter().filter(|query| caller.administers(&query.tenant)).collect()
 }
 
 async fn list(State((members, _)): Shared, headers: HeaderMap) -> Json<Report> {

@@ -16,7 +16,7 @@ use treering_ingest::{Ledger, TenantUsage};
 use treering_metrics::MetricsEngine;
 use treering_query::Registry;
 
-use super::members::Members;
+use super::{access::Caller, members::Members};
 
 const OWN_PATH: &str = "/admin/tenants/own";
 const OWN_STATS_PATH: &str = "/api/v1/user_stats/own";
@@ -124,7 +124,14 @@ pub struct Usage {
 }
 
 impl Usage {
+    /// Each request must carry its [`Caller`] as an extension, and gets only the tenants that it administers.
     pub fn admin_routes(&self) -> Router {
+        let of_node = async |State(usage): State<Self>, Extension(caller): Extension<Caller>| {
+            Json(usage.administered_by(&caller))
+        };
+        let metrics = async |State(usage): State<Self>, Extension(caller): Extension<Caller>| {
+            usage.metrics(&caller)
+        };
         Router::new()
             .route(
                 "/admin/tenants",
@@ -132,11 +139,8 @@ impl Usage {
                     Json(usage.gather(OWN_PATH, headers).await)
                 }),
             )
-            .route(
-                OWN_PATH,
-                get(async |State(usage): State<Self>| Json(usage.own(|own| !own.is_internal()))),
-            )
-            .route("/usage_metrics", get(async |State(usage): State<Self>| usage.metrics()))
+            .route(OWN_PATH, get(of_node))
+            .route("/usage_metrics", get(metrics))
             .with_state(self.clone())
     }
 
@@ -166,16 +170,24 @@ impl Usage {
         OwnReport { tenants, series }
     }
 
+    fn administered_by(&self, caller: &Caller) -> OwnReport {
+        self.own(|tenant| !tenant.is_internal() && caller.administers(tenant))
+    }
+
     async fn gather(&self, path: &str, headers: HeaderMap) -> Report {
         let (replies, unanswered) = self.members.ask(Method::GET, path, headers).await;
         Report::of(replies, unanswered)
     }
 
     /// This node's, in Prometheus's text format. No tenant's name needs an escape.
-    fn metrics(&self) -> String {
+    fn metrics(&self, caller: &Caller) -> String {
         let mut lines = Vec::new();
         let mut add = |name: &str, tenant: &Tenant, labels: &str, value: f64| {
-            lines.push(format!("treering_tenant_{name}{{tenant=\"{tenant}\"{labels}}} {value}\n"));
+            if caller.administers(tenant) {
+                lines.push(format!(
+                    "treering_tenant_{name}{{tenant=\"{tenant}\"{labels}}} {value}\n"
+                ));
+            }
         };
         for (tenant, totals) in self.ledger.totals() {
             for signal in Signal::ALL {
@@ -192,7 +204,7 @@ impl Usage {
                 );
             }
         }
-        for (tenant, series, epoch) in self.own(|own| !own.is_internal()).series {
+        for (tenant, series, epoch) in self.administered_by(caller).series {
             add("active_series", &tenant, &format!(",epoch=\"{epoch}\""), series as f64);
         }
         for (tenant, totals) in self.queries.totals() {

@@ -186,10 +186,12 @@ fn a_tail_closes_when_its_token_is_revoked() {
 
 /// Browsers do this wherever the server's settings allow it.
 #[test]
-fn a_tail_opens_over_http2() {
+fn a_tail_opens_over_http2_and_closes_when_its_token_is_revoked() {
     use hyper_util::rt::{TokioExecutor, TokioIo};
     use tokio::io::AsyncReadExt;
-    let cluster = Cluster::start(1, &[]);
+    let dir = tempfile::tempdir().unwrap();
+    let file = write_file(dir.path(), "credentials.toml", CREDENTIALS);
+    let cluster = Cluster::start_in(dir, 1, &[("TREERING_CREDENTIALS", &file)]);
     let (url, runtime) = (cluster.url(0), tokio::runtime::Runtime::new().unwrap());
     let mut socket = runtime.block_on(async {
         let stream = tokio::net::TcpStream::connect(url.trim_start_matches("http://")).await;
@@ -200,19 +202,32 @@ fn a_tail_opens_over_http2() {
         let request =
             hyper::Request::connect(format!("{url}/loki/api/v1/tail?query=%7Bapp=%22a%22%7D"))
                 .extension(hyper::ext::Protocol::from_static("websocket"))
+                .header("authorization", "Bearer red-token")
                 .header("sec-websocket-version", "13");
         let reply = client.send_request(request.body(String::new()).unwrap()).await.unwrap();
         assert_eq!(reply.status(), 200);
         TokioIo::new(hyper::upgrade::on(reply).await.unwrap())
     });
-    let lines = json!([{"stream": {"app": "a"}, "values": [[nanos(now_millis()), "news"]]}]);
-    assert_eq!(deliver(loki_push(url, lines)).0, 204);
+    let push = |token, text| {
+        let lines = json!([{"stream": {"app": "a"}, "values": [[nanos(now_millis()), text]]}]);
+        deliver(loki_push(url, lines).bearer_auth(token)).0
+    };
     let mut frames = Vec::new();
-    while !String::from_utf8_lossy(&frames).contains("news") {
-        let patience = std::time::Duration::from_secs(60);
-        let read = async { tokio::time::timeout(patience, socket.read_buf(&mut frames)).await };
-        assert_ne!(runtime.block_on(read).unwrap().unwrap(), 0);
-    }
+    let mut read_until = |text: &str| {
+        while !String::from_utf8_lossy(&frames).contains(text) {
+            let patience = std::time::Duration::from_secs(60);
+            let read = async { tokio::time::timeout(patience, socket.read_buf(&mut frames)).await };
+            assert_ne!(runtime.block_on(read).unwrap().unwrap(), 0);
+            assert!(!String::from_utf8_lossy(&frames).contains("after"), "a line was sent");
+        }
+    };
+    assert_eq!(push("red-token", "news"), 204);
+    read_until("news");
+
+    std::fs::write(&file, CREDENTIALS.replace("red-token", "new-token")).unwrap();
+    signal(cluster.nodes[0].pid, Signal::HUP);
+    eventually("the reload", || (push("new-token", "after") == 204).then_some(()));
+    read_until("token");
 }
 
 #[test]

@@ -38,6 +38,7 @@ mod repeats;
 mod replicas;
 mod resends;
 mod revisions;
+mod rights;
 mod rules;
 mod senders;
 mod sick_node;
