@@ -39,7 +39,11 @@ use crate::{
 pub const GROUPS_FOLDER: &str = "rules/groups";
 /// Part of the storage format.
 const SHARDS: usize = 32;
-const FORMAT: u32 = 1;
+/// Nodes of earlier releases refuse this format. They would edit an object without asking the map, and
+/// drop the fields that they do not know.
+const FORMAT: u32 = 5;
+/// Its fields are a subset of those of [`FORMAT`].
+const EARLIER_FORMAT: u32 = 1;
 const POLL_EVERY: Duration = Duration::from_secs(10);
 /// Finds a change whose writer died before it could touch `rules/changed`.
 const LIST_EVERY: Duration = Duration::from_secs(300);
@@ -429,7 +433,7 @@ fn decode(bytes: &[u8]) -> Result<Shard> {
         let contents: Contents<T, I> =
             serde_json::from_reader(BufReader::new(json)).map_err(|error| damaged(&error))?;
         match contents.format {
-            FORMAT => Ok(contents),
+            FORMAT | EARLIER_FORMAT => Ok(contents),
             format => Err(Error::Newer(format!("format version {format}"))),
         }
     }
@@ -508,7 +512,7 @@ mod tests {
 
     #[test]
     fn a_newer_format_is_not_taken_for_damage() {
-        let object = zstd::encode_all(&br#"{"groups":{"a":1},"format":2}"#[..], 1).unwrap();
+        let object = zstd::encode_all(&br#"{"groups":{"a":1},"format":6}"#[..], 1).unwrap();
         assert!(matches!(decode(&object), Err(Error::Newer(_))));
     }
 }
