@@ -7,7 +7,6 @@
 use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
-use futures::future::try_join_all;
 use treering_core::{Backend, Error, Labels, METRIC_NAME, MatchOp, Matcher, Query, Result};
 use treering_eval::{Grid, Pacer};
 use treering_metrics::{ENDED_NAN, MAX_REVISIONS, RECORDED_BY, Recorder, WITHDRAWN_NAN};
@@ -24,7 +23,6 @@ use crate::{
     Config,
     lines::OUTAGE_TOLERANCE_MS,
     rule::{Found, selector_text},
-    unseen::Unseen,
 };
 
 /// How long PromQL shows a series that has no end.
@@ -167,7 +165,7 @@ impl Reconciler<'_> {
             let is_final = version.is_recursive
                 && !is_over
                 && !stored.own.is_empty()
-                && !self.is_hidden_from_itself(time_ms).await?;
+                && !self.is_hidden_from_itself(time_ms);
             // Its series have ended at its first time past the span, or else another rule has them.
             if time_ms - times.step >= version.span.end {
                 living.clear();
@@ -236,22 +234,10 @@ impl Reconciler<'_> {
 
     /// Whether a recursive rule that is evaluated again is sure not to build on its last result.
     ///
-    /// A node of an earlier release hides nothing. And at its first time the rule may find the end of a
-    /// predecessor that the catalog has forgotten.
-    async fn is_hidden_from_itself(&self, time_ms: i64) -> Result<bool> {
-        let Version { recorder, unseen, is_ordered, .. } = self.version;
-        if !is_ordered || time_ms == recorder.first_ms && !self.knows_predecessors() {
-            return Ok(false);
-        }
-        let is_hidden = async |at: usize| {
-            let Unseen { output, label: (name, value) } = &unseen[at];
-            let labels = output.with(name, value);
-            let selector = Vec::from_iter(labels.iter().map(|own| Matcher::equal(own.0, own.1)));
-            let (text, timing) = (selector_text(&selector) + "[1ms]", Timing::instant(time_ms));
-            let found = treering_promql::evaluate(self.input, self.query, &text, timing).await?;
-            Ok::<_, Error>(matches!(found.data, Data::Matrix(all) if all.is_empty()))
-        };
-        Ok(!try_join_all(Vec::from_iter((0..unseen.len()).map(is_hidden))).await?.contains(&false))
+    /// At its first time the rule may find the end of a predecessor that the catalog has forgotten.
+    fn is_hidden_from_itself(&self, time_ms: i64) -> bool {
+        let Version { recorder, is_ordered, .. } = self.version;
+        *is_ordered && (time_ms != recorder.first_ms || self.knows_predecessors())
     }
 
     fn inputs(&self, times: Grid) -> Vec<(Source, Reach)> {
