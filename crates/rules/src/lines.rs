@@ -17,7 +17,7 @@ use treering_core::{
 };
 use treering_logs::LogBatchBuilder;
 
-use crate::{Ruler, catalog::Stored};
+use crate::{Ruler, catalog::Stored, health::allowed_age_ms};
 
 const PURPOSE: &str = "rules";
 /// A checkpoint is cut into lines `NONCE INDEX COUNT JSON` of one time, which are stored together.
@@ -174,6 +174,34 @@ impl Stream {
         query: &Query,
         now_ms: i64,
     ) -> Result<BTreeMap<String, T>> {
+        Self::current_until(streams, backend, query, now_ms, Timestamp::MAX).await
+    }
+
+    /// The same, or else the checkpoints that were current when this node's writes last worked.
+    pub async fn last_known<T: DeserializeOwned>(
+        mut streams: Vec<&Self>,
+        ruler: &Ruler,
+        query: &Query,
+    ) -> Result<BTreeMap<String, T>> {
+        let backend = &*ruler.config.backend;
+        let now_ms = ruler.now_millis();
+        let mut found = Self::current(streams.iter().copied(), backend, query, now_ms).await?;
+        let outage_ms = ruler.watermark.lock().failing_since_ms(now_ms);
+        if let Some(since_ms) = outage_ms {
+            streams.retain(|stream| !found.contains_key(&stream.name));
+            let end = Timestamp::from_millis(since_ms + LATENESS_MS);
+            found.extend(Self::current_until(streams, backend, query, since_ms, end).await?);
+        }
+        Ok(found)
+    }
+
+    async fn current_until<T: DeserializeOwned>(
+        streams: impl IntoIterator<Item = &Self>,
+        backend: &dyn Backend,
+        query: &Query,
+        now_ms: i64,
+        end: Timestamp,
+    ) -> Result<BTreeMap<String, T>> {
         let (mut by_interval, mut found) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeMap::new());
         for stream in streams {
             by_interval.entry((stream.kind, stream.interval_ms)).or_default().insert(&*stream.name);
@@ -184,7 +212,8 @@ impl Stream {
                 ..=MAX_NAMED => Matcher::new(SERVICE_NAME, MatchOp::Regex, pattern())?,
                 _ => Matcher::equal(kind, interval_ms.to_string()),
             };
-            let time = since(now_ms - 2 * interval_ms - LATENESS_MS);
+            let start = Timestamp::from_millis(now_ms - allowed_age_ms(interval_ms));
+            let time = TimeRange::new(start, end);
             let mut lines = read(backend, query, matcher, time, MAX_LINES).await?;
             lines.retain(|line| line.0.get(SERVICE_NAME).is_some_and(|name| names.contains(name)));
             found.extend(assemble(&lines));
@@ -192,7 +221,7 @@ impl Stream {
         Ok(found)
     }
 
-    /// The same for the streams of any tenants.
+    /// [`Self::current`] for the streams of any tenants.
     pub async fn current_of<T: DeserializeOwned>(
         streams: &[(&Tenant, &Self)],
         backend: &dyn Backend,

@@ -19,6 +19,7 @@ use crate::{
     Config,
     alerts::NAME_LABEL,
     group::{Definition, Group, Language, millis},
+    span_metrics::SpanMetrics,
     text::Texts,
 };
 
@@ -38,6 +39,7 @@ pub struct Rule {
     pub alerting: Option<Alerting>,
     reads: Option<Vec<String>>,
     labels_given: OnceLock<MayHave>,
+    span_metrics: SpanMetrics,
     sources: Option<Tenant>,
     /// A template's `query` may read anything.
     pub may_query: bool,
@@ -98,6 +100,11 @@ impl Rule {
             may_query |= text.contains("query");
         }
         let limit = group.limit();
+        let selectors = || treering_promql::selectors(&rule.expr, limits).unwrap_or_default();
+        let span_metrics = match language {
+            Language::Promql => SpanMetrics::named_in(&rule.expr, selectors),
+            Language::Logql => SpanMetrics::default(),
+        };
         Ok(Self {
             name: rule.name().into(),
             expr: rule.expr.clone(),
@@ -105,6 +112,7 @@ impl Rule {
             alerting: is_alerting.then_some(Alerting { hold_ms, keep_firing_ms }),
             reads,
             labels_given: OnceLock::new(),
+            span_metrics,
             sources: group.sources().map_err(|error| format!("source_tenants: {error}"))?,
             may_query,
             labels,
@@ -205,8 +213,12 @@ impl Rule {
         query: &Query,
         times: Grid,
     ) -> Result<Vec<Found>> {
+        // The expression runs first, so that a recording rule watches its input even if the check fails.
+        let steps = self.ask_steps(backend, query, &self.expr, times).await?;
+        let now_ms = config.host.time().millis();
+        self.span_metrics.check(&*config.backend, &self.reading(query), now_ms).await?;
         let mut all = Vec::new();
-        for (step, series) in (0..).zip(self.ask_steps(backend, query, &self.expr, times).await?) {
+        for (step, series) in (0..).zip(steps) {
             all.push(self.outcomes(config, query, series, times.start + step * times.step).await?);
         }
         Ok(all)

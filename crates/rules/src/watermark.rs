@@ -50,6 +50,11 @@ impl Watermark {
         now < self.worked_ms + SHORTEST_OUTAGE_MS
     }
 
+    /// When writes last worked, if they fail now. A node that has just started does not know.
+    pub fn failing_since_ms(&self, now: i64) -> Option<i64> {
+        (self.worked_ms > 0 && !self.writes_work(now)).then_some(self.worked_ms)
+    }
+
     fn note_success(&mut self, now: i64) {
         if self.writes_work(now) {
             let worked_for = (now - self.worked_ms).max(0);

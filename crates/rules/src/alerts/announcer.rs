@@ -14,6 +14,14 @@ const MAX_RESOLVED_BYTES: usize = 4 << 20;
 
 pub type Resolved = BTreeMap<Labels, Notice>;
 
+/// Whether a firing alert is renewed, and on what grounds.
+pub enum Trust {
+    Confirmed,
+    /// Its rule is behind, so the alert may have ended since this time.
+    UnconfirmedSince(i64),
+    Withheld,
+}
+
 #[derive(Default)]
 pub struct Announcer {
     alerts: BTreeMap<Labels, Announced>,
@@ -97,9 +105,14 @@ impl Announcer {
         self.next_ms = self.next_ms.min(now + RESEND_MS);
     }
 
-    /// Sends what is new, and what was last sent a minute ago. A firing alert is sent only if its rule
-    /// `is_trusted`.
-    pub fn send_due(&mut self, notifier: &Notifier, now: i64, is_trusted: impl Fn(u64) -> bool) {
+    /// Sends what is new, and what was last sent a minute ago. `trust` takes a firing alert's rule
+    /// and labels.
+    pub fn send_due(
+        &mut self,
+        notifier: &Notifier,
+        now: i64,
+        trust: impl Fn(u64, &Labels) -> Trust,
+    ) {
         if now < self.next_ms {
             return;
         }
@@ -109,13 +122,17 @@ impl Announcer {
         });
         self.next_ms = i64::MAX;
         for (labels, Announced { notice, rule, source, due_ms }) in &mut self.alerts {
-            let Some(due_ms) =
-                due_ms.as_mut().filter(|_| notice.resolved_at.is_some() || is_trusted(*rule))
-            else {
-                continue;
-            };
+            let Some(due_ms) = due_ms else { continue };
+            let is_resolved = notice.resolved_at.is_some();
+            let unconfirmed_ms =
+                match if is_resolved { Trust::Confirmed } else { trust(*rule, labels) } {
+                    Trust::Confirmed => None,
+                    Trust::UnconfirmedSince(millis) => Some(millis),
+                    Trust::Withheld => continue,
+                };
             if *due_ms <= now {
-                notifier.send(source, labels, notice, now);
+                let marked = unconfirmed_ms.map(|millis| notice.unconfirmed_since(millis));
+                notifier.send(source, labels, marked.as_ref().unwrap_or(notice), now);
                 *due_ms = now + RESEND_MS;
             }
             self.next_ms = self.next_ms.min(*due_ms);

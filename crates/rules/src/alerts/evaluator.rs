@@ -192,6 +192,7 @@ impl Evaluator {
         if unsettled <= last && state.error.is_none() && self.ruler.writes_work() {
             self.settle(unsettled, last, newest.filter(|own| own.0 == last)).await?;
         } else if newest.is_none() {
+            self.shared.note_waiting(id);
             let awaited = if due <= now { due } else { unsettled };
             let wait_ms = ((now - awaited) / 2).max(self.interval_ms() / 40);
             let most_ms = LONGEST_WAIT_MS.min(self.interval_ms());

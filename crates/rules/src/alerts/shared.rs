@@ -13,7 +13,7 @@ use treering_core::{Error, Labels, Result, Timestamp};
 
 use super::{
     alert::{Alert, Alerts},
-    announcer::{Announcer, Resolved},
+    announcer::{Announcer, Resolved, Trust},
     checkpoint::Checkpoint,
     family::{Family, Member, Name},
     state::RuleState,
@@ -21,6 +21,7 @@ use super::{
 use crate::{
     Ruler,
     group::{Language, millis},
+    health::is_overdue,
     lines::{OUTAGE_TOLERANCE_MS, Stream},
     notifier::Source,
     rule::{Outcome, Rule, may_give},
@@ -216,6 +217,15 @@ impl Shared {
         self.send(inner);
     }
 
+    /// Keeps the checkpoint of a rule that waits current, so that its alerts and its lag stay on show.
+    pub fn note_waiting(&self, id: u64) {
+        let inner = &mut *self.inner.lock();
+        let interval_ms = inner.stream.as_ref().map_or(0, |stream| stream.interval_ms);
+        if self.ruler.now_millis() - inner.stored_ms >= 2 * interval_ms {
+            inner.unsaved.entry(id).or_default();
+        }
+    }
+
     /// Asks for one checkpoint of all that a rule has committed. If `is_awaited`, other rules wait for it.
     pub fn save(&self, id: u64, is_awaited: bool) {
         let inner = &mut *self.inner.lock();
@@ -282,10 +292,20 @@ impl Shared {
 
     fn send(&self, Inner { rules, announcer, .. }: &mut Inner) {
         let now = self.ruler.now_millis();
-        let is_trusted = |own: &RuleState| {
-            !own.is_silent && own.evaluated_ms > Some(now - own.interval_ms - OUTAGE_TOLERANCE_MS)
+        let trust = |id, labels: &Labels| {
+            let Some(state) = rules.get(&id) else { return Trust::Withheld };
+            let oldest_ms = now - state.interval_ms - OUTAGE_TOLERANCE_MS;
+            if state.is_silent || state.evaluated_ms <= Some(oldest_ms) {
+                return Trust::Withheld;
+            }
+            match state.confirmed_ms(labels) {
+                Some(last_ms) if is_overdue(last_ms, state.interval_ms, now) => {
+                    Trust::UnconfirmedSince(last_ms)
+                }
+                _ => Trust::Confirmed,
+            }
         };
-        announcer.send_due(&self.ruler.notifier, now, |id| rules.get(&id).is_some_and(is_trusted));
+        announcer.send_due(&self.ruler.notifier, now, trust);
     }
 
     /// Whether a rule but this one gives a series of an alert.

@@ -61,6 +61,13 @@ impl RuleState {
         settled.chain(self.previewed.iter())
     }
 
+    /// The last time at which an evaluation showed that one of its alerts was due.
+    pub fn confirmed_ms(&self, labels: &Labels) -> Option<i64> {
+        // A settled time also confirms an alert that only `keep_firing_for` keeps.
+        let settled_ms = self.settled_ms.filter(|_| self.settled.contains_key(labels));
+        self.get(labels).map(|alert| alert.found_at).max(settled_ms)
+    }
+
     /// `firing` if any of its alerts is, or else `pending` if any is.
     pub fn worst(&self) -> Option<&str> {
         self.alerts().map(|own| own.1.state()).min().or(self.worst.as_deref())

@@ -21,6 +21,7 @@ use crate::{
     alerts::{self, Alert, Family, Name, RuleState},
     catalog::Stored,
     group::{Definition, Language, millis},
+    health::Expected,
     labels_json,
     lines::Stream,
     recorder, rfc3339,
@@ -84,7 +85,7 @@ impl Alerting {
             }
         }
         let streams = Vec::from_iter(rules.values().map(|own| &*own.0));
-        let checkpoints = Stream::current(streams, &*ruler.config.backend, query, now).await?;
+        let checkpoints = Stream::last_known(streams, ruler, query).await?;
         Ok(Self { rules, checkpoints, overflows })
     }
 
@@ -178,11 +179,13 @@ async fn rules(
 
     let (mut list, has_alerts) =
         (List::new("groups"), params.get("exclude_alerts") != Some("true"));
+    let now_ms = ruler.now_millis();
+    let are_writes_failing = ruler.watermark.lock().failing_since_ms(now_ms).is_some();
     let mut alerting = Alerting::read(ruler, &query, &groups).await?;
     let streams = groups.iter().filter(|own| recorder::has_work(own));
     let streams = Vec::from_iter(streams.map(|own| recorder::stream(own)));
     let mut recorded: BTreeMap<_, recorder::Checkpoint> =
-        Stream::current(&streams, &*ruler.config.backend, &query, ruler.now_millis()).await?;
+        Stream::last_known(streams.iter().collect(), ruler, &query).await?;
     for stored in &groups {
         let (Stored { key, group, .. }, group_id) = (&**stored, stored.key.id());
         let recorded = recorded.remove(&recorder::stream(stored).name).unwrap_or_default();
@@ -191,6 +194,12 @@ async fn rules(
         shown.add(3 * group.bytes())?;
         let (mut rules, mut last, mut seconds) = (Vec::new(), recorded.time_ms, recorded.seconds);
         let mut evaluator = recorded.evaluator.clone();
+        let expected = Expected {
+            interval_ms: group.interval_ms(),
+            changed_ms: stored.changed_ms.max(stored.created_ms),
+            now_ms,
+            are_writes_failing,
+        };
         let all = group.rules.iter().zip(group.rule_ids()).enumerate();
         for (place, (rule, id)) in all.filter(|own| is_wanted(own.1.0)) {
             let state = if rule.record.is_empty() {
@@ -203,7 +212,8 @@ async fn rules(
                     (state, recorded.evaluator.clone())
                 })
             };
-            let (state, node) = state.unwrap_or_default();
+            let (mut state, node) = state.unwrap_or_default();
+            state.error = state.error.take().or_else(|| expected.lag(&state));
             last = last.max(state.evaluated_ms.max(state.failed_ms));
             seconds += if rule.record.is_empty() { f64::from(state.seconds) } else { 0.0 };
             rules.push(rule_json(rule, &state, &node, has_alerts));

@@ -7,7 +7,9 @@ use serde::Deserialize;
 use treering_core::Labels;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Notifier, OWNER_LABEL, Receiver, Source, TENANT_LABEL, TIMEOUT};
+use super::{
+    Notifier, OWNER_LABEL, Receiver, Source, TENANT_LABEL, TIMEOUT, UNCONFIRMED_ANNOTATION,
+};
 use crate::{
     Config,
     alerts::{Alert, Alerts, NAME_LABEL},
@@ -40,6 +42,7 @@ impl Source {
         Listed { labels, annotations, starts_at, link }: Listed,
     ) -> Option<(Labels, Alert)> {
         let [labels, annotations] = [labels, annotations].map(Labels::from_pairs);
+        let annotations = annotations.with(UNCONFIRMED_ANNOTATION, "");
         let unowned = [labels.with(TENANT_LABEL, ""), labels.with(OWNER_LABEL, ""), labels];
         let labels =
             unowned.into_iter().find(|labels| link.ends_with(&self.mark(config, labels)))?;

@@ -35,6 +35,7 @@ const MAP_ATTEMPTS: u32 = 5;
 const TENANT_LABEL: &str = "tenant";
 /// Keeps an alert apart if its rule has given it a `tenant` of its own.
 const OWNER_LABEL: &str = "treering_tenant";
+const UNCONFIRMED_ANNOTATION: &str = "treering_unconfirmed_since";
 
 /// The rule that an alert is of.
 #[derive(Clone)]
@@ -63,6 +64,14 @@ pub struct Notice {
     pub annotations: Labels,
     pub fired_at: i64,
     pub resolved_at: Option<i64>,
+}
+
+impl Notice {
+    /// The same, with an annotation that says when an evaluation last confirmed the alert.
+    pub fn unconfirmed_since(&self, millis: i64) -> Self {
+        let annotations = self.annotations.with(UNCONFIRMED_ANNOTATION, &rfc3339(millis));
+        Self { annotations, ..*self }
+    }
 }
 
 #[derive(Clone)]

@@ -159,11 +159,13 @@ impl Recording {
         }
         self.checkpoint.blocked = self.blocked();
         let (ruler, Stored { key, group, changed_ms, .. }) = (&self.ruler, &*self.stored);
-        let places = self
-            .tracks
-            .iter()
-            .flat_map(|own| own.version.places.iter().map(|&place| (place, &own.state)));
-        let (states, checkpoint) = (HashMap::from_iter(places), &mut self.checkpoint);
+        let sample_ms = self.sample_ms(ruler.now_millis());
+        let mut states = HashMap::default();
+        for track in &mut self.tracks {
+            let state = track.report(sample_ms);
+            states.extend(track.version.places.iter().map(|&place| (place, state.clone())));
+        }
+        let checkpoint = &mut self.checkpoint;
         let old = std::mem::take(&mut checkpoint.rules);
         for (place, (id, rule)) in group.rule_ids().into_iter().zip(&group.rules).enumerate() {
             if rule.record.is_empty() {
@@ -171,7 +173,7 @@ impl Recording {
             }
             let uncompiled =
                 || RuleState { seconds: 0.0, error: Rule::new(key.language, group, rule).err() };
-            let state = states.get(&place).map_or_else(uncompiled, |&own| own.clone());
+            let state = states.remove(&place).unwrap_or_else(uncompiled);
             if let Some(error) =
                 state.error.as_ref().filter(|_| old.get(&id).is_none_or(|own| own.error.is_none()))
             {

@@ -5,6 +5,7 @@
 //! it for the times that were missed, or whose input has been written since (`watch`). So nothing
 //! waits for senders or for other rules: a sample is recorded at once, and revised if need be.
 
+mod backlog;
 mod checkpoint;
 mod doubt;
 mod neighbours;

@@ -7,11 +7,13 @@ use treering_eval::Grid;
 
 use super::{
     RuleState,
+    backlog::Backlog,
     reconcile::{Known, LOOKBACK_MS, last_of},
     times::Times,
     versions::Version,
     watch::Reach,
 };
+use crate::health::{behind, is_overdue};
 
 /// One query evaluates at most so many times, and gives about so many samples.
 const MAX_TIMES: usize = 300;
@@ -34,6 +36,7 @@ pub struct Track {
     stale: Times,
     /// Those that the round under way has yet to evaluate.
     round: Times,
+    backlog: Backlog,
     /// Those whose first query was refused. They are revised once the present succeeds.
     refused: Times,
     /// Those that it has found or made right since the last deletion or repair.
@@ -58,6 +61,7 @@ impl Track {
             is_failing: false,
             stale: Times::default(),
             round: Times::default(),
+            backlog: Backlog::default(),
             refused: Times::default(),
             verified: Times::default(),
             reaches: BTreeMap::new(),
@@ -118,6 +122,23 @@ impl Track {
     /// The first time that a successor would have to revise.
     pub fn unrevised_ms(&self) -> Option<i64> {
         self.stale.first().into_iter().chain(self.round.first()).map(|own| own.start).min()
+    }
+
+    /// Its state for a checkpoint, with an error if it is behind. `now_ms` is a time of samples.
+    pub fn report(&mut self, now_ms: i64) -> RuleState {
+        let mut waiting = self.stale.clone();
+        waiting.extend(self.round.clone());
+        self.backlog.update(waiting, now_ms);
+        let interval_ms = self.version.recorder.interval_ms;
+        let unrecorded = self
+            .missing_ms()
+            .filter(|first_ms| is_overdue(first_ms - interval_ms, interval_ms, now_ms))
+            .map(|first_ms| behind("it has yet to record samples from", first_ms, now_ms));
+        let unrevised = self
+            .backlog
+            .overdue_ms(now_ms)
+            .map(|first_ms| behind("it has yet to revise samples from", first_ms, now_ms));
+        RuleState { error: self.state.error.clone().or(unrecorded).or(unrevised), ..self.state }
     }
 
     pub fn is_stale(&self, within: &Range<i64>) -> bool {
@@ -291,8 +312,9 @@ impl Track {
             self.next_ms = self.next_ms.max(last_of(times) + 1);
         }
         self.is_failing = !is_recorded;
-        if !is_right {
-            self.distrust(times.start..last_of(times) + 1);
+        match is_right {
+            true => self.backlog.note_revised(times.start..last_of(times) + times.step),
+            false => self.distrust(times.start..last_of(times) + 1),
         }
         while let Some(rest) = self.round.first().filter(|_| !is_recorded) {
             self.round.take(rest.clone());

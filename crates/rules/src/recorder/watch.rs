@@ -24,7 +24,7 @@ use crate::Ruler;
 /// A level reaches back so many of its periods.
 const DEPTH_IN_PERIODS: i64 = 4;
 /// Every time may be revised this often.
-const LONGEST_PERIOD_MS: i64 = 300_000;
+pub const LONGEST_PERIOD_MS: i64 = 300_000;
 /// Enough for the least interval to reach that.
 const LEVELS: usize = 10;
 /// A backlog comes in several requests, and a revision is a write that must be checked in its turn.

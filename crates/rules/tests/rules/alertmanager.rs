@@ -106,6 +106,13 @@ impl Alertmanager {
         self.firing().iter().any(|labels| labels.contains(&format!(r#""alertname":"{name}""#)))
     }
 
+    /// An annotation in the last word on the alert of this name.
+    pub fn annotation(&self, alert: &str, name: &str) -> Option<String> {
+        let state = self.state.lock();
+        let word = state.last_words.values().find(|word| word["labels"]["alertname"] == alert)?;
+        word["annotations"][name].as_str().map(Into::into)
+    }
+
     pub fn ended(&self) -> Vec<String> {
         self.state.lock().ended.clone()
     }

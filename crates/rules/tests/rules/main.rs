@@ -7,6 +7,7 @@ mod cluster;
 mod edits;
 mod erasures;
 mod files;
+mod health;
 mod losses;
 mod model;
 mod order;

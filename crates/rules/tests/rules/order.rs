@@ -7,7 +7,7 @@ use tokio::time::timeout;
 
 use crate::{NONE, START_MS, between, cluster::Cluster, file, group, record, steps};
 
-fn alert(name: &str, expr: &str) -> Value {
+pub fn alert(name: &str, expr: &str) -> Value {
     json!({"alert": name, "expr": expr})
 }
 
@@ -181,7 +181,7 @@ async fn an_alert_that_was_sent_in_an_outage_and_has_ended_stays_so_after_a_rest
     }
 }
 
-async fn fail_writes(cluster: &Cluster, seconds: std::ops::Range<i64>) {
+pub async fn fail_writes(cluster: &Cluster, seconds: std::ops::Range<i64>) {
     for (second, fails) in [(seconds.start, true), (seconds.end, false)] {
         cluster.wait_until(second).await;
         cluster.faults.writes.store(fails, Relaxed);
@@ -196,35 +196,6 @@ async fn known_issue_an_alert_on_a_recorded_series_fires_while_writes_fail() {
     cluster.store("ns", &group("g", "2s", rules).to_string()).await;
     fail_writes(&cluster, 20..90).await;
     assert!(cluster.alertmanager.is_firing("A"), "known issue");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic = "known issue"]
-async fn known_issue_an_alert_outlasts_a_sender_that_resends_two_minutes_after_an_outage() {
-    let cluster = Cluster::start(1).await;
-    let send = async |seconds: std::ops::Range<i64>| {
-        let samples = Vec::from_iter(seconds.map(|own| (START_MS + 1000 * own, 1.0)));
-        cluster.write(&[("__name__", "up")], &samples).await;
-    };
-    send(0..20).await;
-    let rules = json!([alert("A", "max_over_time(up[10s])")]);
-    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
-    fail_writes(&cluster, 20..60).await;
-    cluster.wait_until(180).await;
-    send(20..180).await;
-    assert_eq!(cluster.alertmanager.ended(), NONE, "known issue");
-}
-
-/// The node sees just what it would if the store were down for all, and the alert still held.
-#[tokio::test(start_paused = true)]
-#[should_panic = "known issue"]
-async fn known_issue_a_node_that_reaches_only_the_alertmanager_renews_no_ended_alert() {
-    let cluster = Cluster::start(1).await;
-    cluster.store("ns", &group("g", "10s", json!([alert("A", &between(0, 60))])).to_string()).await;
-    cluster.wait(30).await;
-    cluster.faults.reads.store(true, Relaxed);
-    fail_writes(&cluster, 30..600).await;
-    assert_eq!(cluster.alertmanager.firing(), NONE, "known issue");
 }
 
 #[tokio::test(start_paused = true)]

@@ -547,6 +547,22 @@ async fn known_issue_and_one_for_a_rule_that_has_been_edited_since() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_record_revises_a_sample_only_until_that_is_a_day_old() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([record("sum", "sum(last_over_time(load[30m])) or vector(0)")]);
+    cluster.store("ns", &group("g", "30m", rules).to_string()).await;
+    cluster.wait(26 * 3600).await;
+    for hours in [25, 23] {
+        send(&cluster, "late", hours * 3600).await;
+    }
+    cluster.wait(600).await;
+    for (hours, expected) in [(25, 0), (23, 1)] {
+        let text = format!("max_over_time(sum[1h] offset {}h) == {expected}", hours - 1);
+        assert_eq!(cluster.now(&text).await, 1, "{hours} hours late");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_running_total_takes_in_an_hours_late_record_that_came_during_an_outage() {
     let mut cluster = Cluster::start(1).await;
     let total = record("total", "(sum(total) or vector(0)) + (sum(load) or vector(0))");
