@@ -64,8 +64,9 @@ impl Context {
                 .await
                 .map_err(|error| Error::Unavailable(error.to_string()))?;
             let seeds = policy.tenants.iter().flat_map(|(tenant, terms)| {
+                let version = terms.erased_by.max(terms.imports.changed_by);
                 let others = internal::PURPOSES.map(|own| tenant.internal(own).seed());
-                others.into_iter().chain([tenant.seed()]).map(|seed| (seed, terms.erased_by))
+                others.into_iter().chain([tenant.seed()]).map(move |seed| (seed, version))
             });
             let (erased_by, mut newest) = (seeds.collect(), newest.lock());
             if newest.as_of(&map).is_none() {

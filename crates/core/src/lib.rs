@@ -11,6 +11,7 @@ mod erasure;
 mod error;
 mod file;
 mod files;
+pub mod imports;
 pub mod internal;
 mod joint;
 mod key;

@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{
     Erased, Erasure, Labels, METRIC_NAME, MatchOp, Matcher, Selection, Signal, Subject, Tenant,
     TenantLimits, TimeRange, Timestamp,
+    imports::Imports,
     internal::{self, Exemplar},
     nanos,
     relabel::Relabel,
@@ -67,6 +68,7 @@ pub struct Terms {
     pub erased_by: u64,
     pub expiries: Vec<Expiry>,
     pub deletions: Vec<Deletion>,
+    pub imports: Imports,
     pub limits: TenantLimits,
     pub relabel: Vec<Relabel>,
     /// The lines that gateways drop. Every push is tried on them, so they are kept compiled.

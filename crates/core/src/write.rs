@@ -37,6 +37,11 @@ pub trait Batch: Send + Sync + 'static {
         None
     }
 
+    /// Whether a row is a sample of an OTLP delta.
+    fn is_delta(&self, _row: u32) -> bool {
+        false
+    }
+
     fn decoding_times(&self) -> DecodingTimes {
         DecodingTimes::default()
     }
@@ -64,6 +69,8 @@ pub struct Fence {
     pub queriers: Option<u64>,
     /// The version of the policy that let the rows pass.
     pub policy: u64,
+    /// The [run of an import](crate::imports::Run) that sent them.
+    pub import: Option<u64>,
 }
 
 /// How a gateway shows that it has missed no change of the policy.
@@ -145,6 +152,8 @@ pub enum Reason {
     /// A line that is stored already, and may be a twin of that one.
     Repeat,
     Deleted,
+    /// Its time is [fenced by an import](crate::imports).
+    Imported,
     /// By a rule in the limits. It is counted, and its sender is not told.
     Dropped,
     /// A line with neither a position nor a key, of a tenant whose limits require one.
@@ -167,6 +176,7 @@ impl Reason {
             Self::NoSender => "no_sender",
             Self::Repeat => "repeat",
             Self::Deleted => "deleted",
+            Self::Imported => "imported",
             Self::Dropped => "dropped",
             Self::Unidentified => "unidentified",
         }

@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::{sync::oneshot, time::sleep};
 use treering_context::Lane;
 use treering_core::{Error, FileMeta, Result, Signal, TimeRange, Timestamp, policy::Policy};
 use treering_map::{
@@ -15,22 +15,44 @@ use treering_map::{
     timers::WRITE_DEADLINE,
 };
 
-use super::Database;
+use super::{Database, manifest::Manifest};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const RETRY_AFTER: Duration = Duration::from_secs(30);
 /// A plan that fails, or is overtaken by a compaction, wastes the reading of at most so many files.
 const FILES_PER_PLAN: usize = 256;
 
-/// Each write that is under way holds a count of this, or of one that it has replaced.
+/// Counts the writes that have passed their fence, and are still under way.
 #[derive(Default)]
-pub(super) struct Passes(Mutex<Arc<()>>);
+pub(super) struct Passes {
+    /// Each new write holds a count of this.
+    current: Mutex<Arc<()>>,
+    /// Waits take turns, and the counts that one leaves off waiting for stay here.
+    earlier: tokio::sync::Mutex<Vec<Arc<()>>>,
+}
+
+impl Passes {
+    /// Waits for the writes that passed before this call.
+    async fn drain(&self) {
+        let mut earlier = self.earlier.lock().await;
+        earlier.push(std::mem::take(&mut *self.current.lock()));
+        while earlier.iter().any(|count| Arc::strong_count(count) > 1) {
+            sleep(LOOK_EVERY).await;
+        }
+        earlier.clear();
+    }
+}
 
 impl Database {
     /// Checks a part's fence. What it returns must be held until the part is applied.
     pub async fn pass(&self, head: &PartHead) -> Result<Arc<()>> {
-        let pass = self.passes.0.lock().clone();
+        let pass = self.passes.current.lock().clone();
         let (map, fence) = (self.cx.view.map(), head.fence.unwrap_or_default());
+        if map.generation < self.state.read(|state| state.manifest.least_generation) {
+            // A standby logs its first parts before it has read the map.
+            self.cx.view.poll_soon();
+            return Err(Error::Stale("the new owner's map is older than the last one's".into()));
+        }
         if fence.queriers.is_some_and(|own| own < map.queriers_changed) {
             return Err(Error::Invalid("the rule may have moved to another node".into()));
         }
@@ -43,6 +65,29 @@ impl Database {
             return Err(Error::Invalid("its tenant's records have been erased meanwhile".into()));
         }
         Ok(pass)
+    }
+
+    /// Ends once every part that passed by a map from before this generation shows, or never will.
+    pub async fn settle(self: Arc<Self>, generation: u64) -> Result<()> {
+        self.confirmed().await?;
+        self.cx.view.poll_until(|seen| seen.map.generation >= generation).await;
+        self.passes.drain().await;
+        let (noted, outcome) = oneshot::channel();
+        let database = self.clone();
+        // Apart from the caller, since a commit must not be cut short.
+        self.spawn(Lane::Flush, async move {
+            if database.manifest().least_generation < generation {
+                let raise = |next: &mut Manifest| {
+                    next.least_generation = next.least_generation.max(generation);
+                };
+                database.commit(raise, None).await?;
+            }
+            _ = noted.send(());
+            Ok(())
+        });
+        outcome.await.map_err(|_| self.target.moved())?;
+        // A write whose sender has left gives up its pass, but may still be in the log's queue.
+        self.barrier().await
     }
 
     pub(super) fn must_purge(&self, map: &Map) -> bool {
@@ -91,10 +136,7 @@ impl Database {
     /// Returns whether no listed file has a record any more that is erased as of `map`.
     async fn purge(&self, map: &Map) -> Result<bool> {
         let Ok(policy) = self.cx.policy(map).await else { return Ok(false) };
-        let earlier = std::mem::take(&mut *self.passes.0.lock());
-        while Arc::strong_count(&earlier) > 1 {
-            sleep(LOOK_EVERY).await;
-        }
+        self.passes.drain().await;
         let goals = self.state.update(|state| {
             state.tables.iter_mut().for_each(|table| table.flush_now());
             state.tables.each_ref().map(|table| table.applied_bytes)

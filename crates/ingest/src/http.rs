@@ -179,6 +179,7 @@ async fn receive(
 ) -> Result<Stored> {
     let stored = async {
         let mut permit = ingest.permit(sender.tenant.clone(), signal);
+        permit.import = sender.import;
         let body = body::read(body, ingest.config.max_request_bytes, &mut permit).await?;
         ingest.take((format, sender.request_key), encodings, body, permit).await
     };

@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use treering_core::{Signal, Tenant, Timestamp};
+use treering_core::{Signal, Tenant, Timestamp, imports::RUN_HEADER};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::throughput::Throughput;
@@ -30,6 +30,8 @@ pub(crate) struct Sender {
     pub tenant: Tenant,
     /// The hash of the request's `Idempotency-Key`.
     pub request_key: Option<u64>,
+    /// See [`treering_core::Fence::import`].
+    pub import: Option<u64>,
     peer: Option<SocketAddr>,
     forwarded_for: Option<HeaderValue>,
     agent: Option<HeaderValue>,
@@ -44,6 +46,7 @@ impl<S: Sync> FromRequestParts<S> for Sender {
             tenant: extensions.get().cloned().ok_or(StatusCode::INTERNAL_SERVER_ERROR)?,
             request_key: (headers.get("idempotency-key").filter(|key| !key.is_empty()))
                 .map(|key| xxh3_64(key.as_bytes())),
+            import: headers.get(RUN_HEADER).and_then(|id| id.to_str().ok()?.parse().ok()),
             peer: extensions.get().map(|peer: &ConnectInfo<SocketAddr>| peer.0),
             forwarded_for: headers.get("x-forwarded-for").cloned(),
             agent: headers.get(header::USER_AGENT).cloned(),

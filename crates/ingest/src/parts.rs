@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use treering_core::{Batch, DecodingTimes, Error, Key, Result, Signal, Sink, Tenant, Timestamp};
+use treering_core::{
+    Batch, DecodingTimes, Error, Fence, Key, Result, Signal, Sink, Tenant, Timestamp,
+};
 
 use crate::admission::Permit;
 
@@ -85,6 +87,15 @@ impl Batch for Charged {
 
     fn field(&self, row: u32, name: &str) -> Option<&str> {
         self.batch.field(row, name)
+    }
+
+    fn is_delta(&self, row: u32) -> bool {
+        self.batch.is_delta(row)
+    }
+
+    fn fence(&self) -> Option<Fence> {
+        let import = self.memory.0.lock().permit.import;
+        import.map(|_| Fence { import, ..Fence::default() })
     }
 
     fn decoding_times(&self) -> DecodingTimes {

@@ -344,6 +344,10 @@ impl<'a> Samples<'a> {
         self.refused.is_none() && millis != 0
     }
 
+    pub fn mark_deltas(&mut self, rows: impl Iterator<Item = std::ops::Range<u32>>) {
+        self.batch.deltas.extend(rows);
+    }
+
     pub fn finish(self) -> Decoded {
         let shared = |lines: LogBatchBuilder| Arc::new(lines.finish()) as Arc<dyn Batch>;
         Decoded {

@@ -48,6 +48,8 @@ pub enum Request {
     },
     /// Gives `()`, and the signal's `Changes` after it.
     Changes { target: Target, known: Option<Holding>, signal: Signal },
+    /// Gives `()` once the database stores nothing more by a map from before this generation.
+    Settle { target: Target, generation: u64 },
     /// Gives whether the database is open here.
     IsServing(Target),
     /// A follower's long poll. What it has heard of each target follows. Gives `()`, and after it the

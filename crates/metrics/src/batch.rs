@@ -14,6 +14,8 @@ use crate::{
 
 pub struct SampleBatch {
     pub fence: Option<Fence>,
+    /// The rows of each OTLP delta, rising.
+    pub deltas: Vec<Range<u32>>,
     tenant: Tenant,
     hasher: Hasher,
     labels: String,
@@ -47,6 +49,7 @@ impl SampleBatch {
     pub fn new(tenant: &Tenant) -> Self {
         Self {
             fence: None,
+            deltas: Vec::new(),
             tenant: tenant.clone(),
             hasher: Hasher::new(tenant.as_str()),
             labels: String::new(),
@@ -145,6 +148,11 @@ impl Batch for SampleBatch {
 
     fn fence(&self) -> Option<Fence> {
         self.fence
+    }
+
+    fn is_delta(&self, row: u32) -> bool {
+        let delta = self.deltas.get(self.deltas.partition_point(|rows| rows.end <= row));
+        delta.is_some_and(|rows| rows.contains(&row))
     }
 
     fn labels(&self, row: u32) -> &str {

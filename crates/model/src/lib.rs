@@ -15,6 +15,7 @@ mod followed_table;
 mod followers;
 mod fresh_reads;
 mod horizon;
+mod imports;
 mod lost_claims;
 mod lost_seals;
 mod repeats;

@@ -283,6 +283,9 @@ impl Parts {
             Request::HandOver(owner) => {
                 reply_with_tail(writer.hand_over(owner).await.map(|own| ((), own)))
             }
+            Request::Settle { target, generation } => {
+                reply(writer.settle(target, generation).await)
+            }
             Request::IsServing(target) => reply(Ok(writer.is_serving(target))),
             Request::Release(target) => {
                 writer.release(target).await;

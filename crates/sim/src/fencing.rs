@@ -142,7 +142,7 @@ fn a_rules_samples_from_before_a_pause_are_refused_even_after_their_node_has_rej
             }
             let mut batch = ToyBatch::new(Signal::Metrics, records);
             Arc::get_mut(&mut batch).unwrap().fence =
-                Some(Fence { queriers: Some(fence), policy: 0 });
+                Some(Fence { queriers: Some(fence), ..Fence::default() });
             sleeper.run(async move { node.write(batch).await }).await.unwrap()
         };
         let before = fence();

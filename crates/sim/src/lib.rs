@@ -29,6 +29,7 @@ mod freshness;
 mod gaps;
 mod goodput;
 mod housekeeping;
+mod imports;
 mod lifecycle;
 mod links;
 mod listings;

@@ -46,7 +46,7 @@ impl World {
         self.cuts.lock().extend(others.flat_map(|other| [(machine, other), (other, machine)]));
     }
 
-    async fn until_map(&self, holds: impl Fn(&Map) -> bool) {
+    pub(super) async fn until_map(&self, holds: impl Fn(&Map) -> bool) {
         let deadline = self.elapsed() + seconds(60);
         while !self.store.map().is_some_and(|map| holds(&map)) {
             assert!(self.elapsed() < deadline, "{:?}", self.store.map());

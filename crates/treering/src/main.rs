@@ -63,6 +63,8 @@ enum Command {
     Rules(client::rules::Args),
     /// Copy the history of a Prometheus, Mimir, Loki, Tempo or another Treering.
     Import(treering_transfer::import::Args),
+    /// List the times that imports have closed to a tenant's senders.
+    Imports(client::imports::Args),
     /// Write a tenant's samples, lines or spans as Parquet files.
     Export(treering_transfer::export::Args),
     /// Show or change the cluster's retention, max-future and ranges for each writer.
@@ -97,6 +99,7 @@ fn main() -> ExitCode {
         Command::Queries(args) => block_on(client::queries::run(args)),
         Command::Rules(args) => block_on(client::rules::run(args)),
         Command::Import(args) => block_on(treering_transfer::import::run(args)),
+        Command::Imports(args) => block_on(client::imports::run(args)),
         Command::Export(args) => block_on(treering_transfer::export::run(args)),
         Command::Settings(args) => block_on(client::settings::run(args)),
         Command::Fsck(args) => block_on(client::fsck::run(args)),

@@ -115,6 +115,7 @@ impl<'a> Copier<'a> {
         self.copied.lock().open_databases += 1;
         // Rules must not withdraw what they have recorded from the records in those logs.
         manifest.tables.iter_mut().for_each(|table| table.changes.mark_loss());
+        manifest.least_generation = 0;
         Manifest { version: 1, token: Token::default(), logs: Vec::new(), ..manifest }
     }
 

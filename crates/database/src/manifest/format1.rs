@@ -36,7 +36,7 @@ pub(super) fn decode(bytes: &[u8], at: &Path) -> Result<Manifest> {
         next_sequence,
         last_flush,
         lost_samples: None,
-        seals: Default::default(),
+        ..Manifest::default()
     };
     manifest.drop_flushed_logs();
     Ok(manifest)

@@ -109,17 +109,18 @@ pub struct Manifest {
     /// that all replay the same slots whatever becomes of a seal. They are stored last.
     #[serde(skip)]
     pub seals: BTreeMap<Token, u64>,
+    /// No owner takes a part while its map is of an earlier generation: see [`crate::Database::settle`].
+    /// It is a trailing field too.
+    #[serde(skip)]
+    pub least_generation: u64,
 }
 
 impl Manifest {
     pub fn encode(&self) -> Bytes {
         let (start, end) = self.lost_samples.map(|lost| (lost.start, lost.end)).unzip();
         let seals = BTreeMap::from_iter(self.seals_of(&self.logs));
-        match (start, seals.is_empty()) {
-            (None, true) => layout::encode(MAGIC, &(self, end)),
-            (Some(start), true) => layout::encode(MAGIC, &(self, end, start)),
-            _ => layout::encode(MAGIC, &(self, end, start.unwrap_or(Timestamp::MIN), seals)),
-        }
+        let start = start.unwrap_or(Timestamp::MIN);
+        layout::encode(MAGIC, &(self, end, start, seals, self.least_generation))
     }
 
     /// Nodes of 0.5.0 ignore the start of the lost times and the seals, and leave them out.
@@ -127,8 +128,11 @@ impl Manifest {
         let ((manifest, end), rest): ((Self, Option<Timestamp>), _) = wire::take(body)?;
         let (start, rest) =
             if rest.is_empty() { (Timestamp::MIN, rest) } else { wire::take(rest)? };
-        let seals = if rest.is_empty() { BTreeMap::new() } else { wire::decode(rest)? };
-        Ok(Self { lost_samples: end.map(|end| TimeRange::new(start, end)), seals, ..manifest })
+        let (seals, rest) =
+            if rest.is_empty() { (BTreeMap::new(), rest) } else { wire::take(rest)? };
+        let least_generation = if rest.is_empty() { 0 } else { wire::decode(rest)? };
+        let lost_samples = end.map(|end| TimeRange::new(start, end));
+        Ok(Self { lost_samples, seals, least_generation, ..manifest })
     }
 
     /// Its lists of files are left for [`FileSet::resolve`].

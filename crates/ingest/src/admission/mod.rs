@@ -105,6 +105,8 @@ pub(crate) struct Permit {
     bytes: usize,
     /// Of its body, once that has arrived.
     pub digest: Option<u64>,
+    /// See [`treering_core::Fence::import`].
+    pub import: Option<u64>,
     /// The most that it has held, unless it was then refused for its size.
     granted_bytes: usize,
     is_large: bool,
@@ -179,6 +181,7 @@ impl Admission {
             flow,
             bytes: 0,
             digest: None,
+            import: None,
             granted_bytes: 0,
             is_large: false,
             refused_bytes: None,

@@ -156,6 +156,11 @@ impl Deltas {
         self.unnamed
     }
 
+    /// The rows of each claim's point among the request's samples.
+    pub(super) fn rows(&self) -> impl Iterator<Item = std::ops::Range<u32>> {
+        self.claims.iter().map(|claim| claim.rows.0..claim.rows.1)
+    }
+
     pub(super) fn start_metric(&mut self) {
         self.metric += 1;
     }

@@ -50,6 +50,7 @@ pub(super) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
         drop(points);
         points = translate(context, body, collisions)?;
     }
+    points.samples.mark_deltas(points.deltas.rows());
     Ok(Decoded { deltas: points.deltas, ..points.samples.finish() })
 }
 

@@ -133,6 +133,7 @@ fn forget_what_has_expired(policy: &mut Policy, map: &Map) {
     for terms in policy.tenants.values_mut().chain([&mut policy.defaults]) {
         terms.deletions.retain(|own| own.time.end > map.floor || !map.policy.is_done(own.version));
         terms.expiries.retain(|own| own.cutoff(Timestamp::MAX) > map.floor);
+        terms.imports.forget_below(map.floor);
     }
 }
 

@@ -1,6 +1,8 @@
 //! Reading and changing the tenants' policy.
 
+mod drain;
 mod edits;
+mod imports;
 mod older_nodes;
 mod writes;
 

@@ -12,6 +12,7 @@ use treering_core::{
 };
 use treering_map::timers::WRITE_DEADLINE;
 
+use super::imports::{refuse_fenced, run_of};
 use crate::Node;
 
 impl Node {
@@ -57,6 +58,12 @@ impl Node {
     /// Refuses the rows that are erased, and writes the others.
     pub(crate) async fn write_unerased(&self, batch: &Arc<dyn Batch>) -> Result<Refusals> {
         let (cx, mut map) = (&self.0.cx, self.0.cx.view.map());
+        if let Some(id) = run_of(&**batch)
+            && !cx.policy(&map).await?.terms(batch.tenant()).imports.is_running(id)
+        {
+            // The run may have begun after this node's map.
+            map = cx.current_map().await?;
+        }
         loop {
             let policy = cx.policy(&map).await?;
             let (passed, mut refusals) = Passed::of(batch, &policy, cx.age(&map));
@@ -109,7 +116,9 @@ impl Passed {
         } else {
             Vec::new()
         };
-        if erased.is_empty() && dropped.is_empty() {
+        let imports = &policy.terms(tenant).imports;
+        let may_be_fenced = !imports.fences().is_empty() || run_of(batch).is_some();
+        if erased.is_empty() && dropped.is_empty() && !may_be_fenced {
             return (passed, refusals);
         }
         erased.retain(|row| dropped.binary_search(row).is_err());
@@ -129,6 +138,13 @@ impl Passed {
         }
         erased.append(&mut dropped);
         erased.sort_unstable();
+        let fenced = refuse_fenced(batch, imports, &erased);
+        erased.extend(&fenced.rows);
+        erased.sort_unstable();
+        refusals.merge(fenced);
+        if erased.is_empty() {
+            return (passed, refusals);
+        }
         let rows = (0..places.len() as u32).filter(|row| erased.binary_search(row).is_err());
         passed.some = Some(rows.map(|row| (row, places[row as usize])).unzip());
         (passed, refusals)

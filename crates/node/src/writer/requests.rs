@@ -82,6 +82,11 @@ impl Writer {
         self.look(target, |database| async move { Ok(database.changes(signal)) }).await
     }
 
+    /// See [`Database::settle`].
+    pub async fn settle(self: &Arc<Self>, target: Target, generation: u64) -> Result<()> {
+        self.tenure(target).await?.serving().await?.settle(generation).await
+    }
+
     pub fn is_serving(&self, target: Target) -> bool {
         self.tenures.lock().by_target.get(&target).is_some_and(|own| own.database().is_some())
     }

@@ -4,6 +4,7 @@ pub mod accept_loss;
 mod answer;
 pub mod explain;
 pub mod fsck;
+pub mod imports;
 pub mod limits;
 pub mod queries;
 pub mod query;

@@ -5,10 +5,10 @@ mod admin;
 mod args;
 mod authors;
 mod caches;
-mod claims;
 mod connections;
 mod deletions;
 mod disk_cache;
+mod imports;
 mod kept_files;
 mod limits;
 mod link;
@@ -165,10 +165,13 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         queries: registry.clone(),
     };
     let own = usage.tenant_routes().merge(limits::tenant_routes(node.clone()));
-    let own = own.merge(claims::routes(node.clone()));
+    let own = own.merge(imports::reading_routes(node.clone()));
     routes = routes.merge(access.require(&[Right::Read], own));
     let tenants = usage.admin_routes().merge(queries::routes(members, registry.clone()));
     routes = routes.merge(access.require_admin_of_any(tenants)).merge(page::files());
+    // A fence has the tenant's senders refused for good, as a deletion does.
+    let fencing = imports::fencing_routes(node.clone());
+    routes = routes.merge(access.require(&[Right::Write, Right::Read, Right::Delete], fencing));
     if args.roles().gateway {
         routes = routes.merge(access.require(
             &[Right::Write],
