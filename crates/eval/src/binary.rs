@@ -1,5 +1,7 @@
 //! Arithmetic and comparison of two floats.
 
+use std::ops::{BitAnd, BitOr, BitXor};
+
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,6 +19,9 @@ pub enum BinaryOp {
     Lt,
     Ge,
     Le,
+    BitAnd,
+    BitOr,
+    BitXor,
 }
 
 impl BinaryOp {
@@ -41,6 +46,9 @@ impl BinaryOp {
             Self::Lt => f64::from(left < right),
             Self::Ge => f64::from(left >= right),
             Self::Le => f64::from(left <= right),
+            Self::BitAnd => bitwise(left, right, u64::bitand),
+            Self::BitOr => bitwise(left, right, u64::bitor),
+            Self::BitXor => bitwise(left, right, u64::bitxor),
         }
     }
 
@@ -69,6 +77,17 @@ impl BinaryOp {
             Self::Lt => "<",
             Self::Ge => ">=",
             Self::Le => "<=",
+            Self::BitAnd => "bitand",
+            Self::BitOr => "bitor",
+            Self::BitXor => "bitxor",
         }
     }
+}
+
+/// NaN, unless both operands are whole numbers from 0 to below 2^53, whose every bit a float holds.
+fn bitwise(left: f64, right: f64, combine: fn(u64, u64) -> u64) -> f64 {
+    let exact = 0.0..(1u64 << f64::MANTISSA_DIGITS) as f64;
+    let bits =
+        |value: f64| (exact.contains(&value) && value.fract() == 0.0).then_some(value as u64);
+    bits(left).zip(bits(right)).map_or(f64::NAN, |(left, right)| combine(left, right) as f64)
 }

@@ -6,7 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ABSENT, math::quantile_out_of_range};
+use crate::{
+    ABSENT,
+    math::{interpolate, quantile_out_of_range},
+};
 
 /// A distribution is never made coarser than this, so each reading narrows a bracket 32-fold.
 const FEWEST_ENTRIES: usize = 64;
@@ -193,7 +196,7 @@ pub fn quantile(
     {
         return Err(Bracket(least[0], greatest[1]));
     }
-    Ok(value_of(least[0]) * (1.0 - weight) + value_of(least[1]) * weight)
+    Ok(interpolate(value_of(least[0]), value_of(least[1]), weight))
 }
 
 /// The key at a rank, where each entry takes as many ranks as its count. Reorders them.

@@ -11,10 +11,16 @@ use treering_core::{Labels, LabelsRef, METRIC_NAME};
 pub enum Grouping {
     /// Only these labels. With none, everything is one group.
     By(Vec<String>),
-    /// All labels but these and the metric name.
+    /// All labels but these and those that [describe a metric](describes_metric), as in PromQL.
     Without(Vec<String>),
-    /// All labels but these. See [`Self::keeping_name`].
+    /// All labels but these, as in LogQL.
     Except(Vec<String>),
+}
+
+/// Whether a label says what a metric is, and so goes when its name does.
+#[inline]
+pub fn describes_metric(label: &str) -> bool {
+    matches!(label, METRIC_NAME | "__type__" | "__unit__")
 }
 
 impl Default for Grouping {
@@ -28,18 +34,10 @@ impl Grouping {
     pub fn keeps(&self, name: &str) -> bool {
         match self {
             Self::By(names) => names.iter().any(|kept| kept == name),
-            Self::Without(names) => name != METRIC_NAME && names.iter().all(|gone| gone != name),
+            Self::Without(names) => {
+                !describes_metric(name) && names.iter().all(|gone| gone != name)
+            }
             Self::Except(names) => names.iter().all(|gone| gone != name),
-        }
-    }
-
-    /// The same with `__name__` as a label like any other, which it is to lines. A task is sent
-    /// without this, in the form that every release reads.
-    #[must_use]
-    pub fn keeping_name(self) -> Self {
-        match self {
-            Self::Without(names) => Self::Except(names),
-            other => other,
         }
     }
 

@@ -82,7 +82,8 @@ impl Matching {
         let mut pacer = Pacer::default();
         let swapped = matches!(self.cardinality, Cardinality::OneToMany(_));
         let (many_side, one_side) = if swapped { (right, left) } else { (left, right) };
-        let [fill_many, fill_one] = self.fill;
+        let fill_many = self.fill[usize::from(swapped)];
+        let fill_one = self.fill[usize::from(!swapped)];
         let mut groups = Groups::<[Vec<&Series<C>>; 2]>::default();
         for (side, all) in [many_side, one_side].into_iter().enumerate() {
             for series in all {

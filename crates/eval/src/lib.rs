@@ -28,7 +28,7 @@ pub use aggregate::Aggregator;
 pub use binary::BinaryOp;
 pub use confinement::Confinement;
 pub use grid::{Grid, MAX_STEPS};
-pub use grouping::{Grouping, Groups};
+pub use grouping::{Grouping, Groups, describes_metric};
 pub use join::{Cardinality, Matching, SetOp};
 pub use over_time::OverTime;
 pub use pacer::Pacer;

@@ -163,6 +163,14 @@ pub fn quantile(quantile: f64, values: &mut [f64]) -> f64 {
     let rank = quantile * (values.len() - 1) as f64;
     let (_, &mut lower, above) = values.select_nth_unstable_by(rank as usize, nan_first);
     let upper = above.iter().copied().min_by(nan_first).unwrap_or(lower);
-    let weight = rank - rank.floor();
-    lower * (1.0 - weight) + upper * weight
+    interpolate(lower, upper, rank.fract())
+}
+
+/// The value at a share of the way from `lower` to `upper`.
+pub(crate) fn interpolate(lower: f64, upper: f64, share: f64) -> f64 {
+    // Arithmetic would turn no share of an infinity into NaN, and round equal neighbours.
+    if share == 0.0 || lower.to_bits() == upper.to_bits() {
+        return lower;
+    }
+    lower * (1.0 - share) + upper * share
 }

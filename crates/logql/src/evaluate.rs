@@ -6,8 +6,8 @@ use futures::{FutureExt, future::BoxFuture};
 use itertools::Itertools;
 use treering_core::{Error, Labels, METRIC_NAME, MatchOp, Matcher, Result, budget::give_way};
 use treering_eval::{
-    ABSENT, Aggregation, Aggregator, Cardinality, Column, Grid, Grouping, LabelReplace, Matching,
-    Order, OverTime, Series,
+    ABSENT, Aggregation, Aggregator, Cardinality, Column, Grid, Grouping, LabelReplace, Order,
+    OverTime, Series,
     distribution::{Bracket, MAX_READINGS},
     merge_duplicates, sort_by_value, top_k_paced,
 };
@@ -55,8 +55,6 @@ pub fn evaluate<'a>(
         &Metric::Binary { op, return_bool, ref matching, ref operands } => Box::pin(async move {
             let [left_side, right_side] = &**operands;
             let (left, right) = futures::try_join!(operand(left_side), operand(right_side))?;
-            let matching =
-                Matching { labels: matching.labels.clone().keeping_name(), ..matching.clone() };
             let op = match op {
                 Operator::Set(op) => return Ok(matching.set(op, left, right).await),
                 Operator::Value(op) => op,
@@ -117,6 +115,11 @@ async fn aggregate(
     operand: &Metric,
     grid: Grid,
 ) -> Result<Vec<Series>> {
+    let grouping = &match grouping {
+        // Unlike a range's, this `without` drops the name.
+        Grouping::Except(names) => Grouping::Except([names, &[METRIC_NAME.into()][..]].concat()),
+        other => other.clone(),
+    };
     if let (VectorOp::Fold(fold), Metric::Range(range)) = (op, operand)
         && let Some(grouping) = merged_grouping(fold, grouping, range)
     {
@@ -151,13 +154,7 @@ fn merged_grouping(fold: Aggregation, grouping: &Grouping, range: &RangeQuery) -
     match (fold, range.op, grouping) {
         _ if range.grouping.is_some() => None,
         (Aggregation::Sum, Count | Rate | Bytes | BytesRate | Values(OverTime::Sum), _) => {
-            Some(match grouping {
-                // Unlike a range's, this `without` drops the name.
-                Grouping::Without(names) => {
-                    Grouping::Without([names, &[METRIC_NAME.into()][..]].concat())
-                }
-                other => other.clone(),
-            })
+            Some(grouping.clone())
         }
         (Aggregation::Min, Values(OverTime::Min), Grouping::By(names))
         | (Aggregation::Max, Values(OverTime::Max), Grouping::By(names)) => {
@@ -174,7 +171,7 @@ async fn range_aggregation(
     grouping: Option<Grouping>,
     grid: Grid,
 ) -> Result<Vec<Series>> {
-    let mut grouping = grouping.unwrap_or(Grouping::Without(Vec::new()));
+    let mut grouping = grouping.unwrap_or(Grouping::Except(Vec::new()));
     match &mut grouping {
         all if range.op == RangeOp::Absent => *all = Grouping::default(),
         Grouping::Without(names) | Grouping::Except(names) => {

@@ -20,6 +20,7 @@ const INFO: &str = "PromQL info: ";
 pub enum Note<'a> {
     BadQuantile(f64),
     BadRatio(f64),
+    BadQuadrature(f64),
     /// The label's value, and the metric.
     BadBucketLabel(&'a str, &'a str),
     MixedTypes(&'a str),
@@ -112,6 +113,11 @@ impl fmt::Display for Note<'_> {
                 "{WARNING}ratio value should be between -1 and 1, got {}, capping to {}",
                 general(got),
                 got.signum()
+            ),
+            Self::BadQuadrature(got) => write!(
+                f,
+                "{WARNING}strategy should be 0, 1, or 2 (default), using 2, got {}",
+                general(got)
             ),
             Self::BadBucketLabel(value, metric) => write!(
                 f,

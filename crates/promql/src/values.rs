@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use treering_core::{Labels, LabelsRef, METRIC_NAME, Result};
-use treering_eval::{ABSENT, Column, merge_duplicates};
+use treering_eval::{ABSENT, Column, describes_metric, merge_duplicates};
 
 use crate::histogram::Histogram;
 
@@ -133,11 +133,6 @@ impl Column for Values {
 /// What labels take on the heap, with their counts of references and the allocator's rounding.
 pub fn label_bytes(labels: &Labels) -> usize {
     labels.packed().len() + 32
-}
-
-/// Whether a label says what a metric is, and so goes when its name does.
-pub fn describes_metric(label: &str) -> bool {
-    matches!(label, METRIC_NAME | "__type__" | "__unit__")
 }
 
 pub fn metric_name<'a>(labels: &LabelsRef<'a>) -> &'a str {

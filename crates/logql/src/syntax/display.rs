@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use itertools::Itertools;
 use treering_core::Matcher;
-use treering_eval::{Cardinality, Grouping, Matching, OverTime};
+use treering_eval::{Cardinality, Grouping, OverTime};
 
 use super::{
     CONVERSIONS, Expr, LINE_OPS, LabelChoice, LabelFilter, LabelSource, LogQuery, MATCH_OPS,
@@ -162,7 +162,7 @@ impl Display for Metric {
                 });
                 let return_bool = if *return_bool { " bool" } else { "" };
                 write!(f, "{left} {}{return_bool}", spelling(OPERATORS, *op))?;
-                if *matching != Matching::default() {
+                if *matching != super::metrics::on_all_labels() {
                     f.write_str(&grouping(&matching.labels, ["on", "ignoring"]))?;
                 }
                 match &matching.cardinality {

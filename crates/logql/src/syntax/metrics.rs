@@ -49,7 +49,7 @@ impl<'s> Parser<'s> {
 
     fn matching(&mut self) -> Result<Matching> {
         let Some(labels) = self.grouping(["on", "ignoring"])? else {
-            return Ok(Matching::default());
+            return Ok(on_all_labels());
         };
         let side = self.take_from(&[("group_left", true), ("group_right", false)]);
         let copied = if side.is_some() && self.peek().is("(") { self.names()? } else { Vec::new() };
@@ -64,7 +64,7 @@ impl<'s> Parser<'s> {
     fn grouping(&mut self, [only, except]: [&str; 2]) -> Result<Option<Grouping>> {
         Ok(match self.take_from(&[(only, true), (except, false)]) {
             Some(true) => Some(Grouping::By(self.names()?)),
-            Some(false) => Some(Grouping::Without(self.names()?)),
+            Some(false) => Some(Grouping::Except(self.names()?)),
             None => None,
         })
     }
@@ -205,4 +205,9 @@ fn height(metric: &Metric) -> usize {
         Metric::Binary { operands, .. } => height(&operands[0]).max(height(&operands[1])),
         Metric::Scalar(_) | Metric::Vector(_) | Metric::Range(_) => 0,
     }
+}
+
+/// How an operator with no `on` or `ignoring` pairs series.
+pub(super) fn on_all_labels() -> Matching {
+    Matching { labels: Grouping::Except(Vec::new()), ..Matching::default() }
 }

@@ -55,8 +55,7 @@ impl Samples {
     }
 
     pub(super) async fn run(self, shard: &Shard) -> Result<Partials> {
-        let Self { range, grouping, grid, focus } = self;
-        let mut grouping = grouping.keeping_name();
+        let Self { range, mut grouping, grid, focus } = self;
         let output = match &mut grouping {
             Grouping::By(names) => {
                 names.sort();

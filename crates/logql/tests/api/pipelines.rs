@@ -322,6 +322,28 @@ async fn a_label_called_name_tells_series_apart_as_any_other() {
     }
 }
 
+#[tokio::test]
+async fn without_keeps_the_labels_that_promql_takes_for_a_metrics_type_and_unit() {
+    let line = |n: i64| Line::new(r#"app="a""#, START + 1 + n, &format!("__unit__=u{n}"), "");
+    let store = Store::new(Layout::ALL[0], &[line(0), line(1)]).await;
+    let count = "count_over_time({app=`a`} | logfmt [1m])";
+    for query in [format!("sum without (app) ({count})"), format!("max without (app) ({count})")] {
+        let found = values_by(&store, "__unit__", &query).await;
+        assert_eq!(found, json!({"u0": "1", "u1": "1"}), "{query}");
+    }
+}
+
+#[tokio::test]
+async fn a_quantile_beside_an_infinite_value_is_a_number() {
+    let texts = ["took=3", "took=7", "took=+Inf"];
+    let line = |(n, text): (i64, &str)| Line::new(r#"app="a""#, START + n, text, "");
+    let store = Store::new(Layout::ALL[0], &Vec::from_iter((1..).zip(texts).map(line))).await;
+    for (rank, expected) in [("0.5", "7"), ("1", "+Inf")] {
+        let query = format!("quantile_over_time({rank}, {{app=`a`}} | logfmt | unwrap took [1m])");
+        assert_eq!(values_by(&store, "app", &query).await, json!({"a": expected}));
+    }
+}
+
 async fn counts_only_whole_lines(whole: &str, cut: &str, filter: &str) {
     let line = |n: i64| Line::new(r#"app="a""#, START + 1 + n, if n < 3 { whole } else { cut }, "");
     for layout in Layout::ALL {

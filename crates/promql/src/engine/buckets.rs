@@ -135,12 +135,12 @@ async fn families<'a>(all: &'a [Series], notes: &mut Notes) -> Groups<Family<'a>
             continue;
         }
         let bound = labels.get(BUCKET_LABEL).unwrap_or_default();
-        match bound.parse() {
-            Ok(bound) => {
+        match bound.parse::<f64>() {
+            Ok(bound) if !bound.is_nan() => {
                 let labels = labels.retain(|name| name != BUCKET_LABEL);
                 families.entry(&labels, Family::default).buckets.push((bound, values));
             }
-            Err(_) => notes.add(Note::BadBucketLabel(bound, metric_name(&labels.iter()))),
+            _ => notes.add(Note::BadBucketLabel(bound, metric_name(&labels.iter()))),
         }
     }
     families

@@ -2,11 +2,13 @@
 
 use futures::FutureExt;
 use treering_core::{Error, Labels, METRIC_NAME, MatchOp, Matcher, Result};
-use treering_eval::{ABSENT, Aggregation, Column, Grouping, Pacer, sort_by_value};
+use treering_eval::{
+    ABSENT, Aggregation, Column, Grouping, Pacer, describes_metric, sort_by_value,
+};
 
 use super::{Engine, Flow, Frame, pending, relabel, unlabelled};
 use crate::{
-    functions::{Evaluation, Function, arguments_at, date_field, seconds},
+    functions::{Evaluation, Function, Quadrature, arguments_at, date_field, seconds},
     notes::Note,
     scan::{Extent, Fold, Read, Reduce, Step, Windows},
     syntax::{Edges, Expr, Kind, Position, Type},
@@ -28,7 +30,7 @@ impl Engine<'_> {
         let scalars = self.scalars(arguments, frame).await?;
         let totals_only = match function.name {
             "histogram_count" | "histogram_sum" | "histogram_avg" => true,
-            "changes" => false,
+            "changes" | "resets" => false,
             _ => frame.totals_only && function.arguments.contains(&Type::Matrix),
         };
         let reads_names = frame.reads_names || relabel::reads_name(function, arguments);
@@ -118,11 +120,19 @@ impl Engine<'_> {
         &self,
         function: Function,
         arguments: &[Expr],
-        scalars: Vec<Vec<f64>>,
+        mut scalars: Vec<Vec<f64>>,
         frame: Frame,
     ) -> Result<Flow> {
-        if function.name == "double_exponential_smoothing" {
-            check_weights(&scalars)?;
+        match (function.name, arguments) {
+            ("double_exponential_smoothing", _) => check_weights(&scalars)?,
+            ("integral", [_]) => scalars.push(self.constant(Quadrature::Mean.number(), frame)?),
+            ("integral", [_, rule]) => {
+                let is_unknown = |number: &f64| Quadrature::numbered(*number).is_none();
+                if let Some(number) = scalars[0].iter().copied().find(is_unknown) {
+                    self.notes.lock().at(rule.position).add(Note::BadQuadrature(number));
+                }
+            }
+            _ => {}
         }
         let input = arguments.iter().find(|argument| argument.returns == Type::Matrix);
         let input = input.expect("the parser checked the types").bare();
@@ -212,7 +222,7 @@ impl Engine<'_> {
 fn implied_labels(matchers: &[Matcher]) -> Labels {
     let (mut labels, mut seen) =
         (std::collections::BTreeMap::new(), std::collections::HashSet::new());
-    for matcher in matchers.iter().filter(|matcher| matcher.name() != METRIC_NAME) {
+    for matcher in matchers.iter().filter(|matcher| !describes_metric(matcher.name())) {
         let implies = matcher.op() == MatchOp::Equal && seen.insert(matcher.name());
         labels.insert(matcher.name(), if implies { matcher.value() } else { "" });
     }

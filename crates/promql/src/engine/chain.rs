@@ -2,7 +2,7 @@
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use treering_core::{METRIC_NAME, Result};
-use treering_eval::{Matching, SetOp, merge_duplicates};
+use treering_eval::{Matching, SetOp, describes_metric, merge_duplicates};
 
 use super::{Engine, Flow, Frame};
 use crate::{
@@ -11,7 +11,7 @@ use crate::{
     replica_list::ignoring_lists,
     scan::{Reduce, Step},
     syntax::{Expr, Kind, Link, Operator, Position, Reduction, Type},
-    values::{Series, describes_metric, drop_names},
+    values::{Series, drop_names},
 };
 
 const OPERANDS_IN_FLIGHT: usize = 16;

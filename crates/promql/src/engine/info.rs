@@ -9,13 +9,13 @@ use itertools::Itertools;
 use treering_core::{
     Error, Labels, METRIC_NAME, MatchOp, Matcher, Result, TENANT_LABEL, re2::MatchPacer,
 };
-use treering_eval::{Column, Grid, Grouping, Groups, Pacer, merge_duplicates};
+use treering_eval::{Column, Grid, Grouping, Groups, Pacer, describes_metric, merge_duplicates};
 use treering_metrics::RESOURCE_ID;
 
 use super::{Engine, Flow, Frame};
 use crate::{
     scan::{Extent, Read, Reduce, Scan, Source, series_bytes},
-    syntax::{Edges, Expr, Kind},
+    syntax::{Edges, Expr, Kind, Type},
     values::{Series, Values, metric_name},
 };
 
@@ -49,7 +49,8 @@ impl Engine<'_> {
         }
 
         let matchers = Vec::from_iter(names.iter().chain(&wanted).cloned());
-        let ends = self.first_selector_times(&arguments[0], frame.grid).unwrap_or(frame.grid);
+        let times = self.times_looked_at(&arguments[0], frame.grid).into_iter().all_equal_value();
+        let ends = times.ok().flatten().unwrap_or(frame.grid);
         let all = Vec::from_iter(&bases);
         let infos = self.info_series(&all, IDENTIFYING_LABELS, &matchers, ends).await?;
         // One that is not wanted still keeps the others away.
@@ -101,14 +102,25 @@ impl Engine<'_> {
         merge_duplicates(results)
     }
 
-    /// The times that an expression's first selector looks at.
-    fn first_selector_times(&self, expr: &Expr, grid: Grid) -> Option<Grid> {
-        let grid = match &expr.kind {
-            Kind::Selector(selector) => return Some(self.timing.shifted(grid, &selector.shift)),
-            Kind::Subquery(subquery) => self.timing.shifted(grid, &subquery.shift),
-            _ => grid,
-        };
-        expr.children().into_iter().find_map(|child| self.first_selector_times(child, grid))
+    /// The times that each source of an expression's series looks at. One that is no selector, such
+    /// as `vector(1)`, has none.
+    fn times_looked_at(&self, expr: &Expr, grid: Grid) -> Vec<Option<Grid>> {
+        let mut inputs = expr.children();
+        let mut grid = grid;
+        match &expr.kind {
+            Kind::Selector(selector) => {
+                return vec![Some(self.timing.shifted(grid, &selector.shift))];
+            }
+            Kind::Subquery(subquery) => grid = self.timing.shifted(grid, &subquery.shift),
+            // The second argument only names labels.
+            Kind::Call(function, _) if function.name == "info" => inputs.truncate(1),
+            _ => {}
+        }
+        inputs.retain(|input| matches!(input.returns, Type::Vector | Type::Matrix));
+        if inputs.is_empty() {
+            return vec![None];
+        }
+        inputs.into_iter().flat_map(|input| self.times_looked_at(input, grid)).collect()
     }
 
     /// The info series that may concern `bases`, with the times of their samples as values.
@@ -119,23 +131,26 @@ impl Engine<'_> {
         matchers: &[Matcher],
         ends: Grid,
     ) -> Result<Vec<Series>> {
+        let is_identified =
+            |series: &Series| labels.iter().any(|name| series.labels.get(name).is_some());
+        let bases = Vec::from_iter(bases.iter().filter(|base| is_identified(base)));
+        if bases.is_empty() {
+            return Ok(Vec::new());
+        }
         let mut identities = Vec::new();
         for name in labels {
             let values: BTreeSet<_> =
-                bases.iter().filter_map(|base| base.labels.get(name)).collect();
-            if !values.is_empty() {
-                let pattern = values.into_iter().map(regex::escape).join("|");
-                identities.push(Matcher::new(name, MatchOp::Regex, pattern)?);
-            }
-        }
-        if identities.is_empty() {
-            return Ok(Vec::new());
+                bases.iter().map(|base| base.labels.get(name).unwrap_or_default()).collect();
+            let pattern = values.into_iter().map(regex::escape).join("|");
+            identities.push(Matcher::new(name, MatchOp::Regex, pattern)?);
         }
         let extent = Extent { ends, width: self.timing.lookback, edges: Edges::Plain, lookback: 0 };
         let (matchers, read) = ([matchers, &identities].concat(), Read::InfoTime(extent));
         let scan =
             Scan { source: Source { matchers, read, totals_only: false }, stages: Vec::new() };
-        self.reduce(Flow::Pending(Box::new(scan)), Reduce::default()).await
+        let mut infos = self.reduce(Flow::Pending(Box::new(scan)), Reduce::default()).await?;
+        infos.retain(is_identified);
+        Ok(infos)
     }
 }
 
@@ -183,7 +198,7 @@ fn enrich(base: &Labels, sources: &[&Labels], wanted: &[Matcher]) -> Result<Labe
     for (name, value) in sources.iter().flat_map(|source| source.iter()) {
         let is_wanted = wanted.is_empty() || wanted.iter().any(|matcher| matcher.name() == name);
         if is_wanted
-            && name != METRIC_NAME
+            && !describes_metric(name)
             && base.get(name).is_none()
             && added.insert(name, value).is_some_and(|other| other != value)
         {

@@ -8,6 +8,7 @@ mod window;
 use std::{f64::consts::PI, fmt, ops::Deref};
 
 use jiff::{Timestamp, civil::DateTime, tz::Offset};
+pub use over_time::Quadrature;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use treering_eval::{ABSENT, Order, OverTime};
 use treering_metrics::Fidelity;
@@ -115,7 +116,7 @@ static FUNCTIONS: &[Definition] = &[
     date("day_of_week", |time| time.weekday().to_sunday_zero_offset().into()),
     date("day_of_year", DateTime::day_of_year),
     date("days_in_month", |time| time.days_in_month().into()),
-    define("deg", &[V], Float(|x, _| x * 180.0 / PI)),
+    define("deg", &[V], Float(|x, _| x * (180.0 / PI))),
     define("delta", &[M], Rate(Change::Delta)),
     define("deriv", &[M], Range(|w| w.derivative())),
     define("double_exponential_smoothing", &[M, S, S], Range(|w| w.smooth())),
@@ -135,6 +136,7 @@ static FUNCTIONS: &[Definition] = &[
     define("idelta", &[M], Range(|w| w.last_change(Change::Delta))),
     define("increase", &[M], Rate(Change::Increase)),
     define("info", &[V, V], Info).up_to(1),
+    define("integral", &[M, S], Range(|w| w.integral())).up_to(1),
     define("irate", &[M], Range(|w| w.last_change(Change::Rate))),
     define("label_join", &[V, T, T, T], LabelJoin).up_to(usize::MAX),
     define("label_replace", &[V, T, T, T, T], LabelReplace),
@@ -143,9 +145,9 @@ static FUNCTIONS: &[Definition] = &[
     define("log10", &[V], Float(|x, _| x.log10())),
     define("log2", &[V], Float(|x, _| x.log2())),
     define("mad_over_time", &[M], Range(|w| w.of_floats(OverTime::Mad))),
-    define("max_of", &[S, S], Number(|_, _, [a, b]| go_max(a, b))),
+    define("max_of", &[S, S], Number(|_, _, [a, b]| a.max(b))),
     define("max_over_time", &[M], Range(|w| w.of_floats(OverTime::Max))),
-    define("min_of", &[S, S], Number(|_, _, [a, b]| go_min(a, b))),
+    define("min_of", &[S, S], Number(|_, _, [a, b]| a.min(b))),
     define("min_over_time", &[M], Range(|w| w.of_floats(OverTime::Min))),
     date("minute", |time| time.minute().into()),
     date("month", |time| time.month().into()),
@@ -153,7 +155,7 @@ static FUNCTIONS: &[Definition] = &[
     define("predict_linear", &[M, S], Range(|w| w.prediction())),
     define("present_over_time", &[M], Range(|_| Some(1.0.into()))),
     define("quantile_over_time", &[S, M], Range(|w| w.quantile())),
-    define("rad", &[V], Float(|x, _| x * PI / 180.0)),
+    define("rad", &[V], Float(|x, _| x * (PI / 180.0))),
     define("range", &[], Number(|timing, _, _| timing.range_seconds())),
     define("rate", &[M], Rate(Change::Rate)),
     define("resets", &[M], Range(|w| w.resets())),
@@ -242,17 +244,17 @@ pub fn seconds(millis: i64) -> f64 {
 
 /// A field of the date at a Unix time, or NaN beyond the years -9999 to 9999.
 pub fn date_field(field: fn(DateTime) -> i16, seconds: f64) -> f64 {
-    let time = Timestamp::from_second(seconds as i64).ok().filter(|_| !seconds.is_nan());
+    let time = Timestamp::from_second(seconds.floor() as i64).ok().filter(|_| !seconds.is_nan());
     time.map_or(f64::NAN, |time| field(Offset::UTC.to_datetime(time)).into())
 }
 
 /// Unlike Rust's, Go's minimum is NaN if either operand is, unless the other is -Inf.
-pub fn go_min(a: f64, b: f64) -> f64 {
+fn go_min(a: f64, b: f64) -> f64 {
     let least = a.min(b);
     if least != f64::NEG_INFINITY && (a.is_nan() || b.is_nan()) { f64::NAN } else { least }
 }
 
-pub fn go_max(a: f64, b: f64) -> f64 {
+fn go_max(a: f64, b: f64) -> f64 {
     -go_min(-a, -b)
 }
 

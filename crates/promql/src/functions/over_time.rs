@@ -9,6 +9,24 @@ use treering_eval::{
 use super::{Window, seconds};
 use crate::{histogram::Total, syntax::Edges, values::Value};
 
+/// The height that `integral` takes between two samples, by the number that a query gives for it.
+#[derive(Clone, Copy)]
+pub enum Quadrature {
+    Earlier,
+    Later,
+    Mean,
+}
+
+impl Quadrature {
+    pub fn numbered(number: f64) -> Option<Self> {
+        [Self::Earlier, Self::Later, Self::Mean].into_iter().find(|rule| rule.number() == number)
+    }
+
+    pub fn number(self) -> f64 {
+        f64::from(self as u8)
+    }
+}
+
 impl Window<'_> {
     #[inline]
     pub(super) fn of_floats(&mut self, function: OverTime) -> Option<Value> {
@@ -20,6 +38,25 @@ impl Window<'_> {
         let value = self.of_floats(OverTime::Quantile(self.arguments[0]))?;
         self.notes.check_quantile(self.arguments[0]);
         Some(value)
+    }
+
+    /// The area under the floats, in their unit times seconds. NaN counts as 0.
+    pub(super) fn integral(&mut self) -> Option<Value> {
+        self.needs_floats(1)?;
+        let rule = Quadrature::numbered(self.arguments[0]).unwrap_or(Quadrature::Mean);
+        let heights =
+            self.samples.floats.iter().map(|&value| if value.is_nan() { 0.0 } else { value });
+        let widths = self.samples.times.array_windows().map(|[from, to]| seconds(to - from));
+        // The halves are added apart, so that a small one is not lost beside a large one.
+        let areas = heights.tuple_windows().zip(widths).flat_map(|((earlier, later), width)| {
+            let halves = match rule {
+                Quadrature::Earlier => [earlier; 2],
+                Quadrature::Later => [later; 2],
+                Quadrature::Mean => [earlier, later],
+            };
+            halves.map(|height| height / 2.0 * width)
+        });
+        Some(areas.collect::<Sum>().total().into())
     }
 
     /// The sum or the mean, of floats or of histograms.

@@ -7,8 +7,15 @@ use super::{Bucket, Histogram};
 use crate::notes::{Note, Notes};
 
 impl Histogram {
-    /// A bucket around zero ends at zero on a side that has no buckets while the other has.
-    fn one_sided(&self, bucket: Bucket) -> Bucket {
+    /// The part of a bucket in which its observations are taken to lie.
+    ///
+    /// The first custom bucket begins at zero if it ends above. An exponential histogram's bucket
+    /// around zero ends at zero on a side that has no buckets while the other has.
+    fn narrowed(&self, bucket: Bucket) -> Bucket {
+        if self.is_custom() {
+            let begins_at_zero = bucket.lower == f64::NEG_INFINITY && bucket.upper > 0.0;
+            return if begins_at_zero { Bucket { lower: 0.0, ..bucket } } else { bucket };
+        }
         match (self.negative.is_empty(), self.positive.is_empty()) {
             (true, false) if bucket.holds_zero() => Bucket { lower: 0.0, ..bucket },
             (false, true) if bucket.holds_zero() => Bucket { upper: 0.0, ..bucket },
@@ -42,12 +49,12 @@ impl Histogram {
             }
         }
         match (bucket.lower, bucket.upper) {
-            _ if !self.is_custom() => bucket = self.one_sided(bucket),
+            _ if !self.is_custom() => {}
             (f64::NEG_INFINITY, ..=0.0) => return bucket.upper,
-            (f64::NEG_INFINITY, _) => bucket.lower = 0.0,
-            (_, f64::INFINITY) => return bucket.lower,
+            (lower, f64::INFINITY) if lower.is_finite() => return lower,
             _ => {}
         }
+        let bucket = self.narrowed(bucket);
         let seen = seen.min(self.count);
         if seen < rank && self.sum.is_nan() {
             notes.add(Note::NanObservations("quantile", "result is NaN", metric));
@@ -76,7 +83,7 @@ impl Histogram {
             }
         }
         fraction([lower, upper], self.count, |value| {
-            let buckets = self.buckets().map(|bucket| self.one_sided(bucket));
+            let buckets = self.buckets().map(|bucket| self.narrowed(bucket));
             rank_of(value, buckets, self.is_custom()).map_or(counted, |rank| rank.min(counted))
         })
     }

@@ -63,10 +63,6 @@ pub struct Scan {
 }
 
 impl Scan {
-    fn has_counter_windows(&self) -> bool {
-        matches!(&self.source.read, Read::Windows(windows) if windows.is_counter)
-    }
-
     /// The length of its longest column.
     fn most_steps(&self) -> usize {
         let subqueries = self.stages.iter().map(|stage| match &stage.1 {
@@ -102,26 +98,12 @@ pub struct Lookup {
 }
 
 impl Task {
-    /// Whether its windows are a counter's follows as one more byte, which a node of 0.5.0 ignores.
     fn encode(&self) -> Bytes {
-        wire::encode(&(self, matches!(self, Self::Columns(scan, _) if scan.has_counter_windows())))
+        wire::encode(self)
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
-        let (mut task, rest) = wire::take(bytes)?;
-        if let Self::Columns(scan, _) = &mut task {
-            match (&mut scan.source.read, &scan.stages[..]) {
-                (Read::Windows(windows), _) => windows.is_counter = rest.first() == Some(&1),
-                // A node of 0.5.0 leaves this for the worker to see.
-                (Read::Latest(extent), [Stage(_, Step::Subquery(_, windows)), ..])
-                    if windows.looks_for_resets() =>
-                {
-                    scan.source.read = Read::Counter(*extent);
-                }
-                _ => {}
-            }
-        }
-        Ok(task)
+        wire::decode(bytes)
     }
 
     /// Runs the task on every shard that it concerns. Each reply is charged as `weigh` finds it.
@@ -236,31 +218,4 @@ async fn samples(shard: &Shard, matchers: &[Matcher], extent: Extent) -> Result<
     }
     all.retain(|series| !series.points.is_empty());
     Ok(all)
-}
-
-#[cfg(test)]
-mod tests {
-    use treering_eval::Grid;
-
-    use super::*;
-    use crate::{
-        functions::Function,
-        syntax::{Edges, Position},
-    };
-
-    #[test]
-    fn a_plain_selector_under_an_old_nodes_subquery_is_read_as_a_counter() {
-        let (steps, position) = (Grid::instant(0), Position(0));
-        let extent = Extent { ends: steps, width: 1, edges: Edges::Plain, lookback: 0 };
-        let function = Function::named("increase");
-        let windows =
-            Windows { function, arguments: Vec::new(), extent, steps, position, is_counter: false };
-        let source =
-            Source { matchers: Vec::new(), read: Read::Latest(extent), totals_only: false };
-        let scan = Scan { source, stages: vec![Stage(position, Step::Subquery(steps, windows))] };
-        let task = Task::decode(&wire::encode(&Task::Columns(scan.into(), Box::default())));
-        assert!(
-            matches!(task, Ok(Task::Columns(scan, _)) if matches!(scan.source.read, Read::Counter(_)))
-        );
-    }
 }

@@ -4,7 +4,8 @@
 use serde::{Deserialize, Serialize};
 use treering_core::{Labels, LabelsRef, Query, Result, results::Piece};
 use treering_eval::{
-    Accumulator, Aggregation, Column, Grouping, Groups, Order, Pacer, text, top_k_paced,
+    Accumulator, Aggregation, Column, Grouping, Groups, Order, Pacer, describes_metric, text,
+    top_k_paced,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -16,7 +17,7 @@ use crate::{
     histogram::Total,
     notes::{Note, Notes},
     syntax::Position,
-    values::{Series, Value, Values, describes_metric, label_bytes},
+    values::{Series, Value, Values, label_bytes},
 };
 
 /// This many series are gathered before some are dropped, or fewer that take a part of a query's memory.

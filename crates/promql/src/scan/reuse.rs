@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use serde::{Serialize, Serializer};
+use serde::Serialize;
 use treering_core::{
     Result, Shard, Signal, TimeRange,
     results::{Piece, Stepped, Whole},
@@ -57,17 +57,11 @@ impl Scan {
     }
 }
 
-#[derive(Clone)]
+/// Its encoding names its cached results.
+#[derive(Clone, Serialize)]
 struct Columns {
     scan: Scan,
     reduce: Reduce,
-}
-
-/// This names its cached results.
-impl Serialize for Columns {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (&self.scan, &self.reduce, self.scan.has_counter_windows()).serialize(serializer)
-    }
 }
 
 impl Columns {

@@ -87,9 +87,7 @@ pub struct Windows {
     /// The steps' own times.
     pub steps: Grid,
     pub position: Position,
-    /// The function of a subquery around it takes a fall in its values for a reset. It is sent
-    /// after the rest of its task: see [`super::Task::encode`].
-    #[serde(skip)]
+    /// The function of a subquery around it takes a fall in its values for a reset.
     pub is_counter: bool,
 }
 

@@ -3,7 +3,6 @@
 use treering_eval::BinaryOp;
 
 use super::{Duration, Operator, Parsed, Position, fault, lexer::Class, parser::Parser};
-use crate::functions::{go_max, go_min};
 
 /// The level of `+` and `-`. Looser operators have no place in a duration.
 const ARITHMETIC: usize = 3;
@@ -34,7 +33,7 @@ impl Parser<'_> {
         let text = self.text_since(start);
         let literal = |c: char| c.is_ascii_alphanumeric() || c == '.';
         let is_literal = text.trim_start_matches('-').chars().all(literal);
-        let millis = (seconds * 1e9).round() as i64 / 1_000_000;
+        let millis = (seconds * 1e3).round() as i64;
         Ok(Duration { millis, formula: (!is_literal).then(|| text.into()) })
     }
 
@@ -76,7 +75,7 @@ impl Parser<'_> {
             Some(name) => {
                 let first = self.formula(ARITHMETIC)?;
                 self.expect(",", CONTEXT)?;
-                let pick = if name == "min_of" { go_min } else { go_max };
+                let pick = if name == "min_of" { f64::min } else { f64::max };
                 pick(first, self.formula(ARITHMETIC)?)
             }
         };

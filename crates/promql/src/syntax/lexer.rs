@@ -55,7 +55,8 @@ pub(super) fn tokens(query: &str) -> Parsed<Vec<Token<'_>>> {
     loop {
         rest = rest.trim_start_matches([' ', '\t', '\n', '\r']);
         let position = Position(query.len() - rest.len());
-        let in_word = |c: char| c.is_ascii_alphanumeric() || c == '_' || (c == ':' && !enclosed);
+        let begins_word = |c: char| c.is_alphabetic() || c == '_' || (c == ':' && !enclosed);
+        let in_word = |c: char| begins_word(c) || c.is_ascii_digit() || c == '.';
         let (class, length) = match rest.as_bytes() {
             [] => {
                 tokens.push(Token { class: Class::End, text: rest, position });
@@ -69,7 +70,7 @@ pub(super) fn tokens(query: &str) -> Parsed<Vec<Token<'_>>> {
             [b'"' | b'\'' | b'`', ..] => {
                 quoted(rest).map(|(value, length)| (Class::String(value), length))
             }
-            _ if rest.starts_with(in_word) => {
+            _ if rest.starts_with(begins_word) => {
                 Ok((Class::Word, rest.find(|c| !in_word(c)).unwrap_or(rest.len())))
             }
             _ => match SYMBOLS.iter().find(|symbol| rest.starts_with(**symbol)) {

@@ -20,7 +20,15 @@ const OPERATORS: [&[Operator]; POWER + 1] = {
         &[Set(SetOp::And), Set(SetOp::Unless)],
         &[Value(Eq), Value(Ne), Value(Gt), Value(Lt), Value(Ge), Value(Le), KeepBelow, KeepAbove],
         &[Value(Add), Value(Sub)],
-        &[Value(Mul), Value(Div), Value(Mod), Value(Atan2)],
+        &[
+            Value(Mul),
+            Value(Div),
+            Value(Mod),
+            Value(Atan2),
+            Value(BitAnd),
+            Value(BitOr),
+            Value(BitXor),
+        ],
         &[Value(Pow)],
     ]
 };

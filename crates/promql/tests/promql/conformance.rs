@@ -12,20 +12,25 @@ use crate::{
     store::{LAYOUTS, Layout, Sample, store},
 };
 
-/// The evaluations that need start timestamps, which are not stored. Each must still fail.
-const EXCLUDED: (&str, &[usize]) = (
-    "start_timestamps.test",
-    &[
-        8, 13, 18, 24, 42, 66, 74, 82, 144, 169, 189, 207, 210, 213, 217, 234, 240, 246, 259, 276,
-        284, 289, 305, 310,
-    ],
-);
+/// Evaluations whose answers differ, by script and line. Each must still differ.
+const EXCLUDED: [(&str, &[usize]); 2] = [
+    // These expect the flag `use-start-timestamps`. Start timestamps are not stored.
+    (
+        "start_timestamps.test",
+        &[
+            8, 13, 18, 24, 29, 34, 47, 71, 79, 87, 149, 174, 194, 259, 282, 299, 326, 418, 422,
+            438, 441, 444, 448, 465, 471, 477, 490, 507, 515, 520, 536, 541,
+        ],
+    ),
+    // These expect NaN from `min_of` and `max_of`, which Prometheus 3.17 corrects.
+    ("functions.test", &[2551, 2554, 2557, 2560]),
+];
 
 pub type Rows = Vec<(Labels, Vec<(i64, Value)>)>;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn prometheus_scripts_pass_on_every_layout() {
-    let Some(folder) = crate::corpus("promqltest") else { return };
+    let Some(folder) = crate::corpus("promqltest-newer") else { return };
     check_folder(&folder).await;
 }
 
@@ -44,7 +49,9 @@ async fn check_folder(folder: &Path) {
             let name = path.file_name().unwrap().to_str().unwrap();
             for (line, outcome) in run(&fs::read_to_string(path).unwrap(), layout).await {
                 (passed, total) = (passed + usize::from(outcome.is_ok()), total + 1);
-                match (outcome, name == EXCLUDED.0 && EXCLUDED.1.contains(&line)) {
+                let is_excluded =
+                    EXCLUDED.iter().any(|(script, lines)| *script == name && lines.contains(&line));
+                match (outcome, is_excluded) {
                     (Err(fault), false) => faults.push(format!("{name}:{line}: {fault}")),
                     (Ok(()), true) => faults.push(format!("{name}:{line} is excluded, but passes")),
                     _ => {}
@@ -62,7 +69,7 @@ async fn run(text: &str, layout: Layout) -> Vec<(usize, Result<(), String>)> {
     let is_command = |line: &str| {
         matches!(
             line.split(' ').next(),
-            Some("load" | "load_with_nhcb" | "clear" | "eval" | "eval_fail")
+            Some("load" | "load_with_nhcb" | "clear" | "eval" | "eval_fail" | "eval_warn")
         )
     };
     let (mut data, mut local, mut outcomes) = (Vec::new(), None, Vec::new());
@@ -70,8 +77,12 @@ async fn run(text: &str, layout: Layout) -> Vec<(usize, Result<(), String>)> {
         let body = lines[index + 1..].iter().copied().take_while(|line| !is_command(line));
         let body: Vec<_> = body.filter(|line| !line.is_empty() && !line.starts_with('#')).collect();
         match command.split_once(' ') {
-            Some((verb @ ("eval" | "eval_fail"), rest)) => {
-                let body = if verb == "eval" { body } else { vec!["expect fail"] };
+            Some((verb @ ("eval" | "eval_fail" | "eval_warn"), rest)) => {
+                let body = match verb {
+                    "eval_fail" => vec!["expect fail"],
+                    "eval_warn" => [vec!["expect warn"], body].concat(),
+                    _ => body,
+                };
                 if local.is_none() {
                     local = Some(store(&data, layout).await);
                 }
