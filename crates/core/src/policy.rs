@@ -10,11 +10,10 @@ use std::{
 };
 
 use serde::{Deserialize, Deserializer, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Erased, Erasure, Labels, METRIC_NAME, MatchOp, Matcher, Selection, Signal, Subject, Tenant,
-    TenantLimits, TimeRange, Timestamp,
+    Erased, Erasure, Matcher, Selection, Signal, Subject, Tenant, TenantLimits, TimeRange,
+    Timestamp,
     imports::Imports,
     internal::{self, Exemplar},
     nanos,
@@ -125,77 +124,10 @@ pub struct Deletion {
     #[serde(default)]
     pub compiled_bytes: usize,
     pub time: TimeRange,
-    /// Hashes of the names of the series that it found, if they are known. Rules that read other
-    /// metrics go on being revised.
+    /// The ids of the recording rules that read any of its records. All other rules go on being
+    /// revised. If this is not known, any rule may have read them, as far as its selectors allow.
     #[serde(default)]
-    pub metrics: Option<Vec<u32>>,
-    /// The same for the rules that select by other labels.
-    #[serde(default)]
-    pub found: Found,
-}
-
-/// What is known of the series or streams that a deletion found. It must not keep their labels' text.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Found {
-    is_nothing: bool,
-    /// Hashes of some labels that they all have, and of their values. Part of the storage format.
-    values: Vec<(u32, Vec<u16>)>,
-}
-
-impl Found {
-    /// Every node keeps them for as long as the deletion stands.
-    const MAX_HASHES: usize = 48;
-
-    pub fn of(all: &[Labels]) -> Self {
-        let values_of = |(name, _): (&str, &str)| {
-            let hashes = all.iter().map(|own| own.get(name).map(Self::hash_value));
-            let hashes = hashes.collect::<Option<BTreeSet<_>>>()?;
-            Some((Deletion::hash_metric(name), Vec::from_iter(hashes)))
-        };
-        let mut values =
-            Vec::from_iter(all.iter().take(1).flat_map(Labels::iter).filter_map(values_of));
-        values.sort_by_key(|own| own.1.len());
-        let mut count = 0;
-        values.retain(|own| {
-            count += 1 + own.1.len();
-            count <= Self::MAX_HASHES
-        });
-        Self { is_nothing: all.is_empty(), values }
-    }
-
-    fn hash_value(value: &str) -> u16 {
-        xxh3_64(value.as_bytes()) as u16
-    }
-
-    fn may_pass(&self, matcher: &Matcher) -> bool {
-        let name = Deletion::hash_metric(matcher.name());
-        let listed =
-            matcher.literals().filter(|_| matches!(matcher.op(), MatchOp::Equal | MatchOp::Regex));
-        let known = self.values.iter().find(|own| own.0 == name).zip(listed);
-        known.is_none_or(|((_, found), listed)| {
-            listed.iter().any(|own| found.contains(&Self::hash_value(own)))
-        })
-    }
-}
-
-impl Deletion {
-    /// Part of the storage format.
-    pub fn hash_metric(name: &str) -> u32 {
-        xxh3_64(name.as_bytes()) as u32
-    }
-
-    /// Whether a series or stream that it found may pass a selector.
-    pub fn may_take_from(&self, selector: &[Matcher]) -> bool {
-        let may_have_name = |own: &Matcher| {
-            let names = self
-                .metrics
-                .as_ref()
-                .filter(|_| (own.name(), own.op()) == (METRIC_NAME, MatchOp::Equal));
-            names.is_none_or(|all| all.contains(&Self::hash_metric(own.value())))
-        };
-        !self.found.is_nothing
-            && selector.iter().all(|own| may_have_name(own) && self.found.may_pass(own))
-    }
+    pub readers: Option<BTreeSet<u32>>,
 }
 
 impl Terms {

@@ -1,11 +1,16 @@
 //! The lines that a query names for deletion.
 
 use itertools::Itertools;
-use treering_core::{Error, LINE, MatchOp, Matcher, QueryLimits, Result, Subject, re2};
+use treering_core::{
+    Backend, Error, LINE, MatchOp, Matcher, Query, QueryLimits, Result, Subject, TimeRange,
+    Timestamp, policy::Deletion, re2,
+};
+use treering_logs::Order;
 
 use crate::{
     pipeline::ERROR,
     syntax::{LabelFilter, LineFilter, LineOp, LogQuery, Operand, Stage, parse_selector},
+    worker::{Entries, Source},
 };
 
 /// Storage applies a deletion by itself, and so takes only what needs no parser.
@@ -20,6 +25,31 @@ pub fn subject(text: &str, limits: &QueryLimits) -> Result<Subject> {
         }
     }
     Ok(Subject { matchers, fields, ..Subject::default() })
+}
+
+/// Whether a metric query, at its times from `first` on, reads a line that a deletion is about to take.
+pub async fn reads_lines_of(
+    backend: &dyn Backend,
+    query: &Query,
+    text: &str,
+    first: Timestamp,
+    deletion: &Deletion,
+) -> Result<bool> {
+    let deleted = parse_selector(&deletion.query, query.limits())?;
+    for range in crate::ranges(text, query.limits())? {
+        let start = first.plus_nanos(-range.range_nanos.saturating_add(range.offset_nanos));
+        let time = deletion.time.intersect(TimeRange::new(start, Timestamp::MAX));
+        // A deletion's stages change no line, so they can go before any others.
+        let mut logs = deleted.clone();
+        logs.matchers.extend(range.logs.matchers);
+        let stages = range.logs.stages.into_iter();
+        logs.stages.extend(stages.take_while(|stage| !matches!(stage, Stage::Unwrap(..))));
+        let task = Entries { logs, time, order: Order::NewestFirst, limit: 1 };
+        if !task.fetch(Source { backend, query }).await?.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn of_line(LineFilter { op, negated, operands }: &LineFilter) -> Result<Matcher> {

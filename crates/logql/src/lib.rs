@@ -23,12 +23,12 @@ use treering_template::convert;
 
 pub use self::{
     api::{Permission, Tails, router},
-    deletion::subject,
+    deletion::{reads_lines_of, subject},
     syntax::parse_matchers,
     worker::work,
 };
 use self::{
-    syntax::{Expr, LogQuery, Metric},
+    syntax::{Expr, LogQuery, Metric, RangeQuery},
     worker::{Entries, Shape, Source, Streams},
 };
 
@@ -80,18 +80,23 @@ pub async fn streams_of(
 
 /// The matchers of each of a metric query's selectors.
 pub fn selectors(text: &str, limits: &QueryLimits) -> Result<Vec<Vec<Matcher>>> {
-    let (mut unseen, mut selectors) = (vec![metric_query(text, limits)?], Vec::new());
+    Ok(ranges(text, limits)?.into_iter().map(|range| range.logs.matchers).collect())
+}
+
+fn ranges(text: &str, limits: &QueryLimits) -> Result<Vec<RangeQuery>> {
+    let mut unseen = vec![metric_query(text, limits)?];
+    let mut ranges = Vec::new();
     while let Some(metric) = unseen.pop() {
         match metric {
             Metric::Scalar(_) | Metric::Vector(_) => {}
-            Metric::Range(range) => selectors.push(range.logs.matchers),
+            Metric::Range(range) => ranges.push(range),
             Metric::Aggregate { operand, .. } | Metric::LabelReplace(operand, _) => {
                 unseen.push(*operand);
             }
             Metric::Binary { operands, .. } => unseen.extend(*operands),
         }
     }
-    Ok(selectors)
+    Ok(ranges)
 }
 
 /// The series of a metric query at each step.

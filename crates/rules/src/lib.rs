@@ -45,6 +45,7 @@ use treering_core::{
 };
 
 pub use self::catalog::{GROUPS_FOLDER, check_groups, have_same_groups, missing_groups};
+pub use self::recorder::Readers;
 use self::{alerts::Turns, catalog::Catalog, notifier::Notifier, watermark::Watermark};
 
 /// Work that needs a [`Query`].

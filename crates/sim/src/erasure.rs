@@ -61,8 +61,7 @@ fn delete_within(policy: &mut Policy, erases: &mut TimeRange, time: TimeRange) {
         let ((id, query), signal) = (Default::default(), Some(Signal::Traces));
         (*erases, terms.erased_by) = (time, version);
         terms.deletions.push(Deletion {
-            metrics: None,
-            found: Default::default(),
+            readers: None,
             id,
             version,
             requested: Timestamp::MIN,

@@ -63,8 +63,7 @@ fn delete(terms: &mut Terms, signal: Signal, subject: Arc<Subject>) {
     let id = format!("{subject:?}");
     terms.deletions.retain(|own| own.id != id);
     terms.deletions.push(Deletion {
-        metrics: None,
-        found: Default::default(),
+        readers: None,
         id,
         version: 1,
         requested: Timestamp(0),

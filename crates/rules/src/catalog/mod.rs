@@ -244,7 +244,7 @@ impl Catalog {
     }
 
     /// After this, the copy has no change in part. It fails with damage only if all else was done.
-    async fn check_and_finish(&self) -> Result<()> {
+    pub async fn check_and_finish(&self) -> Result<()> {
         let checked = self.check().await;
         if matches!(checked, Ok(()) | Err(Error::Corrupt(_))) {
             self.finish_changes(|_| true).await?;

@@ -10,6 +10,7 @@ mod checkpoint;
 mod doubt;
 mod neighbours;
 mod pass;
+mod readers;
 mod reconcile;
 mod removals;
 mod round;
@@ -36,6 +37,7 @@ use treering_eval::Grid;
 
 pub use self::{
     checkpoint::{Checkpoint, RuleState, stream},
+    readers::Readers,
     reconcile::LOOKBACK_MS,
     round::ROUNDS_AT_ONCE,
     succession::moved_starts,

@@ -12,7 +12,7 @@ use treering_core::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{times::Times, watch::Reach};
+use super::{readers::reader_id, times::Times, watch::Reach};
 use crate::{lines::to_json, rule::Rule};
 
 /// The records of one tenant and signal.
@@ -157,7 +157,7 @@ impl Removals {
             }
             for deletion in &terms.deletions {
                 if deletion.signal.is_none_or(|own| own == *signal)
-                    && selectors.iter().any(|own| deletion.may_take_from(own))
+                    && deletion.readers.as_ref().is_none_or(|ids| ids.contains(&reader_id(rule)))
                 {
                     deletion.subjects.iter().for_each(|own| add(&mut past, own, deletion.time));
                 }
@@ -170,7 +170,7 @@ impl Removals {
 }
 
 /// Whether a series or stream may belong to a subject and pass a selector too.
-fn may_share(subject: &Subject, selector: &[Matcher]) -> bool {
+pub fn may_share(subject: &Subject, selector: &[Matcher]) -> bool {
     /// Whether `known` lists the values of the label that `test` is on, and all give this outcome.
     fn always(known: &[Matcher], test: &Matcher, outcome: bool) -> bool {
         let lists = |own: &&Matcher| {

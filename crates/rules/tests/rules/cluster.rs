@@ -23,7 +23,7 @@ use treering_core::{
     Backend, Batch, Databases, Error, Labels, Query, QueryLimits, Reason, Refusals, Result, Scope,
     Signal, Sink, Survey, Tenant, Timestamp,
     local::Local,
-    policy::{Policy, Terms},
+    policy::{Deletion, Policy, Terms},
 };
 use treering_eval::Grid;
 use treering_logs::LogBatchBuilder;
@@ -405,6 +405,10 @@ impl Cluster {
     pub fn set_members(&self, addresses: &[&str]) {
         *self.world.members.lock() = addresses.iter().map(|&address| address.into()).collect();
         self.world.fence.fetch_add(1, Relaxed);
+    }
+
+    pub async fn readers_of(&self, deletion: &Deletion) -> treering_rules::Readers {
+        self.nodes[0].1.readers_of(&self.tenant, deletion).await
     }
 
     /// Checkpoints are read as logs.

@@ -7,8 +7,8 @@ use std::{
 
 use serde_json::json;
 use treering_core::{
-    Erasure, Labels, Matcher, Signal, Subject, TimeRange, Timestamp,
-    policy::{Deletion, Expiry, Found},
+    Erasure, Matcher, Signal, Subject, Tenant, TimeRange, Timestamp,
+    policy::{Deletion, Expiry},
 };
 
 use crate::{START_MS, cluster::Cluster, group, record, steps};
@@ -20,27 +20,33 @@ enum Removal {
     Loss,
 }
 
-/// Takes away the samples that have a label, up to the present. A loss takes all others too.
-fn remove(cluster: &Cluster, removal: Removal, (name, value): (&str, &str)) {
+/// A deletion of the samples that have a label, up to the present. Its readers are not known.
+fn deletion(cluster: &Cluster, (name, value): (&str, &str)) -> Deletion {
     let now = Timestamp::from_millis(cluster.now_ms());
     let matchers = vec![Matcher::equal(name, value)];
-    let subject = Arc::new(Subject { matchers, ..Subject::default() });
-    let (time, signal) = (TimeRange::new(Timestamp::MIN, now), Signal::Metrics);
-    cluster.databases()[0].hide(Erasure { subject: subject.clone(), time });
+    Deletion {
+        compiled_bytes: 0,
+        readers: None,
+        id: String::new(),
+        version: 0,
+        requested: now,
+        signal: Some(Signal::Metrics),
+        query: String::new(),
+        subjects: vec![Arc::new(Subject { matchers, ..Subject::default() })],
+        time: TimeRange::new(Timestamp::MIN, now),
+    }
+}
+
+/// Takes away the samples that have a label, up to the present. A loss takes all others too.
+fn remove(cluster: &Cluster, removal: Removal, label: (&str, &str)) {
+    let deletion = deletion(cluster, label);
+    let subject = deletion.subjects[0].clone();
+    let now = deletion.requested;
+    let signal = Signal::Metrics;
+    cluster.databases()[0].hide(Erasure { subject: subject.clone(), time: deletion.time });
     match removal {
         Removal::Deletion => cluster.change_terms(|terms| {
-            terms.deletions.push(Deletion {
-                compiled_bytes: 0,
-                metrics: None,
-                found: Default::default(),
-                id: String::new(),
-                version: terms.erased_by,
-                requested: now,
-                signal: Some(signal),
-                query: String::new(),
-                subjects: vec![subject],
-                time,
-            });
+            terms.deletions.push(Deletion { version: terms.erased_by, ..deletion });
         }),
         Removal::Retention => cluster.change_terms(|terms| {
             terms.expiries.push(Expiry { signal, subject, period: Duration::ZERO, until: now });
@@ -155,9 +161,9 @@ async fn sums_around_a_deletion<const N: usize>(selectors: [&str; N]) -> [f64; N
     let rules = (0..N).map(|at| record(&format!("r{at}"), &format!("sum({})", selectors[at])));
     cluster.store("ns", &group("g", "2s", rules.collect()).to_string()).await;
     cluster.wait(61).await;
+    let readers = cluster.readers_of(&deletion(&cluster, ("pod", "z"))).await;
     remove(&cluster, Removal::Deletion, ("pod", "z"));
-    let found = Found::of(&[Labels::from_pairs(pod("other", "z"))]);
-    cluster.change_terms(|terms| terms.deletions[0].found = found.clone());
+    cluster.change_terms(|terms| terms.deletions[0].readers = readers.ids);
     cluster.write(&pod("read", "b"), &[(START_MS - 1000, 10.0)]).await;
     cluster.wait(150).await;
     let mut sums = [0.0; N];
@@ -180,13 +186,54 @@ async fn a_deletion_just_before_a_late_record_keeps_only_the_samples_that_it_may
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "the late record is left out"]
-async fn known_issue_even_if_a_pattern_excludes_what_it_found() {
-    assert_eq!(
-        sums_around_a_deletion(["raw{app=~'r.*'}"]).await,
-        [110.0],
-        "the late record is left out"
-    );
+async fn a_deletion_keeps_back_no_revision_of_a_rule_that_excludes_its_series_in_any_way() {
+    let selectors = [
+        "raw{app=~'r.*'}",
+        "raw{app!='other'}",
+        "raw{app!~'o.+'}",
+        "{__name__=~'ra.', app='read'}",
+    ];
+    assert_eq!(sums_around_a_deletion(selectors).await, [110.0; 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_deletion_names_its_readers_and_all_possible_ones_if_it_cannot_look() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.write_pods(12_000).await;
+    let store = async |cluster: &Cluster, name, rules| {
+        cluster.store("ns", &group(name, "1m", rules).to_string()).await;
+    };
+    store(&cluster, "g", json!([record("former", "count(up{pod='7'})")])).await;
+    let rules = [
+        record("reader", "count(up{pod=~'11.+'})"),
+        record("lacking", "count(up{zone='a'})"),
+        record("apart", "count(up{pod=~'x.+'})"),
+        record("other", "count(down)"),
+    ];
+    store(&cluster, "g", json!(rules)).await;
+    cluster.tenant = Tenant::new("sre").unwrap();
+    let mut across = group("g", "1m", json!([record("secret", "sum(up)")]));
+    across["source_tenants"] = json!([Tenant::default()]);
+    cluster.store("ns", &across.to_string()).await;
+    cluster.tenant = Tenant::default();
+
+    let deletion = deletion(&cluster, ("__name__", "up"));
+    let readers = cluster.readers_of(&deletion).await;
+    assert_eq!(Vec::from_iter(readers.names), ["ns/g/former", "ns/g/reader"]);
+    assert_eq!(readers.ids.unwrap().len(), 3, "another tenant's rule counts, and is not named");
+    cluster.faults.reads.store(true, Relaxed);
+    let names = cluster.readers_of(&deletion).await.names;
+    assert_eq!(Vec::from_iter(names), ["ns/g/apart", "ns/g/former", "ns/g/lacking", "ns/g/reader"]);
+}
+
+#[test]
+fn a_deletion_that_an_earlier_release_stored_may_have_had_any_reader() {
+    let stored = json!({
+        "id": "1", "version": 1, "requested": 9, "signal": Signal::Metrics, "query": "{pod='z'}",
+        "subjects": [], "time": TimeRange::ALL,
+        "metrics": [7], "found": {"is_nothing": false, "values": [[1, [2]]]},
+    });
+    assert_eq!(serde_json::from_value::<Deletion>(stored).unwrap().readers, None);
 }
 
 #[tokio::test(start_paused = true)]

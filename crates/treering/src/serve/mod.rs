@@ -198,7 +198,8 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
         let prometheus = treering_promql::router(scatter.clone())
             .layer(Extension(ReplicaNames::new(&args.replica_labels)));
         let govern = |routes| queries.clone().govern(reusing_results(routes));
-        let deletions = deletions::routes(node.clone(), scatter.clone(), queries.clone());
+        let deletions =
+            deletions::routes(node.clone(), scatter.clone(), queries.clone(), ruler.clone());
         routes = routes.merge(access.require(&[Right::Delete], deletions));
         let root = read_routes(scatter).layer(Extension(tails.clone())).merge(prometheus.clone());
         let reads = govern(root).nest("/prometheus", govern(prometheus));

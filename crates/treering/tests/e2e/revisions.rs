@@ -15,7 +15,7 @@ fn assert_is_revised(expr: &str, gone: &str, deleted: &str) {
     let send = |name: &str, app: &str, user: &str| {
         let millis = team.now - 1000;
         let samples = series(&[("__name__", name), ("app", app), ("user", user)], &[(millis, 1.0)]);
-        let lines = json!({"stream": {"app": app, "user": user}, "values": [[format!("{millis}000001"), "x"]]});
+        let lines = json!({"stream": {"app": app, "user": user}, "values": [[format!("{millis}000001"), app]]});
         let request = match is_logql {
             true => loki_push(team.url, json!([lines])),
             false => remote_write(team.url, vec![samples]),
@@ -63,4 +63,43 @@ fn nor_does_one_that_finds_only_other_series_of_the_metric() {
 #[test]
 fn nor_does_one_that_finds_only_other_streams() {
     assert_is_revised("sum(count_over_time({app=~`read|too`}[5m]))", "lines", "{user=`gone`}");
+}
+
+#[test]
+fn a_deletion_of_lines_that_a_rules_filter_excludes_keeps_back_no_revision() {
+    let expr = "sum(count_over_time({user=~`.+`} |= `read` [5m]))";
+    assert_is_revised(expr, "lines", "{app=~`.+`} |= `other`");
+}
+
+#[test]
+fn a_deletions_reply_names_the_rules_that_read_its_lines() {
+    let cluster = Cluster::start(1, &[]);
+    let team = shop(&cluster);
+    let values = [[format!("{}000001", team.now), "level=warn card=4111 took=3".into()]];
+    let lines = json!([{"stream": {"app": "cart"}, "values": values}]);
+    assert_eq!(team.send(loki_push(team.url, lines)).0, 204);
+    let rules = [
+        ("errors", "count_over_time({app=`cart`} | logfmt | level=`error` [5m])"),
+        ("warnings", "count_over_time({app=`cart`} | logfmt | level=`warn` [5m])"),
+        ("took", "sum_over_time({app=~`c.+`} | logfmt | unwrap took [5m])"),
+    ];
+    let rules = rules.map(|(name, expr)| json!({"record": name, "expr": expr}));
+    let group = json!({"name": "größe", "rules": rules}).to_string();
+    assert_eq!(
+        team.send(HTTP.post(format!("{}/loki/api/v1/rules/n", team.url)).body(group)).0,
+        202
+    );
+    let frozen_by = |query: &str| {
+        let request = HTTP.post(format!("{}/loki/api/v1/delete", team.url));
+        let request = request.header("X-Scope-OrgID", team.name).form(&[("query", query)]);
+        let reply = request.send().unwrap();
+        assert_eq!(reply.status(), 204);
+        reply
+            .headers()
+            .get("x-treering-frozen-rules")
+            .map(|names| names.to_str().unwrap().to_owned())
+    };
+    assert_eq!(frozen_by("{app=`cart`} |= `5500`"), None);
+    let expected = r#""n/gr\u{f6}\u{df}e/took", "n/gr\u{f6}\u{df}e/warnings""#;
+    assert_eq!(frozen_by("{app=`cart`} |= `4111`").unwrap(), expected);
 }

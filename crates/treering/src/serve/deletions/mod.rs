@@ -1,16 +1,15 @@
 //! Deleting lines, series, traces and whole tenants, by the APIs of Loki, Prometheus and Mimir.
 
 mod ahead;
-mod names;
 mod params;
 mod quota;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use axum::{
     Extension, Json, Router,
     extract::State,
-    http::StatusCode,
+    http::{HeaderValue, StatusCode},
     middleware::map_response_with_state,
     response::{IntoResponse, Response},
     routing::{get, post},
@@ -29,6 +28,7 @@ use treering_map::timers::HORIZON_STEP;
 use treering_node::{Draft, Node};
 use treering_promql::{Data, Timing};
 use treering_query::Frontend;
+use treering_rules::{Readers, Ruler};
 
 use self::params::StrictParams;
 use super::admin::Failure;
@@ -36,12 +36,17 @@ use super::admin::Failure;
 const MAX_TRACES: usize = 10_000;
 /// So many fit in a query's text.
 const IDS_PER_SEARCH: usize = 2000;
+/// Names the recording rules whose past a deletion freezes. Clients expect a 204, which has no body.
+const FROZEN_RULES_HEADER: &str = "x-treering-frozen-rules";
+/// Proxies refuse a reply whose headers pass 4 KiB.
+const MAX_FROZEN_RULES_BYTES: usize = 2000;
 
 #[derive(Clone)]
 struct Api {
     node: Node,
     backend: Arc<dyn Backend>,
     queries: Frontend,
+    ruler: Arc<Ruler>,
 }
 
 /// A deletion that has been checked, and is yet to be stored.
@@ -51,8 +56,13 @@ struct Checked(Tenant, Deletion);
 type Reply = Result<Response, Failure>;
 
 /// Each request must carry its [`Tenant`] as an extension.
-pub fn routes(node: Node, backend: Arc<dyn Backend>, queries: Frontend) -> Router {
-    let api = Api { node, backend, queries: queries.clone() };
+pub fn routes(
+    node: Node,
+    backend: Arc<dyn Backend>,
+    queries: Frontend,
+    ruler: Arc<Ruler>,
+) -> Router {
+    let api = Api { node, backend, queries: queries.clone(), ruler };
     let cancel =
         async || (StatusCode::BAD_REQUEST, "a deletion begins at once, and cannot be cancelled\n");
     let list = |signal| {
@@ -76,15 +86,34 @@ pub fn routes(node: Node, backend: Arc<dyn Backend>, queries: Frontend) -> Route
 /// Storing takes seconds and no query's resources, so it follows the query and its time-out.
 async fn store_if_checked(State(api): State<Api>, mut response: Response) -> Reply {
     if let Some(Checked(tenant, mut deletion)) = response.extensions_mut().remove() {
-        let query = || api.queries.query(tenant.clone(), false);
-        let (metrics, found) = tokio::join!(
-            names::metrics_taken(api.backend.clone(), query(), &deletion),
-            names::labels_taken(api.backend.clone(), query(), &deletion),
-        );
-        (deletion.metrics, deletion.found) = (metrics, found.unwrap_or_default());
-        api.store(tenant, deletion).await?;
+        let mut frozen = BTreeSet::new();
+        if matches!(deletion.signal, Some(Signal::Metrics | Signal::Logs)) {
+            let Readers { ids, names } = api.ruler.readers_of(&tenant, &deletion).await;
+            deletion.readers = ids;
+            frozen = names;
+        }
+        let id = deletion.id.clone();
+        api.store(tenant.clone(), deletion).await?;
+        if !frozen.is_empty() {
+            tracing::info!(%tenant, id, rules = ?frozen, "a deletion freezes these rules' past");
+            response.headers_mut().insert(FROZEN_RULES_HEADER, list_of_rules(&frozen));
+        }
     }
     Ok(response)
+}
+
+/// As many names as fit in a header, quoted, and then how many more there are.
+fn list_of_rules(names: &BTreeSet<String>) -> HeaderValue {
+    let mut bytes = 0;
+    let quoted = names.iter().map(|name| format!("\"{}\"", name.escape_default()));
+    let mut shown = Vec::from_iter(quoted.take_while(|name| {
+        bytes += name.len() + ", ".len();
+        bytes <= MAX_FROZEN_RULES_BYTES
+    }));
+    if shown.len() < names.len() {
+        shown.push(format!("{} more", names.len() - shown.len()));
+    }
+    shown.join(", ").try_into().expect("the escapes leave only visible ASCII")
 }
 
 async fn lines(
@@ -264,8 +293,7 @@ impl Api {
             subjects,
             compiled_bytes,
             time,
-            metrics: None,
-            found: Default::default(),
+            readers: None,
         };
         Ok((StatusCode::NO_CONTENT, Extension(Checked(tenant.clone(), deletion))).into_response())
     }
