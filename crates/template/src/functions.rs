@@ -264,7 +264,7 @@ fn slice<'a>(call: &Call<'_, 'a>) -> Outcome<Value<'a>> {
 fn from_json<'a>(call: &Call<'_, 'a>) -> Outcome<Value<'a>> {
     let text = call.text(0)?;
     call.record.room_for(text.len() * size_of::<Value<'_>>())?;
-    Ok(Value::from_json(&serde_json::from_str(text).unwrap_or_default(), call.record.arena))
+    Ok(Value::from_json(text, call.record.arena).unwrap_or(Value::Nil))
 }
 
 fn integers<'a>(call: &Call<'_, 'a>, fold: fn(i64, i64) -> Option<i64>) -> Outcome<Value<'a>> {

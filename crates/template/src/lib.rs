@@ -7,6 +7,7 @@ mod parse;
 mod print;
 pub mod record;
 mod run;
+pub mod scanner;
 mod text;
 mod time;
 mod value;

@@ -1,12 +1,18 @@
 //! The values that a template computes with. They borrow from the line, the query or the arena.
 
-use std::{cmp::Ordering, fmt};
+use std::{cmp::Ordering, collections::BTreeMap, fmt};
 
 use bumpalo::Bump;
 use itertools::Itertools;
 
 use super::time::Time;
-use crate::convert;
+use crate::{
+    convert,
+    scanner::{Scanner, Stop, Value as Json},
+};
+
+/// Bounds the recursion of reading and printing.
+const MAX_JSON_DEPTH: usize = 128;
 
 #[derive(Clone, Debug)]
 pub enum Constant {
@@ -45,27 +51,41 @@ impl Constant {
 }
 
 impl<'a> Value<'a> {
-    /// `serde_json` bounds the depth.
-    pub fn from_json(json: &serde_json::Value, arena: &'a Bump) -> Self {
-        use serde_json::Value as Json;
-        match json {
-            Json::Null => Self::Nil,
-            Json::Bool(value) => Self::Bool(*value),
-            Json::Number(number) => Self::Float(number.as_f64().unwrap_or_default()),
-            Json::String(text) => Self::Text(arena.alloc_str(text)),
-            Json::Array(items) => Self::List(
-                arena.alloc_slice_fill_iter(items.iter().map(|item| Self::from_json(item, arena))),
-            ),
-            Json::Object(fields) => {
-                let fields = fields.iter().sorted_by_key(|(key, _)| *key);
-                Self::Map(
-                    arena.alloc_slice_fill_iter(
-                        fields.map(|(key, item)| {
-                            (&*arena.alloc_str(key), Self::from_json(item, arena))
-                        }),
-                    ),
-                )
+    /// The value of a whole document, if it is well formed.
+    pub fn from_json(text: &'a str, arena: &'a Bump) -> Option<Self> {
+        let mut scanner = Scanner::new(text);
+        Self::read_json(&mut scanner, arena, 0).filter(|_| scanner.peek().is_none())
+    }
+
+    fn read_json(scanner: &mut Scanner<'a>, arena: &'a Bump, depth: usize) -> Option<Self> {
+        if depth > MAX_JSON_DEPTH {
+            return None;
+        } else if scanner.peek() == Some(b'{') {
+            let mut fields = BTreeMap::new();
+            let read = scanner.object(arena, |scanner, key| {
+                fields.insert(key, Self::read_json(scanner, arena, depth + 1).ok_or(Stop::Done)?);
+                Ok(())
+            });
+            return read.ok().map(|()| Self::Map(arena.alloc_slice_fill_iter(fields)));
+        } else if scanner.take(b'[') {
+            let mut items = Vec::new();
+            while !scanner.take(b']') {
+                items.push(Self::read_json(scanner, arena, depth + 1)?);
+                if !scanner.take(b',') && scanner.peek() != Some(b']') {
+                    return None;
+                }
             }
+            return Some(Self::List(arena.alloc_slice_copy(&items)));
+        }
+        match scanner.value().ok()? {
+            Json::String(quoted) => {
+                quoted.text_with(char::REPLACEMENT_CHARACTER, arena).map(Self::Text)
+            }
+            Json::Plain(word @ ("true" | "false")) => Some(Self::Bool(word == "true")),
+            Json::Plain(number) => {
+                number.parse().ok().filter(|n: &f64| n.is_finite()).map(Self::Float)
+            }
+            Json::Null | Json::Nested(_) => Some(Self::Nil),
         }
     }
 

@@ -4,6 +4,7 @@ use bumpalo::{Bump, collections::String as ArenaString};
 use itertools::Itertools;
 
 use super::record::{CLASH_SUFFIX, ERROR, ERROR_DETAILS, Record};
+pub use super::scanner::Stop;
 
 /// A line with more labels than this fails to parse, which bounds the search for repeated names.
 const MAX_LABELS: usize = 4096;
@@ -56,13 +57,6 @@ impl Wanted {
             Self::Only(names) => names.iter().any(|name| test(name)),
         }
     }
-}
-
-/// Why a parser stops before the end of its line.
-pub enum Stop<'a> {
-    /// Every wanted label was found.
-    Done,
-    Malformed(&'a str),
 }
 
 /// The names that become `name` by clashing once or more.

@@ -9,13 +9,12 @@ mod logfmt;
 pub mod outline;
 mod pattern;
 mod prefilter;
-mod scanner;
 mod step;
 
 use itertools::Itertools;
 use treering_core::{Error, Result};
 use treering_logs::Prefilter;
-use treering_template::{record, work};
+use treering_template::{record, scanner, work};
 
 use self::line_filter::LineTest;
 pub use self::{

@@ -1,17 +1,23 @@
-//! A forgiving reader of JSON text that borrows its values from the line.
+//! A forgiving reader of JSON text that borrows its values from the line. LogQL's parsers and
+//! the template function `fromJson` share it, so that both take the same documents.
 //!
 //! A strict library would change answers: Loki keeps the fields before a fault, accepts raw
 //! control characters in strings, and keeps numbers as they were written.
 
 use bumpalo::{Bump, collections::String as ArenaString};
 
-use super::extract::Stop;
-
 const BAD_OBJECT: &str = "Value looks like object, but can't find closing '}' symbol";
 const BAD_ARRAY: &str = "Value is array, but can't find closing ']' symbol";
 const BAD_STRING: &str = "Value is string, but can't find closing '\"' symbol";
 const BAD_VALUE: &str = "Unknown value type";
 const BAD_JSON: &str = "Malformed JSON error";
+
+/// Why a parser stops before the end of its line.
+pub enum Stop<'a> {
+    /// Every wanted label was found.
+    Done,
+    Malformed(&'a str),
+}
 
 /// The place of the first byte that is below `least` or is one of `marks`, all of them ASCII.
 /// Fields are mostly too short to repay a call of `memchr`, so it tests eight bytes in a word.
@@ -54,14 +60,20 @@ impl<'a> Quoted<'a> {
         }
     }
 
-    /// The string's value, or `None` if it has a wrong escape.
+    /// The string's value, or `None` if it has a wrong escape. Half of a surrogate pair becomes a
+    /// space, as in Loki's parsers.
     #[inline]
     pub fn text(self, arena: &'a Bump) -> Option<&'a str> {
-        if self.escaped { unescape(self.raw, arena) } else { Some(self.raw) }
+        self.text_with(' ', arena)
+    }
+
+    #[inline]
+    pub(crate) fn text_with(self, for_half_pair: char, arena: &'a Bump) -> Option<&'a str> {
+        if self.escaped { unescape(self.raw, for_half_pair, arena) } else { Some(self.raw) }
     }
 }
 
-fn unescape<'a>(mut rest: &str, arena: &'a Bump) -> Option<&'a str> {
+fn unescape<'a>(mut rest: &str, for_half_pair: char, arena: &'a Bump) -> Option<&'a str> {
     let mut out = ArenaString::with_capacity_in(rest.len(), arena);
     let unit = |text: &str| u16::from_str_radix(text.strip_prefix('u')?.get(..4)?, 16).ok();
     while let Some((plain, escaped)) = rest.split_once('\\') {
@@ -69,7 +81,7 @@ fn unescape<'a>(mut rest: &str, arena: &'a Bump) -> Option<&'a str> {
         if let Some(first) = unit(escaped) {
             let second = escaped[5..].strip_prefix('\\').and_then(unit);
             let decoded = char::decode_utf16([first].into_iter().chain(second)).next()?;
-            let character = decoded.unwrap_or(' ');
+            let character = decoded.unwrap_or(for_half_pair);
             out.push(character);
             rest = &escaped[character.len_utf16() * 6 - 1..];
         } else {
