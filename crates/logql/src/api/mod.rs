@@ -3,6 +3,7 @@
 mod buckets;
 mod fields;
 mod labels;
+mod logcli;
 mod patterns;
 mod query;
 mod request;

@@ -13,7 +13,7 @@ use treering_eval::{
     json::{Unit, push_matrix, push_point, push_vector},
 };
 
-use super::{Request, streams};
+use super::{Request, logcli, streams};
 use crate::{
     evaluate::answer,
     syntax::{self, Expr, Metric},
@@ -56,16 +56,11 @@ pub async fn range(request: Request) -> Result<String> {
     let (time, order, limit) =
         (request.time_with_step()?, request.order()?, request.entry_limit("limit")?);
     let task = Entries { logs, time, order, limit };
-    let mut entries = match interval {
+    let entries = match interval {
+        0 if request.is_from_logcli => logcli::page(task, request.source()).await?,
         0 => task.fetch(request.source()).await?,
         _ => task.fetch_spaced(request.source(), interval).await?,
     };
-    // `logcli` asks again from a page's last instant, and skips each line that equals one which it has
-    // printed. It stops only at a page with nothing new, so the first two instants must stay.
-    if request.is_from_logcli && entries.len() == limit {
-        let cut = entries.chunk_by(|a, b| a.time == b.time).skip(2).last();
-        entries.truncate(limit - cut.map_or(0, <[_]>::len));
-    }
     Ok(reply(&request, "streams", entries.len(), |out| {
         streams::push(out, &entries, request.categorizes)
     }))

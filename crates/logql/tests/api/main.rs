@@ -6,6 +6,7 @@ mod generate;
 mod generated;
 mod grafana;
 mod limits;
+mod logcli;
 mod peer;
 mod pipelines;
 mod summaries;

@@ -1,6 +1,5 @@
 //! What log queries return: each stage's effect on a line, and limits in both directions.
 
-use axum::{body::Body, http::Request};
 use serde_json::{Value, json};
 
 use crate::support::{Layout, Line, SECOND, START, Store, items};
@@ -435,29 +434,25 @@ async fn a_condition_of_drop_or_keep_sees_each_lines_own_number() {
     }
 }
 
-/// How many lines `logcli` gets for its limit, where each second has seven identical ones.
-async fn page_for_logcli(direction: &str, limit: usize) -> usize {
-    let line = |n: i64| Line::new(r#"app="a""#, START + n / 7 * SECOND, "same", "");
-    let store = Store::new(Layout::Head, &Vec::from_iter((0..28).map(line))).await;
-    let end = START + 9 * SECOND;
-    let params = format!("query=%7Bapp=%22a%22%7D&start={START}&end={end}&direction={direction}");
-    let request = Request::get(format!("/loki/api/v1/query_range?{params}&limit={limit}"));
-    let request = request.header("user-agent", "loki-logcli/3.5.0").body(Body::empty()).unwrap();
-    let reply: Value = serde_json::from_str(&store.send(request).await.1).unwrap();
-    items(&reply["data"]["result"][0]["values"]).len()
-}
-
 #[tokio::test]
-async fn a_page_for_logcli_parts_no_identical_lines() {
-    for direction in ["forward", "backward"] {
-        for (limit, lines) in [(17, 14), (27, 21), (29, 28)] {
-            assert_eq!(page_for_logcli(direction, limit).await, lines);
-        }
+async fn a_template_reads_each_document_that_the_json_parser_reads() {
+    let deep = format!("{}1{}", r#"{"a":"#.repeat(100_000), "}".repeat(100_000));
+    for (text, expected) in [
+        // JavaScript writes the first of these when it cuts a string inside an emoji.
+        (r#"{"text":"cut \ud83d","status":500}"#, "500 cut \u{fffd}"),
+        (r#"{"text":"\ude00\ud83d\ude00\ud83d\u0041","status":500}"#, "500 \u{fffd}😀\u{fffd}A"),
+        ("{\"text\":\"a\ttab\",\"status\":500}", "500 a\ttab"),
+        (r#" {"status":1,"text":[[],{},null,-2.5e1],"status":2} "#, "2 [[] map[] <nil> -25]"),
+        (r#"{"status":500,"text":"cut sho"#, "<no value> <no value>"),
+        (r#"{"status":500,"text":[1 2]}"#, "<no value> <no value>"),
+        (r#"{"status":500,"text":-inf}"#, "<no value> <no value>"),
+        (r#"{"status":500,"text":"a"} and more"#, "<no value> <no value>"),
+        (&deep, "<no value> <no value>"),
+    ] {
+        let store = Store::new(Layout::Head, &[Line::new(r#"app="a""#, START, text, "")]).await;
+        let query =
+            "{app=`a`} | line_format `{{$j := fromJson __line__}}{{$j.status}} {{$j.text}}`";
+        let result = store.range(query, &[]).await.unwrap();
+        assert_eq!(result[0]["values"][0][1], expected, "{text:.80}");
     }
-}
-
-#[tokio::test]
-#[should_panic = "a client would skip the rest"]
-async fn known_issue_nor_does_a_page_that_two_instants_fill() {
-    assert_eq!(page_for_logcli("backward", 10).await % 7, 0, "a client would skip the rest");
 }

@@ -141,6 +141,14 @@ fn logcli_lists_labels_and_lines_and_counts_them() {
     assert!(
         run(&["instant-query", r#"sum(count_over_time({app="shop"}[1h]))"#]).contains("\"2500\"")
     );
+
+    // Two of these seconds fill a batch.
+    let twins: Vec<_> =
+        (0..28).map(|n| [nanos(first / 1000 * 1000 + n / 7 * 1000), "same".into()]).collect();
+    let push = loki_push(cluster.url(0), json!([{"stream": {"app": "twins"}, "values": twins}]));
+    assert_eq!(deliver(push).0, 204);
+    let lines = run(&["query", "--limit=0", "--batch=10", "-o", "raw", r#"{app="twins"}"#]);
+    assert_eq!(lines, "same\n".repeat(28));
 }
 
 #[test]
