@@ -12,12 +12,11 @@ use treering_eval::{
 };
 
 use super::{
-    Reply,
+    Reply, options,
     otlp_json::{float, labels},
     push_array, time_range, usage,
 };
 use crate::{
-    syntax,
     task::{Querier, Series, Steps},
     value::{Datum, Literal, Value},
 };
@@ -51,7 +50,9 @@ async fn measure(
     shows_exemplars: bool,
 ) -> Result<Vec<Series>> {
     let text = params.get("q").or(params.get("query")).unwrap_or_default();
-    let root = syntax::parse(text, querier.query.limits())?;
+    options::check_params(params, options::OF_METRICS)?;
+    let most_series = params.number::<usize>("maxSeries")?.filter(|&most| most > 0);
+    let root = options::parse_query(text, querier.query.limits())?;
     let exemplars = match root.hint("exemplars") {
         _ if !shows_exemplars => 0,
         Some(Literal::Bool(false)) => 0,
@@ -61,7 +62,15 @@ async fn measure(
     let Some(metrics) = root.metrics else {
         return Err(Error::Invalid("not a metrics query: end it with one such as | rate()".into()));
     };
-    querier.measure(root.pipeline, metrics, steps, exemplars).await
+    let series = querier.measure(root.pipeline, metrics, steps, exemplars).await?;
+    // Tempo would return some of them, and no answer here is partial.
+    if most_series.is_some_and(|most| series.len() > most) {
+        return Err(Error::Limit(format!(
+            "the query has {} series, more than maxSeries",
+            series.len()
+        )));
+    }
+    Ok(series)
 }
 
 pub async fn range(querier: Querier, params: Params) -> Reply {

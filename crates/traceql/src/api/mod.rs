@@ -3,6 +3,7 @@
 mod hits_json;
 mod jaeger;
 mod metrics;
+mod options;
 mod otlp_json;
 mod search;
 mod tags;

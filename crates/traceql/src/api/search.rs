@@ -3,7 +3,7 @@
 use treering_core::{Error, QueryLimits, Result};
 use treering_eval::http::{Params, json_reply};
 
-use super::{Reply, check_trace_limit, hits_json::HitsJson, search_time_range, usage};
+use super::{Reply, check_trace_limit, hits_json::HitsJson, options, search_time_range, usage};
 use crate::{
     syntax::{self, AttributeScope, Comparison, Expr, Field, Intrinsic, SetOp, Stage},
     task::Querier,
@@ -36,7 +36,7 @@ pub(super) fn pipeline(params: &Params, limits: &QueryLimits) -> Result<Vec<Stag
             return Err(Error::Invalid(cause.into()));
         }
         (Some(text), None) => {
-            let root = syntax::parse(text, limits)?;
+            let root = options::parse_query(text, limits)?;
             if root.metrics.is_some() {
                 let cause = "a metrics query goes to /api/metrics/query_range, not to /api/search";
                 return Err(Error::Invalid(cause.into()));

@@ -15,7 +15,7 @@ use treering_core::Timestamp;
 use treering_eval::http::Params;
 use treering_eval::http::json_reply;
 
-use super::{Reply, otlp_json::Dialect, trace_id, usage};
+use super::{Reply, options, otlp_json::Dialect, trace_id, usage};
 use crate::task::Querier;
 
 const PROTOBUF: &str = "application/protobuf";
@@ -61,6 +61,7 @@ pub async fn v1(
     params: Params,
 ) -> Reply {
     check_time_range(&params)?;
+    options::check_params(&params, options::OF_TRACE_BY_ID)?;
     let Some(trace) = fetch(&querier, &id).await? else {
         return Ok((StatusCode::NOT_FOUND, "trace not found").into_response());
     };
@@ -78,6 +79,7 @@ pub async fn v2(
     params: Params,
 ) -> Reply {
     check_time_range(&params)?;
+    options::check_params(&params, options::OF_TRACE_BY_ID)?;
     let trace = fetch(&querier, &id).await?.unwrap_or_default();
     if wants_protobuf(&headers) {
         let response = TraceByIdResponse { trace: Some(trace), metrics: Some(()) };

@@ -240,3 +240,51 @@ async fn the_reply_of_a_search_counts_against_its_query() {
         assert_eq!(small.text("/api/search", &search).await.0, expected);
     }
 }
+
+#[tokio::test]
+async fn an_option_that_would_change_the_answer_is_refused_by_name() {
+    let server = Server::new().await;
+    server.write(&[span(1, 1, 0, "web", "get"), span(1, 2, 1, "db", "select")]).await;
+    let start = T0.to_string();
+    let end = (T0 + 60).to_string();
+    let ask = async |path: &str, query: &str, option: (&str, &str)| {
+        server.text(path, &[("q", query), ("start", &start), ("end", &end), option]).await
+    };
+    let by_name = "{} | count_over_time() by (name)";
+    let metrics = ["/api/metrics/query", "/api/metrics/query_range"].map(|path| (path, by_name));
+    let by_id = ["/api/traces/1", "/api/v2/traces/1"].map(|path| (path, ""));
+
+    for (path, query) in metrics.into_iter().chain([("/api/search", "{}")]) {
+        let with = async |hints| ask(path, &format!("{query} with ({hints})"), ("", "")).await;
+        for (hints, name) in [
+            ("extrapolate=true", "extrapolate"),
+            ("extrapolate=false, sample=0.1, extrapolate=true", "extrapolate"),
+            ("not_yet_invented=1", "not_yet_invented"),
+        ] {
+            let (status, text) = with(hints).await;
+            assert!(status == 400 && text.contains(name), "{path} {hints}: {status} {text}");
+        }
+        for hints in ["extrapolate=false", "sample=true, most_recent=true", "job_size=9"] {
+            assert_eq!(with(hints).await.0, 200, "{path} {hints}");
+        }
+    }
+    for (requests, name, changing, neutral) in [
+        (by_id, "span_pruning", "true", "false"),
+        (by_id, "mode", "ingesters", "all"),
+        (metrics, "mode", "recent", ""),
+        (metrics, "extrapolate", "1", "False"),
+        (metrics, "instant", "true", "0"),
+        (metrics, "maxSeries", "1", "2"),
+    ] {
+        for (path, query) in requests {
+            let (status, text) = ask(path, query, (name, changing)).await;
+            assert!(status / 100 == 4 && text.contains(name), "{path} {name}: {status} {text}");
+            assert_eq!(ask(path, query, (name, neutral)).await.0, 200, "{path} {name}");
+        }
+    }
+    for (path, _) in by_id {
+        let (status, text) = ask(path, "{status = error}", ("", "")).await;
+        assert!(status == 400 && text.contains("parameter q"), "{path}: {status} {text}");
+        assert_eq!(ask(path, " ", ("keep_hierarchy", "true")).await.0, 200, "{path}");
+    }
+}

@@ -1,0 +1,78 @@
+//! Refuses the hints and parameters with which Tempo would give another answer than Treering does.
+
+use treering_core::{Error, QueryLimits, Result};
+use treering_eval::http::Params;
+
+use crate::{
+    syntax::{self, Root},
+    value::Literal,
+};
+
+/// `exemplars` is honoured. The others only tune how Tempo runs a query, or allow it an estimate or
+/// any choice of traces, so the exact answer with the newest traces meets them.
+const MET_HINTS: [&str; 12] = [
+    "exemplars",
+    "most_recent",
+    "sample",
+    "span_sample",
+    "trace_sample",
+    "concurrent_blocks",
+    "debug",
+    "info",
+    "job_size",
+    "skip_ast_transformations",
+    "spanonly_fetch",
+    "time_overlap_cutoff",
+];
+
+/// What Go reads as false.
+const FALSE: &[&str] = &["false", "False", "FALSE", "f", "F", "0"];
+
+/// A parameter that is not supported, except with a value that changes nothing.
+pub struct Unsupported {
+    name: &'static str,
+    neutral: &'static [&'static str],
+    /// What happens without it.
+    instead: &'static str,
+}
+
+const MODE: Unsupported =
+    Unsupported { name: "mode", neutral: &["all"], instead: "all spans are read" };
+
+pub const OF_TRACE_BY_ID: &[Unsupported] = &[
+    MODE,
+    Unsupported { name: "q", neutral: &[], instead: "a trace comes whole" },
+    Unsupported { name: "span_pruning", neutral: FALSE, instead: "a trace comes whole" },
+];
+
+pub const OF_METRICS: &[Unsupported] = &[
+    MODE,
+    Unsupported { name: "extrapolate", neutral: FALSE, instead: "each span counts once" },
+    Unsupported { name: "instant", neutral: FALSE, instead: "/api/metrics/query gives one value" },
+];
+
+pub fn check_params(params: &Params, unsupported: &[Unsupported]) -> Result<()> {
+    for Unsupported { name, neutral, instead } in unsupported {
+        if params
+            .all(name)
+            .map(str::trim)
+            .any(|value| !value.is_empty() && !neutral.contains(&value))
+        {
+            return Err(Error::Invalid(format!(
+                "the parameter {name} is not supported: {instead}"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Parses a query, and refuses any hint that is not known to be met, unless it is turned off.
+pub fn parse_query(text: &str, limits: &QueryLimits) -> Result<Root> {
+    let root = syntax::parse(text, limits)?;
+    for (name, value) in &root.hints {
+        if !MET_HINTS.contains(&name.as_str()) && *value != Literal::Bool(false) {
+            return Err(Error::Invalid(format!("the hint {name} is not supported")));
+        }
+    }
+    Ok(root)
+}
