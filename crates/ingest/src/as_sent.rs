@@ -44,13 +44,12 @@ pub fn metadata(stream: &Labels, line: &str, shown: &Labels) -> Labels {
         (sent.to_owned(), value.clone())
     };
     let mut sent = Labels::from_iter(shown.iter().map(unrenamed));
-    let of_stream = level::FIELDS.iter().find_map(|&name| stream.get(name));
-    let of_stream = of_stream.map(|own| level::named(own));
+    let stream = set_of(stream, "");
     let (given, mut others) = (sent.get(level::LABEL), set_of(&sent, level::LABEL));
     let given = given.map(String::as_str);
-    if level::detect(of_stream, &others, line) == given {
+    if level::detect(level::of_labels(&stream), &others, line) == given {
         // The line may be dated before the target's identity switch, where older rules apply.
-        level::add_as_format_2(&mut others, of_stream, line);
+        level::format_2::add(&mut others, level::format_2::of_labels(&stream), line);
         if others.get(level::LABEL) == given {
             sent.remove(level::LABEL);
         }

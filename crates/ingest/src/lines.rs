@@ -146,8 +146,10 @@ impl<'a> Lines<'a> {
             labels.push(STREAM_ID, &id);
             added[1] = Some(STREAM_ID);
         }
-        let level = labels.first_of(&level::FIELDS).map(|given| level::named(given).to_owned());
-        let packed = labels.pack(Clash::Rename);
+        labels.pack(Clash::Rename);
+        let level_of = if self.is_format_2 { level::format_2::of_labels } else { level::of_labels };
+        let level = level_of(labels).map(str::to_owned);
+        let packed = labels.packed();
         self.expanded_bytes += packed.packed().len();
         let stream =
             Stream { level, gaps: shows_gaps(packed.packed()).then(gaps), dropped, also_dropped };
@@ -207,7 +209,7 @@ impl<'a> Lines<'a> {
         };
         let (given, mut added_bytes) = (metadata.len(), 0);
         if self.is_format_2 && metadata.get(level::LABEL).is_none() {
-            level::add_as_format_2(metadata, stream.level.as_deref(), line);
+            level::format_2::add(metadata, stream.level.as_deref(), line);
             added_bytes = label_bytes(&metadata.pack(Clash::Rename), level::LABEL);
         } else {
             metadata.pack(if self.is_format_2 { Clash::Rename } else { Clash::RenameInOrder });

@@ -3,10 +3,12 @@
 //! Lines are often cut short or only partly structured, so both readers keep what comes before a
 //! fault. They stop at the field, which mostly comes early.
 
-use super::{FIELDS, is_space};
+use super::{FIELDS, words::is_space};
 
 /// Elastic's name for the field.
 const DOTTED: &str = "log.level";
+/// HashiCorp's name and Serilog's, which only JSON has.
+const IN_JSON_ONLY: [&str; 2] = ["@level", "@l"];
 
 /// The place after the string that opens at `open`.
 #[inline]
@@ -32,7 +34,7 @@ pub(super) fn in_json(line: &str) -> Option<&str> {
                 let Some(end) = string_end(text, at) else { break };
                 let (name, rest) = (&line[at + 1..end - 1], line[end..].trim_ascii_start());
                 if let Some(value) = rest.strip_prefix(':')
-                    && (FIELDS.contains(&name) || name == DOTTED)
+                    && (FIELDS.contains(&name) || name == DOTTED || IN_JSON_ONLY.contains(&name))
                 {
                     let value = value.trim_ascii_start();
                     match (objects, arrays, value.strip_prefix('"')) {

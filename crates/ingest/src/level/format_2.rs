@@ -1,15 +1,53 @@
 //! The level that 0.4.0 gave a line. It was part of the line's identity, so none of this may change.
 
 use super::{
-    FIELDS, LABEL, UNKNOWN, is_space, known, letters, lone_word, named, of_severity_number,
+    LABEL, UNKNOWN,
+    names::{letters, of_severity_number},
+    words::{self, is_space},
 };
 use crate::label_set::LabelSet;
 
-pub(crate) fn add_as_format_2(metadata: &mut LabelSet, of_stream: Option<&str>, line: &str) {
-    let given = of_stream.or_else(|| metadata.first_of(&FIELDS).map(named));
-    let level = given.or_else(|| metadata.get("severity_number").map(of_severity_number));
+/// Later releases have added names after these.
+const FIELDS: [&str; 13] = *super::FIELDS.first_chunk().unwrap();
+
+const SPELLINGS: [(&str, &[&str]); 7] = [
+    ("info", &["info", "inf", "information"]),
+    ("debug", &["debug", "dbg"]),
+    ("warn", &["warn", "wrn", "warning"]),
+    ("error", &["error", "err"]),
+    ("trace", &["trace", "trc"]),
+    ("critical", &["critical"]),
+    ("fatal", &["fatal"]),
+];
+
+/// The levels that count as a word of their own in a line.
+const WORDS: [&str; 9] =
+    ["trace", "debug", "fatal", "critical", "error", "err", "warning", "warn", "info"];
+
+/// The usual spelling of a level, if it is a known one.
+fn known(level: &str) -> Option<&'static str> {
+    let spelt = |spellings: &[&str]| spellings.iter().any(|s| s.eq_ignore_ascii_case(level));
+    SPELLINGS.iter().find(|(_, spellings)| spelt(spellings)).map(|(name, _)| *name)
+}
+
+pub(crate) fn of_labels(labels: &LabelSet) -> Option<&str> {
+    labels.first_of(&FIELDS).map(|given| known(given).unwrap_or(given))
+}
+
+/// `of_stream` is from [`of_labels`].
+pub(crate) fn add(metadata: &mut LabelSet, of_stream: Option<&str>, line: &str) {
+    let numbered = |number| of_severity_number(number).unwrap_or(UNKNOWN);
+    let given = of_stream.or_else(|| of_labels(metadata));
+    let level = given.or_else(|| metadata.get("severity_number").map(numbered));
     let level = level.unwrap_or_else(|| of_line(line)).to_owned();
     metadata.push(LABEL, &level);
+}
+
+fn lone_word(line: &str) -> Option<&'static str> {
+    words::find(line, |word| {
+        let is_level = WORDS.iter().any(|name| name.eq_ignore_ascii_case(word.text));
+        known(word.text).filter(|_| is_level && word.stands_alone())
+    })
 }
 
 fn of_line(line: &str) -> &'static str {
@@ -43,7 +81,7 @@ fn field_value(line: &str) -> Option<&str> {
 
 #[cfg(test)]
 mod tests {
-    use super::{super::WORDS, *};
+    use super::*;
 
     #[test]
     fn levels_are_found_as_these_expressions_define_them() {

@@ -1,19 +1,21 @@
 //! Finds a log line's `detected_level`, on which Grafana's log volume and colours rely.
 //!
-//! The result is no part of a line's identity, so it may improve. But [`format_2`] shares the lists
-//! and the search for a word, and needs them as they are.
+//! The result is no part of a line's identity, so it may improve. That of [`format_2`] may not.
 
 mod fields;
-mod format_2;
+pub(crate) mod format_2;
+mod names;
+mod words;
 
-pub(crate) use self::format_2::add_as_format_2;
+use treering_logs::without_escape_codes;
+
 use crate::label_set::LabelSet;
 
 pub(crate) const LABEL: &str = "detected_level";
 const UNKNOWN: &str = "unknown";
 
 /// The labels and fields that hold a level, best first.
-pub(crate) const FIELDS: [&str; 13] = [
+const FIELDS: [&str; 18] = [
     "level",
     "LEVEL",
     "Level",
@@ -27,132 +29,78 @@ pub(crate) const FIELDS: [&str; 13] = [
     "severity_text",
     "Severity_Text",
     "SEVERITY_TEXT",
+    "log_level",
+    "loglevel",
+    "LogLevel",
+    "levelname",
+    "level_name",
 ];
 
-const SPELLINGS: [(&str, &[&str]); 7] = [
-    ("info", &["info", "inf", "information"]),
-    ("debug", &["debug", "dbg"]),
-    ("warn", &["warn", "wrn", "warning"]),
-    ("error", &["error", "err"]),
-    ("trace", &["trace", "trc"]),
-    ("critical", &["critical"]),
-    ("fatal", &["fatal"]),
-];
-
-/// The levels that count as a word of their own in a line.
-const WORDS: [&str; 9] =
-    ["trace", "debug", "fatal", "critical", "error", "err", "warning", "warn", "info"];
-/// How many places in a line are tested at once.
-const STRIDE: usize = 32;
-
-/// The usual spelling of a level, if it is a known one.
-fn known(level: &str) -> Option<&'static str> {
-    let spelt = |spellings: &[&str]| spellings.iter().any(|s| s.eq_ignore_ascii_case(level));
-    SPELLINGS.iter().find(|(_, spellings)| spelt(spellings)).map(|(name, _)| *name)
+/// The first known level among some packed labels, or else the first that they give.
+pub(crate) fn of_labels(labels: &LabelSet) -> Option<&str> {
+    let first = first_of(labels, &FIELDS)?;
+    let mut all = FIELDS.iter().filter_map(|name| first_of(labels, &[name]));
+    of_label(first).or_else(|| all.find_map(of_label)).or(Some(first))
 }
 
-/// The same, or else the level as it was given.
-pub(crate) fn named(level: &str) -> &str {
-    known(level).unwrap_or(level)
+fn first_of<'a>(labels: &'a LabelSet, names: &[&str]) -> Option<&'a str> {
+    match labels.has_clash() {
+        true => names.iter().find_map(|name| labels.packed().get(name)),
+        false => labels.first_of(names),
+    }
 }
 
-fn of_severity_number(number: &str) -> &'static str {
-    const BANDS_OF_FOUR: [&str; 6] = ["trace", "debug", "info", "warn", "error", "fatal"];
-    let band = number.parse::<usize>().ok().and_then(|n| BANDS_OF_FOUR.get(n.checked_sub(1)? / 4));
-    band.unwrap_or(&UNKNOWN)
+fn of_label(value: &str) -> Option<&'static str> {
+    let plain = without_escape_codes(value);
+    let value = plain.trim_ascii();
+    let offset = &value[names::letters(value).len()..];
+    let is_whole = offset.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'+' | b'-'));
+    names::of_field(value).or_else(|| names::of_pino_number(value)).filter(|_| is_whole)
 }
 
-/// The level to add to a line, unless its sender gave one. `metadata` has been packed.
+/// The level to add to a line, unless its sender gave one. `of_stream` is from [`of_labels`], and
+/// `metadata` has been packed.
 #[inline]
 pub(crate) fn detect<'a>(
     of_stream: Option<&'a str>,
     metadata: &'a LabelSet,
     line: &str,
 ) -> Option<&'a str> {
-    let first_of = |names: &[&str]| match metadata.has_clash() {
-        true => names.iter().find_map(|name| metadata.packed().get(name)),
-        false => metadata.first_of(names),
-    };
     if metadata.len() == 0 {
         return Some(of_stream.unwrap_or_else(|| of_line(line)));
-    } else if first_of(&[LABEL]).is_some() {
+    } else if first_of(metadata, &[LABEL]).is_some() {
         return None;
     }
-    let given = of_stream.or_else(|| first_of(&FIELDS).map(named));
-    let level = given.or_else(|| first_of(&["severity_number"]).map(of_severity_number));
-    Some(level.unwrap_or_else(|| of_line(line)))
+    let given = [of_stream, of_labels(metadata)].into_iter().flatten();
+    let known = given.clone().find_map(names::of_name);
+    let numbered = || names::of_severity_number(first_of(metadata, &["severity_number"])?);
+    Some(known.or_else(numbered).or(given.into_iter().next()).unwrap_or_else(|| of_line(line)))
 }
 
 /// A field of the line itself, or else the first word that is a level.
 fn of_line(line: &str) -> &'static str {
+    let line = &*without_escape_codes(line);
     // What comes before the fields, such as a container runtime's prefix, may name a level too.
-    let prefix = |mark| lone_word(&line[..memchr::memchr(mark, line.as_bytes()).unwrap_or(0)]);
+    let prefix =
+        |mark| words::first_level(&line[..memchr::memchr(mark, line.as_bytes()).unwrap_or(0)]);
     let found = if line.trim_ascii_start().starts_with('{') {
-        fields::in_json(line).map(of_field)
+        fields::in_json(line).map(of_json_value)
     } else if let Some(value) = fields::in_logfmt(line) {
-        Some(of_field(value).or_else(|| prefix(b'=')))
+        Some(names::of_field(value).or_else(|| prefix(b'=')))
     } else {
         let json = memchr::memchr(b'{', line.as_bytes()).map(|open| &line[open..]);
-        json.and_then(fields::in_json).map(|value| prefix(b'{').or(of_field(value)))
+        json.and_then(fields::in_json).map(|value| prefix(b'{').or(of_json_value(value)))
     };
-    found.unwrap_or_else(|| lone_word(line)).unwrap_or(UNKNOWN)
+    found.unwrap_or_else(|| words::first_level(line)).unwrap_or(UNKNOWN)
 }
 
-fn of_field(value: &str) -> Option<&'static str> {
-    const OTHERS: [(&str, &str); 7] = [
-        ("notice", "info"),
-        ("severe", "error"),
-        ("crit", "critical"),
-        ("alert", "critical"),
-        ("emerg", "fatal"),
-        ("emergency", "fatal"),
-        ("panic", "fatal"),
-    ];
-    let name = letters(value);
-    known(name).or_else(|| Some(OTHERS.iter().find(|own| own.0.eq_ignore_ascii_case(name))?.1))
-}
-
-fn letters(text: &str) -> &str {
-    &text[..text.bytes().position(|byte| !byte.is_ascii_alphabetic()).unwrap_or(text.len())]
-}
-
-fn is_space(byte: u8) -> bool {
-    matches!(byte, b'\t'..=b'\r' | b' ')
-}
-
-/// The first level that stands as a word of its own.
-fn lone_word(line: &str) -> Option<&'static str> {
-    let bytes = line.as_bytes();
-    let word_at = |at: usize| {
-        let opens = |&byte: &u8| is_space(byte) || b"[({\"'=|".contains(&byte);
-        let closes = |&byte: &u8| is_space(byte) || b"[](){}:,!\"'=|".contains(&byte);
-        let word = letters(line.get(at..).filter(|_| bytes[..at].last().is_none_or(opens))?);
-        let is_level = WORDS.iter().any(|own| own.eq_ignore_ascii_case(word));
-        known(word).filter(|_| is_level && bytes.get(at + word.len()).is_none_or(closes))
-    };
-    (0..bytes.len()).step_by(STRIDE).find_map(|start| {
-        let rest = &bytes[start..];
-        let starts = rest.first_chunk().map(word_starts).unwrap_or_else(|| {
-            let mut padded = [0; STRIDE + 2];
-            padded[..rest.len()].copy_from_slice(rest);
-            word_starts(&padded)
-        });
-        let mut places = (0..STRIDE).filter(|&at| starts[at] != 0);
-        if starts == [0; STRIDE] { None } else { places.find_map(|at| word_at(start + at)) }
-    })
-}
-
-/// One for each place where three letters begin a level. It has no branch, and so is vectorised.
-#[inline]
-fn word_starts(text: &[u8; STRIDE + 2]) -> [u8; STRIDE] {
-    let mut starts = [0; STRIDE];
-    for (at, start) in starts.iter_mut().enumerate() {
-        let (first, second, third) = (text[at] | 0x20, text[at + 1] | 0x20, text[at + 2] | 0x20);
-        let is = |word: &[u8; 3]| (first == word[0]) & (second == word[1]) & (third == word[2]);
-        let is_minor = is(b"tra") | is(b"deb") | is(b"inf") | is(b"war");
-        *start = u8::from(is_minor | is(b"err") | is(b"cri") | is(b"fat"));
+fn of_json_value(mut rest: &str) -> Option<&'static str> {
+    // Winston colours the level before it writes the JSON.
+    while let Some((_, after)) = rest.strip_prefix(r"\u001b[").and_then(|code| code.split_once('m'))
+    {
+        rest = after;
     }
-    starts
+    names::of_field(rest).or_else(|| names::of_pino_number(rest))
 }
 
 #[cfg(test)]
@@ -203,7 +151,8 @@ mod tests {
             (r#"stdout F {"msg":"error budget ok","level":"info"}"#, "info"),
             (r#"ERROR bad reply {"level":"debug"}"#, "error"),
             (r#"{"level":"notice","msg":"no error found"}"#, "info"),
-            (r#"{"level":30,"msg":"recovered after error"}"#, "unknown"),
+            (r#"{"level":30,"msg":"recovered after error"}"#, "info"),
+            (r#"{"level":3,"msg":"recovered after error"}"#, "unknown"),
             (r#"msg="no error found" level=audit"#, "unknown"),
             ("ERROR cannot compress at level=9", "error"),
             ("Warning: disk", "warn"),

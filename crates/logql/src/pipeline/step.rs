@@ -1,6 +1,6 @@
 //! One stage of a pipeline, compiled.
 
-use std::{borrow::Cow, sync::LazyLock};
+use std::borrow::Cow;
 
 use bumpalo::collections::Vec as ArenaVec;
 use itertools::Itertools;
@@ -21,12 +21,6 @@ use crate::{
     convert::{self, Unit},
     syntax::{LabelChoice, LabelSource, Stage},
 };
-
-/// Terminal control sequences: CSI, and OSC up to its bell.
-static ESCAPE_CODES: LazyLock<regex::Regex> = LazyLock::new(|| {
-    regex::Regex::new(r"(?:\x1b\[|\x{9b})[0-?]*[ -/]*[@-~]|\x1b\][^\x07]*\x07|\x1b[()#][0-9A-Za-z]")
-        .expect("the expression is valid")
-});
 
 #[derive(Clone, Debug)]
 pub enum Assignment {
@@ -133,7 +127,7 @@ impl Step {
             }
             Self::LabelFormat(assignments) => assign(assignments, record)?,
             Self::Decolorize => {
-                if let Cow::Owned(plain) = ESCAPE_CODES.replace_all(record.line, "") {
+                if let Cow::Owned(plain) = treering_logs::without_escape_codes(record.line) {
                     record.line = record.arena.alloc_str(&plain);
                 }
             }

@@ -1,0 +1,26 @@
+# `detected_level="error"` missed the errors of many loggers
+
+**Found by** a comparison with reports against Loki, whose 3.7 has the same gaps by its source.
+
+**How it showed.** OTLP records with severity number 17 and the text `SEVERE`, `E` or `ERROR2` kept that text as their level. `INF`, `FTL`, a level in colours, klog's `E0109` and pino's `"level":50` gave `unknown`,
+and `INF recovered after error` gave `error`.
+
+**Cause.** There were three lists of names: one for labels, a longer one for a line's fields, and a shorter one for its text. They could not grow, because format 2's detection shared them and is part of old lines' identity.
+And any severity text came before the number.
+
+**Fix.** One list serves all three places, and `level/format_2.rs` has its frozen ones. A known name comes first, then the severity number, and only then an unknown text. Colours are removed first, by the expression of `decolorize`.
+The level of a line dated after 0.4.0 is [no part of its identity](../line-identity.md), so a resend across this change counts once, and no cluster version is needed.
+
+| Weighed | Verdict |
+| --- | --- |
+| Every name counts anywhere in the text | No: `alert`, `fine`, `notice` and `panic` are ordinary words. They need capitals, brackets or a leading colon |
+| pino's numbers in logfmt | No: `battery level=50` would be an error |
+| Numbers below 10 | No: 0 is syslog's worst level, and logr's `info` |
+| Python's numbers | No: its 30 is a warning and pino's is `info`. Its JSON has `levelname` |
+| Java's `CONFIG` in text | No: it would make `CONFIG REWRITE ended with an error` a debug line |
+| Detect when reading, which would mend old lines | No: files count lines by their stored level |
+
+**Tests.** `a_level_is_found_in_a_line_as_its_logger_writes_it` and `a_severity_number_counts_where_the_text_is_no_known_level` failed before. The lines are written from knowledge of those loggers' formats, and no logger was run.
+The vectorised search is compared with a test of every place, and `lines_from_before_the_identity_switch_keep_the_levels_of_format_2` pins the old rules.
+
+**Cost.** Stored lines keep their levels, so a panel shows `SEVERE` before the upgrade and `error` after it. Each line without a level in its labels gets one more scan, for an escape byte. That was not measured.
