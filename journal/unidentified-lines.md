@@ -23,4 +23,4 @@ So it merges all the neighbouring twins that Treering merges, and more.
 
 **Cost.** An import into such a tenant is refused for lines without a position, and says so. A sender that gives two lines one position, or two equal requests one key, still has them merged.
 
-**Test.** `a_tenant_that_rejects_unidentified_lines_counts_each_line_exactly_or_refuses_it`. The four issues' expected failures are now tests of the documented counts, each beside its cure.
+**Test.** `a_tenant_that_rejects_unidentified_lines_counts_each_line_exactly_or_refuses_it`. The four issues' expected failures are now tests of the documented counts, and `a_position_tells_apart_two_histories_that_otherwise_send_the_same_requests` sends both histories.

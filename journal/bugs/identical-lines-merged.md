@@ -48,8 +48,7 @@ counted 13 (`a_file_of_milliseconds_counts_once_when_it_is_read_again_from_any_o
 The same goes for a whole second's line that comes twice in a stream that also has finer times.
 
 **Tests.** In `crates/logs/tests/repeats`: `a_line_that_goes_on_with_a_second_is_kept`, and
-`a_storm_of_identical_lines_with_milliseconds_counts_exactly`. `known_issue_identical_lines_in_identical_requests_both_count` and
-`known_issue_identical_lines_of_one_millisecond_in_two_requests_both_count` are expected to fail.
+`a_storm_of_identical_lines_with_milliseconds_counts_exactly`.
 
 **Cost.** A fine clock's line that falls on `.000`, and is its stream's only line in two different requests, now counts twice if neither's gateway has yet seen
 that stream's finer times. Each gateway has 4 MiB for that. The outside
@@ -59,4 +58,4 @@ one more hash of each line.
 
 **Ended** for lines with [a position or a key](../line-identity.md). Without either, this is a stated rule.
 
-**What remains** is exactly this: two requests with the same bytes, which the first table covers, and twins of a fine clock, which the second covers and which [are mostly named](joined-twins-go-unnamed.md). Of the two tests above, the first is still expected to fail.
+**What remains** is exactly this: two requests with the same bytes, which the first table covers, and twins of a fine clock, which the second covers and which [are mostly named](joined-twins-go-unnamed.md). Both are documented, and a tenant can [refuse such lines](../unidentified-lines.md). `a_position_tells_apart_two_histories_that_otherwise_send_the_same_requests` has the counts.

@@ -24,9 +24,9 @@ on `.000`, with no other line of their stream in the request, are the same case.
   upgrade, an old line may swallow a new twin, as it did at every batch's edge in that release.
 
 **Tests.** In `crates/logs/tests/repeats`: `whole_seconds_that_were_finely_observed_count_once_however_they_are_split` and
-`an_unchanged_resend_counts_once_across_an_upgrade_in_either_order`. `known_issue_whole_seconds_that_are_batched_anew_count_once` is expected to fail.
+`an_unchanged_resend_counts_once_across_an_upgrade_in_either_order`. `an_unchanged_request_is_a_resend_and_other_batches_of_whole_seconds_are_kept` has the case that stays.
 
-**Ended** for lines with [a position or a key](../line-identity.md). Without either, this is a stated rule.
+**Ended** for lines with [a position or a key](../line-identity.md). Without either, this is a stated rule, and a tenant can [refuse such lines](../unidentified-lines.md).
 
 **A file that is read again is the same case.** An agent sends lines 0 to 119 in batches of 40, restarts, and sends those from 50 on. A second replica that started later and logged the same 70 lines sends the same bytes, and then 190 is right and not 120.
-An id in each line's text makes that unlikely, but a server cannot know that a word is an id. `known_issue_a_file_of_whole_seconds_counts_once_when_it_is_read_again` is expected to fail. [Imports](resumed-import-doubles-lines.md) no longer depend on this.
+An id in each line's text makes that unlikely, but a server cannot know that a word is an id. `a_file_of_whole_seconds_counts_again_where_it_is_read_again_in_other_batches` shows it. [Imports](resumed-import-doubles-lines.md) no longer depend on this.

@@ -12,4 +12,6 @@
 
 **Cost.** None.
 
-**Still open.** Each tenant's part of a trace is searched by itself. So `{front} > {back}` finds nothing if the two spans are in two tenants, and a hit lacks the tenants in which no span matched: `known_issue_a_search_sees_a_parent_in_another_tenant`. A trace's key depends on its tenant, so its parts lie in different shards. No fix has been tried.
+**As in Tempo,** each tenant's part of a trace is searched by itself. So `{front} > {back}` finds nothing if the two spans are in two tenants, and a hit lacks the tenants in which no span matched. A trace's key depends on its tenant, so its parts lie in different shards.
+Tempo's frontend copies such a request for each tenant, and everything behind it sees only one (`modules/frontend/pipeline/async_handler_multitenant.go`, read in January 2027's source and not run).
+`a_search_sees_each_tenants_part_of_a_trace_by_itself_and_a_fetch_sees_all` tests the documented behaviour.

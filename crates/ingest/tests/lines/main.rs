@@ -1,6 +1,7 @@
 //! Which lines are repeats, from a request's bytes to what a query reads.
 
 mod agents;
+mod levels;
 mod named;
 mod upgrade;
 
@@ -245,11 +246,46 @@ async fn twins_of_one_request_both_count_if_only_one_has_an_observed_time() {
 }
 
 #[tokio::test]
-#[should_panic = "four pages were fetched"]
-async fn known_issue_twins_count_if_each_of_their_requests_has_the_offsets_of_several_pages() {
-    let cluster = Cluster::new(Timestamp::MIN).await;
-    for batch in [[(0, 0, 1), (0, 20, 2)], [(0, 0, 3), (0, 20, 4)]] {
-        post(&cluster.gateway(Timestamp(START)), OTLP, &with_offsets(&batch), None).await;
+async fn the_offsets_of_several_pages_pass_for_a_file_that_is_read_again_unless_requests_have_keys()
+{
+    let batches = [[(0, 0, 1), (0, 20, 2)], [(0, 0, 3), (0, 20, 4)]];
+    for (keys, count) in [([None, None], 2), ([Some("1"), Some("2")], 4)] {
+        let cluster = Cluster::new(Timestamp::MIN).await;
+        let gateway = cluster.gateway(Timestamp(START));
+        post(&gateway, OTLP, &with_offsets(&batches[0]), keys[0]).await;
+        let reply = post(&gateway, OTLP, &with_offsets(&batches[1]), keys[1]).await;
+        assert_eq!(reply, "{}");
+        assert_eq!(cluster.lines().await.len(), count);
     }
-    assert_eq!(cluster.lines().await.len(), 4, "four pages were fetched");
+}
+
+/// The rows of the manual's table of histories that send the same requests.
+#[tokio::test]
+async fn a_position_tells_apart_two_histories_that_otherwise_send_the_same_requests() {
+    /// A line's nanoseconds and text, and its position if it is a resend and if it is new.
+    type Sent = (i64, &'static str, [u32; 2]);
+    let identical: [&[Sent]; 2] = [&[(0, "x", [0, 0])], &[(0, "x", [0, 1])]];
+    let twins: [&[Sent]; 2] =
+        [&[(1, "x", [0, 0]), (1, "y", [1, 1])], &[(1, "x", [0, 2]), (2, "z", [2, 3])]];
+    let batched_anew: [&[Sent]; 2] = [
+        &[(0, "x", [0, 0]), (SECOND, "y", [1, 1]), (2 * SECOND, "z", [2, 2])],
+        &[(0, "x", [0, 3]), (SECOND, "y", [1, 4])],
+    ];
+    for (requests, expected) in
+        [(identical, [1, 1, 2]), (twins, [3, 3, 4]), (batched_anew, [5, 3, 5])]
+    {
+        for (history, count) in [None, Some(0), Some(1)].into_iter().zip(expected) {
+            let cluster = Cluster::new(Timestamp::MIN).await;
+            for request in requests {
+                let values = request.iter().map(|(nanos, text, positions)| {
+                    let position =
+                        history.map(|at: usize| ("log.offset", positions[at].to_string()));
+                    json!([(START + nanos).to_string(), text, Value::from_iter(position)])
+                });
+                let (path, body) = loki(json!({"app": "a"}), values.collect());
+                post(&cluster.gateway(Timestamp(START)), path, &body, None).await;
+            }
+            assert_eq!(cluster.lines().await.len(), count, "{requests:?} {history:?}");
+        }
+    }
 }

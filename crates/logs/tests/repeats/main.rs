@@ -257,35 +257,25 @@ async fn an_unchanged_request_is_a_resend_and_other_batches_of_whole_seconds_are
 }
 
 #[tokio::test]
-#[should_panic = "two lines were logged"]
-async fn known_issue_identical_lines_in_identical_requests_both_count() {
-    assert_eq!(count([&[(0, 0, 1)][..]; 2]).await, 2, "two lines were logged");
-}
-
-#[tokio::test]
-#[should_panic = "four lines were logged"]
-async fn known_issue_whole_seconds_that_are_batched_anew_count_once() {
-    let log = [(0, 0, 1), (0, 0, 2), (0, 1000, 3), (0, 1000, 4)];
-    assert_eq!(count([&log[..], &log[..2], &log[2..]]).await, 4, "four lines were logged");
-}
-
-#[tokio::test]
-#[should_panic = "120 lines were logged"]
-async fn known_issue_a_file_of_whole_seconds_counts_once_when_it_is_read_again() {
+async fn a_file_of_whole_seconds_counts_again_where_it_is_read_again_in_other_batches() {
     let log: Vec<Line> = (0..120).map(|n| (0, i64::from(n / 4) * 1000, n)).collect();
-    assert_eq!(
-        count(log.chunks(40).chain(log[50..].chunks(40))).await,
-        120,
-        "120 lines were logged"
-    );
+    assert_eq!(count(log.chunks(40).chain(log[50..].chunks(40))).await, 120 + 70);
 }
 
 #[tokio::test]
-#[should_panic = "neither counted nor named"]
-async fn known_issue_a_twin_that_looks_like_part_of_a_resend_counts_or_is_named() {
+async fn a_lone_line_on_a_whole_second_counts_again_in_other_company_until_its_clock_is_known() {
+    let lone = (0, 0, 1);
+    let resent: [&[Line]; 2] = [&[lone, (1, 7, 2)], &[lone, (1, 9, 3)]];
+    assert_eq!(count(resent).await, 2 + 2);
+    let finer: &[Line] = &[(0, 5, 4)];
+    assert_eq!(count([finer, resent[0], resent[1]]).await, 1 + 1 + 2);
+}
+
+#[tokio::test]
+async fn a_twin_that_looks_like_part_of_a_resend_counts_once_and_is_not_named() {
     let requests: [&[Line]; 2] = [&[(0, 1, 0), (1, 1, 0)], &[(0, 1, 0), (1, 2, 0)]];
-    let known = count(requests).await + named(&requests, 0, false).await[1];
-    assert_eq!(known, 4, "a line was neither counted nor named");
+    assert_eq!(count(requests).await, 3);
+    assert_eq!(named(&requests, 0, false).await, [0, 0]);
 }
 
 #[tokio::test]
