@@ -94,6 +94,7 @@ fn need_of(method: &Method, path: &str) -> Need {
         _ if begins(&["/admin/queries", "/admin/tenants", "/usage_metrics"]) => Need::AnyAdmin,
         "/admin/accept-loss" => Need::Cluster(&["admin", "delete"]),
         _ if begins(&["/admin/"]) => Need::Cluster(&["admin"]),
+        "/api/v1/imports" if method != Method::GET => Need::Tenant(&["read", "write", "delete"]),
         _ if path.contains("/delet") => Need::Tenant(&["delete"]),
         _ if ends(&["/write", "/push", "/Export", "/v1/metrics", "/v1/logs", "/v1/traces"]) => {
             Need::Tenant(&["write"])
