@@ -79,12 +79,6 @@ impl Changes {
         first.map(|first| first.1).max().unwrap_or_default()
     }
 
-    /// The token of the last change, if that added records.
-    pub fn last_writer(&self) -> Option<u64> {
-        let removed = self.last_removal().max(self.last_loss().unwrap_or_default());
-        (self.marked > removed).then_some(self.marked.token)
-    }
-
     /// About the time below which the last removal may have taken records, even if the floor has fallen since.
     pub fn removed_below(&self) -> Timestamp {
         let removal = self.last_removal();
@@ -106,22 +100,6 @@ impl Changes {
     pub fn last_loss(&self) -> Option<Revision> {
         let last = self.stretches.iter().rfind(|(start, _)| *start < Timestamp::MAX)?;
         Some(last.1).filter(|&own| own > Revision::default())
-    }
-
-    /// Whether 0.3.0 has marked all times, as it did twice when it gave up a file. Its replay of
-    /// a log of format 1 did so once, before any other mark.
-    pub fn has_old_repair(&self) -> bool {
-        self.stretches
-            .first()
-            .is_some_and(|(start, own)| *start == Timestamp::MIN && own.writes > 1)
-            && self.last_loss().is_some()
-    }
-
-    /// Every record time stays marked as it was.
-    pub fn forget_old_repair(&mut self) {
-        let earliest = self.stretches.partition_point(|&(start, _)| start <= EARLIEST);
-        let first = (earliest > 0).then(|| (EARLIEST, self.last_removal()));
-        self.stretches.splice(..earliest, first);
     }
 
     fn time_of(&self, index: usize) -> TimeRange {
@@ -226,25 +204,6 @@ mod tests {
         let changed: Vec<_> = changes.since(minute_ago).collect();
         assert_eq!(changed[0], seconds(1000, 1001));
         assert!(changed[1].start >= Timestamp::from_secs(86_320), "{:?}", changed[1]);
-    }
-
-    #[test]
-    fn a_repair_by_the_release_before_shows_until_it_is_forgotten_and_a_later_one_never() {
-        let [replayed, mut changes] = [1, 2].map(|writes| {
-            let old = Revision { token: 1, writes };
-            let stretches = vec![(Timestamp::MIN, old), (Timestamp::MAX, Revision::default())];
-            Changes { stretches, marked: old, visible: old }
-        });
-        assert!(!replayed.has_old_repair());
-        for is_old in [true, false] {
-            let removal = write(&mut changes, 2, TimeRange::ALL);
-            for now in 0..1000 {
-                write(&mut changes, 2, seconds(now * 2, now * 2 + 1));
-                assert_eq!(changes.has_old_repair(), is_old);
-            }
-            changes.forget_old_repair();
-            assert!(!changes.has_old_repair() && changes.last_removal() >= removal);
-        }
     }
 
     #[test]

@@ -16,14 +16,9 @@ use treering_context::{
     backup::{self, Backups},
 };
 use treering_core::{DatabaseId, Error, Result, Timestamp, nanos};
-use treering_map::{Epoch, Map, Token, check_ranges, layout};
+use treering_map::{Epoch, Map, Token, check_ranges, layout, version};
 
-use crate::{
-    Newcomer,
-    copy::{is_unused_copy, mark_losses},
-    manifest::Stored,
-    upgrade,
-};
+use crate::{Newcomer, copy::is_unused_copy, manifest::Stored, upgrade};
 
 /// A history may reach this far past the store's clock.
 const CLOCK_SLACK: Duration = Duration::from_secs(120);
@@ -159,12 +154,11 @@ pub async fn load_map(
         bucket.delete(evidence.check(&map)?).await;
         if !map.is_upgraded() {
             upgrade::step(bucket, (&object, &map), node, random.random()).await?;
-        } else if map.identity_switch() > Timestamp::MIN && !has_backup {
-            // No record takes the new identity while the cure of a lost map would forget the switch.
+        } else if map.start_of(version::LATEST) > Timestamp::MIN && !has_backup {
+            // No record takes the new identity while the cure of a lost map would forget its start.
             backup::write(bucket, &map).await?;
             has_backup = true;
         } else {
-            mark_losses(bucket, &map).await?;
             return Ok((object, map));
         }
     }

@@ -207,7 +207,7 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
     // A report since the manifests were read says nothing of what they list now.
     let may_be_needed = |Target { database, token }| {
         map.holding(database).is_some() && map.is_unreported(database, token)
-            || map.ended.get(&database).is_some_and(|all| all.iter().any(|own| own.token == token))
+            || map.open_at_upgrade.contains_key(&database)
             || is_behind(&later, database)
             || unreadable.contains(&database)
     };

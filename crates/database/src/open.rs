@@ -187,9 +187,6 @@ impl Opening {
             stream,
         });
         database.measure_memory();
-        for signal in Signal::ALL {
-            database.mend_old_repair(signal).await?;
-        }
         // Before any write, whose record a later replay could not tell from those left out.
         for (signal, mut replayed) in Signal::ALL.into_iter().zip(tables) {
             if !replayed.gaps.is_empty() {

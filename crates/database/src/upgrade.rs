@@ -1,4 +1,4 @@
-//! The upgrade from 0.4.0 or earlier, whose nodes never serve beside this version's.
+//! The upgrade from any earlier release, whose nodes never serve beside this version's.
 //!
 //! The first new node rewrites the map, which old nodes then cannot read. One that is paused may
 //! still act on its copy, so every open manifest is rewritten too, and every log that it lists is
@@ -13,20 +13,23 @@ use treering_context::backup::Backups;
 use treering_core::{DatabaseId, Error, Result, Timestamp, nanos};
 use treering_log::{Scanner, Source, close_log};
 use treering_map::{
-    Holding, Map, Roles, layout,
+    Holding, Map, Placement, Roles, Token, layout,
     message::Target,
     timers::{ELECT_AFTER, KNOWN_AFTER},
-    version::BEFORE_UPGRADE,
+    version::{LATEST, RELEASE_0_5_0, UNVERSIONED},
 };
 
-use crate::manifest::{Manifest, Stored};
+use crate::{
+    copy::mark_losses,
+    manifest::{Manifest, Stored},
+};
 
 const AT_ONCE: usize = 256;
 /// The horizon moves in steps, and by a clock that may be ahead of the store's.
 const HORIZON_SLACK: Duration = Duration::from_secs(120);
 /// A record may be stored under a time a little before its own, as one that is cut to milliseconds is.
 const TIME_SLACK: Duration = Duration::from_secs(1);
-const MARKER: &str = "This bucket is in format 3. This folder stops Treering 0.4.0 and earlier \
+const MARKER: &str = "This bucket has been upgraded. This folder stops earlier releases of Treering \
                       from starting on it, even if an old map is put back. Do not delete it.\n";
 
 /// What the upgrade needs to know of the node that runs it.
@@ -44,6 +47,7 @@ pub(crate) async fn step(
     node: Newcomer,
     nonce: u64,
 ) -> Result<()> {
+    mark_losses(bucket, map).await?;
     let mut next = Map { nonce, ..map.without_members() };
     if Map::is_in_old_format(&object.bytes) {
         if !may_convert(bucket, (object, map), node.roles).await? {
@@ -52,13 +56,18 @@ pub(crate) async fn step(
     } else {
         // Queries on 0.3.0 trust a map for this long.
         let stale_maps = async {
-            sleep(KNOWN_AFTER).await;
+            if map.version() == UNVERSIONED {
+                sleep(KNOWN_AFTER).await;
+            }
             Ok(())
         };
         let (newest, ()) = try_join(stop_old_writers(bucket, map), stale_maps).await?;
         bucket.swap(&layout::upgrade_marker(), None, MARKER.into()).await?;
-        next.versions.insert(BEFORE_UPGRADE + 1, identity_switch(map, newest, node.started_at));
-        next.floor_at_upgrade = Some(map.floor);
+        next.start_latest_version(start_after(map, newest, node.started_at));
+        if map.versions.contains_key(&RELEASE_0_5_0) {
+            let upgrade = Token(next.generation);
+            next.open_at_upgrade = map.awake().map(|database| (database.id, upgrade)).collect();
+        }
     }
     if let Swap::Done(_) =
         bucket.swap(&layout::map(), Some(&object.version), next.encode().into()).await?
@@ -73,7 +82,7 @@ async fn may_convert(bucket: &Bucket, (object, map): (&Object, &Map), own: Roles
         let found = bucket.get(&layout::map()).await?;
         Result::<_>::Ok(found.is_some_and(|found| is_same(&found.version, &object.version)))
     };
-    // A second upgrade would move the identity switch past records that are stored by the first.
+    // A second upgrade would move the start of this version past records that are stored by the first.
     if Backups::read(bucket).await?.is_last_upgraded() && is_unchanged().await? {
         return Err(layout::map_from_before_upgrade());
     }
@@ -83,7 +92,7 @@ async fn may_convert(bucket: &Bucket, (object, map): (&Object, &Map), own: Roles
     }
     tracing::warn!(
         nodes = addresses(map),
-        "waiting for the nodes of 0.4.0 or earlier to stop: this version cannot run beside them, \
+        "waiting for the nodes of an earlier release to stop: this version cannot run beside them, \
          and this node lacks the roles to serve alone. Stop them all, and start them on this version"
     );
     sleep(ELECT_AFTER).await;
@@ -92,12 +101,12 @@ async fn may_convert(bucket: &Bucket, (object, map): (&Object, &Map), own: Roles
 
 fn report(old: &Map, new: &Map) {
     if new.is_upgraded() {
-        let switch = new.identity_switch().millis() / 1000;
-        tracing::info!(identity_switch = switch, "the bucket has been upgraded to format 3");
+        let start = new.start_of(LATEST).millis() / 1000;
+        tracing::info!(from = old.version(), to = LATEST, start, "the bucket has been upgraded");
     } else if !old.members.is_empty() {
         tracing::warn!(
             nodes = addresses(old),
-            "upgrading the bucket: nodes of 0.4.0 or earlier serve nothing from now on, and cannot \
+            "upgrading the bucket: nodes of an earlier release serve nothing from now on, and cannot \
              be started again. Replace any that still run with this version"
         );
     }
@@ -108,7 +117,7 @@ fn addresses(map: &Map) -> String {
 }
 
 /// Just past the `newest` stored record. Where damage hides that, no horizon can have been later.
-fn identity_switch(map: &Map, newest: Timestamp, now: Timestamp) -> Timestamp {
+fn start_after(map: &Map, newest: Timestamp, now: Timestamp) -> Timestamp {
     if !map.is_founded() {
         return Timestamp::MIN;
     }
@@ -120,10 +129,17 @@ fn identity_switch(map: &Map, newest: Timestamp, now: Timestamp) -> Timestamp {
 
 /// Returns a time above that of every record that old nodes have stored, or ever can.
 async fn stop_old_writers(bucket: &Bucket, map: &Map) -> Result<Timestamp> {
-    // The others belong to epochs that have ended, and no old node can be granted one any more.
-    let awake = map.databases().filter(|own| !matches!(own.holding, Holding::Dormant(_)));
+    // No old node can be granted a dormant database any more, but a backup or a stopped cluster has
+    // dormant ones with records that are dated ahead.
+    let may_be_ahead = |database: &Placement| match database.holding {
+        Holding::Dormant(dormant) => {
+            dormant.manifest_version > 0 && database.bounds.time.end > map.time
+        }
+        Holding::Vacant | Holding::Owned { .. } => true,
+    };
+    let ids = Vec::from_iter(map.databases().filter(may_be_ahead).map(|database| database.id));
     let close = async |id| Result::<_>::Ok((id, close_manifest(bucket, map, id).await?));
-    let closed = stream::iter(Vec::from_iter(awake.map(|own| own.id))).map(close);
+    let closed = stream::iter(ids).map(close);
     let closed: Vec<_> = closed.buffered(AT_ONCE).try_collect().await?;
 
     let (mut newest, mut logs) = (map.time, BTreeMap::new());

@@ -7,12 +7,14 @@ use object_store::{ObjectStoreExt, memory::InMemory, path::Path};
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::time::{Instant, sleep};
 use treering_bucket::Bucket;
+use treering_context::archive::decode_map;
 use treering_core::{Error, Result, Timestamp, nanos};
 use treering_database::{Newcomer, bootstrap::load_map};
 use treering_log::is_seal;
-use treering_map::{Holding, Map, Roles, layout};
+use treering_map::{Holding, Map, Roles, layout, version::LATEST};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../treering/tests/fixtures");
+const KILLED: [&str; 3] = ["format-2", "killed-0.4.0", "format-3"];
 const DAY: Duration = Duration::from_secs(86_400);
 
 struct Old {
@@ -37,7 +39,8 @@ impl Old {
         }
         let bucket = Bucket::control(store.clone());
         let bytes = bucket.download(&layout::map(), None).await.unwrap();
-        Self { map: Map::decode(&bytes).unwrap(), store, bucket, bytes }
+        let map = decode_map(&bucket, &bytes, None).await.unwrap();
+        Self { map, store, bucket, bytes }
     }
 
     /// Starts a node a day after the bucket was left.
@@ -53,20 +56,24 @@ impl Old {
 
 #[tokio::test(start_paused = true)]
 async fn nodes_that_start_together_close_the_old_databases_and_agree_on_an_early_switch() {
-    for fixture in ["format-2", "killed-0.4.0"] {
+    for fixture in KILLED {
         let old = Old::load(fixture).await;
         let (first, second) = futures::join!(old.start(1, Roles::ALL), old.start(2, Roles::ALL));
         let map = first.unwrap();
         assert_eq!(map, second.unwrap());
-        let lead = map.identity_switch().0 - old.map.time.0;
+        let lead = map.start_of(LATEST).0 - old.map.time.0;
         assert!((1..nanos(Duration::from_secs(6))).contains(&lead), "{fixture}: {lead} ns");
+        for (version, &start) in &old.map.versions {
+            assert_eq!(map.versions[version], start, "{fixture}");
+        }
+        assert_eq!(map.volumes(), old.map.volumes(), "{fixture}");
 
         let owned = Vec::from_iter(old.map.databases().filter(|own| own.holding.owner().is_some()));
-        assert_eq!(owned.len(), 2);
+        assert_eq!(owned.len(), if fixture == "format-3" { 3 } else { 2 });
         for database in owned {
             assert_eq!(map.holding(database.id), Some(Holding::Vacant));
             let manifest = old.bucket.download(&layout::manifest(database.id), None).await;
-            assert!(manifest.unwrap().starts_with(b"TRMANI\x03\x00"));
+            assert!(manifest.unwrap().starts_with(b"TRMANI\x05\x00"));
         }
         for writer in old.bucket.subfolders(&layout::writers()).await.unwrap() {
             let slots = old.bucket.list(&writer).await.unwrap();
@@ -85,18 +92,21 @@ async fn the_slots_of_format_1_name_no_times_so_its_switch_is_past_any_horizon()
 
 #[tokio::test(start_paused = true)]
 async fn an_old_map_that_is_put_back_is_refused_and_the_last_backup_keeps_the_switch() {
-    let old = Old::load("killed-0.4.0").await;
-    let switch = old.start(1, Roles::ALL).await.unwrap().identity_switch();
-    let mut backups = old.bucket.list(&layout::backups()).await.unwrap();
-    backups.sort_by(|a, b| a.location.cmp(&b.location));
-    let backup = async |at: usize| old.bucket.download(&backups[at].location, None).await.unwrap();
-    for bytes in [old.bytes.clone(), backup(0).await] {
-        old.put_map(bytes).await;
-        let refusal: Error = old.start(2, Roles::ALL).await.unwrap_err();
-        assert_eq!(refusal, layout::map_from_before_upgrade());
+    for fixture in KILLED {
+        let old = Old::load(fixture).await;
+        let versions = old.start(1, Roles::ALL).await.unwrap().versions;
+        let mut backups = old.bucket.list(&layout::backups()).await.unwrap();
+        backups.sort_by(|a, b| a.location.cmp(&b.location));
+        let backup =
+            async |at: usize| old.bucket.download(&backups[at].location, None).await.unwrap();
+        for bytes in [old.bytes.clone(), backup(0).await] {
+            old.put_map(bytes).await;
+            let refusal: Error = old.start(2, Roles::ALL).await.unwrap_err();
+            assert_eq!(refusal, layout::map_from_before_upgrade(), "{fixture}");
+        }
+        old.put_map(backup(backups.len() - 1).await).await;
+        assert_eq!(old.start(3, Roles::ALL).await.unwrap().versions, versions, "{fixture}");
     }
-    old.put_map(backup(backups.len() - 1).await).await;
-    assert_eq!(old.start(3, Roles::ALL).await.unwrap().identity_switch(), switch);
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,8 +3,7 @@
 //! What changes in every generation lies in a head of fixed size, with a digest of the rest. So a node
 //! that has the rest reads only the head.
 //!
-//! A reader skips fields that it does not know, so a new one needs only `#[serde(default)]`. An older
-//! coordinator would drop it, so it is set only under a cluster version that has it.
+//! A reader skips fields that it does not know, so a new one needs only `#[serde(default)]`.
 
 use std::collections::BTreeSet;
 
@@ -18,7 +17,9 @@ use crate::{
     format1, format2, layout, version,
 };
 
-const MAGIC: &layout::Magic = b"TRMAP\0\x03\x00";
+const MAGIC: &layout::Magic = b"TRMAP\0\x05\x00";
+/// Cluster versions 3 and 4 wrote the same layout under this number, and cannot read a later one.
+const FORMAT_3_MAGIC: &layout::Magic = b"TRMAP\0\x03\x00";
 const ZSTD_LEVEL: i32 = 1;
 const CHECKSUM_BYTES: usize = 4;
 
@@ -59,9 +60,9 @@ impl Map {
         (fits && !known.starts_with(head)).then(|| join(head, rest))
     }
 
-    /// Whether a node of 0.4.0 or earlier may be using these bytes.
+    /// Whether a node of an earlier release may be using these bytes.
     pub fn is_in_old_format(bytes: &[u8]) -> bool {
-        bytes.starts_with(format1::MAGIC) || bytes.starts_with(format2::MAGIC)
+        [format1::MAGIC, format2::MAGIC, FORMAT_3_MAGIC].iter().any(|&old| bytes.starts_with(old))
     }
 
     /// Reads any format, and checks only the checksum and the version. Archived epochs have no ranges.
@@ -72,7 +73,8 @@ impl Map {
         if bytes.starts_with(format2::MAGIC) {
             return layout::unframe(format2::MAGIC, bytes).and_then(format2::decode);
         }
-        let parts = layout::unframe(MAGIC, bytes)?.split_at_checked(Self::HEAD_BYTES - MAGIC.len());
+        let magic = if bytes.starts_with(FORMAT_3_MAGIC) { FORMAT_3_MAGIC } else { MAGIC };
+        let parts = layout::unframe(magic, bytes)?.split_at_checked(Self::HEAD_BYTES - MAGIC.len());
         let (head, rest) = parts.ok_or_else(|| Error::Corrupt("it is too short".into()))?;
         let rest = zstd::decode_all(rest).map_err(|error| Error::Corrupt(error.to_string()))?;
         match wire::decode_tagged::<Self>(&rest).map(|map| map.with_head(head)) {

@@ -56,7 +56,7 @@ pub(crate) fn decode(body: &[u8]) -> Result<crate::Map> {
     let epoch = |Epoch { id, start, firsts, holdings, woken_from }| {
         format2::Epoch { id, start, announced: start, firsts, holdings, woken_from }.into()
     };
-    let new = crate::Map::not_upgraded(old.nonce, old.secret);
+    let new = crate::Map::unversioned(old.nonce, old.secret);
     let is_default = old.max_future == DEFAULT_MAX_FUTURE;
     Ok(crate::Map {
         generation: old.generation,

@@ -104,7 +104,7 @@ pub(crate) fn decode(body: &[u8]) -> Result<crate::Map> {
         unheard: old.unheard,
         epochs: old.epochs.into_iter().map(Into::into).collect(),
         ended,
-        ..crate::Map::not_upgraded(old.nonce, old.secret)
+        ..crate::Map::unversioned(old.nonce, old.secret)
     })
 }
 
@@ -122,12 +122,7 @@ impl From<Member> for crate::Member {
     fn from(Member { address, roles, leaving, cordon }: Member) -> Self {
         let Roles([gateway, writer, querier, compactor, coordinator]) = roles;
         let roles = crate::Roles { gateway, writer, querier, compactor, coordinator };
-        Self {
-            leaving,
-            cordon,
-            version: crate::version::BEFORE_UPGRADE,
-            ..Self::new(address, roles)
-        }
+        Self { leaving, cordon, version: crate::version::UNVERSIONED, ..Self::new(address, roles) }
     }
 }
 

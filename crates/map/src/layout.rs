@@ -26,9 +26,9 @@ pub fn outdated_map() -> Error {
 }
 
 pub fn map_from_before_upgrade() -> Error {
-    let rule = "0.4.0 cannot use this bucket again, unless the prefix is emptied and a whole copy \
-                is copied into it";
-    damaged_map(format!("it is from before the upgrade to 0.5.0 ({rule})"))
+    let rule = "an earlier release cannot use this bucket again, unless the prefix is emptied and \
+                a whole copy is copied into it";
+    damaged_map(format!("it is from before the upgrade ({rule})"))
 }
 
 /// Holds what can stand in for a lost map.
@@ -36,9 +36,9 @@ pub fn backups() -> Path {
     Path::from("spare")
 }
 
-/// Padded, so that the newest is listed last, and after any that a node of 0.4.0 writes.
+/// Padded, so that the newest is listed last, and after any that a node of an earlier release writes.
 pub fn backup(generation: u64) -> Path {
-    backups().join(format!("map-3-{generation:020}"))
+    backups().join(format!("map-5-{generation:020}"))
 }
 
 /// Holds the volumes of the epochs that the map only names.
@@ -82,9 +82,12 @@ pub fn databases() -> Path {
     Path::from("db")
 }
 
-/// Versions up to 0.4.0 take its folder for that of an epoch which their map lacks, and do not start.
+/// No map has this epoch.
+const MARKER_EPOCH: u32 = u32::MAX;
+
+/// Earlier releases take its folder for that of an epoch which their map lacks, and do not start.
 pub fn upgrade_marker() -> Path {
-    databases().join("9999999999-upgraded").join("format-3")
+    database(DatabaseId { epoch: MARKER_EPOCH, range: 0 }).join("upgraded")
 }
 
 pub fn database(id: DatabaseId) -> Path {
@@ -142,7 +145,8 @@ pub fn parse_slot(path: &Path) -> Option<u64> {
 pub fn parse_database(path: &Path) -> Option<DatabaseId> {
     let folder = path.prefix_match(&databases())?.next()?;
     let (epoch, range) = folder.as_ref().split_once('-')?;
-    Some(DatabaseId { epoch: epoch.parse().ok()?, range: range.parse().ok()? })
+    let id = DatabaseId { epoch: epoch.parse().ok()?, range: range.parse().ok()? };
+    (id.epoch != MARKER_EPOCH).then_some(id)
 }
 
 /// The number that opens a path's last part: a segment's token, or a database's epoch.

@@ -206,9 +206,6 @@ pub struct Map {
     /// Records below this are refused, hidden and in time deleted. It falls only when the
     /// retention is raised.
     pub floor: Timestamp,
-    /// Where the floor was when 0.4.0 or an earlier version was upgraded, if one was.
-    #[serde(default)]
-    pub floor_at_upgrade: Option<Timestamp>,
     /// When an epoch last expired.
     pub expired_at: Timestamp,
     /// Until then the horizon keeps close, so that the first load can soon cut the ranges anew.
@@ -238,6 +235,10 @@ pub struct Map {
     /// Each member's last lease that has ended, oldest first, while a manifest that lacks its claim
     /// or its log would be accepted.
     pub ended: BTreeMap<DatabaseId, Vec<Lease>>,
+    /// If 0.5.0 has used the bucket, a manifest from one of its backups could pass for that of these
+    /// databases. Each has the generation of the upgrade, and is listed until a later owner reports.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub open_at_upgrade: BTreeMap<DatabaseId, Token>,
 }
 
 /// What a map says of one database.
@@ -268,7 +269,6 @@ impl Map {
             time: Timestamp::MIN,
             horizon: Timestamp::MIN,
             floor: Timestamp::MIN,
-            floor_at_upgrade: None,
             expired_at: Timestamp::MIN,
             young_until: Timestamp::MIN,
             retention: DEFAULT_RETENTION,
@@ -285,6 +285,7 @@ impl Map {
             epochs: Vec::new(),
             replicas: BTreeMap::new(),
             ended: BTreeMap::new(),
+            open_at_upgrade: BTreeMap::new(),
         }
     }
 

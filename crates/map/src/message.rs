@@ -1,8 +1,7 @@
 //! Requests between nodes.
 //!
 //! A message is a version byte, the length of its head, the head, and then bulk bytes that are
-//! never copied into the head. A head's fields are tagged, so a later version may add one that has
-//! a default, or a request that an older node declines. A reply's head is a `Result` of the type named below.
+//! never copied into the head. A head's fields are tagged. A reply's head is a `Result` of the type named below.
 //!
 //! A request's head may end with the id of the member that it is for.
 
@@ -105,7 +104,7 @@ pub enum Request {
     /// From a standby whose owner's sign of life is so late. Gives a [`Testimony`].
     Witness { owner: MemberId, late_by: Duration },
     /// From an owner, with its standby's leases. Gives those under which that is still only following.
-    /// The owner may add its own, which are given back if they hold. 0.5.0 gives none of those.
+    /// The owner may add its own, which are given back if they hold.
     Vouch(Vec<Target>),
     /// From an owner to a standby that has left the map. Gives whether it has stopped without ever serving.
     Dismiss(Target),

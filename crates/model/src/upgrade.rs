@@ -1,8 +1,9 @@
-//! The upgrade from format 2 (`upgrade.rs` in the node), by two new nodes at once.
+//! The upgrade from an earlier release (`upgrade.rs` in the crate `database`), by two new nodes at once.
 //!
 //! An old node goes on as far as the bucket lets it, whatever the map says, as one does that was
 //! paused. The operator may put the old map back at any moment, and may then start the old version
-//! again or restore the last backup. Each record is dated later than the one before.
+//! again or restore the last backup. Each record is dated later than the one before, and may be ahead
+//! of the map's time. So a database may have become dormant with such records, as in a backup.
 
 use stateright::{Model, Property};
 
@@ -17,6 +18,8 @@ enum Safeguard {
     /// The manifest is rewritten in the new format, which no old node claims.
     CloseManifest,
     Seal,
+    /// The manifest is read even if the database is dormant.
+    ReadDormant,
     /// The newest record's time is read after the seal.
     ReadAfterSeal,
     /// The switch is set by a compare-and-swap of the map that the sealing began on.
@@ -102,6 +105,7 @@ struct State {
     backup: Option<u8>,
     has_marker: bool,
     is_manifest_closed: bool,
+    is_dormant: bool,
     /// The manifest lists so many of the old logs, and the old node writes to the last.
     listed_logs: u8,
     logs: [Log; OLD_LOGS],
@@ -116,6 +120,8 @@ struct State {
 enum Step {
     OldClaims,
     OldStores,
+    /// The old node ends its logs, and the old map says that the database is dormant.
+    OldCloses,
     OldStarts,
     PutOldMapBack,
     RestoreBackup,
@@ -173,6 +179,9 @@ impl Upgrade {
                 }
                 Stage::Starting
             }
+            Stage::FoundConverted { tag } if state.is_dormant && !self.holds(ReadDormant) => {
+                Stage::Sealed { tag, newest: 0 }
+            }
             Stage::FoundConverted { tag } => Stage::FoundManifest { tag, logs: state.listed_logs },
             Stage::FoundManifest { tag, logs } if logs != state.listed_logs => {
                 Stage::FoundConverted { tag }
@@ -226,7 +235,7 @@ impl Model for Upgrade {
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
         use Step::*;
-        steps.extend([OldClaims, OldStores, OldStarts, PutOldMapBack, RestoreBackup]);
+        steps.extend([OldClaims, OldStores, OldCloses, OldStarts, PutOldMapBack, RestoreBackup]);
         steps.extend([Node(0), Node(1), NewStores]);
     }
 
@@ -243,6 +252,13 @@ impl Model for Upgrade {
                 let log = &mut state.logs[last.listed_logs.checked_sub(1)? as usize];
                 state.records += 1;
                 log.newest = (!log.is_sealed).then_some(state.records)?;
+            }
+            Step::OldCloses
+                if last.map == Map::Old && !last.is_manifest_closed && !last.is_dormant =>
+            {
+                state.logs.iter_mut().for_each(|log| log.is_sealed = true);
+                state.is_dormant = true;
+                state.write_map(Map::Old);
             }
             Step::OldStarts if last.map == Map::Old && !last.has_marker => {
                 state.has_started_old_node_late |= has_served;
@@ -287,7 +303,7 @@ fn however_versions_are_mixed_no_record_has_two_identities() {
 fn each_safeguard_of_the_upgrade_is_needed() {
     use Safeguard::*;
     for (promise, needed) in [
-        (BEFORE_SWITCH, &[CloseManifest, Seal, ReadAfterSeal][..]),
+        (BEFORE_SWITCH, &[CloseManifest, Seal, ReadDormant, ReadAfterSeal][..]),
         (ONE_SWITCH, &[SwapMap, RefuseOldMap, BackupAfterMap, ReadAgain]),
         (NO_OLD_START, &[Marker]),
     ] {

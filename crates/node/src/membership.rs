@@ -235,7 +235,6 @@ impl Candidate for Membership {
                 leaving,
                 zone: config.zone.clone(),
                 is_reserve: config.active_zone.is_some() && config.active_zone != config.zone,
-                version: cx.view.map().version_to_report(),
                 ..Member::new(address, config.roles)
             },
             gone: self.is_gone(),

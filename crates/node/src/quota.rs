@@ -13,7 +13,7 @@ use treering_core::{
     Error, Overrides, Result, Signal,
     quota::{Grant, Others, Quota, Report, Use, ceiling},
 };
-use treering_map::{Holding, Map, MemberId, message::Request, timers::CALL_TIMEOUT, version};
+use treering_map::{Holding, Map, MemberId, message::Request, timers::CALL_TIMEOUT};
 
 use super::Node;
 
@@ -214,11 +214,7 @@ impl Node {
     /// Exchanges what this gateway has taken of the tenants' rates for what all have.
     pub async fn settle_rates(&self, overrides: &Overrides) {
         let request = Request::Rates(self.0.cx.id, overrides.throttle().report());
-        // A node of 0.5.0 neither reports nor answers, and takes an equal share.
-        let balances = match self.map().version() >= version::FINER_IDENTITY {
-            true => self.ask_coordinator(request).await.unwrap_or_default(),
-            false => BTreeMap::new(),
-        };
+        let balances = self.ask_coordinator(request).await.unwrap_or_default();
         overrides.throttle().settle(balances, tokio::time::Instant::now());
     }
 

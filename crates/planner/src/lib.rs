@@ -31,9 +31,6 @@ const SAMPLES_PER_RANGE: u32 = 800;
 const LEAST_SAMPLES_PER_GATEWAY: u32 = 512;
 /// The most that a write is put off, so that a late member's failover need not wait for the gap.
 const LONGEST_HOLD: Duration = Duration::from_millis(1300);
-/// A member that has left the map may only be paused, cut off or restarting, and a higher version
-/// would lock it out for good. So that waits until the cluster has worked this long without old ones.
-const OLD_MEMBERS_RETURN_WITHIN: Duration = Duration::from_secs(60);
 
 /// What the planner is told of the world at each call, apart from the members' reports.
 #[derive(Clone, Copy, Debug, Default)]
@@ -74,8 +71,6 @@ pub struct Planner {
     stored_at: Option<Duration>,
     /// Since when the next write has waited for late members.
     held_since: Option<Duration>,
-    /// What is left of [`OLD_MEMBERS_RETURN_WITHIN`].
-    version_wait: Duration,
 }
 
 impl Planner {
@@ -101,8 +96,6 @@ impl Planner {
             decided_at: now,
             stored_at,
             held_since,
-            // The last coordinator may just have dropped one, unless it left a cluster at rest.
-            version_wait: OLD_MEMBERS_RETURN_WITHIN * u32::from(!base.members.is_empty()),
         }
     }
 
@@ -164,12 +157,6 @@ impl Planner {
     /// Takes in that `new` has replaced `old` in the bucket. The first such map is the election.
     pub fn note_stored(&mut self, old: &Map, new: &Map, now: Duration) {
         self.last_changes.note(old, new);
-        // A longer gap is an outage, in which no member could have returned.
-        let worked = self.stored_at.map_or(Duration::ZERO, |at| MAP_WRITE_EVERY.min(now - at));
-        self.version_wait = match new.members.values().any(|own| own.version <= new.version()) {
-            true => OLD_MEMBERS_RETURN_WITHIN,
-            false => self.version_wait.saturating_sub(worked),
-        };
         if self.stored_at.replace(now).is_none() {
             self.roster.begin_term(now);
         }
@@ -254,9 +241,6 @@ impl Planner {
         if is_cut || map.floor < base.floor {
             leases::renew_tokens(map, map.floor.max(base.floor));
             map.changed = map.generation;
-        }
-        if is_gathered && self.version_wait.is_zero() {
-            map.raise_version();
         }
         roster.requests.wake.clear();
         roster.requests.cut.clear();

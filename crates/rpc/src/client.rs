@@ -13,7 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use treering_core::{Error, Query, Result};
 
 use crate::{
-    Channel, PROTOCOL, RELEASE_HEADER, Runtimes,
+    Channel, PROTOCOL, Runtimes, VERSION, VERSION_HEADER,
     pipe::Pipe,
     proof::{self, Proof},
 };
@@ -98,7 +98,7 @@ impl Client {
         let starting = || Error::Unavailable("this node is starting".into());
         let request = (self.http.get(format!("{address}{}", channel.path())))
             .header(proof::HEADER, &self.proof.get().ok_or_else(starting)?.0)
-            .header(RELEASE_HEADER, env!("CARGO_PKG_VERSION"))
+            .header(VERSION_HEADER, VERSION)
             .header(header::CONNECTION, "upgrade")
             .header(header::UPGRADE, PROTOCOL);
         let pipe = Arc::new(Pipe::open(self.runtimes.of(channel), address.to_owned(), async {

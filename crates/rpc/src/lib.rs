@@ -16,8 +16,10 @@ pub use self::{client::Client, server::Handler};
 
 const PATH: &str = "/internal/v2";
 const PROTOCOL: &str = "treering-pipe";
-/// Names the caller's release. Those up to 0.4.0 send none, and are refused.
-const RELEASE_HEADER: &str = "x-treering-release";
+/// Has the caller's cluster version. Releases before version 5 send none.
+const VERSION_HEADER: &str = "x-treering-version";
+/// Nodes of different versions neither send nor take each other's calls.
+const VERSION: &str = "5";
 
 /// Kinds of call that never wait behind each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

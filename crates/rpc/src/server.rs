@@ -19,14 +19,14 @@ use treering_core::{
     budget::{Budget, Rank},
 };
 
-use crate::{Channel, Client, PROTOCOL, RELEASE_HEADER, pipe};
+use crate::{Channel, Client, PROTOCOL, VERSION, VERSION_HEADER, pipe};
 
 /// Replies to a paused peer hold the memory for queries, so its connection is closed after this.
 /// That is twice the longest lease.
 const MAX_QUERY_STALL: Duration = Duration::from_secs(10);
 
-const OLD_CALLER: &str = "calls from a node of 0.4.0 or earlier are refused, since this bucket has \
-                          been upgraded: replace that node with this version";
+const OLD_CALLER: &str = "calls from a node of another release are refused, since two releases \
+                          never serve together: replace the older node";
 
 pub trait Handler: Clone + Send + Sync + 'static {
     /// A query's request is handled on an account of the caller's rank.
@@ -59,7 +59,7 @@ impl Client {
             let message = "only this cluster's nodes may call this path\n";
             return (StatusCode::UNAUTHORIZED, message).into_response();
         }
-        if !request.headers().contains_key(RELEASE_HEADER) {
+        if request.headers().get(VERSION_HEADER).is_none_or(|version| version != VERSION) {
             static WARNING: Once = Once::new();
             WARNING.call_once(|| tracing::warn!("{OLD_CALLER}"));
             return (StatusCode::GONE, OLD_CALLER).into_response();

@@ -280,9 +280,10 @@ impl Engine for SpanEngine {
     }
 
     fn tombstone_of_any(&self, list: &[FileMeta], below: Timestamp) -> Option<FileMeta> {
-        let list = &list.iter().filter(|file| file.time.start < below).cloned().collect_vec();
-        let segment = list.iter().rfind(|file| has_spans(file) && file.level > 0)?;
-        Some(index::tombstone_of_all(list, segment)).filter(|all| !list.contains(all))
+        let is_old =
+            |file: &&FileMeta| has_spans(file) && file.level > 0 && file.time.start < below;
+        let segments = list.iter().filter(is_old).cloned().collect_vec();
+        Some(index::tombstone_of_all(&segments, segments.last()?))
     }
 
     async fn missing_tombstone(

@@ -8,7 +8,7 @@ use tokio::sync::Semaphore;
 use treering_bucket::Bucket;
 use treering_context::archive::{decode_map, read_either};
 use treering_core::{DatabaseId, Error, FileMeta, Result};
-use treering_map::{Map, Token, layout, policy};
+use treering_map::{Map, Token, layout, policy, version::UNVERSIONED};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -189,5 +189,5 @@ pub(super) async fn read_map(bucket: &Bucket) -> Result<Map> {
     let object = bucket.get(&layout::map()).await?.ok_or_else(none)?;
     let map = decode_map(bucket, &object.bytes, None).await?;
     let old = || Error::Invalid("the source is from before 0.5.0: upgrade it first".into());
-    map.is_upgraded().then_some(map).ok_or_else(old)
+    (map.version() > UNVERSIONED).then_some(map).ok_or_else(old)
 }

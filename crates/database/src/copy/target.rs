@@ -169,8 +169,8 @@ fn is_droppable(path: &Path) -> bool {
             is_in(layout::segments(id)) && [token, stem, number].into_iter().all(is_number)
         }
         (Some(id), _) => [layout::manifest(id), layout::backup_manifest(id)].contains(path),
-        (None, &["map", _, generation]) => {
-            generation.parse().is_ok_and(|own| layout::backup(own) == *path)
+        (None, &["map", "3" | "5", generation]) => {
+            is_in(layout::backups()) && generation.len() == 20 && is_number(generation)
         }
         (None, &[version, nonce, "a" | "b"]) => {
             is_in(policy::FOLDER.into()) && is_number(version) && is_hex(nonce, 16)

@@ -25,8 +25,11 @@ use treering_core::{
 use treering_log::{Scanner, Source};
 use treering_map::{Dormant, Map, Token, Usage, layout, message::Target};
 
-const MAGIC: &layout::Magic = b"TRMANI\x03\x00";
-/// Its body lacks [`Manifest::lost_samples`]. No node of 0.4.0 claims a manifest of a later number.
+/// No node of an earlier release claims a manifest of this number, or commits to it.
+const MAGIC: &layout::Magic = b"TRMANI\x05\x00";
+/// Its body may end before any of the trailing fields.
+const FORMAT_3_MAGIC: &layout::Magic = b"TRMANI\x03\x00";
+/// Its body lacks [`Manifest::lost_samples`].
 const FORMAT_2_MAGIC: &layout::Magic = b"TRMANI\x02\x00";
 
 /// A place in the chain of a database's logs.
@@ -69,24 +72,17 @@ impl TableEntry {
         self.gaps.iter().find(|gap| gap.time.overlaps(time)).map_or(Ok(()), |gap| Err(gap.error()))
     }
 
-    /// Its files, with the tombstone that 0.3.0 may have failed to leave, until an owner has stored that.
-    ///
-    /// That release left none for an index that it gave up, which shows as a mark, or that expired, whose
-    /// records show again only once the floor has fallen below where it was.
-    pub fn mended_list(&self, engine: &dyn Engine, map: &Map) -> FileList {
-        let list = self.files.list();
-        let below = match self.changes.has_old_repair() {
-            true => Some(Timestamp::MAX),
-            false => map.floor_at_upgrade.filter(|&floor| map.floor < floor),
-        };
-        match below.and_then(|below| engine.tombstone_of_any(list, below)) {
-            Some(tombstone) => list.iter().cloned().chain([tombstone]).collect(),
-            None => list.clone(),
-        }
-    }
-
     pub fn sets_mut(&mut self) -> impl Iterator<Item = &mut FileSet> {
         self.gaps.iter_mut().map(|gap| &mut gap.files).chain([&mut self.files])
+    }
+}
+
+/// A table's files as readers must take them. 0.3.0 could drop or spoil an index without a trace, and no
+/// bucket shows whether it did. So no index is trusted for records from before the upgrade to 0.5.0 or later.
+pub fn distrusting_old_indexes(list: FileList, engine: &dyn Engine, map: &Map) -> FileList {
+    match engine.tombstone_of_any(&list, map.identity_switch()) {
+        Some(tombstone) => list.iter().cloned().chain([tombstone]).collect(),
+        None => list,
     }
 }
 
@@ -123,7 +119,7 @@ impl Manifest {
         layout::encode(MAGIC, &(self, end, start, seals, self.least_generation))
     }
 
-    /// Nodes of 0.5.0 ignore the start of the lost times and the seals, and leave them out.
+    /// Format 3 may end after the end of the lost times, their start, or the seals.
     fn decode_body(body: &[u8]) -> Result<Self> {
         let ((manifest, end), rest): ((Self, Option<Timestamp>), _) = wire::take(body)?;
         let (start, rest) =
@@ -136,13 +132,15 @@ impl Manifest {
     }
 
     /// Its lists of files are left for [`FileSet::resolve`].
-    pub(crate) fn decode(bytes: &[u8], at: &Path) -> Result<Self> {
+    pub fn decode(bytes: &[u8], at: &Path) -> Result<Self> {
         let mut manifest: Self = match bytes.first_chunk() {
             Some(format1::MAGIC) => format1::decode(bytes, at),
             Some(FORMAT_2_MAGIC) => layout::decode(FORMAT_2_MAGIC, bytes, at),
-            _ => layout::unframe(MAGIC, bytes)
-                .and_then(Self::decode_body)
-                .map_err(|error| error.in_object(at)),
+            magic => {
+                let magic = magic.filter(|&found| found == FORMAT_3_MAGIC).unwrap_or(MAGIC);
+                let body = layout::unframe(magic, bytes);
+                body.and_then(Self::decode_body).map_err(|error| error.in_object(at))
+            }
         }?;
         // Format 2 gave no cause to a gap whose log it had guessed to be whole, and was still watching.
         let gaps = manifest.tables.iter_mut().flat_map(|table| &mut table.gaps);

@@ -213,21 +213,6 @@ impl Database {
         Ok(Some(Verdict::GivenUp(time)))
     }
 
-    /// Stores what readers of the manifest have been adding, before any other commit or any read.
-    pub(crate) async fn mend_old_repair(&self, signal: Signal) -> Result<()> {
-        let manifest = self.manifest();
-        let (table, changes) = (manifest.table(signal), &self.changes[signal as usize]);
-        let mended = table.mended_list(&**self.cx.engine(signal), &self.cx.view.map());
-        changes.lock().forget_old_repair();
-        if mended.len() == table.files.list().len() {
-            return Ok(());
-        }
-        let (database, name) = (self.target.database, signal.as_str());
-        tracing::warn!(%database, signal = name, "0.3.0 may have dropped an index, so look-ups will ask its segments");
-        let add = |next: &mut Manifest| next.tables[signal as usize].files.set(mended);
-        self.commit_repair(signal, Timestamp::MAX, add).await
-    }
-
     async fn add_missing_tombstone(&self, signal: Signal, sound: &FileMeta) -> Result<Verdict> {
         let (manifest, files) = (self.manifest(), self.cx.files(self.target.database));
         let list = manifest.table(signal).files.list();

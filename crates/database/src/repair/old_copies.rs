@@ -1,49 +1,37 @@
 //! A manifest that was put back from a backup of 0.5.0.
 //!
 //! That release left an open database's logs out of its copy, which then looks like the last manifest of
-//! an owner that has closed it. But such an owner stores a release in its log, flushes, and commits.
+//! an owner that has closed it. But such an owner first stores a release in its log, and keeps that until
+//! the map knows that the database is closed.
 
 use treering_context::Context;
 use treering_core::{DatabaseId, Error, Result};
 use treering_log::{LogId, owners_in};
-use treering_map::{Holding, Token, layout, message::Target};
+use treering_map::{Token, layout, message::Target};
 
-use crate::manifest::{Manifest, Position, Stored, TableEntry};
+use crate::manifest::{Manifest, Stored};
 
-/// Whether it lists no log, although the owner that wrote it has not closed the database.
+/// Whether it lists no log, although logs hold records of the database and its owner has released none.
 pub(super) async fn is_old_copy(cx: &Context, id: DatabaseId, manifest: &Manifest) -> Result<bool> {
-    // `accept-loss` gives it the version of a later token.
-    if !manifest.logs.is_empty() || Token::of_version(manifest.version) != manifest.token {
+    let upgrade = cx.view.map().open_at_upgrade.get(&id).copied();
+    // `accept-loss` gives a manifest the version of a later token.
+    if upgrade.is_none_or(|upgrade| manifest.follows_claim_of(upgrade))
+        || !manifest.logs.is_empty()
+        || Token::of_version(manifest.version) != manifest.token
+    {
         return Ok(false);
     }
-    let (map, owner) = (cx.view.map(), Target { database: id, token: manifest.token });
-    let ended = map.ended.get(&id).into_iter().flatten().copied();
-    let mut leases = ended.chain(map.holding(id).and_then(Holding::lease));
-    let lease = leases.find(|own| own.token == owner.token);
-    let Some(member) = lease.map(|own| own.member) else { return Ok(false) };
-    if is_unfinished(manifest) {
-        return Ok(true);
-    }
-    for folder in cx.data.subfolders(&layout::writers()).await? {
-        let Some(log) = LogId::parse(&folder).filter(|log| log.member == member) else { continue };
+    let owner = Target { database: id, token: manifest.token };
+    let is_owner_or_earlier = |other: &Target| other.database == id && other.token <= owner.token;
+    let mut has_records = false;
+    for log in cx.data.subfolders(&layout::writers()).await?.iter().filter_map(LogId::parse) {
         let owners = owners_in(&cx.data, log, Some(cx.env.cache.clone())).await?;
-        if owners.known.contains(&owner) && !owners.released.contains(&owner) {
-            return Ok(true);
+        if owners.released.contains(&owner) {
+            return Ok(false);
         }
+        has_records |= owners.known.iter().any(is_owner_or_earlier);
     }
-    Ok(false)
-}
-
-/// Whether it shows by itself that its owner had more to do. Inherited records leave no trace in that
-/// owner's log, but each commit stores their marks.
-fn is_unfinished(manifest: &Manifest) -> bool {
-    let Manifest { token, version, .. } = *manifest;
-    let is_unflushed = |table: &TableEntry| {
-        table.changes.last_writer() == Some(token.0) && table.version < token.first_version()
-    };
-    // A claim that opens nothing leaves the replay points as they were.
-    manifest.tables.iter().all(|table| table.replay_from == Position::after(token))
-        && (version == token.first_version() || manifest.tables.iter().any(is_unflushed))
+    Ok(has_records)
 }
 
 /// Takes such a copy's version from it, so that all refuse it by name and `accept-loss` can keep its files.

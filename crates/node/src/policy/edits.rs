@@ -15,7 +15,7 @@ use treering_map::{
     timers::{HORIZON_STEP, KNOWN_AFTER},
 };
 
-use super::{Draft, older_nodes};
+use super::Draft;
 
 /// A change that the coordinator has not made by then is never made.
 pub(super) const LAPSES_AFTER: Duration = Duration::from_secs(20);
@@ -117,8 +117,7 @@ fn edited(
         for at in 0..batch.len() {
             let mut erases = TimeRange::EMPTY;
             let draft = Draft { policy: &mut policy, map, until, reach, erases: &mut erases };
-            let outcome = (batch[at].edit)(draft);
-            if let Err(error) = outcome.and_then(|()| older_nodes::check(base, &policy, map)) {
+            if let Err(error) = (batch[at].edit)(draft) {
                 _ = batch.remove(at).done.send(Err(error));
                 continue 'afresh;
             }

@@ -3,7 +3,6 @@
 mod drain;
 mod edits;
 mod imports;
-mod older_nodes;
 mod writes;
 
 use std::sync::Arc;

@@ -19,7 +19,7 @@ use treering_core::{
     Bounds, Changes, Cutoffs, DatabaseId, Erased, Error, Extent, FileList, Query, Result, Scope,
     Selection, Signal, Snapshot, Survey, TimeRange, Timestamp, wire,
 };
-use treering_database::manifest::{Delta, Manifest, Stored, TableEntry};
+use treering_database::manifest::{Delta, Manifest, Stored, TableEntry, distrusting_old_indexes};
 use treering_map::{
     Holding, Lease, Map, Placement,
     message::{Listed, Request, Target},
@@ -97,13 +97,14 @@ impl Reader {
         let id = database.id;
         let stored = |table: &TableEntry| {
             table.check_whole(selection.time)?;
-            let list = table.mended_list(&**self.cx.engine(selection.signal), &self.cx.view.map());
-            Ok(Contents { list, ..Contents::default() })
+            Ok(Contents { list: table.files.list().clone(), ..Contents::default() })
         };
         let owned = |lease, target| self.ask_owner(lease, target, selection, query, spares_owner);
         let Contents { list, unflushed, view } =
             self.ask(Some(query), id, (selection.signal, selection.time), stored, owned).await?;
         query.charge(unflushed.len())?;
+        let engine = &**self.cx.engine(selection.signal);
+        let list = distrusting_old_indexes(list, engine, &self.cx.view.map());
         // Readers of files never see the selection, and learn of the floor from this alone.
         let time = database.bounds.time.intersect(retained);
         let (bounds, files) = (Bounds { time, ..database.bounds }, self.cx.files(id));

@@ -3,7 +3,6 @@
 mod health;
 mod overload;
 mod placement;
-mod versions;
 
 use std::{collections::BTreeMap, time::Duration};
 

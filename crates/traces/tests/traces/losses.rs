@@ -306,13 +306,11 @@ async fn without_later_indexes() -> Database {
     database
 }
 
-/// An index that it let expire left no mark in the manifest either, but all its spans were below the floor.
 #[tokio::test]
-async fn a_tombstone_for_what_was_once_expired_finds_it_and_spares_later_segments() {
-    let (mut database, old_floor) = (without_later_indexes().await, start_of(300));
+async fn a_tombstone_for_the_times_before_an_upgrade_spares_later_segments() {
+    let mut database = without_later_indexes().await;
     assert_eq!(database.engine.tombstone_of_any(&database.list, start_of(0)), None);
-    database.list.extend(database.engine.tombstone_of_any(&database.list, old_floor));
-    assert_eq!(database.engine.tombstone_of_any(&database.list, old_floor), None);
+    database.list.extend(database.engine.tombstone_of_any(&database.list, start_of(300)));
     assert_eq!(database.found(0..400).await.unwrap(), 400);
     database.lose(&database.of_kind(SEGMENT)[3]).await;
     assert_eq!(database.found(0..300).await, Ok(300));
@@ -328,20 +326,12 @@ async fn one_tombstone_stands_for_any_later_indexes_that_left_none() {
         }
         assert_eq!(database.found(0..400).await.unwrap(), 200);
         database.list.extend(database.engine.tombstone_of_any(&database.list, Timestamp::MAX));
-        assert_eq!(database.engine.tombstone_of_any(&database.list, Timestamp::MAX), None);
         assert_eq!((database.found(0..400).await.unwrap(), database.services().await), (400, 4));
         assert_eq!(database.verify().await.unwrap(), 400);
     }
 }
 
-/// As where the retention was raised before the upgrade, so that the floor never falls below the upgrade's.
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn known_issue_a_segment_whose_later_index_left_no_tombstone_is_found() {
-    assert_eq!(without_later_indexes().await.found(0..400).await, Ok(400), "known issue");
-}
-
-/// A manifest that d01889f restored from its spare gets this tombstone too.
+/// Every segment from before an upgrade from 0.4.0 or earlier gets this tombstone.
 #[tokio::test]
 #[should_panic(expected = "a new trace needs the lost segment")]
 async fn known_issue_a_needless_tombstone_lets_a_lost_segment_fail_no_new_trace() {

@@ -10,6 +10,7 @@ use std::{fs, path::Path};
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use treering_database::manifest::Manifest;
 
 use crate::{
     harness::{Cluster, HTTP, eventually, get_json, now_millis, only_value, treering},
@@ -139,9 +140,30 @@ fn known_issue_a_line_with_an_empty_label_name_that_format_1_stored_counts_once_
 }
 
 #[test]
-fn traces_are_found_although_the_release_before_gave_up_their_index() {
-    let mut dir = tempfile::tempdir().unwrap();
+fn traces_are_found_although_0_3_0_gave_up_their_index() {
+    let dir = tempfile::tempdir().unwrap();
     copy_objects(Path::new(LOST_INDEX), &dir.path().join(PREFIX));
+    find_80_traces(dir);
+}
+
+/// An index that expired, or was merged wrongly, left no mark in the manifest.
+#[test]
+fn traces_are_found_although_nothing_shows_that_0_3_0_dropped_their_index() {
+    let dir = tempfile::tempdir().unwrap();
+    copy_objects(Path::new(LOST_INDEX), &dir.path().join(PREFIX));
+    let databases = fs::read_dir(dir.path().join(PREFIX).join("db")).unwrap();
+    for folder in databases.map(|entry| entry.unwrap().path()) {
+        for name in ["manifest.obj", "manifest-spare.obj"] {
+            let path = folder.join(name);
+            let mut manifest = Manifest::decode(&fs::read(&path).unwrap(), &name.into()).unwrap();
+            manifest.tables.iter_mut().for_each(|table| table.changes = Default::default());
+            fs::write(path, manifest.encode()).unwrap();
+        }
+    }
+    find_80_traces(dir);
+}
+
+fn find_80_traces(mut dir: tempfile::TempDir) {
     // The second start finds what the first has stored.
     for _ in 0..2 {
         let mut cluster = Cluster::start_in(dir, 1, &[]);
@@ -186,7 +208,7 @@ fn read_whole_and_write_more(fixture: &Path) {
     check();
     let databases = fs::read_dir(cluster.dir.path().join(PREFIX).join("db")).unwrap();
     let folders = databases.map(|entry| entry.unwrap().path());
-    for folder in folders.filter(|folder| !folder.ends_with("9999999999-upgraded")) {
+    for folder in folders.filter(|folder| !folder.ends_with("4294967295-0")) {
         eventually("a spare", || folder.join("manifest-spare.obj").exists().then_some(()));
     }
 

@@ -20,7 +20,7 @@ use crate::{
     bootstrap::{Evidence, STORE_TIMEOUT},
     copy::is_outside_copy,
     is_sequential,
-    manifest::{Manifest, Stored, listed_logs},
+    manifest::{Manifest, Stored, distrusting_old_indexes, listed_logs},
 };
 
 const PARALLEL_DATABASES: u64 = 8;
@@ -249,15 +249,9 @@ impl Checker<'_> {
                 true => self.map.floor.max(table.changes.removed_below()),
                 false => self.map.floor,
             };
-            passed
-                .check(
-                    (engine, &files),
-                    database,
-                    (&table.mended_list(engine, &self.map), floor),
-                    report,
-                )
-                .await?;
             let list = table.files.list();
+            let as_read = distrusting_old_indexes(list.clone(), engine, &self.map);
+            passed.check((engine, &files), database, (&as_read, floor), report).await?;
             if self.policy.all_terms().any(|terms| !terms.deletions.is_empty()) {
                 let gone = |tenant: &Tenant| {
                     self.policy
