@@ -35,12 +35,12 @@ pub struct DiskArgs {
 }
 
 impl DiskArgs {
-    /// Called before the node joins, since a large cache takes a while to open.
-    pub async fn open(&self, files: &Cache, runtime: &Handle) -> Result<Option<DiskCache>> {
+    /// Called before the node joins, so that a mistake in the flags ends it first.
+    pub fn open(&self, files: &Cache, runtime: &Handle) -> Result<Option<DiskCache>> {
         let (dir, bytes) = (self.cache_dir.as_deref(), self.cache_disk_size.0);
         let for_blocks = dir.map_or(0, |_| (bytes / 2).max(disk_cache::MIN_BYTES).min(bytes));
         let blocks = match dir.filter(|_| bytes > 0) {
-            Some(dir) => Some(DiskCache::open(dir, for_blocks, runtime.clone()).await?),
+            Some(dir) => DiskCache::open(dir, for_blocks, runtime.clone())?,
             None => None,
         };
         if bytes > for_blocks {

@@ -109,7 +109,7 @@ async fn run_node(args: &Args, shares: &Shares, threads: &Threads, port: Port) -
     let caches = Caches::new(shares);
     let env = environment(args, threads, caches.files.clone(), peers.clone(), engines)?;
     memory::watch(shares, env.cache.clone(), threads)?;
-    let disk = args.disk.open(&caches.files, threads.transfers.handle()).await?;
+    let disk = args.disk.open(&caches.files, threads.transfers.handle())?;
     let join = args.store.once_usable(|| {
         // A new seed, so that a second attempt does not meet the first one's probe.
         Node::start(config.clone(), Env { seed: rand::random(), ..env.clone() })

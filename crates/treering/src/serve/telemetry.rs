@@ -51,6 +51,7 @@ const RECORDED_ELSEWHERE: &[(&str, &str)] = &[
     ("treering_query_tasks_shared_total", "Pieces of heavy tasks that this node gave to others."),
     ("treering_result_cache_hits_total", "Query tasks answered, at least in part, from the result cache or a shared run."),
     ("treering_peer_file_reads_total", "Reads of new files from the nodes that wrote them, by outcome."),
+    ("treering_disk_cache_failed_writes_total", "Blocks that --cache-dir did not take."),
     ("treering_disk_cache_reads_total", "Blocks looked for in --cache-dir, by outcome."),
     ("treering_write_duration_seconds", "Time from decoding a write to acknowledging it."),
     ("treering_query_duration_seconds", "Time to answer a query, its wait in the queue included. Status 499 means that its client gave up after a second or more."),

@@ -84,8 +84,8 @@ fn a_disk_cache_outlives_a_crash_and_its_damage_changes_no_answer() {
 
     for path in regions() {
         let mut bytes = fs::read(&path).unwrap();
-        // The first page lists the entries. It is spared, so that each of them is read.
-        bytes.iter_mut().skip(4096 + 100).step_by(7).for_each(|byte| *byte ^= 1);
+        // The first entry's header is spared, so that the entry is read.
+        bytes.iter_mut().skip(36).step_by(7).for_each(|byte| *byte ^= 1);
         fs::write(path, bytes).unwrap();
     }
     assert!(hits_after_restart() < undamaged_hits);
