@@ -15,6 +15,14 @@ use parking_lot::Mutex;
 
 /// The provider answers from its own cache until a refresh is due.
 const ASK_EVERY: Duration = Duration::from_secs(5);
+/// A request for a token that takes longer is given up and made again. The provider would wait as
+/// long as a transfer may take, which outlasts the old token.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Tells an error of the service that gives credentials from one of the store.
+#[derive(Debug, thiserror::Error)]
+#[error("no credentials could be had: {0}")]
+pub struct NoCredentials(#[source] Box<dyn std::error::Error + Send + Sync>);
 
 type Provider<T> = Arc<dyn CredentialProvider<Credential = T>>;
 
@@ -32,7 +40,10 @@ impl<T: Debug + Send + Sync + 'static> LastGood<T> {
     }
 
     async fn refresh(&self) -> Result<Arc<T>> {
-        let credential = self.provider.get_credential().await?;
+        let request = tokio::time::timeout(REFRESH_TIMEOUT, self.provider.get_credential());
+        let credential = async { Ok(request.await??) }.await.map_err(|cause| {
+            object_store::Error::Generic { store: "store", source: Box::new(NoCredentials(cause)) }
+        })?;
         Ok(self.last.lock().insert(credential).clone())
     }
 
@@ -96,5 +107,17 @@ mod tests {
             sleep(Duration::from_secs(50)).await;
             assert_eq!(*provider.get_credential().now_or_never().unwrap().unwrap(), expected);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_that_is_never_answered_does_not_hold_up_the_next_token() {
+        let issuer = Arc::new(Issuer(Mutex::new((Duration::ZERO, Some(1)))));
+        let provider = LastGood::wrap(&(issuer.clone() as Provider<u32>));
+        assert_eq!(*provider.get_credential().await.unwrap(), 1);
+        *issuer.0.lock() = (Duration::from_secs(300), None);
+        sleep(Duration::from_secs(12)).await;
+        *issuer.0.lock() = (Duration::ZERO, Some(2));
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(*provider.get_credential().await.unwrap(), 2);
     }
 }

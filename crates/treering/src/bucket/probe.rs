@@ -12,7 +12,7 @@ use object_store::{
 use tokio::time::{Instant, sleep};
 use treering_core::Error;
 
-use super::{Bucket, Traffic};
+use super::{Bucket, Traffic, credentials::NoCredentials};
 
 /// For a store that throttles, fails or drops connections.
 const WAIT_FOR_HEALTH: Duration = Duration::from_secs(600);
@@ -34,6 +34,10 @@ impl Bucket {
         };
         let cause = error.to_string();
         let fix = match http_status(&cause) {
+            _ if causes(&error).any(|cause| cause.is::<NoCredentials>()) => {
+                "it has no credentials: set them (AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY on \
+                 S3), or check the machine's or pod's identity"
+            }
             Some(status) if is_transient(status, &cause) => "the store is throttling or failing",
             Some(301) => "the bucket is in another region: set AWS_REGION",
             Some(400) => {
@@ -91,9 +95,12 @@ impl Bucket {
 #[error("{0}")]
 struct NoConnection(String);
 
-fn failed_to_connect(error: &(dyn std::error::Error + 'static)) -> bool {
-    let mut causes = std::iter::successors(Some(error), |error| error.source());
-    let kind = causes.find_map(|cause| cause.downcast_ref().map(HttpError::kind));
+fn causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
+    std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source())
+}
+
+fn failed_to_connect(error: &object_store::Error) -> bool {
+    let kind = causes(error).find_map(|cause| cause.downcast_ref().map(HttpError::kind));
     kind == Some(HttpErrorKind::Connect)
 }
 

@@ -66,6 +66,17 @@ fn dev_touches_no_store_or_proxy_that_the_users_environment_names() {
     assert_eq!(elsewhere.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
 }
 
+#[test]
+fn a_node_that_gets_no_credentials_says_so() {
+    let nobody = format!("127.0.0.1:{}", free_ports(1));
+    let mut serve = Command::new(TREERING);
+    serve.args(["serve", "--store", "s3://b/p", "--listen", "127.0.0.1:0"]).env_clear();
+    serve.env("AWS_ENDPOINT_URL_S3", format!("https://{nobody}"));
+    serve.env("AWS_METADATA_ENDPOINT", format!("http://{nobody}"));
+    let last_words = String::from_utf8(serve.output().unwrap().stderr).unwrap();
+    assert!(last_words.contains("it has no credentials"), "{last_words}");
+}
+
 /// Of a node that cannot start on the store at `endpoint`.
 fn last_words(endpoint: &str) -> String {
     let mut serve = Command::new(TREERING);
