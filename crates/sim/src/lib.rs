@@ -61,6 +61,7 @@ mod upgrade;
 mod vandal;
 mod wakes;
 mod world;
+mod zones;
 
 use std::{
     fmt,

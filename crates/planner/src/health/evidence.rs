@@ -29,8 +29,7 @@ const TAKEN_FOR: Duration = Duration::from_secs(15);
 const IN_A_ROW: Duration = Duration::from_millis(750);
 /// Probes cost money, so members are probed only once a request of theirs has taken this long.
 const WORTH_A_PROBE: Duration = Duration::from_millis(600);
-/// In one round of probes.
-const MOST_SUSPECTS: usize = 8;
+/// The members with which the suspects of one round of probes are compared.
 const CONTROLS: usize = 3;
 
 impl Roster {
@@ -63,6 +62,8 @@ impl Roster {
                 HEARTBEAT_EVERY,
             )
         }));
+        let map_age = |last: &&Heartbeat| Reading::new(last.from, last.map_age, HEARTBEAT_EVERY);
+        let map_ages = Vec::from_iter(heard.iter().map(map_age));
         // Such trouble comes and goes by chance, so a member that has it is no control for a while.
         let are_most_slow =
             heard.iter().filter(|last| has_store_trouble(last)).count() * 2 > heard.len();
@@ -96,6 +97,7 @@ impl Roster {
         health.compare(Work::Writes, &writes, now);
         health.compare(Work::Steal, &steals, now);
         health.compare(Work::Pings, &pings, now);
+        health.compare(Work::Polls, &map_ages, now);
         health.compare(Work::Running, &stalls, now);
         for (&id, peer) in peers.iter_mut() {
             if !health.record(id, Work::Running).late_for.is_zero() || health.is_outlier(id) {
@@ -161,7 +163,7 @@ impl Roster {
         let is_suspect = |last: &&Heartbeat| {
             let outlier = health.outliers.get(&last.from).map(|own| own.work);
             // The map does not tell a new coordinator which of the two it failed.
-            let has_failed_one = matches!(outlier, Some(Work::Probe(_)));
+            let has_failed_one = matches!(outlier, Some(Work::Probe(_) | Work::Polls));
             has_failed_one
                 || !health.record(last.from, work).late_for.is_zero()
                 || match probe {
@@ -182,8 +184,6 @@ impl Roster {
         if due.is_empty() {
             return Vec::new();
         }
-        due.sort_by_key(|&id| health.record(id, work).read_at);
-        due.truncate(MOST_SUSPECTS);
         let others = self.available(map, now).map(|(id, ..)| id).filter(|id| !due.contains(id));
         let longest = |id| health.record(id, work).longest(now);
         let mut others = Vec::from_iter(others.filter(|&id| longest(id) * 2 < probe.timeout()));

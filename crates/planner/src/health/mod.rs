@@ -2,8 +2,8 @@
 //!
 //! Work is *late* if it takes twice as long as its peers' has lately taken, and long enough to
 //! matter. A member whose work has been late for long enough is an *outlier*, and is given nothing.
-//! Up to a third of the members are also *cordoned*, and so lose what they hold. If all are slow,
-//! none is late, and nothing moves.
+//! Up to a third of the members are also *cordoned*, and so lose what they hold, and beyond that all
+//! that cannot serve at all. If all are slow, none is late, and nothing moves.
 //!
 //! Load makes writes late too, and moves with the databases. So late writes only accuse a member: it
 //! must also fail a small probe of the store, or be getting less CPU than it did.
@@ -49,6 +49,8 @@ enum Work {
     /// How much of each second its hypervisor gives to others.
     Steal,
     Pings,
+    /// Its reads of the map, which show a lost link to the store even if most members have lost theirs.
+    Polls,
     Probe(Probe),
 }
 
@@ -73,6 +75,7 @@ impl Work {
             // Loading databases brings bursts of it. An idle machine has none, so cannot show that it is well.
             Self::Steal => (330, 20_000, 120_000, true, Cordon::Slow),
             Self::Pings => (400, 1900, 3000, false, Cordon::Unreachable),
+            Self::Polls => (3500, 1500, 20_000, false, Cordon::Store),
             Self::Probe(Probe::Write) => (610, 1800, 20_000, false, Cordon::Store),
             Self::Probe(Probe::Listing) => (2400, 6000, 20_000, false, Cordon::Store),
         };
@@ -127,6 +130,8 @@ struct Record {
     was_nearly_late: bool,
     /// The last probe took long enough to make writes late.
     was_unfit: bool,
+    /// The last probe failed, or was not answered in time.
+    has_failed: bool,
 }
 
 impl Record {
@@ -295,7 +300,7 @@ impl Health {
                     < readings.len() / STOLEN_ONE_IN;
             let is_confirmed =
                 !needs_probe || probe.was_unfit && now < probe.read_at + STILL_LATE_FOR;
-            let Record { late_for, late_at, was_nearly_late, was_unfit, .. } =
+            let Record { late_for, late_at, was_nearly_late, was_unfit, has_failed, .. } =
                 self.records.entry((member, work)).or_default();
             // A writer that is far behind replies seldom, and has been late in between too.
             let late_before =
@@ -304,8 +309,9 @@ impl Health {
             tracing::trace!(?work, %member, ?delay, ?whole, ?limit, is_excused, ?late_for);
             *was_unfit =
                 work == Work::Probe(Probe::Write) && delay > FIT_WITHIN.max(control * 3 / 2);
+            *has_failed = matches!(work, Work::Probe(probe) if delay >= probe.timeout());
             // That the controls have failed too does not show that an outlier is well.
-            if *was_unfit || matches!(work, Work::Probe(probe) if delay >= probe.timeout()) {
+            if *was_unfit || *has_failed {
                 self.outliers.entry(member).and_modify(|own| own.unfit_at = now);
             }
             // Writes that are only a little late must be so more often.
@@ -368,8 +374,14 @@ impl Health {
         waiting.sort_by_key(|(_, own)| own.since);
         let mut newly = Vec::new();
         for (&id, own) in waiting {
-            // Cordoning one that cannot be called takes no capacity away.
-            if room == 0 && own.work != Work::Pings {
+            // Cordoning one that cannot be called, or cannot reach the store, takes no capacity away.
+            let probe = self.records.get(&(id, Work::Probe(Probe::Write)));
+            let can_serve = match own.work {
+                Work::Pings | Work::Polls => false,
+                Work::Probe(Probe::Write) => probe.is_none_or(|probe| !probe.has_failed),
+                _ => true,
+            };
+            if room == 0 && can_serve {
                 continue;
             }
             if own.work.rule().cordon == Cordon::Slow && needed.contains(&id) {
