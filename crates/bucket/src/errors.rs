@@ -1,6 +1,6 @@
 //! What the store's errors mean.
 
-use std::{error::Error as StdError, iter::successors};
+use std::{error::Error as StdError, fmt::Display, iter::successors};
 
 use object_store::{Error as StoreError, RetryError};
 use treering_core::Error;
@@ -21,8 +21,9 @@ pub(super) fn unavailable(error: StoreError) -> Error {
     Error::Unavailable(cause)
 }
 
-/// Whether this is how GCS and R2 refuse a second write of an object within a second.
-pub(super) fn is_too_soon(error: &StoreError) -> bool {
+/// Whether this is how GCS and R2 refuse a second write of an object within a second. They may do so
+/// before they test its condition.
+pub(super) fn is_too_soon(error: &impl Display) -> bool {
     error.to_string().contains("429 Too Many Requests")
 }
 

@@ -14,7 +14,7 @@ mod window;
 use std::{collections::BTreeSet, iter::once, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use errors::{is_absent, is_past_end, unavailable};
+use errors::{is_absent, is_past_end, is_too_soon, unavailable};
 pub use files::FileStore;
 use futures::{StreamExt, TryStreamExt, stream};
 use hedge::Hedger;
@@ -214,12 +214,11 @@ impl Bucket {
                 Ok(stored) => return Ok(Swap::Done(stored.into())),
                 Err(error @ StoreError::AlreadyExists { .. }) => error,
                 Err(error @ StoreError::Precondition { .. }) => error,
-                Err(error) => {
-                    if errors::is_too_soon(&error) {
-                        self.rewrites.note_refusal();
-                    }
-                    return Err(unavailable(error));
+                Err(error) if is_too_soon(&error) => {
+                    self.rewrites.note_refusal();
+                    error
                 }
+                Err(error) => return Err(unavailable(error)),
             };
             let is_mismatch = matches!(refusal, StoreError::Precondition { .. });
             match self.get_once(path, None, None).await? {
@@ -229,7 +228,7 @@ impl Bucket {
                 }
                 None if expected.is_some() => Err(Error::Stale(format!("object {path} is gone"))),
                 Some(_) if is_mismatch => Err(Error::Unavailable(REFUSES_OWN_TAG.into())),
-                // A 409 between two attempts in flight can leave the object as it was.
+                // A 429, or a 409 between two attempts in flight, can leave the object as it was.
                 _ => Err(unavailable(refusal)),
             }
         };
@@ -237,7 +236,9 @@ impl Bucket {
             let begun = beside();
             Ok((attempt().await?, begun))
         };
-        self.rewrites.until_due(path).await;
+        if expected.is_some() {
+            self.rewrites.until_due(path).await;
+        }
         let swap = self.persist(Transfer::Write(body.content_length() as u64), attempt).await;
         self.rewrites.note_written(path);
         swap
@@ -264,12 +265,28 @@ impl Bucket {
         }
     }
 
-    /// Like [`Self::put_if_absent`], but it reads nothing back.
+    /// Like [`Self::put_if_absent`], but it reads nothing back once the store has tested the condition.
     pub async fn offer(&self, path: &Path, body: PutPayload) -> Result<()> {
+        self.put_among_rivals(path, body, PutMode::Create).await
+    }
+
+    /// Writes `body` over whatever is there. Anyone who writes the object meanwhile must write the same.
+    pub async fn put(&self, path: &Path, body: PutPayload) -> Result<()> {
+        self.put_among_rivals(path, body, PutMode::Overwrite).await
+    }
+
+    async fn put_among_rivals(&self, path: &Path, body: PutPayload, mode: PutMode) -> Result<()> {
+        let will_do = |found: Object| mode == PutMode::Create || holds(&found.bytes, &body);
         let attempt = || async {
-            match self.store.put_opts(path, body.clone(), PutMode::Create.into()).await {
+            match self.store.put_opts(path, body.clone(), mode.clone().into()).await {
                 Err(error) if errors::is_race(&error) => Err(unavailable(error)),
-                Ok(_) | Err(StoreError::AlreadyExists { .. }) => Ok(()),
+                Ok(_) => Ok(()),
+                Err(StoreError::AlreadyExists { .. }) if mode == PutMode::Create => Ok(()),
+                // A rival has probably just written it, and the store would go on refusing for a second.
+                Err(error) if is_too_soon(&error) => {
+                    let is_decided = self.get_once(path, None, None).await?.is_some_and(will_do);
+                    is_decided.then_some(()).ok_or_else(|| unavailable(error))
+                }
                 Err(error) => Err(unavailable(error)),
             }
         };

@@ -17,7 +17,9 @@ use treering_core::{Error, Result};
 
 use super::{
     Bucket, CONTROL_REQUESTS, Class, DATA_WRITES, SLOT_WRITES,
+    errors::is_too_soon,
     progress::{Cut, Direction, Link, Race},
+    rewrites,
 };
 
 /// Listings take several pages, and a whole object's size is not known beforehand.
@@ -227,6 +229,13 @@ impl Bucket {
                 let is_refusal =
                     upload.is_some() || matches!(finished, Ok(Err(Error::Overloaded(_))));
                 let cause = match finished {
+                    // The store is busy with another attempt at this object, and is not throttling.
+                    Ok(Err(Error::Overloaded(cause)))
+                        if upload.is_some() && !running.is_empty() && is_too_soon(&cause) =>
+                    {
+                        next_at = Instant::now() + rewrites::GAP;
+                        continue;
+                    }
                     Ok(Err(Error::Unavailable(cause) | Error::Overloaded(cause))) => cause,
                     Ok(outcome) => {
                         window.note_success();

@@ -8,7 +8,7 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-const GAP: Duration = Duration::from_secs(1);
+pub(super) const GAP: Duration = Duration::from_secs(1);
 
 /// When each object may next be written. It is `None` until the store has sent a 429.
 #[derive(Debug, Default)]

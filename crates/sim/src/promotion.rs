@@ -107,6 +107,19 @@ fn longest_write_when_an_owner(name: &str, fault: impl Fn(&World, usize)) -> Dur
 }
 
 #[test]
+fn no_write_waits_over_1_5_s_when_takers_race_at_a_store_that_answers_429_before_any_condition() {
+    let longest = worst_of("a kill, with 429 first", async |seed| {
+        let config = Config { ranges_per_writer: Some(4), ..Config::new("") };
+        let cluster = Cluster::start(seed, 5, config).await;
+        cluster.world.until_map(has_standbys).await;
+        cluster.pace_writes(true);
+        let (owner, _) = cluster.world.pair(seed);
+        cluster.ride(&[owner], LONGEST_WRITE, || cluster.world.hosts()[owner].kill()).await
+    });
+    assert!(longest <= LONGEST_WRITE, "{longest:?}");
+}
+
+#[test]
 fn no_write_waits_over_1_5_s_when_an_owner_is_killed() {
     assert!(
         longest_write_when_an_owner("killed", |world, at| world.hosts()[at].kill())

@@ -11,9 +11,17 @@ use super::{
     simulate,
 };
 
+impl Cluster {
+    pub(super) fn pace_writes(&self, before_conditions: bool) {
+        let mut faults = self.world.store.faults.lock();
+        faults.paced = Some(BTreeMap::new());
+        faults.paces_before_conditions = before_conditions;
+    }
+}
+
 /// Three nodes become twelve, cut over, lose an owner, and become three. Returns the 99th percentile of
 /// acknowledgment, the longest, and the refused writes by kind of object.
-fn incident() -> (Duration, Duration, BTreeMap<String, u64>) {
+fn incident(paces_before_conditions: bool) -> (Duration, Duration, BTreeMap<String, u64>) {
     simulate(async {
         let config = Config {
             ranges_per_writer: Some(4),
@@ -23,7 +31,7 @@ fn incident() -> (Duration, Duration, BTreeMap<String, u64>) {
         };
         let cluster = Cluster::start(0, 3, config).await;
         let world = &cluster.world;
-        world.store.faults.lock().paced = Some(BTreeMap::new());
+        cluster.pace_writes(paces_before_conditions);
         cluster.clients.avoided.lock().extend(3..12);
         let incident = async {
             sleep(seconds(40)).await;
@@ -59,10 +67,31 @@ fn incident() -> (Duration, Duration, BTreeMap<String, u64>) {
 
 #[test]
 fn an_incident_keeps_its_pace_at_one_write_a_second_to_each_object() {
-    let (p99, longest, refused) = incident();
-    println!("p99 {p99:?}, longest {longest:?}, refused {refused:?}");
-    assert!(
-        refused.get("manifest").is_none_or(|&count| count < 200) && !refused.contains_key("map")
-    );
-    assert!(p99 < Duration::from_millis(500) && longest < Duration::from_millis(1500));
+    for paces_before_conditions in [false, true] {
+        let (p99, longest, refused) = incident(paces_before_conditions);
+        println!("p99 {p99:?}, longest {longest:?}, refused {refused:?}");
+        assert!(
+            refused.get("manifest").is_none_or(|&count| count < 200)
+                && !refused.contains_key("map")
+        );
+        assert!(p99 < Duration::from_millis(500) && longest < Duration::from_millis(1500));
+    }
+}
+
+#[test]
+fn a_stalled_slot_whose_hedges_get_429_delays_no_write_after_it_has_landed() {
+    const STALL: Duration = Duration::from_millis(2500);
+    for seed in 0..8 {
+        simulate(async {
+            let cluster = Cluster::start(seed, 1, Config::new("")).await;
+            let stall = async {
+                sleep(seconds(10)).await;
+                cluster.world.store.faults.lock().next_slot_stalls_for = Some(STALL);
+                sleep(STALL + seconds(1)).await;
+            };
+            assert!(cluster.longest_wait(stall).await > STALL, "no slot has stalled");
+            let wait = cluster.longest_wait(sleep(seconds(5))).await;
+            assert!(wait < Duration::from_millis(500), "seed {seed}: {wait:?}");
+        });
+    }
 }

@@ -54,8 +54,13 @@ pub struct Faults {
     pub paces_the_map: bool,
     /// What these machines write takes effect in the usual time, and they hear so a second later.
     pub late_replies: BTreeSet<usize>,
-    /// So does every object. It has when each was last written, and how many writes came too soon.
+    /// So does every object. It has when each was last written, and how many writes failed only for coming too soon.
     pub paced: Option<BTreeMap<Path, (Duration, u64)>>,
+    /// With `paced`, a write that comes too soon gets 429 even if its condition does not hold.
+    pub paces_before_conditions: bool,
+    /// The next PUT of a slot takes this much longer, and any other of that slot gets 429 meanwhile, as on R2.
+    pub next_slot_stalls_for: Option<Duration>,
+    pub stalled_slot: Option<Path>,
     pub clock_skew_nanos: i64,
     /// Their folders are listed, as by MinIO with versioning.
     pub delete_markers: Vec<Path>,
@@ -81,6 +86,10 @@ impl Faults {
     fn bars(&self, written: &Path) -> bool {
         self.is_read_only || self.unwritable.is_some_and(|text| written.as_ref().contains(text))
     }
+}
+
+fn too_many_requests() -> Error {
+    Error::Generic { store: "simulated", source: "429 Too Many Requests: SlowDown".into() }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -147,31 +156,32 @@ impl Store {
         let (mut objects, mut faults) = (self.objects.lock(), self.faults.lock());
         let current = objects.get(&path).map(|(_, meta)| &meta.e_tag);
         let (name, source) = (path.to_string(), "the condition does not hold".into());
-        match mode {
-            _ if faults.ignores_conditions => {}
+        let condition = match mode {
+            _ if faults.ignores_conditions => Ok(()),
             PutMode::Update(_) if faults.refuses_if_match => {
-                return Err(Error::Precondition { path: name, source });
+                Err(Error::Precondition { path: name.clone(), source })
             }
-            PutMode::Update(_) if faults.matches_the_missing && current.is_none() => {}
+            PutMode::Update(_) if faults.matches_the_missing && current.is_none() => Ok(()),
             PutMode::Create if current.is_some() => {
-                return Err(Error::AlreadyExists { path: name, source });
+                Err(Error::AlreadyExists { path: name.clone(), source })
             }
             PutMode::Update(expected) if current != Some(&expected.e_tag) => {
-                return Err(Error::Precondition { path: name, source });
+                Err(Error::Precondition { path: name.clone(), source })
             }
-            _ => {}
-        }
-        if let Some(paced) = &mut faults.paced {
+            _ => Ok(()),
+        };
+        let meets_the_pace = condition.is_ok() || faults.paces_before_conditions;
+        if let Some(paced) = faults.paced.as_mut().filter(|_| meets_the_pace) {
             let (written_at, refused) = paced.entry(path.clone()).or_default();
             if world.elapsed() < *written_at + Duration::from_secs(1) {
-                *refused += 1;
-                return Err(Error::Generic {
-                    store: "simulated",
-                    source: "429 Too Many Requests: SlowDown".into(),
-                });
+                *refused += u64::from(condition.is_ok());
+                return Err(too_many_requests());
             }
-            *written_at = world.elapsed();
+            if condition.is_ok() {
+                *written_at = world.elapsed();
+            }
         }
+        condition?;
         if path == layout::map() {
             let mut traffic = self.traffic.lock();
             if faults.paces_the_map
@@ -392,6 +402,16 @@ impl ObjectStore for Client {
         let hangs = |host: &Arc<Host>| store.faults.lock().hung_logs.contains(&host.machine);
         if self.host.as_ref().is_some_and(hangs) && layout::parse_slot(path).is_some() {
             pending().await
+        }
+        if store.faults.lock().stalled_slot.as_ref() == Some(path) {
+            return self.request(Some(path), |_| Err(too_many_requests())).await;
+        }
+        let is_slot = layout::parse_slot(path).is_some();
+        let stall = store.faults.lock().next_slot_stalls_for.take_if(|_| is_slot);
+        if let Some(stall) = stall {
+            store.faults.lock().stalled_slot = Some(path.clone());
+            sleep(stall).await;
+            store.faults.lock().stalled_slot = None;
         }
         if store.faults.lock().checks_conditions_early && !store.objects.lock().contains_key(path) {
             options.mode = PutMode::Overwrite;

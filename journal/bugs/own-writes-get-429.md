@@ -1,0 +1,27 @@
+# Racing seals and hedged slots got 429, and took it for throttling
+
+**Found by** a reading of R2's and GCS's limits, and shown on real nodes behind a relay with their rule: one write of an object a second. Neither says whether it tests a write's condition first. The simulation assumed that it does, which hid both faults.
+
+**Failovers took seconds.** Several takers write the same seal and the same mark. The losers got 429, and sent their PUTs again until the second was over. On real nodes, 5 of 15 kills made a write wait over 1.5 s, and up to 5.3 s.
+
+**A slow slot slowed its writer for seconds more.** Its hedge got 429, which was counted as throttling and retried at once. Each refusal shrank the slots' window, which multiplies the tick. One PUT of 2.5 s made writes late for 7.5 s.
+
+**Fix.**
+
+- After a 429, the client reads the object, as it does after a failed condition. If a rival's write is there, the race is decided. A creation no longer waits out the second after the node's own write of that object, since it can only lose.
+- A 429 that comes while another attempt at the same object is running is not counted, and the next copy waits a second. It is still sent, in case the first attempt has vanished.
+
+**Tests.** The simulation's store now has both orders, and can stall a slot and refuse its hedges.
+
+| Simulation | Before | After |
+| --- | --- | --- |
+| Longest write after a kill, with 429 first, in 20 seeds | 2.44 s | 0.71 s |
+| Longest write of the incident, with 429 first | Not run | 0.67 s |
+| The same, with the condition first | 1.64 s | 0.50 s |
+| Longest write in the 5 s that begin a second after a stalled slot has landed | 1.05 s | Under 0.5 s |
+
+The 1.64 s came with [the mark that a sealer overwrites](lost-seal-loses-acknowledged-lines.md#a-mark-that-is-lost-too): an overwrite has no condition to fail, so its losers get 429 in either order.
+
+**Cost.** One GET for each 429. No hedge can win at such a store, so a slow PUT still delays its own writes.
+
+**What is left.** A claim that comes within a second of the dead owner's last commit waits out that second.
