@@ -1,4 +1,4 @@
-# The loss of a log's last slots went unnoticed (narrowed, and still open)
+# The loss of a log's last slots went unnoticed (narrowed as far as it can be)
 
 **Found by** a reading of the design, and shown by the outside test of the core.
 
@@ -12,7 +12,7 @@ about every 2 s. A scan reads that beside its listing, and takes it for one more
 nodes of 0.2 ignore it.
 
 **Test.** In `sim::gaps`, `the_loss_of_an_idle_logs_last_slots_is_noticed` and `a_busy_log_that_is_lost_whole_hides_nothing_and_can_be_restored` fail without
-it. `known_issue_the_loss_of_a_slot_as_its_writer_dies_is_noticed` shows what is left, and is expected to fail.
+it. `a_slot_that_is_lost_as_its_writer_dies_is_named_or_takes_only_its_own_records` shows what is left.
 
 **Cost.** A busy log makes 0.5 more PUTs a second, beside its 3.6. A trickle makes up to twice as many as before, and never more than a
 busy log. Each look at a log takes one more GET, in parallel.
@@ -26,7 +26,8 @@ a log would take a thousand commands.
 then leave the same bucket: the slot was stored, acknowledged and deleted; or the writer died before its PUT landed. The second is every
 crash under load, and must open without an error. To tell them apart, something else must be stored before each acknowledgment.
 
-The window was 11 s for a busy log, whose end was at first noted every 10 s. It is now 3 s: `so_is_the_loss_of_a_busy_logs_last_three_seconds` failed before.
+The window was 11 s for a busy log, whose end was at first noted every 10 s. It is now 3 s: `the_loss_of_a_busy_logs_last_three_seconds_is_noticed` failed before.
+That test lost 11 slots, which were 3 s at the tick of 275 ms. At 200 ms they are 2.2 s, about the time between two notes, and it failed for 2 of 8 sets of seeds. It now loses 3 s at each tick.
 In the simulation, a writer of 16 ranges went from 4.08 to 4.47 requests a second, and the throttling test's uploads from 1.81 to 1.90 times the usual bytes.
 Further PUTs could narrow it a little more, but GCS and R2 take one write a second to an object, and none would cover the last slot.
 
@@ -78,4 +79,4 @@ Take any protocol, and the objects that it creates between a record's arrival an
 The bucket is then, byte for byte, that of a cluster which died just before the record arrived. Nodes keep nothing else, so the next one must act alike in both histories. In the second it must answer, since that is an ordinary crash.
 So in the first it answers without the record. More copies raise the number of objects that must go, from one, at the prices above. The same holds for a whole log that is lost together with its note, beside a writer that died idle.
 
-**Still open.** [The manual](../../docs/repair.md#the-one-loss-that-goes-unnoticed) states the loss.
+So this is a limit of any store that keeps its state in one bucket, and [the manual](../../docs/repair.md#losses-that-go-unnoticed) states it.

@@ -13,9 +13,21 @@ The model `lost_seals` has the mark and the standby's word, but not the limit of
 
 **Cost.** One small call to each standby for each slot, and one PUT for each seal. A slot with a database that has no standby takes a GET, which is $5 a month beside a busy log's $65, and waits for it for up to 225 ms.
 
+## A mark that is lost too
+
+At first the look had to find no mark, so losing the mark with the seals let the writer acknowledge. That took absence for evidence. Now the writer creates the mark as `open`, a sealer overwrites it, and the look must find `open`.
+A lost mark costs its writer a new log. `a_writer_that_wakes_after_its_seals_and_its_mark_were_lost_acknowledges_nothing` failed before.
+
+- The mark is created beside the first claim, which waits for it, so no round trip is added. If it came later, it could take the place of a sealer's mark that was lost.
+- A sealer could delete the mark instead, which needs no race and leaves no garbage. But a hedged copy of the creation that lands late would then reopen the log, and a store that refuses deletions would stop failovers.
+- Writers of earlier releases stop at any mark, so the same overwrite fences them. Their logs need no mark to be replayed.
+- A writer that dies before its first claim leaves only a mark, so the collector lists `sealed/` too: one more listing a round.
+
 ## What is left
 
-- Both the seals and the mark can be lost. `known_issue_nor_if_the_mark_is_lost_too` is expected to fail. A node of 0.5.0 writes no mark, so its seals are alone.
+[The manual](../../docs/repair.md#losses-that-go-unnoticed) states these.
+
+- The store can lose the seals and put the mark back to `open`, which undoes all that the sealer wrote.
 - A writer whose clock stood still does not know that it was away. It still acknowledges if that happened in the middle of one upload, or if it has no standby and its look takes over 225 ms.
 - The slot that the woken writer stores stays in the seal's place, unacknowledged. [No later replay reads it](slot-in-lost-seals-place.md).
 

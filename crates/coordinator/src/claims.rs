@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, StreamExt, stream};
 use treering_context::Lane;
 use treering_core::DatabaseId;
-use treering_database::{manifest::backup_version, restore_lost_claims};
-use treering_map::{Lease, Map};
+use treering_database::{manifest::read_backup, restore_lost_claims};
+use treering_map::{Lease, Map, message::BackedUp};
 
 use super::Coordinator;
 
@@ -51,16 +51,21 @@ impl Coordinator {
 
     /// An owner acknowledges nothing before it has written the backup.
     async fn note_backup(&self, id: DatabaseId, lease: Lease) {
-        let claimed = lease.token.first_version();
-        if backup_version(&self.cx.data, id).await.is_ok_and(|version| version >= claimed) {
-            let map = self.cx.view.map();
-            let _ = self.with_roster(|roster, _| {
-                let backups = &mut roster.found_backups;
-                backups
-                    .retain(|&id, own| map.holding(id).is_some() && map.least_version(id) < *own);
-                let noted = backups.entry(id).or_default();
-                *noted = claimed.max(*noted);
-            });
+        let Ok(Some(backup)) = read_backup(&self.cx.data, id).await else { return };
+        if !backup.follows_claim_of(lease.token) {
+            return;
         }
+        let map = self.cx.view.map();
+        let version = lease.token.first_version();
+        let claim = BackedUp { version, ..backup.backed_up(map.least_version(id)) };
+        let _ = self.with_roster(|roster, _| {
+            let found = &mut roster.found_backups;
+            found.retain(|&id, earlier| {
+                map.holding(id).is_some() && earlier.follows(map.least_version(id))
+            });
+            if found.get(&id).is_none_or(|earlier| earlier.version < version) {
+                found.insert(id, claim);
+            }
+        });
     }
 }

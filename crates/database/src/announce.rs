@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{Changes, Revision, Signal};
 use treering_log::{Landing, Record};
+use treering_map::Token;
 
 use super::{Database, State, manifest::Position};
 
@@ -50,6 +51,8 @@ pub struct Announcement {
     pub(super) is_last: bool,
     /// By signal, the last freeze, unless the follower has heard of it.
     pub(super) freezes: [Option<Freeze>; 3],
+    /// Where the earlier owners' logs end. The bucket may have lost its record of that.
+    pub(super) seals: Vec<(Token, u64)>,
     /// The database's size, in a follower's first announcement.
     pub(super) bytes: u64,
     pub(super) handed: Option<Handed>,
@@ -199,6 +202,7 @@ impl Database {
         let is_due = period(watermark.position) != period(heard.watermark.position);
         let usage = (heard.watermark == Watermark::default()).then(|| self.usage());
         let known = Some(heard.watermark.position).filter(|own| own.token == self.target.token);
+        let manifest = self.manifest();
         let listed_from = applied.listed_from.max(known.map_or(0, |own| own.slot));
         Announcement {
             watermark,
@@ -207,6 +211,7 @@ impl Database {
             records_below: applied.records_below,
             is_last: applied.is_released,
             freezes,
+            seals: manifest.seals_of(&manifest.logs).collect(),
             bytes: usage.map_or(0, |own| own.bytes.iter().sum::<u64>() + own.unflushed_bytes),
             handed: is_due.then(|| Handed {
                 changes: Signal::ALL.map(|signal| self.changes(signal)),

@@ -36,12 +36,13 @@ fn bucket(cx: &Context) -> Bucket {
 pub async fn keep_unpinning(shared: Arc<Shared>) {
     let Shared { cx, wal, .. } = &*shared;
     let unpin = async |Target { database, token }| {
-        // Until the manifest is this far, a claim that lists the log may yet land.
-        let least_version = cx.view.map().least_version(database).max(token.first_version());
-        let logs = listed_logs(&bucket(cx), database, least_version).await;
+        let logs = listed_logs(&bucket(cx), database, cx.view.map().least_version(database)).await;
         let map = cx.view.map();
         let is_free = |Listed { logs, version }| {
-            map.least_version(database) >= version && logs.iter().all(|log| log.token != token)
+            // Until the manifest is this far, a claim that lists the log may yet land.
+            version >= token.first_version()
+                && map.has_noted(database, version)
+                && logs.iter().all(|log| log.token != token)
         };
         if map.database(database).is_none() || logs.is_ok_and(is_free) {
             wal.forget(Target { database, token });
@@ -94,14 +95,17 @@ struct Sealed {
     outcome: Result<()>,
 }
 
-/// The `known` logs count even if they have no objects.
+/// The `known` logs count even if they have no objects, as do those that have only a mark.
 async fn seal_logs(
     cx: &Context,
     emptied: &mut BTreeMap<LogId, Timestamp>,
-    known: BTreeSet<LogId>,
+    mut known: BTreeSet<LogId>,
 ) -> Result<Sealed> {
     let (data, writers, ends) = (bucket(cx), layout::writers(), layout::log_ends());
-    let (folders, ends) = futures::try_join!(data.subfolders(&writers), data.list(&ends))?;
+    let marks = layout::seal_marks();
+    let (folders, ends, marks) =
+        futures::try_join!(data.subfolders(&writers), data.list(&ends), data.list(&marks))?;
+    known.extend(marks.iter().filter_map(|mark| LogId::parse(&mark.location)));
     let stored = BTreeSet::from_iter(folders.iter().filter_map(LogId::parse));
     let mut ended = &known - &stored;
     ended.extend(ends.iter().filter_map(|end| LogId::parse(&end.location)));
@@ -165,7 +169,7 @@ async fn seal_log(
         Ok(Remains::SealsUntil(seals_expire))
     } else {
         let seals = objects.into_iter().map(|seal| seal.location);
-        cx.delete([log.seal_mark()].into_iter().chain(seals).collect()).await;
+        cx.delete([log.mark()].into_iter().chain(seals).collect()).await;
         Ok(Remains::Nothing)
     }
 }
@@ -199,7 +203,7 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
     let needed: BTreeSet<_> = entries.filter_map(|entry| entry.source.log()).collect();
     let is_behind = |map: &Map, id| {
         map.holding(id).is_some()
-            && listed.get(&id).is_some_and(|own| map.least_version(id) < own.version)
+            && listed.get(&id).is_some_and(|listed| !map.has_noted(id, listed.version))
     };
     let noted = cx.view.until(|map| !listed.keys().any(|&id| is_behind(map, id)));
     let later = timeout(NOTED_WITHIN, noted).await.unwrap_or_else(|_| cx.view.map());

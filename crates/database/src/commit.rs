@@ -6,7 +6,7 @@ use treering_bucket::Swap;
 use treering_core::{Result, Signal, TimeRange};
 use treering_map::{
     Holding, Map, layout,
-    message::Target,
+    message::{BackedUp, Target},
     safeguard::{self, Safeguard},
     timers::HANDOFF_STEP,
 };
@@ -49,6 +49,10 @@ impl Database {
         change(&mut next);
         next.version += 1;
         next.drop_flushed_logs();
+        let needs_earlier_log = next.logs.iter().any(|log| log.token != self.target.token);
+        if !needs_earlier_log && self.state.read(|state| state.is_confirmed) {
+            next.skipped.clear();
+        }
         let (mut deltas, mut stems) = ([None, None, None], Vec::new());
         for (index, (table, old)) in next.tables.iter_mut().zip(&old.tables).enumerate() {
             table.changes = self.changes[index].lock().clone();
@@ -115,9 +119,9 @@ impl Database {
         Ok(manifest)
     }
 
-    /// A version that its manifest and its backup have both reached.
-    pub fn backup_version(&self) -> u64 {
-        self.state.read(|state| state.backup.version)
+    pub fn backed_up(&self) -> BackedUp {
+        let noted = self.cx.view.map().least_version(self.target.database);
+        self.state.read(|state| state.backup.backed_up(noted))
     }
 
     /// Lets go of the slots that only an older backup needs, once the map would refuse that backup.
@@ -128,7 +132,10 @@ impl Database {
             let newer =
                 |state: &State| (state.backup.version > freed_by).then(|| state.backup.clone());
             let backup = self.state.find(newer).await;
-            self.cx.view.until(|map| map.least_version(database) >= backup.version).await;
+            self.cx.view.until(|map| map.has_noted(database, backup.version)).await;
+            if backup.logs.iter().all(|log| log.token == token) {
+                self.stream.repeat_seals(Vec::new());
+            }
             self.stream.note_flushed(backup.first_needed(token));
             freed_by = backup.version;
         }

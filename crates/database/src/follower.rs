@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit},
@@ -296,7 +297,9 @@ impl Follower {
     async fn load_manifest(&self, news: &Announcement) -> Result<Stored> {
         let cx = &self.shared.cx;
         let least = cx.view.map().least_version(self.id).max(news.watermark.manifest_version);
-        Stored::load(&cx.data, self.id, least).await
+        let mut stored = Stored::load(&cx.data, self.id, least).await?;
+        Arc::make_mut(&mut stored.manifest).seals.extend(news.seals.iter().copied());
+        Ok(stored)
     }
 
     /// Databases that are being handed to this node go first, since their owners may be about to stop.
@@ -360,7 +363,12 @@ impl Follower {
                 || replay.stored.manifest.version < manifest_version
                 || backup_version != before.backup_version
             {
+                let later_map = replay.has_skipped().then(|| cx.view.refreshed());
+                let later_map = OptionFuture::from(later_map).await;
                 replay.adopt(self.load_manifest(&news).await?, None)?;
+                if let Some(map) = later_map {
+                    replay.justify_skips(&map)?;
+                }
                 if needs_manifest {
                     least_version = replay.stored.manifest.version;
                 }

@@ -53,7 +53,7 @@ impl Opening {
         let needs_no_listing = replay.read_to_release(wire::decode::<Release>(&reply)?).await?;
         // A standby that was dismissed may have listed a log too.
         replay.seal(Seal::UnlessReleased).await?;
-        self.is_direct = needs_no_listing;
+        self.is_direct = needs_no_listing && !replay.has_skipped();
         Ok(())
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{fmt::Write, sync::Arc, time::Duration};
 
+use futures::{FutureExt, future::ready};
 use tokio_util::sync::CancellationToken;
 use treering_context::{Context, Lane, watched::Watched};
 use treering_core::{DatabaseId, Error, Rate, Result, Signal};
@@ -18,7 +19,7 @@ use super::{
     admission::{Reservation, Stage},
     deferred::Deferred,
     fill::Replayed,
-    manifest::{Backup, Stored},
+    manifest::{Backup, Manifest, Stored, out_of_date},
     repair::{is_damage, restore_claims_before},
     state::State,
     write::mark,
@@ -64,7 +65,8 @@ impl Opening {
         if self.claimed.is_none() {
             let (known, least_version) =
                 (replay.stored.clone(), cx.view.map().least_version(database));
-            let source = self.stream.get_or_insert_with(|| self.shared.wal.attach(target)).0.source;
+            let (stream, _) = self.stream.get_or_insert_with(|| self.shared.wal.attach(target));
+            let source = stream.source;
             let sealing = async {
                 if let Some(how) = seal { replay.begin_seal(how).await } else { Ok(None) }
             };
@@ -72,7 +74,8 @@ impl Opening {
                 let known = restore_claims_before(cx, target, known).await?;
                 known.claim(&cx.data, (target, source), least_version).await
             };
-            let (claimed, last_slots) = futures::try_join!(claim, sealing)?;
+            let (claimed, last_slots, ()) =
+                futures::try_join!(claim, sealing, stream.until_marked().map(Ok))?;
             if let Some(last_slots) = last_slots {
                 replay.end_with(last_slots, &claimed.manifest);
             }
@@ -93,7 +96,17 @@ impl Opening {
 
     /// Takes the database without its last owner's help.
     pub async fn take_over(&mut self, how: Seal) -> Result<()> {
-        self.claim(Some(how)).await?.seal(how).await
+        self.claim(Some(how)).await?.seal(how).await?;
+        // The store has lost a seal and the backup that had its place, and a fenced writer has filled that.
+        if let (Some(replay), Some(claimed)) = (&mut self.replay, &mut self.claimed)
+            && !replay.heed_repeated_seals()
+        {
+            replay.note_seals(claimed);
+            let Target { database, token } = self.target;
+            *replay = Replay::over(&self.shared, database, claimed.clone(), Some(token));
+            replay.seal(how).await?;
+        }
+        Ok(())
     }
 
     /// Waits for the replay. The database takes writes at once, but acknowledges, shows and flushes
@@ -106,6 +119,8 @@ impl Opening {
             unreachable!("a takeover or a handoff comes first")
         };
         replay.note_seals(&mut stored);
+        stream.repeat_seals(stored.manifest.seals_of(&stored.manifest.logs).collect());
+        let has_skipped = replay.has_skipped();
         let (cx, handed) = (shared.cx.clone(), replay.handed.take());
         let reservation = replay.allowance.reservation().cloned();
         let has_history = stored.manifest.logs.len() > 1;
@@ -119,12 +134,14 @@ impl Opening {
                     return Ok(backup);
                 }
                 let trace = leave_trace(&cx, target.database);
-                let named = check_named(&cx, target);
-                futures::try_join!(backup.write(&cx.data, target, manifest), trace, named)?;
+                let named = check_map(&cx, target, &manifest);
+                futures::try_join!(backup.write(&cx.data, target, manifest.clone()), trace, named)?;
                 Ok(backup)
             }
         });
         let mut tables = replay.finish().await?;
+        // Tables that may lack slots must log nothing, since a later replay would build on that.
+        let confirm = if has_skipped { ready(Ok(confirm.await?)).boxed() } else { confirm.boxed() };
         let mut changes = stored.manifest.tables.each_ref().map(|table| table.changes.clone());
         for (index, replayed) in tables.iter_mut().enumerate() {
             if let Some(failure) = replayed.damage.take() {
@@ -289,17 +306,24 @@ async fn leave_trace(cx: &Context, id: DatabaseId) -> Result<()> {
 }
 
 /// Reads the map after the claim and after the earlier logs' ends. A standby that was dismissed by then
-/// must not serve. Nor may a claim that came after its epoch was dropped and its logs sealed.
-async fn check_named(cx: &Context, target: Target) -> Result<()> {
+/// must not serve. Nor may a claim that came after its epoch was dropped and its logs sealed. And slots are
+/// freed only for a version that the map has noted, so a manifest that descends from that has missed none.
+async fn check_map(cx: &Context, target: Target, claimed: &Manifest) -> Result<()> {
     if !safeguard::holds(Safeguard::StillNamed) {
         return Ok(());
     }
-    loop {
+    let map = loop {
         match cx.current_map().await {
-            Ok(map) if map.grants(target.database, target.token) => return Ok(()),
-            Ok(_) => return Err(target.moved()),
+            Ok(map) => break map,
             Err(_) => tokio::time::sleep(POLL_GAP).await,
         }
+    };
+    if !map.grants(target.database, target.token) {
+        return Err(target.moved());
+    }
+    match claimed.descends_from(map.least_version(target.database)) {
+        true => Ok(()),
+        false => Err(out_of_date(target.database)),
     }
 }
 

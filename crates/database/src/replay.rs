@@ -3,7 +3,7 @@
 //! Writes may wait for all of this, so nothing waits for more than it must. Tables load their files
 //! while the logs are scanned and their sections fetched, and each then replays on its own.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
@@ -20,7 +20,7 @@ use treering_context::{Context, Lane};
 use treering_core::{DatabaseId, Error, Result, Signal};
 use treering_log::{Scanner, Slot, Tail};
 use treering_map::{
-    MemberId, Token,
+    Map, MemberId, Token,
     message::{Request, Target},
     safeguard::{self, Safeguard},
 };
@@ -31,7 +31,7 @@ use super::{
     announce::{Freeze, Handed, Sections},
     at_work::while_at_work,
     fill::{Feed, Fill, Replayed, is_sequential},
-    manifest::{LogEntry, Manifest, Position, Stored},
+    manifest::{LogEntry, Manifest, Position, Stored, out_of_date},
     refill::{Refill, Step},
     showing::{Reached, Showing},
 };
@@ -409,6 +409,34 @@ impl Replay {
         let found =
             self.logs.iter().filter_map(|own| Some((own.log.token, own.scanner.sealed_at()?)));
         Arc::make_mut(&mut claimed.manifest).seals.extend(found);
+    }
+
+    /// Goes by the places of seals that later owners' logs give, where the manifest has none. Returns false if
+    /// it has ended a log elsewhere.
+    pub fn heed_repeated_seals(&mut self) -> bool {
+        let repeated = self.logs.iter().flat_map(|reading| reading.scanner.earlier_seals.clone());
+        let mut places = BTreeMap::from_iter(repeated);
+        places.retain(|token, _| !self.stored.manifest.seals.contains_key(token));
+        let mut fits = true;
+        for Reading { log, scanner, .. } in &mut self.logs {
+            fits &= places.get(&log.token).is_none_or(|&place| scanner.expect_seal(place));
+        }
+        fits
+    }
+
+    /// Whether it has passed over freed slots, and nothing has yet shown that its manifest needs none of them.
+    pub fn has_skipped(&self) -> bool {
+        self.logs.iter().any(|reading| reading.scanner.has_skipped)
+    }
+
+    /// Fails unless the skipped slots were freed for a manifest that its own descends from. The `map` must have
+    /// been read after the last listing.
+    pub fn justify_skips(&mut self, map: &Map) -> Result<()> {
+        if !self.stored.manifest.descends_from(map.least_version(self.id)) {
+            return Err(out_of_date(self.id));
+        }
+        self.logs.iter_mut().for_each(|reading| reading.scanner.has_skipped = false);
+        Ok(())
     }
 
     /// Finds the end of each log, and starts to replay what is left.

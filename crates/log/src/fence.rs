@@ -1,8 +1,9 @@
 //! How a writer learns that its log has been sealed.
 //!
-//! A seal takes the place of the next slot, which it no longer does once the store has lost it. So each
-//! seal comes with a mark outside the log's folder, and each PUT of a slot with a second proof. That is
-//! the standbys' word, or else a look for the mark. Either will do, so neither can stop a writer.
+//! A seal takes the place of the next slot, which it no longer does once the store has lost it. So each PUT of
+//! a slot comes with a second proof: the standbys' word, or else a look at the log's mark. Either will do, so
+//! neither can hold a writer up. The mark lies outside the log's folder. The writer creates it as open, and a
+//! sealer overwrites it, so a mark that is lost proves nothing, and stops the writer as a seal does.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -48,12 +49,20 @@ type Witnesses = (BTreeMap<MemberId, Vec<[Target; 2]>>, Standing);
 
 type Look = BoxFuture<'static, Result<()>>;
 
-/// Goes with each attempt to seal a log.
-pub(super) async fn mark(bucket: &Bucket, log: LogId) -> Result<()> {
-    bucket.offer(&log.seal_mark(), slot::seal()).await
+const OPEN: &[u8] = b"open";
+
+/// Goes with each attempt to seal a log. Writers before cluster version 5 created no mark, and stopped at any.
+pub(super) async fn mark_sealed(bucket: &Bucket, log: LogId) -> Result<()> {
+    bucket.put(&log.mark(), slot::seal()).await
 }
 
 impl Log {
+    pub(super) async fn mark_open(&self) {
+        // The first look finds out whether it is there.
+        let _ = self.cx.data.offer(&self.id.mark(), OPEN.into()).await;
+        self.queue.update(|queue| queue.is_marked = true);
+    }
+
     /// Begins the look of a hurried slot before that leaves, if so far only reads wait for it.
     pub(super) fn look_early(self: &Arc<Self>) -> Option<Look> {
         let (cx, log) = (&self.cx, self.clone());
@@ -114,8 +123,10 @@ impl Log {
 
     async fn look(&self) -> Result<()> {
         let generation = self.cx.view.map().generation;
-        if self.cx.data.for_slots().get(&self.id.seal_mark()).await?.is_some() {
-            return Err(self.sealed());
+        match self.cx.data.for_slots().get(&self.id.mark()).await? {
+            Some(mark) if mark.bytes == OPEN => {}
+            Some(_) => return Err(self.sealed()),
+            None => return Err(Error::Stale(format!("object {} is missing", self.id.mark()))),
         }
         self.unmarked_at.fetch_max(generation, Ordering::Relaxed);
         Ok(())

@@ -52,11 +52,12 @@ impl LogId {
         layout::log_ends().join(self.to_string())
     }
 
-    pub fn seal_mark(self) -> Path {
+    /// It says whether the log is open or sealed.
+    pub fn mark(self) -> Path {
         layout::seal_marks().join(self.to_string())
     }
 
-    /// The log whose folder lies in `writer`, or whose end that is.
+    /// The log whose folder lies in `writer`, or whose end or mark that is.
     pub fn parse(writer: &Path) -> Option<Self> {
         let (member, number) = writer.filename()?.split_once('-')?;
         let member = MemberId(u64::from_str_radix(member, 16).ok()?);

@@ -42,7 +42,7 @@ pub(super) struct Log {
     pub(super) cx: Arc<Context>,
     pub(super) id: LogId,
     pub queue: Watched<Queue>,
-    /// The generation of the map when the last look began that found no mark of a seal.
+    /// The generation of the map when the last look began that found the log open.
     pub(super) unmarked_at: AtomicU64,
 }
 
@@ -66,6 +66,7 @@ impl Log {
         let stream = log.queue.update(|queue| log.stream(queue, first));
         let writing = log.clone();
         cx.spawn(Lane::Log, async move {
+            writing.mark_open().await;
             let (flights, landings) = mpsc::channel(MAX_SLOTS_IN_FLIGHT - 1);
             tokio::select! {
                 biased;
@@ -137,7 +138,9 @@ impl Log {
             let ends = directory.sections.iter().map(|section| section.time.end);
             newest = ends.fold(newest, Timestamp::max);
             let (log, directories) = (self.id, vec![Arc::new(directory.clone())]);
-            let mut footer = Footer { log, slot, stored_below, needed_from, newest, directories };
+            let seals = self.queue.read(Queue::seals);
+            let mut footer =
+                Footer { log, slot, stored_below, needed_from, newest, directories, seals };
             let (header, its_section) = footer.encode_as_header();
             directory.sections.insert(0, its_section);
             footer.directories = past.add(slot, directory);
@@ -178,8 +181,9 @@ impl Log {
             });
             due.extend((due_below..trim_below).map(|slot| layout::slot(&folder, slot)));
             due_below = due_below.max(trim_below);
-            let end = Some(self.id.end()).filter(|end| is_finished && !due.contains(end));
-            due = self.cx.delete_some(end.into_iter().chain(due).collect()).await;
+            let notes = [self.id.end(), self.id.mark()].into_iter();
+            let notes = Vec::from_iter(notes.filter(|note| is_finished && !due.contains(note)));
+            due = self.cx.delete_some([notes, due].concat()).await;
             if due.is_empty() {
                 self.queue.update_quietly_unless(|queue| {
                     std::mem::replace(&mut queue.deleted_below, due_below) < due_below

@@ -10,7 +10,7 @@ use std::{
 use bytes::Bytes;
 use tokio::sync::{mpsc::UnboundedSender, oneshot};
 use treering_core::{Error, Result, Signal, TimeRange};
-use treering_map::message::Target;
+use treering_map::{Token, message::Target};
 
 use super::{Packed, Record, recent::Recent};
 
@@ -74,6 +74,8 @@ struct Attached {
     release_slot: Option<u64>,
     /// By signal.
     recent: [Recent; 3],
+    /// The places of its earlier owners' seals, for the footers.
+    seals: Vec<(Token, u64)>,
 }
 
 impl Attached {
@@ -86,6 +88,8 @@ impl Attached {
 #[derive(Default)]
 pub(super) struct Queue {
     entries: VecDeque<(Target, Entry)>,
+    /// The log's mark has been stored, or a sealer's was there first.
+    pub is_marked: bool,
     /// Of `entries`.
     pub bytes: usize,
     databases: BTreeMap<Target, Attached>,
@@ -113,8 +117,9 @@ pub(super) struct Queue {
 impl Queue {
     pub fn attach(&mut self, target: Target, landings: UnboundedSender<Result<Landing>>) {
         let unflushed = [(); 3].map(|()| self.stored_below..0);
-        let (release_slot, recent) = Default::default();
-        let attached = Attached { stage: Stage::Open, landings, unflushed, release_slot, recent };
+        let (release_slot, recent, seals) = Default::default();
+        let attached =
+            Attached { stage: Stage::Open, landings, unflushed, release_slot, recent, seals };
         self.databases.insert(target, attached);
     }
 
@@ -204,6 +209,19 @@ impl Queue {
         unflushed.zip(below).for_each(|(slots, below)| slots.start = slots.start.max(below));
     }
 
+    pub fn set_seals(&mut self, target: Target, seals: Vec<(Token, u64)>) {
+        self.databases.entry(target).and_modify(|database| database.seals = seals);
+    }
+
+    pub fn seals(&self) -> Vec<(Target, u64)> {
+        let mut seals = Vec::new();
+        for (&target, database) in &self.databases {
+            let earlier = |&(token, place)| (Target { token, ..target }, place);
+            seals.extend(database.seals.iter().map(earlier));
+        }
+        seals
+    }
+
     pub fn first_needed(&self) -> u64 {
         let needed = self.databases.values().flat_map(Attached::first_needed);
         needed.fold(self.stored_below, u64::min).max(self.needed_from)
@@ -285,6 +303,6 @@ impl Queue {
     pub fn fail(&mut self, error: &Error) {
         let databases = self.databases.values().filter(|database| database.stage < Stage::Released);
         databases.for_each(|database| _ = database.landings.send(Err(error.clone())));
-        *self = Self::default();
+        *self = Self { is_marked: self.is_marked, ..Self::default() };
     }
 }

@@ -15,7 +15,7 @@ use object_store::{ObjectMeta, path::Path};
 use treering_bucket::Bucket;
 use treering_core::{Cache, Error, Extent, Result, Signal, TimeRange, Timestamp, budget};
 use treering_map::{
-    layout,
+    Token, layout,
     message::Target,
     safeguard::{self, Safeguard},
 };
@@ -107,6 +107,12 @@ pub fn is_seal(object: &ObjectMeta) -> bool {
     [SEAL_BYTES, format1::HEADER_BYTES].contains(&object.size)
 }
 
+/// The highest of the `listed` slots that is no seal. Some stores do not sort their listings.
+pub(super) fn last_slot(listed: &[ObjectMeta]) -> Option<u64> {
+    let slots = listed.iter().filter(|object| !is_seal(object));
+    slots.filter_map(|object| layout::parse_slot(&object.location)).max()
+}
+
 /// Whose sections a log has, among the slots that its writer has kept.
 pub struct Owners {
     pub known: BTreeSet<Target>,
@@ -153,6 +159,11 @@ pub struct Scanner {
     /// Every slot before this has been returned, or has nothing that is needed.
     pub next: u64,
     pub has_ended: bool,
+    /// It may have passed over slots that were freed, and that no longer say whose records they had. Nothing that it
+    /// has found may be used until a map that is read afterwards accepts the manifest that it began from.
+    pub has_skipped: bool,
+    /// Where the logs of the database's earlier owners end, as far as this log's footers have said.
+    pub earlier_seals: BTreeMap<Token, u64>,
     /// The place of the seal that ends the database's part. Every slot before it was stored.
     sealed_at: Option<u64>,
     /// The log has lost its end, so its seal may lie where a slot was.
@@ -181,6 +192,10 @@ struct Index {
     whole: BTreeMap<u64, Bytes>,
     stored_below: u64,
     needed_from: u64,
+    /// The whole log was deleted on purpose.
+    is_collected: bool,
+    /// See [`Footer::seals`].
+    repeated_seals: BTreeMap<Target, u64>,
     /// Of the last footer, with its slot.
     newest: Option<(u64, Timestamp)>,
 }
@@ -188,6 +203,7 @@ struct Index {
 impl Index {
     fn add(&mut self, footer: &Footer) {
         self.directories.extend(footer.directories());
+        self.repeated_seals.extend(footer.seals.iter().copied());
         self.stored_below = self.stored_below.max(footer.stored_below);
         self.needed_from = self.needed_from.max(footer.needed_from);
         self.newest = self.newest.max(Some((footer.slot, footer.newest)));
@@ -217,6 +233,8 @@ impl Scanner {
             folder,
             next,
             has_ended,
+            has_skipped: false,
+            earlier_seals: BTreeMap::new(),
             sealed_at: None,
             is_cut: false,
             is_at_tail,
@@ -251,9 +269,7 @@ impl Scanner {
 
     /// For no database, from the first slot that may still have been on its way when `objects` were listed.
     pub fn near_end(bucket: Bucket, log: LogId, objects: &[ObjectMeta]) -> Self {
-        let last = objects.iter().rfind(|object| !is_seal(object));
-        let last = last.and_then(|last| layout::parse_slot(&last.location)).unwrap_or(0);
-        let from = last.saturating_sub(MAX_SLOTS_IN_FLIGHT as u64 - 1);
+        let from = last_slot(objects).unwrap_or(0).saturating_sub(MAX_SLOTS_IN_FLIGHT as u64 - 1);
         Self::new(bucket, Source::Shared { log, from }, Target::NOBODY, from)
     }
 
@@ -291,7 +307,7 @@ impl Scanner {
             if self.is_at_tail {
                 let paths = (self.next..self.next + seals).map(|n| layout::slot(&self.folder, n));
                 let put = async |path| self.bucket.offer(&path, slot::seal()).await;
-                let mark = self.source.log().map(|log| fence::mark(&self.bucket, log));
+                let mark = self.source.log().map(|log| fence::mark_sealed(&self.bucket, log));
                 futures::try_join!(try_join_all(paths.map(put)), try_join_all(mark))?;
                 seals = (seals * 4).min(MOST_SEALS);
             }
@@ -313,7 +329,13 @@ impl Scanner {
         }
         let mut index = self.settled_look().await?;
         let mut slots = Vec::new();
+        // A writer deletes all of a log that no manifest lists.
+        let may_be_deleted = index.is_collected || index.newest.is_none() && !self.is_at_tail;
+        self.has_skipped |= self.next < index.needed_from || may_be_deleted;
         self.next = self.next.max(index.needed_from);
+        let seals = index.repeated_seals.iter();
+        let seals = seals.filter(|(earlier, _)| earlier.database == self.owner.database);
+        self.earlier_seals.extend(seals.map(|(earlier, &place)| (earlier.token, place)));
         let limit = limit.min(self.sealed_at.unwrap_or(u64::MAX));
         while !self.has_ended
             && self.next < limit
@@ -398,7 +420,8 @@ impl Scanner {
         if let Some((last, _)) = index.sizes.last_key_value() {
             index.stored_below = last.saturating_sub(MAX_SLOTS_IN_FLIGHT as u64 - 1);
         }
-        let is_kept = !index.seals.contains(&COLLECTED);
+        index.is_collected = index.seals.contains(&COLLECTED);
+        let is_kept = !index.is_collected;
         let end = end.filter(|_| is_kept);
         if let (Some(Err(_)), false) = (&end, self.has_listed) {
             index.cut_at =

@@ -89,6 +89,10 @@ pub(super) struct Footer {
     pub newest: Timestamp,
     /// Of consecutive slots, ending with this one.
     pub directories: Vec<Arc<Directory>>,
+    /// Earlier owners of this log's databases, each with the place of its log's seal, since the records here
+    /// build on exactly the slots before that. They are stored after the other fields, if there are any.
+    #[serde(skip)]
+    pub seals: Vec<(Target, u64)>,
 }
 
 impl Weigh for Footer {
@@ -101,7 +105,10 @@ impl Weigh for Footer {
 
 impl Footer {
     pub fn encode(&self) -> Bytes {
-        let framed = layout::encode(FOOTER_MAGIC, self);
+        let framed = match self.seals.is_empty() {
+            true => layout::encode(FOOTER_MAGIC, self),
+            false => layout::encode(FOOTER_MAGIC, &(self, &self.seals)),
+        };
         [&framed[..], &(framed.len() as u32).to_le_bytes()].concat().into()
     }
 
@@ -114,7 +121,10 @@ impl Footer {
     /// Reads the footer at the end of `tail`.
     pub fn decode_any(tail: &[u8]) -> Result<Self> {
         let start = tail.len().checked_sub(Self::length(tail)? as usize).ok_or_else(cut_short)?;
-        wire::decode(layout::unframe(FOOTER_MAGIC, &tail[start..tail.len() - 4])?)
+        let (footer, rest) =
+            wire::take(layout::unframe(FOOTER_MAGIC, &tail[start..tail.len() - 4])?)?;
+        let seals = if rest.is_empty() { Vec::new() } else { wire::decode(rest)? };
+        Ok(Self { seals, ..footer })
     }
 
     /// The same, if it is that of `slot` in `log`.
@@ -255,7 +265,15 @@ mod tests {
         let (log, mut random) =
             (LogId { member: MemberId(1), number: 0 }, StdRng::seed_from_u64(1));
         let (newest, directories) = (Timestamp(5), vec![Arc::default(); 2]);
-        let footer = Footer { log, slot: 7, stored_below: 6, needed_from: 2, newest, directories };
+        let footer = Footer {
+            log,
+            slot: 7,
+            stored_below: 6,
+            needed_from: 2,
+            newest,
+            directories,
+            seals: Vec::new(),
+        };
         let sound = footer.encode();
         let slots = Footer::decode(&sound, log, 7).unwrap().directories().map(|d| d.0).collect();
         assert_eq!(vec![7, 6], Vec::from_iter::<Vec<_>>(slots));

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::{mpsc::UnboundedReceiver, oneshot};
 use treering_core::{Error, Result, Signal, TimeRange};
-use treering_map::message::Target;
+use treering_map::{Token, message::Target};
 
 use super::{
     Landing, Log, Packed, Source,
@@ -36,6 +36,17 @@ pub struct Stream {
 }
 
 impl Stream {
+    /// An owner confirms its claim only after this. Otherwise its mark could take the place of a
+    /// successor's that the store has lost.
+    pub async fn until_marked(&self) {
+        self.log.queue.until(|queue| queue.is_marked).await;
+    }
+
+    /// From now on each slot says where the logs of the database's earlier owners end.
+    pub fn repeat_seals(&self, seals: Vec<(Token, u64)>) {
+        self.log.queue.update(|queue| queue.set_seals(self.target, seals));
+    }
+
     /// Fails unless a record that is appended now can be expected to be stored soon.
     pub fn check_room(&self, now: Duration) -> Result<()> {
         self.log.queue.read(|queue| {

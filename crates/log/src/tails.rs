@@ -15,8 +15,8 @@ use treering_core::{Joint, Result, WeakJoint};
 use treering_map::layout;
 
 use super::{
-    LogId, Slot, end, is_seal,
-    scan::UNANNOUNCED_SLOTS,
+    LogId, Slot, end,
+    scan::{UNANNOUNCED_SLOTS, last_slot},
     slot::{self, Directory, Footer, SEAL_BYTES},
 };
 
@@ -129,12 +129,11 @@ async fn seal(bucket: Bucket, log: LogId, next: u64) -> Sealed {
     let after = next.checked_sub(2).map(|slot| layout::slot(&folder, slot));
     let (slots, (), listed, noted) = futures::try_join!(
         unannounced,
-        super::fence::mark(&bucket, log),
+        super::fence::mark_sealed(&bucket, log),
         bucket.list_after(&folder, after.as_ref()),
         end::read(&bucket, log)
     )?;
-    let last = listed.iter().rfind(|object| !is_seal(object));
-    let last = last.and_then(|object| layout::parse_slot(&object.location));
+    let last = last_slot(&listed);
     Ok(slots.filter(|slots| {
         let seal = next + slots.len() as u64;
         last.is_some_and(|last| last < seal)
@@ -187,8 +186,15 @@ mod tests {
             directory.sections.push(Section { target, signal: Signal::Metrics, length, time });
         }
         let (newest, directories) = (Timestamp::MAX, vec![directory.into()]);
-        let footer =
-            Footer { log: LOG, slot, stored_below: 0, needed_from: 0, newest, directories };
+        let footer = Footer {
+            log: LOG,
+            slot,
+            stored_below: 0,
+            needed_from: 0,
+            newest,
+            directories,
+            seals: Vec::new(),
+        };
         chunks.push(footer.encode());
         let path = layout::slot(&LOG.folder(), slot);
         bucket.put_if_absent(&path, chunks.into_iter().collect()).await.unwrap();

@@ -126,7 +126,7 @@ pub fn log_ends() -> Path {
     Path::from("ends")
 }
 
-/// Holds a second copy of each sealed log's seal.
+/// Holds each log's mark, which says whether it is open or sealed.
 pub fn seal_marks() -> Path {
     Path::from("sealed")
 }

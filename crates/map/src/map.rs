@@ -406,6 +406,13 @@ impl Map {
         }
     }
 
+    /// Whether this map, and every later one, accepts only manifests that descend from `version`. A later
+    /// owner's version says nothing, since that owner may have claimed an older manifest.
+    pub fn has_noted(&self, id: DatabaseId, version: u64) -> bool {
+        let noted = self.least_version(id);
+        noted >= version && Token::of_version(noted) == Token::of_version(version)
+    }
+
     /// Whether this map would accept a manifest that `token` has not claimed.
     pub fn is_unreported(&self, id: DatabaseId, token: Token) -> bool {
         self.least_version(id) < token.first_version()

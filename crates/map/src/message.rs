@@ -270,6 +270,22 @@ pub struct Compaction {
     pub stem: String,
 }
 
+/// A version that a database's manifest and its backup have both reached.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct BackedUp {
+    pub version: u64,
+    /// It descends from the versions below this, and perhaps not from later ones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub skips_from: Option<u64>,
+}
+
+impl BackedUp {
+    /// Whether it may replace the map's `noted` version. Otherwise it would hide a rollback for good.
+    pub fn follows(self, noted: u64) -> bool {
+        self.version > noted && self.skips_from.is_none_or(|first| noted < first)
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LeaseReport {
     pub target: Target,
@@ -278,9 +294,7 @@ pub struct LeaseReport {
     pub load_bytes_per_second: u64,
     /// Only a new epoch can free much of the memory that it holds.
     pub is_bloated: bool,
-    /// A version that its manifest and its backup have both reached.
-    #[serde(default)]
-    pub backup_version: u64,
+    pub backup: BackedUp,
     #[serde(default)]
     pub is_loading: bool,
     /// What no flush would free, as a share of its writer's memory for tables.

@@ -18,6 +18,7 @@ mod horizon;
 mod imports;
 mod lost_claims;
 mod lost_seals;
+mod older_manifests;
 mod repeats;
 mod retention;
 mod revisions;

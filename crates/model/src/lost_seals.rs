@@ -1,4 +1,4 @@
-//! A writer and its successor, in a store that may lose a log's seals or their mark (`log::fence`).
+//! A writer and its successor, in a store that may lose a log's seals, its mark and a backup manifest (`log::fence`).
 //!
 //! One thing is assumed of time: a writer notices a PUT that outlasts both a takeover and the loss of
 //! its seals. It need not notice a pause anywhere else.
@@ -15,6 +15,8 @@ const ALIKE: &str = "a later owner replays the same slots as the successor";
 enum Safeguard {
     Seal,
     Mark,
+    /// A mark that is missing does not count as open.
+    LookNeedsOpenMark,
     /// A PUT that is sent again does not rely on an earlier attempt's look.
     LookWithEachAttempt,
     /// Without it, the model is that of a machine whose clock stops in the middle of a PUT.
@@ -22,6 +24,8 @@ enum Safeguard {
     OnlyFollowerVouches,
     /// `Manifest::seals`.
     RecordedPlace,
+    /// `Footer::seals`.
+    RepeatedPlace,
 }
 
 struct LostSeals {
@@ -37,6 +41,14 @@ enum Place {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Mark {
+    #[default]
+    Open,
+    Sealed,
+    Lost,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Attempt {
     is_proven: bool,
     is_stored: bool,
@@ -47,8 +59,11 @@ struct Attempt {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct State {
     places: [Place; SLOTS + 1],
-    has_mark: bool,
-    has_lost: bool,
+    mark: Mark,
+    has_lost_seals: bool,
+    has_lost_backup: bool,
+    /// The successor's log has a slot, whose records build on what it has replayed.
+    has_successor_logged: bool,
     attempt: Option<Attempt>,
     acknowledged: usize,
     sealed_at: Option<usize>,
@@ -70,6 +85,8 @@ enum Step {
     Mark,
     LoseSeals,
     LoseMark,
+    LoseBackup,
+    SuccessorLogs,
     ReplayLater,
 }
 
@@ -96,13 +113,15 @@ impl Model for LostSeals {
 
     fn actions(&self, _: &State, actions: &mut Vec<Step>) {
         use Step::*;
-        actions.extend([Send, Look, Ask, Put, Acknowledge, Seal, Mark, LoseSeals, LoseMark]);
-        actions.push(ReplayLater);
+        actions.extend([Send, Look, Ask, Put, Acknowledge, Seal, Mark, SuccessorLogs, ReplayLater]);
+        actions.extend([LoseSeals, LoseMark, LoseBackup]);
     }
 
     fn next_state(&self, last: &State, step: Step) -> Option<State> {
         let (mut state, next) = (*last, last.acknowledged);
-        let may_lose = last.replayed().is_some() && !last.has_lost;
+        let serves = last.replayed().is_some();
+        let seems_open = last.mark == Mark::Open
+            || last.mark == Mark::Lost && !self.holds(Safeguard::LookNeedsOpenMark);
         match step {
             Step::Send if next < SLOTS => {
                 let earlier = last.attempt.filter(|_| !self.holds(Safeguard::LookWithEachAttempt));
@@ -112,7 +131,7 @@ impl Model for LostSeals {
                     ..Attempt::default()
                 });
             }
-            Step::Look if !last.has_mark => state.attempt.as_mut()?.is_proven = true,
+            Step::Look if seems_open => state.attempt.as_mut()?.is_proven = true,
             Step::Ask
                 if last.sealed_at.is_none() && !last.has_marked
                     || !self.holds(Safeguard::OnlyFollowerVouches) =>
@@ -136,16 +155,26 @@ impl Model for LostSeals {
                 }
             }
             Step::Mark if !last.has_marked => {
-                (state.has_marked, state.has_mark) = (true, self.holds(Safeguard::Mark));
+                state.has_marked = true;
+                if self.holds(Safeguard::Mark) {
+                    state.mark = Mark::Sealed;
+                }
             }
-            Step::LoseSeals if may_lose => {
-                (state.places[last.sealed_at?], state.has_lost) = (Place::Free, true);
+            Step::LoseSeals if serves && !last.has_lost_seals => {
+                state.places[last.sealed_at?] = Place::Free;
+                state.has_lost_seals = true;
                 state.attempt.iter_mut().for_each(|own| own.is_slow = own.began_before_takeover);
             }
-            Step::LoseMark if may_lose => (state.has_mark, state.has_lost) = (false, true),
-            Step::ReplayLater => {
-                let recorded =
-                    Some(last.replayed()?).filter(|_| self.holds(Safeguard::RecordedPlace));
+            Step::LoseMark => state.mark = Mark::Lost,
+            Step::LoseBackup if serves => state.has_lost_backup = true,
+            // A later owner seals the successor's log before it replays.
+            Step::SuccessorLogs if serves && last.replayed_later.is_none() => {
+                state.has_successor_logged = true;
+            }
+            Step::ReplayLater if last.replayed_later.is_none() => {
+                let is_on_record = !last.has_lost_backup && self.holds(Safeguard::RecordedPlace)
+                    || last.has_successor_logged && self.holds(Safeguard::RepeatedPlace);
+                let recorded = Some(last.replayed()?).filter(|_| is_on_record);
                 let found = last.places.iter().position(|&place| place != Place::Slot);
                 state.replayed_later = recorded.or(found);
             }
@@ -160,7 +189,10 @@ impl Model for LostSeals {
                 state.replayed().is_none_or(|replayed| state.acknowledged <= replayed)
             }),
             Property::always(ALIKE, |_, state: &State| {
-                state.replayed_later.is_none_or(|later| Some(later) == state.replayed())
+                // With nothing built on the log's end, one more slot only adds unacknowledged records.
+                let may_add = state.has_lost_backup && !state.has_successor_logged;
+                let later = state.replayed_later.or(state.replayed());
+                later == state.replayed() || may_add && later > state.replayed()
             }),
             Property::sometimes("a slot lands in a lost seal's place", |_, state: &State| {
                 state.replayed().is_some_and(|end| end > 0 && state.places[end] == Place::Slot)
@@ -170,15 +202,19 @@ impl Model for LostSeals {
 }
 
 #[test]
-fn a_replaced_writer_acknowledges_nothing_although_its_seals_or_their_mark_are_lost() {
+fn a_replaced_writer_acknowledges_nothing_although_its_seals_and_its_mark_are_lost() {
     prove("lost seals", LostSeals { removed: None });
 }
 
 #[test]
 fn each_safeguard_against_lost_seals_is_needed() {
     use Safeguard::*;
-    for safeguard in [Seal, Mark, LookWithEachAttempt, LookAfterSlowPut, OnlyFollowerVouches] {
+    for safeguard in
+        [Seal, Mark, LookNeedsOpenMark, LookWithEachAttempt, LookAfterSlowPut, OnlyFollowerVouches]
+    {
         refute(safeguard, LostSeals { removed: Some(safeguard) }, SEEN);
     }
-    refute(RecordedPlace, LostSeals { removed: Some(RecordedPlace) }, ALIKE);
+    for safeguard in [RecordedPlace, RepeatedPlace] {
+        refute(safeguard, LostSeals { removed: Some(safeguard) }, ALIKE);
+    }
 }

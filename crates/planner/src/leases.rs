@@ -85,10 +85,10 @@ fn settle_all(map: &mut Map, roster: &Roster) {
             let reports =
                 database.holding.leases().filter_map(|own| roster.report(database.id, own));
             let found = roster.found_backups.get(&database.id).copied();
-            let reached = reports.map(|own| own.backup_version).chain(found).fold(0, u64::max);
-            if reached > map.epochs[index].woken_from[range] {
-                map.epochs[index].woken_from[range] = reached;
-            }
+            let noted = &mut map.epochs[index].woken_from[range];
+            let backups = reports.map(|report| report.backup).chain(found);
+            let later = backups.filter(|backup| backup.follows(*noted));
+            *noted = later.map(|backup| backup.version).max().unwrap_or(*noted);
             let has_erased = map.policy.is_due(&database);
             // Records go first, since retention can wait.
             let is_wanted = |dormant: Dormant| match roster.requests.wake.is_empty() {

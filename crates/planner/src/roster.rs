@@ -12,7 +12,7 @@ use treering_map::{
     Cordon, Lease, Map, Member, MemberId, SettingsChange, Token,
     health::WriteDelay,
     heartbeat::{Heartbeat, HeartbeatReply, Lapses},
-    message::{LeaseReport, ScaleRequest, Target},
+    message::{BackedUp, LeaseReport, ScaleRequest, Target},
     timers::{FRESH_FOR, HEARTBEAT_EVERY, LEASE, LONGEST_LEASE, MAP_WRITE_GAP, SUSPECT_AFTER},
 };
 
@@ -94,7 +94,7 @@ pub struct Roster {
     pub is_failover: bool,
     pub(super) health: Health,
     /// The versions that backups had reached under leases that ended unreported.
-    pub found_backups: BTreeMap<DatabaseId, u64>,
+    pub found_backups: BTreeMap<DatabaseId, BackedUp>,
     pub sleepers: Sleepers,
     pub requests: Requests,
     /// Epochs that start then or later are not in the backup map yet, and so get no owners.

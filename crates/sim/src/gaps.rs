@@ -13,7 +13,7 @@ use treering_map::{Scaling, layout, message::Target};
 use super::{
     chaos::hurried,
     clients::selection,
-    cluster::{Cluster, DAY, seconds},
+    cluster::{Cluster, DAY, LONGER_TICK, seconds},
     damage::count,
     simulate,
     store::Client,
@@ -136,40 +136,41 @@ fn the_loss_of_an_idle_logs_last_slots_is_noticed() {
 }
 
 #[test]
-fn so_is_the_loss_of_a_busy_logs_last_three_seconds() {
-    for seed in 0..10 {
+fn the_loss_of_a_busy_logs_last_three_seconds_is_noticed() {
+    let ticks = [LONGER_TICK, Config::new("").log_interval];
+    for (seed, log_interval) in (0..10).flat_map(|seed| ticks.map(|tick| (seed, tick))) {
         simulate(async {
-            let cluster = Cluster::start(seed, 1, Config::new("")).await;
+            let cluster = Cluster::start(seed, 1, Config { log_interval, ..Config::new("") }).await;
             cluster.under_load(seconds(1) / 10, 5, sleep(seconds(14 + seed))).await;
             cluster.kill(0).await;
-            let slots = cluster.world.store.find("/log/");
-            slots
-                .iter()
-                .rev()
-                .take(11)
-                .for_each(|(path, _)| cluster.world.store.tamper(path, None));
+            let lost = seconds(3).div_duration_f64(log_interval).ceil() as usize;
+            for (path, _) in cluster.world.store.find("/log/").iter().rev().take(lost) {
+                cluster.world.store.tamper(path, None);
+            }
             assert!(cluster.problems().await.contains("is missing"), "seed {seed}");
         });
     }
 }
 
-/// The bucket is the same in both cases, and every crash under load is of the second kind.
+/// Unless its end was noted, the bucket is then that of a writer which died before the slot landed.
 #[test]
-#[should_panic = "the answer is short"]
-fn known_issue_the_loss_of_a_slot_as_its_writer_dies_is_noticed() {
-    simulate(async {
-        let cluster = Cluster::start(52, 1, Config::new("")).await;
+fn a_slot_that_is_lost_as_its_writer_dies_is_named_or_takes_only_its_own_records() {
+    let goes_unnoticed = async |seed| {
+        let cluster = Cluster::start(seed, 1, Config::new("")).await;
         cluster.send_now(Signal::Logs, 12).await;
         cluster.kill(0).await;
-        cluster.world.store.tamper(&cluster.world.store.find("/log/").remove(11).0, None);
+        let (last, _) = cluster.world.store.find("/log/").remove(11);
+        cluster.world.store.tamper(&last, None);
         cluster.world.boot(0);
         sleep(seconds(15)).await;
-        if cluster.problems().await.is_empty() {
-            let lines = count(&cluster, Signal::Logs).await;
-            assert!(lines == 55 || lines == 60, "other slots' records have gone too");
-            assert_eq!(lines, 60, "the answer is short");
+        let is_unnoticed = cluster.problems().await.is_empty();
+        match is_unnoticed {
+            true => assert_eq!(count(&cluster, Signal::Logs).await, 55),
+            false => cluster.assert_queries_name(&last).await,
         }
-    });
+        is_unnoticed
+    };
+    assert!((50..58).filter(|&seed| simulate(goes_unnoticed(seed))).count() > 0);
 }
 
 /// Kills a writer, cuts its note short and loses the last of its twelve slots. Returns the sound note.
@@ -205,6 +206,7 @@ fn once_a_note_is_back_no_error_names_a_slot_that_never_was() {
         let (cluster, note) = damage_a_note(0).await;
         cluster.world.boot(0);
         sleep(seconds(30)).await;
+        cluster.assert_queries_name(&note.0).await;
         cluster.put_back(vec![note.clone()]);
         sleep(seconds(160)).await;
         cluster.assert_queries_name(&note.0).await;
@@ -213,23 +215,31 @@ fn once_a_note_is_back_no_error_names_a_slot_that_never_was() {
     });
 }
 
+/// The bucket is then that of a writer which stopped at the older note, so no note that is put back can close a gap.
 #[test]
-#[should_panic = "is back, but its log had lost its end"]
-fn known_issue_a_note_that_is_put_back_restores_every_answer() {
+fn an_older_note_that_is_put_back_hides_no_lost_slot() {
     simulate(async {
-        let (cluster, note) = damage_a_note(0).await;
+        let cluster = Cluster::start(52, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 6).await;
+        sleep(seconds(8)).await;
+        let earlier_slots = cluster.world.store.find("/log/");
+        let (note, older) = cluster.world.store.find("ends/").remove(0);
+        cluster.send_now(Signal::Logs, 6).await;
+        sleep(seconds(8)).await;
+        cluster.kill(0).await;
+        cluster.take_away("/log/");
+        cluster.put_back(earlier_slots);
+        cluster.world.store.tamper(&note, Some(older.slice(..8)));
         cluster.world.boot(0);
         sleep(seconds(30)).await;
-        cluster.assert_queries_name(&note.0).await;
-        cluster.put_back(vec![note]);
+        cluster.world.store.tamper(&note, Some(older));
         sleep(seconds(160)).await;
-        assert_eq!(cluster.problems().await, "");
-        assert_eq!(count(&cluster, Signal::Logs).await, 60);
+        cluster.assert_queries_name(&note).await;
     });
 }
 
 #[test]
-fn but_not_if_it_shows_that_slots_are_lost() {
+fn a_note_that_is_put_back_and_shows_lost_slots_has_queries_name_the_log() {
     for lost in [1, 3, 12] {
         simulate(async {
             let (cluster, note) = damage_a_note(lost).await;

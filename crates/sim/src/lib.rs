@@ -39,6 +39,7 @@ mod lost_seals;
 mod memory;
 mod mistakes;
 mod old_backups;
+mod older_manifests;
 mod openings;
 mod overload;
 mod ownerless;
@@ -104,27 +105,40 @@ fn number_from(variable: &str, default: u64) -> u64 {
     std::env::var(variable).map_or(default, |text| text.parse().expect("a number"))
 }
 
-/// Runs seeds on every core until one breaks a promise, and returns the lowest that did.
-fn first_failure(seeds: Range<u64>, removed: Option<Safeguard>) -> Option<(u64, String)> {
-    let (next, failures) = (AtomicU64::new(seeds.start), Mutex::new(Vec::new()));
+/// Runs seeds on every core until one has a `failure`, and returns the lowest that had.
+fn first_failing_seed<T: Ord + Send>(
+    seeds: Range<u64>,
+    failure: impl Fn(u64) -> Option<T> + Sync,
+) -> Option<(u64, T)> {
+    let next = AtomicU64::new(seeds.start);
+    let failures = Mutex::new(Vec::new());
     let work = || {
-        REMOVED.set(removed);
         while failures.lock().is_empty() {
             let seed = next.fetch_add(1, Ordering::Relaxed);
             if seed >= seeds.end {
                 break;
             }
-            let run = std::panic::catch_unwind(|| simulate(chaos::run(seed)).violations);
-            let violations = run.unwrap_or_else(|_| vec!["a panic".into()]);
-            // A removal counts as caught only once a client has had a wrong answer.
-            let counts = |violation: &String| removed.is_none() || violation.contains("an answer");
-            failures.lock().extend(violations.into_iter().find(counts).map(|first| (seed, first)));
+            let found = failure(seed);
+            failures.lock().extend(found.map(|found| (seed, found)));
         }
     };
     let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
     let threads = number_from("TREERING_THREADS", cores.min(8));
     std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
     failures.into_inner().into_iter().min()
+}
+
+/// The first seed that breaks a promise under random faults.
+fn first_failure(seeds: Range<u64>, removed: Option<Safeguard>) -> Option<(u64, String)> {
+    first_failing_seed(seeds, |seed| {
+        REMOVED.set(removed);
+        let run = std::panic::catch_unwind(|| simulate(chaos::run(seed)).violations);
+        let violations = run.unwrap_or_else(|_| vec!["a panic".into()]);
+        // A removal counts as caught only once a client has had a wrong answer.
+        violations
+            .into_iter()
+            .find(|violation| removed.is_none() || violation.contains("an answer"))
+    })
 }
 
 #[test]

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::{sync::oneshot, time::sleep};
 use treering_context::Config;
 use treering_core::{DatabaseId, Signal, Sink};
 
@@ -89,9 +89,10 @@ fn a_writer_that_wakes_after_its_seals_were_lost_acknowledges_nothing() {
 }
 
 #[test]
-#[should_panic = "it acknowledged in a seal's place"]
-fn known_issue_nor_if_the_mark_is_lost_too() {
-    (0..20).for_each(|seed| lose_the_seals(seed, Host::pause, true));
+fn a_writer_that_wakes_after_its_seals_and_its_mark_were_lost_acknowledges_nothing() {
+    for pause in [Host::pause, Host::freeze] {
+        (0..20).for_each(|seed| lose_the_seals(seed, pause, true));
+    }
 }
 
 #[test]
@@ -110,32 +111,41 @@ fn nor_does_one_whose_standby_has_taken_over_unnoticed() {
     }
 }
 
+/// The successor dies before it flushes, or while a flush that it has begun is on its way.
 fn replay_after_a_fenced_slot(loses_the_backup: bool) {
-    for seed in 0..8 {
+    for seed in 0..24 {
         simulate(async {
             let cluster = trio(seed).await;
+            let world = &cluster.world;
             cluster.send_now(Signal::Logs, 8).await;
-            cluster.world.store.faults.lock().unwritable = Some("map");
+            world.store.faults.lock().unwritable = Some("map");
             cluster.promote_unnoticed().await;
             cluster.write_past_the_seals().await;
             if loses_the_backup {
                 cluster.take_away("manifest-spare");
             }
+            if let Some(step) = [None, Some("segments"), Some("manifest")][seed as usize % 3] {
+                // The fenced writer would pass its records on to the successor.
+                world.hosts()[OWNER].kill();
+                let (trap, sprung) = oneshot::channel();
+                world.store.faults.lock().trap = Some((step, trap));
+                assert_eq!(sprung.await.unwrap().machine, STANDBY);
+            }
             cluster.restart_without_faults().await;
-            assert!(count(&cluster, Signal::Logs).await <= 43, "a replay has read the fenced slot");
+            let records = cluster.audit(0).await;
+            assert_eq!(records, 43, "seed {seed}: 40 and 3 were acknowledged, and 5 were fenced");
             assert_eq!(cluster.problems().await, "");
         });
     }
 }
 
 #[test]
-fn and_no_later_owner_replays_the_slot_that_it_stored() {
+fn no_later_owner_replays_the_slot_that_a_fenced_writer_stored() {
     replay_after_a_fenced_slot(false);
 }
 
 #[test]
-#[should_panic = "a replay has read the fenced slot"]
-fn known_issue_nor_if_the_backup_manifest_is_lost_too() {
+fn no_later_owner_replays_a_fenced_slot_although_the_backup_manifest_is_lost() {
     replay_after_a_fenced_slot(true);
 }
 
@@ -194,6 +204,33 @@ fn nor_one_that_was_alone_and_cannot_read_the_mark() {
             cluster.write_past_the_seals().await;
         });
     }
+}
+
+#[test]
+fn a_writer_whose_mark_is_lost_goes_on_in_a_new_log() {
+    simulate(async {
+        let cluster = Cluster::start(1, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 2).await;
+        assert_eq!(cluster.take_away("sealed/").len(), 1);
+        cluster.send_now(Signal::Logs, 2).await;
+        assert_eq!(cluster.audit(0).await, 20);
+        assert_eq!(cluster.problems().await, "");
+    });
+}
+
+/// Earlier releases made no mark until a log was sealed.
+#[test]
+fn a_log_that_never_had_a_mark_is_sealed_and_replayed() {
+    simulate(async {
+        let cluster = Cluster::start(1, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 2).await;
+        cluster.kill(0).await;
+        let (mark, _) = cluster.take_away("sealed/").remove(0);
+        cluster.world.boot(0);
+        sleep(seconds(15)).await;
+        assert_eq!(cluster.audit(0).await, 10);
+        assert!(cluster.bytes_of(&mark).unwrap().starts_with(b"TRSEAL"));
+    });
 }
 
 #[test]

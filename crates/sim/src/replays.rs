@@ -18,6 +18,7 @@ use super::{
 };
 
 const USABLE_BYTES: usize = 400 << 20;
+const MOST_BYTES: usize = USABLE_BYTES / 85 * 100;
 
 /// The memory of one node, as its process would measure it.
 #[derive(Default)]
@@ -75,7 +76,7 @@ async fn restart_one_of_four() -> Cluster {
 async fn one_of_four_comes_back() -> Cluster {
     let cluster = restart_one_of_four().await;
     let peak_bytes = PROCESS.with_borrow(|own| own.peak_bytes);
-    assert!(peak_bytes <= USABLE_BYTES / 85 * 100, "it held {} MiB", peak_bytes >> 20);
+    assert!(peak_bytes <= MOST_BYTES, "it held {} MiB", peak_bytes >> 20);
     cluster
 }
 
@@ -109,6 +110,9 @@ fn and_leaves_to_later_nodes_the_series_that_it_cannot_hold() {
 fn known_issue_a_database_opens_although_its_log_passes_every_writers_memory() {
     toy::RECORD_BYTES.set(1 << 20);
     simulate(async { expect_writes_within(&restart_one_of_four().await, seconds(30)).await });
+    // A replay that is lucky outruns the measure of its memory.
+    let peak_bytes = PROCESS.with_borrow(|process| process.peak_bytes);
+    assert!(peak_bytes <= MOST_BYTES, "writes resume only with {} MiB", peak_bytes >> 20);
 }
 
 #[test]

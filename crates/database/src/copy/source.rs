@@ -116,6 +116,7 @@ impl<'a> Copier<'a> {
         // Rules must not withdraw what they have recorded from the records in those logs.
         manifest.tables.iter_mut().for_each(|table| table.changes.mark_loss());
         manifest.least_generation = 0;
+        manifest.skipped.clear();
         Manifest { version: 1, token: Token::default(), logs: Vec::new(), ..manifest }
     }
 

@@ -12,7 +12,7 @@ use treering_map::{Map, layout, policy};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::is_unused_copy;
-use crate::manifest::{Manifest, backup_version};
+use crate::manifest::{Manifest, read_backup};
 
 const MARK_MAGIC: &layout::Magic = b"TRCOPY\x01\x00";
 
@@ -107,8 +107,8 @@ impl Target {
     pub async fn store_manifest(&self, id: DatabaseId, manifest: &Manifest) -> Result<Vec<Path>> {
         let mut paths = [layout::manifest(id), layout::backup_manifest(id)];
         // A manifest with a lower version than its backup's would count as rolled back.
-        match backup_version(&self.bucket, id).await {
-            Ok(found) if found > manifest.version => paths.reverse(),
+        match read_backup(&self.bucket, id).await {
+            Ok(Some(found)) if found.version > manifest.version => paths.reverse(),
             Ok(_) | Err(Error::Corrupt(_)) => {}
             Err(error) => return Err(error),
         }

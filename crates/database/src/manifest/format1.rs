@@ -29,6 +29,7 @@ pub(super) fn decode(bytes: &[u8], at: &Path) -> Result<Manifest> {
         table
     });
     let mut manifest = Manifest {
+        skipped: Vec::new(),
         version,
         token,
         logs: logs.collect(),

@@ -5,7 +5,10 @@ mod format1;
 mod gap;
 mod stored;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use bytes::Bytes;
 pub(crate) use file_set::check_base;
@@ -14,8 +17,8 @@ pub use gap::Gap;
 pub(crate) use gap::advise;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-pub use stored::{Backup, Listed, Stored, backup_version, is_backup_whole};
-pub(crate) use stored::{copy_to_backup, listed_logs, superseded};
+pub use stored::{Backup, Listed, Stored, is_backup_whole, read_backup};
+pub(crate) use stored::{copy_to_backup, listed_logs, out_of_date, superseded};
 use treering_bucket::Bucket;
 use treering_context::Context;
 use treering_core::{
@@ -23,7 +26,10 @@ use treering_core::{
     wire,
 };
 use treering_log::{Scanner, Source};
-use treering_map::{Dormant, Map, Token, Usage, layout, message::Target};
+use treering_map::{
+    Dormant, Map, Token, Usage, layout,
+    message::{BackedUp, Target},
+};
 
 /// No node of an earlier release claims a manifest of this number, or commits to it.
 const MAGIC: &layout::Magic = b"TRMANI\x05\x00";
@@ -102,13 +108,17 @@ pub struct Manifest {
     #[serde(skip)]
     pub lost_samples: Option<TimeRange>,
     /// Where owners have found the seals of `logs`. Each stores that in the backup before it serves, so
-    /// that all replay the same slots whatever becomes of a seal. They are stored last.
+    /// that all replay the same slots whatever becomes of a seal.
     #[serde(skip)]
     pub seals: BTreeMap<Token, u64>,
     /// No owner takes a part while its map is of an earlier generation: see [`crate::Database::settle`].
     /// It is a trailing field too.
     #[serde(skip)]
     pub least_generation: u64,
+    /// The versions that claims have jumped over, lowest first. One of them was written only if the claim
+    /// was made on a manifest that had gone back. They are kept until the earlier owners' logs are flushed.
+    #[serde(skip)]
+    pub skipped: Vec<Range<u64>>,
 }
 
 impl Manifest {
@@ -116,19 +126,18 @@ impl Manifest {
         let (start, end) = self.lost_samples.map(|lost| (lost.start, lost.end)).unzip();
         let seals = BTreeMap::from_iter(self.seals_of(&self.logs));
         let start = start.unwrap_or(Timestamp::MIN);
-        layout::encode(MAGIC, &(self, end, start, seals, self.least_generation))
+        layout::encode(MAGIC, &(self, end, start, seals, self.least_generation, &self.skipped))
     }
 
     /// Format 3 may end after the end of the lost times, their start, or the seals.
     fn decode_body(body: &[u8]) -> Result<Self> {
         let ((manifest, end), rest): ((Self, Option<Timestamp>), _) = wire::take(body)?;
-        let (start, rest) =
-            if rest.is_empty() { (Timestamp::MIN, rest) } else { wire::take(rest)? };
-        let (seals, rest) =
-            if rest.is_empty() { (BTreeMap::new(), rest) } else { wire::take(rest)? };
-        let least_generation = if rest.is_empty() { 0 } else { wire::decode(rest)? };
+        let (start, rest) = take_or(rest, Timestamp::MIN)?;
+        let (seals, rest) = take_or(rest, BTreeMap::new())?;
+        let (least_generation, rest) = take_or(rest, 0)?;
+        let (skipped, _) = take_or(rest, Vec::new())?;
         let lost_samples = end.map(|end| TimeRange::new(start, end));
-        Ok(Self { lost_samples, seals, least_generation, ..manifest })
+        Ok(Self { lost_samples, seals, least_generation, skipped, ..manifest })
     }
 
     /// Its lists of files are left for [`FileSet::resolve`].
@@ -164,6 +173,27 @@ impl Manifest {
         Signal::ALL.map(of).iter().sum()
     }
 
+    /// Whether it has all that the manifest of this version had. A claim raises the version, and adds nothing.
+    pub fn descends_from(&self, version: u64) -> bool {
+        self.version >= version && !self.skipped.iter().any(|skipped| skipped.contains(&version))
+    }
+
+    /// What to tell the map of it, given a version that the map has `noted` already.
+    pub fn backed_up(&self, noted: u64) -> BackedUp {
+        let skipped = self.skipped.iter().find(|skipped| skipped.end > noted);
+        BackedUp { version: self.version, skips_from: skipped.map(|skipped| skipped.start) }
+    }
+
+    /// Makes it a new owner's.
+    fn add_claim(&mut self, log: LogEntry) {
+        let version = log.token.first_version().max(self.version + 1);
+        // Version 1 stands for any manifest at all.
+        self.skipped.push(self.version.max(1) + 1..version);
+        self.version = version;
+        self.token = log.token;
+        self.logs.push(log);
+    }
+
     /// Whether `token`, or a later one, has claimed it.
     pub fn follows_claim_of(&self, token: Token) -> bool {
         self.version >= token.first_version()
@@ -193,7 +223,7 @@ impl Manifest {
     }
 
     /// The seals that it has of these logs.
-    fn seals_of(&self, logs: &[LogEntry]) -> impl Iterator<Item = (Token, u64)> {
+    pub(crate) fn seals_of(&self, logs: &[LogEntry]) -> impl Iterator<Item = (Token, u64)> {
         let shared = self.logs.iter().filter(|log| logs.contains(log));
         shared.filter_map(|log| Some((log.token, *self.seals.get(&log.token)?)))
     }
@@ -255,6 +285,10 @@ impl Manifest {
             ..Usage::default()
         }
     }
+}
+
+fn take_or<'a, T: Deserialize<'a>>(bytes: &'a [u8], absent: T) -> Result<(T, &'a [u8])> {
+    if bytes.is_empty() { Ok((absent, bytes)) } else { wire::take(bytes) }
 }
 
 impl Weigh for Manifest {

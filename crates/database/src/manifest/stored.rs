@@ -59,39 +59,42 @@ async fn resolve(mut manifest: Manifest, bucket: &Bucket, id: DatabaseId) -> Res
 /// The logs that a database's manifest or its backup needs.
 pub struct Listed {
     pub logs: Vec<LogEntry>,
-    /// The backup's. A map that has not reached it accepts older copies, which may need others.
+    /// The older copy's. Until the map has noted it, the map accepts copies that may need other logs.
     pub version: u64,
 }
 
-/// Fails if they cannot be known, as it
-/// cannot without a manifest of at least `least_version`.
+/// Fails if they cannot be known, as they cannot without a manifest that descends from `least_version`.
 pub(crate) async fn listed_logs(
     bucket: &Bucket,
     id: DatabaseId,
     least_version: u64,
 ) -> Result<Listed> {
-    let (own, backup) = read_both(bucket, id).await?;
-    let (own, backup) =
-        (own.ok_or_else(|| out_of_date(id))?.0?, backup.map(|own| own.0).transpose()?);
-    if own.version < least_version {
+    let (manifest, backup) = read_both(bucket, id).await?;
+    let (manifest, _) = manifest.ok_or_else(|| out_of_date(id))?;
+    let manifest = manifest?;
+    let backup = backup.map(|(backup, _)| backup).transpose()?;
+    if !manifest.descends_from(least_version) {
         return Err(out_of_date(id));
     }
-    let logs = [&own].into_iter().chain(&backup).flat_map(Manifest::needed_logs).collect();
-    Ok(Listed { logs, version: backup.unwrap_or(own).version })
+    let logs = [&manifest].into_iter().chain(&backup).flat_map(Manifest::needed_logs).collect();
+    let backup = backup.filter(|backup| backup.descends_from(least_version));
+    Ok(Listed { logs, version: backup.unwrap_or(manifest).version })
 }
 
-/// Zero if there is no backup.
-pub async fn backup_version(bucket: &Bucket, id: DatabaseId) -> Result<u64> {
-    read(bucket, layout::backup_manifest(id)).await?.map_or(Ok(0), |(own, _)| Ok(own?.version))
+/// Its lists of files are left for [`FileSet::resolve`](super::FileSet::resolve).
+pub async fn read_backup(bucket: &Bucket, id: DatabaseId) -> Result<Option<Manifest>> {
+    read(bucket, layout::backup_manifest(id)).await?.map(|(backup, _)| backup).transpose()
 }
 
 /// Whether the backup could stand in for a manifest of at least this version.
 pub async fn is_backup_whole(bucket: &Bucket, id: DatabaseId, version: u64) -> Result<bool> {
     match read(bucket, layout::backup_manifest(id)).await? {
-        Some((Ok(own), _)) if own.version >= version => match resolve(own, bucket, id).await {
-            Err(Error::Corrupt(_) | Error::Stale(_)) => Ok(false),
-            resolved => resolved.map(|_| true),
-        },
+        Some((Ok(backup), _)) if backup.descends_from(version) => {
+            match resolve(backup, bucket, id).await {
+                Err(Error::Corrupt(_) | Error::Stale(_)) => Ok(false),
+                resolved => resolved.map(|_| true),
+            }
+        }
         _ => Ok(false),
     }
 }
@@ -122,7 +125,7 @@ impl Stored {
             // Its first owner may have written all of that since.
             (found, least_version) = (Self::as_found(bucket, id).await?, 1);
         }
-        if found.manifest.version >= least_version { Ok(found) } else { Err(out_of_date(id)) }
+        if found.manifest.descends_from(least_version) { Ok(found) } else { Err(out_of_date(id)) }
     }
 
     async fn has_trace(bucket: &Bucket, id: DatabaseId) -> Result<bool> {
@@ -144,7 +147,8 @@ impl Stored {
         let (manifest, damage) = match (own, backup) {
             (Some(Err(newer @ Error::Newer(_))), _) => return Err(newer),
             (Some(Ok(mut own)), Some(Ok(backup)))
-                if own.version >= backup.version || !safeguard::holds(Safeguard::ManifestToken) =>
+                if own.descends_from(backup.version)
+                    || !safeguard::holds(Safeguard::ManifestToken) =>
             {
                 own.seals.extend(backup.seals_of(&own.logs));
                 (own, None)
@@ -178,13 +182,15 @@ impl Stored {
         let Target { database, token } = owner;
         // One that has been seen cannot turn out never to have been written.
         let least_version = least_version.max(self.manifest.version.min(1));
-        let seen = self.manifest.token;
-        if self.manifest.version < least_version {
+        let seen = self.manifest.clone();
+        if !self.manifest.descends_from(least_version) {
             self = Self::load(bucket, database, least_version).await?;
         }
         loop {
-            // The next opening looks for the claim that it has lost.
-            if self.manifest.token < seen && safeguard::holds(Safeguard::ManifestToken) {
+            // The next opening has a later map, and looks for any claim that the manifest has lost.
+            let has_gone_back = self.manifest.token < seen.token
+                || self.manifest.version < seen.version && self.damage.is_none();
+            if has_gone_back && safeguard::holds(Safeguard::ManifestToken) {
                 return Err(Error::Stale(format!(
                     "the manifest of database {database} has gone back"
                 )));
@@ -194,9 +200,7 @@ impl Stored {
             }
             let mut next = Manifest::clone(&self.manifest);
             if next.token != token {
-                next.version = token.first_version().max(next.version + 1);
-                next.token = token;
-                next.logs.push(LogEntry { token, source });
+                next.add_claim(LogEntry { token, source });
             } else if next.logs.iter().all(|log| log.source.log() != source.log()) {
                 // A map that was rolled back has granted this token again.
                 return Err(superseded(owner));
@@ -243,11 +247,12 @@ impl Backup {
         next: Arc<Manifest>,
     ) -> Result<()> {
         let (path, body) = (layout::backup_manifest(owner.database), next.encode());
-        // One from an owner whose log is not listed here has records that this manifest lacks.
+        // One that this manifest does not descend from, or whose owner's log it does not list, has records that it lacks.
         let is_forebear = |found: Manifest| {
             let agrees = |(token, place)| next.seals.get(&token) == Some(&place);
             let is_listed = next.logs.iter().any(|log| log.token == found.token);
-            found.token == owner.token || is_listed && found.seals_of(&next.logs).all(agrees)
+            let is_earlier = is_listed && next.descends_from(found.version);
+            found.token == owner.token || is_earlier && found.seals_of(&next.logs).all(agrees)
         };
         loop {
             match bucket.swap(&path, self.version.as_ref(), body.clone().into()).await {
@@ -271,7 +276,7 @@ impl Backup {
     }
 }
 
-fn out_of_date(id: DatabaseId) -> Error {
+pub(crate) fn out_of_date(id: DatabaseId) -> Error {
     let cause = "it is missing or out of date: restore its newest version";
     Error::Corrupt(cause.into()).in_object(layout::manifest(id))
 }

@@ -53,7 +53,7 @@ pub async fn replace_manifest(cx: &Context, id: DatabaseId, lost: &Path) -> Resu
         older => Arc::unwrap_or_clone(older?.manifest),
     };
     let mut losses = drop_lost_lists(cx, id, lost, &mut next).await?;
-    if next.version < least_version {
+    if !next.descends_from(least_version) {
         next.lose_samples_below(map.horizon);
         next.logs.clear();
         losses.push(match next.last_flush.map(Timestamp::millis) {
@@ -70,6 +70,7 @@ pub async fn replace_manifest(cx: &Context, id: DatabaseId, lost: &Path) -> Resu
     try_join_all(losses.iter().map(|loss| note_loss(&cx.data, lost, loss))).await?;
     let version = Token(map.generation + 1).first_version();
     next.version = version;
+    next.skipped.clear();
     for table in &mut next.tables {
         table.changes.mark(map.generation, TimeRange::ALL);
         table.version = version;

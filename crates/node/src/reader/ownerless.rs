@@ -155,10 +155,15 @@ async fn look(cx: &Context, database: DatabaseId) -> Look {
     let scan = async |&log: &LogEntry| {
         let mut scanner = manifest.scanner(cx.data.clone(), database, log);
         scanner.cache = Some(cx.env.cache.clone());
-        scanner.read_on().await
+        Result::<_>::Ok((scanner.read_on().await?, scanner.has_skipped))
     };
     let scans = async {
-        let slots = try_join_all(manifest.logs.iter().map(scan)).await?.concat();
+        let scans = try_join_all(manifest.logs.iter().map(scan)).await?;
+        if scans.iter().any(|(_, has_skipped)| *has_skipped) {
+            // Only a later map is sure to refuse a manifest that has gone back to before those slots were freed.
+            cx.current_map().await?;
+        }
+        let slots = Vec::from_iter(scans.into_iter().flat_map(|(slots, _)| slots));
         // No slot that it needs can have been trimmed while it stood.
         Ok((slots, load().await?.manifest))
     };

@@ -210,7 +210,7 @@ impl Writer {
             target: tenure.target,
             progress: tenure.progress(),
             load_bytes_per_second: tenure.database().map_or(0, |own| own.weighted_load()),
-            backup_version: tenure.database().map_or(0, |own| own.backup_version()),
+            backup: tenure.database().map(|database| database.backed_up()).unwrap_or_default(),
             is_idle: tenure.is_idle(),
             fenced: tenure.fenced(),
             is_loading: tenure.is_opening(),

@@ -83,7 +83,7 @@ impl Bench {
             progress,
             load_bytes_per_second: 0,
             is_bloated: false,
-            backup_version: 0,
+            backup: Default::default(),
             is_loading: false,
             resident_share: 0.0,
             cannot_sleep: false,
