@@ -1,7 +1,7 @@
 //! The filters on a line's labels.
 
 use itertools::Itertools;
-use treering_core::Matcher;
+use treering_core::{MatchOp, Matcher};
 use treering_eval::BinaryOp;
 
 use super::{
@@ -69,6 +69,19 @@ impl LabelTest {
                 .map(|test| test.passes(record))
                 .process_results(|mut each| each.any(|own| own))?,
         })
+    }
+
+    /// A filter that only skips other kinds, such as `__error__!="JSONParserErr"`, asks for none.
+    pub fn asks_for_failure(&self, kind: &str) -> bool {
+        match self {
+            Self::Text(matcher) if matcher.name() == ERROR => {
+                matcher.matches(kind) && (matcher.op() == MatchOp::Regex || !matcher.matches(""))
+            }
+            Self::And(tests) | Self::Or(tests) => {
+                tests.iter().any(|test| test.asks_for_failure(kind))
+            }
+            _ => false,
+        }
     }
 
     /// See [`Matcher::width`].

@@ -164,6 +164,13 @@ impl Pipeline {
         !matches!(self.steps.last(), Some(Step::Unwrap(..)))
     }
 
+    /// Whether a filter on `__error__` selects the lines with this kind of failure.
+    pub fn asks_for_failure(&self, kind: &str) -> bool {
+        self.steps
+            .iter()
+            .any(|step| matches!(step, Step::Filter(test) if test.asks_for_failure(kind)))
+    }
+
     pub fn tests_line(&self) -> bool {
         !self.line_tests.is_empty()
     }

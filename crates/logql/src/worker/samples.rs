@@ -493,9 +493,11 @@ impl Plan {
     }
 
     /// As in Loki, a grouped query that names `__error__` may count the lines that fail to parse.
+    /// So may any query whose filter asks for a failure, unless it needs a value from the line.
     fn counts_failure(&self, kind: &str) -> bool {
         let named = matches!(self.pipeline.wanted(), Wanted::Only(names) if names.iter().any(|n| n == ERROR));
         named && kind.ends_with("ParserErr")
+            || self.measure != Measure::Value && self.pipeline.asks_for_failure(kind)
     }
 }
 

@@ -456,3 +456,34 @@ async fn a_template_reads_each_document_that_the_json_parser_reads() {
         assert_eq!(result[0]["values"][0][1], expected, "{text:.80}");
     }
 }
+
+#[tokio::test]
+async fn lines_that_fail_a_comparison_are_counted_only_if_a_filter_asks_for_their_error() {
+    let texts = ["took=2s size=1", "took=3s size=1", "took=never size=1", "took=slow size=big"];
+    let lines = (1..).zip(texts).map(|(n, text)| Line::new(r#"app="a""#, START + n, text, ""));
+    let lines = Vec::from_iter(lines);
+    for layout in Layout::ALL {
+        let store = Store::new(layout, &lines).await;
+        let range = |rest: &str| format!("{{app=`a`}} | logfmt | took > 1s {rest} [1m]");
+        let count = |rest| format!("sum by (__error__) (count_over_time({}))", range(rest));
+        for (filter, expected) in [
+            ("| __error__=``", json!({"": "2"})),
+            ("| __error__!=``", json!({"LabelFilterErr": "2"})),
+            ("| app=`b` or __error__=`LabelFilterErr`", json!({"LabelFilterErr": "2"})),
+            ("| __error__=~`.*`", json!({"": "2", "LabelFilterErr": "2"})),
+        ] {
+            assert_eq!(values_by(&store, "__error__", &count(filter)).await, expected, "{filter}");
+        }
+        let ungrouped = format!("sum(count_over_time({}))", range("| __error__!=``"));
+        assert_eq!(values_by(&store, "", &ungrouped).await, json!({"": "2"}));
+        for query in [
+            count(""),
+            count("| __error__!=`JSONParserErr`"),
+            count("| __error__=`` or app=`a`"),
+            format!("sum(sum_over_time({}))", range("| unwrap size | __error__!=``")),
+        ] {
+            let (status, text) = store.range(&query, &[]).await.unwrap_err();
+            assert!(status == 400 && text.contains("pipeline error"), "{query}: {text}");
+        }
+    }
+}
