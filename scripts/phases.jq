@@ -13,4 +13,5 @@ def row($name; $prefix):
 "phase\tack p50\tp99\tmax\tlate %\tquery\tp99\tmax\tfailed\twrong\tcores\tbusiest\tGiB\tPUT/s\tGET/s\tlimited by",
 (($phases | split(",")[] | split("=")[0]) as $phase | row($phase; $phase + ": ")),
 row("all"; ""),
-(to_entries[] | select(.key | startswith("audit")) | "\(.key): \(.value.found_exactly) of \(.value.expected)")
+(to_entries[] | select(.key | startswith("audit")) | "\(.key): \(.value.found_exactly) of \(.value.expected)"),
+([.[] | objects | .wrong_answers[]?] | unique[] | "WRONG ANSWER: \(.)")

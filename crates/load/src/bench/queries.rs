@@ -13,7 +13,7 @@ use super::args::Caches;
 use super::meter::read_stores;
 use super::record::{Audit, Entry};
 use super::report::Report;
-use crate::check::{self, Ask, Question, SUITE, Scope, Verdict};
+use crate::check::{self, Ask, MOST_WRONG_ANSWERS_SHOWN, Question, SUITE, Scope, Verdict};
 use crate::data::{Random, Signal, now_ns};
 use crate::send::Latencies;
 use crate::target::Pool;
@@ -46,8 +46,9 @@ pub struct Verdicts {
     pub healthy_max_ms: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     first_failed: Option<String>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    first_wrong: Option<String>,
+    /// The first few, in full. A rare one cannot be traced without its query.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    wrong_answers: Vec<String>,
 }
 
 impl From<(Duration, Verdict)> for Verdicts {
@@ -63,7 +64,10 @@ impl From<(Duration, Verdict)> for Verdicts {
                 (verdicts.failed, verdicts.first_failed) =
                     (verdicts.latencies.clone(), Some(problem));
             }
-            Verdict::Wrong(problem) => (verdicts.wrong, verdicts.first_wrong) = (1, Some(problem)),
+            Verdict::Wrong(problem) => {
+                verdicts.wrong = 1;
+                verdicts.wrong_answers.push(problem);
+            }
         }
         verdicts
     }
@@ -79,7 +83,8 @@ impl Verdicts {
         self.moved_on += other.moved_on;
         self.healthy_max_ms = self.healthy_max_ms.max(other.healthy_max_ms);
         self.first_failed = self.first_failed.take().or_else(|| other.first_failed.clone());
-        self.first_wrong = self.first_wrong.take().or_else(|| other.first_wrong.clone());
+        let room = MOST_WRONG_ANSWERS_SHOWN.saturating_sub(self.wrong_answers.len());
+        self.wrong_answers.extend(other.wrong_answers.iter().take(room).cloned());
     }
 
     /// Adds these verdicts, beside `figures`, to the report.
@@ -93,15 +98,20 @@ impl Verdicts {
         {
             figures[name] = (count > 0).then_some(count).into();
         }
-        for (kind, count, first) in
-            [("failed", failed, &self.first_failed), ("wrong", self.wrong, &self.first_wrong)]
-        {
-            if let Some(problem) = first {
+        for (kind, count, first) in [
+            ("failed", failed, self.first_failed.as_ref()),
+            ("wrong", self.wrong, self.wrong_answers.first()),
+        ] {
+            if count > 0 {
                 figures[kind] = count.into();
+                let problem = first.map_or("not recorded", String::as_str);
                 report.faults.push(format!("{name}: {count} {kind}, the first: {problem}"));
             }
         }
         report.add(name, figures);
+        if !self.wrong_answers.is_empty() {
+            report.groups[name]["wrong_answers"] = self.wrong_answers.clone().into();
+        }
     }
 }
 
@@ -278,5 +288,26 @@ impl Bench {
             verdicts.report(name, figures, report);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wrong_answers_stay_whole_in_the_record_and_the_figures() {
+        let problem = |number| format!("answer {number}\n  asked {}", "query ".repeat(500));
+        let mut all = Verdicts::default();
+        for number in 0..100 {
+            let one = Verdicts::from((Duration::ZERO, Verdict::Wrong(problem(number))));
+            all.add(&serde_json::from_str(&serde_json::to_string(&one).unwrap()).unwrap());
+        }
+        let mut report = Report::default();
+        all.report("dashboards", json!({}), &mut report);
+        let figures = &report.groups["dashboards"];
+        assert_eq!(figures["wrong"], 100);
+        assert_eq!(figures["wrong_answers"], Value::from_iter((0..20).map(problem)));
+        assert!(report.faults[0].ends_with(&problem(0)));
     }
 }

@@ -24,7 +24,7 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(300);
 const SMALL_COUNT: u64 = 100_000;
 const SPOT_CHECKS: usize = 50;
 /// A store that has lost everything must not flood the terminal.
-const MOST_WRONG_ANSWERS_SHOWN: usize = 20;
+pub const MOST_WRONG_ANSWERS_SHOWN: usize = 20;
 
 /// The data that questions may be about, and whom they are for.
 #[derive(Clone)]
@@ -163,11 +163,10 @@ pub struct Reply {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub enum Verdict {
     /// It moved on if an address took the query, and then died or fell silent.
-    Right {
-        moved_on: bool,
-    },
+    Right { moved_on: bool },
     /// The query got an error, which the promises allow during a fault.
     Failed(String),
+    /// The first line says what differs. The others have the node, the whole query and both answers.
     Wrong(String),
 }
 
@@ -267,13 +266,11 @@ impl Question {
                 }
             }
         };
+        let problem = format!("{error:#}, at {asked_at}\n  asked {url}{}\n{details}", self.spelt());
         if WRONG_ANSWERS.fetch_add(1, Relaxed) < MOST_WRONG_ANSWERS_SHOWN {
-            eprintln!(
-                "WRONG ANSWER at {asked_at}: {error:#}\n  asked {url}{}\n{details}",
-                self.spelt()
-            );
+            eprintln!("WRONG ANSWER: {problem}");
         }
-        Verdict::Wrong(self.describe(&error))
+        Verdict::Wrong(problem)
     }
 
     /// Moves on from an address that is dead or paused, as a load balancer does. Returns the last one that it tried.
