@@ -1,9 +1,9 @@
 # One dashboard was judged wrong in a surge
 
-**Open. A fault of the checker fits all that is known and is fixed, but nothing proves that it was this one.**
+**It can no longer be traced, since its query was not kept. A fault of the checker fits all that is known and is fixed, but nothing proves that it was this one.**
 
 In one of three runs of `NODE_CORES=2 SHORT=1 scripts/incident` on 85e5907f, the benchmark judged one answer wrong between seconds 30 and 70. Nine nodes joined then, a new epoch began, and series came in waves.
-The audit was exact. Only the run's table was kept, so the query is not known. `bench.log` has the query and both answers after `WRONG ANSWER`: keep it.
+The audit was exact. Only the run's table was kept, so the query is not known. A wrong answer now goes whole into the record, the figures and that table, as `wrong_answers_stay_whole_in_the_record_and_the_figures` tests for the first two.
 
 ## Two pods of one name
 
@@ -41,7 +41,18 @@ That run's logs were not found, so it shows neither a loss nor that there was no
 | Readings of hot selectors, the unflushed tables, the result cache, lazy unpacking, reads across a handoff, span counts and ribbon filters | Nothing found |
 | New seeds of the simulation | [A follower's table that was no exact copy](reopened-follower-misses-freeze.md). It takes a removal of records, and gave no wrong answer |
 
-No test with threads aims at the result cache, lazy unpacking or span counts alone, and the outside check missed a fault that was planted in lazy unpacking.
+Three paths had no test with threads, and the outside check had missed a fault that was planted in one of them. Each has one now. They found nothing in the product, and caught each planted fault in every run, on three cores:
+
+| Path and test | Planted fault | Runs |
+| --- | --- | --- |
+| The result cache: `readers_that_share_cached_results_see_all_that_was_acknowledged_before_they_began` | A reader takes the result of a run that began before it came | 10 |
+| | The changes are surveyed again after the steps are computed, and so vouch for a write that they missed | 10 |
+| Lazy unpacking: `a_read_during_unpacking_has_each_acknowledged_record_once_and_in_order` | A view is given before the backlog is unpacked | 5 |
+| | A record leaves the backlog before it is applied | 5 |
+| Span counts: `stored_counts_of_spans_stay_exact_beside_late_spans_resends_and_compactions` | Minutes with unflushed spans are not read | 10 |
+| | Minutes in which two segments share a span are added | 10 |
+
+The test of unpacking has a toy table behind the real backlog. That of span counts at first passed without using any count, which only its check of the spans read showed: resends in every stretch had opened every segment.
 
 One more run of the experiment never ended. It had 12 epochs and 119 databases, with the nodes and the store on two busy cores. Writes stopped at second 183 and were still stopped three minutes later.
 The store had served 386,000 GETs of slots and 63,000 listings, and nodes of 2 GiB had grown to 2.9 GB with 54 MB of samples in the tables of one. It was not traced, and resembles [the collapse when short of cores](collapse-short-of-cores.md).

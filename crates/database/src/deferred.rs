@@ -3,6 +3,9 @@
 //! Compressed, they take a fifth of the memory and no CPU. If the owner has readers, spare cores unpack
 //! them ahead of need. After a promotion, writes go on while the rest is unpacked. Only reads and flushes wait.
 
+#[cfg(test)]
+mod tests;
+
 use std::{
     collections::VecDeque,
     sync::{
@@ -27,11 +30,14 @@ const PREHEAT_STEP_BYTES: usize = 2 << 20;
 /// Compressed. Less is packed as promptly as on an owner, since each read of unpacked records costs more.
 const LARGE_BACKLOG_BYTES: usize = 4 << 20;
 
+type Work = BoxFuture<'static, Result<()>>;
+
 #[derive(Clone)]
 pub(super) struct Deferred(Arc<Inner>);
 
 struct Inner {
-    cx: Arc<Context>,
+    /// See [`Context::run`].
+    run: Box<dyn Fn(Lane, Work) -> Work + Send + Sync>,
     table: Arc<dyn Table>,
     /// In log order. It is held while its first record is applied. One that the table
     /// [remembers](Table::remember) has an empty time.
@@ -49,10 +55,17 @@ struct Inner {
 
 impl Deferred {
     pub fn new(cx: Arc<Context>, table: Arc<dyn Table>) -> Self {
+        Self::running_with(move |lane, work| Box::pin(cx.run(lane, work)), table)
+    }
+
+    fn running_with(
+        run: impl Fn(Lane, Work) -> Work + Send + Sync + 'static,
+        table: Arc<dyn Table>,
+    ) -> Self {
         let (backlog, backlog_bytes, growth_bytes, uncounted_bytes, unpacking, tidying) =
             Default::default();
         Self(Arc::new(Inner {
-            cx,
+            run: Box::new(run),
             table,
             backlog,
             backlog_bytes,
@@ -169,7 +182,7 @@ impl Table for Deferred {
             }
             Ok(())
         };
-        self.0.cx.run(Lane::Takeover, unpack).await
+        (self.0.run)(Lane::Takeover, Box::pin(unpack)).await
     }
 
     fn freeze(&self) {
@@ -209,7 +222,7 @@ impl Table for Deferred {
             inner.is_catching_up.fetch_and(!inner.is_unpacked(), Relaxed);
             Ok(())
         };
-        self.0.cx.run(lane, tidy).await
+        (self.0.run)(lane, Box::pin(tidy)).await
     }
 
     fn read_hints(&self) -> Option<Bytes> {

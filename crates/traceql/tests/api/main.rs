@@ -11,4 +11,5 @@ mod peer;
 mod server;
 mod shortcuts;
 mod summaries;
+mod threads;
 mod times;

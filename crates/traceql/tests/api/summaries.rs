@@ -164,12 +164,16 @@ async fn counts_and_lists_of_values_read_no_span_of_a_segment() {
     }
 }
 
-/// The reply, and what was read for it.
 async fn ask_cold(server: &Server, path: &str, params: &[(&str, &str)]) -> (Value, Stats) {
+    ask(server.local.cold(), path, params).await
+}
+
+/// The reply, and what was read for it.
+pub async fn ask(local: Local, path: &str, params: &[(&str, &str)]) -> (Value, Stats) {
     let query = treering_core::Query::default();
     let request = axum::http::Request::get(crate::server::target(path, params));
     let request = request.extension(query.clone()).body(String::new()).unwrap();
-    let router = treering_traceql::router(Arc::new(server.local.cold()));
+    let router = treering_traceql::router(Arc::new(local));
     let reply = tower::ServiceExt::oneshot(router, request).await.unwrap();
     let body = axum::body::to_bytes(reply.into_body(), usize::MAX).await.unwrap();
     (serde_json::from_slice(&body).unwrap(), query.stats())
