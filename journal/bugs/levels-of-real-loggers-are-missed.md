@@ -23,4 +23,13 @@ The level of a line dated after 0.4.0 is [no part of its identity](../line-ident
 **Tests.** `a_level_is_found_in_a_line_as_its_logger_writes_it` and `a_severity_number_counts_where_the_text_is_no_known_level` failed before. The lines are written from knowledge of those loggers' formats, and no logger was run.
 The vectorised search is compared with a test of every place, and `lines_from_before_the_identity_switch_keep_the_levels_of_format_2` pins the old rules.
 
-**Cost.** Stored lines keep their levels, so a panel shows `SEVERE` before the upgrade and `error` after it. Each line without a level in its labels gets one more scan, for an escape byte. That was not measured.
+**Cost.** Stored lines keep their levels, so a panel shows `SEVERE` before the upgrade and `error` after it. Each line without a level in its labels gets one more scan, for an escape byte, which was not measured.
+The search of free text stops at more words. By itself, optimized and on a busy machine, it took these nanoseconds in two runs:
+
+| Line | Before | After |
+| --- | --- | --- |
+| An access log's, with no level | 71, 73 | 303, 271 |
+| Java's, with `INFO` | 36, 35 | 72, 62 |
+| Prose, with no level | 47, 46 | 86, 87 |
+
+At worst that is 0.06 of a core for 250,000 lines a second.
