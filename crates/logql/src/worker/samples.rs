@@ -493,11 +493,12 @@ impl Plan {
     }
 
     /// As in Loki, a grouped query that names `__error__` may count the lines that fail to parse.
-    /// So may any query whose filter asks for a failure, unless it needs a value from the line.
+    /// It also counts other failures that a filter asks for, unless it needs a value from the line.
     fn counts_failure(&self, kind: &str) -> bool {
         let named = matches!(self.pipeline.wanted(), Wanted::Only(names) if names.iter().any(|n| n == ERROR));
-        named && kind.ends_with("ParserErr")
-            || self.measure != Measure::Value && self.pipeline.asks_for_failure(kind)
+        let is_asked_for =
+            || self.measure != Measure::Value && self.pipeline.asks_for_failure(kind);
+        named && (kind.ends_with("ParserErr") || is_asked_for())
     }
 }
 

@@ -474,8 +474,8 @@ async fn lines_that_fail_a_comparison_are_counted_only_if_a_filter_asks_for_thei
         ] {
             assert_eq!(values_by(&store, "__error__", &count(filter)).await, expected, "{filter}");
         }
-        let ungrouped = format!("sum(count_over_time({}))", range("| __error__!=``"));
-        assert_eq!(values_by(&store, "", &ungrouped).await, json!({"": "2"}));
+        let total = format!("sum(count_over_time({}))", range("| __error__!=``"));
+        assert_eq!(values_by(&store, "", &total).await, json!({"": "2"}));
         for query in [
             count(""),
             count("| __error__!=`JSONParserErr`"),
