@@ -27,7 +27,7 @@ const PANEL_MINUTES: u64 = 15;
 
 /// One minute in six has late spans and resends. Stored counts can serve the others.
 fn is_disordered(round: u64) -> bool {
-    round / ROUNDS_A_MINUTE % 6 == 0
+    (round / ROUNDS_A_MINUTE).is_multiple_of(6)
 }
 
 fn minute_of(id: u64) -> u64 {
