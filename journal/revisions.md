@@ -53,7 +53,7 @@ What failed on the way:
 
 ## Edits
 
-The catalog stores from when each definition holds, and keeps former ones for an hour. What should be recorded is then a function of the catalog and the records, and one operation,
+The catalog stores from when each definition holds, and keeps former ones [for a day](bugs/hours-late-records-revise-nothing.md#rules-that-have-been-edited-since). What should be recorded is then a function of the catalog and the records, and one operation,
 which reconciles some times of one version with the store, does the present, backfills, revisions, late-learned edits and ends. `bug-edits-falsify-late-samples.md` had dropped this on paper because a late sample of
 the old definition would lie after its marker. Now the marker can be withdrawn.
 

@@ -8,8 +8,10 @@
 
 **Fix.** A task that is running goes on for as long as the catalog has its group.
 
-**Test.** `a_deleted_group_ends_its_series_although_the_catalog_has_no_room_for_it` failed before.
+**Test.** `a_large_deleted_group_ends_its_series` failed before.
 
 **Cost.** None.
 
 If that node dies before the group's next time, the series show for PromQL's 5 minutes, as after a crash of Prometheus.
+
+The catalog has since come to [keep all former recording rules](hours-late-records-revise-nothing.md#rules-that-have-been-edited-since), so any node ends them.

@@ -38,5 +38,9 @@ New are `a_large_deletion_names_its_readers_and_all_possible_ones_if_it_cannot_l
 
 **Cost.** One GET for the rules, and no look-up at all if no rule could read the records. Otherwise a list and one look-up for each rule that it leaves, 16 at once and for 5 s in all. The ids take at most 1 kB.
 
-**What stays.** A PromQL rule counts as a reader even if the series that it selects ended before the times that it still revises. And a rule does not know when each deletion began to hide, only when it noticed the last one.
-So a later deletion freezes a reader of an earlier one again, at the times that reach back into the earlier one's, until they are found unchanged.
+**A later deletion froze the readers of an earlier one.** A group knew only when it had noticed its last removal. So any deletion made it distrust every time that reached back into an earlier one, which for a long window is all of them.
+A checkpoint now dates each of the last 16 deletions that its rules may have read, at about 35 bytes each. An older one counts as noticed with the last removal, which can only keep samples as they are.
+Keeping the verified times across an unrelated deletion was the other option, but a retention's removals clear those too.
+`a_later_deletion_freezes_no_time_that_was_recorded_after_the_one_that_a_rule_read` failed before, with 1 for 3.
+
+**What stays.** A PromQL rule counts as a reader, and is named, even if the series that it selects ended before the times that it still revises.

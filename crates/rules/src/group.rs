@@ -19,7 +19,8 @@ pub const DEFAULT_INTERVAL_MS: i64 = 60_000;
 const MIN_INTERVAL_MS: i64 = 1000;
 const MAX_NAME_BYTES: usize = 1024;
 /// Every node that answers queries holds all of them.
-const MAX_TENANT_BYTES: usize = 128 << 20;
+pub const MAX_TENANT_BYTES: usize = 128 << 20;
+pub const MAX_TENANT_RULES: usize = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

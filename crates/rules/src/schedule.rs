@@ -86,7 +86,7 @@ impl Tasks {
 
         let own = groups.iter().filter(|own| is_own(own.key.id()));
         let mut own = HashMap::from_iter(own.map(|own| ((own.key.clone(), own.created_ms), own)));
-        // A task may have series to end of rules that the catalog had no room to keep.
+        // A task may have series to end of rules that a restored catalog lacks.
         self.groups.retain(|key, _| own.remove(key).is_some());
         own.retain(|_, own| recorder::has_work(own));
 

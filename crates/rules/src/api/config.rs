@@ -23,7 +23,7 @@ use super::Failure;
 use crate::{
     Author, Ruler,
     catalog::{Editor, Stored},
-    group::{GroupKey, Language, check_name, check_tenant_bytes},
+    group::{GroupKey, Language, MAX_TENANT_RULES, check_name, check_tenant_bytes},
     upload::Upload,
 };
 
@@ -31,8 +31,6 @@ const MAX_BODY_BYTES: usize = 16 << 20;
 /// A connection's own buffers may take as much.
 const FREE_BODY_BYTES: usize = 64 << 10;
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
-/// Every node that answers queries holds all of them.
-const MAX_TENANT_RULES: usize = 100_000;
 
 /// The bytes of the requests that are arriving, or wait to be read.
 static WAITING: Semaphore = Semaphore::const_new(4 * MAX_BODY_BYTES);
@@ -209,6 +207,7 @@ async fn store(
         let cause = format!("a tenant may have {MAX_TENANT_RULES} rules, and this makes {rules}");
         return Err(Error::Invalid(cause).into());
     }
+    catalog.check_room(&namespace, groups, api.0.now_millis())?;
     let author = author.as_ref().map(|author| author.name.as_str());
     let editor = Editor { author, now_ms: &|| api.0.now_millis() };
     // An unchanged group is written too, or a delayed write of an earlier request could still land.

@@ -6,7 +6,6 @@
 //! at all, and its rules begin just where those that they replace end.
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
@@ -19,10 +18,11 @@ use treering_bucket::Swap;
 use treering_core::{Error, Result};
 
 use super::{
-    Catalog, Former, Groups, Shard, Stored, changed_path, encode, path_of, patiently, shard_of,
+    Catalog, Groups, Shard, Stored, changed_path, encode, former::trim_former, path_of, patiently,
+    shard_of,
 };
 use crate::{
-    group::{Definition, Group, GroupKey},
+    group::{Group, GroupKey},
     lines::OUTAGE_TOLERANCE_MS,
     recorder::{Spans, Starts, moved_starts},
     upload::Upload,
@@ -31,8 +31,6 @@ use crate::{
 /// Far longer than a request goes on trying, even by a wrong clock.
 const DECIDED_FOR_MS: i64 = 300_000;
 const RETRY_AFTER: Duration = Duration::from_millis(300);
-/// Of one tenant in one object, beside its limit on rules.
-const MAX_FORMER_BYTES: usize = 256 << 10;
 
 /// A group to store or delete.
 #[derive(Serialize, Deserialize)]
@@ -326,6 +324,9 @@ impl Intent {
                         .map_or(0, |old| if old.is_deleted { now } else { old.revived_ms }),
                     changed_ms: old.map_or(now, |old| now.max(old.changed_ms + 1)),
                     former: old.map_or_else(Vec::new, |old| old.former_after(group, now)),
+                    remembers_from_ms: Some(
+                        old.map_or(now - OUTAGE_TOLERANCE_MS, |old| old.remembered_ms(now)),
+                    ),
                     spans: Spans::after(old, group, moved, now),
                     author: old.and_then(|old| old.author.clone()),
                     group: group.clone(),
@@ -341,29 +342,6 @@ impl Intent {
             }
         }
         trim_former(groups, now);
-    }
-}
-
-/// Keeps each tenant's newest former rules, for an hour and within [`MAX_FORMER_BYTES`].
-fn trim_former(groups: &mut Groups, now: i64) {
-    let mut owners = Vec::from_iter(groups.values_mut().filter(|own| !own.former.is_empty()));
-    owners.sort_by_key(|stored| Reverse(stored.changed_ms));
-    let mut used = BTreeMap::<_, usize>::new();
-    for stored in owners {
-        let used = used.entry(stored.key.tenant.clone()).or_default();
-        let mut fits = |former: &Former| {
-            let Former { group, spans, .. } = former;
-            let names = spans.alerts.iter().map(|own| size_of::<String>() + own.len());
-            let bytes =
-                group.bytes() + group.rules.len() * size_of::<Definition>() + names.sum::<usize>();
-            let fits =
-                now <= former.until_ms + OUTAGE_TOLERANCE_MS && *used + bytes <= MAX_FORMER_BYTES;
-            *used += if fits { bytes } else { 0 };
-            fits
-        };
-        if let Some(last) = stored.former.iter().rposition(|former| !fits(former)) {
-            Arc::make_mut(stored).former.drain(..=last);
-        }
     }
 }
 

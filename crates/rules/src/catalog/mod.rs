@@ -4,6 +4,7 @@
 //! small share. Nodes poll only a tiny object that every change touches.
 
 mod change;
+mod former;
 mod known;
 
 use std::{
@@ -32,7 +33,6 @@ use self::{
 };
 use crate::{
     group::{Group, GroupKey},
-    lines::OUTAGE_TOLERANCE_MS,
     recorder::Spans,
 };
 
@@ -70,7 +70,11 @@ pub struct Stored {
     /// Oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former: Vec<Former>,
-    /// A deleted group stays for a while, without rules, so that any node can end its alerts.
+    /// See [`Self::remembered_ms`]. An earlier release has not stored it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    remembers_from_ms: Option<i64>,
+    /// A deleted group stays for a while, without rules, so that any node can end its alerts and
+    /// revise its samples.
     #[serde(skip)]
     pub is_deleted: bool,
 }
@@ -105,13 +109,10 @@ impl Stored {
             former,
             changed_ms: now.max(self.changed_ms + 1),
             author: self.author.clone(),
+            remembers_from_ms: Some(self.remembered_ms(now)),
             is_deleted: true,
             ..*self
         }
-    }
-
-    pub fn is_forgotten(&self, now: i64) -> bool {
-        self.is_deleted && now > self.changed_ms + OUTAGE_TOLERANCE_MS
     }
 }
 

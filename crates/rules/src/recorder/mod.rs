@@ -8,6 +8,7 @@
 mod backlog;
 mod checkpoint;
 mod doubt;
+mod former;
 mod neighbours;
 mod pass;
 mod readers;
@@ -57,8 +58,8 @@ use crate::{Ruler, catalog::Stored, unseen::Hiding};
 
 /// Any write revises the times that are at most this old: an hour, and some slack for clocks.
 const REVISED_FOR_MS: i64 = 3_900_000;
-/// One that is made while the group's evaluator runs revises its present rules so far back.
-const WATCHED_FOR_MS: i64 = 24 * 3_600_000;
+/// Older times are revised up to this age, where the databases show a write.
+pub const WATCHED_FOR_MS: i64 = 24 * 3_600_000;
 /// Missed times are recorded for so many intervals longer.
 const BACKFILLED_INTERVALS: i64 = 120;
 /// A group looks for writes at each of its times, and at least this often.
@@ -96,6 +97,8 @@ struct Recording {
     doubt: Option<Doubt>,
     /// When missed times are next tried, and the wait after that.
     retry: (i64, i64),
+    /// When former rules may next be rehearsed.
+    rehearsal_ms: i64,
 }
 
 /// With what the query read.
@@ -116,6 +119,7 @@ impl Recording {
             predecessors: Predecessors::default(),
             watch: Watch::default(),
             retry: (0, RETRY_MS[0]),
+            rehearsal_ms: 0,
             stored: stored.clone(),
             checkpoint,
             ruler,
@@ -133,7 +137,7 @@ impl Recording {
         this
     }
 
-    /// Follows an edit. The catalog may have had no room for the rules that it ended.
+    /// Follows an edit. A restored catalog may lack the rules that it ended.
     fn replace(&mut self, stored: Arc<Stored>) {
         let (saved, now_ms) = (&self.checkpoint, self.ruler.now_millis());
         let mut old =
@@ -171,6 +175,8 @@ impl Recording {
                 !version.is_current(),
             )
         });
+        let rules = self.tracks.iter().filter_map(|track| track.version.rule.as_deref());
+        self.watch.readers = rules.map(readers::reader_id).collect();
         if period_ms(&stored) != period_ms(&self.stored) {
             self.pace = Pace::new(period_ms(&stored), now_ms);
         }
@@ -222,7 +228,12 @@ impl Recording {
         let (group, id) = (&self.stored.group, self.stored.key.id());
         let last_ms = self.checkpoint.time_ms.unwrap_or(0).max(self.stored.changed_ms - 1);
         let own = self.has_rules().then(|| group.time_at(id, last_ms) + group.interval_ms());
-        self.tracks.iter().map(next).chain(own).min().unwrap_or(i64::MAX)
+        // Checkpoints go on, since they tell a successor which late writes have been seen.
+        let for_retired = self.tracks.iter().any(|track| track.is_retired).then(|| {
+            self.checkpoint.time_ms.unwrap_or(0) + group.interval_ms().max(LONGEST_PERIOD_MS)
+        });
+        let active = self.tracks.iter().filter(|track| !track.is_retired);
+        active.map(next).chain(own).chain(for_retired).min().unwrap_or(i64::MAX)
     }
 
     fn has_rules(&self) -> bool {
@@ -258,11 +269,12 @@ impl Recording {
         self.watch.distant_due_ms = now_ms + LONGEST_PERIOD_MS;
         let [start_ms, end_ms] =
             [WATCHED_FOR_MS, REVISED_FOR_MS].map(|age| self.sample_ms(now_ms) - age);
-        let edited_ms = self.sample_ms(self.stored.changed_ms);
-        // The catalog has forgotten which rules came after one before the last edit.
+        // Before that, the catalog may have forgotten which rules came after one.
+        let known_ms =
+            self.sample_ms(self.stored.changed_ms.min(self.stored.remembered_ms(now_ms)));
         let first_ms = |Track { version, .. }: &Track| {
-            let ordered_ms = if version.unseen.is_empty() { 0 } else { edited_ms };
-            version.is_current().then(|| start_ms.max(version.span.start).max(ordered_ms))
+            let ordered_ms = if version.unseen.is_empty() { 0 } else { known_ms };
+            version.rule.is_some().then(|| start_ms.max(version.span.start).max(ordered_ms))
         };
         let Some(oldest_ms) = self.tracks.iter().filter_map(first_ms).min() else { return Ok(()) };
         for (signal, time) in self.survey(oldest_ms.min(end_ms)..now_ms, Depth::Distant).await? {
@@ -297,14 +309,16 @@ impl Recording {
         self.tracks
             .iter_mut()
             .for_each(|own| own.give_up_before(oldest_ms.max(floor_ms), watched_ms));
-        let is_done = |own: &mut Track| match own.version.rule {
-            Some(_) => own.end_ms().is_some_and(|end_ms| {
-                end_ms < oldest_ms
-                    || end_ms < now_ms - REVISED_FOR_MS
-                        && own.unrevised_ms().is_none()
-                        && own.has_ended()
-            }),
-            None => own.has_ended(),
+        for track in self.tracks.iter_mut().filter(|track| track.version.rule.is_some()) {
+            let is_settled = track.unrevised_ms().is_none() && track.has_ended();
+            let retired_ms = if is_settled { now_ms - REVISED_FOR_MS } else { oldest_ms };
+            if !track.is_retired && track.end_ms().is_some_and(|end_ms| end_ms < retired_ms) {
+                track.retire();
+            }
+        }
+        let is_done = |track: &mut Track| match track.version.rule {
+            Some(_) => track.is_retired && track.end_ms() < Some(watched_ms),
+            None => track.has_ended(),
         };
         let done =
             HashSet::from_iter(self.tracks.extract_if(.., is_done).map(|own| own.version.recorder));
@@ -390,6 +404,7 @@ impl Recording {
             false => version.span.end,
         };
         let verified = self.tracks[at].verified.clone();
+        let remembered_ms = self.stored.remembered_ms(self.ruler.now_millis());
         let work = async move |ruler: Arc<Ruler>, query: Query| {
             confirmed.get().inspect(|&&known| _ = query.confirmed_generation().set(known));
             let (backend, unseen) = (ruler.config.backend.clone(), version.unseen.clone());
@@ -406,6 +421,7 @@ impl Recording {
                 version: &version,
                 predecessors: &predecessors,
                 handed_over_ms,
+                remembered_ms,
             };
             let revisions = reconciler.reconcile(times, known).await;
             query.confirmed_generation().get().inspect(|&&own| _ = confirmed.set(own));

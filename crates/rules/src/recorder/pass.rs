@@ -16,7 +16,7 @@ use crate::alerts::Inputs;
 
 /// A slower look does not hold up a pass.
 pub const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
-const RULES_AT_ONCE: usize = 8;
+pub const RULES_AT_ONCE: usize = 8;
 const SHORTEST_WAIT_MS: i64 = 100;
 
 /// The rules that are evaluated together next. None reads or records the metric of one before it.

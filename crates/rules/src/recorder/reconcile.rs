@@ -21,7 +21,6 @@ use super::{
 };
 use crate::{
     Config,
-    lines::OUTAGE_TOLERANCE_MS,
     rule::{Found, selector_text},
 };
 
@@ -130,6 +129,8 @@ pub struct Reconciler<'a> {
     pub predecessors: &'a [Predecessor],
     /// A rule that has begun by this time may be the same rule, edited or moved.
     pub handed_over_ms: i64,
+    /// The catalog has every rule that was lost after this time.
+    pub remembered_ms: i64,
 }
 
 impl Reconciler<'_> {
@@ -227,9 +228,8 @@ impl Reconciler<'_> {
         Ok(out)
     }
 
-    /// The catalog forgets them an hour after the edit.
     fn knows_predecessors(&self) -> bool {
-        self.config.host.time().millis() < self.version.span.start + OUTAGE_TOLERANCE_MS
+        self.remembered_ms < self.version.span.start
     }
 
     /// Whether a recursive rule that is evaluated again is sure not to build on its last result.

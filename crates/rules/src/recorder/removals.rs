@@ -4,16 +4,24 @@
 //! retention takes records all the time. A deletion or a repair takes them once, and so cannot concern
 //! a time that comes after the group has noticed it, or that has been found right since.
 
-use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    MatchOp, Matcher, Signal, Subject, Survey, Tenant, TimeRange, Timestamp, policy::Policy,
+    MatchOp, Matcher, Signal, Subject, Survey, Tenant, TimeRange, Timestamp,
+    policy::{Deletion, Policy},
 };
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{readers::reader_id, times::Times, watch::Reach};
 use crate::{lines::to_json, rule::Rule};
+
+/// Each checkpoint dates so many of a tenant's deletions. An older one counts as noticed with the last removal.
+const DATED_DELETIONS: usize = 16;
 
 /// The records of one tenant and signal.
 pub type Source = (Tenant, Signal);
@@ -28,6 +36,10 @@ pub struct Noticed {
     /// By a hash of each source.
     #[serde(default)]
     retentions: BTreeMap<u64, Retention>,
+    /// By a hash of each tenant, and of each deletion that the group's rules may have read: when it
+    /// learned of that one.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    deletions_ms: BTreeMap<u64, BTreeMap<u64, i64>>,
 }
 
 /// A longer retention lowers the floor, but brings back no epoch that was deleted.
@@ -43,6 +55,10 @@ pub fn hash(value: impl Serialize) -> u64 {
     xxh3_64(to_json(&value).as_bytes())
 }
 
+fn key_of(deletion: &Deletion) -> u64 {
+    hash((&deletion.id, deletion.version))
+}
+
 impl Noticed {
     pub fn is_empty(&self) -> bool {
         self.last.is_empty() && self.retentions.is_empty()
@@ -53,6 +69,22 @@ impl Noticed {
         if self.last.insert(hash(place), (removal, now_ms)).is_none_or(|old| old.0 != removal) {
             self.at_ms = now_ms.max(self.at_ms + 1);
         }
+    }
+
+    /// Dates the newest deletions that may have had one of these readers, once the last has been noted.
+    fn date_deletions(&mut self, tenant: &Tenant, deletions: &[Deletion], readers: &BTreeSet<u32>) {
+        let is_read = |deletion: &&Deletion| {
+            deletion.readers.as_ref().is_none_or(|ids| !ids.is_disjoint(readers))
+        };
+        let newest = deletions.iter().rev().filter(is_read).take(DATED_DELETIONS);
+        let dates = newest.map(|deletion| (key_of(deletion), self.deletion_ms(tenant, deletion)));
+        self.deletions_ms.insert(hash(tenant), dates.collect());
+    }
+
+    /// No later time was evaluated with the deletion's records.
+    fn deletion_ms(&self, tenant: &Tenant, deletion: &Deletion) -> i64 {
+        let dates = self.deletions_ms.get(&hash(tenant));
+        dates.and_then(|dates| dates.get(&key_of(deletion))).copied().unwrap_or(self.at_ms)
     }
 
     /// Returns the time before which this floor or an earlier one may have taken records.
@@ -96,12 +128,14 @@ impl Removals {
         &self,
         surveys: impl Iterator<Item = (&'a Source, &'a Survey)>,
         policy: Arc<Policy>,
+        readers: &BTreeSet<u32>,
         [oldest_ms, now_ms]: [i64; 2],
     ) -> Self {
         let (mut noticed, mut floors) = (self.noticed.clone(), BTreeMap::new());
         for (source @ (tenant, signal), survey) in surveys {
             if let version @ 1.. = policy.terms(tenant).erased_by {
                 noticed.note(tenant, version, now_ms);
+                noticed.date_deletions(tenant, &policy.terms(tenant).deletions, readers);
             }
             let (expired, mut removed) =
                 (noticed.note_floor(source, survey.floor, now_ms), Timestamp::MIN);
@@ -116,6 +150,9 @@ impl Removals {
             floors.insert(source.clone(), Floors { retention: survey.floor, expired, removed });
         }
         noticed.last.retain(|_, own| own.1 >= oldest_ms);
+        noticed
+            .deletions_ms
+            .retain(|tenant, dates| !dates.is_empty() && noticed.last.contains_key(tenant));
         if !floors.is_empty() {
             noticed.retentions.retain(|_, own| own.seen_ms >= oldest_ms);
         }
@@ -159,7 +196,11 @@ impl Removals {
                 if deletion.signal.is_none_or(|own| own == *signal)
                     && deletion.readers.as_ref().is_none_or(|ids| ids.contains(&reader_id(rule)))
                 {
-                    deletion.subjects.iter().for_each(|own| add(&mut past, own, deletion.time));
+                    let mut times = Times::default();
+                    deletion.subjects.iter().for_each(|own| add(&mut times, own, deletion.time));
+                    past.extend(
+                        times.take(i64::MIN..self.noticed.deletion_ms(tenant, deletion) + 1),
+                    );
                 }
             }
         }

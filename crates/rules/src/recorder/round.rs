@@ -116,6 +116,7 @@ impl Recording {
             _ = timeout(LOOK_TIMEOUT, self.look_at_distant_times()).await;
         }
         self.give_up_old_times();
+        self.rehearse_former_rules().await;
         let (retry_ms, wait_ms) = self.retry;
         let is_retried = retry_ms <= now_ms && !self.tracks.iter().any(Track::is_in_round);
         if !self.tracks.iter().any(|own| own.is_failing) {

@@ -32,6 +32,10 @@ pub struct Track {
     pub may_end: bool,
     /// Whether its last evaluation has to be made again.
     pub is_failing: bool,
+    /// Whether it is long over. Passes then leave it out, and only late records have it evaluated.
+    pub is_retired: bool,
+    /// Whether it was over before this evaluator began, which has yet to learn what it reads.
+    pub is_unrehearsed: bool,
     /// The times that may have changed since they were evaluated.
     stale: Times,
     /// Those that the round under way has yet to evaluate.
@@ -51,7 +55,12 @@ pub struct Track {
 impl Track {
     /// It distrusts the times from `stale_ms` up to `next_ms`.
     pub fn new(version: Version, next_ms: i64, stale_ms: i64) -> Self {
+        let first_ms = version.recorder.time_from(version.span.start);
         let mut this = Self {
+            is_retired: false,
+            is_unrehearsed: version.rule.is_some()
+                && !version.is_current()
+                && first_ms < stale_ms.min(version.span.end),
             next_ms: next_ms.clamp(version.span.start, version.span.end),
             reached_ms: version
                 .recorder
@@ -77,6 +86,7 @@ impl Track {
     #[must_use]
     pub fn with(mut self, version: Version) -> Self {
         if version.span != self.version.span {
+            self.is_retired = false;
             self.next_ms = self.next_ms.min(version.span.end).min(self.version.span.end);
             (self.reached_ms, self.may_end) = (self.reached_ms.min(self.next_ms - 1), false);
         }
@@ -85,6 +95,9 @@ impl Track {
 
     /// Notes that a pass has come to `millis`. Returns how many times it has skipped.
     pub fn reach(&mut self, millis: i64) -> u64 {
+        if self.is_retired {
+            return 0;
+        }
         let time_ms = self.version.recorder.time_at(millis);
         let skipped = (time_ms - self.reached_ms) / self.version.recorder.interval_ms - 1;
         self.reached_ms = self.reached_ms.max(time_ms);
@@ -94,6 +107,18 @@ impl Track {
     /// The time at which a version that is over ends its series.
     pub fn end_ms(&self) -> Option<i64> {
         (!self.version.is_current()).then(|| self.version.recorder.time_from(self.version.span.end))
+    }
+
+    /// Keeps only the times of its span, and the one that ends its series.
+    pub fn retire(&mut self) {
+        let Some(end_ms) = self.end_ms() else { return };
+        self.is_retired = true;
+        self.may_end = true;
+        self.reached_ms = end_ms;
+        self.next_ms = self.next_ms.max(end_ms + 1);
+        for times in [&mut self.stale, &mut self.round, &mut self.refused] {
+            times.take(end_ms + 1..i64::MAX);
+        }
     }
 
     pub fn has_ended(&self) -> bool {
@@ -163,7 +188,11 @@ impl Track {
 
     /// Notes a write. Only the times `within` a stretch are revised.
     pub fn touch(&mut self, signal: Signal, written: TimeRange, within: Range<i64>) {
-        if let Some(touched) = self.reaches.get(&signal).map(|reach| reach.touched_by(written)) {
+        if self.is_unrehearsed && written.start.millis() < within.end.min(self.version.span.end) {
+            self.distrust(within);
+        } else if let Some(touched) =
+            self.reaches.get(&signal).map(|reach| reach.touched_by(written))
+        {
             self.distrust(touched.start.max(within.start)..touched.end.min(within.end));
         }
     }

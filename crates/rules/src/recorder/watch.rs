@@ -4,7 +4,11 @@
 //! language. The databases of those keys then tell at which times they have been written, as they do
 //! for the result cache. That includes a rule's own series, so whatever another evaluator adds is checked.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -121,6 +125,8 @@ pub struct Watch {
     signals: BTreeMap<Source, Watched>,
     pub seen_distant: SeenDistant,
     pub removals: Arc<Removals>,
+    /// The ids by which deletions name the group's rules.
+    pub readers: BTreeSet<u32>,
     /// When the last look that succeeded began.
     pub looked_ms: Option<i64>,
     /// When to look next, unless a pass does so first.
@@ -164,8 +170,12 @@ impl Watch {
         let (mut written, surveys) = (Vec::new(), surveys.await?);
         let (policy, surveyed) =
             (ruler.config.host.policy().await?, self.signals.keys().zip(&surveys));
-        self.removals =
-            Arc::new(self.removals.after(surveyed, policy, [times.start, ruler.now_millis()]));
+        self.removals = Arc::new(self.removals.after(
+            surveyed,
+            policy,
+            &self.readers,
+            [times.start, ruler.now_millis()],
+        ));
         for ((source @ &(_, signal), watched), survey) in self.signals.iter_mut().zip(surveys) {
             let (seen, unknown) = match depth {
                 Depth::Recent => (&mut watched.seen, Some(Revision::default())),

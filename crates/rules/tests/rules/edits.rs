@@ -363,7 +363,7 @@ async fn nor_do_two_renames_that_each_take_two_requests() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_deleted_group_ends_its_series_although_the_catalog_has_no_room_for_it() {
+async fn a_large_deleted_group_ends_its_series() {
     let cluster = Cluster::start(1).await;
     let expr = format!("vector(1){}", " ".repeat(10_000));
     let rules = Value::from_iter((0..30).map(|at| record(&format!("r{at}"), &expr)));

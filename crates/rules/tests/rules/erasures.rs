@@ -346,3 +346,28 @@ async fn so_are_those_of_a_new_evaluators_first_pass() {
     let total = cluster.samples("total").await;
     assert!(total[36..].iter().all(|own| own.1 == 2.0), "{total:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_later_deletion_freezes_no_time_that_was_recorded_after_the_one_that_a_rule_read() {
+    let mut cluster = Cluster::start(1).await;
+    send(&cluster, "a", -1).await;
+    send(&cluster, "z", -1).await;
+    cluster.store("ns", &group("g", "2s", json!([record("total", "sum(raw)")])).to_string()).await;
+    let delete = async |cluster: &Cluster, pod| {
+        let readers = cluster.readers_of(&deletion(cluster, ("pod", pod))).await;
+        remove(cluster, Removal::Deletion, ("pod", pod));
+        cluster.change_terms(|terms| terms.deletions.last_mut().unwrap().readers = readers.ids);
+    };
+    cluster.wait_until(20).await;
+    delete(&cluster, "z").await;
+    cluster.wait_until(60).await;
+    cluster.restart("a", 0).await;
+    delete(&cluster, "unread").await;
+    send(&cluster, "b", 40).await;
+    send(&cluster, "c", 40).await;
+    cluster.wait(120).await;
+    let total = cluster.samples("total").await;
+    let at =
+        |second: i64| total.iter().find(|sample| sample.0 >= START_MS + 1000 * second).unwrap().1;
+    assert_eq!([at(10), at(30), at(50)], [2.0, 1.0, 3.0]);
+}

@@ -7,6 +7,7 @@ mod cluster;
 mod edits;
 mod erasures;
 mod files;
+mod former;
 mod health;
 mod losses;
 mod model;

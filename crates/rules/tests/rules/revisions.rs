@@ -541,9 +541,9 @@ async fn so_does_one_that_arrives_while_its_group_changes_evaluators() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "known issue"]
-async fn known_issue_and_one_for_a_rule_that_has_been_edited_since() {
-    assert!(is_revised_after_hours(true, true).await, "known issue");
+async fn a_record_that_is_hours_late_revises_rules_that_have_been_edited_since() {
+    assert!(is_revised_after_hours(true, true).await);
+    assert!(is_revised_after_hours(false, true).await);
 }
 
 #[tokio::test(start_paused = true)]
