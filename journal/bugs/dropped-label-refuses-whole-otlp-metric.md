@@ -11,3 +11,5 @@
 **Test.** `streams_that_a_dropped_label_merges_are_no_collision_but_two_spellings_are` failed before.
 
 **Cost.** A tenant with rules pays one more hash for each series. That was not measured.
+
+Merged gauges have since been [refused as collisions](dropped-label-merges-counters.md), apart from the first. That test is now `a_dropped_label_merges_deltas_but_not_gauges_or_two_spellings`.

@@ -1,4 +1,4 @@
-# A gateway that woke from a pause ignored new rules (partly open)
+# A gateway that woke from a pause ignored new rules
 
 **Found by** the outside test of the operator's tools.
 
@@ -14,4 +14,13 @@
 
 **Cost.** When a gateway has not read the map for 2.5 s, its writes wait for up to a second.
 
-**Still open.** By reading, a gateway that gets the map from neither the store nor the coordinator goes on without a tenant's first rules, for up to a minute. That has not been shown.
+## A gateway that cannot get the map
+
+One that got the map from neither the store nor the coordinator went on without a tenant's first rules, for up to a minute.
+
+**Fix.** The fence that was rejected above. It became safe once [labels go by record time](../relabelling-by-time.md), since a part that one owner has taken now keeps its labels in the retry. Owners refuse parts from before the last
+change of `drop_lines` or relabelling. An owner can be as stale as its gateway, so the command returns only once every owner has confirmed the fence.
+
+**Test.** `a_gateway_that_cannot_get_the_map_stores_no_line_that_a_tenants_first_rule_drops`, in the simulation.
+
+**Cost.** If a database has no owner for a minute, a change of rules is stored but answers 503.

@@ -1,4 +1,4 @@
-# A retry that spans a change of relabelling is stored under both rules (open)
+# A retry that spans a change of relabelling was stored under both rules
 
 **Found by** the outside test of the operator's tools.
 
@@ -12,6 +12,6 @@
 | Claim each sample by the labels that were sent | It is exact, but stores the very series that the rule is there to avoid |
 | Apply a change only to records dated after it | It is exact, as cluster versions are. But a rule against a flood would wait minutes for the horizon, and late records would keep a label that is dropped as a secret |
 
-**None of these was tried.** The first row shows that no fix is exact once a rule is removed, unless more is stored or the change waits.
+**Fix.** The third, with [a start that is brought forward](../relabelling-by-time.md) to the newest stored sample, so that a rule waits for seconds and not minutes.
 
-**Test.** `known_issue_a_retry_after_a_label_is_dropped_counts_once` is expected to fail.
+**Tests.** `a_retry_after_a_label_is_dropped_counts_once` was an expected failure. `a_retry_that_spans_a_change_of_rules_keeps_the_labels_of_its_first_attempt` shows it on real nodes.

@@ -25,3 +25,5 @@
 **Test.** `samples_that_are_resent_across_a_change_of_rules_count_once`.
 
 **Cost.** Such a request waits for one shared read of the map before its write. Not measured.
+
+Labels now [go by record time](../relabelling-by-time.md), so relabelled samples need no fresh map, and a machine that is paused with its clock relabels rightly too. Drops still need the bucket's confirmation.

@@ -26,8 +26,8 @@ struct Fetched {
     id: PolicyId,
     /// That of a map which named it. Versions do not order policies, since a restored map names an earlier one.
     generation: u64,
-    /// The `erased_by` of each tenant that it names, by seed.
-    erased_by: BTreeMap<u64, u64>,
+    /// The `Terms::fence` of each tenant that it names, by seed.
+    fences: BTreeMap<u64, u64>,
 }
 
 impl Fetched {
@@ -64,23 +64,23 @@ impl Context {
                 .await
                 .map_err(|error| Error::Unavailable(error.to_string()))?;
             let seeds = policy.tenants.iter().flat_map(|(tenant, terms)| {
-                let version = terms.erased_by.max(terms.imports.changed_by);
+                let version = terms.fence();
                 let others = internal::PURPOSES.map(|own| tenant.internal(own).seed());
                 others.into_iter().chain([tenant.seed()]).map(move |seed| (seed, version))
             });
-            let (erased_by, mut newest) = (seeds.collect(), newest.lock());
+            let (fences, mut newest) = (seeds.collect(), newest.lock());
             if newest.as_of(&map).is_none() {
-                *newest = Fetched { policy: Arc::new(policy), id, generation, erased_by };
+                *newest = Fetched { policy: Arc::new(policy), id, generation, fences };
             }
         }
         Ok(())
     }
 
-    /// The version that last erased records of the tenant with this seed, as of `map` or later.
-    pub async fn erased_by(&self, map: &Map, tenant_seed: u64) -> Result<u64> {
+    /// The `Terms::fence` of the tenant with this seed, as of `map` or later.
+    pub async fn policy_fence(&self, map: &Map, tenant_seed: u64) -> Result<u64> {
         self.policy(map).await?;
-        let Fetched { policy, erased_by, .. } = &*self.inquiries.policy.newest.lock();
-        Ok(erased_by.get(&tenant_seed).copied().unwrap_or(policy.defaults.erased_by))
+        let Fetched { policy, fences, .. } = &*self.inquiries.policy.newest.lock();
+        Ok(fences.get(&tenant_seed).copied().unwrap_or(policy.defaults.fence()))
     }
 
     /// Sends a request to whichever node coordinates, until the map shows that it `is_over`.

@@ -67,4 +67,4 @@ pub use tenant::{TENANT_LABEL, Tenant};
 pub use time::{TimeRange, Timestamp, nanos};
 pub use treering_budget::{self as budget, Headroom};
 pub use workspace::Workspace;
-pub use write::{Batch, DecodingTimes, Fence, Proof, Reason, Refusal, Refusals, Sink};
+pub use write::{Batch, DecodingTimes, Fence, Reason, Refusal, Refusals, Sink, WritePolicy};

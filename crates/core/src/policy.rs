@@ -17,7 +17,7 @@ use crate::{
     imports::Imports,
     internal::{self, Exemplar},
     nanos,
-    relabel::Relabel,
+    relabel::Relabelling,
 };
 
 /// Rules find their state after a stop even if their tenant keeps lines only briefly.
@@ -69,7 +69,9 @@ pub struct Terms {
     pub deletions: Vec<Deletion>,
     pub imports: Imports,
     pub limits: TenantLimits,
-    pub relabel: Vec<Relabel>,
+    /// The version that last changed `relabel` or `dropped_lines`.
+    pub rules_changed_by: u64,
+    pub relabel: Relabelling,
     /// The lines that gateways drop. Every push is tried on them, so they are kept compiled.
     #[serde(deserialize_with = "compiled")]
     pub dropped_lines: Erased,
@@ -131,6 +133,11 @@ pub struct Deletion {
 }
 
 impl Terms {
+    /// Owners refuse the records that an earlier version of the policy has let pass.
+    pub fn fence(&self) -> u64 {
+        self.erased_by.max(self.imports.changed_by).max(self.rules_changed_by)
+    }
+
     /// Those of `next` that may take records which are kept now.
     pub fn shortened_by<'a>(&self, next: &'a [Expiry]) -> impl Iterator<Item = &'a Expiry> {
         next.iter().filter(|new| !self.expiries.iter().any(|old| old.covers(new)))
@@ -281,7 +288,7 @@ mod stored {
         let fields = vec![Matcher::new(LINE, MatchOp::Regex, "a+b").unwrap()];
         let mut terms = Terms::default();
         terms.dropped_lines.add(&Subject { fields, ..Subject::default() }.into(), TimeRange::ALL);
-        let read: Terms = wire::decode(&wire::encode(&terms)).unwrap();
+        let read: Terms = wire::decode_tagged(&wire::encode_tagged(&terms)).unwrap();
         assert!(read.dropped_lines.erasures[0].subject.fields[0].compiled_bytes() > 0);
     }
 }

@@ -1,7 +1,12 @@
 //! Prometheus's rules for relabelling, as far as they concern stored series.
 
+mod history;
+
+use std::sync::OnceLock;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::history::{Provisional, Relabelling};
 use crate::{
     Error, Labels, Result,
     re2::{self, Regex},
@@ -30,26 +35,35 @@ enum Action {
 
 /// A regular expression that must match a whole text.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-struct Pattern(String, Regex);
+#[serde(from = "String", into = "String")]
+struct Pattern {
+    text: String,
+    /// Made at first use, since a policy has every tenant's former rules, which few samples meet.
+    compiled: OnceLock<Regex>,
+}
 
-impl TryFrom<String> for Pattern {
-    type Error = Error;
+impl Pattern {
+    fn regex(&self) -> &Regex {
+        let compile = || re2::compile_anchored(&self.text).expect("only checked rules are stored");
+        self.compiled.get_or_init(compile)
+    }
+}
 
-    fn try_from(text: String) -> Result<Self> {
-        re2::compile_anchored(&text).map(|regex| Self(text, regex))
+impl From<String> for Pattern {
+    fn from(text: String) -> Self {
+        Self { text, compiled: OnceLock::new() }
     }
 }
 
 impl From<Pattern> for String {
     fn from(pattern: Pattern) -> Self {
-        pattern.0
+        pattern.text
     }
 }
 
 impl PartialEq for Pattern {
     fn eq(&self, other: &Self) -> bool {
-        self.0 == other.0
+        self.text == other.text
     }
 }
 
@@ -58,7 +72,7 @@ impl Default for Relabel {
         Self {
             source_labels: Vec::new(),
             separator: ";".into(),
-            regex: "(.*)".to_owned().try_into().expect("it is valid"),
+            regex: "(.*)".to_owned().into(),
             target_label: String::new(),
             replacement: "$1".into(),
             action: Action::Replace,
@@ -68,14 +82,14 @@ impl Default for Relabel {
 
 impl Relabel {
     pub fn dropping_label(name: &str) -> Result<Self> {
-        Ok(Self {
-            regex: re2::quote(name).try_into()?,
-            action: Action::LabelDrop,
-            ..Self::default()
-        })
+        let rule =
+            Self { regex: re2::quote(name).into(), action: Action::LabelDrop, ..Self::default() };
+        rule.check().map(|()| rule)
     }
 
+    /// A rule that a user gave must pass this before it is applied or stored.
     pub fn check(&self) -> Result<()> {
+        re2::compile_anchored(&self.regex.text)?;
         let cause = match self.action {
             Action::Replace if self.target_label.is_empty() || self.target_label.contains('$') => {
                 "replace needs a plain target_label"
@@ -88,9 +102,13 @@ impl Relabel {
         Err(Error::Invalid(cause.into()))
     }
 
+    fn changes_labels(&self) -> bool {
+        !matches!(self.action, Action::Keep | Action::Drop)
+    }
+
     /// `None` if the series is dropped.
     pub fn apply(&self, labels: Labels) -> Option<Labels> {
-        let (Pattern(_, regex), mut value) = (&self.regex, String::new());
+        let regex = self.regex.regex();
         let source = Vec::from_iter(
             self.source_labels.iter().map(|own| labels.get(own).unwrap_or_default()),
         )
@@ -104,6 +122,7 @@ impl Relabel {
             ),
             Action::Replace => {
                 let Some(captures) = regex.captures(&source) else { return Some(labels) };
+                let mut value = String::new();
                 re2::expand(&self.replacement, &captures, &source, &mut value);
                 Some(labels.with(&self.target_label, &value))
             }

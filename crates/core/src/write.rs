@@ -27,6 +27,11 @@ pub trait Batch: Send + Sync + 'static {
         None
     }
 
+    /// For rows that a tenant's rules may have relabelled, the `rules_changed_by` of those rules.
+    fn relabelled_by(&self) -> Option<u64> {
+        None
+    }
+
     /// The packed labels of a row's series or stream.
     fn labels(&self, _row: u32) -> &str {
         ""
@@ -73,13 +78,11 @@ pub struct Fence {
     pub import: Option<u64>,
 }
 
-/// How a gateway shows that it has missed no change of the policy.
-#[derive(Clone, Copy, Debug)]
-pub enum Proof {
-    /// Its map is fresh by its own clock, which normally takes no time.
-    Clock,
-    /// The bucket confirms its map, which also holds if the machine was paused with its clock.
-    Bucket,
+/// What a request is decoded by.
+pub struct WritePolicy {
+    pub policy: Arc<Policy>,
+    /// That of a map which names this policy or an earlier one.
+    pub map_time: Timestamp,
 }
 
 /// Where decoded requests go.
@@ -94,18 +97,13 @@ pub trait Sink: Send + Sync + 'static {
     }
 
     /// The policy by which to decode a request that has just arrived, if this has one.
-    async fn policy_for_write(&self) -> Result<Option<Arc<Policy>>> {
+    async fn policy_for_write(&self) -> Result<Option<WritePolicy>> {
         Ok(None)
     }
 
-    /// Fails, so that the sender retries, unless the tenant's rules for relabelling, dropping and
-    /// refusing are still those of the policy that was `applied`.
-    async fn confirm_rules(
-        &self,
-        _tenant: &Tenant,
-        _applied: &Policy,
-        _proof: Proof,
-    ) -> Result<()> {
+    /// Fails, so that the sender retries, unless the bucket confirms that the tenant's rules for
+    /// dropping and refusing are still those of the policy that was `applied`.
+    async fn confirm_rules(&self, _tenant: &Tenant, _applied: &Policy) -> Result<()> {
         Ok(())
     }
 
@@ -133,6 +131,11 @@ pub trait Sink: Send + Sync + 'static {
     fn finer_identity_from(&self) -> Timestamp {
         Timestamp::MIN
     }
+
+    /// The time from which records take the identity of cluster version 5.
+    fn version_5_from(&self) -> Timestamp {
+        Timestamp::MIN
+    }
 }
 
 /// Why a record is refused for good.
@@ -144,6 +147,8 @@ pub enum Reason {
     TooNew,
     TooLarge,
     Conflict,
+    /// A sample of a series that relabelling has given the labels of another.
+    Collision,
     SeriesLimit,
     Unsupported,
     Damaged,
@@ -169,6 +174,7 @@ impl Reason {
             Self::TooNew => "too_new",
             Self::TooLarge => "too_large",
             Self::Conflict => "conflict",
+            Self::Collision => "collision",
             Self::SeriesLimit => "series_limit",
             Self::Unsupported => "unsupported",
             Self::Damaged => "damaged",
@@ -301,6 +307,15 @@ impl Refusals {
             own.count -= if own.reason == reason { (before - self.rows.len()) as u64 } else { 0 };
             own.count > 0
         });
+    }
+
+    /// Starts a reason's example with what `describe` says of the first row that was refused for it.
+    pub fn name_first(&mut self, reason: Reason, describe: impl FnOnce(u32) -> String) {
+        let first = self.by_row().find(|&(_, why)| why == reason);
+        let refusal = self.by_reason.iter_mut().find(|refusal| refusal.reason == reason);
+        if let Some(((row, _), refusal)) = first.zip(refusal) {
+            refusal.example = format!("{}: {}", describe(row), refusal.example);
+        }
     }
 
     /// Leaves a reason out of the reply.

@@ -60,9 +60,9 @@ impl Database {
         let has_records = head.newest > Timestamp::MIN;
         if has_records
             && map.policy.id.version > 0
-            && fence.policy < self.cx.erased_by(&map, head.tenant).await?
+            && fence.policy < self.cx.policy_fence(&map, head.tenant).await?
         {
-            return Err(Error::Invalid("its tenant's records have been erased meanwhile".into()));
+            return Err(Error::Invalid("its tenant's policy has changed meanwhile".into()));
         }
         Ok(pass)
     }

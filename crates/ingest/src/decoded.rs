@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use treering_core::{Batch, Labels, Refusals, Tenant, Timestamp};
+use treering_core::{
+    Batch, Error, Labels, Refusals, Result, Tenant, Timestamp, relabel::Relabelling,
+};
 use treering_logs::FineClocks;
 
 use crate::{
@@ -33,6 +35,8 @@ pub(crate) struct Context<'a> {
     pub identity_switch: Timestamp,
     /// See [`treering_core::Sink::finer_identity_from`].
     pub finer_identity_from: Timestamp,
+    /// See [`treering_core::Sink::version_5_from`].
+    pub version_5_from: Timestamp,
     /// The hash of the request's `Idempotency-Key`.
     pub request_key: Option<u64>,
     /// See [`treering_core::TenantLimits::reject_unidentified_lines`].
@@ -41,7 +45,11 @@ pub(crate) struct Context<'a> {
     /// See [`treering_core::Overrides::last_removal`].
     pub last_removal: u64,
     pub fine_clocks: &'a FineClocks,
-    pub relabel: &'a [treering_core::relabel::Relabel],
+    pub relabel: &'a Relabelling,
+    /// See [`treering_core::WritePolicy::map_time`].
+    pub map_time: Timestamp,
+    /// Whether `treering import` sent the request.
+    pub is_import: bool,
     pub otlp_suffixes: bool,
     pub otlp_promoted: &'a [String],
     /// Whether the tenant has declared that no two of its senders share a resource.
@@ -78,16 +86,21 @@ impl Decoded {
 }
 
 impl Context<'_> {
-    /// A series' labels after the tenant's rules, unless they drop it.
-    pub fn relabelled(&self, labels: Labels) -> Option<Labels> {
-        self.relabel.iter().try_fold(labels, |labels, rule| rule.apply(labels))
+    /// The labels that the tenant's rules give a series' sample of this time, unless they drop it.
+    pub fn relabelled(&self, sent: Labels, time: Timestamp) -> Result<Option<Labels>> {
+        if self.relabel.is_undecided(&sent, time, self.map_time) {
+            return Err(Error::Unavailable(
+                "the tenant's new relabelling is about to start".into(),
+            ));
+        }
+        Ok(self.relabel.apply(sent, time))
     }
 
-    pub fn check_expansion(&self, expanded_bytes: usize) -> treering_core::Result<()> {
+    pub fn check_expansion(&self, expanded_bytes: usize) -> Result<()> {
         if expanded_bytes <= self.max_expanded_bytes {
             return self.memory.cover_text(expanded_bytes);
         }
-        Err(treering_core::Error::Limit(format!(
+        Err(Error::Limit(format!(
             "the request's records come to more than {} bytes with their shared labels and \
              buckets written out (4 times --max-request-size): send smaller batches",
             self.max_expanded_bytes

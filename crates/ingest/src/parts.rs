@@ -32,6 +32,7 @@ struct Charged {
     times: DecodingTimes,
     /// Its sink, if that did not know when finer identities start as the batch was decoded.
     upgrading: Option<Arc<dyn Sink>>,
+    relabelled_by: Option<u64>,
 }
 
 impl PartsMemory {
@@ -44,9 +45,10 @@ impl PartsMemory {
         self: &Arc<Self>,
         batch: Arc<dyn Batch>,
         upgrading: Option<Arc<dyn Sink>>,
+        relabelled_by: Option<u64>,
     ) -> Arc<dyn Batch> {
         let times = self.0.lock().permit.times();
-        Arc::new(Charged { batch, memory: self.clone(), times, upgrading })
+        Arc::new(Charged { batch, memory: self.clone(), times, upgrading, relabelled_by })
     }
 
     /// The reply to a request whose write has failed.
@@ -79,6 +81,10 @@ impl Batch for Charged {
             self.memory.0.lock().plain_bytes += part.len();
         }
         part
+    }
+
+    fn relabelled_by(&self) -> Option<u64> {
+        self.relabelled_by
     }
 
     fn labels(&self, row: u32) -> &str {

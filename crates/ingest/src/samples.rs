@@ -5,12 +5,12 @@ use std::{hash::BuildHasher, sync::Arc};
 
 use foldhash::HashSet;
 use treering_core::{
-    Batch, Labels, LabelsRef, METRIC_NAME, Reason, Refusals, Result, Timestamp,
+    Batch, Labels, LabelsRef, METRIC_NAME, Reason, Refusals, Result, TimeRange, Timestamp,
     internal::{self, Exemplar, Metadata},
 };
 use treering_logs::LogBatchBuilder;
 use treering_metrics::{
-    Histogram, RECORDED_BY, Recorder, SampleBatch, Variant, list_replica_labels,
+    Histogram, RECORDED_BY, Recorder, SampleBatch, Source, Variant, list_replica_labels,
 };
 
 use crate::{
@@ -38,6 +38,18 @@ pub(crate) fn length_bit(length: usize) -> u64 {
     1 << (length % 64)
 }
 
+/// The times whose samples of one series get the same labels and source as this time's.
+fn period_of(context: &Context<'_>, time: Timestamp) -> TimeRange {
+    if context.relabel.is_empty() {
+        return TimeRange::ALL;
+    }
+    let side = match time < context.version_5_from {
+        true => TimeRange::new(Timestamp::MIN, context.version_5_from),
+        false => TimeRange::new(context.version_5_from, Timestamp::MAX),
+    };
+    context.relabel.period_of(time).intersect(side)
+}
+
 pub(crate) struct Samples<'a> {
     context: &'a Context<'a>,
     batch: SampleBatch,
@@ -57,6 +69,15 @@ pub(crate) struct Samples<'a> {
     refused: Option<Refused>,
     /// The current series' labels as they are stored, if its tenant has rules for relabelling.
     pub relabelled: Option<Labels>,
+    /// Its labels as they were sent, if a sample of another `period` is to get other ones.
+    sent: Option<Labels>,
+    /// The times that are relabelled as the current series is.
+    period: TimeRange,
+    /// Whether the caller has chosen that period.
+    is_dated: bool,
+    /// Whether the next series is of a kind whose samples stay right if relabelling merges it with
+    /// others, and so is never refused as a collision.
+    pub may_merge: bool,
     /// The current series' labels with the list of its replica labels, if it has any.
     listed: String,
     /// The [`length_bit`] of each replica label.
@@ -86,6 +107,10 @@ impl<'a> Samples<'a> {
             expanded_bytes: 0,
             refused: None,
             relabelled: None,
+            sent: None,
+            period: period_of(context, context.now),
+            is_dated: false,
+            may_merge: false,
             listed: String::new(),
             variant: Variant::NONE,
             replica_lengths: context
@@ -124,19 +149,54 @@ impl<'a> Samples<'a> {
         if self.context.relabel.is_empty() {
             self.start(labels, count, lengths)
         } else {
-            self.start_relabelled(labels)
+            self.start_relabelled(Labels::from_packed(labels.packed()))
+        }
+    }
+
+    /// Has the next series relabelled by the rules of this time, whatever their samples' times are.
+    /// With none, each sample goes by its own.
+    #[inline]
+    pub fn date_series(&mut self, millis: Option<i64>) {
+        self.is_dated = millis.is_some();
+        if let Some(millis) = millis {
+            self.period = period_of(self.context, Timestamp::from_millis(millis));
         }
     }
 
     #[cold]
-    fn start_relabelled(&mut self, sent: &LabelsRef<'_>) -> Result<()> {
-        if let Some(labels) = self.context.relabelled(Labels::from_packed(sent.packed())) {
-            self.start(&labels.iter(), labels.iter().count(), u64::MAX)?;
-            self.relabelled = Some(labels);
-            return Ok(());
+    fn start_relabelled(&mut self, sent: Labels) -> Result<()> {
+        if let Some(stored) = self.context.relabelled(sent.clone(), self.period.start)? {
+            self.variant.source = self.source_of(&sent, &stored);
+            self.start(&stored.iter(), stored.iter().count(), u64::MAX)?;
+            self.relabelled = Some(stored);
+        } else {
+            self.refused = Some((Reason::Dropped, "it matches metric_relabel_configs".into()));
+            self.expand(sent.packed().len())?;
         }
-        self.refused = Some((Reason::Dropped, "it matches metric_relabel_configs".into()));
-        self.expand(sent.packed().len())
+        self.sent = (!self.is_dated).then_some(sent);
+        Ok(())
+    }
+
+    fn source_of(&self, sent: &Labels, stored: &Labels) -> Source {
+        let Context { relabel, version_5_from, is_import, .. } = self.context;
+        // Earlier versions stored no source, so one would turn their resends into collisions.
+        if self.may_merge || self.period.start < *version_5_from || !relabel.changes_labels() {
+            return Source::AS_SENT;
+        }
+        let source = Source::of(sent, stored);
+        if *is_import { source.imported() } else { source }
+    }
+
+    /// Starts the current series again if other rules hold at a sample's time.
+    #[inline]
+    fn follow_rules_of(&mut self, millis: i64) -> Result<()> {
+        match self.sent.take_if(|_| !self.period.contains(Timestamp::from_millis(millis))) {
+            None => Ok(()),
+            Some(sent) => {
+                self.period = period_of(self.context, Timestamp::from_millis(millis));
+                self.start_relabelled(sent)
+            }
+        }
     }
 
     /// Tells whether a rule drops the current series. Replies count its records as written.
@@ -215,6 +275,7 @@ impl<'a> Samples<'a> {
 
     /// Refuses the next samples, up to the next series.
     pub fn refuse_series(&mut self, refused: Refused) {
+        self.sent = None;
         self.refused = Some(refused);
     }
 
@@ -250,6 +311,7 @@ impl<'a> Samples<'a> {
 
     #[inline]
     pub fn float(&mut self, millis: i64, value: f64) -> Result<()> {
+        self.follow_rules_of(millis)?;
         if self.accepts(millis) {
             self.batch.float(millis, value);
             return self.context.memory.keep(ROW_BYTES);
@@ -260,6 +322,7 @@ impl<'a> Samples<'a> {
     }
 
     pub fn histogram(&mut self, millis: i64, histogram: &Histogram) -> Result<()> {
+        self.follow_rules_of(millis)?;
         if !self.accepts(millis) {
             self.origins.dropped.histograms_written += u64::from(self.is_dropped());
             self.has_refused_sample |= !self.is_dropped();
@@ -292,7 +355,8 @@ impl<'a> Samples<'a> {
             self.refuse_exemplar((Reason::Unsupported, cause));
         } else if self.accepts(millis) {
             let owned = |labels: &LabelsRef<'_>| Labels::from_packed(labels.packed());
-            let series = self.context.relabelled(owned(series)).unwrap_or_default();
+            let series = self.context.relabelled(owned(series), Timestamp::from_millis(millis))?;
+            let series = series.unwrap_or_default();
             let exemplar = Exemplar { series, labels: owned(labels), value };
             let (stream, line) = (exemplar.stream(), exemplar.line());
             let new = || LogBatchBuilder::new(&self.context.tenant.internal(internal::EXEMPLARS));

@@ -14,8 +14,8 @@ use tokio::{
     time::Instant,
 };
 use treering_core::{
-    Batch, Error, Headroom, Overrides, Proof, Reason, Refusals, Result, Signal, Sink, Tenant,
-    Timestamp, budget::Turns, policy::Policy,
+    Batch, Error, Headroom, LabelsRef, Overrides, Reason, Refusals, Result, Signal, Sink, Tenant,
+    Timestamp, WritePolicy, budget::Turns,
 };
 use treering_logs::FineClocks;
 use xxhash_rust::xxh3::xxh3_64;
@@ -32,6 +32,7 @@ use crate::{
     otlp,
     parts::PartsMemory,
     remote_write,
+    samples::describe,
     spellings::{Judge, Spellings},
 };
 
@@ -123,8 +124,8 @@ pub(crate) struct Stored {
 }
 
 /// What the decodings of one request share. Its deltas' claims hold only under the same limits.
-struct Decodings {
-    policy: Arc<Policy>,
+struct Decodings<'a> {
+    by: &'a WritePolicy,
     has_single_senders: bool,
     moves: otlp::Moves,
 }
@@ -198,12 +199,13 @@ impl Ingest {
         let upgrading =
             (self.sink.finer_identity_from() == Timestamp::MAX).then(|| self.sink.clone());
         let known = self.config.overrides.policy();
-        let policy = self.sink.policy_for_write().await?.unwrap_or_else(|| known.clone());
+        let without_map = || WritePolicy { policy: known.clone(), map_time: Timestamp::MAX };
+        let by = self.sink.policy_for_write().await?.unwrap_or_else(without_map);
+        let policy = &by.policy;
         if policy.version > known.version {
             self.config.overrides.set_policy(policy.clone());
         }
-        let decoded =
-            self.decode_settled(format, encodings, body, policy.clone(), &mut permit, turn).await?;
+        let decoded = self.decode_settled(format, encodings, body, &by, &mut permit, turn).await?;
         let Decoded { records, exemplars, metadata, mut refusals, origins, expanded_bytes, deltas } =
             decoded;
         let unnamed = deltas.into_unnamed();
@@ -216,18 +218,17 @@ impl Ingest {
         permit.spend((sent, expanded_bytes), Instant::now())?;
         let parts = PartsMemory::new(permit, expanded_bytes + rows * ROW_BYTES);
 
-        // This comes first, or a retry would store the same samples under other labels.
         let by_limits = [Reason::Dropped, Reason::NoSender, Reason::Unidentified];
         if by_limits.into_iter().any(|reason| refusals.has(reason)) {
-            self.sink.confirm_rules(&tenant, &policy, Proof::Bucket).await?;
-        } else if signal == Signal::Metrics && !policy.terms(&tenant).relabel.is_empty() {
-            self.sink.confirm_rules(&tenant, &policy, Proof::Clock).await?;
+            self.sink.confirm_rules(&tenant, policy).await?;
         }
         let (metadata, described) = metadata.unzip();
-        let charging = |batch| parts.charging(batch, upgrading.clone());
+        let relabelled_by =
+            (signal == Signal::Metrics).then(|| policy.terms(&tenant).rules_changed_by);
+        let charging = |batch| parts.charging(batch, upgrading.clone(), relabelled_by);
         let write = |batch: Option<_>| self.write(batch.map(charging));
-        let (of_records, of_exemplars, of_metadata) =
-            tokio::try_join!(write(Some(records)), write(exemplars), write(metadata))
+        let (mut of_records, of_exemplars, of_metadata) =
+            tokio::try_join!(write(Some(records.clone())), write(exemplars), write(metadata))
                 .map_err(|error| parts.refusal(error))?;
         if of_metadata.is_empty() {
             described
@@ -236,6 +237,11 @@ impl Ingest {
                 .for_each(|hash| self.seen_metadata.hashes.insert(hash, ()));
         }
 
+        of_records.name_first(Reason::Collision, |row| {
+            let (_, time) = records.places()[row as usize];
+            let labels = describe(&LabelsRef::from_packed(records.labels(row)));
+            format!("{labels} at {} ms", time.millis())
+        });
         let refused = of_records.count();
         let counts = origins.count(rows, &of_records, &of_exemplars);
         [of_records, of_exemplars, of_metadata].into_iter().for_each(|more| refusals.merge(more));
@@ -254,13 +260,13 @@ impl Ingest {
         format: (Format, Option<u64>),
         encodings: &[Encoding],
         body: Bytes,
-        policy: Arc<Policy>,
+        by: &WritePolicy,
         permit: &mut Permit,
         turn: &Mutex<Option<Turn>>,
     ) -> Result<Decoded> {
         let mut judge = Judge::new(&self.spellings, permit.tenant());
         let mut shared = Decodings {
-            policy,
+            by,
             has_single_senders: self.config.overrides.of(permit.tenant().seed()).single_senders,
             moves: otlp::Moves::default(),
         };
@@ -349,7 +355,7 @@ impl Ingest {
         &self,
         (format, request_key): (Format, Option<u64>),
         body: Bytes,
-        (judge, Decodings { policy, has_single_senders, moves }): (&mut Judge<'_>, &Decodings),
+        (judge, Decodings { by, has_single_senders, moves }): (&mut Judge<'_>, &Decodings<'_>),
         permit: &mut Permit,
     ) -> Result<Decoded> {
         if matches!(format, Format::LokiJson | Format::OtlpJson) {
@@ -358,6 +364,8 @@ impl Ingest {
             permit.grow(if is_loki { loki::reading_bytes(&body, usual) } else { usual })?;
         }
         let (tenant, signal) = (permit.tenant().clone(), permit.signal());
+        let WritePolicy { policy, map_time } = by;
+        let is_import = permit.import.is_some();
         let (permit, judge) = (RefCell::new(permit), RefCell::new(judge));
         let replica_labels = self.config.replica_labels.iter().map(String::as_str);
         let replica_labels: Vec<_> =
@@ -365,6 +373,9 @@ impl Ingest {
         let take_memory = |bytes| permit.borrow_mut().grow(bytes);
         let context = Context {
             relabel: &policy.terms(&tenant).relabel,
+            map_time: *map_time,
+            is_import,
+            version_5_from: self.sink.version_5_from(),
             tenant: &tenant,
             memory: Memory::new(&take_memory),
             now: (self.config.now)(),

@@ -85,6 +85,8 @@ pub enum PolicyRequest {
         from: PolicyId,
         to: PolicyId,
         until: Timestamp,
+        /// It also lapses once the horizon has passed this, where the new policy's relabelling starts.
+        horizon: Timestamp,
         periods: BTreeSet<Duration>,
         erases: TimeRange,
     },
@@ -160,8 +162,8 @@ impl Map {
         let mut state = std::mem::take(&mut self.policy);
         for request in requests {
             match request {
-                PolicyRequest::Replace { from, to, until, periods, erases } => {
-                    if from == state.id && self.time <= until {
+                PolicyRequest::Replace { from, to, until, horizon, periods, erases } => {
+                    if from == state.id && self.time <= until && self.horizon <= horizon {
                         (state.id, state.periods) = (to, periods);
                         state.unpurged.extend((!erases.is_empty()).then_some((to.version, erases)));
                     }

@@ -31,11 +31,14 @@ pub use read::{
 };
 pub use recorded::{ENDED_NAN, MAX_REVISIONS, RECORDED_BY, Recorder, WITHDRAWN_NAN, unseen_from};
 pub use replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels, list_replica_labels};
+pub use source::Source;
 pub use table::SeriesLimit;
 pub use treering_segments::{STALE_NAN, STALE_NAN_BITS, is_stale};
 use treering_segments::{
-    codec, histogram, id, identity, life, recorded, replica, samples, segment,
+    codec, histogram, id, identity, life, recorded, replica, samples, segment, source,
 };
 
+/// PromQL finds a series for this long after its last sample, unless it is ended.
+pub const LOOKBACK_MS: i64 = 5 * 60_000;
 /// The label by which an OTLP series and its `target_info` name their resource.
 pub const RESOURCE_ID: &str = "otel_resource_id";

@@ -90,7 +90,7 @@ impl PartWriter {
     pub fn labelled_series(&mut self, packed: &str, variant: Variant) {
         self.labelled += 1;
         self.labels.put_varint(self.prefixes.len() as u64 / 4);
-        self.labels.put_varint(variant.0.into());
+        self.labels.put_varint(variant.bits());
         self.labels.put_bytes(packed.as_bytes());
         self.series(ShortHash::default());
     }
@@ -255,7 +255,8 @@ impl<'a> ParsedPart<'a> {
     fn take_labels(&mut self, cursor: &mut Cursor<'a>, first: usize, bounds: Bounds) -> Result<()> {
         let (mut hasher, mut groups) = (None, None);
         for _ in 0..cursor.count()? {
-            let (position, variant) = (cursor.varint()? as usize, Variant(cursor.varint()? as u32));
+            let position = cursor.varint()? as usize;
+            let variant = Variant::from_bits(cursor.varint()?);
             let packed = cursor.text()?;
             let found = hasher.get_or_insert_with(|| Hasher::new(self.tenant)).identify(packed);
             Bounds { keys: bounds.keys, ..Bounds::ALL }.check(found.key, Timestamp(0))?;

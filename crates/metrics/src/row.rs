@@ -49,9 +49,11 @@ impl Sample {
         if let Self::Histogram(flat) = self { Histogram::from_flat(flat) } else { None }
     }
 
-    fn is_stale(&self) -> bool {
-        matches!(self, Self::Float(value) if crate::is_stale(*value))
-            || self.histogram().is_some_and(|own| own.is_stale())
+    pub fn is_stale(&self) -> bool {
+        match self {
+            Self::Float(value) => crate::is_stale(*value),
+            Self::Histogram(flat) => Histogram::is_flat_stale(flat),
+        }
     }
 }
 

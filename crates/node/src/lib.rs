@@ -35,7 +35,8 @@ use treering_context::{
 };
 use treering_coordinator::{Candidate, Coordinator, time_probe};
 use treering_core::{
-    Batch, Proof, Query, Refusals, Result, Signal, Sink, Tenant, Timestamp, policy::Policy, wire,
+    Batch, Query, Refusals, Result, Signal, Sink, Tenant, Timestamp, WritePolicy, policy::Policy,
+    wire,
 };
 use treering_database::{
     Newcomer,
@@ -411,12 +412,13 @@ impl Sink for Node {
         self.refuse_erased(batch).await
     }
 
-    async fn policy_for_write(&self) -> Result<Option<Arc<Policy>>> {
-        self.0.cx.policy(&*self.0.cx.map_for_write().await).await.map(Some)
+    async fn policy_for_write(&self) -> Result<Option<WritePolicy>> {
+        let map = self.0.cx.map_for_write().await;
+        Ok(Some(WritePolicy { policy: self.0.cx.policy(&map).await?, map_time: map.time }))
     }
 
-    async fn confirm_rules(&self, tenant: &Tenant, applied: &Policy, proof: Proof) -> Result<()> {
-        self.check_rules(tenant, applied, proof).await
+    async fn confirm_rules(&self, tenant: &Tenant, applied: &Policy) -> Result<()> {
+        self.check_rules(tenant, applied).await
     }
 
     fn check_room(&self, tenant: &Tenant, signal: Signal) -> Result<()> {
@@ -433,5 +435,9 @@ impl Sink for Node {
 
     fn finer_identity_from(&self) -> Timestamp {
         self.map().start_of(treering_map::version::FINER_IDENTITY)
+    }
+
+    fn version_5_from(&self) -> Timestamp {
+        self.map().start_of(treering_map::version::FENCED_UPGRADE)
     }
 }

@@ -49,6 +49,11 @@ impl Histogram {
         crate::is_stale(self.sum)
     }
 
+    /// The same for a [flat form](Self::flatten).
+    pub fn is_flat_stale(flat: &[f64]) -> bool {
+        matches!(flat, [_, _, _, _, _, sum, ..] if crate::is_stale(*sum))
+    }
+
     /// Whether both are one observation. Prometheus reads a sample back with a hint of resets that it
     /// did not send, and with the empty buckets of its neighbours.
     pub fn is_repeat_of(&self, other: &Self) -> bool {

@@ -6,6 +6,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 use crate::{
     recorded::{RECORDED_BY, Recorder},
     replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels},
+    source::Source,
 };
 
 const ORDINAL_MASK: u64 = u32::MAX as u64;
@@ -33,32 +34,47 @@ pub fn ids_of(keys: &KeySet) -> KeySet {
     keys.ranges().iter().map(|range| whole_families(range.first.0, range.last.0)).collect()
 }
 
-/// A hash of what translation dropped from a series as it was sent. A database gives each variant of
-/// a series an id of its own, which readers join. So it can tell two senders' equal samples from a resend.
+/// What was dropped from a series as it was sent. A database gives each variant of a series an id
+/// of its own, which readers join. So it can tell two senders' equal samples from a resend.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Variant(pub u32);
+pub struct Variant {
+    /// An odd hash of what translation from OTLP dropped, or 0.
+    pub form: u32,
+    pub source: Source,
+}
 
 impl Variant {
-    /// That of a series that was not translated.
-    pub const NONE: Self = Self(0);
+    /// That of a series that was neither translated nor relabelled.
+    pub const NONE: Self = Self { form: 0, source: Source::AS_SENT };
 
     #[inline]
     pub fn of(hash: u64) -> Self {
-        Self((hash >> 32) as u32 | 1)
+        Self { form: (hash >> 32) as u32 | 1, ..Self::NONE }
+    }
+
+    #[inline]
+    pub fn from_bits(bits: u64) -> Self {
+        Self { form: bits as u32, source: Source((bits >> 32) as u32) }
+    }
+
+    #[inline]
+    pub fn bits(self) -> u64 {
+        u64::from(self.source.0) << 32 | u64::from(self.form)
     }
 
     /// That of a series in stored form.
     #[inline]
     pub fn of_stored(stored: &str) -> Self {
         let name = LabelsRef::from_packed(stored).next().unwrap_or_default().0;
-        Self(u32::from_str_radix(name, 16).unwrap_or(0))
+        Self::from_bits(u64::from_str_radix(name, 16).unwrap_or(0))
     }
 
     /// Adds it to a stored form that has none.
     #[inline]
     pub fn mark(self, stored: &mut String) {
         if self != Self::NONE {
-            stored.replace_range(..1, &format!("\x08{:08x}", self.0));
+            let name = format!("{:08x}", self.bits());
+            stored.replace_range(..1, &format!("{}{name}", char::from(name.len() as u8)));
         }
     }
 }
@@ -74,7 +90,9 @@ pub struct ShortHash {
 impl ShortHash {
     #[inline]
     pub fn of(hash: u128, variant: Variant) -> Self {
-        Self { prefix: (hash >> 96) as u32, check: (hash >> 32) as u64 & !1 ^ u64::from(variant.0) }
+        // The lowest bit says whether it has a form.
+        let variant = variant.form ^ variant.source.0 << 1;
+        Self { prefix: (hash >> 96) as u32, check: (hash >> 32) as u64 & !1 ^ u64::from(variant) }
     }
 
     /// That of the series which a query shows for these labels, if a rule has recorded them.

@@ -11,6 +11,7 @@ pub mod recorded;
 pub mod replica;
 pub mod samples;
 pub mod segment;
+pub mod source;
 
 /// The bits of the NaN that ends a series.
 pub const STALE_NAN_BITS: u64 = 0x7ff0_0000_0000_0002;

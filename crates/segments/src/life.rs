@@ -148,12 +148,17 @@ impl Marks {
         let (mut merge, mut marks) = (Merge::<Mark>::open(files, list).await?, Self::default());
         while let Some(Run { id, times, values }) = merge.next().await? {
             for (&time_ms, &mark) in times.iter().zip(values) {
-                let known =
-                    if mark == Mark::Ended { &mut marks.ended_ms } else { &mut marks.began_ms };
-                known.entry(id).or_insert(time_ms);
+                marks.add(id, time_ms, mark);
             }
         }
         Ok(marks)
+    }
+
+    /// Of an id's marks of one kind, the earliest counts.
+    pub fn add(&mut self, id: Id, time_ms: i64, mark: Mark) {
+        let known = if mark == Mark::Ended { &mut self.ended_ms } else { &mut self.began_ms };
+        let earliest = known.entry(id).or_insert(time_ms);
+        *earliest = time_ms.min(*earliest);
     }
 
     /// The first time of an id whose labels give `first_ms`.

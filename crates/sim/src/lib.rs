@@ -47,6 +47,7 @@ mod policy;
 mod promotion;
 mod rate_limits;
 mod recovery;
+mod relabelling;
 mod replays;
 mod retention;
 mod scale;

@@ -89,6 +89,7 @@ pub fn engines_where_opening_reads(reader: Option<Signal>) -> Engines {
 
 pub struct ToyBatch {
     pub fence: Option<Fence>,
+    pub relabelled_by: Option<u64>,
     tenant: Tenant,
     signal: Signal,
     records: Vec<Record>,
@@ -102,7 +103,7 @@ impl ToyBatch {
 
     pub fn of(tenant: Tenant, signal: Signal, records: Vec<Record>) -> Arc<Self> {
         let places = records.iter().map(|record| (record.key, record.time)).collect();
-        Arc::new(Self { fence: None, tenant, signal, records, places })
+        Arc::new(Self { fence: None, relabelled_by: None, tenant, signal, records, places })
     }
 }
 
@@ -117,6 +118,10 @@ impl Batch for ToyBatch {
 
     fn fence(&self) -> Option<Fence> {
         self.fence
+    }
+
+    fn relabelled_by(&self) -> Option<u64> {
+        self.relabelled_by
     }
 
     fn places(&self) -> &[(Key, Timestamp)] {

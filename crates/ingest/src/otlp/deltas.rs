@@ -28,7 +28,8 @@ use std::{
 
 use foldhash::HashMap;
 use treering_core::{
-    Batch, Labels, METRIC_NAME, Reason, Refusals, Result, Tenant, internal, proto::Fields,
+    Batch, Labels, METRIC_NAME, Reason, Refusals, Result, Tenant, Timestamp, internal,
+    proto::Fields,
 };
 use treering_metrics::SampleBatch;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
@@ -303,7 +304,8 @@ impl Delta<'_> {
         let bucket = |bound| named("_bucket").with("le", &text_of(f64::from_bits(bound)));
         let totals = shape.series().0.iter().map(|suffix| named(suffix));
         let mut series = totals.chain(bounds.into_iter().map(bucket));
-        Ok(series.all(|labels| context.relabelled(labels).is_none()))
+        let time = Timestamp::from_millis(self.millis);
+        Ok(series.all(|labels| context.relabel.apply(labels, time).is_none()))
     }
 
     /// Hashes when and in which spans its exemplars were measured, in any order. Two processes do

@@ -11,7 +11,7 @@ use treering_core::{
     Labels, LabelsRef, METRIC_NAME, Reason, Result,
     proto::{Fields, Malformed, Value},
 };
-use treering_metrics::{STALE_NAN, Variant};
+use treering_metrics::{LOOKBACK_MS, STALE_NAN, Variant};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -32,8 +32,6 @@ use crate::{
 const NO_RECORDED_VALUE: u64 = 1;
 /// A series takes this much in the tables of collisions.
 const SERIES_BYTES: usize = 48;
-/// PromQL finds a series for this long after its last sample, unless it is ended.
-const LOOKBACK_MS: i64 = 5 * 60_000;
 
 thread_local! {
     /// The text of recent bounds and ranks, by their bits.
@@ -197,6 +195,9 @@ impl<'a> Points<'a> {
             return Ok(());
         }
         self.read(instrument, point.clone())?;
+        // A delta that moves to an earlier millisecond keeps the rules of its own.
+        self.samples.date_series(Some(self.millis));
+        self.samples.may_merge = instrument.is_delta;
         let rules = if self.millis < self.switch_ms { Rules::Format2 } else { Rules::Current };
         let own = instrument.under(rules);
         self.label(own, rules, &point)?;
@@ -244,6 +245,8 @@ impl<'a> Points<'a> {
     /// on how the points were batched.
     pub fn push_target_info(&mut self) -> Result<()> {
         self.samples.variant = Variant::NONE;
+        self.samples.date_series(None);
+        self.samples.may_merge = true;
         self.times.sort_unstable();
         self.times.dedup();
         self.times.retain(|&millis| millis != 0);
@@ -470,7 +473,7 @@ impl<'a> Points<'a> {
             let relabelled = self.samples.relabelled.as_ref();
             if !self.stale {
                 self.context.memory.keep(SERIES_BYTES)?;
-                // Streams collide only by translation. Those that relabelling merges are meant to merge.
+                // Streams collide only by translation. The owners judge those that relabelling merges.
                 let sent = relabelled.map_or(hash, |_| xxh3_64(series.packed().as_bytes()));
                 self.collisions.note(sent, self.stream);
             }

@@ -30,6 +30,7 @@ pub(crate) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
     let mut packer = Packer::new(body, &[]);
     for series in Fields(body).repeated(1) {
         let series = Fields(series?);
+        samples.may_merge = series.repeated(5).next().is_some();
         packer.read_v1(series.0);
         let labels = packer.start_series(&mut samples)?;
         let imported = Imported::new(&labels, series.number(7)?, samples.relabelled.as_ref());

@@ -23,7 +23,10 @@ use serde_json::{Value, json};
 use tower::ServiceExt;
 use treering_core::{
     Batch, Error, Labels, Overrides, Query, QueryLimits, Reason, Refusals, Result, Signal, Sink,
-    Tenant, TenantLimits, TimeRange, Timestamp, local::Local, policy::Policy,
+    Tenant, TenantLimits, TimeRange, Timestamp,
+    local::Local,
+    policy::Policy,
+    relabel::{Provisional, Relabel},
 };
 use treering_ingest::{Config, Ingest, Ledger};
 use treering_metrics::{MetricsEngine, select};
@@ -40,6 +43,7 @@ struct Databases {
     local: Local,
     switch: Timestamp,
     finer_from: Timestamp,
+    version_5_from: Timestamp,
     /// The chance that a write fails, before or after it is stored.
     failing: f64,
     random: Mutex<StdRng>,
@@ -74,6 +78,10 @@ impl Sink for Databases {
     fn finer_identity_from(&self) -> Timestamp {
         self.finer_from
     }
+
+    fn version_5_from(&self) -> Timestamp {
+        self.version_5_from
+    }
 }
 
 struct Gateway {
@@ -92,10 +100,15 @@ impl Gateway {
     }
 
     fn over(local: Local, [switch, finer_from]: [Timestamp; 2], failing: f64, seed: u64) -> Self {
+        let random = Mutex::new(StdRng::seed_from_u64(seed));
+        let version_5_from = finer_from;
+        Self::of(Databases { local, switch, finer_from, version_5_from, failing, random })
+    }
+
+    fn of(databases: Databases) -> Self {
         let config = Config { cores: 4, ..Config::unlimited(START) };
         let Config { store: bucket, overrides, ledger, .. } = config.clone();
-        let random = Mutex::new(StdRng::seed_from_u64(seed));
-        let databases = Databases { local: local.clone(), switch, finer_from, failing, random };
+        let local = databases.local.clone();
         let router = Ingest::router(Arc::new(databases), config);
         Self { router, local, bucket, overrides, ledger }
     }
@@ -108,6 +121,15 @@ impl Gateway {
     fn relabel(&self, rules: Value) {
         let mut policy = Policy::default();
         policy.defaults.relabel = serde_json::from_value(rules).unwrap();
+        self.overrides.set_policy(Arc::new(policy));
+    }
+
+    /// Replaces the rules for the samples from `start` on.
+    fn relabel_from(&self, start: Timestamp, rules: Value) {
+        let mut policy = Policy::clone(&self.overrides.policy());
+        let rules: Vec<Relabel> = serde_json::from_value(rules).unwrap();
+        let lapsed = Provisional { version: 0, lapses: Timestamp::MIN };
+        policy.defaults.relabel.replace(&rules, start, lapsed);
         self.overrides.set_policy(Arc::new(policy));
     }
 

@@ -1,6 +1,9 @@
-//! Collisions go by the labels that were sent, and claims by those that are stored.
+//! Points under a tenant's relabelling: merged deltas all count, and other merged series are refused.
+
+use std::collections::BTreeSet;
 
 use treering_core::internal;
+use treering_metrics::is_stale;
 
 use super::*;
 
@@ -27,7 +30,7 @@ async fn totals<const N: usize>(gateway: &Gateway, names: [&str; N]) -> [f64; N]
 }
 
 #[tokio::test]
-async fn streams_that_a_dropped_label_merges_are_no_collision_but_two_spellings_are() {
+async fn a_dropped_label_merges_deltas_but_not_gauges_or_two_spellings() {
     let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
     gateway.relabel(json!([{"action": "labeldrop", "regex": "user"}]));
     let of_user = |user: i64| {
@@ -41,8 +44,11 @@ async fn streams_that_a_dropped_label_merges_are_no_collision_but_two_spellings_
     let spelled = ["a.b", "a_b"].map(|name| delta(name, START.0, 1, json!({"user": 0})));
     let exports = [export("cart", (0..3).flat_map(of_user).chain(spelled).collect())];
     for _ in 0..2 {
-        assert_eq!(gateway.export(&exports).await.unwrap().0, 2);
-        assert_eq!(totals(&gateway, ["basket", "clicks", "a_b"]).await, [6.0, 15.0, 0.0]);
+        let (rejected, cause) = gateway.export(&exports).await.unwrap();
+        assert_eq!(rejected, 4);
+        assert!(cause.contains("2 conflict: two streams"), "{cause}");
+        assert!(cause.contains(r#"2 collision: {__name__="basket""#), "{cause}");
+        assert_eq!(totals(&gateway, ["basket", "clicks", "a_b"]).await, [2.0, 15.0, 0.0]);
     }
 }
 
@@ -153,13 +159,126 @@ async fn a_histogram_that_is_retried_after_a_new_rule_on_its_buckets_counts_once
     assert_eq!(total, [2.0], "a retry under another rule counts twice");
 }
 
+fn gauge(name: &str, nanos: i64, user: u32) -> Value {
+    let attributes = attributes(&json!({"user": user}));
+    let point = json!({"timeUnixNano": nanos, "asInt": 5, "attributes": attributes});
+    json!({"name": name, "gauge": {"dataPoints": [point]}})
+}
+
+fn drop_users() -> Value {
+    json!([{"action": "labeldrop", "regex": "user"}])
+}
+
 #[tokio::test]
-#[should_panic = "it is stored under both rules"]
-async fn known_issue_a_retry_after_a_label_is_dropped_counts_once() {
+async fn a_retry_after_a_label_is_dropped_counts_once() {
     let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
     let exports = [export("cart", vec![delta("clicks", START.0, 5, json!({"user": 1}))])];
     gateway.export(&exports).await.unwrap();
-    gateway.relabel(json!([{"action": "labeldrop", "regex": "user"}]));
+    gateway.relabel_from(START.plus_nanos(1), drop_users());
     gateway.export(&exports).await.unwrap();
-    assert_eq!(totals(&gateway, ["clicks"]).await, [5.0], "it is stored under both rules");
+    assert_eq!(totals(&gateway, ["clicks"]).await, [5.0]);
+}
+
+#[tokio::test]
+async fn a_delta_that_moves_to_before_the_start_of_the_rules_keeps_the_labels_of_its_own_time() {
+    let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
+    gateway.relabel_from(START, drop_users());
+    let crowd = (0..9).map(|user| delta("clicks", START.0, 5, json!({"user": user})));
+    assert_eq!(gateway.export(&[export("cart", crowd.collect())]).await.unwrap().0, 0);
+    let stored = gateway.stored().await;
+    assert_eq!(Vec::from_iter(stored.values().map(BTreeMap::len)), [9]);
+}
+
+#[tokio::test]
+async fn a_relabelled_series_goes_on_across_the_upgrade_and_its_resends_count_once() {
+    let local = Gateway::new(Timestamp::MIN, 0.0, 0).await.local;
+    let upgraded_at = |version_5_from| {
+        let gateway = Gateway::of(Databases {
+            local: local.clone(),
+            switch: Timestamp::MIN,
+            finer_from: Timestamp::MIN,
+            version_5_from,
+            failing: 0.0,
+            random: Mutex::new(StdRng::seed_from_u64(0)),
+        });
+        gateway.relabel(drop_users());
+        gateway
+    };
+    let before = export("cart", vec![gauge("basket", START.0, 1)]);
+    let after = |user| export("cart", vec![gauge("basket", START.0 + SECOND, user)]);
+    upgraded_at(Timestamp::MAX).export(std::slice::from_ref(&before)).await.unwrap();
+    let gateway = upgraded_at(START.plus_nanos(1));
+    for _ in 0..2 {
+        assert_eq!(gateway.export(&[after(1), before.clone()]).await.unwrap().0, 0);
+        assert_eq!(gateway.export(&[after(2)]).await.unwrap().0, 1);
+        local.flush().await.unwrap();
+    }
+    assert_eq!(totals(&gateway, ["basket"]).await, [10.0]);
+}
+
+/// Each user's clicks are deltas, which all count. A basket counts if its point was not refused.
+#[tokio::test]
+async fn totals_stay_exact_through_random_changes_of_rules_and_resends() {
+    let all_rules = [
+        json!([]),
+        drop_users(),
+        json!([{"action": "labeldrop", "regex": "instance"}]),
+        json!([{"source_labels": ["user"], "regex": "[01]", "target_label": "user", "replacement": "0"}]),
+    ];
+    let mut refused_in_all = 0;
+    for seed in 0..30 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let gateway = Gateway::new(Timestamp::MIN, 0.2, seed).await;
+        let mut exports = Vec::new();
+        let mut baskets = BTreeSet::new();
+        for round in 0..12 {
+            let time = START.plus_nanos(round * 100 * SECOND);
+            if random.random_bool(0.4) {
+                gateway.relabel_from(time, all_rules[random.random_range(0..4)].clone());
+            }
+            let first_new = exports.len();
+            for user in 0..3 {
+                let nanos = time.0 + random.random_range(0..2) * SECOND;
+                let clicks = delta("clicks", nanos, 5, json!({"user": user}));
+                exports.push(export("cart", vec![clicks, gauge("basket", nanos, user)]));
+            }
+            let resent = (0..5).map(|_| random.random_range(0..exports.len()));
+            for number in Vec::from_iter((first_new..exports.len()).chain(resent)) {
+                let (rejected, cause) = loop {
+                    if let Some(reply) = gateway.export(&exports[number..=number]).await {
+                        break reply;
+                    }
+                };
+                if rejected == 0 {
+                    baskets.insert(number);
+                } else {
+                    assert!(cause.contains("1 collision"), "seed {seed}: {cause}");
+                    assert!(!baskets.contains(&number), "seed {seed}: a resend was refused");
+                    refused_in_all += 1;
+                }
+            }
+            if random.random_bool(0.3) {
+                gateway.local.flush().await.unwrap();
+                gateway.local.reopen().await.unwrap();
+            }
+        }
+        let expected = [exports.len(), baskets.len()].map(|count| 5.0 * count as f64);
+        assert_eq!(totals(&gateway, ["clicks", "basket"]).await, expected, "seed {seed}");
+    }
+    assert!(refused_in_all > 100, "{refused_in_all}");
+}
+
+#[tokio::test]
+async fn a_merged_delta_moves_for_a_stale_marker_that_lacks_the_dropped_label() {
+    let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
+    gateway.relabel(drop_users());
+    let point = json!({"timeUnixNano": START.0, "flags": 1});
+    let marker =
+        json!({"name": "clicks", "sum": {"aggregationTemporality": 1, "dataPoints": [point]}});
+    let clicks = delta("clicks", START.0, 5, json!({"user": 1}));
+    for metric in [&marker, &clicks, &marker, &clicks] {
+        assert_eq!(gateway.export(&[export("cart", vec![metric.clone()])]).await.unwrap().0, 0);
+    }
+    let stored = Vec::from_iter(gateway.stored().await.into_values().flatten());
+    assert!(matches!(stored[..], [(_, 5.0), (_, marker)] if is_stale(marker)), "{stored:?}");
 }

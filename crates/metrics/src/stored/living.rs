@@ -19,6 +19,7 @@ use crate::{
     life::{Marks, holds_living},
     recorded::RECORDED_BY,
     segment::Segment,
+    source::Source,
 };
 
 /// No block holds more series, so a damaged count reserves little.
@@ -57,6 +58,10 @@ impl Living {
         self.rows.iter().map(move |&(row, first_ms)| {
             (block.ids[row], block.label(block.row(row)[0]).1, block.short_hash(row), first_ms)
         })
+    }
+
+    pub fn source(&self, position: usize) -> Source {
+        self.dictionary.variant(self.rows[position].0).source
     }
 
     /// See [`ShortHash::shown_for`].

@@ -26,6 +26,7 @@ use crate::{
     read::takes_hashes,
     samples::Millis,
     segment::{Segment, terms::Wanted},
+    source::Source,
 };
 
 /// The blocks of labels that are held decoded at once.
@@ -113,15 +114,25 @@ pub async fn matching(
     Ok(found)
 }
 
+/// An id under which a variant of some series is stored.
+#[derive(Clone, Copy)]
+pub struct StoredId {
+    pub id: Id,
+    /// See [`ShortHash::check`].
+    pub check: u64,
+    pub source: Source,
+    /// As its labels have it. Marks may say more.
+    pub life: Millis,
+}
+
 /// For each family and series hash, in rising order of family, the ids under which any variant of that
-/// series may have samples in a window, each with its [`ShortHash::check`]. Also returns the files that
-/// could not be read.
+/// series may have samples in a window. Also returns the files that could not be read.
 pub async fn ids_by_hash(
     files: &Files,
     list: &[FileMeta],
     series: &[(u32, ShortHash)],
     window: Millis,
-) -> Result<(Vec<Vec<(Id, u64)>>, Vec<Loss>)> {
+) -> Result<(Vec<Vec<StoredId>>, Vec<Loss>)> {
     let window = lives_for(list, window);
     let prefixes = series.iter().map(|&(family, _)| Id { family, ..Id::MIN }.prefix());
     let prefixes: KeySet = prefixes.map(|prefix| whole_families(prefix, prefix)).collect();
@@ -158,7 +169,8 @@ pub async fn ids_by_hash(
 /// The ids of a block of labels, by series hash.
 struct HashIndex {
     families: RangeInclusive<u32>,
-    sorted: Vec<(ShortHash, Id)>,
+    /// By [`ShortHash::shared`].
+    sorted: Vec<(u64, StoredId)>,
 }
 
 impl Weigh for HashIndex {
@@ -171,18 +183,21 @@ impl HashIndex {
     fn decode(block: &[u8], format: Format) -> Result<Self> {
         let dictionary = Dictionary::decode(block, format)?;
         let ids = &dictionary.ids;
-        let mut sorted: Vec<_> =
-            (0..ids.len()).map(|row| dictionary.short_hash(row)).zip(ids.clone()).collect();
-        sorted.sort_unstable();
+        let entry = |(row, &id)| {
+            let hash = dictionary.short_hash(row);
+            let source = dictionary.variant(row).source;
+            (hash.shared(), StoredId { id, check: hash.check, source, life: dictionary.life(row) })
+        };
+        let mut sorted = Vec::from_iter(ids.iter().enumerate().map(entry));
+        sorted.sort_unstable_by_key(|(shared, stored)| (*shared, stored.check, stored.id));
         let family = |id: Option<&Id>| id.map_or(0, |id| id.family);
         Ok(Self { families: family(ids.first())..=family(ids.last()), sorted })
     }
 
-    fn ids(&self, hash: ShortHash) -> impl Iterator<Item = (Id, u64)> {
-        let from =
-            &self.sorted[self.sorted.partition_point(|entry| entry.0.shared() < hash.shared())..];
-        from.iter()
-            .take_while(move |entry| entry.0.shared() == hash.shared())
-            .map(|entry| (entry.1, entry.0.check))
+    fn ids(&self, hash: ShortHash) -> impl Iterator<Item = StoredId> {
+        let first = self.sorted.partition_point(|(shared, _)| *shared < hash.shared());
+        let same =
+            self.sorted[first..].iter().take_while(move |(shared, _)| *shared == hash.shared());
+        same.map(|(_, stored)| *stored)
     }
 }

@@ -5,6 +5,7 @@ use treering_core::{Error, Labels, Reason, Refusals};
 
 use super::{
     Staged, State, WARM_AT_ONCE,
+    collisions::{self, Sender},
     findings::{Findings, Verdict},
     generation::Generations,
     limit::{Bound, Claim, Claims, Life, Room},
@@ -30,6 +31,8 @@ pub struct Admission {
     pub met_unflushed: bool,
     /// Each series' slot, unless it was refused.
     slots: Vec<Option<u32>>,
+    /// See [`Survey::taken`].
+    taken: Vec<u32>,
     claims: Claims,
     /// The new series that were refused, by their numbers in the part.
     refused: HashMap<u32, Option<Room>>,
@@ -148,6 +151,7 @@ impl State {
             refusals: Refusals::default(),
             met_unflushed: !survey.repeats.is_empty(),
             slots: survey.slots,
+            taken: survey.taken,
             claims: Claims::default(),
             refused: HashMap::default(),
             stored: String::new(),
@@ -157,7 +161,8 @@ impl State {
         if !part.labelled.is_empty() {
             self.relabel(part, &mut out);
         }
-        let is_usual = findings.stored.is_empty() && findings.unsure.is_empty();
+        let is_usual =
+            findings.stored.is_empty() && findings.unsure.is_empty() && out.taken.is_empty();
         let (mut repeats, mut late) = (survey.repeats.into_iter().peekable(), Vec::new());
         for (row, &Row { series, time_ms, ref sample }) in (0..).zip(&part.rows) {
             if (row as usize).is_multiple_of(WARM_AT_ONCE) {
@@ -196,6 +201,9 @@ impl State {
                 defer_unsure(&mut out.refusals, row, time_ms, loss);
                 continue;
             }
+            if self.refuses_collision(part, row, generations, &mut out) {
+                continue;
+            }
             let Some(slot) =
                 out.slots[series as usize].or_else(|| self.register(part, row, &mut out))
             else {
@@ -221,7 +229,9 @@ impl State {
         for own in Vec::from_iter(
             late.extract_if(.., |own| self.series.hot(own.slot).has(Hot::HAS_VARIANTS)),
         ) {
-            self.admit_variant(part, own, findings, generations, &mut out);
+            if !self.refuses_collision(part, own.row, generations, &mut out) {
+                self.admit_variant(part, own, findings, generations, &mut out);
+            }
         }
         late.sort_unstable();
         for series in late.chunk_by(|a, b| a.slot == b.slot) {
@@ -239,6 +249,40 @@ impl State {
         out
     }
 
+    /// Refuses a row if another source has its stored series at its time, unless it is a resend. It
+    /// comes before a series is added, so that a flood of such sources takes no memory.
+    #[inline]
+    fn refuses_collision(
+        &self,
+        part: &ParsedPart<'_>,
+        row: u32,
+        generations: &Generations,
+        out: &mut Admission,
+    ) -> bool {
+        let Row { series, time_ms, .. } = part.rows[row as usize];
+        let may_vary = out.slots[series as usize]
+            .is_none_or(|slot| self.series.hot(slot).has(Hot::HAS_VARIANTS));
+        let was_taken = out.taken.binary_search(&row).is_ok();
+        if !may_vary && !was_taken {
+            return false;
+        }
+        let sender = self.sender(part, series, &out.slots);
+        // The part may name a new series twice.
+        let sender =
+            Sender { slot: sender.slot.or_else(|| self.series.find(sender.hash)), ..sender };
+        let has_sample = |slot| {
+            time_ms <= self.series.hot(slot).newest_ms()
+                && !self.held(&[Late { slot, time_ms, row }], generations).is_empty()
+        };
+        let collides = (was_taken || self.is_taken(sender, time_ms))
+            && !self.other_forms(sender, time_ms).chain(sender.slot).any(has_sample);
+        if collides {
+            out.met_unflushed = true;
+            collisions::refuse(&mut out.refusals, row);
+        }
+        collides
+    }
+
     /// Judges a row at once, so that the rows of its series' other variants find it.
     #[cold]
     fn admit_variant(
@@ -251,17 +295,11 @@ impl State {
     ) {
         let (Late { slot, time_ms, row }, set) = (late, &self.series);
         let sent = &part.rows[row as usize];
-        let hash = ShortHash {
-            prefix: part.series[sent.series as usize].prefix,
-            check: set.hot(slot).check,
-        };
-        let verdict = set
-            .variants(hash)
-            .filter(|&own| time_ms <= set.hot(own).newest_ms())
-            .find_map(|other| {
-                let (_, held) = self.held(&[Late { slot: other, ..late }], all).pop()?;
-                Some(Verdict::of(&held, &sent.sample, hash.conflicts_with(set.hot(other).check)))
-            });
+        let sender = self.sender(part, sent.series, &out.slots);
+        let verdict = self.other_forms(sender, time_ms).find_map(|other| {
+            let (_, held) = self.held(&[Late { slot: other, ..late }], all).pop()?;
+            Some(Verdict::of(&held, &sent.sample, sender.hash.conflicts_with(set.hot(other).check)))
+        });
         if let Some(verdict) = verdict {
             out.met_unflushed = true;
             judge(verdict, row, sent, &mut out.refusals);
@@ -442,6 +480,7 @@ impl State {
         let ordinal = std::mem::replace(&mut self.next_ordinal, next);
         let id = Id { family: new.family, group: new.group, ordinal };
         let slot = self.series.push(new.hash, id, first_ms, self.tenants.number(tenant));
+        self.series.set_source(slot, new.variant.source);
         out.store_labels((id, first_ms), part, at);
         self.series.hot_mut(slot).set(Hot::TOUCHED | flags, true);
         if let Some(shown) = ShortHash::shown_for(tenant, new.packed) {

@@ -42,11 +42,22 @@ pub struct Ending {
     pub frozen: Arc<[Marked]>,
 }
 
+/// What a table knows of its ended series, beyond its files.
+pub struct Ended {
+    pub forgotten_ms: i64,
+    pub unflushed: [Arc<[Marked]>; 2],
+}
+
 impl Ending {
     pub fn new(now_ms: i64, forgotten_ms: i64) -> Self {
         let (sweeps, flushes, marks, frozen) = Default::default();
         let (swept_ms, swept_for_room_ms) = (i64::MIN, i64::MIN);
         Self { now_ms, forgotten_ms, sweeps, swept_ms, swept_for_room_ms, flushes, marks, frozen }
+    }
+
+    pub fn ended(&self) -> Ended {
+        let unflushed = [self.frozen.clone(), self.marks.as_slice().into()];
+        Ended { forgotten_ms: self.forgotten_ms, unflushed }
     }
 
     /// Series that had samples in it may now end.

@@ -149,6 +149,7 @@ impl GenerationWriter {
         if time_ms > hot.newest_ms() {
             hot.set_newest_ms(time_ms);
             hot.set(Hot::HAS_FLOAT, false);
+            hot.newest_float = if sample.is_stale() { crate::STALE_NAN } else { 0.0 };
         }
         hot.set(Hot::CONTINUES, false);
         hot.set(Hot::SAMPLED, true);

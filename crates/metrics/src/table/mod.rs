@@ -5,6 +5,7 @@
 
 mod admit;
 mod chunks;
+mod collisions;
 mod deltas;
 mod ending;
 mod findings;
@@ -237,13 +238,13 @@ impl SampleTable {
 
     /// Learns the earlier ids of the series that a survey asked about.
     async fn search_pasts(&self, survey: Survey, findings: &mut Findings) -> Result<()> {
-        let (list, forgotten_ms) = {
+        let (list, ended) = {
             let state = self.state.lock();
-            (self.generations.load().list.clone(), state.ending.forgotten_ms)
+            (self.generations.load().list.clone(), state.ending.ended())
         };
         let Survey { questions, questioned, sweeps, .. } = survey;
         let (found, losses) =
-            past::search(&self.files, &list, questions, questioned, forgotten_ms).await?;
+            past::search(&self.files, &list, questions, questioned, ended).await?;
         let mut state = self.state.lock();
         // A sweep since the survey may have ended the id that was taken to be present, and a file that
         // is missing may have been replaced.

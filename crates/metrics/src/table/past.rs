@@ -6,11 +6,14 @@
 use foldhash::HashMap;
 use treering_core::{FileMeta, Files, Result};
 
+use super::ending::Ended;
 use crate::{
     id::Id,
     identity::ShortHash,
+    life::Marks,
     samples::Millis,
-    stored::{self, Loss, holds_orphans},
+    source::Source,
+    stored::{self, Loss, StoredId, holds_orphans, unless_lost},
 };
 
 const LEAST_MARGIN_MS: i64 = 3_600_000;
@@ -19,6 +22,8 @@ struct Past {
     /// Every id that the series has ended with a sample in this time is in `ids`, with its check.
     searched: Millis,
     ids: Box<[(Id, u64)]>,
+    /// The lives of the ended series that it [collides](super::collisions) with.
+    rivals: Box<[Millis]>,
 }
 
 #[derive(Default)]
@@ -30,6 +35,12 @@ impl Pasts {
     pub fn ids(&self, hash: ShortHash, time_ms: i64) -> Option<&[(Id, u64)]> {
         let past = self.0.get(&hash).filter(|past| past.searched.contains(time_ms))?;
         Some(&past.ids)
+    }
+
+    /// Whether a series that has ended is known to have had the same stored labels at this time.
+    pub fn is_taken(&self, hash: ShortHash, time_ms: i64) -> bool {
+        let past = self.0.get(&hash);
+        past.is_some_and(|past| past.rivals.iter().any(|life| life.contains(time_ms)))
     }
 
     pub fn extend(&mut self, found: Self) {
@@ -51,6 +62,7 @@ impl Pasts {
 pub struct Question {
     pub family: u32,
     pub hash: ShortHash,
+    pub source: Source,
     /// The series' present id, if it has one.
     pub id: Option<Id>,
 }
@@ -62,7 +74,7 @@ pub async fn search(
     list: &[FileMeta],
     mut questions: Vec<Question>,
     time: Millis,
-    forgotten_ms: i64,
+    Ended { forgotten_ms, unflushed }: Ended,
 ) -> Result<(Pasts, Vec<Loss>)> {
     let margin = (forgotten_ms.saturating_sub(time.first) / 8).max(LEAST_MARGIN_MS);
     let searched =
@@ -72,12 +84,31 @@ pub async fn search(
     let series: Vec<_> = questions.iter().map(|own| (own.family, own.hash)).collect();
     let (found, losses) = stored::ids_by_hash(files, list, &series, searched).await?;
     let has_orphans = list.iter().any(holds_orphans);
-    let past = |(question, mut ids): (&Question, Vec<(Id, u64)>)| {
-        ids.retain(|&(id, _)| Some(id) != question.id);
+    let has_rival = |(question, all): (&Question, &Vec<StoredId>)| {
+        all.iter().any(|stored| question.source.collides_with(stored.source))
+    };
+    let mut marks = Marks::default();
+    if questions.iter().zip(&found).any(has_rival) {
+        marks = unless_lost(Marks::read(files, list).await)?.unwrap_or_default();
+        for &(id, time_ms, mark) in unflushed.iter().flat_map(|some| some.iter()) {
+            marks.add(id, time_ms, mark);
+        }
+    }
+    let ended_life = |stored: &StoredId| {
+        let last = marks.ended_ms.get(&stored.id).copied().unwrap_or(stored.life.last);
+        (last < i64::MAX)
+            .then(|| Millis { first: marks.first_ms(stored.id, stored.life.first), last })
+    };
+    let past = |(question, all): (&Question, Vec<StoredId>)| {
+        let (rivals, same): (Vec<_>, Vec<_>) =
+            all.into_iter().partition(|stored| question.source.collides_with(stored.source));
+        let earlier = same.iter().filter(|stored| Some(stored.id) != question.id);
+        let mut ids = Vec::from_iter(earlier.map(|stored| (stored.id, stored.check)));
         if has_orphans {
             ids.extend(ids.clone().into_iter().map(|(id, check)| (id.orphaned(), check)));
         }
-        (question.hash, Past { searched, ids: ids.into() })
+        let rivals = rivals.iter().filter_map(ended_life).collect();
+        (question.hash, Past { searched, ids: ids.into(), rivals })
     };
     Ok((Pasts(questions.iter().zip(found).map(past).collect()), losses))
 }

@@ -25,6 +25,7 @@ use crate::{
     id::Id,
     identity::{Variant, pack_stored, series_id, unpack_stored},
     life::Tick,
+    source::Source,
 };
 
 /// The labels of so many series are looked up together.
@@ -74,7 +75,7 @@ impl Pair {
 pub struct Row<'a>(&'a [AtomicU32]);
 
 impl<'a> Row<'a> {
-    const HEAD_WORDS: usize = 10;
+    const HEAD_WORDS: usize = 11;
 
     #[inline]
     fn word(self, at: usize) -> u32 {
@@ -87,13 +88,13 @@ impl<'a> Row<'a> {
     }
 
     pub fn variant(self) -> Variant {
-        Variant(self.word(5))
+        Variant { form: self.word(5), source: Source(self.word(6)) }
     }
 
     /// Its [`crate::identity::series_hash`].
     #[inline]
     pub fn hash(self) -> u128 {
-        (6..10).fold(0, |hash, at| hash << 32 | u128::from(self.word(at)))
+        (7..11).fold(0, |hash, at| hash << 32 | u128::from(self.word(at)))
     }
 
     /// No sample is earlier.
@@ -487,8 +488,15 @@ impl PostingsWriter {
         let count = pairs.len();
         let place = self.new_row(Row::HEAD_WORDS + 2 * count);
         let postings = &*self.postings;
-        let head =
-            [id.family, id.group, id.ordinal, Tick::of(first_ms).0 as u32, count as u32, variant.0];
+        let head = [
+            id.family,
+            id.group,
+            id.ordinal,
+            Tick::of(first_ms).0 as u32,
+            count as u32,
+            variant.form,
+            variant.source.0,
+        ];
         let (head_words, label_words) = postings.row(place).0.split_at(Row::HEAD_WORDS);
         let head = head.into_iter().chain([96, 64, 32, 0].map(|shift| (hash >> shift) as u32));
         head_words.iter().zip(head).for_each(|(word, own)| word.store(own, Ordering::Relaxed));

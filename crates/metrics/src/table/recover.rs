@@ -25,6 +25,7 @@ use crate::{
     identity::{ShortHash, Variant, unpack_stored},
     life::holds_ended,
     samples::Millis,
+    source::Source,
     stored,
 };
 
@@ -92,6 +93,7 @@ struct Known {
     id: Id,
     tenant: u32,
     hash: ShortHash,
+    source: Source,
     first_ms: i64,
 }
 
@@ -176,7 +178,7 @@ impl State {
             known.extend(block.rows().enumerate().map(|(at, (id, tenant, hash, first_ms))| {
                 recorded.extend(block.shown(at, &mut scratch).map(|shown| (hash, shown)));
                 let tenant = self.tenants.number(tenant);
-                Known { id, tenant, hash, first_ms }
+                Known { id, tenant, hash, source: block.source(at), first_ms }
             }));
         }
         let mut order: Vec<_> =
@@ -233,7 +235,8 @@ impl State {
     }
 
     #[inline]
-    fn restore(&mut self, &Known { id, tenant, hash, first_ms }: &Known, names: &mut Names) {
+    fn restore(&mut self, known: &Known, names: &mut Names) {
+        let &Known { id, tenant, hash, source, first_ms } = known;
         self.note_ordinal(id.ordinal);
         let slot = match self.series.find(hash) {
             None => self.series.push(hash, id, first_ms, tenant),
@@ -248,6 +251,7 @@ impl State {
                 slot
             }
         };
+        self.series.set_source(slot, source);
         // One that was only seeded must not end before it began.
         let first_ms = self.series.cold(slot).first.first_ms();
         self.series.hot_mut(slot).set_newest_ms(first_ms.saturating_sub(1));
@@ -271,7 +275,7 @@ impl State {
                 return Err(damaged("a series out of sequence"));
             }
             let tenant = self.tenants.number(name);
-            self.restore(&Known { id, tenant, hash, first_ms }, names);
+            self.restore(&Known { id, tenant, hash, source: variant.source, first_ms }, names);
             if let Some(shown) = ShortHash::shown_for(name, row.packed) {
                 self.restore_recorded(hash, shown);
             }

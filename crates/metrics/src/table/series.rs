@@ -12,7 +12,7 @@ use super::{
     limit::{Life, Standing, Tenants},
     prefetch::prefetch,
 };
-use crate::{id::Id, identity::ShortHash, life::Tick};
+use crate::{id::Id, identity::ShortHash, life::Tick, source::Source};
 
 const PAGE_SERIES: usize = 512;
 const SHARD_BITS: u32 = 6;
@@ -25,7 +25,7 @@ pub struct Hot {
     pub check: u64,
     /// Its newest time, above the flags. The series has no later sample.
     newest: i64,
-    /// The float at the newest time, if it is [`Hot::HAS_FLOAT`].
+    /// The float at the newest time, if it is [`Hot::HAS_FLOAT`], or a stale marker for a histogram's.
     pub newest_float: f64,
     pub ordinal: u32,
     /// Between the last two times, if it is [`Hot::CONTINUES`].
@@ -135,6 +135,8 @@ struct Page {
     prefixes: [u8; PAGE_SERIES],
     hot: [Hot; PAGE_SERIES],
     cold: [Cold; PAGE_SERIES],
+    /// Only a page with a relabelled series has them.
+    sources: Option<Box<[Source; PAGE_SERIES]>>,
 }
 
 impl Page {
@@ -202,6 +204,7 @@ pub struct SeriesSet {
     shards: [Shard; 1 << SHARD_BITS],
     /// Each with how many freezes it has had.
     pages: Vec<(Box<Page>, u64)>,
+    pages_with_sources: usize,
     freezes: u64,
     count: usize,
     pub kin: Kin,
@@ -215,7 +218,14 @@ impl SeriesSet {
             count => Shard::with_room(count),
         };
         let (pages, kin) = Default::default();
-        Self { shards: std::array::from_fn(shard), pages, freezes: 0, count: 0, kin }
+        Self {
+            shards: std::array::from_fn(shard),
+            pages,
+            pages_with_sources: 0,
+            freezes: 0,
+            count: 0,
+            kin,
+        }
     }
 
     pub fn count(&self) -> usize {
@@ -224,7 +234,8 @@ impl SeriesSet {
 
     pub fn memory_bytes(&self) -> usize {
         let map: usize = self.shards.iter().map(|shard| size_of_val(&*shard.entries)).sum();
-        map + self.pages.len() * size_of::<Page>() + self.kin.memory_bytes()
+        let sources = self.pages_with_sources * size_of::<[Source; PAGE_SERIES]>();
+        map + self.pages.len() * size_of::<Page>() + sources + self.kin.memory_bytes()
     }
 
     /// Ends every series' chain.
@@ -262,6 +273,22 @@ impl SeriesSet {
     #[inline]
     pub fn cold_mut(&mut self, slot: u32) -> &mut Cold {
         &mut self.pages[slot as usize / PAGE_SERIES].0.cold[slot as usize % PAGE_SERIES]
+    }
+
+    #[inline]
+    pub fn source(&self, slot: u32) -> Source {
+        let sources = self.pages[slot as usize / PAGE_SERIES].0.sources.as_ref();
+        sources.map_or(Source::AS_SENT, |sources| sources[slot as usize % PAGE_SERIES])
+    }
+
+    #[inline]
+    pub fn set_source(&mut self, slot: u32, source: Source) {
+        if source != self.source(slot) {
+            let sources = &mut self.pages[slot as usize / PAGE_SERIES].0.sources;
+            self.pages_with_sources += usize::from(sources.is_none());
+            let sources = sources.get_or_insert_with(|| Box::new([Source::AS_SENT; PAGE_SERIES]));
+            sources[slot as usize % PAGE_SERIES] = source;
+        }
     }
 
     #[inline]
@@ -358,6 +385,7 @@ impl SeriesSet {
     pub fn push_orphan(&mut self, id: Id) -> u32 {
         let slot = self.new_slot();
         self.reset(slot, ShortHash::default(), id, i64::MIN, Cold::NO_TENANT);
+        self.set_source(slot, Source::AS_SENT);
         slot
     }
 
@@ -369,6 +397,7 @@ impl SeriesSet {
                 prefixes: [0; PAGE_SERIES],
                 hot: [Hot::default(); PAGE_SERIES],
                 cold: [cold; PAGE_SERIES],
+                sources: None,
             };
             self.pages.push((Box::new(page), self.freezes));
         }
@@ -427,6 +456,7 @@ impl SeriesSet {
                 let own = (*self.hot_mut(slot), *self.cold(slot));
                 (*self.hot_mut(kept), *self.cold_mut(kept)) = own;
                 *self.prefix_mut(kept) = *self.prefix_mut(slot);
+                self.set_source(kept, self.source(slot));
             }
             if !is_kept && kept == slot {
                 moved.reserve_exact(self.count);
@@ -443,6 +473,8 @@ impl SeriesSet {
         self.count = kept as usize;
         self.kin.renumber(&moved);
         self.pages.truncate(self.count.div_ceil(PAGE_SERIES));
+        self.pages_with_sources =
+            self.pages.iter().filter(|(page, _)| page.sources.is_some()).count();
         for shard in &mut self.shards {
             shard.rebuild(self.count >> SHARD_BITS, |slot| moved[slot as usize]);
         }

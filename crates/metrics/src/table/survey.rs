@@ -9,6 +9,7 @@ use std::{cmp::Reverse, ops::Range};
 
 use super::{
     State,
+    collisions::Sender,
     findings::Doubt,
     past::{Pasts, Question},
     prefetch::prefetch,
@@ -41,6 +42,8 @@ pub struct Survey {
     pub repeats: Vec<u32>,
     /// Rows that may be stored under an id whose labels are lost, each with its series' prefix.
     pub blind: Vec<Doubt>,
+    /// Rows at whose times their stored series had another source, which has since ended, in order.
+    pub taken: Vec<u32>,
     /// What must be asked of the files before the doubts are complete, and for which time.
     pub questions: Vec<Question>,
     pub questioned: Millis,
@@ -50,10 +53,19 @@ pub struct Survey {
 impl State {
     /// Changes nothing that a reader or another write can see.
     pub fn survey(&mut self, part: &ParsedPart<'_>, partial: &Pasts) -> Survey {
-        let (slots, incomplete, doubts, repeats, blind, questions) = Default::default();
+        let (slots, incomplete, doubts, repeats, blind, taken, questions) = Default::default();
         let (questioned, sweeps) = (Millis::EMPTY, self.ending.sweeps);
-        let mut out =
-            Survey { slots, incomplete, doubts, repeats, blind, questions, questioned, sweeps };
+        let mut out = Survey {
+            slots,
+            incomplete,
+            doubts,
+            repeats,
+            blind,
+            taken,
+            questions,
+            questioned,
+            sweeps,
+        };
         out.slots.reserve(part.series.len());
         let mut is_in_order = true;
         for (group, checksum) in &part.groups {
@@ -205,24 +217,12 @@ impl State {
         all
     }
 
-    fn hash_of(&self, part: &ParsedPart<'_>, series: usize, survey: &Survey) -> ShortHash {
-        match (survey.slots[series], part.labels_of(series)) {
-            (Some(slot), _) => {
-                ShortHash { prefix: part.series[series].prefix, check: self.series.hot(slot).check }
-            }
-            (None, Some(new)) => new.hash,
-            (None, None) => unreachable!("the series would be incomplete"),
-        }
-    }
-
     /// Notes that another variant of a row's series may have a sample at its time.
     fn doubt_variants(&self, part: &ParsedPart<'_>, row: u32, out: &mut Survey) {
         let Row { series, time_ms, .. } = part.rows[row as usize];
-        let hash = self.hash_of(part, series as usize, out);
-        for slot in
-            self.series.variants(hash).filter(|&own| time_ms <= self.series.hot(own).newest_ms())
-        {
-            let is_foreign = hash.conflicts_with(self.series.hot(slot).check);
+        let sender = self.sender(part, series, &out.slots);
+        for slot in self.other_forms(sender, time_ms) {
+            let is_foreign = sender.hash.conflicts_with(self.series.hot(slot).check);
             out.doubts.push(Doubt { id: self.series.id(slot), time_ms, row, is_foreign });
         }
     }
@@ -230,15 +230,20 @@ impl State {
     /// Notes that a row may be stored under an id that its series had before.
     fn doubt_past(&self, part: &ParsedPart<'_>, row: u32, partial: &Pasts, out: &mut Survey) {
         let Row { series, time_ms, .. } = part.rows[row as usize];
-        let (series, hash) = (series as usize, self.hash_of(part, series as usize, out));
+        let Sender { hash, source, .. } = self.sender(part, series, &out.slots);
+        let series = series as usize;
         let (id, new) =
             (out.slots[series].map(|slot| self.series.id(slot)), part.labels_of(series));
         let family = id.map(|id| id.family).or(new.map(|new| new.family)).unwrap_or_default();
-        let question = Question { family, hash, id };
+        let question = Question { family, hash, source, id };
         let whole = self.pasts.ids(question.hash, time_ms);
         let Some(ids) = whole.or_else(|| partial.ids(question.hash, time_ms)) else {
             return out.questions.push(question);
         };
+        let pasts = if whole.is_some() { &self.pasts } else { partial };
+        if pasts.is_taken(hash, time_ms) {
+            out.taken.push(row);
+        }
         out.doubts.extend(ids.iter().map(|&(id, check)| Doubt {
             id,
             time_ms,

@@ -1,6 +1,7 @@
 //! Tests of sample storage through its public interface.
 
 mod churn;
+mod collisions;
 mod cutovers;
 mod damage;
 mod durability;

@@ -15,7 +15,7 @@ use treering_map::{
     timers::{HORIZON_STEP, KNOWN_AFTER},
 };
 
-use super::Draft;
+use super::{Draft, relabelling};
 
 /// A change that the coordinator has not made by then is never made.
 pub(super) const LAPSES_AFTER: Duration = Duration::from_secs(20);
@@ -82,16 +82,20 @@ impl Edits {
             if policy == unchanged {
                 return Ok((!batch.is_empty()).then_some(map));
             }
+            relabelling::note_changed_rules(&old, &mut policy);
             forget_what_has_expired(&mut policy, &map);
+            let horizon =
+                if relabelling::starts_rules(&policy) { map.horizon } else { Timestamp::MAX };
             let to = PolicyId { version, nonce: cx.random() };
             let (bytes, paths) = (encode(&policy), to.paths());
             try_join_all(paths.iter().map(|own| cx.data.put_if_absent(own, bytes.clone().into())))
                 .await?;
             let expiries = policy.all_terms().flat_map(|terms| &terms.expiries);
             let periods = expiries.filter(|own| own.is_current()).map(|own| own.period).collect();
-            let request = PolicyRequest::Replace { from, to, until, periods, erases };
-            let map =
-                cx.request_policy(request, |map| map.policy.id != from || map.time > until).await;
+            let request = PolicyRequest::Replace { from, to, until, horizon, periods, erases };
+            let is_over =
+                |map: &Map| map.policy.id != from || map.time > until || map.horizon > horizon;
+            let map = cx.request_policy(request, is_over).await;
             if map.policy.id == to {
                 return Ok(Some(map));
             } else if map.policy.id.version == version {
@@ -131,6 +135,7 @@ fn edited(
 fn forget_what_has_expired(policy: &mut Policy, map: &Map) {
     for terms in policy.tenants.values_mut().chain([&mut policy.defaults]) {
         terms.deletions.retain(|own| own.time.end > map.floor || !map.policy.is_done(own.version));
+        terms.relabel.forget_before(map.floor);
         terms.expiries.retain(|own| own.cutoff(Timestamp::MAX) > map.floor);
         terms.imports.forget_below(map.floor);
     }

@@ -3,16 +3,17 @@
 mod drain;
 mod edits;
 mod imports;
+mod relabelling;
 mod writes;
 
 use std::sync::Arc;
 
 pub(crate) use edits::Edits;
 use edits::LAPSES_AFTER;
-use tokio::time::sleep;
-use treering_context::within;
+use tokio::{sync::oneshot, time::sleep};
+use treering_context::{Lane, within};
 use treering_core::{
-    Result, TimeRange, Timestamp,
+    Error, Result, TimeRange, Timestamp,
     policy::{Policy, Terms},
 };
 use treering_map::{Map, timers::KNOWN_AFTER};
@@ -58,13 +59,22 @@ impl Node {
         self.0.edits.make(&self.0.cx, Box::new(edit)).await
     }
 
-    /// The same for a change that may lengthen a retention. The former one goes on until
-    /// [`Draft::until`], and would take records that were sent after an earlier return.
+    /// The same for a change that may alter rules, or lengthen a retention. The former one goes on
+    /// until [`Draft::until`], and would take records that were sent after an earlier return.
     pub async fn change_limits(
         &self,
         edit: impl Fn(Draft<'_>) -> Result<()> + Send + Sync + 'static,
     ) -> Result<()> {
-        self.change_policy(edit).await?;
+        let before = self.map().policy.id.version;
+        let node = self.clone();
+        // Samples wait for the second step, so it is taken even if the caller leaves.
+        let change = async move {
+            node.change_policy(edit).await?;
+            node.start_rules(before).await
+        };
+        let (done, outcome) = oneshot::channel();
+        self.0.cx.spawn(Lane::Ingest, async move { _ = done.send(change.await) });
+        outcome.await.map_err(|_| Error::Unavailable("the node is stopping".into()))??;
         let policy = self.policy().await?;
         let expiries = policy.all_terms().flat_map(|terms| &terms.expiries);
         let ends = expiries.filter(|own| !own.is_current()).map(|own| own.until).max();

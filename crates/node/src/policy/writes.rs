@@ -6,8 +6,8 @@ use bytes::Bytes;
 use futures::future::try_join;
 use treering_context::within;
 use treering_core::{
-    Batch, DecodingTimes, Erased, Error, Fence, Holes, Key, LabelsRef, Proof, Reason, Refusals,
-    Result, Signal, Tenant, TimeRange, Timestamp,
+    Batch, DecodingTimes, Erased, Error, Fence, Holes, Key, LabelsRef, Reason, Refusals, Result,
+    Signal, Tenant, TimeRange, Timestamp,
     policy::{Age, Policy},
 };
 use treering_map::timers::WRITE_DEADLINE;
@@ -18,29 +18,18 @@ use crate::Node;
 impl Node {
     /// See [`treering_core::Sink::confirm_rules`]. Owners cannot check this, since they never see
     /// what was dropped.
-    pub(crate) async fn check_rules(
-        &self,
-        tenant: &Tenant,
-        applied: &Policy,
-        proof: Proof,
-    ) -> Result<()> {
+    pub(crate) async fn check_rules(&self, tenant: &Tenant, applied: &Policy) -> Result<()> {
         let cx = &self.0.cx;
-        let current = async {
-            let map = match proof {
-                Proof::Clock => cx.fresh_map().await?,
-                Proof::Bucket => cx.confirmed_map().await?,
-            };
-            cx.policy(&map).await
-        };
+        let current = async { cx.policy(&*cx.confirmed_map().await?).await };
         let current =
             within(WRITE_DEADLINE, "the bucket to confirm the tenant's limits", current).await??;
         let [applied, current] = [applied, &current].map(|own| own.terms(tenant));
-        if (&applied.relabel, &applied.dropped_lines, &applied.expiries)
-            != (&current.relabel, &current.dropped_lines, &current.expiries)
+        if applied.rules_changed_by != current.rules_changed_by
+            || applied.expiries != current.expiries
             || applied.limits.single_senders != current.limits.single_senders
             || applied.limits.reject_unidentified_lines != current.limits.reject_unidentified_lines
         {
-            return Err(Error::Unavailable("the tenant's limits have just changed".into()));
+            return Err(limits_changed());
         }
         Ok(())
     }
@@ -50,7 +39,7 @@ impl Node {
         let policy = cx.policy(&map).await?;
         let (_, refusals) = Passed::of(batch, &policy, cx.age(&map));
         if refusals.has(Reason::TooOld) {
-            self.check_rules(batch.tenant(), &policy, Proof::Bucket).await?;
+            self.check_rules(batch.tenant(), &policy).await?;
         }
         Ok(refusals)
     }
@@ -66,6 +55,10 @@ impl Node {
         }
         loop {
             let policy = cx.policy(&map).await?;
+            let rules = policy.terms(batch.tenant()).rules_changed_by;
+            if batch.relabelled_by().is_some_and(|applied| applied != rules) {
+                return Err(limits_changed());
+            }
             let (passed, mut refusals) = Passed::of(batch, &policy, cx.age(&map));
             let write = async {
                 match passed.places().is_empty() && !refusals.is_empty() {
@@ -74,7 +67,7 @@ impl Node {
                 }
             };
             let outcome = if refusals.has(Reason::Dropped) || refusals.has(Reason::TooOld) {
-                let confirm = Box::pin(self.check_rules(batch.tenant(), &policy, Proof::Bucket));
+                let confirm = Box::pin(self.check_rules(batch.tenant(), &policy));
                 try_join(write, confirm).await.map(|own| own.0)
             } else {
                 write.await
@@ -91,6 +84,10 @@ impl Node {
             return Ok(refusals);
         }
     }
+}
+
+fn limits_changed() -> Error {
+    Error::Unavailable("the tenant's limits have just changed".into())
 }
 
 /// The rows of a batch that a policy lets pass.

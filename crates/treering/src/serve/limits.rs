@@ -20,11 +20,12 @@ use serde::{
     de::{MapAccess, Visitor},
 };
 use serde_norway::Mapping;
+use treering_client::show_time;
 use treering_core::{
     Erased, Error, MatchOp, Matcher, Overrides, Result, Signal, Subject, Tenant, TenantLimits,
     TimeRange, Timestamp,
     policy::{Expiry, Terms},
-    relabel::Relabel,
+    relabel::{Relabel, Relabelling},
 };
 use treering_map::show_duration;
 use treering_metrics::MetricsEngine;
@@ -35,6 +36,8 @@ use super::{
     admin::Failure,
 };
 
+/// In the reply to a file that changes labels, the record time from which it does.
+pub const RELABELLED_FROM: &str = "x-treering-relabelled-from";
 /// Each is tried on every old series or stream of its tenant.
 const MAX_SELECTORS: usize = 32;
 
@@ -187,7 +190,7 @@ impl Limits {
         Ok(Terms {
             expiries: expiries.concat(),
             limits,
-            relabel,
+            relabel: Relabelling::for_all_times(relabel),
             dropped_lines,
             blocked_queries,
             ..Terms::default()
@@ -278,9 +281,11 @@ impl Parsed {
     fn check_rights(
         &self,
         Draft { policy, map, .. }: &Draft<'_>,
+        consent: &Consent,
         caller: &Caller,
     ) -> Result<(), Denial> {
-        let named = self.tenants.keys().chain(policy.tenants.keys()).map(Some);
+        let named = self.tenants.keys().chain(policy.tenants.keys());
+        let named = named.chain(&consent.relabel_older).map(Some);
         for tenant in [None].into_iter().chain(named) {
             let terms = tenant.map_or(&policy.defaults, |tenant| policy.terms(tenant));
             let next = tenant.and_then(|tenant| self.tenants.get(tenant)).unwrap_or(&self.defaults);
@@ -288,7 +293,8 @@ impl Parsed {
             let discards_more = terms.shortened_by(&next.expiries).any(|expiry| expiry.period < map.retention)
                 || next.dropped_lines.erasures.iter().any(is_new)
                 // Each rule sees what those before it gave, so even removing one can drop more.
-                || !next.relabel.is_empty() && next.relabel != terms.relabel;
+                || !next.relabel.is_empty() && next.relabel.current() != terms.relabel.current()
+                || tenant.is_some_and(|tenant| consent.relabel_older.as_ref() == Some(tenant));
             if discards_more {
                 caller.needs(Right::Delete, tenant).map_err(|(status, lack)| {
                     (status, format!("that would discard records, and {lack}\n"))
@@ -298,19 +304,19 @@ impl Parsed {
         Ok(())
     }
 
-    fn apply(
-        &self,
-        Draft { policy, map, until, erases, .. }: Draft<'_>,
-        may_delete: bool,
-    ) -> Result<()> {
-        self.tenants.keys().for_each(|tenant| _ = policy.terms_mut(tenant));
+    fn apply(&self, draft: Draft<'_>, consent: &Consent) -> Result<()> {
+        let provisional = draft.provisional();
+        let Draft { policy, map, until, erases, .. } = draft;
+        for tenant in self.tenants.keys().chain(&consent.relabel_older) {
+            policy.terms_mut(tenant);
+        }
         policy.text.clone_from(&self.text);
         let named = policy.tenants.iter_mut().map(|(tenant, terms)| (Some(tenant), terms));
         for (tenant, terms) in [(None, &mut policy.defaults)].into_iter().chain(named) {
             let next = tenant.and_then(|own| self.tenants.get(own)).unwrap_or(&self.defaults);
             let whose = tenant.map_or("all tenants".into(), |own| format!("tenant {own}"));
             for Expiry { signal, period, .. } in terms.shortened_by(&next.expiries) {
-                if *period < map.retention && !may_delete {
+                if *period < map.retention && !consent.delete_older {
                     let (signal, period) = (signal.as_str(), show_duration(*period));
                     return Err(invalid(format!(
                         "that would delete {signal} of {whose} that are older than {period}, for good: add --delete-older to do it"
@@ -324,7 +330,11 @@ impl Parsed {
                 )));
             }
             terms.limits = next.limits;
-            terms.relabel.clone_from(&next.relabel);
+            if tenant.is_some() && tenant == consent.relabel_older.as_ref() {
+                terms.relabel.clone_from(&next.relabel);
+            } else {
+                terms.relabel.replace(next.relabel.current(), map.horizon, provisional);
+            }
             terms.dropped_lines.clone_from(&next.dropped_lines);
             terms.blocked_queries.clone_from(&next.blocked_queries);
             terms.set_expiries(&next.expiries, until, policy.version);
@@ -340,6 +350,16 @@ impl Parsed {
 struct Consent {
     #[serde(default)]
     delete_older: bool,
+    /// The file's relabelling is to hold for this tenant's samples of all times. Without it, history
+    /// that is sent later keeps the labels of its time. It is off because a sample that is stored
+    /// already then counts twice if it is resent. Give it before a backfill, while the tenant's
+    /// senders are not retrying (`journal/relabelling-by-time.md`).
+    #[serde(default, deserialize_with = "checked_tenant")]
+    relabel_older: Option<Tenant>,
+}
+
+fn checked_tenant<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Tenant>, D::Error> {
+    Tenant::new(&String::deserialize(from)?).map(Some).map_err(serde::de::Error::custom)
 }
 
 pub fn routes(node: Node) -> Router {
@@ -383,17 +403,24 @@ async fn store(
     text: String,
 ) -> Result<Response, Failure> {
     let parsed = tokio::task::spawn_blocking(|| Parsed::new(text)).await.map_err(Error::from)??;
+    let before = node.map().policy.id.version;
     let denied = Arc::new(OnceLock::new());
     let first_denial = denied.clone();
     // The rights are checked against the very limits that the file replaces.
-    let change = node.change_limits(move |draft| match parsed.check_rights(&draft, &caller) {
-        Ok(()) => parsed.apply(draft, consent.delete_older),
-        Err(denial) => Err(invalid(&first_denial.get_or_init(|| denial).1)),
-    });
+    let change =
+        node.change_limits(move |draft| match parsed.check_rights(&draft, &consent, &caller) {
+            Ok(()) => parsed.apply(draft, &consent),
+            Err(denial) => Err(invalid(&first_denial.get_or_init(|| denial).1)),
+        });
     match (change.await, denied.get()) {
-        (Err(_), Some(denial)) => Ok(denial.clone().into_response()),
-        (outcome, _) => Ok(outcome.map(|()| StatusCode::NO_CONTENT)?.into_response()),
+        (Err(_), Some(denial)) => return Ok(denial.clone().into_response()),
+        (outcome, _) => outcome?,
     }
+    let policy = node.policy().await?;
+    let changed = policy.all_terms().filter(|terms| terms.rules_changed_by > before);
+    let start = changed.map(|terms| terms.relabel.start()).max().filter(|&at| at > Timestamp::MIN);
+    let headers = start.map(|start| [(RELABELLED_FROM, show_time(start))]);
+    Ok((StatusCode::NO_CONTENT, headers, ()).into_response())
 }
 
 /// Keeps this node's limits, and its shares of those for the whole cluster, up to date.

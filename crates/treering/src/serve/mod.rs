@@ -45,7 +45,9 @@ use treering_promql::ReplicaNames;
 use treering_query::{Frontend, Registry, Scatter, Worker, reusing_results};
 use treering_rpc::Client;
 
-pub use self::{access::TENANT_HEADER, args::Args, memory::default_memory_bytes};
+pub use self::{
+    access::TENANT_HEADER, args::Args, limits::RELABELLED_FROM, memory::default_memory_bytes,
+};
 use self::{
     access::{Access, Right},
     admin::Admin,

@@ -98,7 +98,7 @@ fn deltas_that_the_targets_rules_merge_count_once_whenever_their_senders_come() 
     load_limits(&new, DROP_PODS);
     let (start, pods) = (now_millis() - 60_000, Vec::from_iter(0..10));
     let kinds = [SUM, ["h", "histogram", "count"], ["e", "exponentialHistogram", "count"]];
-    send_of_pods(&old, start, ["g", "gauge", "asInt"], &pods);
+    send_of_pods(&old, start, ["g", "gauge", "asInt"], &pods[..1]);
     for kind in kinds {
         send_of_pods(&old, start, kind, &pods[1..]);
         send_of_pods(&new, start, kind, &[0, 7]);
@@ -121,7 +121,8 @@ fn deltas_that_both_clusters_have_under_other_rules_count_once() {
     for (round, (cluster, limits)) in (1..).zip(changes) {
         send_of_pods(&old, start - round * 300, SUM, &[1, 1, 2, 2, 3]);
         send_of_pods(&new, start - round * 300, SUM, &[4, 2, 2, 1]);
-        load_limits(cluster, limits);
+        let url = format!("{}/admin/limits?relabel_older=anonymous", cluster.url(0));
+        assert_eq!(deliver(HTTP.put(url).body(limits)).0, 204);
         assert_eq!(sum_after_import(&old, &new, start), 30.0 * round as f64);
     }
 }
@@ -308,12 +309,12 @@ fn a_delta_moves_for_the_stale_marker_of_a_merged_series() {
 }
 
 #[test]
-#[should_panic = "1 conflict: the value 5"]
-fn known_issue_a_delta_moves_for_a_marker_from_before_the_rules() {
+fn a_delta_counts_at_the_time_of_a_marker_from_before_the_rules() {
     let (cluster, start) = (Cluster::start(1, &[]), now_millis() - 60_000);
     export(&cluster, ["d", "sum"], &[json!({"timeUnixNano": start * 1_000_000, "flags": 1})]);
     load_limits(&cluster, DROP_PODS);
     send_of_pods(&cluster, start, SUM, &[1]);
+    assert_eq!(sum(&cluster, "d", start), 5.0);
 }
 
 #[test]

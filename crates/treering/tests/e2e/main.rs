@@ -31,6 +31,7 @@ mod proxied_commands;
 mod queries;
 mod reads;
 mod recording;
+mod relabelling;
 mod remote_write;
 mod repeated_exports;
 mod repeated_imports;

@@ -136,7 +136,7 @@ impl Weigh for Dictionary {
     fn weight_bytes(&self) -> usize {
         // An id, a life, a hash and a start for each row, and a start and rows for each pair.
         let rows =
-            40 * self.ids.capacity() + 4 * (self.pairs.capacity() + self.variants.capacity());
+            40 * self.ids.capacity() + 4 * self.pairs.capacity() + 8 * self.variants.capacity();
         rows + 12 * self.pair_starts.capacity() + self.text.capacity() + 64 * self.columns.len()
     }
 }
@@ -220,11 +220,20 @@ impl Dictionary {
             this.lives.push((Tick(first), last.map_or(NO_END, Tick)));
         }
         if !cursor.0.is_empty() {
-            let (distinct, mut number) = (cursor.bytes()?.as_chunks().0, 0i64);
-            for _ in 0..rows {
+            this.variants.resize(rows, Variant::NONE);
+        }
+        let fields: [fn(&mut Variant) -> &mut u32; 2] =
+            [|variant| &mut variant.form, |variant| &mut variant.source.0];
+        for field in fields {
+            if cursor.0.is_empty() {
+                break;
+            }
+            let distinct = cursor.bytes()?.as_chunks().0;
+            let mut number = 0i64;
+            for variant in &mut this.variants {
                 number = number.wrapping_add(cursor.signed()?);
-                let bytes = distinct.get(number as usize).ok_or_else(bad)?;
-                this.variants.push(Variant(u32::from_le_bytes(*bytes)));
+                *field(variant) =
+                    u32::from_le_bytes(*distinct.get(number as usize).ok_or_else(bad)?);
             }
         }
         Ok(this)

@@ -12,6 +12,7 @@ use crate::{
     id::Id,
     identity::{Variant, label_hash},
     life::Tick,
+    source::Source,
 };
 
 /// The code of a step of 0.
@@ -142,18 +143,22 @@ impl<'a> Writer<'a> {
         plain.extend(self.rows);
         plain.extend(self.lives);
         if self.variants.iter().any(|&own| own != Variant::NONE) {
-            put_variants(&self.variants, &mut plain);
+            put_hashes(self.variants.iter().map(|variant| variant.form), &mut plain);
+        }
+        if self.variants.iter().any(|variant| variant.source != Source::AS_SENT) {
+            put_hashes(self.variants.iter().map(|variant| variant.source.0), &mut plain);
         }
         plain
     }
 }
 
-fn put_variants(variants: &[Variant], out: &mut Vec<u8>) {
+/// Writes a hash for each series, of which few are distinct.
+fn put_hashes(hashes: impl Iterator<Item = u32>, out: &mut Vec<u8>) {
     let (mut numbers, mut distinct, mut steps, mut last) =
         (HashMap::new(), Vec::new(), Vec::new(), 0);
-    for variant in variants {
-        let number = *numbers.entry(variant).or_insert_with(|| {
-            distinct.push(variant.0.to_le_bytes());
+    for hash in hashes {
+        let number = *numbers.entry(hash).or_insert_with(|| {
+            distinct.push(hash.to_le_bytes());
             distinct.len() as i64 - 1
         });
         steps.put_signed(number - std::mem::replace(&mut last, number));

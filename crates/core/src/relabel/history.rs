@@ -1,0 +1,228 @@
+//! Which rules relabel a sample: those of its own time.
+//!
+//! A sample is known by its stored labels, so a resend must get the labels of its first attempt.
+//! Rules that change labels therefore start at a record time from which no sample is stored. They
+//! are first given the horizon, which no map has admitted. While the samples that they would change
+//! wait, the start is then brought forward to just after the newest stored one.
+//!
+//! Rules that drop series change no identity, and hold at once for all times.
+
+use serde::{Deserialize, Serialize};
+
+use super::Relabel;
+use crate::{Labels, TimeRange, Timestamp};
+
+/// A tenant's rules of all times.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Stored")]
+pub struct Relabelling {
+    current: Vec<Relabel>,
+    /// In order of time.
+    former: Vec<Former>,
+    provisional: Option<Provisional>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Stored {
+    /// Up to cluster version 4.
+    ForAllTimes(Vec<Relabel>),
+    ByTime {
+        current: Vec<Relabel>,
+        former: Vec<Former>,
+        provisional: Option<Provisional>,
+    },
+}
+
+impl From<Stored> for Relabelling {
+    fn from(stored: Stored) -> Self {
+        match stored {
+            Stored::ForAllTimes(current) => Self::for_all_times(current),
+            Stored::ByTime { current, former, provisional } => {
+                Self { current, former, provisional }
+            }
+        }
+    }
+}
+
+/// Rules that change labels, and that later ones have replaced.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Former {
+    /// They hold for the samples before this time that no earlier rules hold for.
+    until: Timestamp,
+    rules: Vec<Relabel>,
+}
+
+/// Says that the current rules may yet start earlier.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Provisional {
+    /// The version of the policy that brought them.
+    pub version: u64,
+    /// No map of a later time brings their start forward, so a change that is abandoned ends by itself.
+    pub lapses: Timestamp,
+}
+
+fn apply_all(rules: &[Relabel], labels: Labels) -> Option<Labels> {
+    rules.iter().try_fold(labels, |labels, rule| rule.apply(labels))
+}
+
+fn changing_labels(rules: &[Relabel]) -> Vec<Relabel> {
+    rules.iter().filter(|rule| rule.changes_labels()).cloned().collect()
+}
+
+impl Relabelling {
+    pub fn for_all_times(current: Vec<Relabel>) -> Self {
+        Self { current, ..Self::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.current.is_empty() && self.former.is_empty()
+    }
+
+    /// Whether the rules of any time change labels.
+    pub fn changes_labels(&self) -> bool {
+        !self.former.is_empty() || self.current.iter().any(Relabel::changes_labels)
+    }
+
+    pub fn current(&self) -> &[Relabel] {
+        &self.current
+    }
+
+    /// The record time from which the current rules change labels.
+    pub fn start(&self) -> Timestamp {
+        self.former.last().map_or(Timestamp::MIN, |former| former.until)
+    }
+
+    pub fn provisional(&self) -> Option<Provisional> {
+        self.provisional
+    }
+
+    /// The times that have the same rules as this one.
+    pub fn period_of(&self, time: Timestamp) -> TimeRange {
+        let (ended, others) = self.former.split_at(self.ended_by(time));
+        let start = ended.last().map_or(Timestamp::MIN, |former| former.until);
+        let end = others.first().map_or(Timestamp::MAX, |former| former.until);
+        TimeRange::new(start, end)
+    }
+
+    /// The labels to store for a sample of this time, or `None` if it is dropped.
+    pub fn apply(&self, sent: Labels, time: Timestamp) -> Option<Labels> {
+        match self.former.get(self.ended_by(time)) {
+            None => apply_all(&self.current, sent),
+            Some(former) => {
+                apply_all(&self.current, sent.clone())?;
+                apply_all(&former.rules, sent)
+            }
+        }
+    }
+
+    /// Whether a sample must wait, because its labels depend on a start that may yet move.
+    /// `map_time` is that of a map which names these rules or earlier ones.
+    pub fn is_undecided(&self, sent: &Labels, time: Timestamp, map_time: Timestamp) -> bool {
+        self.provisional.is_some_and(|provisional| map_time <= provisional.lapses)
+            && self.period_of(time).end == self.start()
+            && self.apply(sent.clone(), time) != apply_all(&self.current, sent.clone())
+    }
+
+    fn ended_by(&self, time: Timestamp) -> usize {
+        self.former.partition_point(|former| former.until <= time)
+    }
+
+    /// Replaces the rules. No map may have admitted a record from `horizon` on before one names them.
+    pub fn replace(&mut self, next: &[Relabel], horizon: Timestamp, provisional: Provisional) {
+        let rules = changing_labels(&std::mem::replace(&mut self.current, next.to_vec()));
+        if rules != changing_labels(next) {
+            if self.start() < horizon {
+                self.former.push(Former { until: horizon, rules });
+            }
+            self.provisional = Some(provisional);
+        }
+    }
+
+    /// Makes final the start of rules that came by the policy of version `drained`, or before it. No
+    /// sample from `end_of_samples` on may have been stored, or be on its way, by a policy before that.
+    /// No map later than `until` may take up this change.
+    pub fn settle(&mut self, drained: u64, end_of_samples: Timestamp, until: Timestamp) {
+        let settled = self.provisional.take_if(|provisional| provisional.version <= drained);
+        if settled.is_some_and(|provisional| until <= provisional.lapses)
+            && let Some(mut last) = self.former.pop()
+            && end_of_samples > self.start()
+        {
+            last.until = last.until.min(end_of_samples);
+            self.former.push(last);
+        }
+    }
+
+    /// Drops the rules that concern only samples before `floor`.
+    pub fn forget_before(&mut self, floor: Timestamp) {
+        self.former.retain(|former| former.until > floor);
+        self.provisional.take_if(|_| self.former.is_empty());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::{policy::Terms, relabel::Action, wire};
+
+    const PROVISIONAL: Provisional = Provisional { version: 1, lapses: Timestamp::from_secs(99) };
+
+    fn dropping(label: &str) -> Relabel {
+        Relabel::dropping_label(label).unwrap()
+    }
+
+    fn replace(relabelling: &mut Relabelling, rules: &[Relabel], horizon_secs: i64) {
+        relabelling.replace(rules, Timestamp::from_secs(horizon_secs), PROVISIONAL);
+    }
+
+    fn sent() -> Labels {
+        Labels::from_sorted([("pod", "a"), ("user", "b")])
+    }
+
+    fn names_at(relabelling: &Relabelling, seconds: i64) -> Option<String> {
+        let stored = relabelling.apply(sent(), Timestamp::from_secs(seconds))?;
+        Some(Vec::from_iter(stored.iter().map(|(name, _)| name)).join(" "))
+    }
+
+    #[test]
+    fn labels_go_by_the_rules_of_the_samples_time_and_drops_by_the_current_ones() {
+        let drop_all = Relabel { action: Action::Drop, ..Relabel::default() };
+        let mut relabelling = Relabelling::default();
+        replace(&mut relabelling, &[dropping("user")], 10);
+        replace(&mut relabelling, &[dropping("pod"), dropping("user")], 20);
+        replace(&mut relabelling, &[drop_all, dropping("pod")], 20);
+        assert_eq!([9, 10, 19, 20].map(|at| names_at(&relabelling, at)), [None, None, None, None]);
+
+        replace(&mut relabelling, &[dropping("pod")], 30);
+        let stored = [9, 10, 19, 20].map(|at| names_at(&relabelling, at).unwrap());
+        assert_eq!(stored, ["pod user", "pod", "pod", "user"]);
+        assert_eq!(wire::decode_tagged(&wire::encode_tagged(&relabelling)), Ok(relabelling));
+    }
+
+    #[test]
+    fn a_start_moves_only_while_the_samples_that_it_changes_wait() {
+        for (map_secs, is_in_time) in [(99, true), (100, false)] {
+            let map_time = Timestamp::from_secs(map_secs);
+            let mut relabelling = Relabelling::default();
+            replace(&mut relabelling, &[dropping("user")], 200);
+            let waits = |labels: &Labels, seconds| {
+                relabelling.is_undecided(labels, Timestamp::from_secs(seconds), map_time)
+            };
+            assert_eq!(waits(&sent(), 199), is_in_time);
+            assert!(!waits(&sent(), 200) && !waits(&Labels::from_sorted([("pod", "a")]), 199));
+
+            relabelling.settle(PROVISIONAL.version, Timestamp::from_secs(50), map_time);
+            let start_secs = if is_in_time { 50 } else { 200 };
+            assert_eq!(relabelling.start(), Timestamp::from_secs(start_secs));
+        }
+    }
+
+    #[test]
+    fn rules_that_were_stored_as_a_plain_list_hold_for_all_times() {
+        let stored = BTreeMap::from([("relabel", vec![dropping("user")])]);
+        let terms: Terms = wire::decode_tagged(&wire::encode_tagged(&stored)).unwrap();
+        assert_eq!(names_at(&terms.relabel, 1).unwrap(), "pod");
+    }
+}

@@ -1,0 +1,87 @@
+//! Refuses the samples of a series that relabelling has given the labels of another.
+//!
+//! Two counters that take turns in one series give a wrong rate, whether or not they share a
+//! millisecond. So a stored series has one [`Source`] at a time: for as long as a query would have
+//! shown that source's series, had it kept its labels. Another source may follow it.
+
+use treering_core::{Reason, Refusals};
+
+use super::{State, series::Hot};
+use crate::{LOOKBACK_MS, identity::ShortHash, is_stale, part::ParsedPart, source::Source};
+
+/// The series of a row.
+#[derive(Clone, Copy)]
+pub struct Sender {
+    pub hash: ShortHash,
+    pub source: Source,
+    /// Unless it is new to the table.
+    pub slot: Option<u32>,
+}
+
+impl State {
+    /// `slots` are those of the part's series. One that has none must have come with its labels.
+    #[inline]
+    pub fn sender(&self, part: &ParsedPart<'_>, series: u32, slots: &[Option<u32>]) -> Sender {
+        let series = series as usize;
+        let slot = slots[series];
+        match (slot, part.labels_of(series)) {
+            (_, Some(sent)) => Sender { hash: sent.hash, source: sent.variant.source, slot },
+            (Some(known), None) => {
+                let check = self.series.hot(known).check;
+                let hash = ShortHash { prefix: part.series[series].prefix, check };
+                Sender { hash, source: self.series.source(known), slot }
+            }
+            (None, None) => unreachable!("the series would be incomplete"),
+        }
+    }
+
+    /// The sender's other variants whose sample at this time, if they have one, may be its own.
+    #[inline]
+    pub fn other_forms(&self, sender: Sender, time_ms: i64) -> impl Iterator<Item = u32> {
+        self.series.variants(sender.hash).filter(move |&other| {
+            time_ms <= self.series.hot(other).newest_ms()
+                && !sender.source.collides_with(self.series.source(other))
+        })
+    }
+
+    /// Whether another source that the table still holds has the sender's stored series at this time.
+    pub fn is_taken(&self, sender: Sender, time_ms: i64) -> bool {
+        self.series.variants(sender.hash).any(|rival| {
+            sender.source.collides_with(self.series.source(rival))
+                && self.excludes(rival, sender.slot, time_ms)
+        })
+    }
+
+    fn excludes(&self, rival: u32, sender: Option<u32>, time_ms: i64) -> bool {
+        let hot = self.series.hot(rival);
+        let first = self.series.cold(rival).first;
+        if time_ms <= first.first_ms().saturating_sub(LOOKBACK_MS) {
+            return false;
+        }
+        if !hot.has(Hot::SAMPLED) {
+            // The rival was only seeded, or its samples lie in older files, so its newest time is
+            // only a bound. A sender that began after it has succeeded it.
+            let has_succeeded = sender.is_some_and(|slot| self.series.cold(slot).first >= first);
+            return !has_succeeded && (first.first_ms()..=hot.newest_ms()).contains(&time_ms);
+        }
+        if time_ms <= hot.newest_ms() {
+            return true;
+        }
+        let has_succeeded = sender
+            .map(|slot| self.series.hot(slot))
+            .is_some_and(|sender| sender.newest_ms() > hot.newest_ms());
+        // A sender whose series have just gained the dropped label must lose no sample.
+        let gives_way = self.series.source(rival) == Source::AS_SENT;
+        let has_ended = is_stale(hot.newest_float) || time_ms >= hot.newest_ms() + LOOKBACK_MS;
+        !(has_succeeded || gives_way || has_ended)
+    }
+}
+
+#[cold]
+pub fn refuse(refusals: &mut Refusals, row: u32) {
+    refusals.add_row(Reason::Collision, row, || {
+        "relabelling has given another series the same labels: keep a label that tells them apart, \
+         and sum them in the query"
+            .into()
+    });
+}

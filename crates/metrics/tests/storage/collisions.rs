@@ -1,0 +1,179 @@
+//! Series that relabelling has given the same labels.
+
+use std::sync::Arc;
+
+use treering_core::{Phase, Reason, Sink, Tenant, TimeRange, local::Local};
+use treering_metrics::{Histogram, LOOKBACK_MS, STALE_NAN, SampleBatch, Source, Variant};
+
+use crate::{float, labels, local, read, shard, write};
+
+const MINUTE: i64 = 60_000;
+const HOUR: i64 = 60 * MINUTE;
+const START: i64 = 100 * HOUR;
+
+fn of_user(user: u32) -> Variant {
+    let source = Source::of(&labels(&format!("hits,user={user}")), &labels("hits"));
+    Variant { source, ..Variant::NONE }
+}
+
+fn batch_of(samples: &[(Variant, i64, f64)]) -> SampleBatch {
+    let mut batch = SampleBatch::new(&Tenant::default());
+    for &(variant, time_ms, value) in samples {
+        batch.variant(labels("hits").iter(), variant);
+        batch.float(time_ms, value);
+    }
+    batch
+}
+
+/// Returns the rows that were refused, all of them as collisions.
+async fn send(local: &Local, samples: &[(Variant, i64, f64)]) -> Vec<u32> {
+    let mut refusals = local.write(Arc::new(batch_of(samples))).await.unwrap();
+    assert!(refusals.iter().all(|refusal| refusal.reason == Reason::Collision), "{refusals}");
+    refusals.rows.sort_unstable();
+    refusals.rows
+}
+
+async fn stored_times(local: &Local) -> Vec<i64> {
+    let answer = read(&shard(local, &Tenant::default()), &[], TimeRange::ALL).await.unwrap();
+    answer[&labels("hits")].keys().copied().collect()
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Stage {
+    InMemory,
+    Flushed,
+    Replayed,
+    Reopened,
+    ReopenedHoursLater,
+    Ended,
+    EndedAndCompacted,
+}
+
+impl Stage {
+    const ALL: [Self; 7] = [
+        Self::InMemory,
+        Self::Flushed,
+        Self::Replayed,
+        Self::Reopened,
+        Self::ReopenedHoursLater,
+        Self::Ended,
+        Self::EndedAndCompacted,
+    ];
+
+    async fn reach(self, local: &Local) {
+        let flushes = match self {
+            Self::InMemory | Self::Replayed => 0,
+            Self::Flushed | Self::Reopened => 1,
+            Self::ReopenedHoursLater => 40,
+            Self::Ended | Self::EndedAndCompacted => 4,
+        };
+        for flush in 0..flushes {
+            let later = if flushes == 4 { (flush + 2) * HOUR } else { flush * MINUTE };
+            let other = |n| (labels(&format!("other,n={n}")), START + later, float(1.0));
+            write(local, &Vec::from_iter((0..50).map(other))).await;
+            local.flush().await.unwrap();
+        }
+        match self {
+            Self::InMemory | Self::Flushed | Self::Ended => {}
+            Self::Replayed => local.promote().await.unwrap(),
+            Self::Reopened | Self::ReopenedHoursLater => local.reopen().await.unwrap(),
+            Self::EndedAndCompacted => local.compact(Phase::Closed).await.unwrap(),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_second_source_is_refused_among_the_first_ones_samples_and_a_resend_is_not() {
+    let pairs =
+        [[of_user(1), of_user(2)], [Variant::NONE, of_user(2)], [of_user(1), Variant::NONE]];
+    for stage in Stage::ALL {
+        for [first, second] in pairs {
+            let local = local().await;
+            local.promote().await.unwrap();
+            let times = [START, START + MINUTE];
+            let stored = times.map(|time_ms| (first, time_ms, 7.0));
+            assert!(send(&local, &stored).await.is_empty());
+            stage.reach(&local).await;
+            for _ in 0..2 {
+                let rivals = [START, START + 1, START + MINUTE].map(|at| (second, at, 7.0));
+                assert_eq!(send(&local, &rivals).await, [0, 1, 2], "{stage:?}");
+                assert!(send(&local, &stored).await.is_empty(), "{stage:?}");
+            }
+            assert_eq!(stored_times(&local).await, times, "{stage:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_flood_of_sources_adds_one_series_whatever_the_order_of_their_times() {
+    for step_ms in [-7, 0, 7] {
+        let local = local().await;
+        for round in 0..3 {
+            let sample =
+                |user| (of_user(user), START + round * MINUTE + step_ms * i64::from(user), 1.0);
+            let samples = Vec::from_iter((0..5000).map(sample));
+            assert_eq!(send(&local, &samples).await, Vec::from_iter(1..5000));
+        }
+        assert_eq!(stored_times(&local).await, [0, 1, 2].map(|round| START + round * MINUTE));
+        let bytes = local.tables()[0].series_bytes();
+        assert!(bytes < 50_000, "{bytes}");
+    }
+}
+
+#[tokio::test]
+async fn a_source_follows_another_once_a_query_would_no_longer_show_that() {
+    for stage in [Stage::InMemory, Stage::Flushed, Stage::Replayed, Stage::Reopened] {
+        for (last_value, gap_ms) in [(1.0, LOOKBACK_MS), (STALE_NAN, 1)] {
+            let local = local().await;
+            local.promote().await.unwrap();
+            let earlier = [(of_user(1), START - MINUTE, 1.0), (of_user(1), START, last_value)];
+            send(&local, &earlier).await;
+            stage.reach(&local).await;
+            let later = [gap_ms - 1, gap_ms].map(|after| (of_user(2), START + after, 1.0));
+            assert_eq!(send(&local, &later).await, [0], "{stage:?}");
+            stage.reach(&local).await;
+            let next_ms = START + gap_ms + MINUTE;
+            let both = [(of_user(1), next_ms - 1, 1.0), (of_user(2), next_ms, 1.0)];
+            assert_eq!(send(&local, &both).await, [0], "{stage:?}");
+            assert!(send(&local, &earlier).await.is_empty(), "{stage:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_stale_histogram_makes_room_for_another_source() {
+    for (sum, refused) in [(0.0, 1), (STALE_NAN, 0)] {
+        let local = local().await;
+        let mut batch = batch_of(&[(of_user(1), START - MINUTE, STALE_NAN)]);
+        batch.histogram(START, &Histogram { sum, ..Histogram::default() });
+        local.write(Arc::new(batch)).await.unwrap();
+        assert_eq!(send(&local, &[(of_user(2), START + 1, 1.0)]).await.len(), refused);
+    }
+}
+
+#[tokio::test]
+async fn a_series_that_gains_the_dropped_label_goes_on_at_once_and_then_has_one_source() {
+    let local = local().await;
+    let sources = [Variant::NONE, of_user(1), Variant::NONE, of_user(2), of_user(1)];
+    let samples = Vec::from_iter((0..).zip(sources).map(|(n, source)| (source, START + n, 1.0)));
+    assert_eq!(send(&local, &samples).await, [2, 3]);
+}
+
+#[tokio::test]
+async fn a_source_goes_on_under_another_spelling_and_beside_its_imported_copy() {
+    let local = local().await;
+    let spelled = |hash: u64| Variant { source: of_user(1).source, ..Variant::of(hash << 40) };
+    let imported = |source: Source| Variant { source: source.imported(), ..Variant::NONE };
+    let samples = [
+        (spelled(1), START, 1.0),
+        (spelled(2), START + 1, 1.0),
+        (imported(Source::AS_SENT), START - 1, 1.0),
+        (imported(Source::AS_SENT), START + 1, 1.0),
+        (imported(Source::AS_SENT), START + 2, 1.0),
+        (spelled(2), START + 2, 1.0),
+        (spelled(2), START + 3, 1.0),
+        (imported(of_user(2).source), START + 4, 1.0),
+    ];
+    assert_eq!(send(&local, &samples).await, [7]);
+    assert_eq!(stored_times(&local).await, Vec::from_iter(START - 1..=START + 3));
+}

@@ -1,0 +1,40 @@
+//! Tells apart the series that relabelling has given the same labels.
+
+use treering_core::Labels;
+
+use crate::identity::label_hash;
+
+/// 31 bits of a hash of how a series differed as it was sent. With the stored labels, that stands for the sent
+/// ones. Series that lose the same label share it, so a file of labels has few. It is part of the
+/// storage format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Source(pub u32);
+
+impl Source {
+    /// That of a series which no rule has changed, of a delta, and of all before cluster version 5.
+    pub const AS_SENT: Self = Self(0);
+    const IMPORTED: u32 = 1;
+
+    pub fn of(sent: &Labels, stored: &Labels) -> Self {
+        if sent == stored {
+            return Self::AS_SENT;
+        }
+        let sum = |labels: &Labels| {
+            labels.iter().map(|(name, value)| label_hash(name, value)).fold(0, u64::wrapping_add)
+        };
+        Self(((sum(sent).wrapping_sub(sum(stored)) >> 33) as u32 & !Self::IMPORTED).max(2))
+    }
+
+    /// The same for a copy from another cluster. That may have relabelled it already, so its labels
+    /// do not show which of this cluster's senders it came from.
+    #[must_use]
+    pub fn imported(self) -> Self {
+        Self(self.0 | Self::IMPORTED)
+    }
+
+    /// Whether two series that are stored with the same labels are known to have been sent as two.
+    #[inline]
+    pub fn collides_with(self, other: Self) -> bool {
+        self != other && (self.0 ^ other.0) & Self::IMPORTED == 0
+    }
+}

@@ -1,0 +1,213 @@
+//! Whenever the rules change, and whichever gateway it meets, a sample has one set of labels.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+use treering_context::Config;
+use treering_core::{
+    Databases, Error, Key, KeySet, Labels, Query, Reason, Result, Signal, Sink, Tenant, TimeRange,
+    Timestamp, WritePolicy, nanos, relabel::Relabel,
+};
+use treering_node::{Draft, Node};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{
+    chaos::{hurried, strike},
+    clients::selection,
+    cluster::{Cluster, DAY, SEEDS, seconds},
+    simulate,
+    toy::{self, Record, ToyBatch},
+    world::World,
+};
+
+const LABELS: [&str; 3] = ["pod", "user", "zone"];
+
+#[derive(Clone, Copy)]
+struct Sample {
+    number: u64,
+    time: Timestamp,
+}
+
+/// Relabels and writes samples, as the write endpoints do. A record's key stands for its labels.
+async fn send(node: Node, samples: Vec<Sample>) -> Result<()> {
+    let WritePolicy { policy, map_time } = node.policy_for_write().await?.unwrap();
+    let terms = policy.terms(&Tenant::default());
+    let mut records = Vec::new();
+    for Sample { number, time } in samples {
+        let sent = Labels::from_sorted(LABELS.map(|name| (name, (number % 8).to_string())));
+        if terms.relabel.is_undecided(&sent, time, map_time) {
+            return Err(Error::Unavailable("the rules are about to start".into()));
+        }
+        let stored = terms.relabel.apply(sent, time).unwrap();
+        records.push(Record { time, key: Key(xxh3_64(stored.packed().as_bytes())), number });
+    }
+    let mut batch = ToyBatch::new(Signal::Metrics, records);
+    Arc::get_mut(&mut batch).unwrap().relabelled_by = Some(terms.rules_changed_by);
+    assert!(node.write(batch).await?.is_empty());
+    Ok(())
+}
+
+async fn drop_label(node: Node, label: &'static str) -> Result<()> {
+    let edit = move |draft: Draft<'_>| {
+        let provisional = draft.provisional();
+        let rules = [Relabel::dropping_label(label)?];
+        draft.policy.defaults.relabel.replace(&rules, draft.map.horizon, provisional);
+        Ok(())
+    };
+    node.change_limits(edit).await
+}
+
+async fn start_of_rules(node: Node) -> Timestamp {
+    node.current_policy().await.unwrap().0.defaults.relabel.start()
+}
+
+/// How often each record's number is stored.
+async fn copies(node: Node, signal: Signal) -> BTreeMap<u64, usize> {
+    let all = selection(signal, KeySet::all(), TimeRange::ALL);
+    let mut copies = BTreeMap::new();
+    for snapshot in node.snapshots(&Query::default(), all.clone()).await.unwrap() {
+        for record in toy::read(&snapshot, &all).await.unwrap() {
+            *copies.entry(record.number).or_default() += 1;
+        }
+    }
+    copies
+}
+
+/// Sends until it is acknowledged, and then again after some seconds, as if that reply had been lost.
+async fn send_twice(world: Arc<World>, samples: Vec<Sample>) {
+    let mut acknowledgments = 0;
+    while acknowledgments < 2 {
+        let host = world.any_host();
+        if let Some(node) = host.node() {
+            acknowledgments +=
+                u32::from(host.run(send(node, samples.clone())).await == Some(Ok(())));
+        }
+        sleep(world.millis(0..15_000)).await;
+    }
+}
+
+/// For a while, the machine gets the map from neither the store nor the coordinator.
+async fn cut_off_from_the_map(world: Arc<World>, machine: usize, duration: Duration) {
+    let coordinator = world.coordinator().map_or(machine, |host| host.machine);
+    let links = [(machine, coordinator), (coordinator, machine)];
+    world.cuts.lock().extend(links.into_iter().filter(|(from, to)| from != to));
+    world.store.faults.lock().cut_off.insert((machine, true));
+    sleep(duration).await;
+    world.cuts.lock().retain(|link| !links.contains(link));
+    world.store.faults.lock().cut_off.remove(&(machine, true));
+}
+
+/// Returns how many changes of the rules were confirmed.
+async fn change_rules_under_faults(seed: u64) -> usize {
+    let config = Config { max_future: Some(seconds(120)), ..hurried(DAY) };
+    let cluster = Cluster::start(seed, 4, config).await;
+    let world = &cluster.world;
+    let mut tasks = JoinSet::new();
+    let mut changes = JoinSet::new();
+    // Some runs have senders whose clocks are fast enough to need a later horizon.
+    let lead_ms = [0, 2000, 60_000][seed as usize % 3];
+    let mut sent = 0;
+    for _ in 0..450 {
+        sleep(Duration::from_millis(200)).await;
+        let host = world.any_host();
+        if world.chance(0.005) {
+            tasks.spawn(strike(world.clone()));
+        }
+        if world.chance(0.01) {
+            tasks.spawn(cut_off_from_the_map(
+                world.clone(),
+                host.machine,
+                world.millis(3000..30_000),
+            ));
+        }
+        if world.chance(0.02) {
+            world.store.faults.lock().slow = [(host.machine, (500..4000, false))].into();
+        }
+        if let Some(node) = host.node().filter(|_| world.chance(0.015)) {
+            let label = LABELS[world.pick(0..3) as usize];
+            changes.spawn(async move { host.run(drop_label(node, label)).await });
+        }
+        let earliest = world.now().plus_nanos(-nanos(seconds(5)));
+        let sample = |number| Sample {
+            number,
+            time: earliest.plus_nanos(nanos(world.millis(0..5000 + lead_ms))),
+        };
+        tasks.spawn(send_twice(world.clone(), (sent..sent + 3).map(sample).collect()));
+        sent += 3;
+    }
+    world.store.faults.lock().slow.clear();
+    timeout(seconds(600), tasks.join_all()).await.expect("every sample is acknowledged");
+    sleep(seconds(30)).await;
+    let copies = copies(cluster.node(0), Signal::Metrics).await;
+    let wrong = Vec::from_iter((0..sent).filter(|number| copies.get(number) != Some(&1)));
+    assert!(wrong.is_empty(), "seed {seed}: {} samples do not count once", wrong.len());
+    changes.join_all().await.into_iter().filter(|outcome| *outcome == Some(Ok(()))).count()
+}
+
+#[test]
+fn every_sample_counts_once_through_random_changes_of_rules_resends_and_stale_gateways() {
+    let first = super::number_from("TREERING_FIRST_SEED", 0);
+    let seeds = first..first + SEEDS;
+    let changes = seeds.clone().map(|seed| simulate(change_rules_under_faults(seed)));
+    assert!(changes.sum::<usize>() > 2 * seeds.count());
+}
+
+#[test]
+fn rules_hold_for_all_times_until_a_sample_is_stored_and_then_start_just_after_the_newest() {
+    simulate(async {
+        let cluster = Cluster::start(1, 3, hurried(DAY)).await;
+        drop_label(cluster.node(0), "pod").await.unwrap();
+        assert_eq!(start_of_rules(cluster.node(1)).await, Timestamp::MIN);
+
+        let time = cluster.world.now();
+        send(cluster.node(1), vec![Sample { number: 0, time }]).await.unwrap();
+        drop_label(cluster.node(2), "user").await.unwrap();
+        assert_eq!(start_of_rules(cluster.node(1)).await, time.plus_nanos(1));
+    });
+}
+
+#[test]
+fn samples_go_on_by_themselves_if_the_node_that_changes_the_rules_dies_halfway() {
+    simulate(async {
+        let cluster = Cluster::start(1, 3, hurried(DAY)).await;
+        let world = &cluster.world;
+        let host = cluster.other_than_coordinator();
+        let other = cluster.node((host.machine + 1) % 3);
+        let samples = vec![Sample { number: 0, time: world.now() }];
+        tokio::spawn(host.run(drop_label(cluster.node(host.machine), "pod")));
+        world.until_map(|map| map.policy.id.version == 1).await;
+        host.kill();
+        sleep(seconds(10)).await;
+        assert!(send(other.clone(), samples.clone()).await.unwrap_err().is_transient());
+        sleep(seconds(35)).await;
+        send(other.clone(), samples).await.unwrap();
+        assert!(start_of_rules(other).await > Timestamp::MIN);
+    });
+}
+
+#[test]
+fn a_gateway_that_cannot_get_the_map_stores_no_line_that_a_tenants_first_rule_drops() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let cluster = Cluster::start(seed, 4, hurried(DAY)).await;
+            let world = &cluster.world;
+            let stale = cluster.other_than_coordinator();
+            let coordinator = cluster.node(world.coordinator().unwrap().machine);
+            tokio::spawn(cut_off_from_the_map(world.clone(), stale.machine, seconds(40)));
+            let drop_all = |Draft { policy, .. }: Draft<'_>| {
+                policy.defaults.dropped_lines.floor = Timestamp::MAX;
+                Ok(())
+            };
+            coordinator.change_limits(drop_all).await.unwrap();
+            let node = cluster.node(stale.machine);
+            let lines = ToyBatch::new(Signal::Logs, cluster.clients.records(30, 64, world.now()));
+            let outcome = stale.run(async move { node.write(lines).await }).await.unwrap();
+            assert!(outcome.as_ref().map_or(true, |refusals| refusals.has(Reason::Dropped)));
+            sleep(seconds(50)).await;
+            assert_eq!(copies(coordinator, Signal::Logs).await, BTreeMap::new(), "seed {seed}");
+        });
+    }
+}

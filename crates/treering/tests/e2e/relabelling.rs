@@ -1,0 +1,91 @@
+//! When a tenant's relabelling starts, and what becomes of series that it makes equal.
+
+use serde_json::{Value, json};
+
+use crate::{
+    deletion_requests::{load_limits, shop},
+    erasure::Team,
+    harness::{Cluster, HTTP, treering, write_file},
+    senders::{remote_write, series},
+};
+
+const DROP_USERS: &str = "limits: {drop_labels: [user]}";
+
+/// Sends samples of `hits_total` for each user, by how many milliseconds ago they were taken.
+fn send(team: &Team<'_>, users: &[(&str, &[(i64, f64)])]) -> (u16, String) {
+    let of_user = |&(user, samples): &(&str, &[(i64, f64)])| {
+        let dated = Vec::from_iter(samples.iter().map(|&(ago, value)| (team.now - ago, value)));
+        series(&[("__name__", "hits_total"), ("user", user)], &dated)
+    };
+    team.send(remote_write(team.url, users.iter().map(of_user).collect()))
+}
+
+/// Each stored series' `user`, and the sum of its samples.
+fn sums(team: &Team<'_>) -> Value {
+    let reply = team.get("/api/v1/query", &[("query", "sum_over_time(hits_total[1h])")]);
+    let found = reply["data"]["result"].as_array().unwrap().iter();
+    let entry = |series: &Value| {
+        (
+            series["metric"]["user"].as_str().unwrap_or_default().to_owned(),
+            series["value"][1].clone(),
+        )
+    };
+    Value::Object(found.map(entry).collect())
+}
+
+#[test]
+fn a_retry_that_spans_a_change_of_rules_keeps_the_labels_of_its_first_attempt() {
+    let cluster = Cluster::start(2, &[]);
+    let shop = shop(&cluster);
+    let other_gateway = Team { url: cluster.url(1), ..shop };
+    let samples = [(30_000, 1.0), (20_000, 10.0), (10_000, 100.0)];
+    assert_eq!(send(&shop, &[("ann", &samples[..1])]).0, 204);
+
+    let file = write_file(cluster.dir.path(), "limits.yaml", DROP_USERS);
+    let said = treering(&["limits", &file, "--url", shop.url]);
+    assert!(said.contains("labels change for samples from 20"), "{said}");
+    assert_eq!(send(&other_gateway, &[("ann", &samples[..2])]).0, 204);
+    assert_eq!(sums(&shop), json!({"ann": "1", "": "10"}));
+
+    assert_eq!(load_limits(&shop, "").0, 204);
+    assert_eq!(send(&other_gateway, &[("ann", &samples)]).0, 204);
+    assert_eq!(sums(&shop), json!({"ann": "101", "": "10"}));
+}
+
+#[test]
+fn rules_reach_older_times_only_for_the_tenant_that_the_operator_names() {
+    let cluster = Cluster::start(1, &[]);
+    let shop = shop(&cluster);
+    let newcomer = Team { name: "newcomer", ..shop };
+    assert_eq!(send(&shop, &[("ann", &[(0, 1.0)])]).0, 204);
+    let file = write_file(cluster.dir.path(), "limits.yaml", DROP_USERS);
+    treering(&["limits", &file, "--url", shop.url]);
+    treering(&["limits", &file, "--relabel-older", "newcomer", "--url", shop.url]);
+    for team in [&shop, &newcomer] {
+        assert_eq!(send(team, &[("ann", &[(60_000, 10.0)])]).0, 204);
+    }
+    assert_eq!([&shop, &newcomer].map(sums), [json!({"ann": "11"}), json!({"": "10"})]);
+    let unnamed = HTTP.put(format!("{}/admin/limits?relabel_older=a/b", shop.url));
+    assert_eq!(shop.send(unnamed.body(DROP_USERS)).0, 400);
+}
+
+#[test]
+fn counters_that_a_dropped_label_makes_equal_are_refused_by_name_and_counted() {
+    let cluster = Cluster::start(2, &[]);
+    let shop = shop(&cluster);
+    assert_eq!(load_limits(&shop, DROP_USERS).0, 204);
+    let first = ("ann", &[(30_000, 5.0), (15_000, 7.0)][..]);
+    let at_the_same_times = ("bob", first.1);
+    let in_between = ("cy", &[(22_000, 900.0), (7000, 901.0)][..]);
+
+    let other_gateway = Team { url: cluster.url(1), ..shop };
+    let replies = [send(&shop, &[first, at_the_same_times]), send(&other_gateway, &[in_between])];
+    for (status, text) in replies {
+        assert_eq!(status, 400);
+        assert!(text.contains(r#"2 collision: {__name__="hits_total"} at "#), "{text}");
+    }
+    assert_eq!(send(&other_gateway, &[first]), (204, String::new()));
+    assert_eq!(sums(&shop), json!({"": "12"}));
+    let listed = treering(&["tenants", "--url", shop.url]);
+    assert!(listed.contains("4 records of metrics refused as collision"), "{listed}");
+}

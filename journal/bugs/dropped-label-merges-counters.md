@@ -1,0 +1,43 @@
+# Dropping a label merged counters in silence
+
+**Found by** a trial as a platform team.
+
+**How it showed.** `drop_labels: [user_id]` took `sum(rate())` from 59,824 to 3, and every request got 204.
+
+**Cause.** The table saw only the stored labels. Equal values at one millisecond passed for resends. Series that were scraped at different milliseconds took turns in one series, where each step down reads as a reset.
+Only different values at the same millisecond were refused.
+
+**Fix.** A relabelled series carries its *source*: a hash of the labels that it lost or gained. That is part of its [variant](../otlp-variants.md), so it is stored with the labels and survives a takeover.
+A stored series has one source at a time. The others' samples are refused as a `collision`, with the stored labels and the time, before they take any memory.
+
+## When do two series collide?
+
+| Option | Verdict |
+| --- | --- |
+| At the same millisecond, as variants do | It misses every pair of targets, which Prometheus scrapes at different offsets |
+| Within one request, at the gateway | Senders shard by series, so most pairs never meet there |
+| A hidden claim for each series and period, as deltas have | Exact in any order. But every series of a tenant with rules would need one, even those that no rule changes: a second round trip, and twice the series |
+| The newest source wins, and one that comes back is refused | A replaced pod loses nothing. But each of 60,000 users would store one sample and add a variant, and labels that never come back would be merged in silence |
+| A source ends once its next sample is overdue by its own interval | A replaced pod loses a sample or two. But it is a new threshold, a delayed request passes the series on, and the interval is not stored |
+| Refuse only counters | Remote write 1.0 does not say which series are counters, and `sum` of a merged gauge is as wrong |
+| **While a query would show both, had they kept their labels** | Built. That is until a stale marker, or for PromQL's five minutes |
+
+None but the last was built.
+
+**A series that no rule changed gives way at once.** The usual reason for `drop_labels` is a label that has just appeared, and five minutes of refusals would punish exactly that. It also carries every relabelled series across the upgrade,
+since earlier releases stored no source. Samples dated before the upgrade get none, so that their resends stay repeats. The price: if the unchanged series was in fact another one, the stored series switches once, and the refusals begin with its next sample.
+
+**The source hashes the difference, and not the sent labels,** so a label that all series lose gives one source, and a block of labels stores it once. It is 32 more bits beside the form. Folding both into the old 32 would have
+made every respelling of an OTLP name a collision.
+
+**Deltas and `target_info` have no source,** since merging leaves them right. **An import's series collide only with each other.** Its source may have relabelled them already, so they would otherwise be refused beside the live series that they continue.
+
+## What it costs, and what stays
+
+- A series that follows another with no stale marker, as after a restart of an OTLP sender whose `instance` is dropped, is refused for up to five minutes. It was accepted before.
+- Gauges that were merged on purpose are refused too, and so is the second replica of a pair whose replica label is dropped.
+- The table knows a source's first time to four minutes, and nothing of its gaps. So a late sample near another source's samples can be refused although it would have fitted.
+- A new epoch's database has no samples, and one that is opened again may not know a source's last time. The first to come then keeps the series, so a series that is being refused already can switch once.
+- 4 bytes for each unflushed series' labels, and 4 for each active series in a page that has a relabelled one. A refused series is asked for its labels each time, as one past the series limit is. Speed was not measured.
+
+**Tests.** `metrics/tests/storage/collisions.rs` meets the first source in memory, in a file, replayed, reopened, ended and compacted. `counters_that_a_dropped_label_makes_equal_are_refused_by_name_and_counted` runs on two real nodes.

@@ -1,0 +1,42 @@
+# Relabelling goes by record time
+
+**Problem.** A sample is known by its stored labels. So [a retry across a change of rules](bugs/retry-across-drop-labels-doubles.md) counted twice. For the same reason owners could not fence
+[a stale gateway](bugs/paused-gateway-ignores-new-drop-rules.md): one part would be stored, another refused, and the retry would double the first. Gateways instead checked their map by their own clock before each relabelled write,
+which narrowed the window and did not close it.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Look each sample up under the former rules | Reasoned. The former series lies in another database, and the look races with the first attempt. Every late write would pay for it |
+| Start new rules at the horizon, as a cluster version does | Exact, and the first step of what was built. But a rule against a flood would wait two minutes. Worse, an operator who loads rules into a new cluster and then imports history would get none of it relabelled |
+| The same, with the command waiting for the start | Reasoned. It keeps scripts right for live samples, but not for history |
+| Each tenant's first write records the rules that it began with | Reasoned. Exact for new tenants, but every gateway pays a trip to the bucket for every tenant, with or without rules |
+| **Start at the horizon, and then bring the start forward** | Built |
+
+A start is right if no sample from then on was, or ever will be, stored under the former rules. The horizon is such a time with no further work. An earlier one needs three things:
+
+1. Owners refuse parts that were decoded by earlier rules, and have finished those that they had accepted. An import's fence needs the same, so both use `drain_writes`.
+2. Meanwhile, gateways store no sample whose labels the two sets of rules disagree on. The others go on.
+3. The newest stored time is read from each database's account of its changes, which the result cache already keeps.
+
+The wait of step 2 has to end if the command's node dies. So the second change of the policy is valid only up to a cluster time that the first names. A gateway whose map is later than that, and still names the first, knows that no second is coming. Nobody has to clean up.
+
+**Drops act at once.** They change no identity. A sample is dropped if the current rules drop it, and otherwise gets the labels of its time. So the history keeps only `replace`, `labeldrop` and `labelkeep`.
+A policy of an earlier release has a plain list, which is read as rules for all times.
+
+**The newest sample is the cluster's, not the tenant's.** The block `limits` applies to tenants that no list names, and finding one tenant's newest sample would take a query. So a new tenant of a busy cluster
+needs `--relabel-older` before a backfill. That switch also serves a label that must not be stored even in late samples. It is off because it brings the old fault back for whatever is resent.
+
+## Costs, and what is not covered
+
+- A change of labels takes two versions of the policy, and the affected requests get 503 between them.
+- One sender with a fast clock delays the start for all tenants, by its lead.
+- Former rules stay in the policy for the retention, once for each named tenant. Their patterns are now compiled at first use.
+- An exemplar goes by its own time, and the search sees only samples. One that is dated after the cluster's newest sample, and is resent across the change, can show under both labels.
+- If the map is lost in the second between a change and its backup, the restored map has the former rules again.
+
+## Tests
+
+`every_sample_counts_once_through_random_changes_of_rules_resends_and_stale_gateways` simulates four nodes under random faults, with gateways cut off from the map, slots that take seconds, fast senders, and every request sent at least twice.
+`totals_stay_exact_through_random_changes_of_rules_and_resends` does the same for OTLP deltas and gauges, on the real decoder and tables.
