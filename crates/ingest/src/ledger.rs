@@ -75,7 +75,7 @@ fn shortened(text: &str, bytes: usize) -> String {
 pub struct TenantUsage {
     /// Samples, lines and spans.
     pub records_per_second: [f64; 3],
-    /// Of their labels and text, before any compression.
+    /// Of their labels, times and contents, before any compression.
     pub bytes_per_second: [f64; 3],
     /// Of all signals, five minutes before, or when the gateway first heard of the tenant.
     pub earlier_bytes_per_second: f64,

@@ -215,7 +215,10 @@ impl Ingest {
         let copies = if signal == Signal::Metrics { 1 } else { 2 };
         let sent = rows + refusals.count() as usize;
         permit.decoded(expanded_bytes * copies + rows * ROW_BYTES);
-        permit.spend((sent, expanded_bytes), Instant::now())?;
+        let side_batches = exemplars.iter().chain(metadata.iter().map(|(batch, _)| batch));
+        let all_rows = rows + side_batches.map(|batch| batch.places().len()).sum::<usize>();
+        let bytes_with = |records: usize| expanded_bytes + records * number_bytes(signal);
+        permit.spend((sent, bytes_with(all_rows + refusals.count() as usize)), Instant::now())?;
         let parts = PartsMemory::new(permit, expanded_bytes + rows * ROW_BYTES);
 
         let by_limits = [Reason::Dropped, Reason::NoSender, Reason::Unidentified];
@@ -243,13 +246,15 @@ impl Ingest {
             format!("{labels} at {} ms", time.millis())
         });
         let refused = of_records.count();
+        let all_refused = refused + of_exemplars.count() + of_metadata.count();
         let counts = origins.count(rows, &of_records, &of_exemplars);
         [of_records, of_exemplars, of_metadata].into_iter().for_each(|more| refusals.merge(more));
         let (stored, duration) = &self.meters[signal as usize];
         let kept = (rows as u64).saturating_sub(refused);
         stored.increment(kept);
         duration.record(started.elapsed());
-        let bytes = expanded_bytes as u64 * kept / (rows as u64).max(1);
+        let all_kept = (all_rows as u64).saturating_sub(all_refused);
+        let bytes = bytes_with(all_rows) as u64 * all_kept / (all_rows as u64).max(1);
         self.config.ledger.note_stored(&tenant, signal, kept, bytes);
         Ok(Stored { refusals, counts, unnamed })
     }
@@ -414,6 +419,16 @@ impl Ingest {
             Error::Overloaded(_) => error,
             _ => Error::Unavailable(error.to_string()),
         })
+    }
+}
+
+/// What a record's time and value add to its labels and text, in limits and usage.
+fn number_bytes(signal: Signal) -> usize {
+    match signal {
+        Signal::Metrics => size_of::<i64>() + size_of::<f64>(),
+        Signal::Logs => size_of::<i64>(),
+        // Spans count as the whole request.
+        Signal::Traces => 0,
     }
 }
 
