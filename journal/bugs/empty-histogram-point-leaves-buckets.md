@@ -9,8 +9,8 @@
 **Not changed.** Prometheus's translator also writes markers only for the bounds that a point lists, so the answers agree. To end the others, a gateway would have to read the stored buckets, and a point's samples would then depend on the order of arrival.
 Refusing the point would leave all its series alive. The manual now says which series end.
 
-**Test.** `known_issue_a_histogram_point_with_no_value_and_no_bounds_ends_every_bucket` is expected to fail.
+**Test.** `a_histogram_point_with_no_value_ends_only_the_buckets_that_it_lists` holds this, and that a point which repeats its bounds ends them all. It replaces an expected failure.
 
-A second reading of that translator agrees: its one loop over buckets runs over the point's own bounds. No Prometheus with an OTLP receiver was run.
+A second reading of that translator agrees: its one loop over buckets runs over the point's own bounds. A third, of `addHistogramDataPoints` at Prometheus's commit `002042c9`, found that the loop also needs a count for each bound, as ours does. No Prometheus with an OTLP receiver was run.
 
 **No fix was tried.** It would have to differ from Prometheus, whose stale markers the manual promises. A summary's quantiles stay in the same way.

@@ -14,4 +14,6 @@
 Such pods still write one series, as do pods that share a `service.instance.id`: points at different times are what one relabelled pod sends.
 
 **Equal deltas of processes with the very same resource still count once.** They have a resend's bytes. Nor does the rest of their exports tell: `{a=3, b=5}` and `{a=3, b=4}` are also what a collector sends that dropped an attribute of `b`, and resent
-its batch in other pieces. `known_issue_equal_deltas_of_two_processes_of_one_pod_both_count_or_one_is_refused` is expected to fail.
+its batch in other pieces. OpenTelemetry's data model, under "Single-Writer", calls several writers of one stream an error that comes from
+misconfiguration, and says that receivers should presume one writer and deduplicate. So the manual states it as a rule. `equal_deltas_of_two_processes_of_one_pod_count_once_unless_their_resources_differ`
+holds it, with both cures, and replaces an expected failure.

@@ -1,5 +1,7 @@
 //! Every delta that is acknowledged counts once, however its replicas' exports are cut, joined and resent.
 
+use std::collections::BTreeSet;
+
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::*;
@@ -74,9 +76,26 @@ fn world(random: &mut StdRng, has_single_senders: bool) -> (Vec<Sender>, Vec<Poi
     (senders, points)
 }
 
+/// Which pods' labels change while their requests are resent.
+#[derive(Clone, Copy, PartialEq)]
+enum Changing {
+    PodsWithUid,
+    /// Without a uid, other labels may be those of a namesake in another cluster.
+    AllPods,
+}
+
+/// The roles with which each point has been sent.
+type Roles = BTreeMap<Point, BTreeSet<u8>>;
+
 /// Arranges groups of equal points as one request. A metric's message may take several groups, but
 /// not one group twice, and a resource may take several messages.
-fn request(random: &mut StdRng, senders: &[Sender], groups: &[&[Point]]) -> Vec<Value> {
+fn request(
+    random: &mut StdRng,
+    senders: &[Sender],
+    groups: &[&[Point]],
+    changing: Changing,
+    roles: &mut Roles,
+) -> Vec<Value> {
     let mut exports = BTreeMap::<_, BTreeMap<_, Vec<Point>>>::new();
     for (number, group) in groups.iter().enumerate() {
         let copy = groups[..number].iter().filter(|other| other[0] == group[0]).count();
@@ -88,6 +107,7 @@ fn request(random: &mut StdRng, senders: &[Sender], groups: &[&[Point]]) -> Vec<
     }
     let mut resources = Vec::new();
     for ((sender, _), messages) in exports {
+        let points = Vec::from_iter(messages.values().flatten().copied());
         let message = |((metric, ..), mut points): ((usize, _, _), Vec<Point>)| {
             points.shuffle(random);
             let points = Vec::from_iter(points.iter().map(Point::json));
@@ -97,8 +117,15 @@ fn request(random: &mut StdRng, senders: &[Sender], groups: &[&[Point]]) -> Vec<
         let (metrics, mut own) =
             (messages.into_iter().map(message).collect(), senders[sender].resource.clone());
         // A collector adds a pod's uid, and its labels as they are when the request passes.
+        let is_pod = own.get("k8s.pod.name").is_some();
         if own.get("k8s.pod.uid").is_some() {
             own["k8s.pod.label.role"] = random.random_range(0..2).into();
+        } else if is_pod && changing == Changing::AllPods {
+            let role = random.random_range(0..2);
+            own["k8s.pod.label.role"] = role.into();
+            for point in points {
+                roles.entry(point).or_default().insert(role);
+            }
         }
         resources.push(resource(&own, metrics));
     }
@@ -106,7 +133,8 @@ fn request(random: &mut StdRng, senders: &[Sender], groups: &[&[Point]]) -> Vec<
     resources
 }
 
-async fn check(seed: u64, rules: Value) {
+/// Returns how many resends were refused because their pod had other labels.
+async fn check(seed: u64, rules: Value, changing: Changing) -> usize {
     let random = &mut StdRng::seed_from_u64(seed);
     let (gateway, has_single_senders) =
         (Gateway::new(Timestamp::MIN, 0.2, seed).await, seed.is_multiple_of(4));
@@ -117,6 +145,8 @@ async fn check(seed: u64, rules: Value) {
     let (senders, points) = world(random, has_single_senders);
     let all = Vec::from_iter(points.chunk_by(|a, b| a == b));
     let mut waiting = all.clone();
+    let mut roles = Roles::new();
+    let mut conflicts = 0;
     while !waiting.is_empty() {
         waiting.shuffle(random);
         let mut requests = Vec::new();
@@ -131,7 +161,7 @@ async fn check(seed: u64, rules: Value) {
                     groups.push(&group[..random.random_range(1..=group.len())]);
                 }
             }
-            requests.push((request(random, &senders, &groups), groups));
+            requests.push((request(random, &senders, &groups, changing, &mut roles), groups));
         }
         let replies = requests.iter().map(|(resources, _)| gateway.export(resources));
         for (reply, (_, groups)) in
@@ -145,7 +175,16 @@ async fn check(seed: u64, rules: Value) {
                 continue;
             };
             let refused = groups.concat().into_iter().filter(|own| senders[own.sender].is_refused);
-            assert_eq!(rejected, refused.count(), "seed {seed}: {cause}");
+            let refused = refused.count();
+            let has_changed = |point: &Point| roles.get(point).is_some_and(|all| all.len() > 1);
+            let changed = groups.concat().into_iter().filter(has_changed).count();
+            assert!((refused..=refused + changed).contains(&rejected), "seed {seed}: {cause}");
+            assert_eq!(
+                rejected > refused,
+                cause.contains("it counts once"),
+                "seed {seed}: {cause}"
+            );
+            conflicts += rejected - refused;
             assert_eq!(rejected > 0, cause.contains("service.instance.id"), "seed {seed}: {cause}");
         }
     }
@@ -174,13 +213,23 @@ async fn check(seed: u64, rules: Value) {
         }
     }
     assert_eq!(found, expected, "seed {seed}");
+    conflicts
 }
 
 #[tokio::test]
 async fn every_delta_counts_once_or_is_refused_for_want_of_a_sender() {
     for seed in 0..60 {
-        check(seed, json!([])).await;
+        check(seed, json!([]), Changing::PodsWithUid).await;
     }
+}
+
+#[tokio::test]
+async fn a_delta_counts_once_if_it_is_resent_with_other_labels_of_a_pod_that_has_no_uid() {
+    let mut conflicts = 0;
+    for seed in 0..60 {
+        conflicts += check(seed, json!([]), Changing::AllPods).await;
+    }
+    assert!(conflicts > 0);
 }
 
 #[tokio::test]
@@ -188,7 +237,8 @@ async fn every_delta_counts_once_where_relabelling_merges_some_or_all_series_of_
     for seed in 0..30 {
         let names = [".+", "orders|waits_bucket", "sizes|waits_count"][seed as usize % 3];
         let clear = |label| json!({"source_labels": ["__name__"], "regex": names, "target_label": label, "replacement": ""});
-        check(seed, json!(["instance", "otel_resource_id"].map(clear))).await;
+        check(seed, json!(["instance", "otel_resource_id"].map(clear)), Changing::PodsWithUid)
+            .await;
     }
 }
 

@@ -208,17 +208,23 @@ async fn across_the_identity_switch_no_stream_is_found_twice_or_missed() {
 }
 
 #[tokio::test]
-#[should_panic = "has not ended"]
-async fn known_issue_a_histogram_point_with_no_value_and_no_bounds_ends_every_bucket() {
-    let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
-    let points = json!([
-        {"timeUnixNano": START.0, "count": 3, "bucketCounts": [1, 2], "explicitBounds": [1]},
-        {"timeUnixNano": START.0 + SECOND, "flags": 1},
-    ]);
-    let metric =
-        json!({"name": "wait", "histogram": {"aggregationTemporality": 2, "dataPoints": points}});
-    gateway.export(&[resource(&json!({}), vec![metric])]).await.unwrap();
-    for (labels, samples) in gateway.stored().await {
-        assert!(samples.values().any(|own| own.is_nan()), "{labels} has not ended");
+async fn a_histogram_point_with_no_value_ends_only_the_buckets_that_it_lists() {
+    let without_bounds = json!({"timeUnixNano": START.0 + SECOND, "flags": 1});
+    let with_bounds = json!({
+        "timeUnixNano": START.0 + SECOND, "flags": 1, "bucketCounts": [0, 0], "explicitBounds": [1],
+    });
+    for (last, left) in [(without_bounds, vec![Some("1")]), (with_bounds, vec![])] {
+        let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
+        let first = json!({
+            "timeUnixNano": START.0, "count": 3, "sum": 4, "bucketCounts": [1, 2], "explicitBounds": [1],
+        });
+        let histogram = json!({"aggregationTemporality": 2, "dataPoints": [first, last]});
+        let metric = json!({"name": "wait", "histogram": histogram});
+        gateway.export(&[resource(&json!({}), vec![metric])]).await.unwrap();
+        let stored = gateway.stored().await;
+        assert_eq!(stored.len(), 4);
+        let shown =
+            stored.iter().filter(|(_, samples)| !samples.values().any(|value| value.is_nan()));
+        assert_eq!(Vec::from_iter(shown.map(|(labels, _)| labels.get("le"))), left);
     }
 }

@@ -85,14 +85,21 @@ async fn equal_points_of_pods_that_have_one_name_in_two_clusters_are_no_resend()
 }
 
 #[tokio::test]
-#[should_panic = "two processes counted 5 each"]
-async fn known_issue_equal_deltas_of_two_processes_of_one_pod_both_count_or_one_is_refused() {
-    let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
-    let delta = metric("delta", "m.n", &json!({}), [END - SECOND, END]);
-    let export = [resource(&json!({"k8s.pod.name": "web-0"}), vec![delta])];
-    gateway.export(&export).await.unwrap();
-    let rejected = gateway.export(&export).await.unwrap().0;
-    assert!(rejected == 1 || total(&gateway).await == 10.0, "two processes counted 5 each");
+async fn equal_deltas_of_two_processes_of_one_pod_count_once_unless_their_resources_differ() {
+    let pod = json!({"k8s.pod.name": "web-0"});
+    let with = |key: &str| [1, 2].map(|n| json!({"k8s.pod.name": "web-0", key: n}));
+    for (processes, expected) in [
+        ([pod.clone(), pod], 5.0),
+        (with("service.instance.id"), 10.0),
+        (with("process.pid"), 10.0),
+    ] {
+        let gateway = Gateway::new(Timestamp::MIN, 0.0, 0).await;
+        for process in &processes {
+            let delta = metric("delta", "m.n", &json!({}), [END - SECOND, END]);
+            assert_eq!(gateway.export(&[resource(process, vec![delta])]).await.unwrap().0, 0);
+        }
+        assert_eq!(total(&gateway).await, expected, "{processes:?}");
+    }
 }
 
 #[tokio::test]
