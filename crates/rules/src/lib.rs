@@ -124,6 +124,8 @@ pub struct Ruler {
     rounds: Semaphore,
     /// What the alerts of its groups take.
     alert_bytes: AtomicUsize,
+    /// What the samples take that its alerts work out while writes fail.
+    stand_in_bytes: AtomicUsize,
     /// YAML takes many times its size to read or write, so a node does one at a time.
     yaml_turn: Arc<Semaphore>,
 }
@@ -143,6 +145,7 @@ impl Ruler {
             turns,
             rounds: Semaphore::new(recorder::ROUNDS_AT_ONCE),
             alert_bytes,
+            stand_in_bytes: AtomicUsize::new(0),
             yaml_turn,
         })
     }

@@ -2,6 +2,7 @@
 
 mod budget;
 mod cardinality;
+mod copy;
 mod edges;
 mod job;
 pub mod keep;
@@ -18,6 +19,7 @@ mod windows;
 use budget::Budget;
 use bytes::Bytes;
 pub use cardinality::Cardinality;
+pub use copy::Dependence;
 pub use edges::edges_of;
 use futures::{FutureExt, TryStreamExt, future::BoxFuture, future::try_join_all};
 use itertools::Itertools;

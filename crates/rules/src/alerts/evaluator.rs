@@ -28,6 +28,7 @@ use crate::{
     catalog::Stored,
     lines::OUTAGE_TOLERANCE_MS,
     output::Output,
+    recorder::StandIn,
     rule::{Alerting, Found, Outcome, Rule},
     unseen::{Hiding, Unseen},
 };
@@ -71,6 +72,8 @@ pub struct Evaluator {
     turns: Arc<Semaphore>,
     /// The revision of the catalog, and by that the earlier and all inputs, once they have been needed.
     inputs: (u64, [Option<Arc<Inputs>>; 2]),
+    /// Present only while writes fail.
+    stand_in: Option<StandIn>,
     /// Whether an alert is about to change, so that all inputs must be complete.
     is_changing: bool,
     /// Since when its inputs have held it back, with no outage.
@@ -100,6 +103,7 @@ impl Evaluator {
             alerting: rule.alerting.expect("a family has only alerting rules"),
             unseen: unseen(&member, &rule),
             inputs: Default::default(),
+            stand_in: None,
             is_changing: false,
             held_since_ms: None,
             failures: 0,
@@ -214,13 +218,18 @@ impl Evaluator {
 
     async fn progress(&mut self, asks_all: bool, unsettled: i64) -> Progress {
         let (inputs, now) = (self.inputs(asks_all), self.ruler.now_millis());
+        let revision = self.ruler.catalog.revision();
+        let stand_in = self.stand_in.take().filter(|stand_in| stand_in.revision == revision);
         let mut is_out = self.ruler.watermark() < now;
         if inputs.len() == 0 || is_out && inputs.are_for_templates() {
             return Progress::COMPLETE;
         }
-        // Nothing is recorded while writes fail.
         let mut progress = Progress::UNKNOWN;
-        if self.ruler.writes_work() {
+        let outage_ms = self.ruler.watermark.lock().failing_since_ms(now);
+        if let Some(outage_ms) = outage_ms {
+            progress.recorded_ms =
+                self.work_out_inputs(stand_in, outage_ms, now).await.unwrap_or(0);
+        } else if self.ruler.writes_work() {
             let _turn = self.turns.acquire().await;
             let read = move |ruler, query| inputs.progress(ruler, query);
             match self.ruler.query(&self.shared.name.tenant, read).await {
@@ -234,6 +243,25 @@ impl Evaluator {
             return Progress::COMPLETE;
         }
         progress
+    }
+
+    /// Nothing is recorded while writes fail, so the rule evaluates the recording rules that it reads.
+    /// Returns the last time for which it has their samples.
+    async fn work_out_inputs(
+        &mut self,
+        stand_in: Option<StandIn>,
+        outage_ms: i64,
+        now: i64,
+    ) -> Option<i64> {
+        let tenant = &self.shared.name.tenant;
+        let mut stand_in = match stand_in {
+            Some(stand_in) => stand_in,
+            None => StandIn::begin(&self.ruler, tenant, &self.rule, outage_ms).await.ok()?,
+        };
+        if let Err(error) = stand_in.advance_to(self.time_at(now)).await {
+            tracing::debug!(%error, %tenant, rule = self.rule.name, "an alert lacks its input");
+        }
+        self.stand_in.insert(stand_in).reached_ms()
     }
 
     /// Evaluates the newest time, and sends the alerts that fire. It gives `None` if nothing is to be
@@ -417,7 +445,9 @@ impl Evaluator {
         let start = first - self.member.stored.group.query_offset_ms();
         let (rule, times) =
             (self.rule.clone(), Grid { start, step: self.interval_ms(), len: count as usize });
-        let (backend, unseen) = (self.ruler.config.backend.clone(), self.unseen.clone());
+        let stored = || self.ruler.config.backend.clone();
+        let backend = self.stand_in.as_ref().map_or_else(stored, StandIn::backend);
+        let unseen = self.unseen.clone();
         let evaluate = move |ruler: Arc<Ruler>, query| async move {
             rule.evaluate_steps(
                 &ruler.config,

@@ -3,12 +3,10 @@
 //! Only an evaluation shows which keys and times a rule reads, and no pass evaluates such a rule.
 //! Until it has been rehearsed, any write from before its end counts as a change to all its times.
 
-use std::sync::Arc;
-
 use futures::future::join_all;
 use treering_eval::Grid;
 
-use super::{LONGEST_PERIOD_MS, Recording, may_pass, pass::RULES_AT_ONCE};
+use super::{LONGEST_PERIOD_MS, Recording, evaluation::Basis, may_pass, pass::RULES_AT_ONCE};
 
 impl Recording {
     /// Evaluates a few such rules at their last times, only to learn what they read.
@@ -24,7 +22,7 @@ impl Recording {
             let version = &self.tracks[at].version;
             let start = version.recorder.time_at(version.span.end - 1);
             let times = Grid { start, step: version.recorder.interval_ms, len: 1 };
-            self.evaluate(at, times, Arc::default(), None)
+            self.evaluate(at, times, Basis::default())
         };
         let answers = join_all(Vec::from_iter(batch.iter().map(evaluate))).await;
         for (at, found) in batch.into_iter().zip(answers) {

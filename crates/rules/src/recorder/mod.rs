@@ -8,16 +8,20 @@
 mod backlog;
 mod checkpoint;
 mod doubt;
+mod evaluation;
 mod former;
 mod neighbours;
 mod pass;
 mod readers;
 mod reconcile;
 mod removals;
+mod ring;
 mod round;
+mod stand_in;
 mod succession;
 mod times;
 mod track;
+mod unstored;
 mod upgrade;
 mod versions;
 mod watch;
@@ -33,7 +37,7 @@ use foldhash::{HashMap, HashSet};
 use futures::{FutureExt, future::join_all};
 use metrics::counter;
 use tokio::time::{Instant, sleep, timeout};
-use treering_core::{Error, Query, Result, Signal, TimeRange};
+use treering_core::{Error, Result, Signal, TimeRange};
 use treering_eval::Grid;
 
 pub use self::{
@@ -41,20 +45,22 @@ pub use self::{
     readers::Readers,
     reconcile::LOOKBACK_MS,
     round::ROUNDS_AT_ONCE,
+    stand_in::StandIn,
     succession::moved_starts,
     versions::{Beginning, Spans, Starts, recorders},
 };
 use self::{
     doubt::Doubt,
-    reconcile::{Reconciler, Revisions, last_of},
+    evaluation::{Basis, Evaluated, Evaluation},
+    reconcile::{Revisions, last_of},
     removals::Removals,
     succession::{Predecessors, handed_over_ms},
     track::Track,
     versions::{Version, edited_ms, versions},
-    watch::{Depth, Noting, Pace, Read, Watch},
+    watch::{Depth, Pace, Watch},
     writes::Writes,
 };
-use crate::{Ruler, catalog::Stored, unseen::Hiding};
+use crate::{Ruler, catalog::Stored};
 
 /// Any write revises the times that are at most this old: an hour, and some slack for clocks.
 const REVISED_FOR_MS: i64 = 3_900_000;
@@ -95,14 +101,13 @@ struct Recording {
     watch: Watch,
     pace: Pace,
     doubt: Option<Doubt>,
+    /// Whether the recursive rules have had the last turn of the round under way.
+    has_ring_run: bool,
     /// When missed times are next tried, and the wait after that.
     retry: (i64, i64),
     /// When former rules may next be rehearsed.
     rehearsal_ms: i64,
 }
-
-/// With what the query read.
-type Evaluated = (Result<Revisions>, Vec<Read>);
 
 impl Recording {
     async fn resume(ruler: Arc<Ruler>, stored: Arc<Stored>) -> Self {
@@ -114,6 +119,7 @@ impl Recording {
         let mut this = Self {
             pace: Pace::new(period_ms(&stored), ruler.now_millis()),
             doubt: settled_ms.map(|own| Doubt::after(own, checkpoint.blocked.is_empty())),
+            has_ring_run: false,
             tracks: Vec::new(),
             is_checkpoint_stored: true,
             predecessors: Predecessors::default(),
@@ -344,8 +350,9 @@ impl Recording {
         look_timeout: Duration,
     ) -> Vec<(Result<Revisions>, Duration)> {
         let (started, removals) = (Instant::now(), self.watch.removals.clone());
+        let basis = Basis { confirmed: confirmed.clone(), ..Basis::default() };
         let evaluate = |&(at, times): &(usize, Grid)| {
-            self.evaluate(at, times, confirmed.clone(), Some(removals.clone()))
+            self.evaluate(at, times, Basis { removals: Some(removals.clone()), ..basis.clone() })
                 .map(move |found| (found, started.elapsed()))
         };
         let all = join_all(Vec::from_iter(asked.iter().map(evaluate))).await;
@@ -359,16 +366,21 @@ impl Recording {
         for (&(at, times), (answer, _)) in asked.iter().zip(&mut answers) {
             let is_allowed = |own| has_looked && self.has_whole_input(at, own);
             if answer.as_ref().is_ok_and(|own| !own.changed_ms.is_empty() && !is_allowed(own)) {
-                let found = self.evaluate(at, times, confirmed.clone(), None).await;
+                let found = self.evaluate(at, times, basis.clone()).await;
                 *answer = self.note_reads(at, found);
             }
-            if let Ok(Revisions { kept, unread: None, .. }) = answer
-                && self.watch.removals.noticed.at_ms == removals.noticed.at_ms
-            {
-                self.tracks[at].verify(times, kept);
+            if let Ok(revisions) = answer {
+                self.note_verified(at, times, revisions, &removals);
             }
         }
         answers
+    }
+
+    /// Notes that some times are right, unless records have gone since they were evaluated `before`.
+    fn note_verified(&mut self, at: usize, times: Grid, revisions: &Revisions, before: &Removals) {
+        if revisions.unread.is_none() && self.watch.removals.noticed.at_ms == before.noticed.at_ms {
+            self.tracks[at].verify(times, &revisions.kept);
+        }
     }
 
     /// Whether, by the last look, none of the times that some revisions change has lost input.
@@ -381,60 +393,26 @@ impl Recording {
         })
     }
 
-    /// Queries with the same `confirmed` generation see all that was acknowledged before the first began.
     fn evaluate(
         &mut self,
         at: usize,
         times: Grid,
-        confirmed: Arc<OnceLock<u64>>,
-        removals: Option<Arc<Removals>>,
+        basis: Basis,
     ) -> impl Future<Output = Result<Evaluated>> + use<> {
-        let (version, known) = (self.tracks[at].version.clone(), self.tracks[at].known());
-        let predecessors = match times.start == version.recorder.first_ms {
-            true => self.predecessors.of(&self.ruler.catalog, &self.stored, version.recorder),
-            false => Vec::new(),
-        };
-        counter!("treering_rule_times_evaluated_total").increment(times.len as u64);
-        let (ruler, tenant) = (self.ruler.clone(), self.stored.key.tenant.clone());
-        let is_ending = self.tracks[at]
-            .end_ms()
-            .is_some_and(|own| (times.start..=last_of(times)).contains(&own));
-        let handed_over_ms = match is_ending {
-            true => handed_over_ms(&self.ruler.catalog, &self.stored, &version),
-            false => version.span.end,
-        };
-        let verified = self.tracks[at].verified.clone();
-        let remembered_ms = self.stored.remembered_ms(self.ruler.now_millis());
-        let work = async move |ruler: Arc<Ruler>, query: Query| {
-            confirmed.get().inspect(|&&known| _ = query.confirmed_generation().set(known));
-            let (backend, unseen) = (ruler.config.backend.clone(), version.unseen.clone());
-            let hiding =
-                Arc::new(Hiding { backend: backend.clone(), unseen, from_ms: times.start });
-            let [backend, input] = [backend, hiding].map(Noting::new);
-            let reconciler = Reconciler {
-                config: &ruler.config,
-                backend: &backend,
-                input: &input,
-                removals: removals.as_deref(),
-                verified: &verified,
-                query: &query,
-                version: &version,
-                predecessors: &predecessors,
-                handed_over_ms,
-                remembered_ms,
-            };
-            let revisions = reconciler.reconcile(times, known).await;
-            query.confirmed_generation().get().inspect(|&&own| _ = confirmed.set(own));
-            Ok((
-                revisions,
-                [backend, input].iter().flat_map(|own| own.reads(&query, times)).collect(),
-            ))
-        };
-        async move { ruler.query(&tenant, work).await }
+        let track @ Track { version, .. } = &self.tracks[at];
+        let catalog = &self.ruler.catalog;
+        let mut evaluation = Evaluation::new(track, times, basis);
+        if times.start == version.recorder.first_ms {
+            evaluation.predecessors = self.predecessors.of(catalog, &self.stored, version.recorder);
+        }
+        if track.end_ms().is_some_and(|end_ms| (times.start..=last_of(times)).contains(&end_ms)) {
+            evaluation.handed_over_ms = handed_over_ms(catalog, &self.stored, version);
+        }
+        evaluation.run(self.ruler.clone(), self.stored.clone())
     }
 
     fn note_reads(&mut self, at: usize, found: Result<Evaluated>) -> Result<Revisions> {
-        let (revisions, reads) = found?;
+        let Evaluated { revisions, reads } = found?;
         for read in reads {
             self.tracks[at].note_reach(read.source.1, read.reach);
             self.watch.note(read);

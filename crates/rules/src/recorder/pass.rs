@@ -11,7 +11,9 @@ use metrics::{counter, histogram};
 use tokio::time::{Instant, sleep, timeout};
 use treering_eval::Grid;
 
-use super::{Recording, needs_dividing, period_ms, versions::Version, writes::Writes};
+use super::{
+    Recording, evaluation::Basis, needs_dividing, period_ms, versions::Version, writes::Writes,
+};
 use crate::alerts::Inputs;
 
 /// A slower look does not hold up a pass.
@@ -131,7 +133,7 @@ impl Recording {
                 let recorder = self.tracks[at].version.recorder;
                 let times =
                     Grid { start: recorder.time_at(sample_ms), step: recorder.interval_ms, len: 1 };
-                self.evaluate(at, times, Arc::default(), None)
+                self.evaluate(at, times, Basis::default())
             };
             let all = join_all(Vec::from_iter(batch.iter().map(evaluate))).await;
             batch.iter().zip(all).for_each(|(&at, found)| _ = self.note_reads(at, found));

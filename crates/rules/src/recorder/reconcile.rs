@@ -9,7 +9,9 @@ use std::collections::BTreeMap;
 use foldhash::{HashMap, HashSet};
 use treering_core::{Backend, Error, Labels, METRIC_NAME, MatchOp, Matcher, Query, Result};
 use treering_eval::{Grid, Pacer};
-use treering_metrics::{ENDED_NAN, MAX_REVISIONS, RECORDED_BY, Recorder, WITHDRAWN_NAN};
+use treering_metrics::{
+    ENDED_NAN, MAX_REVISIONS, RECORDED_BY, Recorder, SampleBatch, WITHDRAWN_NAN,
+};
 use treering_promql::{Data, Points, Timing, Value};
 
 use super::{
@@ -58,6 +60,16 @@ impl Sample {
         }
     }
 
+    /// Adds it to the series that a batch has last started.
+    pub fn add_to(&self, batch: &mut SampleBatch, millis: i64) {
+        match self {
+            Self::Value(Value::Float(value)) => batch.float(millis, *value),
+            Self::Value(Value::Histogram(value)) => batch.histogram(millis, &value.to_stored()),
+            Self::Ended => batch.float(millis, ENDED_NAN),
+            Self::Withdrawn => batch.float(millis, WITHDRAWN_NAN),
+        }
+    }
+
     fn is_value(&self) -> bool {
         matches!(self, Self::Value(_))
     }
@@ -103,6 +115,19 @@ pub struct Revisions {
     pub kept: Times,
     /// Whether those are kept only until it is known what their input has lost.
     pub is_deferred: bool,
+}
+
+impl Revisions {
+    /// What decides whether they may be stored.
+    pub fn without_series(&self) -> Self {
+        Self {
+            unread: self.unread.clone(),
+            inputs: self.inputs.clone(),
+            changed_ms: self.changed_ms.clone(),
+            kept: self.kept.clone(),
+            ..Self::default()
+        }
+    }
 }
 
 /// What earlier evaluations tell of a rule.

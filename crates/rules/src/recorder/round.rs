@@ -7,8 +7,8 @@ use tokio::time::timeout;
 use super::{
     RETRY_MS, Recording, WAKE_EVERY_MS, needs_dividing,
     pass::{Batch, LOOK_TIMEOUT},
-    reconcile::last_of,
     track::Track,
+    writes::Writes,
 };
 
 /// So many of a node's groups query the past at once. Rules go before dashboards.
@@ -18,7 +18,8 @@ pub const ROUNDS_AT_ONCE: usize = 8;
 enum Urgency {
     /// Only these hold up the next round.
     InOrder,
-    /// Each revision of such a rule calls for the next, up to a present that moves on.
+    /// A ring that has had the last turn. Each of its revisions calls for the next, up to a
+    /// present that moves on.
     Recursive,
     Failing,
 }
@@ -52,44 +53,57 @@ impl Recording {
                 }
             }
         };
-        let (rules, mut writes) = (self.take_batch(at).rules, self.begin_writes());
-        let answers = self.ask_all(&rules, &Arc::default(), Duration::MAX).await;
+        let mut writes = match is_in_ring(&self.tracks[at]) {
+            true => self.run_ring(at).await,
+            false => self.ask_past(at).await,
+        };
         drop(turn);
         // A successor could not tell these samples from ones that were recorded before the removal.
-        let noticed_ms = self.watch.removals.noticed.at_ms;
-        if rules
-            .iter()
-            .any(|&(at, times)| self.tracks[at].next_ms <= last_of(times).min(noticed_ms))
-        {
+        if writes.records_up_to(self.watch.removals.noticed.at_ms, &self.tracks) {
             self.is_checkpoint_stored = false;
             self.store_checkpoint().await;
         }
+        writes.store(&*ruler.config.sink, &mut self.tracks).await;
+        true
+    }
+
+    /// Evaluates the next times of a rule that is in no ring.
+    async fn ask_past(&mut self, at: usize) -> Writes {
+        self.has_ring_run = false;
+        let rules = self.take_batch(at).rules;
+        let mut writes = self.begin_writes();
+        let answers = self.ask_all(&rules, &Arc::default(), Duration::MAX).await;
         for ((at, times), (answer, _)) in rules.into_iter().zip(answers) {
             match needs_dividing(&answer, times) {
                 true => self.tracks[at].halve(times),
                 false => _ = self.accept(at, times, answer, &mut writes),
             }
         }
-        writes.store(&*ruler.config.sink, &mut self.tracks).await;
-        true
+        writes
+    }
+
+    /// The recursive rule that has the round's earliest time.
+    pub(super) fn next_in_ring(&self) -> Option<usize> {
+        let tracks = self.tracks.iter().enumerate();
+        let ring = tracks.filter(|(_, track)| track.is_in_round() && is_in_ring(track));
+        ring.min_by_key(|(_, track)| track.round_ms()).map(|(at, _)| at)
     }
 
     /// Recursive rules go by time, and the others one rule after another.
     fn next_in_round(&self) -> Option<(Urgency, usize)> {
         let urgency = |own: &Track| match own.version.is_recursive && self.doubt.is_none() {
             _ if own.is_failing => Urgency::Failing,
-            true if own.missing_ms().is_none() => Urgency::Recursive,
+            true if self.has_ring_run => Urgency::Recursive,
             _ => Urgency::InOrder,
         };
         let all = self.tracks.iter().enumerate().filter(|own| own.1.is_in_round());
-        let (urgency, at) = all.clone().map(|own| (urgency(own.1), own.0)).min()?;
-        let ring = all.filter(|own| is_in_ring(own.1) && is_in_ring(&self.tracks[at]));
-        Some((urgency, ring.min_by_key(|own| own.1.round_ms()).map_or(at, |own| own.0)))
+        let (urgency, at) = all.map(|(at, track)| (urgency(track), at)).min()?;
+        Some((urgency, if is_in_ring(&self.tracks[at]) { self.next_in_ring()? } else { at }))
     }
 
     /// A rule's next times. Recursive rules take theirs together as a pass does, or they would fall
     /// behind the passes, each of which builds on the wrong samples.
-    fn take_batch(&mut self, first: usize) -> Batch {
+    pub(super) fn take_batch(&mut self, first: usize) -> Batch {
         let (mut batch, time_ms) = (Batch::default(), self.tracks[first].round_ms());
         let (is_ring, are_spent) = (is_in_ring(&self.tracks[first]), is_spent(&self.tracks[first]));
         for (at, track) in self.tracks.iter_mut().enumerate().skip(first) {
@@ -107,6 +121,7 @@ impl Recording {
     }
 
     async fn plan_round(&mut self) {
+        self.has_ring_run = false;
         let doubted = self.settle().await;
         let now_ms = self.ruler.now_millis();
         if self.watch.due_ms <= now_ms {

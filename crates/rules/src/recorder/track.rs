@@ -331,6 +331,11 @@ impl Track {
     /// Has the round take these times again, half as many at once.
     pub fn halve(&mut self, times: Grid) {
         self.most_times = times.len / 2;
+        self.put_back(times);
+    }
+
+    /// Has the round take these times again.
+    pub fn put_back(&mut self, times: Grid) {
         self.round.add(times.start..last_of(times) + 1);
     }
 

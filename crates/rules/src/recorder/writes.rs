@@ -6,10 +6,12 @@ use foldhash::HashSet;
 use metrics::counter;
 use treering_core::{Fence, Labels, Reason, Sink, Tenant};
 use treering_eval::Grid;
-use treering_metrics::{ENDED_NAN, RECORDED_BY, SampleBatch, WITHDRAWN_NAN};
-use treering_promql::Value;
+use treering_metrics::{RECORDED_BY, SampleBatch};
 
-use super::{reconcile::Sample, track::Track};
+use super::{
+    reconcile::{Sample, last_of},
+    track::Track,
+};
 use crate::output::{fits, refusal, too_large};
 
 /// A write is made once it has so many samples.
@@ -31,6 +33,8 @@ pub struct Writes {
     shares: Vec<Share>,
     /// Those with samples that no query can see yet.
     pub metrics: HashSet<String>,
+    /// Whether each share has read those before it, and so fails with them.
+    pub is_chained: bool,
 }
 
 impl Writes {
@@ -38,11 +42,18 @@ impl Writes {
     pub fn new(tenant: &Tenant, fence: u64) -> Self {
         let ((shares, metrics), mut batch) = (Default::default(), SampleBatch::new(tenant));
         batch.fence = Some(Fence { queriers: Some(fence), ..Fence::default() });
-        Self { tenant: tenant.clone(), fence, batch, shares, metrics }
+        Self { tenant: tenant.clone(), fence, batch, shares, metrics, is_chained: false }
     }
 
     pub fn is_full(&self) -> bool {
         self.batch.len() >= FULL_ROWS
+    }
+
+    /// Whether it records a time for the first time that is not after `millis`.
+    pub fn records_up_to(&self, millis: i64, tracks: &[Track]) -> bool {
+        let is_new =
+            |share: &Share| tracks[share.track].next_ms <= last_of(share.times).min(millis);
+        self.shares.iter().any(is_new)
     }
 
     pub fn add(
@@ -61,14 +72,7 @@ impl Writes {
             self.batch.series(labels.with(RECORDED_BY, &label).iter());
             for (millis, sample) in samples {
                 revised += u64::from(recorder.time_at(millis) < millis);
-                match sample {
-                    Sample::Value(Value::Float(value)) => self.batch.float(millis, value),
-                    Sample::Value(Value::Histogram(own)) => {
-                        self.batch.histogram(millis, &own.to_stored())
-                    }
-                    Sample::Ended => self.batch.float(millis, ENDED_NAN),
-                    Sample::Withdrawn => self.batch.float(millis, WITHDRAWN_NAN),
-                }
+                sample.add_to(&mut self.batch, millis);
             }
         }
         counter!("treering_rule_samples_revised_total").increment(revised);
@@ -79,23 +83,35 @@ impl Writes {
         self.shares.push(Share { track: position, times, rows, is_right });
     }
 
+    /// Drops what was added, as if its write had failed.
+    pub fn abandon(&mut self, tracks: &mut [Track]) {
+        let Self { shares, .. } = std::mem::replace(self, Self::new(&self.tenant, self.fence));
+        shares.iter().for_each(|share| tracks[share.track].finish(share.times, false, false));
+    }
+
     /// Stores what was added, and tells each track what became of its times.
     pub async fn store(&mut self, sink: &dyn Sink, tracks: &mut [Track]) {
-        let Self { batch, shares, .. } =
+        let Self { batch, shares, is_chained, .. } =
             std::mem::replace(self, Self::new(&self.tenant, self.fence));
         let written = if batch.is_empty() {
             Ok(Default::default())
         } else {
             sink.write(Arc::new(batch)).await
         };
+        let mut is_broken = false;
         for Share { track, times, rows, is_right } in shares {
             let track = &mut tracks[track];
             let refusals = match &written {
+                _ if is_broken => {
+                    track.finish(times, false, false);
+                    continue;
+                }
                 Ok(refusals) => refusals.within(rows),
                 Err(_) if rows.is_empty() => Default::default(),
                 Err(_) => {
                     counter!("treering_rule_group_waits_total").increment(1);
                     track.finish(times, false, false);
+                    is_broken = is_chained;
                     continue;
                 }
             };
@@ -103,6 +119,7 @@ impl Writes {
             // A conflict is another evaluator's revision, which may have read less.
             let is_right = is_right && !has(Reason::Damaged) && !has(Reason::Conflict);
             track.finish(times, !has(Reason::Damaged), is_right);
+            is_broken = is_chained && has(Reason::Damaged);
             if let Some(first) = refusals.iter().find(|own| own.reason != Reason::Conflict) {
                 track.state.error = Some(refusal(first.reason, &first.example));
             }

@@ -113,6 +113,13 @@ impl Alertmanager {
         word["annotations"][name].as_str().map(Into::into)
     }
 
+    /// The name and the last `startsAt` of each alert that it has heard of.
+    pub fn starts(&self) -> Vec<(String, String)> {
+        let start =
+            |word: &Value| (word["labels"]["alertname"].to_string(), word["startsAt"].to_string());
+        self.state.lock().last_words.values().map(start).collect()
+    }
+
     pub fn ended(&self) -> Vec<String> {
         self.state.lock().ended.clone()
     }

@@ -50,6 +50,8 @@ pub struct Faults {
     pub late_samples: AtomicBool,
     /// They take 200 ms, as from a store.
     pub cold_samples: AtomicBool,
+    /// They take so many milliseconds.
+    pub read_ms: AtomicU64,
     /// Reads of samples are refused as too many.
     pub refused_samples: AtomicBool,
     /// Reads of samples need a damaged object.
@@ -245,6 +247,9 @@ impl Backend for World {
             }
             if self.faults.cold_samples.load(Relaxed) {
                 tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+            if let millis @ 1.. = self.faults.read_ms.load(Relaxed) {
+                tokio::time::sleep(Duration::from_millis(millis)).await;
             }
             unless(&self.faults.refused_samples)?;
             let mut reads = self.sample_reads.lock();

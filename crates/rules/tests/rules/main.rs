@@ -17,6 +17,8 @@ mod removals;
 mod revisions;
 mod rows;
 mod series;
+mod stand_ins;
+mod totals;
 
 use cluster::{Cluster, START_MS};
 use serde_json::{Value, json};

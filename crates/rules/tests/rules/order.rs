@@ -189,16 +189,6 @@ pub async fn fail_writes(cluster: &Cluster, seconds: std::ops::Range<i64>) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "known issue"]
-async fn known_issue_an_alert_on_a_recorded_series_fires_while_writes_fail() {
-    let cluster = Cluster::start(1).await;
-    let rules = json!([record("level", &between(30, 1000)), alert("A", "level")]);
-    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
-    fail_writes(&cluster, 20..90).await;
-    assert!(cluster.alertmanager.is_firing("A"), "known issue");
-}
-
-#[tokio::test(start_paused = true)]
 async fn recording_rules_see_an_alert_in_its_turn() {
     let cluster = Cluster::start(3).await;
     let count = r#"count(ALERTS{alertname="Down"}) or vector(0)"#;

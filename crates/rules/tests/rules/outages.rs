@@ -742,7 +742,8 @@ async fn an_alert_on_a_recorded_series_keeps_its_state_while_that_is_owed() {
     cluster.wait(35).await;
     cluster.faults.writes.store(true, Relaxed);
     cluster.wait(40).await;
-    assert_eq!(cluster.alertmanager.firing(), [r#"{"alertname":"Recent"}"#]);
+    let holding = [r#"{"alertname":"Lasting"}"#, r#"{"alertname":"Recent"}"#];
+    assert_eq!(cluster.alertmanager.firing(), holding);
     cluster.faults.writes.store(false, Relaxed);
     cluster.wait(15).await;
     assert!(cluster.alertmanager.is_firing("Lasting"));

@@ -491,28 +491,6 @@ async fn many_recursive_rules_catch_up_and_keep_back_no_other_revision() {
     );
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic = "the revisions fall behind"]
-async fn known_issue_nor_do_running_totals_that_take_their_whole_interval() {
-    let cluster = Cluster::start(1).await;
-    let rules = [
-        record("before", "sum(load)"),
-        record("total", "(sum(total) or vector(0)) + sum(before)"),
-        record("higher", "(sum(higher) or vector(0)) + sum(total)"),
-        record("copy", "sum(higher)"),
-        record("after", "sum(load)"),
-    ];
-    cluster.store("ns", &group("g", "1s", json!(rules)).to_string()).await;
-    for second in 0..480 {
-        let millis = START_MS + 1000 * (second - 20);
-        cluster.write(&[("__name__", "load")], &[(millis, (millis / 1000) as f64)]).await;
-        cluster.wait_until(second + 1).await;
-    }
-    let after = cluster.samples("after").await;
-    let right = after.iter().take_while(|own| own.1 == (own.0 / 1000) as f64).count();
-    assert!(right >= 150, "the revisions fall behind: {right} are right");
-}
-
 /// Sends a record that is two hours late, and tells whether the sum of that time comes to have it.
 async fn is_revised_after_hours(is_running: bool, is_edited: bool) -> bool {
     let mut cluster = Cluster::start(1).await;
