@@ -14,4 +14,10 @@
 
 **After a takeover** the whole group still waited, since the new evaluator took any doubt for an outage's. It now goes by that list. `even_after_a_takeover` failed before.
 
-**Still open** after an outage, whose doubt ends only for a whole group: `known_issue_or_an_outage`. Each rule would need a doubt of its own. That has not been tried.
+**After an outage** the whole group waited too. That doubt ends by a round once all times are recorded, which a failing rule never allows.
+The doubt now lists the rules that it has cleared. While a rule fails, the round is made for those that neither fail nor read one that does, and again when it recovers.
+A rule that fails during that round stays in doubt. The checkpoint's list of blocked rules carries this to a successor, so its format is the same.
+
+Merely ignoring failing rules was dropped on paper: when one recovers, alerts would trust its times before they are revised.
+
+`after_an_outage_a_rule_that_needs_a_lost_file_holds_back_no_alert_on_its_siblings` was an expected failure. `beside_a_failing_rule_an_outage_ends_no_alert_whose_sender_resends` checks that no rule is cleared too soon.

@@ -86,12 +86,17 @@ impl Checkpoint {
             return [*time_ms; 2];
         }
         let is_known = self.next_ms.contains_key(&rule.recorder);
-        if is_known && !self.blocked.is_empty() && !self.blocked.contains(&rule.recorder) {
+        if is_known && self.is_cleared(rule.recorder) {
             return [self.time_ms.unwrap_or(0); 2];
         }
         let last_ms = if is_known { i64::MAX } else { rule.start_ms - 1 };
         [self.recorded_ms, self.settled_ms]
             .map(|own| own.unwrap_or(0).max(rule.first_ms - 1).min(last_ms))
+    }
+
+    /// Whether only other recorders keep the group's times back.
+    pub(super) fn is_cleared(&self, recorder: u64) -> bool {
+        !self.blocked.is_empty() && !self.blocked.contains(&recorder)
     }
 
     /// The group's newest from `since_ms` on, or else one made from an earlier release's. Without

@@ -114,11 +114,9 @@ impl Recording {
         let since_ms = ruler.now_millis() - backfilled_for_ms(&stored) - LOOKBACK_MS;
         let checkpoint = Checkpoint::recover(&ruler, &stored, since_ms).await;
         let stored = checkpoint.catch_up(&ruler, stored).await;
-        let settled_ms =
-            checkpoint.settled_ms.filter(|_| checkpoint.settled_ms < checkpoint.time_ms);
         let mut this = Self {
             pace: Pace::new(period_ms(&stored), ruler.now_millis()),
-            doubt: settled_ms.map(|own| Doubt::after(own, checkpoint.blocked.is_empty())),
+            doubt: Doubt::left_in(&checkpoint),
             has_ring_run: false,
             tracks: Vec::new(),
             is_checkpoint_stored: true,

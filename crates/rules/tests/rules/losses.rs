@@ -245,9 +245,33 @@ async fn even_after_a_takeover() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "the alert waits"]
-async fn known_issue_or_an_outage() {
-    assert!(fires_beside_a_failing_rule(20).await, "the alert waits");
+async fn after_an_outage_a_rule_that_needs_a_lost_file_holds_back_no_alert_on_its_siblings() {
+    assert!(fires_beside_a_failing_rule(20).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn beside_a_failing_rule_an_outage_ends_no_alert_whose_sender_resends() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([
+        {"record": "long", "expr": "rate(x[2d]) or vector(1)"},
+        {"record": "seen", "expr": "max_over_time(up[10s])"},
+        {"alert": "Up", "expr": "seen"},
+    ]);
+    cluster.store("ns", &group("g", "5s", rules).to_string()).await;
+    let mut backlog = Vec::new();
+    for second in 0..240 {
+        if second == 30 {
+            *cluster.faults.lost.lock() = Some((Signal::Metrics, START_MS - 3_600_000));
+        }
+        cluster.faults.writes.store((60..100).contains(&second), Relaxed);
+        backlog.extend((second < 200).then(|| (cluster.now_ms(), 1.0)));
+        if !(60..155).contains(&second) {
+            cluster.write(&[("__name__", "up")], &std::mem::take(&mut backlog)).await;
+        }
+        assert!(second > 200 || cluster.alertmanager.ended().is_empty(), "at {second}");
+        cluster.wait(1).await;
+    }
+    assert_eq!(cluster.alertmanager.ended(), [r#"{"alertname":"Up"}"#]);
 }
 
 #[tokio::test(start_paused = true)]
