@@ -1,4 +1,4 @@
-# Running totals that take their whole interval are revised ever later (open)
+# Running totals that take their whole interval were revised ever later
 
 **Found by** the outside test of the fixes of rules, as a lead.
 
@@ -11,6 +11,6 @@ While it has missed times it also holds up the next round, and so the revisions 
 **An attempt that was undone** let plain rules go first while a total revises its past. After the test's 480 s, a plain rule then had its first 459 samples right instead of 49.
 But the plain rules took every turn, and the total had recorded 2 times instead of 222.
 
-A total would have to be evaluated for many times before one write. A longer interval avoids it, as does a `query_offset` that covers the sender's delay.
+**Fix.** A total is [evaluated for many times before one write](../unstored-samples.md), and takes turns with the plain rules.
 
-**Test.** `known_issue_nor_do_running_totals_that_take_their_whole_interval` is expected to fail.
+**Tests.** `running_totals_whose_passes_fill_their_interval_keep_up_with_a_late_sender` and `random_lateness_and_failing_writes_leave_every_time_of_a_ring_right` failed before. The second has passed on 36 seeds.
