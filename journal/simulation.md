@@ -36,7 +36,7 @@ Each safeguard was removed in turn, and counts as caught only when a client gets
 | Removed | First seed to fail | The answer |
 | --- | --- | --- |
 | the seal | 8 | lacks an acknowledged record |
-| the manifest's token, and the look for lost claims | every seed of `sim::fencing`, since random faults came to need hundreds | lacks an acknowledged record |
+| the manifest's token, and the look for lost claims | 13, and every seed of `sim::fencing`. For a while random faults needed hundreds | lacks an acknowledged record |
 | the horizon | 0 | lacks an acknowledged record |
 | the wait L | 13 | lacks an acknowledged record |
 | acknowledging only the stored prefix | 0 | lacks an acknowledged record |

@@ -84,7 +84,7 @@ A second reader, who wrote none of them, compared every test and checker that ch
 | `one_sample_each_of_many_series_…`, on a real node | Replaced by `sim::memory` | It was wrong: its series could not fit. The successor bounds each write by 20 s and audits, but with the toy engine, so **no test shows [that fix](bugs/sparse-samples-stall-writer.md) on real series.** |
 | `a_flood_of_either_kind_spares_the_other_and_the_newest` | 46 to 50 connections that await a reply may stay, not 10 to 15 | Looser by design, and exact for the manual's two fifths. The other kind's bound is tighter, and an end-to-end test holds the node to `--memory`. |
 | A backlog beside a flood | Expected to fail, since its fix was undone | The same inputs. It is a known issue. |
-| `removing_any_safeguard_breaks_a_promise` | The manifest's token went to `sim::fencing` | Stricter for the token: all 8 seeds must lose a record without it, and none with it. Weaker for the random simulation, which is no longer shown to notice. The scenario also removes the look for lost claims and the spare, each of which would hide the loss. |
+| `removing_any_safeguard_breaks_a_promise` | The manifest's token went to `sim::fencing` | Stricter for the token: all 8 seeds must lose a record without it, and none with it. Weaker for the random simulation, which is no longer shown to notice. The scenario also removes the look for lost claims and the spare, each of which would hide the loss. **Since restored:** the random simulation notices it again, by seed 21 in each of four sets of seeds. |
 | `every_waiter_gets_its_turn_in_any_mix` | A stuck database heals, and its time is added to each bound | Looser, since its fix was undone. That case is now a known issue with its own test, and the stuck database's own wait is now bounded. |
 | A backlog that is too much for the writers' cores | Expected to fail, since its fix was undone | The same inputs. It takes the place of a harder expected failure. |
 | Three tests of listings | Moved to `sim::listings` | The same bodies |
@@ -198,8 +198,8 @@ A reader who wrote none of these compared each with its earlier form.
 | --- | --- |
 | `slow_matchers_stop_with_their_query` | **Looser:** 400 ms for 200. Its input and its bound of a twentieth are the original ones, so a missing yield still fails it |
 | `a_refused_accept_loss_closes_no_gap_…` | As strict. It restores up to the note, as its comment always said, and runs six seeds. One must still leave two slots out |
-| `a_note_that_is_put_back_restores_every_answer` | Stricter, but its fix [was undone](bugs/restored-note-needs-a-command.md), so it is expected to fail |
-| `so_is_one_that_is_put_back_before_any_later_owner` | **Narrower** than the expected failure that it replaces, since its map now has version 3. No test has such a copy at version 4 with no later owner. It also checks `fsck` and the cure |
+| `a_note_that_is_put_back_restores_every_answer` | Stricter, but its fix [was undone](bugs/restored-note-needs-a-command.md), and [no reader can do better](bugs/restored-note-needs-a-command.md) |
+| `so_is_one_that_is_put_back_before_any_later_owner` | **Narrower** than the expected failure that it replaces, since its map now has version 3. No test has such a copy at version 4 with no later owner. It also checks `fsck` and the cure. **Since restored** in `sim::old_backups` |
 | `a_selector_is_hot_while_another_node_…` | Stricter: the selector must be hot at every step, and the answers are checked as before |
 | `history_takes_no_share_…` | **Looser,** as the behaviour is. History may now reach the present unrefused. New series are still refused, and a test of the table bounds the excess |
 | The tests of imported deltas | Three moved with their sums unchanged, and those of relabelling are wider. **`so_do_deltas_that_they_also_gave_other_fingerprints` is now [an expected failure](bugs/import-of-deltas-is-not-exact.md#other-fingerprints-in-each-cluster),** with the same deltas and total |
@@ -221,5 +221,5 @@ A reader who wrote none of these judged them, by reading.
 | Test | Verdict |
 | --- | --- |
 | `many_lost_slots_are_given_up_in_one_command` | Another command: it gives `log/all`, and the bare folder must be refused. Otherwise stricter |
-| `and_no_later_owner_replays…` | The same bound, with eight seeds and a clean `fsck`. Nodes now restart before the faults end, so it **no longer covers** a flush that lands in flight. It still has no lower bound |
+| `and_no_later_owner_replays…` | The same bound, with eight seeds and a clean `fsck`. Nodes now restart before the faults end, so it **no longer covers** a flush that lands in flight. It still has no lower bound. **Since restored,** with [both](bugs/slot-in-lost-seals-place.md#if-the-backup-is-lost-too) |
 | `a_delta_moves_for_the_stale_marker_of_a_merged_series` | **Narrower** than the expected failure that it replaces. A marker with no pod that is sent after the rules has no test |

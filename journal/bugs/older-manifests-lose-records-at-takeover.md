@@ -35,4 +35,7 @@ The model `older_manifests` loses the record if any one of five safeguards is re
 **Cost.** About 12 bytes in a manifest until the first flush after a takeover. An opening that has skipped, as an idle database's may, takes one more round trip before it logs.
 A refused claim may have replaced the older manifests, so the copy to restore is the last from before the damage.
 
-**Tests.** `sim::older_manifests` rolls both manifests back just after a write of the map, and kills the owner. It failed at its first seed with "lacks the acknowledged". The simulation of random damage now restores a manifest that is refused, even if a claim has replaced it.
+**Tests.** `sim::older_manifests` rolls both manifests back just after a write of the map, and kills the owner. It failed at its first seed with "lacks the acknowledged". In that test the standby usually sees that the manifest has gone back. So three more hold it at the older version, where its claim succeeds: the map then refuses it in all 8 seeds, and without that read all 8 lose records.
+On real nodes, the query now fails and names the manifest. No test makes a follower or a query without the owner meet the rollback.
+
+The simulation of random damage now restores a manifest that is refused, even if a claim has replaced it. Its 500 seeds pass, in 670 s of CPU, and CI runs them where it ran 20.

@@ -175,7 +175,7 @@ fn a_seed_replays_exactly() {
 #[test]
 fn removing_any_safeguard_breaks_a_promise() {
     use Safeguard::*;
-    for safeguard in [Seal, Horizon, Deduplication, ReachPosition, StoredPrefix] {
+    for safeguard in [Seal, ManifestToken, Horizon, Deduplication, ReachPosition, StoredPrefix] {
         let caught = first_failure(0..2000, Some(safeguard));
         let (seed, violation) = caught.unwrap_or_else(|| panic!("{safeguard:?} is not missed"));
         println!("without {safeguard:?}, seed {seed} fails {violation}");

@@ -313,10 +313,14 @@ pub(super) const STANDBY: usize = 2;
 
 /// One database, at the moment when the map that appoints its standby is stored.
 pub(super) async fn trio(seed: u64) -> Cluster {
-    let world = World::new(seed, Config::new(""), 20..200);
+    trio_with(seed, Config::new("")).await
+}
+
+pub(super) async fn trio_with(seed: u64, config: Config) -> Cluster {
+    let world = World::new(seed, config.clone(), 20..200);
     let with = |writer| Config {
         roles: Roles { writer, coordinator: !writer, ..Roles::ALL },
-        ..Config::new("")
+        ..config.clone()
     };
     world.boot_with(OWNER, with(true));
     world.boot_with(COORDINATOR, with(false));

@@ -146,12 +146,12 @@ impl Stored {
         let ((own, version), (backup, backup_version)) = (own.unzip(), backup.unzip());
         let (manifest, damage) = match (own, backup) {
             (Some(Err(newer @ Error::Newer(_))), _) => return Err(newer),
-            (Some(Ok(mut own)), Some(Ok(backup)))
-                if own.descends_from(backup.version)
+            (Some(Ok(mut manifest)), Some(Ok(backup)))
+                if manifest.descends_from(backup.version)
                     || !safeguard::holds(Safeguard::ManifestToken) =>
             {
-                own.seals.extend(backup.seals_of(&own.logs));
-                (own, None)
+                manifest.seals.extend(backup.seals_of(&manifest.logs));
+                (manifest, None)
             }
             (own, Some(Ok(backup))) => {
                 (backup, Some(own.and_then(Result::err).unwrap_or_else(|| out_of_date(id))))

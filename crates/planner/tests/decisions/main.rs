@@ -276,3 +276,21 @@ fn random_reports_break_no_rule_of_the_map_and_calm_gives_every_live_range_an_ow
 fn the_same_reports_give_the_same_maps() {
     assert_eq!(play(ALL_OWN_UP_TO, 7).stored, play(ALL_OWN_UP_TO, 7).stored);
 }
+
+#[test]
+fn the_map_notes_no_backup_whose_claim_has_skipped_its_version() {
+    let mut bench = Bench::with_members(1);
+    let id = bench.map().databases().next().unwrap().id;
+    let mut noted_after = |version, skips_from| {
+        bench.adjust = Box::new(move |_, heartbeat| {
+            for report in &mut heartbeat.leases {
+                report.backup = treering_map::message::BackedUp { version, skips_from };
+            }
+        });
+        bench.run(seconds(5));
+        bench.map().least_version(id)
+    };
+    assert_eq!(noted_after(928, None), 928);
+    assert_eq!(noted_after(2000, Some(925)), 928);
+    assert_eq!(noted_after(2000, Some(929)), 2000);
+}
