@@ -187,7 +187,8 @@ impl Recording {
             checkpoint.rules.insert(id, state);
         }
         let active = self.tracks.iter().filter(|track| !track.is_retired);
-        checkpoint.next_ms = active.map(|own| (own.version.recorder.id, own.next_ms)).collect();
+        checkpoint.next_ms =
+            active.map(|track| (track.version.recorder.id, track.next_ms)).collect();
         checkpoint.unrevised_ms = self.tracks.iter().filter_map(Track::unrevised_ms).min();
         checkpoint.seen_distant.clone_from(&self.watch.seen_distant);
         checkpoint.changed_ms = *changed_ms;

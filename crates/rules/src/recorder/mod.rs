@@ -231,13 +231,13 @@ impl Recording {
         // A rule that does not compile has no track, but has an error to show.
         let (group, id) = (&self.stored.group, self.stored.key.id());
         let last_ms = self.checkpoint.time_ms.unwrap_or(0).max(self.stored.changed_ms - 1);
-        let own = self.has_rules().then(|| group.time_at(id, last_ms) + group.interval_ms());
+        let for_group = self.has_rules().then(|| group.time_at(id, last_ms) + group.interval_ms());
         // Checkpoints go on, since they tell a successor which late writes have been seen.
         let for_retired = self.tracks.iter().any(|track| track.is_retired).then(|| {
             self.checkpoint.time_ms.unwrap_or(0) + group.interval_ms().max(LONGEST_PERIOD_MS)
         });
         let active = self.tracks.iter().filter(|track| !track.is_retired);
-        active.map(next).chain(own).chain(for_retired).min().unwrap_or(i64::MAX)
+        active.map(next).chain(for_group).chain(for_retired).min().unwrap_or(i64::MAX)
     }
 
     fn has_rules(&self) -> bool {

@@ -197,7 +197,10 @@ impl Removals {
                     && deletion.readers.as_ref().is_none_or(|ids| ids.contains(&reader_id(rule)))
                 {
                     let mut times = Times::default();
-                    deletion.subjects.iter().for_each(|own| add(&mut times, own, deletion.time));
+                    deletion
+                        .subjects
+                        .iter()
+                        .for_each(|subject| add(&mut times, subject, deletion.time));
                     past.extend(
                         times.take(i64::MIN..self.noticed.deletion_ms(tenant, deletion) + 1),
                     );
