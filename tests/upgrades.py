@@ -2,15 +2,17 @@
 
 Usage: python3 tests/upgrades.py NEW OLD...
 
-The bucket of each OLD, killed under load, must open whole. The last OLD is the latest release:
-its backup must also restore, and a rolling upgrade from it must be exact. It takes a few minutes.
+The bucket of each OLD, killed under load, must open whole, and so must its backup if it makes any.
+An upgrade from each under load must be exact, and shut its nodes out. Each takes a few minutes.
 """
 
 import contextlib
 import itertools
 import json
+import shutil
 import signal
 import struct
+import subprocess
 import sys
 import threading
 import time
@@ -21,13 +23,24 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parent / "known-issues"))
-from lab import STORE_URL, Lab, new_lab, until_ok
+from lab import STORE_URL, Lab, call, new_lab, until_ok
 
 FLAGS = ("--flush-interval", "5s")
 START = int(time.time()) - 3600
-# 0.2.1 did not keep a delta's source, so its deltas count again when they are resent.
-KINDS = ["samples", "fine", "coarse", "keyed", "spans"]
-ALL_KINDS = [*KINDS, "deltas"]
+KINDS = ["samples", "fine", "coarse", "keyed", "live", "spans"]
+LONGEST_PAUSE_SECONDS = 15
+# The time of each `live` line, which is that of its first attempt.
+LIVE_NANOS: dict[int, str] = {}
+
+
+def kinds_of(binary: str) -> list[str]:
+    """0.2.1 did not keep a delta's source, so its deltas count again when they are resent."""
+    version = subprocess.check_output([binary, "--version"], text=True).split()[1]
+    return KINDS if version < "0.3" else [*KINDS, "deltas"]
+
+
+def makes_backups(binary: str) -> bool:
+    return subprocess.run([binary, "backup", "--help"], check=False, capture_output=True).returncode == 0
 
 
 def remote_write(number: int) -> bytes:
@@ -62,6 +75,12 @@ def request(kind: str, number: int) -> tuple[str, bytes, dict[str, str]]:
         span |= {"startTimeUnixNano": nanos, "endTimeUnixNano": nanos}
         path = "/v1/traces"
         body = {"resourceSpans": [{"resource": service, "scopeSpans": [{"spans": [span]}]}]}
+    elif kind == "live":
+        # These fall on both sides of the upgrade, and releases identify such a line differently.
+        nanos = LIVE_NANOS.setdefault(number, str(time.time_ns() | 1))
+        entry = [nanos, str(number), {"user": "", "http.method": "GET"}]
+        path = "/loki/api/v1/push"
+        body = {"streams": [{"stream": {"app": kind}, "values": [entry]}]}
     else:
         headers |= {"Idempotency-Key": str(number)} if kind == "keyed" else {}
         line = [nanos if kind == "fine" else str((START + number // 10) * 10**9), str(number)]
@@ -74,7 +93,7 @@ def stored(port: int, kind: str) -> list[int]:
     """The number of each record that a query returns."""
 
     def ask(path: str, **params: object) -> str:
-        return until_ok(port, path, start=START - 1, end=START + 3000, limit=5000, **params)
+        return until_ok(port, path, start=START - 1, end=int(time.time()) + 5, limit=5000, **params)
 
     if kind == "spans":
         traces = json.loads(ask("/api/search", q="{}")).get("traces", [])
@@ -92,6 +111,7 @@ class Load:
     def __init__(self, ports: list[int], kinds: list[str]):
         self.ports, self.stop = ports, threading.Event()
         self.sent, self.acknowledged = dict.fromkeys(kinds, 0), dict.fromkeys(kinds, 0)
+        LIVE_NANOS.clear()
 
     def send(self, kind: str, number: int, copies: int) -> None:
         """Goes from node to node until so many have acknowledged it."""
@@ -144,7 +164,7 @@ class Load:
 
 
 def killed_under_load(lab: Lab, new: str) -> str:
-    load = Load(lab.start_nodes(3, *FLAGS), KINDS)
+    load = Load(lab.start_nodes(3, *FLAGS), kinds_of(lab.binary))
     with load.running():
         time.sleep(18)
         for port in load.ports:
@@ -156,7 +176,9 @@ def killed_under_load(lab: Lab, new: str) -> str:
 
 
 def restored(lab: Lab, new: str) -> str:
-    load = Load(lab.start_nodes(2, *FLAGS), ALL_KINDS)
+    """The old release makes a backup, which each release restores for the new one."""
+    old = lab.binary
+    load = Load(lab.start_nodes(2, *FLAGS), kinds_of(old))
     with load.running():
         time.sleep(10)
         flushed = dict(load.acknowledged)
@@ -164,46 +186,103 @@ def restored(lab: Lab, new: str) -> str:
         lab.run("backup", STORE_URL, f"{STORE_URL}-backup")
         for port in load.ports:
             lab.kill(port)
-    lab.binary, lab.store_url = new, f"{STORE_URL}-restored"
-    lab.run("restore", f"{STORE_URL}-backup", lab.store_url)
-    load.ports = lab.start_nodes(2)
-    load.check(flushed)
-    return load.resend_and_check(lab)
+    for at, restorer in enumerate([old, new]):
+        lab.binary = restorer
+        lab.store_url = f"{STORE_URL}-restored-{at}"
+        lab.run("restore", f"{STORE_URL}-backup", lab.store_url)
+        lab.binary = new
+        load.ports = lab.start_nodes(2)
+        load.check(flushed)
+        outcome = load.resend_and_check(lab)
+        for port in load.ports:
+            lab.kill(port)
+    return outcome
 
 
-def rolled(lab: Lab, new: str) -> str:
-    load = Load(lab.start_nodes(3, *FLAGS), ALL_KINDS)
+def push_probe(port: int) -> bool:
+    stream = {"stream": {"app": "probe"}, "values": [[str(time.time_ns() | 1), "probe"]]}
+    return call(port, "/loki/api/v1/push", {"streams": [stream]})[0] == 204
+
+
+@contextlib.contextmanager
+def timing_writes(ports: list[int]) -> Iterator[list[float]]:
+    """Keeps writing through each of up to four ports, and lists when a write was acknowledged."""
+    times: list[float] = []
+    stop = threading.Event()
+
+    def keep_probing(at: int) -> None:
+        while not stop.wait(0.1):
+            if at < len(ports) and push_probe(ports[at]):
+                times.append(time.monotonic())
+
+    with ThreadPoolExecutor(4) as pool:
+        probes = pool.map(keep_probing, range(4))
+        try:
+            yield times
+        finally:
+            stop.set()
+        list(probes)
+
+
+def assert_shut_out(port: int) -> None:
+    assert not push_probe(port), "an old node has acknowledged a write"
+    assert call(port, "/api/v1/query", query="samples[2h]")[0] != 200, "an old node has answered"
+    assert call(port, "/ready")[0] != 200, "an old node is ready"
+
+
+def assert_cannot_start(lab: Lab, old: str, cause: str) -> None:
+    new = lab.binary
+    lab.binary = old
+    port = lab.listen("serve", "--store", lab.store_url)
     lab.binary = new
+    assert lab.processes[port].wait(30) != 0
+    log = (lab.folder / f"{port}.log").read_text()
+    assert cause in log, log
 
-    def is_over() -> bool:
-        url = f"http://127.0.0.1:{load.ports[0]}"
-        status = json.loads(lab.run("status", "--json", "--url", url))
-        return all(own["version"] == status["version"] for own in status["members"])
 
-    with load.running():
-        for at, port in enumerate(load.ports):
-            time.sleep(8)
-            for sent, seconds in [(signal.SIGSTOP, 8), (signal.SIGCONT, 8)]:
-                lab.processes[port].send_signal(sent)
-                time.sleep(seconds)
-            until_ok(port, "/ready")
-            load.check(load.acknowledged)
-            lab.processes[port].terminate()
-            lab.processes[port].wait(120)
-            [load.ports[at]] = lab.start_nodes(1, *FLAGS)
-        deadline = time.monotonic() + 180
-        while not is_over():
-            assert time.monotonic() < deadline, "the cluster's version has not risen"
-            time.sleep(2)
+def replaced_under_load(lab: Lab, new: str) -> str:
+    """One new node starts beside three old ones, of which one is paused and wakes afterwards."""
+    old = lab.binary
+    old_ports = lab.start_nodes(3, *FLAGS)
+    load = Load(list(old_ports), kinds_of(old))
+    [map_file] = lab.folder.glob("bucket/**/map.obj")
+    lab.binary = new
+    with load.running(), timing_writes(load.ports) as times:
+        time.sleep(15)
+        shutil.copy(map_file, lab.folder / "old-map")
+        paused = lab.processes[old_ports[0]]
+        paused.send_signal(signal.SIGSTOP)
+        new_port = lab.listen("serve", "--store", lab.store_url, *FLAGS)
+        load.ports.append(new_port)
+        until_ok(new_port, "/ready")
+        time.sleep(5)
+        paused.send_signal(signal.SIGCONT)
+        for port in old_ports:
+            assert_shut_out(port)
+        assert_cannot_start(lab, old, "object map")
+        load.ports[:] = [new_port, *lab.start_nodes(1, *FLAGS)]
+        for port in old_ports:
+            lab.kill(port)
+        time.sleep(10)
+    pause = max(later - earlier for earlier, later in itertools.pairwise(sorted(times)))
+    assert pause <= LONGEST_PAUSE_SECONDS, f"writes paused for {pause:.1f} s"
     load.check(load.acknowledged)
-    return load.resend_and_check(lab)
+    outcome = load.resend_and_check(lab)
+
+    for port in list(lab.processes):
+        lab.kill(port)
+    shutil.copy(lab.folder / "old-map", map_file)
+    lab.start_store()
+    assert_cannot_start(lab, old, "older than the databases")
+    return f"{outcome}, and writes paused for {pause:.1f} s"
 
 
 def main(new: str, *olds: str) -> None:
-    trials = [(killed_under_load, old) for old in olds] + [(restored, olds[-1]), (rolled, olds[-1])]
-    for trial, old in trials:
-        with new_lab(old) as lab:
-            print(f"{Path(old).name}, {trial.__name__}: {trial(lab, new)}", flush=True)
+    for old in olds:
+        backups = [restored] if makes_backups(old) else []
+        for trial in [killed_under_load, *backups, replaced_under_load]:
+            with new_lab(old) as lab:
+                print(f"{Path(old).name}, {trial.__name__}: {trial(lab, new)}", flush=True)
 
 
 if __name__ == "__main__":
