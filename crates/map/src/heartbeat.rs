@@ -31,6 +31,8 @@ pub struct Heartbeat {
     /// It is leaving, but first flushes what its successors would have to replay.
     #[serde(default)]
     pub is_flushing: bool,
+    /// It is starting, and has yet to hear that the current epoch is open.
+    pub awaits_open_epoch: bool,
     pub wall: Timestamp,
     /// How long ago the bucket last answered it.
     pub map_age: Duration,
@@ -68,6 +70,8 @@ pub struct HeartbeatReply {
     pub is_wake_overdue: bool,
     /// But not these, which are too small to be in its way.
     pub light: BTreeSet<DatabaseId>,
+    /// For a member that awaits it: no database of the current epoch lacks an owner or is being loaded.
+    pub is_epoch_open: bool,
 }
 
 /// A member's answer to a candidate for coordinator.

@@ -18,10 +18,7 @@ mod spare_cores;
 mod status;
 mod writer;
 
-use std::sync::{
-    Arc, OnceLock, Weak,
-    atomic::{AtomicBool, Ordering},
-};
+use std::sync::{Arc, OnceLock, Weak, atomic::Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -71,7 +68,6 @@ struct Parts {
     rates: Mutex<treering_core::throttle::Totals>,
     edits: Arc<policy::Edits>,
     relay: news::Relay,
-    was_ready: AtomicBool,
     _stop_on_drop: DropGuard,
 }
 
@@ -123,7 +119,6 @@ impl Node {
             rates: Mutex::default(),
             edits: Arc::default(),
             relay: Default::default(),
-            was_ready: AtomicBool::new(false),
             _stop_on_drop: cx.stop.clone().drop_guard(),
             cx: cx.clone(),
             writer: writer.clone(),

@@ -1,13 +1,13 @@
 //! When a node is ready, and how it leaves.
 
-use std::{sync::atomic::Ordering, time::Duration};
+use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, timeout, timeout_at};
 use treering_coordinator::Candidate;
 use treering_core::{Error, Result};
 use treering_map::{
-    Cordon, Holding, Lease, Map, Placement, Roles,
+    Cordon, Holding, Map, Placement, Roles,
     timers::{POLL_EVERY, STORE_LEASE, SUSPECT_AFTER, WRITABLE_FOR},
 };
 
@@ -34,10 +34,8 @@ impl Node {
         }
         let current = map.epoch_at(map.time).map(|index| map.databases_of(index));
         // Only at first, or every takeover would take every node out of its load balancer.
-        let was_ready = self.0.was_ready.load(Ordering::Relaxed);
-        // Generations come at least a second apart, so the owner has had time to open it.
-        let is_old = |Lease { token, .. }| was_ready || token.0 < map.generation;
-        let is_open = |database: Placement| database.holding.leases().next().is_some_and(is_old);
+        let has_opened = self.0.membership.has_seen_open_epoch();
+        let is_open = |database: Placement| has_opened && database.holding.owner().is_some();
         let cordon = map.members.get(&cx.id).and_then(|member| member.cordon);
         // A short outage of the whole store must not take every node out of its load balancer.
         let is_alone = cordon.is_some() || self.0.membership.silence().0 > SUSPECT_AFTER;
@@ -62,7 +60,6 @@ impl Node {
         } else if map.horizon <= self.0.cx.surely_reached() {
             "the horizon is behind: most nodes' clocks must agree with the object store's"
         } else {
-            self.0.was_ready.store(true, Ordering::Relaxed);
             return Ok(());
         };
         Err(Error::Unavailable(format!("the node is not ready: {obstacle}")))

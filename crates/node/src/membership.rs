@@ -33,6 +33,7 @@ struct State {
     is_leaving: bool,
     is_flushing: bool,
     is_gone: bool,
+    has_seen_open_epoch: bool,
     wake: BTreeSet<DatabaseId>,
     waiting_record: Option<Timestamp>,
     /// The last coordinator that has answered.
@@ -107,6 +108,11 @@ impl Membership {
         self.writer.news.notify_one();
     }
 
+    /// Whether the coordinator has once said that all current databases are loaded.
+    pub fn has_seen_open_epoch(&self) -> bool {
+        self.state.lock().has_seen_open_epoch
+    }
+
     pub fn finish_leaving(&self) {
         self.state.lock().is_gone = true;
         self.writer.news.notify_one();
@@ -169,7 +175,7 @@ impl Membership {
     async fn beat(self: Arc<Self>, coordinator: Lease, address: String, heartbeat: Heartbeat) {
         let sent_at = heartbeat.sent_at;
         let (cx, request) = (&self.cx, Request::Heartbeat(Box::new(heartbeat)));
-        let HeartbeatReply { changed, is_wake_overdue, light } =
+        let HeartbeatReply { changed, is_wake_overdue, light, is_epoch_open } =
             match cx.call(&address, &request, LEASE).await {
                 Ok(reply) => reply,
                 Err(Error::Unavailable(_)) => return cx.view.poll_soon(),
@@ -183,6 +189,7 @@ impl Membership {
             cx.view.note_word(sent_at);
         }
         let mut state = self.state.lock();
+        state.has_seen_open_epoch |= is_epoch_open;
         if state.coordinator == Some(coordinator) {
             state.answered_by = Some(coordinator);
             let since = state.unanswered_since.take().unwrap_or(now);
@@ -239,6 +246,7 @@ impl Candidate for Membership {
             },
             gone: self.is_gone(),
             is_flushing,
+            awaits_open_epoch: !self.has_seen_open_epoch(),
             wall: cx.env.clock.wall(),
             map_age: cx.view.age(),
             delays: Delays {

@@ -156,8 +156,21 @@ impl Roster {
         let is_wake_overdue = self.sleepers.is_overdue(now);
         let held = heartbeat.leases.iter().map(|report| report.target.database);
         let light = held.filter(|id| is_wake_overdue && self.sleepers.light.contains(id)).collect();
+        let awaits_open_epoch = heartbeat.awaits_open_epoch;
         self.hear(heartbeat, now);
-        HeartbeatReply { changed: map.changed, is_wake_overdue, light }
+        let is_epoch_open = awaits_open_epoch && self.is_epoch_open(map);
+        HeartbeatReply { changed: map.changed, is_wake_overdue, light, is_epoch_open }
+    }
+
+    /// A damaged database counts as open, since its repair needs nodes that take requests.
+    fn is_epoch_open(&self, map: &Map) -> bool {
+        map.epoch_at(map.time).is_some_and(|index| {
+            map.databases_of(index).all(|database| {
+                let report =
+                    database.holding.lease().and_then(|lease| self.report(database.id, lease));
+                report.is_some_and(|report| !report.is_loading)
+            })
+        })
     }
 
     fn hear(&mut self, heartbeat: Heartbeat, now: Duration) {

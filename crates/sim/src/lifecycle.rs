@@ -239,6 +239,30 @@ fn nodes_that_start_together_share_the_databases_and_are_ready_only_once_writes_
 }
 
 #[test]
+fn after_a_cold_start_no_node_is_ready_until_the_logs_are_replayed() {
+    simulate(async {
+        let cluster = Cluster::start(1, 2, Config::new("")).await;
+        cluster.send_now(Signal::Metrics, 20).await;
+        let world = &cluster.world;
+        world.hosts().iter().for_each(|host| host.kill());
+        world.store.faults.lock().unreadable = Some("/log/".into());
+        let hosts = [0, 1].map(|machine| world.boot(machine));
+        let ready = || {
+            hosts.iter().filter(|host| host.node().is_some_and(|node| node.ready().is_ok())).count()
+        };
+        for _ in 0..400 {
+            sleep(Duration::from_millis(100)).await;
+            assert_eq!(ready(), 0, "after {:?}", world.elapsed());
+        }
+        world.store.faults.lock().unreadable = None;
+        while ready() == 0 {
+            sleep(Duration::from_millis(20)).await;
+        }
+        assert!(cluster.longest_wait(sleep(seconds(2))).await <= seconds(1));
+    });
+}
+
+#[test]
 fn a_store_that_ignores_conditions_or_is_down_is_refused_with_the_fix() {
     simulate(async {
         let world = World::new(8, Config::new(""), 20..200);

@@ -110,6 +110,7 @@ impl Bench {
             member: Member::new(address, roles),
             gone: false,
             is_flushing: false,
+            awaits_open_epoch: false,
             wall: self.wall(),
             map_age: Duration::ZERO,
             delays: Default::default(),
