@@ -16,7 +16,7 @@ use treering_map::{
     Holding, Map, Placement, Roles, Token, layout,
     message::Target,
     timers::{ELECT_AFTER, KNOWN_AFTER},
-    version::{LATEST, RELEASE_0_5_0, UNVERSIONED},
+    version::{LATEST, OpenAtUpgrade, RELEASE_0_5_0, UNVERSIONED},
 };
 
 use crate::{
@@ -66,7 +66,9 @@ pub(crate) async fn step(
         next.start_latest_version(start_after(map, newest, node.started_at));
         if map.versions.contains_key(&RELEASE_0_5_0) {
             let upgrade = Token(next.generation);
-            next.open_at_upgrade = map.awake().map(|database| (database.id, upgrade)).collect();
+            let open = |id| OpenAtUpgrade { upgrade, was_owned: next.ended.contains_key(&id) };
+            next.open_at_upgrade =
+                map.awake().map(|database| (database.id, open(database.id))).collect();
         }
     }
     if let Swap::Done(_) =

@@ -236,9 +236,9 @@ pub struct Map {
     /// or its log would be accepted.
     pub ended: BTreeMap<DatabaseId, Vec<Lease>>,
     /// If 0.5.0 has used the bucket, a manifest from one of its backups could pass for that of these
-    /// databases. Each has the generation of the upgrade, and is listed until a later owner reports.
+    /// databases. Each is listed until an owner has reported after the upgrade.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub open_at_upgrade: BTreeMap<DatabaseId, Token>,
+    pub open_at_upgrade: BTreeMap<DatabaseId, version::OpenAtUpgrade>,
 }
 
 /// What a map says of one database.

@@ -3,9 +3,10 @@
 //! A node serves only on a map of its own version. It refuses a later one, and upgrades an earlier one
 //! at its start, after which no node of an earlier release can serve.
 
+use serde::{Deserialize, Serialize};
 use treering_core::Timestamp;
 
-use crate::{Holding, Map, Secret};
+use crate::{Holding, Map, Secret, Token};
 
 /// The version that this binary runs.
 pub const LATEST: u32 = FENCED_UPGRADE;
@@ -16,6 +17,15 @@ pub const FINER_IDENTITY: u32 = 4;
 pub const RELEASE_0_5_0: u32 = 3;
 /// Stands for all releases up to 0.4.0, which knew no versions.
 pub const UNVERSIONED: u32 = 2;
+
+/// A database that was not dormant when its bucket was upgraded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenAtUpgrade {
+    /// The generation of the upgrade, which is above the token of every old owner.
+    pub upgrade: Token,
+    /// If not, the old map may have learnt that its last owner had closed it.
+    pub was_owned: bool,
+}
 
 impl Map {
     pub(crate) fn unversioned(nonce: u64, secret: Secret) -> Self {

@@ -37,6 +37,6 @@ pub(super) fn list_ended_leases(map: &mut Map, base: &Map, roster: &Roster) {
     });
     map.ended = ended;
     let mut open = std::mem::take(&mut map.open_at_upgrade);
-    open.retain(|&id, &mut upgrade| map.holding(id).is_some() && map.is_unreported(id, upgrade));
+    open.retain(|&id, open| map.holding(id).is_some() && map.is_unreported(id, open.upgrade));
     map.open_at_upgrade = open;
 }

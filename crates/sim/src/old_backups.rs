@@ -55,7 +55,8 @@ fn a_node_that_starts_on_a_backup_of_0_5_0_tells_rules_that_unflushed_records_ar
     simulate(async {
         let cluster = Cluster::start(2, 1, Config::new("")).await;
         cluster.send_now(Signal::Logs, 4).await;
-        let (safe, copy) = (backup_of(&cluster.world).await, old_copy(&cluster.world).await);
+        let safe = backup_of(&cluster.world).await;
+        let copy = old_copy(&cluster.world).await;
         put_manifests(&safe, &copy);
         make_old(&safe, |map| map.epochs[0].holdings[0] = Holding::Dormant(copy.dormant()));
         safe.add_machines(3);
@@ -115,6 +116,23 @@ fn a_copy_that_is_put_back_before_the_upgrade_is_refused_at_cluster_versions_3_a
     }
 }
 
+fn vacate(map: &mut Map) {
+    map.set_holding(DATABASE, Holding::Vacant);
+}
+
+#[test]
+fn a_copy_is_refused_although_the_old_map_has_dropped_the_owner_that_logged_its_records() {
+    simulate(async {
+        let (cluster, copy) = backed_up_cluster().await;
+        cluster.kill(0).await;
+        put_manifests(&cluster.world, &copy);
+        make_old(&cluster.world, vacate);
+        cluster.world.boot(0);
+        sleep(seconds(15)).await;
+        assert_refused_until_given_up(&cluster).await;
+    });
+}
+
 #[test]
 fn a_copy_is_refused_if_it_replaces_manifests_that_were_missing_during_the_upgrade() {
     simulate(async {
@@ -161,7 +179,8 @@ fn a_database_opens_whose_owner_closed_it_and_died_before_the_map_knew() {
         let cluster = Cluster::start(5, 1, Config::new("")).await;
         cluster.send_now(Signal::Logs, 4).await;
         sleep(seconds(5)).await;
-        let (world, node) = (&cluster.world, cluster.node(0));
+        let world = &cluster.world;
+        let node = cluster.node(0);
         let holding = world.store.map().unwrap().holding(DATABASE).unwrap();
         world.store.faults.lock().deletes_singly = true;
         world.store.faults.lock().undeletable = Some("/log/".into());
@@ -176,7 +195,7 @@ fn a_database_opens_whose_owner_closed_it_and_died_before_the_map_knew() {
 }
 
 /// Its owner has logged nothing. The `edit` stands for what that owner has committed.
-fn put_back_a_copy_from_after_a_takeover(edit: fn(&mut Manifest), edit_map: fn(&mut Map)) {
+fn put_back_a_copy_from_after_a_takeover(edit: fn(&mut Manifest)) {
     simulate(async {
         let cluster = Cluster::start(3, 1, Config::new("")).await;
         cluster.send_now(Signal::Logs, 4).await;
@@ -189,7 +208,7 @@ fn put_back_a_copy_from_after_a_takeover(edit: fn(&mut Manifest), edit_map: fn(&
         let mut copy = old_copy(&cluster.world).await;
         edit(&mut copy);
         put_manifests(&cluster.world, &copy);
-        make_old(&cluster.world, edit_map);
+        make_old(&cluster.world, |_| {});
         cluster.world.boot(0);
         sleep(seconds(15)).await;
         cluster.assert_queries_name(&layout::manifest(DATABASE)).await;
@@ -211,12 +230,12 @@ fn flush_another_signal(copy: &mut Manifest) {
 
 #[test]
 fn a_copy_is_refused_if_its_owner_had_only_inherited_its_records() {
-    put_back_a_copy_from_after_a_takeover(|_| {}, |_| {});
+    put_back_a_copy_from_after_a_takeover(|_| {});
 }
 
 #[test]
 fn a_copy_is_refused_if_its_heir_had_flushed_another_signal() {
-    put_back_a_copy_from_after_a_takeover(flush_another_signal, |_| {});
+    put_back_a_copy_from_after_a_takeover(flush_another_signal);
 }
 
 fn compact_lines(copy: &mut Manifest) {
@@ -226,13 +245,7 @@ fn compact_lines(copy: &mut Manifest) {
 
 #[test]
 fn a_copy_is_refused_if_its_heir_had_compacted_the_files_of_the_inherited_signal() {
-    put_back_a_copy_from_after_a_takeover(compact_lines, |_| {});
-}
-
-#[test]
-fn a_copy_is_refused_if_the_old_map_no_longer_names_its_owner() {
-    let vacate = |map: &mut Map| map.set_holding(DATABASE, Holding::Vacant);
-    put_back_a_copy_from_after_a_takeover(compact_lines, vacate);
+    put_back_a_copy_from_after_a_takeover(compact_lines);
 }
 
 /// An heir of so many requests closes its database, and the map does not get to know. Returns the folder of its log.
@@ -279,4 +292,18 @@ fn a_closed_manifest_whose_release_is_lost_is_named_and_keeps_every_record() {
             assert_eq!(count(&cluster, Signal::Logs).await, requests * 5);
         });
     }
+}
+
+/// As when all nodes are stopped one after the other. Its owner may delete its release once the map knows.
+#[test]
+fn a_database_opens_that_the_old_map_knows_to_be_closed_although_its_release_is_gone() {
+    simulate(async {
+        let (cluster, log) = close_as_heir(4).await;
+        make_old(&cluster.world, vacate);
+        cluster.take_away(&log);
+        cluster.take_away("ends/");
+        cluster.world.boot(0);
+        sleep(seconds(15)).await;
+        assert_eq!(count(&cluster, Signal::Logs).await, 20);
+    });
 }

@@ -13,23 +13,25 @@ use crate::manifest::{Manifest, Stored};
 
 /// Whether it lists no log, although logs hold records of the database and its owner has released none.
 pub(super) async fn is_old_copy(cx: &Context, id: DatabaseId, manifest: &Manifest) -> Result<bool> {
-    let upgrade = cx.view.map().open_at_upgrade.get(&id).copied();
+    let Some(open) = cx.view.map().open_at_upgrade.get(&id).copied() else { return Ok(false) };
     // `accept-loss` gives a manifest the version of a later token.
-    if upgrade.is_none_or(|upgrade| manifest.follows_claim_of(upgrade))
+    if manifest.follows_claim_of(open.upgrade)
         || !manifest.logs.is_empty()
         || Token::of_version(manifest.version) != manifest.token
     {
         return Ok(false);
     }
     let owner = Target { database: id, token: manifest.token };
-    let is_owner_or_earlier = |other: &Target| other.database == id && other.token <= owner.token;
+    // An owner deletes its own records before its release, but earlier owners' logs may outlast both.
+    let tokens = if open.was_owned { Token(0) } else { owner.token }..=owner.token;
+    let is_of_database = |other: &Target| other.database == id && tokens.contains(&other.token);
     let mut has_records = false;
     for log in cx.data.subfolders(&layout::writers()).await?.iter().filter_map(LogId::parse) {
         let owners = owners_in(&cx.data, log, Some(cx.env.cache.clone())).await?;
         if owners.released.contains(&owner) {
             return Ok(false);
         }
-        has_records |= owners.known.iter().any(is_owner_or_earlier);
+        has_records |= owners.known.iter().any(is_of_database);
     }
     Ok(has_records)
 }
