@@ -203,6 +203,11 @@ impl LabelSet {
         pairs.map(|pair| (&self.text[pair.name.clone()], &self.text[pair.key.clone()]))
     }
 
+    /// Whether a value was sent under an empty name.
+    pub fn has_empty_name(&self) -> bool {
+        self.pairs.iter().any(|pair| pair.key.is_empty() && !pair.value.is_empty())
+    }
+
     /// A name that was sent twice.
     pub fn repeated_name(&mut self) -> Option<&str> {
         if self.sort() {

@@ -1,6 +1,6 @@
 //! Checks log streams and lines from any protocol, adds what Grafana relies on, and batches them.
 
-use treering_core::{Error, LabelsRef, Reason, Refusals, Result, SERVICE_NAME, Timestamp};
+use treering_core::{LabelsRef, Reason, Refusals, Result, SERVICE_NAME, Timestamp};
 use treering_logs::{Identity, Line, LogBatchBuilder, POSITIONS};
 
 use crate::{
@@ -59,12 +59,7 @@ pub(crate) fn decode<'a>(
         read(&mut lines)?;
         let Lines { batch, refusals, expanded_bytes, has_other_side, .. } = lines;
         let batch = batch.finish_request(identity, context.fine_clocks);
-        if batch.has_new_alias && context.finer_identity_from == Timestamp::MAX {
-            let cause = "these lines have an Idempotency-Key and are dated before the upgrade to \
-                         0.5.0, so they are taken only a minute after the last node of 0.5.0 has left";
-            return Err(Error::Unavailable(cause.into()));
-        }
-        Ok((batch, refusals, expanded_bytes, has_other_side))
+        Result::<_>::Ok((batch, refusals, expanded_bytes, has_other_side))
     };
     let (mut batch, mut refusals, mut expanded_bytes, goes_on) = reading(identities[0], true)?;
     if goes_on {
@@ -101,6 +96,8 @@ struct Stream {
     dropped: u64,
     /// See [`LabelSet::also_dropped`].
     also_dropped: u64,
+    /// See [`LabelSet::has_empty_name`].
+    has_empty_name: bool,
 }
 
 impl<'a> Lines<'a> {
@@ -151,8 +148,9 @@ impl<'a> Lines<'a> {
         let level = level_of(labels).map(str::to_owned);
         let packed = labels.packed();
         self.expanded_bytes += packed.packed().len();
-        let stream =
-            Stream { level, gaps: shows_gaps(packed.packed()).then(gaps), dropped, also_dropped };
+        let gaps = shows_gaps(packed.packed()).then(gaps);
+        let has_empty_name = labels.has_empty_name();
+        let stream = Stream { level, gaps, dropped, also_dropped, has_empty_name };
         let added = added.into_iter().flatten();
         let count = packed.clone().count() - added.clone().count();
         let added_bytes: usize = added.map(|name| label_bytes(&packed, name)).sum();
@@ -246,6 +244,17 @@ impl<'a> Lines<'a> {
                 self.batch.push(time, line, packed);
                 self.batch.heed_position();
                 gaps.into_iter().for_each(|gaps| self.batch.set_gaps(gaps));
+                // 0.2.1 kept such a name and 0.3.0 made it `key_`, and no bucket shows which stored a line.
+                if stream.has_empty_name || metadata.has_empty_name() {
+                    self.batch.leave_out();
+                    refuse(Reason::Malformed, &|| {
+                        format!(
+                            "the line {:?} has a label with an empty name, and is dated before the \
+                             upgrade from 0.4.0 or earlier, so it could count twice: name the label",
+                            excerpt(line)
+                        )
+                    });
+                }
             } else {
                 level = level::detect(stream.level.as_deref(), metadata, line);
                 let forms = u64::from(kind) << 17 | u64::from(metadata.has_clash()) << 16;

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hashbrown::HashMap;
+use itertools::Itertools;
 use treering_core::{Batch, Key, LabelsRef, Signal, Tenant, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -26,6 +27,8 @@ pub struct LogBatchBuilder {
     current: Option<u32>,
     /// Whether any sender's line has a position or an offset. Most requests need no search for them.
     has_positions: bool,
+    /// The rows that [`Self::leave_out`] has named, in rising order.
+    left_out: Vec<usize>,
 }
 
 /// A sender's line.
@@ -58,8 +61,6 @@ pub struct LogBatch {
     rows: Vec<Row>,
     texts: Vec<u8>,
     places: Vec<(Key, Timestamp)>,
-    /// An owner of 0.5.0 would not know some line for a copy of what that release's gateway sends.
-    pub has_new_alias: bool,
 }
 
 pub(crate) struct Row {
@@ -87,7 +88,6 @@ impl LogBatchBuilder {
             rows: Vec::new(),
             texts: Vec::new(),
             places: Vec::new(),
-            has_new_alias: false,
         };
         Self {
             batch,
@@ -95,6 +95,7 @@ impl LogBatchBuilder {
             stream_numbers: HashMap::new(),
             current: None,
             has_positions: false,
+            left_out: Vec::new(),
         }
     }
 
@@ -159,15 +160,27 @@ impl LogBatchBuilder {
         }
     }
 
+    /// Keeps the last entry out of the finished request. It still counts for the identities of the others.
+    pub fn leave_out(&mut self) {
+        self.left_out.push(self.batch.rows.len() - 1);
+    }
+
     /// Ends a request of log lines, whose clocks may have only whole seconds.
     pub fn finish_request(mut self, identity: Identity, fine_clocks: &FineClocks) -> LogBatch {
-        let LogBatch { rows, texts, streams, has_new_alias, .. } = &mut self.batch;
+        let LogBatch { rows, texts, streams, .. } = &mut self.batch;
+        let pushed_order = (!self.left_out.is_empty())
+            .then(|| (0..rows.len()).sorted_by_key(|&at| rows[at].stream));
         rows.sort_by_key(|row| row.stream);
         let stream_hash = |stream| streams[stream as usize].0.0;
         let key = if let Identity::Current { key } = identity { key } else { None };
         origin::set_origins(rows, texts, (key, self.has_positions, fine_clocks), stream_hash);
         if let Identity::Format2 { key } = identity {
-            *has_new_alias = origin::set_exact_origins(rows, texts, key, stream_hash);
+            origin::set_exact_origins(rows, texts, key, stream_hash);
+        }
+        if let Some(mut places) = pushed_order {
+            rows.retain(|_| {
+                places.next().is_some_and(|at| self.left_out.binary_search(&at).is_err())
+            });
         }
         self.finish()
     }

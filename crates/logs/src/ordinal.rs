@@ -37,7 +37,7 @@ const GAPS_PLACE_SHIFT: u32 = HASH_BITS - 2;
 /// The bits of its request's hash that such an origin keeps, below its gaps' hash.
 const SHORT_BITS: u32 = 21;
 /// Set with [`GAPS`] in place of [`KEYED`] before the identity switch, where an earlier release may
-/// have stored the line without its key. Nodes of 0.5.0 thereby know most of its aliases too.
+/// have stored the line without its key.
 const KEYED_EARLY: u64 = 1 << 35;
 /// The bits of such an origin by which it finds a copy that is known by the same request.
 const EARLY_MASK: u64 = (1 << 8) - 1;

@@ -115,14 +115,13 @@ pub(crate) fn set_origins(
 }
 
 /// Replaces format 2's origins of the lines that have a position or a key, by ones that have those
-/// as aliases. Returns whether 0.5.0 lacks any of these aliases.
+/// as aliases.
 pub(crate) fn set_exact_origins(
     rows: &mut [Row],
     texts: &[u8],
     key: Option<u64>,
     stream_hash: impl Fn(u32) -> u64,
-) -> bool {
-    let mut has_new_alias = false;
+) {
     let keyed = key.map(|key| (hash(rows, texts, stream_hash), key));
     for stream in rows.chunk_by_mut(|a, b| a.stream == b.stream) {
         let is_coarse = stream.iter().all(is_whole) || has_coarse_clock(stream);
@@ -131,13 +130,10 @@ pub(crate) fn set_exact_origins(
                 row.ordinal = Origin::NONE.first_ordinal();
             } else if let Some((request, key)) = keyed {
                 let (key, is_coarse) = (key ^ u64::from(row.gaps), is_coarse && is_whole(row));
-                has_new_alias |=
-                    is_coarse || row.gaps != 0 || row.ordinal == Origin::OBSERVED.first_ordinal();
                 row.ordinal = Origin::keyed_early(request, key, is_coarse).first_ordinal();
             }
         }
     }
-    has_new_alias
 }
 
 /// Sums, since senders list streams in any order.

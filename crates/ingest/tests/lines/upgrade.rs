@@ -142,22 +142,26 @@ async fn a_resend_counts_once_on_either_side_of_the_start_of_finer_identities() 
 }
 
 #[tokio::test]
-async fn a_key_whose_alias_an_old_owner_lacks_is_retried_until_the_upgrade_has_ended() {
+async fn an_early_line_with_an_empty_name_is_refused_and_the_rest_of_its_request_counts_once() {
     let cluster = Cluster::new(SWITCH).await;
-    let send = async |time: i64, header| {
-        let (path, body) = loki(json!({"app": header}), json!([[time.to_string(), "x"]]));
-        let request = Request::post(path).header("content-type", "application/json");
-        let request = request.header(header, "key").extension(Tenant::default());
-        let reply = cluster.gateway(SWITCH).oneshot(request.body(Body::from(body)).unwrap()).await;
-        reply.unwrap().status().as_u16()
+    let times = [START, START + SECOND, SWITCH.0].map(|time| time.to_string());
+    let body = |name: &str| {
+        let named = json!([[times[0], "a"], [times[0], "b", {name: "x"}], [times[1], "c"]]);
+        let streams = json!([
+            {"stream": {"app": "first"}, "values": named},
+            {"stream": {"app": "second", name: "x"}, "values": [[times[0], "d"], [times[2], "e"]]},
+            {"stream": {"app": "first"}, "values": [[times[1], "f"]]},
+        ]);
+        json!({"streams": streams}).to_string().into_bytes()
     };
-    *cluster.finer.lock() = [Timestamp::MAX; 2];
-    assert_eq!(send(START, "Idempotency-Key").await, 503);
-    assert_eq!(cluster.lines().await, []);
-    assert_eq!(send(START, "Other").await, 204);
-    assert_eq!(send(START + 1, "Idempotency-Key").await, 204);
-    assert_eq!(send(SWITCH.0, "Idempotency-Key").await, 204);
-    *cluster.finer.lock() = [SWITCH; 2];
-    assert_eq!(send(START, "Idempotency-Key").await, 204);
-    assert_eq!(cluster.lines().await.len(), 4);
+    let texts = async || String::from_iter(cluster.lines().await.into_iter().map(|line| line.1));
+    let reply = post(&cluster.gateway(SWITCH), LOKI, &body(""), None).await;
+    assert!(reply.starts_with("2 refused") && reply.contains("empty name"), "{reply}");
+    assert_eq!(texts().await, "acfe");
+
+    // This is the request as 0.4.0 stored it. Whole seconds make each line's identity depend on all.
+    let early =
+        async || Vec::from_iter(cluster.lines().await.into_iter().filter(|line| line.0 < SWITCH.0));
+    post(&cluster.gateway(SWITCH), LOKI, &body("key_"), None).await;
+    assert_eq!(String::from_iter(early().await.into_iter().map(|line| line.1)), "abdcf");
 }
