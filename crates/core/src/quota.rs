@@ -32,11 +32,8 @@ pub struct Use {
     pub runaway: usize,
     /// What it may take before it has the answer.
     pub held: usize,
-    /// A series is waiting for room.
-    pub wants_more: bool,
-    /// How many are, which 0.5.0 does not say.
-    #[serde(default)]
-    pub waiting: Option<usize>,
+    /// The series that are waiting for room.
+    pub waiting: usize,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

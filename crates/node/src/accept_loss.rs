@@ -101,7 +101,7 @@ async fn give_up_manifest(node: &Node, id: DatabaseId, lost: &Path) -> Result<Ve
     match ask(cx, &map, owner, &path, OWNER_WITHIN).await.pop() {
         Some(Ok(written_anew)) if !written_anew.is_empty() => return Ok(written_anew),
         Some(Ok(_)) => {
-            let cure = "try again, after upgrading or restarting that node";
+            let cure = "try again, after restarting that node";
             return Err(Error::Unavailable(format!(
                 "database {id} has an owner that goes on: {cure}"
             )));

@@ -57,7 +57,7 @@ fn tally(totals: &mut BTreeMap<Quota, Total>, report: &Report, apply: fn(usize, 
             used: apply(sum.used, own.used),
             runaway: apply(sum.runaway, own.runaway),
             shares: apply(sum.shares, own.held.max(own.used)),
-            waiting: apply(sum.waiting, own.waiting.unwrap_or(0)),
+            waiting: apply(sum.waiting, own.waiting),
         };
         if sum.reports == 0 {
             totals.remove(&quota);
@@ -66,7 +66,7 @@ fn tally(totals: &mut BTreeMap<Quota, Total>, report: &Report, apply: fn(usize, 
 }
 
 fn is_in_use(own: &Use) -> bool {
-    own.used > 0 || own.wants_more
+    own.used > 0 || own.waiting > 0
 }
 
 impl Quotas {
@@ -172,7 +172,7 @@ struct Round<'a> {
 impl Round<'_> {
     fn grant(&self, quota: Quota, own: &mut Use, may_refuse: bool) -> Grant {
         let theirs = self.totals.get(&quota).copied().unwrap_or_default();
-        let (used, waiting) = (own.used + theirs.used, own.waiting.unwrap_or(0) + theirs.waiting);
+        let (used, waiting) = (own.used + theirs.used, own.waiting + theirs.waiting);
         let mut sure = Others { used: theirs.used, runaway: theirs.runaway };
         for other in self.sharing.iter().filter_map(|report| report.uses.get(&quota)) {
             sure.used -= other.used;
@@ -182,9 +182,8 @@ impl Round<'_> {
         let is_full = may_refuse && own.used + sure.used >= own.limit;
         let most = ceiling(own.limit, if is_full { own.runaway + sure.runaway } else { 0 });
         let free = most.saturating_sub(used);
-        let asked = own.waiting.unwrap_or(if own.wants_more { free } else { 0 });
         // Writers keep a quarter of the rest between them, and so seldom wait.
-        let wanted = own.used + asked + free.saturating_sub(waiting) / 4 / self.writers;
+        let wanted = own.used + own.waiting + free.saturating_sub(waiting) / 4 / self.writers;
         let dealt = if self.is_whole { wanted.min(most.saturating_sub(theirs.shares)) } else { 0 };
         let kept = if self.is_exact { 0 } else { own.held.min(most.saturating_sub(sure.used)) };
         let share = dealt.max(kept).max(own.used);
@@ -236,7 +235,7 @@ mod tests {
     fn nothing_is_dealt_while_a_database_is_uncounted_and_none_counts_twice_for_a_refusal() {
         let mut quotas = Quotas::default();
         let mut report = |second, writer, ranges: &[u32], used| {
-            let own = Use { limit: 100, used, held: used, wants_more: true, ..Use::default() };
+            let own = Use { limit: 100, used, held: used, waiting: 100, ..Use::default() };
             let databases = ranges.iter().map(|&range| DatabaseId { epoch: 0, range }).collect();
             let report = Report { databases, uses: [((0, 0), own)].into() };
             let now = Duration::from_secs(second);

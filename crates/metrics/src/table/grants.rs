@@ -48,8 +48,7 @@ impl Grants {
     /// Completes the counts of a report.
     pub fn report(&mut self, uses: &mut BTreeMap<Quota, Use>) {
         for (quota, waiting) in std::mem::take(&mut self.waiting) {
-            let own = uses.entry(quota).or_default();
-            (own.wants_more, own.waiting) = (true, Some(waiting));
+            uses.entry(quota).or_default().waiting = waiting;
         }
         for (&quota, (grant, then)) in &self.granted {
             uses.entry(quota).or_default().held = grant.share.saturating_add_signed(then.moved);

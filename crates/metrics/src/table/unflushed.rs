@@ -41,7 +41,7 @@ pub struct Request {
 }
 
 /// After a [`Request`], this asks for only the series with a sample in the selection's time. That costs the
-/// owner a decoding of each. Version 0.5.0 ignores it, and sends the others too.
+/// owner a decoding of each.
 pub(super) const ONLY_WITHIN: &[u8] = &[1];
 
 /// Some thousands of series, in rising order of id, whose labels may be in no file yet.
