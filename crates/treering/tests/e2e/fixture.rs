@@ -5,6 +5,7 @@
 mod format_3;
 mod make;
 mod records;
+mod three_releases;
 
 use std::{fs, path::Path};
 
@@ -107,7 +108,7 @@ fn a_bucket_of_format_2_is_read_whole_and_takes_more_writes() {
 }
 
 #[test]
-fn so_is_one_that_0_4_0_left_when_it_was_killed_under_load() {
+fn a_bucket_that_0_4_0_left_when_it_was_killed_under_load_is_read_whole() {
     read_whole_and_write_more(Path::new(KILLED_0_4_0));
 }
 
@@ -117,8 +118,7 @@ fn a_bucket_of_format_3_is_read_whole_and_takes_more_writes() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_a_line_with_an_empty_label_name_that_format_1_stored_counts_once_when_resent() {
+fn a_line_with_an_empty_label_name_that_format_1_stored_counts_once_when_resent() {
     let dir = tempfile::tempdir().unwrap();
     copy_objects(Path::new(EMPTY_NAME), &dir.path().join(PREFIX));
     let cluster = Cluster::start_in(dir, 1, &[]);
@@ -134,9 +134,12 @@ fn known_issue_a_line_with_an_empty_label_name_that_format_1_stored_counts_once_
         let values = json!([["1799340000000000001", "paid"]]);
         json!({"stream": {"service_name": service, name: "x"}, "values": values})
     });
-    assert_eq!(deliver(loki_push(url, json!(streams))).0, 204);
-    assert_eq!(count("named"), 1.0);
-    assert_eq!(count("unnamed"), 1.0, "known issue: format 2 names it `key_`");
+    let (status, reply) = deliver(loki_push(url, json!(streams)));
+    assert!(
+        status == 400 && reply.contains("1 malformed") && reply.contains("empty name"),
+        "{reply}"
+    );
+    assert_eq!(["named", "unnamed"].map(count), [1.0; 2]);
 }
 
 #[test]
