@@ -85,3 +85,5 @@ An index that it let expire left no mark, and its traces were not found after th
 floor falls below that, the segments that reach there get the tombstone. It costs nothing until then. A retention that was raised before the upgrade still takes `fsck` and `accept-loss`.
 
 Building every index again was weighed, and not built. It would wake every database and read its trace ids, for all users, since a bucket does not show whether 0.3.0 ever wrote it.
+
+Both signs have since given way to [distrusting all such indexes](bugs/accepted-index-loss-fails-fsck.md#all-old-indexes-are-distrusted), and [all releases now upgrade this way](one-upgrade-path.md).

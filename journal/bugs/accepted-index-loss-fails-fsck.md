@@ -59,3 +59,12 @@ This, [a wrongly merged index](restored-trace-index-is-merged-out-of-order.md) a
 One more sign was looked for, and found: an index of those releases notes no last sequence. But every index that they wrote has that sign, sound or not, and a later merge can remove it.
 Distrusting them all would make every look-up in such a bucket ask each old segment, and [fail new traces when one is lost](old-mark-spreads-lost-file.md), so it was not built.
 Only reading each segment's ids tells a sound index from a short one, which is what `fsck` does.
+
+## All old indexes are distrusted
+
+It was built after all, since a wrong answer is worse than a slow one or a named failure. Every reader adds a tombstone for the segments that have spans from before the upgrade from 0.4.0 or earlier. That replaces the mark of 0.3.0 and the floor of the upgrade,
+and covers an index that was [merged wrongly](restored-trace-index-is-merged-out-of-order.md). Nothing is stored: a purge asks each segment anyway, and a stored tombstone would be added anew after each compaction.
+
+**Test.** `fixture::traces_are_found_although_nothing_shows_that_0_3_0_dropped_their_index` takes the marks out of the bucket that d01889f left.
+
+**Cost.** About three requests for each such segment in a look-up, until it expires, also in a bucket that 0.4.0 founded. A lost one fails look-ups of new traces too. Buckets that 0.5.0 or later founded pay nothing.

@@ -14,3 +14,5 @@ The only origin whose alias an old owner knows has 14 bits for the key, which wo
 **Test.** `a_key_whose_alias_an_old_owner_lacks_is_retried_until_the_upgrade_has_ended` failed before.
 
 **Cost.** Such a request waits for the end of the upgrade, unless its retry reaches an old gateway. A bucket that 0.5.0 founded has no such lines.
+
+**Since [one upgrade path](../one-upgrade-path.md),** no node of 0.5.0 serves beside a newer one. So every case here is gone, and with them the fix and its tests.

@@ -37,9 +37,25 @@ The outside test of that fix found that such an owner's log shows nothing, so it
 
 **Tests.** In `sim::rolls`, `a_copy_is_refused_too_if_its_owner_had_only_inherited_its_records` and the one after it fail without the fix. Another opens a database that was really closed, and whose log is gone.
 
-**Still open** if that owner's commits hide the marks: a compaction of the same signal before its first flush, or a deletion by the retention. `known_issue_and_if_it_had_compacted_that_signals_files` is expected to fail.
+That missed an owner whose commits hid the marks: a compaction of the same signal before its first flush, or a deletion by the retention. These options were turned down then.
 
 | Option | Why not |
 | --- | --- |
 | Ask for a release whether or not the owner logged records | It would shut a closed database whose log has been deleted, in an ordinary upgrade |
 | Look for sections in earlier owners' logs | The copy has lost its replay points, and those logs outlive their flush, so this has the same fault |
+
+## One rule
+
+With [one upgrade path](../one-upgrade-path.md), the upgrade lists the databases that were open, and the two signs went. Such a database's manifest is refused if it lists no log, while some log has its records and none has its owner's release.
+
+The fault that was feared above is not there for a database that the old map still gives an owner. Both old releases keep a release in the log until the map has learnt of the closing, and the map then has no such owner.
+
+**A wrong first form** applied the rule to every database that was not dormant. But a current database that is closed becomes vacant, and its last owner may delete its release in the seconds before it exits, while the log of a node that stopped before it remains.
+Stopping all nodes in turn could then have needed `accept-loss`. For a database with no owner, only the last owner's own records count, which never outlast its release.
+
+**Tests.** `sim::old_backups`. `a_copy_is_refused_if_its_heir_had_compacted_the_files_of_the_inherited_signal` was the expected failure. Others put the copy back at version 4, after the upgrade, and with the owner off the map.
+
+**Cost.** If the store loses the release of an heir that closed its database as the old cluster died, the manifest needs `accept-loss`, which keeps every record.
+
+**What no rule can tell.** The old map has dropped an heir that logged nothing, and has no writer to give the database to. A copy of that heir's manifest is then the same bytes as that of an heir which closed the database and deleted its log, as above.
+The second is an ordinary stop, so it opens.

@@ -13,7 +13,7 @@ never written spans to, and crashed before its next commit, only the first is st
 
 **Cost.** None.
 
-**Still open** where 0.3.0 restored a manifest, or gave up another object of spans. Those queries fail by name until the segment is restored or given up.
+**Still open,** and now for [every segment from before an upgrade from 0.4.0 or earlier](accepted-index-loss-fails-fsck.md#all-old-indexes-are-distrusted), which replaced that fix and its test. Those queries fail by name until the segment is restored or given up.
 `known_issue_a_needless_tombstone_lets_a_lost_segment_fail_no_new_trace` is expected to fail.
 
 | Option | Why not |

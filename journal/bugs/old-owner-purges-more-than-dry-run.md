@@ -20,3 +20,5 @@ The check goes by the version and not by the members, since a paused old node ca
 **Test.** `what_an_old_node_would_erase_otherwise_is_stored_only_once_none_can_return` failed before.
 
 **Cost.** Such requests wait until [a minute after](short-pause-ends-rolling-upgrade.md) the last old node. An old node that is itself asked for the deletion still takes it.
+
+**Since [one upgrade path](../one-upgrade-path.md),** no node of 0.5.0 serves beside a newer one. So every case here is gone, and with them the fix and its tests.

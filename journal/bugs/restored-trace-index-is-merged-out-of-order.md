@@ -9,8 +9,8 @@ sequence too, and overlaps it. Pages were written from unsorted entries.
 **Fix.** A run also ends where keys overlap, so buckets that already hold such files merge rightly. A page whose entries are out of order or
 out of its range is damaged, so a look-up asks the segments themselves, and `fsck` names the index.
 
-**Not mended by itself.** An index that was already merged wrongly can have pages that look sound and lack entries. `fsck` finds it. To cure
-it, delete the index files of that run and accept their loss, which loses nothing.
+**Old indexes.** An index that was already merged wrongly can have pages that look sound and lack entries. Readers therefore
+[trust no index](accepted-index-loss-fails-fsck.md#all-old-indexes-are-distrusted) of the releases that had this bug.
 
 **Test.** `an_index_file_that_compactions_went_on_without_is_merged_in_order_once_it_is_back` (`traces/tests/traces/losses.rs`). Its first
 version passed without the fix: it kept files small throughout, so each was written from one sorted batch. With only the first run in small

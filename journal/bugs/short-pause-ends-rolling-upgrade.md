@@ -26,3 +26,5 @@ The outside test of this fix saw no wait when that node was stopped with SIGTERM
 **Cost.** For those seconds, `treering status` shows the old version for every node.
 
 **Also weighed.** Having a new node take the office from an old one. That needs a new node with the coordinator's role, and one with a bad link would disturb the cluster.
+
+**Since [one upgrade path](../one-upgrade-path.md),** no node of 0.5.0 serves beside a newer one. So every case here is gone, and with them the fix and its tests.

@@ -1,4 +1,4 @@
-# An OTLP request resent across the upgrade from c2538e2 counts twice (open)
+# An OTLP request resent across the upgrade from c2538e2 counts twice
 
 **Found by** the outside test of the operator's tools. c2538e2 stored a request and stopped before it replied. The resend to the next release doubled its
 delta, and two of its three lines. A later test of those tools saw 36 Loki pushes double too, whose label or metadata names were empty or not ASCII, and none of 600 others.
@@ -25,7 +25,10 @@ Real nodes were sent a line with an empty label name, one with an empty metadata
 | `key_`, as today | 5 | 3 |
 | The empty name | 3 | 5 |
 
-So no one spelling serves both releases, and the newer one's is kept. Only the look-up below would serve both. It would be exact for this one case, and was not built.
+So no one spelling serves both releases, and the newer one's is kept. Only the look-up below would serve both.
+
+**Such a line is now refused** if it is dated before the upgrade, since no bucket shows which release stored it. It still counts in its request's hash, or the request's other whole-second lines would double.
+The cost is that a late line with an empty name is refused even if it is new, in buckets from 0.4.0 or earlier only.
 
 **A guess is possible, and was not built.** The second history is rare. A gateway could translate each record dated before its own start as format 1 did, look that up, and drop
 the record if it is there. That needs a second translation and a read in the write path of every cluster, for good, where a wrong guess loses a record. Aliases, which
@@ -33,5 +36,4 @@ the record if it is there. That needs a second translation and a read in the wri
 
 It takes a request that was stored and not answered, so stopping the old nodes with SIGTERM makes it unlikely.
 
-**Test.** `known_issue_a_delta_that_format_1_stored_counts_once_when_it_is_resent` in `e2e/translation.rs` is expected to fail. So is
-`known_issue_a_line_with_an_empty_label_name_that_format_1_stored_counts_once_when_resent` in `e2e/fixture.rs`, on a bucket that c2538e2 wrote.
+**Tests.** `a_delta_is_kept_beside_an_equal_one_that_format_1_stored_without_its_pod` shows the documented outcome. `a_line_with_an_empty_label_name_that_format_1_stored_counts_once_when_resent`, on a bucket that c2538e2 wrote, was an expected failure.
