@@ -40,7 +40,7 @@ def kinds_of(binary: str) -> list[str]:
 
 
 def makes_backups(binary: str) -> bool:
-    return subprocess.run([binary, "backup", "--help"], check=False, capture_output=True).returncode == 0
+    return "backup" in subprocess.check_output([binary, "--help"], text=True).split()
 
 
 def remote_write(number: int) -> bytes:
