@@ -1,4 +1,4 @@
-# An import of deltas was not exact (partly open)
+# An import of deltas was not exact
 
 **Found by** the outside test of [two](import-doubles-deltas-sent-to-both.md) [fixes](import-under-drop-labels-merges-deltas.md) of imports. Each case repeated, and its control passed. The causes were read.
 
@@ -22,7 +22,9 @@ A random check sent 600 sums and histograms to two clusters in different orders,
 **Cost.** One or two more reads for each metric and window, and up to eight more round trips for a request with deltas. In one run, 450,000 samples of deltas took 7.8 s on a test build, and 0.4 s on a release build from before.
 Imported deltas now have a sender's limits: several hundred in one series and millisecond are refused, where a sum took any number, and so are those of times at which the target has lost samples. Swapped deltas of 0.5.0 give an error, though their total is right.
 
-## Still open
+## What that left
+
+[An import now fences its times](../fenced-imports.md), which closes all that follows. Late senders are refused, and deltas that may be the target's with other fingerprints are named. The expected failures below are ordinary tests in `imported_deltas`.
 
 No cluster stores a moved delta's own millisecond, or the fingerprint that it had before relabelling. If the delta must move again in the target, the import may put it where its sender will not look. It then counts again if that sender comes later.
 The import prints a note when that can happen. In two runs of the random check it was common where the source relabelled, and twice added 2 to a crowded series' total of about 880. `known_issue_a_delta_that_both_clusters_relabel_and_move_counts_once_if_its_sender_comes_later` shows it.

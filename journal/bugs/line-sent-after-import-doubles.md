@@ -14,7 +14,7 @@
 
 **Cost.** The import detects each line's level, which was not measured.
 
-**Still open** for a line if it has whole seconds or a key but no position, if translation changed its names, as with most of OTLP, or if its sender itself gave the level or service that would be added. A source does not say how such a line was sent. The test first had a line with such a level, which doubled. That case was right before this fix.
+**That left** a line doubled if it has whole seconds or a key but no position, if translation changed its names, as with most of OTLP, or if its sender itself gave the level or service that would be added. A source does not say how such a line was sent. The test first had a line with such a level, which doubled. That case was right before this fix.
 `known_issue_so_do_lines_of_whole_seconds` shows it. An origin for imported lines that matches every twin was weighed, but would drop the twins that the source did not have yet. An `--end` that the senders have passed avoids it.
 
 The fix also [changed the levels of old lines](import-loses-levels-in-upgraded-bucket.md) at first.
@@ -23,3 +23,5 @@ The fix also [changed the levels of old lines](import-loses-levels-in-upgraded-b
 Taking a given level for a derived one was weighed. It would merge lines that differ only in that.
 
 The undone change above was the one attempt, for OTLP. None was made for whole seconds, keys or a given level.
+
+**Closed** by [a fence](../fenced-imports.md): the late sender is refused as `imported`. The three expected failures are ordinary tests in `repeated_imports`.

@@ -19,6 +19,13 @@ A regex for "sorts before" was weighed, but grows with the square of the texts' 
 
 **Tests.** `one_stream_with_more_lines_at_an_instant_than_a_reply_may_have_is_copied_by_text` and `a_second_with_more_traces_than_a_reply_may_have_is_exported_by_id` failed before. They read through a proxy with Loki's limit of 5,000. No real Loki or Tempo was asked.
 
-**Limit.** Over 80,000 lines with one stream, time and text still stop the run, with a message that says so.
-`known_issue_more_identical_lines_than_a_reply_may_have_are_copied` shows it under a limit of 5,000.
-No fix was tried for that. Loki's API cannot page among such lines, though a metric query could count them.
+## Lines with one text
+
+That left over 80,000 lines with one stream, time and text, and traces whose ids end in the same four digits.
+
+**Fix.** Lines of one text are cut by their metadata. Once a whole page is identical, a metric query counts those lines, and the rest are read apart from them. An import sends more than 8 MiB of one instant in several requests, each with a key.
+Traces are cut by as many digits as it takes, and a source that ignores that filter fails the run at once.
+
+**Tests.** `more_lines_of_one_text_and_time_than_a_reply_may_have_are_copied` and `more_identical_lines_than_a_request_may_have_are_copied_and_exported`, with 150,000, failed before. So did the test of traces, once its ids shared five digits.
+
+**Cost.** The command holds all lines of that stream and instant in memory.

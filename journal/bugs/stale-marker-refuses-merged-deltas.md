@@ -17,3 +17,5 @@
 **Limit.** A marker makes no claim if it is dated before cluster version 4, was stored before the tenant had rules, or came by an import. A delta that meets one is still refused as a `conflict`: `known_issue_a_delta_moves_for_a_marker_from_before_the_rules`.
 
 Rules now [start after the newest stored sample](../relabelling-by-time.md), so a delta no longer meets a marker from before them, unless the operator gives `--relabel-older`.
+
+An import now [chooses its deltas' milliseconds](../fenced-imports.md) around every sample of the target, and no sender comes to its times. `no_stale_marker_of_either_cluster_is_in_the_way_of_an_imported_delta` failed before.

@@ -12,8 +12,10 @@ use crate::{Error, Result, Signal, TimeRange, Timestamp};
 /// No fence takes a time that is less old. Live senders batch for seconds, and their clocks may be
 /// 90 s behind.
 pub const LIVE_FOR: Duration = Duration::from_secs(120);
-/// Names the [`Run`] that a write belongs to.
+/// Marks an import's write. It has the id of its [`Run`] if it is to pass a fence, and is empty otherwise.
 pub const RUN_HEADER: &str = "x-treering-import";
+/// Why the writes of a run that has ended are refused.
+pub const TAKEN_OVER: &str = "a later import of the same times has taken over";
 /// A cluster stores a delta up to this much earlier, if its millisecond is taken.
 pub const DELTA_REACH_MS: i64 = 1024;
 /// Every node holds them, and each push of lines is tried on its tenant's.

@@ -1,7 +1,7 @@
 //! Turns lines that a query returned back into what their sender most likely pushed.
 //!
-//! A line is known by what was sent, so only in that form is a copy of it a repeat of the sender's own.
-//! Queries show both forms alike.
+//! A gateway adds a level and a service, and a query renames metadata that clashes with a label. A copy
+//! that had been through both twice would not show as its source does.
 
 use std::collections::BTreeMap;
 

@@ -60,7 +60,8 @@ async fn remote_write(
     let format = match message.map(|name| name.trim_matches('"')) {
         None | Some("prometheus.WriteRequest") => Format::RemoteWrite1,
         Some("io.prometheus.write.v2.Request") => Format::RemoteWrite2,
-        Some(crate::IMPORT_MESSAGE) => Format::Import,
+        Some(otlp::claims::DELTAS_MESSAGE) => Format::ImportedDeltas,
+        Some(otlp::claims::CLAIMS_MESSAGE) => Format::ImportedClaims,
         Some(_) => return unsupported(header::CONTENT_TYPE, body).await.into_response(),
     };
     if media_type(&headers) == JSON {
@@ -180,6 +181,7 @@ async fn receive(
     let stored = async {
         let mut permit = ingest.permit(sender.tenant.clone(), signal);
         permit.import = sender.import;
+        permit.is_import = sender.is_import;
         let body = body::read(body, ingest.config.max_request_bytes, &mut permit).await?;
         ingest.take((format, sender.request_key), encodings, body, permit).await
     };

@@ -32,6 +32,8 @@ pub(crate) struct Sender {
     pub request_key: Option<u64>,
     /// See [`treering_core::Fence::import`].
     pub import: Option<u64>,
+    /// Whether `treering import` sent it, with or without a run.
+    pub is_import: bool,
     peer: Option<SocketAddr>,
     forwarded_for: Option<HeaderValue>,
     agent: Option<HeaderValue>,
@@ -46,6 +48,7 @@ impl<S: Sync> FromRequestParts<S> for Sender {
             tenant: extensions.get().cloned().ok_or(StatusCode::INTERNAL_SERVER_ERROR)?,
             request_key: (headers.get("idempotency-key").filter(|key| !key.is_empty()))
                 .map(|key| xxh3_64(key.as_bytes())),
+            is_import: headers.contains_key(RUN_HEADER),
             import: headers.get(RUN_HEADER).and_then(|id| id.to_str().ok()?.parse().ok()),
             peer: extensions.get().map(|peer: &ConnectInfo<SocketAddr>| peer.0),
             forwarded_for: headers.get("x-forwarded-for").cloned(),

@@ -33,7 +33,6 @@ mod throughput;
 pub use body::discard;
 pub use http::refuse;
 pub use ledger::{Ledger, TenantUsage};
-pub use otlp::{claims_for, delta_id, likely_origins};
-pub use remote_write::imported::IMPORT_MESSAGE;
+pub use otlp::claims;
 pub use service::{Config, Ingest};
 pub use spellings::{SPELLINGS_FOLDER, check_spellings};

@@ -15,7 +15,7 @@ use tokio::{
 };
 use treering_core::{
     Batch, Error, Headroom, LabelsRef, Overrides, Reason, Refusals, Result, Signal, Sink, Tenant,
-    Timestamp, WritePolicy, budget::Turns,
+    Timestamp, WritePolicy, budget::Turns, internal, relabel::Relabelling,
 };
 use treering_logs::FineClocks;
 use xxhash_rust::xxh3::xxh3_64;
@@ -108,7 +108,8 @@ pub struct Ingest {
 pub(crate) enum Format {
     RemoteWrite1,
     RemoteWrite2,
-    Import,
+    ImportedDeltas,
+    ImportedClaims,
     LokiProtobuf,
     LokiJson,
     OtlpProtobuf,
@@ -370,24 +371,33 @@ impl Ingest {
         }
         let (tenant, signal) = (permit.tenant().clone(), permit.signal());
         let WritePolicy { policy, map_time } = by;
-        let is_import = permit.import.is_some();
+        let is_import = permit.is_import;
+        // An import's run has compared its records with those that are stored, and relabelled its deltas.
+        let has_run = permit.import.is_some();
+        let is_as_stored = matches!(format, Format::ImportedDeltas | Format::ImportedClaims);
+        if is_as_stored && !has_run {
+            return Err(Error::Invalid("only the run of an import may send this message".into()));
+        }
+        let no_rules = Relabelling::default();
+        let claims = (format == Format::ImportedClaims).then(|| tenant.internal(internal::DELTAS));
         let (permit, judge) = (RefCell::new(permit), RefCell::new(judge));
         let replica_labels = self.config.replica_labels.iter().map(String::as_str);
         let replica_labels: Vec<_> =
             replica_labels.filter(|&name| name != treering_metrics::REPLICA_LABEL).collect();
         let take_memory = |bytes| permit.borrow_mut().grow(bytes);
         let context = Context {
-            relabel: &policy.terms(&tenant).relabel,
+            relabel: if is_as_stored { &no_rules } else { &policy.terms(&tenant).relabel },
             map_time: *map_time,
             is_import,
             version_5_from: self.sink.version_5_from(),
-            tenant: &tenant,
+            tenant: claims.as_ref().unwrap_or(&tenant),
             memory: Memory::new(&take_memory),
             now: (self.config.now)(),
             identity_switch: self.sink.identity_switch(),
             finer_identity_from: self.sink.finer_identity_from(),
             request_key,
-            rejects_unidentified_lines: policy.terms(&tenant).limits.reject_unidentified_lines,
+            rejects_unidentified_lines: policy.terms(&tenant).limits.reject_unidentified_lines
+                && !has_run,
             seen_metadata: &self.seen_metadata,
             last_removal: self.config.overrides.last_removal(&tenant),
             fine_clocks: &self.fine_clocks,
@@ -400,9 +410,10 @@ impl Ingest {
             max_expanded_bytes: self.config.max_request_bytes.saturating_mul(MAX_EXPANSION),
         };
         match format {
-            Format::RemoteWrite1 => remote_write::decode_v1(&context, &body),
+            Format::RemoteWrite1 | Format::ImportedDeltas | Format::ImportedClaims => {
+                remote_write::decode_v1(&context, &body)
+            }
             Format::RemoteWrite2 => remote_write::decode_v2(&context, &body),
-            Format::Import => remote_write::imported::decode(&context, &body),
             Format::LokiProtobuf => loki::decode_protobuf(&context, &body),
             Format::LokiJson => loki::decode_json(&context, &body),
             Format::OtlpProtobuf => otlp::decode(&context, signal, body),

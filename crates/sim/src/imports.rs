@@ -99,13 +99,15 @@ fn a_standby_that_takes_over_on_a_map_from_before_the_fence_stores_no_line() {
             let world = &cluster.world;
             let node = cluster.node(COORDINATOR);
             sleep(seconds(2)).await;
+            let standby = world.hosts()[STANDBY].clone();
+            standby.freeze();
             world.isolate(STANDBY);
             world.store.faults.lock().cut_off.insert((STANDBY, true));
             world.until_map(|map| map.epochs[0].holdings[0].dismissed().is_some()).await;
             let time = TimeRange::inclusive(world.now(), world.now());
             node.begin_import(Tenant::default(), run_of(1, time.start)).await.unwrap();
 
-            let standby = world.hosts()[STANDBY].clone();
+            standby.resume();
             standby.raise_false_alarm().await;
             let batch = ToyBatch::new(Signal::Logs, cluster.clients.records(3, 64, time.start));
             let gateway = cluster.node(STANDBY);

@@ -32,7 +32,7 @@ pub async fn run(Args { mut folder, scope, target }: Args) -> Result<()> {
     let source = Source::new(target.request(Method::GET, "")?, &scope);
     let reader = Reader::new(&source, scope.signal).await?;
     folder.extend(scope.tenant.iter().map(|own| format!("tenant={own}")));
-    folder.push(["metrics", "logs", "traces"][scope.signal as usize]);
+    folder.push(scope.signal.name());
     fs::create_dir_all(&folder).with_context(|| format!("cannot make {}", folder.display()))?;
     // Two runs would write to one unfinished file, and each replace rows that the other has added.
     let lock = fs::File::open(&folder)?;

@@ -3,6 +3,7 @@
 //! Both read a [`Source`] through the APIs of Prometheus, Loki and Tempo, one [`Window`] at a time.
 //! Treering serves all three, so it is a source like the others.
 
+mod destination;
 mod earlier_rows;
 pub mod export;
 pub mod import;
@@ -35,6 +36,10 @@ enum Signal {
 }
 
 impl Signal {
+    fn name(self) -> &'static str {
+        ["metrics", "logs", "traces"][self as usize]
+    }
+
     /// What a [`Batch`] counts.
     fn unit(self) -> &'static str {
         ["series", "lines", "spans"][self as usize]
@@ -58,7 +63,7 @@ struct Scope {
     tenant: Option<Tenant>,
 }
 
-/// Part or all of one hour, or of two for metrics. Both ends are included.
+/// Both ends are included. A source is read an hour at a time, or two for metrics.
 #[derive(Clone, Copy)]
 struct Window {
     first_ms: i64,
@@ -75,8 +80,8 @@ impl Scope {
         if self.signal == Signal::Logs { 8 } else { 1 }
     }
 
-    /// They end on the hour, so a run that is resumed makes the same requests.
-    fn windows(&self) -> Result<impl Iterator<Item = Window> + Clone> {
+    /// They end on the hour.
+    fn windows(&self) -> Result<impl DoubleEndedIterator<Item = Window> + Clone> {
         let end = self.end.unwrap_or_else(treering_eval::http::now).millis();
         let (start, length) = (self.start.millis(), self.window_ms());
         ensure!(start <= end, "--start is after the end");
@@ -104,16 +109,23 @@ fn show_millis(millis: i64) -> String {
 enum Batch {
     /// Each as remote write encodes it.
     Series(Vec<Bytes>),
-    /// With an `Idempotency-Key`, if they are twins of lines that the target has.
-    Lines(Vec<logs::Stream>, Option<String>),
+    /// The same, with the labels that the target is to store.
+    Deltas(Vec<Bytes>),
+    /// The same for the target's hidden series.
+    Claims(Vec<Bytes>),
+    Lines {
+        streams: Vec<logs::Stream>,
+        /// Whether the target may have identical lines, and must not take these for resends of them.
+        are_twins: bool,
+    },
     Spans(TracesData),
 }
 
 impl Batch {
     fn count(&self) -> usize {
         match self {
-            Self::Series(all) => all.len(),
-            Self::Lines(streams, _) => streams.iter().map(|own| own.values.len()).sum(),
+            Self::Series(all) | Self::Deltas(all) | Self::Claims(all) => all.len(),
+            Self::Lines { streams, .. } => streams.iter().map(|own| own.values.len()).sum(),
             Self::Spans(all) => {
                 let scopes = all.resource_spans.iter().flat_map(|own| &own.scope_spans);
                 scopes.map(|own| own.spans.len()).sum()

@@ -77,10 +77,10 @@ pub fn key_columns(signal: Signal) -> usize {
 
 pub fn write(batch: Batch, file: &mut ParquetFile) -> Result<()> {
     match batch {
-        Batch::Series(all) => {
+        Batch::Series(all) | Batch::Deltas(all) | Batch::Claims(all) => {
             all.into_iter().try_for_each(|own| samples(own, |_| true, |row| file.push(row)))
         }
-        Batch::Lines(all, _) => all.into_iter().try_for_each(|own| lines(own, file)),
+        Batch::Lines { streams, .. } => streams.into_iter().try_for_each(|it| lines(it, file)),
         Batch::Spans(all) => all.resource_spans.into_iter().try_for_each(|own| spans(own, file)),
     }
 }

@@ -1,6 +1,6 @@
 //! The store that is read.
 
-use std::time::Duration;
+use std::{rc::Rc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -8,7 +8,10 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 
-use super::{BATCH_BYTES, Batch, Scope, Signal, Window, logs, metrics::Prometheus, traces};
+use super::{
+    BATCH_BYTES, Batch, Scope, Signal, Window, destination::Destination, logs, metrics::Prometheus,
+    traces,
+};
 
 pub const TIMEOUT: Duration = Duration::from_secs(300);
 pub const UNREAD_TARGET: &str = "cannot read --url as a source, to see what it has already";
@@ -18,7 +21,7 @@ const BATCHES_AT_ONCE: usize = 16;
 pub struct Source {
     /// A request for its root, with its credentials and tenant.
     root: RequestBuilder,
-    target: Option<Box<Self>>,
+    target: Option<Rc<Destination>>,
 }
 
 impl Source {
@@ -26,12 +29,12 @@ impl Source {
         Self { root: scope.as_tenant(root).timeout(TIMEOUT), target: None }
     }
 
-    /// Leaves out the lines, spans and deltas that `target` has.
-    pub fn leave_out(&mut self, target: Self) {
-        self.target = Some(Box::new(target));
+    /// Leaves out the lines and spans that `target` has.
+    pub fn leave_out(&mut self, target: Rc<Destination>) {
+        self.target = Some(target);
     }
 
-    pub fn target(&self) -> Option<&Self> {
+    pub fn target(&self) -> Option<&Destination> {
         self.target.as_deref()
     }
 

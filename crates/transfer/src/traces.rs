@@ -18,9 +18,10 @@ use super::{
 };
 
 const PAGE_TRACES: usize = 5000;
-/// So many of an id's last digits cut a second into 65,536 searches.
-const MOST_DIGITS: usize = 4;
+const ID_DIGITS: usize = 32;
 const TRACES_AT_ONCE: usize = 32;
+const NOT_CUT_BY_ID: &str =
+    "a second has more traces than the source lists at once, and it does not find them by trace:id";
 
 #[derive(Deserialize)]
 struct Found {
@@ -39,7 +40,8 @@ pub async fn read(
     window: Window,
     take: impl AsyncFn(Batch) -> Result<()>,
 ) -> Result<()> {
-    let held = match source.target() {
+    let target = source.target().map(|target| &target.reader);
+    let held = match target {
         Some(target) => ids(target, window).await.context(UNREAD_TARGET)?,
         None => BTreeSet::new(),
     };
@@ -47,7 +49,7 @@ pub async fn read(
     let fetch = async |id| {
         let read = spans(source, id, window, &of_source).await;
         let mut trace = read.with_context(|| format!("cannot read trace {id:032x}"))?;
-        if let Some(target) = source.target().filter(|_| held.contains(&id)) {
+        if let Some(target) = target.filter(|_| held.contains(&id)) {
             let held = spans(target, id, window, &of_target).await.context(UNREAD_TARGET)?;
             leave_out_held(&mut trace, &held);
         }
@@ -56,7 +58,7 @@ pub async fn read(
     let traces = stream::iter(ids(source, window).await?).map(fetch).buffered(TRACES_AT_ONCE);
     let take = async |resource_spans| take(Batch::Spans(TracesData { resource_spans })).await;
     in_batches(traces, ResourceSpans::encoded_len, take).await?;
-    if let Some(target) = source.target() {
+    if let Some(target) = target {
         of_target.confirm(target, window).await.context(UNREAD_TARGET)?;
     }
     of_source.confirm(source, window).await
@@ -95,7 +97,7 @@ async fn ids(source: &Source, window: Window) -> Result<BTreeSet<u128>> {
         let Found { traces } = match ask_json(request.query(&numbers), "Tempo").await {
             Err(error)
                 if limit > PAGE_TRACES
-                    && ending.len() < MOST_DIGITS
+                    && ending.len() < ID_DIGITS
                     && !error.is::<reqwest::Error>() =>
             {
                 let longer = (0..16).map(|digit| format!("{digit:x}{ending}"));
@@ -110,6 +112,7 @@ async fn ids(source: &Source, window: Window) -> Result<BTreeSet<u128>> {
         for Hit { id } in traces {
             let id =
                 u128::from_str_radix(&id, 16).with_context(|| format!("{id:?} is no trace id"))?;
+            ensure!(format!("{id:032x}").ends_with(&ending), NOT_CUT_BY_ID);
             if is_full { &mut glimpsed } else { &mut ids }.insert(id);
         }
         if is_full && middle > start {
@@ -118,10 +121,7 @@ async fn ids(source: &Source, window: Window) -> Result<BTreeSet<u128>> {
             pending.push((start, end, 2 * limit, ending));
         }
     }
-    ensure!(
-        !is_cut_by_id || glimpsed.is_subset(&ids),
-        "a second has more traces than the source lists at once, and it does not find them all by trace:id"
-    );
+    ensure!(!is_cut_by_id || glimpsed.is_subset(&ids), NOT_CUT_BY_ID);
     Ok(ids)
 }
 

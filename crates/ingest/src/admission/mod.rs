@@ -107,6 +107,7 @@ pub(crate) struct Permit {
     pub digest: Option<u64>,
     /// See [`treering_core::Fence::import`].
     pub import: Option<u64>,
+    pub is_import: bool,
     /// The most that it has held, unless it was then refused for its size.
     granted_bytes: usize,
     is_large: bool,
@@ -182,6 +183,7 @@ impl Admission {
             bytes: 0,
             digest: None,
             import: None,
+            is_import: false,
             granted_bytes: 0,
             is_large: false,
             refused_bytes: None,

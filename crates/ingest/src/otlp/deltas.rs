@@ -19,7 +19,7 @@
 //! Replicas that have one resource, and export at the same times, send equal deltas that are
 //! no retries. Nothing can tell those from a resend, so such deltas are refused.
 
-mod imported;
+pub mod claims;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -34,8 +34,6 @@ use treering_core::{
 use treering_metrics::SampleBatch;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
-pub(crate) use self::imported::Imported;
-pub use self::imported::{claims_for, delta_id, likely_origins};
 use super::{
     point::{Instrument, Shape, number, text_of},
     source::{Rules, Source},
@@ -46,7 +44,7 @@ use crate::{
 };
 
 /// A delta takes this much in the tables of claims and copies.
-pub(crate) const DELTA_BYTES: usize = 192;
+pub(super) const DELTA_BYTES: usize = 192;
 const MILLISECOND: u64 = 1_000_000;
 /// How far back each attempt may move a point. Each costs a round trip to the bucket.
 const REACHES_MS: [u64; 8] = [0, 16, 128, 1024, 1024, 1024, 1024, 1024];
@@ -61,7 +59,7 @@ const MARKER: u32 = 0;
 pub(crate) struct Claim {
     /// The number of its point in the request.
     point: usize,
-    /// Where that point's rows start and end among the request's samples. An import names none.
+    /// Where that point's rows start and end among the request's samples.
     rows: (u32, u32),
     /// The hash of the point's metric name, which spreads claims over databases as names do.
     name: u64,
@@ -72,8 +70,8 @@ pub(crate) struct Claim {
     relabelling: u32,
     /// Whether it tries another millisecond if it loses. If not, it goes with the claim before it.
     moves_point: bool,
-    /// How many milliseconds it tries. Only a stale marker tries one.
-    attempts: u8,
+    /// A stale marker tries only its own millisecond.
+    is_marker: bool,
 }
 
 /// The deltas that did not get their own millisecond, by their point's number in the request.
@@ -103,8 +101,6 @@ impl Moves {
 pub(crate) struct Deltas {
     /// These are settled before any record is stored.
     pub claims: Vec<Claim>,
-    /// Those of an import's source, which are stored first where they find room.
-    pub copied: Vec<Claim>,
     /// How many points of each service were refused for want of a sender.
     unnamed: BTreeMap<String, u64>,
     /// The number of the current `Metric` message.
@@ -211,7 +207,7 @@ impl Deltas {
             fingerprint,
             relabelling: 0,
             moves_point,
-            attempts: REACHES_MS.len() as u8,
+            is_marker: false,
         });
         Ok(context.moves.check(point))
     }
@@ -234,7 +230,7 @@ impl Deltas {
             fingerprint: MARKER,
             relabelling: 0,
             moves_point: true,
-            attempts: 1,
+            is_marker: true,
         });
         context.moves.check(self.point)
     }
@@ -256,7 +252,7 @@ impl Deltas {
         let mut claim = sent;
         if let Some(stored) = relabelled {
             let (name, series) = hashes_of(shape, suffix, stored);
-            let relabelling = if sent.is_marker() { 0 } else { (series ^ sent.series) as u32 };
+            let relabelling = if sent.is_marker { 0 } else { (series ^ sent.series) as u32 };
             claim = Claim { name, series, relabelling, ..claim };
         }
         let is_same = |last: &Claim| (last.point, last.series) == (claim.point, claim.series);
@@ -357,10 +353,6 @@ impl Delta<'_> {
 }
 
 impl Claim {
-    fn is_marker(&self) -> bool {
-        self.attempts == 1
-    }
-
     fn value(&self) -> u32 {
         self.fingerprint ^ self.relabelling
     }
@@ -379,8 +371,7 @@ fn millis_at(claim: &Claim, attempt: usize) -> i64 {
 
 fn distance_ms(seed: u32, attempt: usize) -> i64 {
     let draw = xxh3_64_with_seed(&seed.to_le_bytes(), attempt as u64);
-    draw.checked_rem(REACHES_MS[attempt.min(REACHES_MS.len() - 1)])
-        .map_or(0, |back| back as i64 + 1)
+    draw.checked_rem(REACHES_MS[attempt]).map_or(0, |back| back as i64 + 1)
 }
 
 fn example(refusals: &Refusals, reason: Reason) -> &str {
@@ -391,16 +382,11 @@ fn example(refusals: &Refusals, reason: Reason) -> &str {
 /// refused first, since its claims would take room under the series limit.
 pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
     tenant: &Tenant,
-    Deltas { claims, copied, .. }: &Deltas,
+    Deltas { claims, .. }: &Deltas,
     erased: &Refusals,
     write: impl Fn(Arc<dyn Batch>) -> F,
 ) -> Result<Moves> {
     let tenant = tenant.internal(internal::DELTAS);
-    if !copied.is_empty() {
-        let mut batch = SampleBatch::new(&tenant);
-        copied.iter().for_each(|claim| claim.add_to(&mut batch, claim.millis));
-        write(Arc::new(batch)).await?;
-    }
     let mut moves = Moves::default();
     let mut pending = Vec::from_iter(claims.chunk_by(|_, next| !next.moves_point));
     let reasons = HashMap::from_iter(erased.by_row());
@@ -431,7 +417,7 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
         let lost = BTreeSet::from_iter(lost.map(|((number, _), _)| number));
         // A marker needs its claim only to be in no delta's way.
         let failed =
-            refused().filter(|((number, own), _)| !lost.contains(number) && !own.is_marker());
+            refused().filter(|((number, own), _)| !lost.contains(number) && !own.is_marker);
         for ((_, claim), reason) in failed {
             let cause = if reason == Reason::Conflict {
                 "relabelling merges deltas of one millisecond, of which only one counts if they are \
@@ -442,8 +428,9 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
             moves.refused.insert(claim.point, (reason, cause.into()));
         }
         pending = lost.into_iter().map(|number| pending[number]).collect();
-        for own in pending.extract_if(.., |own| usize::from(own[0].attempts) == attempt + 1) {
-            let cause = if own[0].is_marker() {
+        let was_last = attempt + 1 == REACHES_MS.len();
+        for own in pending.extract_if(.., |delta| was_last || delta[0].is_marker) {
+            let cause = if own[0].is_marker {
                 "a point with no recorded value has the series and millisecond of a delta"
             } else {
                 "a series has more delta points than milliseconds to keep them in: add them up in the sender"
@@ -469,7 +456,7 @@ mod tests {
             fingerprint: 1,
             relabelling: 0,
             moves_point: true,
-            attempts: 8,
+            is_marker: false,
         };
         let write = async |batch: Arc<dyn Batch>| {
             let mut refusals = Refusals::default();

@@ -17,9 +17,9 @@ use prost::Message;
 use treering_core::{Error, Reason, Result, Signal, proto::Fields};
 use treering_traces::SpanBatch;
 
-pub use self::deltas::{claims_for, delta_id, likely_origins};
+pub use self::deltas::claims;
 pub(crate) use self::{
-    deltas::{DELTA_BYTES, Deltas, Imported, Moves, no_sender_cause, settle},
+    deltas::{Deltas, Moves, no_sender_cause, settle},
     logs::{STREAM_ATTRIBUTES, is_label},
 };
 use crate::{

@@ -3,7 +3,6 @@
 //! A message that cannot be read refuses only the records in it.
 
 mod histogram;
-pub(crate) mod imported;
 mod packer;
 
 use std::cell::LazyCell;

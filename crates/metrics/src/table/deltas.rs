@@ -10,6 +10,7 @@ use crate::part::ParsedPart;
 
 /// This is called once the part is judged, so that no deletion can fall between the two. A claim
 /// that was stored all the same does no harm, since every later one of its time is refused too.
+/// An import relies on that: it has seen that no sample lacks its claim, and goes on once it reads its own.
 pub fn refuse_unverifiable(part: &ParsedPart<'_>, log: &dyn Log, refusals: &mut Refusals) {
     if part.tenant.split_once('/').is_none_or(|(_, own)| own != internal::DELTAS) {
         return;

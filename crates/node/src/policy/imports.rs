@@ -2,7 +2,7 @@
 
 use treering_core::{
     Batch, Reason, Refusals, Result, Signal, Tenant,
-    imports::{Imports, Run},
+    imports::{Imports, Run, TAKEN_OVER},
     internal,
 };
 
@@ -33,7 +33,7 @@ pub(super) fn refuse_fenced(batch: &dyn Batch, imports: &Imports, refused: &[u32
     let rows = (0..).zip(batch.places()).filter(|(row, _)| refused.binary_search(row).is_err());
     if let Some(id) = run_of(batch) {
         for (row, _) in rows.filter(|_| !imports.is_running(id)) {
-            refusals.add_row(Reason::Imported, row, || "a later import has taken over".into());
+            refusals.add_row(Reason::Imported, row, || TAKEN_OVER.into());
         }
         return refusals;
     }

@@ -104,7 +104,6 @@ async fn make_up(
     while !tally.is_empty() {
         count_held(&mut tally, content, target).await.context(UNREAD_TARGET)?;
         tally.values_mut().for_each(note_lookalikes);
-        let mut held = 0;
         for ((nanos, text, _), own) in tally.values_mut().flatten() {
             if own.in_target < own.in_source {
                 let dropped = own.expected.saturating_sub(own.in_target);
@@ -124,19 +123,22 @@ async fn make_up(
                 own.to_send = own.in_source - own.in_target + dropped;
                 own.to_skip = own.in_source - own.to_send;
                 own.expected = own.in_target + own.to_send;
-                held += own.in_target;
             }
         }
-        for key in [None, Some(format!("import-beside-{held}"))] {
-            for batch in batches(to_send(page, content, &mut tally, key.is_some())) {
-                take(Batch::Lines(batch, key.clone())).await?;
+        let mut has_parted_twins = false;
+        for wants_twins in [false, true] {
+            for batch in batches(to_send(page, content, &mut tally, wants_twins), wants_twins) {
+                has_parted_twins |=
+                    !wants_twins && matches!(batch, Batch::Lines { are_twins: true, .. });
+                take(batch).await?;
             }
         }
         tally.retain(|_, lines| {
             lines.retain(|(.., metadata), own| {
                 own.held.clear();
-                let least =
-                    usize::from(metadata.is_empty() || own.in_source == 1 && !own.has_lookalike);
+                let is_sure = metadata.is_empty() && !has_parted_twins
+                    || own.in_source == 1 && !own.has_lookalike;
+                let least = usize::from(is_sure);
                 (least..own.in_source).contains(&std::mem::take(&mut own.in_target))
             });
             !lines.is_empty()

@@ -1,14 +1,15 @@
 //! Reads lines through Loki's API, a page at a time.
 
+mod crowded;
 mod held;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fmt,
     ops::Range,
 };
 
 use anyhow::{Context, Result, ensure};
+use crowded::Crowded;
 use reqwest::{Method, RequestBuilder};
 use serde::Deserialize;
 use serde_json::json;
@@ -19,8 +20,10 @@ use super::{BATCH_BYTES, Batch, Source, Window, source::ask_json};
 
 /// The most that Loki gives by default.
 const PAGE_LINES: usize = 5000;
-/// The label that says, within a query, on which side of a cut a line lies.
-const SIDE: &str = "treering_is_before_cut";
+/// What a line takes in a request, beside its text and metadata.
+const LINE_BYTES: usize = 32;
+/// A request may grow to this size to keep the lines of one time together.
+const MOST_BATCH_BYTES: usize = 4 * BATCH_BYTES;
 
 type Labels = BTreeMap<String, String>;
 
@@ -42,7 +45,7 @@ pub struct Stream {
     pub values: Vec<Line>,
 }
 
-#[derive(Clone, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct Line {
     #[serde(deserialize_with = "quoted")]
     pub nanos: i64,
@@ -51,7 +54,7 @@ pub struct Line {
     pub labels: Categories,
 }
 
-#[derive(Clone, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 pub struct Categories {
     #[serde(default, rename = "structuredMetadata")]
     pub metadata: Labels,
@@ -70,13 +73,16 @@ pub async fn read(
     let names = get(source, "/loki/api/v1/labels", window.nanos())?;
     let names: Reply<_> = ask_json(names, "Loki").await?;
     for selector in selectors(names.data.unwrap_or_default()) {
+        if let Some(target) = source.target() {
+            target.fence().await?;
+        }
         let take_page = async |streams: Vec<Stream>| {
             if let Some(target) = source.target() {
-                merged += held::take_lacking(streams, target, &take).await?;
+                merged += held::take_lacking(streams, &target.reader, &take).await?;
                 return Ok(());
             }
-            for batch in batches(streams) {
-                take(Batch::Lines(batch, None)).await?;
+            for batch in batches(streams, false) {
+                take(batch).await?;
             }
             Ok(())
         };
@@ -118,59 +124,10 @@ async fn read_pages(
             let matchers =
                 Vec::from_iter(names.iter().map(|&name| format!("{name}={}", value(name))));
             let selector = format!("{{{}, {}", matchers.join(", "), &selector[1..]);
-            take(read_by_text(source, selector, nanos).await?).await?;
+            take(vec![crowded::read(source, stream, selector, nanos).await?]).await?;
         }
     }
     Ok(())
-}
-
-/// Reads one stream's lines of one time. Where they are too many, it cuts them at one of their texts.
-async fn read_by_text(source: &Source, selector: String, nanos: i64) -> Result<Vec<Stream>> {
-    let (mut pending, mut all) = (vec![selector], BTreeMap::<_, Vec<_>>::new());
-    while let Some(query) = pending.pop() {
-        let join = async |page: Vec<Stream>| {
-            page.into_iter().for_each(|own| all.entry(own.stream).or_default().extend(own.values));
-            Ok(())
-        };
-        let Err(error) = read_by_time(source, &query, nanos..nanos + 1, join).await else {
-            continue;
-        };
-        let Some(Crowded { cut: Some(cut), .. }) = error.downcast_ref() else { return Err(error) };
-        let is_before = json!(format!("{{{{ lt __line__ {} }}}}", json!(cut)));
-        pending.extend(["=", "!="].map(|op| {
-            format!(r#"{query} | label_format {SIDE}={is_before} | {SIDE}{op}"true" | drop {SIDE}"#)
-        }));
-    }
-    Ok(all.into_iter().map(|(stream, values)| Stream { stream, values }).collect())
-}
-
-/// A short text that sorts after about half of the page's texts, unless those are all the same.
-fn middle_text(page: &[Stream]) -> Option<String> {
-    let texts = page.iter().flat_map(|own| &own.values).map(|line| &line.text);
-    let texts = Vec::from_iter(BTreeSet::from_iter(texts));
-    let (before, after) = texts.split_at(texts.len() / 2);
-    let shared = before.last()?.chars().zip(after[0].chars()).take_while(|(a, b)| a == b).count();
-    Some(after[0].chars().take(shared + 1).collect())
-}
-
-/// One time has more lines than the source gives in a reply.
-#[derive(Debug)]
-struct Crowded {
-    nanos: i64,
-    lines: usize,
-    /// See [`middle_text`].
-    cut: Option<String>,
-}
-
-impl fmt::Display for Crowded {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            f,
-            "{} lines or more of one stream have one text and the time {}, which is past the \
-             source's limit, such as Loki's max_entries_limit_per_query",
-            self.lines, self.nanos
-        )
-    }
 }
 
 async fn read_by_time(
@@ -180,7 +137,7 @@ async fn read_by_time(
     mut take: impl AsyncFnMut(Vec<Stream>) -> Result<()>,
 ) -> Result<()> {
     let (mut start, mut page, mut limit) = (time.start, PAGE_LINES, PAGE_LINES);
-    let mut cut = None;
+    let mut of_one_time = Vec::new();
     loop {
         let request =
             get(source, "/loki/api/v1/query_range", start..time.end)?.query(&[("limit", limit)]);
@@ -193,7 +150,9 @@ async fn read_by_time(
                 continue;
             }
             reply if limit == page => reply.with_context(|| format!("cannot read {selector}"))?,
-            reply => reply.context(Crowded { nanos: start, lines: limit / 2, cut: cut.take() })?,
+            reply => {
+                reply.context(Crowded { nanos: start, page: std::mem::take(&mut of_one_time) })?
+            }
         };
         ensure!(warnings.is_empty(), "the source may have left out lines: {}", warnings.join("; "));
         let Page { result: mut streams } =
@@ -202,7 +161,7 @@ async fn read_by_time(
         // A full page may end among the lines of one time, so the next begins with all of those.
         let next = times().max().filter(|_| times().count() >= limit);
         if next == Some(start) {
-            cut = middle_text(&streams);
+            of_one_time = streams.iter_mut().flat_map(|stream| stream.values.drain(..)).collect();
         }
         for stream in &mut streams {
             stream.values.retain(|line| Some(line.nanos) != next && time.contains(&line.nanos));
@@ -224,30 +183,35 @@ fn selectors(mut names: Vec<String>) -> Vec<String> {
     (0..names.len()).map(selector).collect()
 }
 
-/// A stream's lines of one time stay together, since identical lines all count only within one request.
-fn batches(mut streams: Vec<Stream>) -> Vec<Vec<Stream>> {
+/// Identical lines all count only within one request, or as twins. So a stream's lines of one time stay
+/// together unless they are too many, and a batch that goes on with them is marked as twins.
+fn batches(mut streams: Vec<Stream>, are_all_twins: bool) -> Vec<Batch> {
     let size = |labels: &Labels| labels.iter().map(|own| own.0.len() + own.1.len()).sum::<usize>();
     streams.sort_by(|a, b| a.stream.cmp(&b.stream));
     let (mut all, mut batch, mut bytes) = (Vec::new(), Vec::new(), 0);
+    let mut are_twins = are_all_twins;
     for Stream { stream, values } in streams {
         let mut lines = values.into_iter().peekable();
         while lines.peek().is_some() {
             let mut values = Vec::<Line>::new();
             while let Some(line) = lines.next_if(|next| {
-                bytes < BATCH_BYTES || values.last().is_some_and(|last| last.nanos == next.nanos)
+                let goes_on = values.last().is_some_and(|last| last.nanos == next.nanos);
+                bytes < if goes_on { MOST_BATCH_BYTES } else { BATCH_BYTES }
             }) {
-                bytes += line.text.len() + size(&line.labels.metadata);
+                bytes += LINE_BYTES + line.text.len() + size(&line.labels.metadata);
                 values.push(line);
             }
             bytes += size(&stream);
+            let goes_on = values.last().zip(lines.peek()).is_some_and(|(a, b)| a.nanos == b.nanos);
             batch.push(Stream { stream: stream.clone(), values });
             if bytes >= BATCH_BYTES {
-                all.push(std::mem::take(&mut batch));
+                all.push(Batch::Lines { streams: std::mem::take(&mut batch), are_twins });
+                are_twins = are_all_twins || goes_on;
                 bytes = 0;
             }
         }
     }
-    all.extend((!batch.is_empty()).then_some(batch));
+    all.extend((!batch.is_empty()).then_some(Batch::Lines { streams: batch, are_twins }));
     all
 }
 

@@ -1,5 +1,7 @@
 //! Decodes the chunks of Prometheus 2.40 to 2.43 into remote write's messages.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, ensure};
 use bitstream_io::{BigEndian, BitRead, BitReader};
 use prost::Message;
@@ -14,6 +16,7 @@ const TIME_WIDTHS: [u32; 5] = [0, 14, 17, 20, 64];
 const WIDTHS: [u32; 9] = [0, 3, 6, 9, 12, 18, 25, 56, 64];
 /// The same in a chunk's header and in remote write's hint.
 const GAUGE: u8 = 3;
+const CUSTOM_BUCKETS_SCHEMA: i32 = -53;
 const MAX_BUCKETS: u64 = 1 << 20;
 
 #[derive(Message)]
@@ -58,20 +61,64 @@ pub struct Histogram {
     #[prost(int64, tag = "15")]
     pub millis: i64,
     #[prost(double, repeated, tag = "16")]
-    custom_values: Vec<f64>,
+    pub custom_values: Vec<f64>,
+}
+
+/// Each bucket's index and count.
+fn indexed(spans: &[Span], counts: &[f64]) -> impl Iterator<Item = (i64, f64)> {
+    let mut end = 0;
+    let indexes = spans.iter().flat_map(move |span| {
+        let first = end + i64::from(span.offset);
+        end = first + i64::from(span.length);
+        first..end
+    });
+    indexes.zip(counts.iter().copied())
+}
+
+/// The spans and counts of buckets in any order, with those of one index added up.
+fn added(buckets: impl Iterator<Item = (i64, f64)>) -> (Vec<Span>, Vec<f64>) {
+    let mut counts = BTreeMap::<i64, f64>::new();
+    buckets.for_each(|(index, count)| *counts.entry(index).or_default() += count);
+    let mut end = 0;
+    let indexes = Vec::from_iter(counts.keys().copied());
+    let spans = indexes.chunk_by(|a, b| a + 1 == *b).map(|run| {
+        let offset = run[0] - std::mem::replace(&mut end, run[0] + run.len() as i64);
+        Span { offset: offset as i32, length: run.len() as u32 }
+    });
+    (spans.collect(), counts.into_values().collect())
 }
 
 impl Histogram {
+    /// An empty one with custom bounds.
+    pub fn with_bounds(custom_values: Vec<f64>) -> Self {
+        Self { schema: CUSTOM_BUCKETS_SCHEMA, custom_values, ..Self::default() }
+    }
+
+    /// The sum of two with float counts, if their buckets have the same bounds.
+    pub fn plus(mut self, other: &Self) -> Option<Self> {
+        let has_same_bounds = self.schema == other.schema
+            && self.zero_threshold == other.zero_threshold
+            && self.custom_values == other.custom_values;
+        if !has_same_bounds {
+            return None;
+        }
+        let add = |a: Option<f64>, b: Option<f64>| Some(a.unwrap_or(0.0) + b.unwrap_or(0.0));
+        self.float_count = add(self.float_count, other.float_count);
+        self.float_zero_count = add(self.float_zero_count, other.float_zero_count);
+        self.sum = add(self.sum, other.sum);
+        let positive = indexed(&other.positive_spans, &other.positive_counts);
+        (self.positive_spans, self.positive_counts) =
+            added(indexed(&self.positive_spans, &self.positive_counts).chain(positive));
+        let negative = indexed(&other.negative_spans, &other.negative_counts);
+        (self.negative_spans, self.negative_counts) =
+            added(indexed(&self.negative_spans, &self.negative_counts).chain(negative));
+        Some(self)
+    }
+
     /// For one with float counts, as all of Treering's are. Each bucket is its index and its own count.
     pub fn float_json(&self) -> Value {
-        let buckets = |spans: &[Span], counts: &[f64]| {
-            let mut end = 0;
-            let indexes = spans.iter().flat_map(move |span| {
-                let first = end + i64::from(span.offset);
-                end = first + i64::from(span.length);
-                first..end
-            });
-            Value::from_iter(indexes.zip(counts).map(|(at, &own)| json!([at, number(own)])))
+        let buckets = |spans, counts| {
+            Value::from_iter(indexed(spans, counts).map(|(at, count)| json!([at, number(count)])))
         };
         json!({
             "count": self.float_count.map(number),

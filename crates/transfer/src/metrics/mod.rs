@@ -8,7 +8,7 @@ mod chunks;
 mod deltas;
 mod streamed;
 
-use std::{cell::Cell, collections::BTreeSet};
+use std::{cell::Cell, collections::BTreeSet, rc::Rc};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -20,11 +20,12 @@ use serde::Deserialize;
 use serde_json::Value;
 pub use streamed::{Label, Series};
 use treering_core::METRIC_NAME;
-use treering_ingest::IMPORT_MESSAGE;
 use treering_segments::replica::REPLICA_LIST_LABEL;
 
 use super::{
-    Batch, HOUR_MS, PROTOBUF, Source, Window, show_millis,
+    Batch, HOUR_MS, PROTOBUF, Source, Window,
+    destination::Destination,
+    show_millis,
     source::{ask, body, excerpt, in_batches, reach},
 };
 
@@ -97,19 +98,12 @@ pub struct Prometheus<'a> {
     /// In a range, Prometheus does not list a name that it has only out of order.
     all_names: BTreeSet<String>,
     is_treering: bool,
-    deltas: Option<Deltas<'a>>,
+    deltas: Option<Rc<Deltas<'a>>>,
     failed_reads: Cell<u64>,
 }
 
 fn compressed(message: &impl Message) -> Result<Vec<u8>> {
     Ok(snap::raw::Encoder::new().compress_vec(&message.encode_to_vec())?)
-}
-
-pub fn write_type(series: &[Bytes]) -> String {
-    match series.iter().any(deltas::has_deltas) {
-        true => format!("{PROTOBUF};proto={IMPORT_MESSAGE}"),
-        false => PROTOBUF.into(),
-    }
 }
 
 pub fn write_body(series: Vec<Bytes>) -> Result<Vec<u8>> {
@@ -128,10 +122,14 @@ impl<'a> Prometheus<'a> {
     }
 
     /// Makes it read series as they are stored, and deltas with their claims.
-    pub async fn prepare_import(&mut self) -> Result<()> {
+    pub async fn prepare_import(
+        &mut self,
+        target: &'a Destination,
+        distinct_deltas: bool,
+    ) -> Result<()> {
         self.keeps_replicas_apart = true;
         if self.is_treering {
-            self.deltas = Some(Deltas::new(self.source).await?);
+            self.deltas = Some(Rc::new(Deltas::new(self.source, target, distinct_deltas).await?));
         }
         Ok(())
     }
@@ -181,19 +179,25 @@ impl<'a> Prometheus<'a> {
     ) -> Result<u64> {
         let (Window { first_ms, last_ms }, mut names) = (window, self.all_names.clone());
         names.extend(self.names(&[("start", first_ms / 1000), ("end", last_ms / 1000 + 1)]).await?);
-        let reads = stream::iter(names).map(|name| self.read_to_copy(name, window));
+        let reads = stream::iter(names).map(|name| self.read_to_copy(name, window, &take));
         let take = async |series| take(Batch::Series(series)).await;
         in_batches(reads.buffer_unordered(READS_AT_ONCE), Bytes::len, take).await?;
-        self.deltas.iter().for_each(Deltas::end_window);
+        self.deltas.iter().for_each(|deltas| deltas.end_window());
         Ok(self.failed_reads.take())
     }
 
-    async fn read_to_copy(&self, name: String, window: Window) -> Result<Vec<Bytes>> {
+    /// Gives `take` a metric's deltas, and returns its other series.
+    async fn read_to_copy(
+        &self,
+        name: String,
+        window: Window,
+        take: &impl AsyncFn(Batch) -> Result<()>,
+    ) -> Result<Vec<Bytes>> {
         let all = self.read_metric(&name, window.first_ms, window.last_ms).await?;
         let Some(deltas) = self.deltas.as_ref().filter(|_| !all.is_empty()) else { return Ok(all) };
-        let (all, is_exact) = deltas.plan(&name, all, window).await?;
-        self.failed_reads.update(|own| own + u64::from(!is_exact));
-        Ok(all)
+        let copied = deltas.copy(&name, all, window, take).await?;
+        self.failed_reads.update(|count| count + u64::from(!copied.is_whole));
+        Ok(copied.others)
     }
 
     async fn read_metric(&self, name: &str, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {

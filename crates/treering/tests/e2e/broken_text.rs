@@ -5,7 +5,8 @@ use prost::{Message, encoding};
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, HTTP, TREERING, get_json, now_millis},
+    harness::{Cluster, HTTP, get_json, now_millis},
+    importing::{past_second, try_import},
     senders::deliver,
 };
 
@@ -102,7 +103,7 @@ fn lines_that_differ_only_in_bytes_that_are_not_utf_8_all_count_and_their_resend
 
 fn expect_import_to_name_merged_lines(observed: [&str; 2]) {
     let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let second = now_millis() / 1000 - 60;
+    let second = past_second() / 1000;
     for (ending, observed) in [0xe8, 0xe9].into_iter().zip(observed) {
         let metadata = json!({"log_offset": "7", "observed_timestamp": observed});
         let values = json!([[format!("{second}000000000"), "caf???", metadata]]);
@@ -111,15 +112,10 @@ fn expect_import_to_name_merged_lines(observed: [&str; 2]) {
         let body = with_ending(body.to_string().as_bytes(), &[ending, b'-', b'-']);
         assert!(deliver(request.header("content-type", "application/json").body(body)).0 < 300);
     }
-    let start = second.to_string();
-    let args = ["import", old.url(0), "--signal", "logs", "--start", &start, "--url", new.url(0)];
     for _ in 0..2 {
-        let output = std::process::Command::new(TREERING).args(args).output().unwrap();
-        let errors = String::from_utf8(output.stderr).unwrap();
-        assert!(
-            !output.status.success() && errors.contains("lacks 1 of the lines \"caf"),
-            "{errors}"
-        );
+        let times = [second * 1000, second * 1000 + 5000];
+        let errors = try_import(old.url(0), new.url(0), "logs", times, &[]).unwrap_err();
+        assert!(errors.contains("lacks 1 of the lines \"caf"), "{errors}");
     }
 }
 

@@ -1,7 +1,5 @@
 //! An OTLP delta counts once, whether its sender or an import brings it, and in either order.
 
-use std::process::Command;
-
 use axum::{
     body::Bytes,
     http::{StatusCode, request::Parts},
@@ -9,22 +7,31 @@ use axum::{
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, HTTP, TREERING, now_millis, only_value, promql, stand_in},
-    repeated_imports::import,
-    senders::deliver,
+    harness::{Cluster, HTTP, only_value, promql, stand_in},
+    importing::{export_deltas, import, past_second, try_import},
+    senders::{deliver, remote_write, series},
 };
 
 fn export(cluster: &Cluster, [name, kind]: [&str; 2], points: &[Value]) {
-    let metric = json!({"name": name, kind: {"aggregationTemporality": 1, "dataPoints": points}});
-    let body = json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": [metric]}]}]});
-    let request = HTTP.post(format!("{}/v1/metrics", cluster.url(0))).json(&body);
-    assert_eq!(deliver(request), (200, "{}".into()));
+    assert_eq!(deliver(export_deltas(cluster.url(0), [name, kind], points)), (200, "{}".into()));
 }
 
-/// Sends the deltas of one millisecond, each with its nanoseconds and its value.
-fn send_deltas(cluster: &Cluster, millis: i64, deltas: &[(i64, i64)]) {
-    let point = |&(at, value)| json!({"timeUnixNano": i64::saturating_add(millis * 1_000_000, at), "asInt": value});
-    export(cluster, ["d", "sum"], &Vec::from_iter(deltas.iter().map(point)));
+/// Sends points whose times an import has fenced.
+fn export_too_late(cluster: &Cluster, [name, kind]: [&str; 2], points: &[Value]) {
+    let (_, reply) = deliver(export_deltas(cluster.url(0), [name, kind], points));
+    let refusal = serde_json::from_str::<Value>(&reply).unwrap()["partialSuccess"].take();
+    assert_eq!(refusal["rejectedDataPoints"], points.len().to_string(), "{reply}");
+    assert!(refusal["errorMessage"].as_str().unwrap().contains(" imported: "), "{reply}");
+}
+
+/// The deltas of one millisecond, each with its nanoseconds and its value.
+fn deltas(millis: i64, all: &[(i64, i64)]) -> Vec<Value> {
+    let point = |&(at, value): &(i64, i64)| json!({"timeUnixNano": millis * 1_000_000 + at, "asInt": value});
+    all.iter().map(point).collect()
+}
+
+fn send_deltas(cluster: &Cluster, millis: i64, all: &[(i64, i64)]) {
+    export(cluster, ["d", "sum"], &deltas(millis, all));
 }
 
 fn sum(cluster: &Cluster, name: &str, last: i64) -> f64 {
@@ -36,10 +43,19 @@ fn sum_after_import(old: &Cluster, new: &Cluster, last: i64) -> f64 {
     sum(new, "d", last)
 }
 
+/// Imports the ten seconds around a time. Returns what it says if it fails.
+fn import_around(source: &str, new: &Cluster, millis: i64, flags: &[&str]) -> Result<(), String> {
+    try_import(source, new.url(0), "metrics", [millis - 5000, millis + 5000], flags)
+}
+
+fn two_clusters() -> [Cluster; 2] {
+    [(); 2].map(|()| Cluster::start(1, &[]))
+}
+
 #[test]
 fn deltas_that_two_clusters_gave_other_milliseconds_count_once() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() - 60_000;
+    let [old, new] = two_clusters();
+    let start = past_second();
     send_deltas(&old, start - 500, &[(6, 6)]);
     send_deltas(&old, start, &[(5, 5), (6, 6)]);
     send_deltas(&new, start, &[(6, 6), (5, 5)]);
@@ -49,8 +65,8 @@ fn deltas_that_two_clusters_gave_other_milliseconds_count_once() {
 
 #[test]
 fn equal_deltas_that_were_split_between_two_clusters_all_count() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() - 60_000;
+    let [old, new] = two_clusters();
+    let start = past_second();
     for (cluster, back) in [(&old, 900), (&new, 400), (&new, 5), (&old, 0)] {
         send_deltas(cluster, start - back, &[(7, 1)]);
     }
@@ -59,8 +75,8 @@ fn equal_deltas_that_were_split_between_two_clusters_all_count() {
 
 #[test]
 fn equal_deltas_that_two_clusters_gave_other_milliseconds_count_once() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() - 60_000;
+    let [old, new] = two_clusters();
+    let start = past_second();
     for millis in (0..10).map(|pair| start - pair * 100) {
         send_deltas(&old, millis, &[(5, 1), (6, 1)]);
         send_deltas(&new, millis, &[(6, 1), (5, 1)]);
@@ -77,119 +93,126 @@ fn equal_deltas_that_two_clusters_gave_other_milliseconds_count_once() {
 const DROP_PODS: &str = "limits: {drop_labels: [pod]}";
 const SUM: [&str; 3] = ["d", "sum", "asInt"];
 
+/// The limits hold for samples of all times.
 fn load_limits(cluster: &Cluster, text: &'static str) {
-    assert_eq!(deliver(HTTP.put(format!("{}/admin/limits", cluster.url(0))).body(text)).0, 204);
+    let url = format!("{}/admin/limits?relabel_older=anonymous", cluster.url(0));
+    assert_eq!(deliver(HTTP.put(url).body(text)).0, 204);
 }
 
 fn point_of(millis: i64, field: &str, pod: u32) -> Value {
     let attributes = json!([{"key": "pod", "value": {"intValue": pod}}]);
-    json!({"timeUnixNano": millis * 1_000_000 + 5, field: 5, "zeroCount": 5, "sum": 5, "attributes": attributes})
+    let buckets = json!({"offset": pod % 4, "bucketCounts": [1, 0, 2]});
+    json!({
+        "timeUnixNano": millis * 1_000_000 + 5, field: 5, "zeroCount": 2, "positive": buckets,
+        "scale": pod % 2, "sum": 5, "attributes": attributes,
+    })
 }
 
-/// Sends a 5 from each pod.
+/// A 5 from each pod.
+fn of_pods(millis: i64, field: &str, pods: &[u32]) -> Vec<Value> {
+    pods.iter().map(|&pod| point_of(millis, field, pod)).collect()
+}
+
 fn send_of_pods(cluster: &Cluster, millis: i64, [name, kind, field]: [&str; 3], pods: &[u32]) {
-    let point = |&pod| point_of(millis, field, pod);
-    export(cluster, [name, kind], &Vec::from_iter(pods.iter().map(point)));
+    export(cluster, [name, kind], &of_pods(millis, field, pods));
 }
 
 #[test]
 fn deltas_that_the_targets_rules_merge_count_once_whenever_their_senders_come() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let [old, new] = two_clusters();
     load_limits(&new, DROP_PODS);
-    let (start, pods) = (now_millis() - 60_000, Vec::from_iter(0..10));
+    let start = past_second();
+    let pods = Vec::from_iter(0..10);
     let kinds = [SUM, ["h", "histogram", "count"], ["e", "exponentialHistogram", "count"]];
     send_of_pods(&old, start, ["g", "gauge", "asInt"], &pods[..1]);
     for kind in kinds {
-        send_of_pods(&old, start, kind, &pods[1..]);
+        send_of_pods(&old, start, kind, &pods);
         send_of_pods(&new, start, kind, &[0, 7]);
     }
-    for has_come in [false, true] {
+    for _ in 0..2 {
         import(&old, &new, "metrics", [start - 5000, start + 5000]);
-        kinds.iter().filter(|_| has_come).for_each(|&own| send_of_pods(&new, start, own, &pods));
-        let sums = ["g", "d", "h_count", "h_sum", "h_bucket"].map(|own| sum(&new, own, start));
+        for [name, kind, field] in kinds {
+            export_too_late(&new, [name, kind], &of_pods(start, field, &pods));
+        }
+        let sums = ["g", "d", "h_count", "h_sum", "h_bucket"].map(|name| sum(&new, name, start));
         assert_eq!(sums, [5.0, 50.0, 50.0, 50.0, 50.0]);
-        let count = promql(new.url(0), "histogram_count(sum_over_time(e[1m]))", start);
-        assert_eq!(only_value(&count), 50.0);
+        let [sent, copied] =
+            [&old, &new].map(|it| promql(it.url(0), "sum(sum_over_time(e[1m]))", start));
+        assert_eq!(sent[0]["histogram"][1]["count"], "50");
+        assert_eq!(copied, sent);
     }
 }
 
 #[test]
 fn deltas_that_both_clusters_have_under_other_rules_count_once() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() - 60_000;
+    let [old, new] = two_clusters();
+    let start = past_second();
     let changes = [(&new, DROP_PODS), (&old, DROP_PODS), (&new, "{}"), (&new, DROP_PODS)];
     for (round, (cluster, limits)) in (1..).zip(changes) {
-        send_of_pods(&old, start - round * 300, SUM, &[1, 1, 2, 2, 3]);
-        send_of_pods(&new, start - round * 300, SUM, &[4, 2, 2, 1]);
-        let url = format!("{}/admin/limits?relabel_older=anonymous", cluster.url(0));
-        assert_eq!(deliver(HTTP.put(url).body(limits)).0, 204);
-        assert_eq!(sum_after_import(&old, &new, start), 30.0 * round as f64);
+        let millis = start + round * 10_000;
+        send_of_pods(&old, millis, SUM, &[1, 1, 2, 2, 3]);
+        send_of_pods(&new, millis, SUM, &[2, 2, 1]);
+        send_of_pods(&new, millis + 100, SUM, &[4]);
+        load_limits(cluster, limits);
+        import(&old, &new, "metrics", [start, millis + 1000]);
+        assert_eq!(sum(&new, "d", millis + 1000), 30.0 * round as f64);
     }
 }
 
-/// Imports 50 bursts from ten pods, each over so many milliseconds. Returns what their senders then add.
-fn excess_of_late_bursts(length_ms: u32) -> f64 {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    load_limits(&new, DROP_PODS);
-    let start = now_millis() - 60_000;
-    let back = |at: u32| i64::from(at / 80 * 1100 + at / 10 % length_ms);
-    let point = |at| point_of(start - back(at), "asInt", at % 10);
-    let send = |cluster| export(cluster, ["d", "sum"], &Vec::from_iter((0..4000).map(point)));
-    send(&old);
-    import(&old, &new, "metrics", [start - 60_000, start + 5000]);
-    assert_eq!(sum(&new, "d", start), 20_000.0);
-    send(&new);
-    sum(&new, "d", start) - 20_000.0
-}
-
 #[test]
-fn deltas_that_the_source_moved_and_the_target_merges_count_once_if_their_senders_come_later() {
-    assert_eq!(excess_of_late_bursts(1), 0.0);
-}
-
-#[test]
-#[should_panic = "the source does not say which of them it moved"]
-fn known_issue_so_do_those_of_neighbouring_milliseconds() {
-    assert_eq!(excess_of_late_bursts(8), 0.0, "the source does not say which of them it moved");
+fn bursts_that_the_source_moved_and_the_target_merges_count_once_if_their_senders_come_later() {
+    for length_ms in [1, 8] {
+        let [old, new] = two_clusters();
+        load_limits(&new, DROP_PODS);
+        let start = past_second();
+        let back = |at: u32| i64::from(at / 80 * 1100 + at / 10 % length_ms);
+        let points =
+            Vec::from_iter((0..4000).map(|at| point_of(start - back(at), "asInt", at % 10)));
+        export(&old, ["d", "sum"], &points);
+        import(&old, &new, "metrics", [start - 60_000, start + 5000]);
+        export_too_late(&new, ["d", "sum"], &points);
+        assert_eq!(sum(&new, "d", start), 20_000.0);
+    }
 }
 
 #[test]
 fn deltas_of_two_metrics_that_get_one_name_all_count() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
+    let [old, new] = two_clusters();
     load_limits(
         &new,
         "limits: {metric_relabel_configs: [{target_label: __name__, replacement: d}]}",
     );
-    let start = now_millis() - 60_000;
-    for name in ["a", "b"] {
+    let start = past_second();
+    for name in ["a", "b", "c", "e", "f", "g"] {
         send_of_pods(&old, start, [name, "sum", "asInt"], &[1]);
     }
-    assert_eq!([(); 2].map(|()| sum_after_import(&old, &new, start)), [10.0; 2]);
+    assert_eq!([(); 2].map(|()| sum_after_import(&old, &new, start)), [30.0; 2]);
 }
 
 #[test]
 fn an_import_may_end_between_a_moved_delta_and_its_rival() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let end = now_millis() / 1000 * 1000 - 60_000;
+    let [old, new] = two_clusters();
+    let end = past_second();
     send_deltas(&old, end + 1, &[(5, 5), (6, 6)]);
     import(&old, &new, "metrics", [end - 5000, end]);
-    send_deltas(&new, end + 1, &[(6, 6), (5, 5)]);
+    export_too_late(&new, ["d", "sum"], &deltas(end + 1, &[(6, 6), (5, 5)]));
+    assert_eq!(sum(&new, "d", end + 1), 6.0);
+    import(&old, &new, "metrics", [end, end + 5000]);
     assert_eq!(sum(&new, "d", end + 1), 11.0);
 }
 
-/// Imports from a source that has no metadata, as for a quiet metric, and like 0.5.0 gives no
-/// claims. Returns what it says if it fails.
-fn import_unclaimed(old: &Cluster, new: &Cluster, last: i64) -> Result<(), String> {
+/// Passes requests on to a node, but hides its claims, and gives this for its status of them.
+fn without_claims(old: &Cluster, status: Option<Value>) -> (tokio::runtime::Runtime, String) {
     let url = old.url(0).to_owned();
     let pass = async move |head: Parts, body: Bytes| {
         let path = head.uri.to_string();
-        let path = match path.as_str() {
-            "/api/v1/metadata" => return (StatusCode::OK, r#"{"data": {}}"#.into()),
-            "/api/v1/status/claims" => {
-                return (StatusCode::NOT_FOUND, Bytes::new());
+        let path = match (path.as_str(), status) {
+            ("/api/v1/status/claims", None) => return (StatusCode::NOT_FOUND, Bytes::new()),
+            ("/api/v1/status/claims", Some(status)) => {
+                return (StatusCode::OK, status.to_string().into());
             }
-            "/api/v1/read?claims=true" => "/api/v1/read",
-            path => path,
+            ("/api/v1/read?claims=true", _) => "/api/v1/read",
+            (path, _) => path,
         };
         let request = HTTP.request(head.method, format!("{url}{path}")).headers(head.headers);
         let send = || {
@@ -198,141 +221,199 @@ fn import_unclaimed(old: &Cluster, new: &Cluster, last: i64) -> Result<(), Strin
         };
         tokio::task::spawn_blocking(send).await.unwrap()
     };
-    let (_serving, source) = stand_in(axum::Router::new().fallback(pass));
-    try_import(&source, new, last)
-}
-
-fn try_import(source: &str, new: &Cluster, last: i64) -> Result<(), String> {
-    let from = (last / 1000 - 5).to_string();
-    let words = ["import", source, "--start", &from, "--url", new.url(0)];
-    let output = Command::new(TREERING).args(words).output().unwrap();
-    output.status.success().then_some(()).ok_or_else(|| String::from_utf8(output.stderr).unwrap())
+    stand_in(axum::Router::new().fallback(pass))
 }
 
 #[test]
-fn without_claims_an_import_names_what_may_double_or_merge() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() - 60_000;
+fn a_source_that_cannot_give_claims_is_refused_before_any_write() {
+    let [old, new] = two_clusters();
+    let start = past_second();
+    send_of_pods(&old, start, SUM, &[1, 2, 3]);
+    let (_serving, source) = without_claims(&old, None);
+    let said = import_around(&source, &new, start, &[]).unwrap_err();
+    assert!(said.contains("upgrade it first"), "{said}");
+    assert_eq!(sum(&new, "d", start), 0.0);
+}
+
+#[test]
+fn of_deltas_that_were_stored_without_claims_an_import_names_those_that_may_double_or_merge() {
+    let [old, new] = two_clusters();
+    let start = past_second();
+    let upgraded_since = json!({"comparable_from_ms": start + 60_000});
+    let (_serving, source) = without_claims(&old, Some(upgraded_since));
     for (cluster, back) in [(&old, 4000), (&new, 4000), (&old, 2500), (&new, 2400)] {
         send_deltas(cluster, start - back, &[(7, 100)]);
     }
-    assert_eq!((import_unclaimed(&old, &new, start), sum(&new, "d", start)), (Ok(()), 300.0));
+    let next = start + 10_000;
+    send_deltas(&old, next, &[(5, 5), (6, 7)]);
+    send_deltas(&new, next, &[(6, 7), (5, 5)]);
+    assert_eq!(import_around(&source, &new, start, &[]), Ok(()));
+    assert_eq!(sum(&new, "d", start), 300.0);
 
-    send_deltas(&old, start, &[(5, 5), (6, 7)]);
-    send_deltas(&new, start, &[(6, 7), (5, 5)]);
-    let said = import_unclaimed(&old, &new, start).unwrap_err();
-    assert!(said.contains("left out 2 samples of d"), "{said}");
-    assert_eq!(sum(&new, "d", start), 312.0);
+    let said = import_around(&source, &new, next, &[]).unwrap_err();
+    assert!(said.contains(r#"left out 2 deltas of {__name__="d""#), "{said}");
+    assert_eq!(sum(&new, "d", next), 312.0);
 
     load_limits(&new, DROP_PODS);
-    send_of_pods(&old, start, ["m", "sum", "asInt"], &[1, 2, 3]);
-    let said = import_unclaimed(&old, &new, start).unwrap_err();
-    assert!(said.contains("merges samples of m"), "{said}");
+    let last = next + 10_000;
+    send_of_pods(&old, last, ["m", "sum", "asInt"], &[1, 2, 3]);
+    let said = import_around(&source, &new, last, &[]).unwrap_err();
+    assert!(said.contains("2 collision") && said.contains(r#"__name__="m""#), "{said}");
+    assert_eq!(sum(&new, "m", last), 5.0);
 }
 
 #[test]
-#[should_panic = "the source does not say where its sender would try next"]
-fn known_issue_a_delta_that_both_clusters_relabel_and_move_counts_once_if_its_sender_comes_later() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let (start, pods) = (now_millis() - 60_000, Vec::from_iter(0..10));
+fn a_delta_that_both_clusters_relabel_and_move_counts_once_if_its_sender_comes_later() {
+    let [old, new] = two_clusters();
+    let start = past_second();
+    let pods = Vec::from_iter(0..10);
     load_limits(&old, DROP_PODS);
     load_limits(&new, DROP_PODS);
-    let send =
-        |cluster, pods| (0..5).for_each(|at| send_of_pods(cluster, start - at * 500, SUM, pods));
-    send(&old, &pods);
-    send(&new, &pods[9..]);
+    let points =
+        |pods| Vec::from_iter((0..5).flat_map(|at| of_pods(start - at * 500, "asInt", pods)));
+    export(&old, ["d", "sum"], &points(&pods));
+    export(&new, ["d", "sum"], &points(&pods[9..]));
     assert_eq!(sum_after_import(&old, &new, start), 250.0);
-    send(&new, &pods);
-    assert_eq!(
-        sum(&new, "d", start),
-        250.0,
-        "the source does not say where its sender would try next"
-    );
+    export_too_late(&new, ["d", "sum"], &points(&pods));
+    assert_eq!(sum(&new, "d", start), 250.0);
 }
 
 #[test]
-#[should_panic = "nothing shows that they are deltas"]
-fn known_issue_deltas_without_claims_all_count_where_the_target_merges_them() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() - 60_000;
-    load_limits(&new, DROP_PODS);
-    send_of_pods(&old, start, SUM, &[1, 2, 3]);
-    let said = import_unclaimed(&old, &new, start);
-    assert_eq!(sum(&new, "d", start), 15.0, "nothing shows that they are deltas: {said:?}");
-}
-
-#[test]
-#[should_panic = "they pass for four deltas"]
-fn known_issue_deltas_that_two_clusters_gave_other_milliseconds_and_fingerprints_count_once() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() - 60_000;
-    // Other nanoseconds stand for anything that changes a fingerprint on the way to one cluster.
-    send_deltas(&old, start, &[(5, 5), (6, 7)]);
+fn deltas_that_may_have_reached_the_target_with_other_nanoseconds_are_named_and_not_copied() {
+    let [old, new] = two_clusters();
+    let start = past_second();
+    send_deltas(&old, start, &[(5, 5), (6, 7), (9, 100)]);
     send_deltas(&new, start, &[(8, 7), (7, 5)]);
-    assert_eq!(sum_after_import(&old, &new, start), 12.0, "they pass for four deltas");
+    for _ in 0..2 {
+        let said = import_around(old.url(0), &new, start, &[]).unwrap_err();
+        assert!(said.contains(r#"left out 2 deltas of {__name__="d""#), "{said}");
+        assert_eq!(sum(&new, "d", start), 112.0);
+    }
+    assert_eq!(import_around(old.url(0), &new, start, &["--distinct-deltas"]), Ok(()));
+    assert_eq!(sum_after_import(&old, &new, start), 124.0);
 }
 
 #[test]
-fn an_import_takes_hundreds_of_merged_deltas_of_one_millisecond() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() - 60_000;
-    load_limits(&new, DROP_PODS);
-    send_of_pods(&old, start, SUM, &Vec::from_iter(0..700));
-    assert_eq!([(); 2].map(|()| sum_after_import(&old, &new, start)), [3500.0; 2]);
+fn a_delta_whose_labels_only_the_source_rewrites_is_named_and_not_copied_again() {
+    let [old, new] = two_clusters();
+    let start = past_second();
+    load_limits(&old, "limits: {metric_relabel_configs: [{target_label: pod, replacement: x}]}");
+    send_of_pods(&old, start, SUM, &[1, 2]);
+    send_of_pods(&new, start, SUM, &[1]);
+    let said = import_around(old.url(0), &new, start, &["--distinct-deltas"]).unwrap_err();
+    assert!(said.contains("left out 1 deltas") && said.contains("under other labels"), "{said}");
+    assert_eq!(sum(&new, "d", start), 10.0);
 }
 
 #[test]
-fn an_import_counts_the_deltas_that_find_no_millisecond_as_refused() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() - 60_000;
+fn a_delta_is_named_and_not_copied_beside_an_equal_sample_that_may_have_lost_its_claim() {
+    let [old, new] = two_clusters();
+    let start = past_second();
+    send_deltas(&old, start, &[(5, 5), (6, 7)]);
+    let unclaimed = series(&[("__name__", "d")], &[(start - 500, 5.0)]);
+    assert_eq!(deliver(remote_write(new.url(0), vec![unclaimed])).0, 204);
+    let said = import_around(old.url(0), &new, start, &[]).unwrap_err();
+    assert!(said.contains("left out 1 deltas"), "{said}");
+    assert_eq!(sum(&new, "d", start), 12.0);
+}
+
+#[test]
+fn an_import_takes_any_number_of_merged_deltas_and_more_that_come_to_the_source_later() {
+    let [old, new] = two_clusters();
+    let start = past_second();
     load_limits(&new, DROP_PODS);
-    send_of_pods(&old, start, SUM, &Vec::from_iter(0..1100));
-    let said = try_import(old.url(0), &new, start).unwrap_err();
-    let refused = 1100.0 - sum(&new, "d", start) / 5.0;
-    assert!(said.starts_with(&format!("{refused} refused")), "{refused}: {said}");
-    assert!(said.contains(r#"__name__="d""#), "{said}");
+    send_of_pods(&old, start, SUM, &Vec::from_iter(0..5000));
+    assert_eq!([(); 2].map(|()| sum_after_import(&old, &new, start)), [25_000.0; 2]);
+    send_of_pods(&old, start, SUM, &Vec::from_iter(5000..6100));
+    assert_eq!([(); 2].map(|()| sum_after_import(&old, &new, start)), [30_500.0; 2]);
+}
+
+#[test]
+fn a_sum_is_copied_to_a_third_cluster_unless_that_has_part_of_it() {
+    let [old, new] = two_clusters();
+    let third = Cluster::start(1, &[]);
+    let start = past_second();
+    load_limits(&new, DROP_PODS);
+    send_of_pods(&old, start - 3000, SUM, &[1, 2, 3]);
+    send_of_pods(&old, start, SUM, &[1, 2, 3]);
+    send_of_pods(&third, start, SUM, &[1]);
+    assert_eq!(sum_after_import(&old, &new, start), 30.0);
+    let said = import_around(new.url(0), &third, start, &[]).unwrap_err();
+    assert!(said.contains("left out 2 deltas") && said.contains("added them"), "{said}");
+    assert_eq!(sum(&third, "d", start), 20.0);
+    assert_eq!(sum_after_import(&old, &third, start), 30.0);
+    assert_eq!(sum_after_import(&new, &old, start), 30.0);
+}
+
+#[test]
+fn an_import_names_the_deltas_that_find_no_millisecond_within_a_second() {
+    let [old, new] = two_clusters();
+    let start = past_second();
+    send_deltas(&old, start, &[(5, 5)]);
+    send_deltas(&old, start + 1000, &[(5, 50)]);
+    let full = Vec::from_iter((-1100..1100).flat_map(|off| deltas(start + off, &[(7, 1)])));
+    export(&new, ["d", "sum"], &full);
+    for _ in 0..2 {
+        let said = import_around(old.url(0), &new, start, &[]).unwrap_err();
+        assert!(said.contains(r#"left out 1 deltas of {__name__="d""#), "{said}");
+        assert_eq!(sum(&new, "d", start + 5000), 2250.0);
+    }
+}
+
+#[test]
+fn an_import_names_the_deltas_whose_claims_are_refused_and_copies_them_later() {
+    let [old, new] = two_clusters();
+    let start = past_second();
+    send_of_pods(&old, start, SUM, &Vec::from_iter(0..50));
+    load_limits(&new, "limits: {max_series_per_user: 10}");
+    let said = import_around(old.url(0), &new, start, &[]).unwrap_err();
+    assert!(said.contains("series_limit"), "{said}");
+    let left_out = said.matches("left out 1 deltas").count() as f64;
+    assert_eq!(sum(&new, "d", start) / 5.0 + left_out, 50.0, "{said}");
+    load_limits(&new, "{}");
+    assert_eq!(sum_after_import(&old, &new, start), 250.0);
+}
+
+fn marker(millis: i64, pod: u32) -> Value {
+    let attributes = json!([{"key": "pod", "value": {"intValue": pod}}]);
+    json!({"timeUnixNano": millis * 1_000_000, "flags": 1, "attributes": attributes})
 }
 
 #[test]
 fn a_delta_moves_for_the_stale_marker_of_a_merged_series() {
-    let (cluster, start) = (Cluster::start(1, &[]), now_millis() - 60_000);
+    let cluster = Cluster::start(1, &[]);
+    let start = past_second();
     load_limits(&cluster, DROP_PODS);
-    let marker = |pod: u32| {
-        let attributes = json!([{"key": "pod", "value": {"intValue": pod}}]);
-        json!({"timeUnixNano": start * 1_000_000, "flags": 1, "attributes": attributes})
-    };
     for kind @ [name, shape, _] in [SUM, ["h", "histogram", "count"]].repeat(2) {
-        export(&cluster, [name, shape], &[7, 8].map(marker));
+        export(&cluster, [name, shape], &[7, 8].map(|pod| marker(start, pod)));
         send_of_pods(&cluster, start, kind, &[1, 2]);
     }
-    assert_eq!(["d", "h_count", "h_bucket"].map(|own| sum(&cluster, own, start)), [10.0; 3]);
+    assert_eq!(["d", "h_count", "h_bucket"].map(|name| sum(&cluster, name, start)), [10.0; 3]);
 }
 
 #[test]
 fn a_delta_counts_at_the_time_of_a_marker_from_before_the_rules() {
-    let (cluster, start) = (Cluster::start(1, &[]), now_millis() - 60_000);
+    let cluster = Cluster::start(1, &[]);
+    let start = past_second();
     export(&cluster, ["d", "sum"], &[json!({"timeUnixNano": start * 1_000_000, "flags": 1})]);
-    load_limits(&cluster, DROP_PODS);
+    assert_eq!(
+        deliver(HTTP.put(format!("{}/admin/limits", cluster.url(0))).body(DROP_PODS)).0,
+        204
+    );
     send_of_pods(&cluster, start, SUM, &[1]);
     assert_eq!(sum(&cluster, "d", start), 5.0);
 }
 
 #[test]
-fn an_import_leaves_out_a_stale_marker_that_is_in_the_way_of_a_merged_delta() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() - 60_000;
+fn no_stale_marker_of_either_cluster_is_in_the_way_of_an_imported_delta() {
+    let [old, new] = two_clusters();
+    let start = past_second();
+    let unlabelled = json!({"timeUnixNano": (start - 2000) * 1_000_000, "flags": 1});
+    export(&new, ["d", "sum"], &[unlabelled]);
     load_limits(&new, DROP_PODS);
-    export(&old, ["d", "sum"], &[json!({"timeUnixNano": start * 1_000_000, "flags": 1})]);
+    export(&old, ["d", "sum"], &[marker(start, 7), marker(start + 1000, 1)]);
+    send_of_pods(&old, start - 2000, SUM, &[1]);
     send_of_pods(&old, start, SUM, &[1]);
-    assert_eq!(sum_after_import(&old, &new, start), 5.0);
-}
-
-#[test]
-#[should_panic = "more delta points than milliseconds"]
-fn known_issue_an_import_takes_any_number_of_merged_deltas() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() - 60_000;
-    load_limits(&new, DROP_PODS);
-    send_of_pods(&old, start, SUM, &Vec::from_iter(0..1100));
-    assert_eq!(sum_after_import(&old, &new, start), 5500.0);
+    assert_eq!([(); 2].map(|()| sum_after_import(&old, &new, start)), [10.0; 2]);
+    assert_eq!(promql(new.url(0), "d", start + 1000), json!([]));
 }

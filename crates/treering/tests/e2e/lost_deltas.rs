@@ -9,8 +9,8 @@ use crate::{
     harness::{
         Cluster, TREERING, eventually, get_json, now_millis, only_value, promql, signal, treering,
     },
+    importing::{export_deltas, import},
     lost_objects::{object, slots},
-    repeated_imports::import,
     senders::{deliver, remote_write, series},
     translation::{post, resource},
 };
@@ -132,13 +132,23 @@ fn a_new_delta_from_before_a_loss_is_accepted() {
 }
 
 #[test]
-#[should_panic = "cannot be told from a resend"]
-fn known_issue_an_import_brings_new_deltas_of_lost_times() {
-    let (source, (cluster, at)) = (Cluster::start(1, &[]), without_a_slot());
-    let before = total(cluster.url(0), at);
-    assert_eq!(send(source.url(0), at, 300), json!({}));
+fn an_import_brings_new_deltas_of_lost_times() {
+    let source = Cluster::start(1, &[]);
+    let (cluster, at) = without_a_slot();
+    let url = cluster.url(0);
+    let before = total(url, at);
+    let point = json!({"timeUnixNano": at * 1_000_000 + 300_000, "asInt": 5});
+    assert_eq!(deliver(export_deltas(source.url(0), ["jobs", "sum"], &[point])).0, 200);
+    for _ in 0..2 {
+        import(&source, &cluster, "metrics", [at - 5000, at + 5000]);
+        assert_eq!(total(url, at), before + 5.0);
+    }
+    // These are the two that it had before the loss.
+    for micros in [100, 200] {
+        assert_eq!(send(source.url(0), at, micros), json!({}));
+    }
     import(&source, &cluster, "metrics", [at - 5000, at + 5000]);
-    assert_eq!(total(cluster.url(0), at), before + 1.0);
+    assert_eq!(total(url, at), 7.0);
 }
 
 #[test]

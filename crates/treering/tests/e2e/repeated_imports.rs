@@ -9,16 +9,11 @@ use axum::{
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, HTTP, get_json, now_millis, only_value, stand_in, treering},
+    harness::{Cluster, HTTP, get_json, now_millis, only_value, stand_in},
+    importing::{import, past_second},
     moving_out::transfer,
     senders::{deliver, loki_push, nanos, otlp_spans, span},
 };
-
-pub fn import(old: &Cluster, new: &Cluster, signal: &str, times: [i64; 2]) {
-    let [start, end] = times.map(|millis| (millis / 1000).to_string());
-    let (from, to) = (old.url(0), new.url(0));
-    treering(&["import", from, "--signal", signal, "--start", &start, "--end", &end, "--url", to]);
-}
 
 #[test]
 fn lines_count_once_however_imports_overlap_each_other_and_the_time_of_sending_to_both() {
@@ -72,7 +67,7 @@ fn count_lines(cluster: &Cluster, app: &str) -> f64 {
 #[test]
 fn twins_of_which_the_target_has_some_are_made_up_to_their_number() {
     let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() / 1000 * 1000 - 60_000;
+    let start = past_second();
     let mut total = 0;
     for more in [1, 1, 1, 2] {
         total += more;
@@ -95,7 +90,7 @@ fn twins_of_which_the_target_has_some_are_made_up_to_their_number() {
 /// The source has these twins, and the target those. Returns the lines of both after each import.
 fn import_twins(in_source: &[Value], in_target: &[Value]) -> [[Value; 2]; 2] {
     let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() / 1000 * 1000 - 60_000;
+    let start = past_second();
     for (cluster, all) in [(&old, in_source), (&new, in_target)] {
         let values = Vec::from_iter(all.iter().map(|own| json!([nanos(start + 7), "x", own])));
         let streams = json!([{"stream": {"app": "a"}, "values": values}]);
@@ -127,7 +122,7 @@ fn of_twins_with_other_levels_the_one_that_is_lacking_is_copied() {
 #[test]
 fn a_crowded_second_of_another_service_in_the_target_stops_no_import() {
     let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() / 1000 * 1000 - 60_000;
+    let start = past_second();
     for (cluster, app, lines) in [(&old, "small", 2), (&new, "other", 120_000)] {
         let values = vec![json!([nanos(start), "GET /"]); lines];
         let streams = json!([{"stream": {"app": app}, "values": values}]);
@@ -140,7 +135,7 @@ fn a_crowded_second_of_another_service_in_the_target_stops_no_import() {
 #[test]
 fn a_second_with_more_lines_than_a_reply_may_have_is_copied_stream_by_stream() {
     let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() / 1000 * 1000 - 60_000;
+    let start = past_second();
     for stream in [json!({"app": "a"}), json!({"app": "a", "zone": "\"é\"\n"}), json!({"app": "b"})]
     {
         let values = (0..30_001).map(|at| json!([nanos(start + at / 30_000 * 1000), "GET /"]));
@@ -174,7 +169,7 @@ fn with_low_limit(cluster: &Cluster) -> (tokio::runtime::Runtime, String) {
 #[test]
 fn one_stream_with_more_lines_at_an_instant_than_a_reply_may_have_is_copied_by_text() {
     let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() / 1000 * 1000 - 60_000;
+    let start = past_second();
     let line = |at| json!([nanos(start), format!("\"é\"\n`}}}} {}", at % 4000), {"a": "b"}]);
     let streams =
         json!([{"stream": {"app": "a"}, "values": Vec::from_iter((0..12_000).map(line))}]);
@@ -189,8 +184,9 @@ fn one_stream_with_more_lines_at_an_instant_than_a_reply_may_have_is_copied_by_t
 #[test]
 fn a_second_with_more_traces_than_a_reply_may_have_is_exported_by_id() {
     let cluster = Cluster::start(1, &[]);
-    let start = now_millis() / 1000 * 1000 - 60_000;
-    let spans = (1..=5100).map(|trace| span("cart", trace, start + 500)).collect();
+    let start = past_second();
+    // Their last five digits are the same.
+    let spans = (1..=5100).map(|trace| span("cart", trace << 20, start + 500)).collect();
     assert_eq!(deliver(otlp_spans(cluster.url(0), spans)).0, 200);
     let (_serving, source) = with_low_limit(&cluster);
     let folder = cluster.dir.path().join("out").display().to_string();
@@ -206,7 +202,7 @@ fn all_lines(cluster: &Cluster) -> Value {
 /// Each line is sent to the source, then imported, and only then sent to the target.
 fn send_after_import(nanos_past_second: i64, late_by_otlp: bool) -> [Value; 2] {
     let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() / 1000 * 1000 - 60_000;
+    let start = past_second();
     let [first, second] =
         [start, start + 1000].map(|at| (at * 1_000_000 + nanos_past_second).to_string());
     let values = json!([
@@ -245,23 +241,21 @@ fn lines_count_once_if_their_sender_comes_after_the_import() {
 }
 
 #[test]
-#[should_panic = "the import's request is not the sender's"]
-fn known_issue_so_do_lines_of_whole_seconds() {
+fn lines_of_whole_seconds_count_once_if_their_sender_comes_after_the_import() {
     let [sent, stored] = send_after_import(0, false);
-    assert_eq!(stored, sent, "the import's request is not the sender's");
+    assert_eq!(stored, sent);
 }
 
 #[test]
-#[should_panic = "the import has translated names"]
-fn known_issue_so_do_lines_of_otlp() {
+fn lines_of_otlp_count_once_if_their_sender_comes_after_the_import() {
     let [sent, stored] = send_after_import(7, true);
-    assert_eq!(stored, sent, "the import has translated names");
+    assert_eq!(stored, sent);
 }
 
 #[test]
 fn a_stream_with_a_label_of_its_level_is_imported_again_and_again() {
     let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = (now_millis() / 600_000 - 1) * 600_000;
+    let start = past_second() / 600_000 * 600_000;
     for millis in [start, start + 1000, start + 2000] {
         let stream =
             json!({"stream": {"detected_level": "warn"}, "values": [[nanos(millis), "x"]]});
@@ -280,31 +274,72 @@ fn a_level_is_left_out_only_if_an_upgraded_target_would_add_it_too() {
 }
 
 #[test]
-#[should_panic = "the source does not say who gave the level"]
-fn known_issue_a_line_with_its_own_level_counts_once_if_its_sender_comes_after_the_import() {
+fn a_line_with_its_own_level_counts_once_if_its_sender_comes_after_the_import() {
     let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() / 1000 * 1000 - 60_000;
+    let start = past_second();
     let line =
         json!([(start * 1_000_000 + 7).to_string(), "level=error", {"detected_level": "error"}]);
     let streams = json!([{"stream": {"app": "a"}, "values": [line]}]);
     deliver(loki_push(old.url(0), streams.clone()));
     import(&old, &new, "logs", [start, start + 1000]);
     assert_eq!(count_lines(&new, "a"), 1.0);
-    deliver(loki_push(new.url(0), streams));
-    assert_eq!(count_lines(&new, "a"), 1.0, "the source does not say who gave the level");
+    assert!(deliver(loki_push(new.url(0), streams)).1.contains("1 imported: "));
+    assert_eq!(count_lines(&new, "a"), 1.0);
 }
 
 #[test]
-#[should_panic = "stopped: to go on"]
-fn known_issue_more_identical_lines_than_a_reply_may_have_are_copied() {
-    let (old, new) = (Cluster::start(1, &[]), Cluster::start(1, &[]));
-    let start = now_millis() / 1000 * 1000 - 60_000;
-    let values = vec![json!([nanos(start), "refused"]); 5001];
-    assert_eq!(
-        deliver(loki_push(old.url(0), json!([{"stream": {"app": "a"}, "values": values}]))).0,
-        204
+fn more_lines_of_one_text_and_time_than_a_reply_may_have_are_copied() {
+    let old = Cluster::start(1, &[]);
+    let new = Cluster::start(1, &[]);
+    let start = past_second();
+    let at = |nanos: i64| (start * 1_000_000 + nanos).to_string();
+    let mut values = vec![json!([at(0), "refused", {"app": "b"}]); 5001];
+    values.extend(
+        (0..6000).map(|id| json!([at(0), "refused", {"app": "b", "id": (id % 5500).to_string()}])),
     );
+    values.extend([
+        json!([at(0), "refused"]),
+        json!([at(0), "x"]),
+        json!([at(1), "refused", {"app": "b"}]),
+    ]);
+    let streams = json!([{"stream": {"app": "a"}, "values": values}]);
+    assert_eq!(deliver(loki_push(old.url(0), streams)).0, 204);
     let (_serving, source) = with_low_limit(&old);
-    transfer(&["import", &source], "logs", [start, start + 1000], new.url(0));
-    assert_eq!(count_lines(&new, "a"), 5001.0);
+    for _ in 0..2 {
+        transfer(&["import", &source], "logs", [start, start + 1000], new.url(0));
+        assert_eq!(count_lines(&new, "a"), 11_004.0);
+        assert!(all_lines(&new) == all_lines(&old));
+    }
+}
+
+#[test]
+fn more_identical_lines_than_a_request_may_have_are_copied_and_exported() {
+    let old = Cluster::start(1, &[]);
+    let new = Cluster::start(1, &[("TREERING_MAX_REQUEST_SIZE", "12MiB")]);
+    let start = past_second();
+    let values = vec![json!([nanos(start), "refused ".repeat(16)]); 50_000];
+    for key in 0..3 {
+        let streams = json!([{"stream": {"app": "a"}, "values": values}]);
+        assert!(deliver(loki_push(old.url(0), streams).header("idempotency-key", key)).0 < 300);
+    }
+    for _ in 0..2 {
+        import(&old, &new, "logs", [start, start + 1000]);
+        assert_eq!(count_lines(&new, "a"), 150_000.0);
+    }
+    let folder = new.dir.path().join("out").display().to_string();
+    let said = transfer(&["export", &folder], "logs", [start, start + 1000], new.url(0));
+    assert!(said.contains(": 150000 rows"), "{said}");
+}
+
+#[test]
+fn a_tenant_that_refuses_unidentified_lines_takes_those_of_an_import() {
+    let old = Cluster::start(1, &[]);
+    let new = Cluster::start(1, &[]);
+    let limits = HTTP.put(format!("{}/admin/limits", new.url(0)));
+    assert_eq!(deliver(limits.body("limits: {reject_unidentified_lines: true}")).0, 204);
+    let start = past_second();
+    let streams = json!([{"stream": {"app": "a"}, "values": [[nanos(start), "x"]]}]);
+    assert_eq!(deliver(loki_push(old.url(0), streams)).0, 204);
+    import(&old, &new, "logs", [start, start + 1000]);
+    assert_eq!(count_lines(&new, "a"), 1.0);
 }

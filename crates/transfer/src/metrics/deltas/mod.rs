@@ -1,214 +1,271 @@
 //! Copies the OTLP deltas of another Treering, so that each counts once.
 //!
-//! A delta is known by its claim, and not by its series, millisecond or value. So it is sent with
-//! that claim, which the target settles as it does a sender's.
+//! The target is fenced, and then [compared](compare) with the source. What it lacks is
+//! [placed](place), and its claims are stored before its samples. So a later import knows each
+//! sample, wherever this one stops.
 
-mod plan;
+mod compare;
+mod place;
 mod stored;
-mod wire;
 
 use std::{
     cell::RefCell,
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashSet},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use plan::{Plan, Terms};
+use compare::{MARGIN_MS, Sample, Terms};
+use futures::stream;
+use place::{Placing, Sum};
 use reqwest::{Method, StatusCode};
 use serde::Deserialize;
-use serde_json::Value;
-use stored::Stored;
-use treering_core::{Labels, METRIC_NAME, relabel::Relabel};
-use treering_ingest::claims_for;
-pub use wire::has_deltas;
+use stored::{Samples, Stored};
+use tokio::sync::OnceCell;
+use treering_core::{Labels, METRIC_NAME, relabel::Relabelling};
+use treering_ingest::claims::claims_for;
 
 use super::{NOT_PROMETHEUS, Prometheus};
 use crate::{
-    Source, Window, show_millis,
-    source::{UNREAD_TARGET, ask_json, body, reach},
+    Batch, Source, Window,
+    destination::Destination,
+    show_millis,
+    source::{UNREAD_TARGET, body, in_batches, reach},
 };
 
-/// A cluster stores a delta up to this much earlier, if its own millisecond is taken.
-const REACH_MS: i64 = 1024;
-const IF_SENT_LATER: &str = "One may count again if its sender has yet to send it to --url";
-
-#[derive(Clone)]
 pub struct Deltas<'a> {
     source: &'a Source,
-    terms: Terms,
-    /// From this millisecond on, every delta of the source has a claim for its stored series.
-    claimed_from: i64,
-    /// The metrics that its metadata shows to have no deltas.
-    typed: BTreeSet<String>,
-    /// The metric of each relabelled series that may have deltas without claims, in the current window.
-    merging: RefCell<HashMap<Labels, String>>,
+    target: &'a Destination,
+    of_source: Status,
+    /// It is asked for at first need, since other samples need no right to read the target.
+    of_target: OnceCell<Status>,
+    copies_lookalikes: bool,
+    /// See [`Terms::renamed`]. It holds those of the current window.
+    renamed: RefCell<HashSet<u32>>,
+}
+
+#[derive(Deserialize)]
+struct Status {
+    /// The first millisecond of cluster version 4. Earlier deltas have other ids, or no claims.
+    comparable_from_ms: i64,
+    #[serde(default)]
+    relabelling: Relabelling,
+}
+
+/// Why deltas are not copied.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    Lookalike,
+    OtherLabels,
+    PartOfSum,
+    NoRoom,
+    ClaimRefused,
+}
+
+/// How many deltas are not copied, by their series in the target.
+#[derive(Default)]
+struct LeftOut(BTreeMap<(Labels, Cause), usize>);
+
+impl LeftOut {
+    fn add(&mut self, series: &Labels, cause: Cause, count: usize) {
+        *self.0.entry((series.clone(), cause)).or_default() += count;
+    }
+
+    fn show(&self, window: Window) {
+        for ((series, cause), count) in &self.0 {
+            let cause = match cause {
+                Cause::Lookalike => {
+                    "--url has others that the source lacks, and they may be the same ones, \
+                     changed on their way. If they are not, give --distinct-deltas"
+                }
+                Cause::OtherLabels => "--url seems to have them, under other labels",
+                Cause::PartOfSum => "the source has added them to others, which --url has",
+                Cause::NoRoom => "--url has a sample at each millisecond within a second of them",
+                Cause::ClaimRefused => "--url has refused them, as shown above",
+            };
+            let from = show_millis(window.first_ms);
+            eprintln!("left out {count} deltas of {series}, from {from}: {cause}");
+        }
+    }
+}
+
+/// What came of one metric's window.
+pub struct Copied {
+    /// The series that are no deltas, which are yet to be sent.
+    pub others: Vec<Bytes>,
+    /// If not, the deltas that are left out have been named.
+    pub is_whole: bool,
 }
 
 impl<'a> Deltas<'a> {
-    pub async fn new(source: &'a Source) -> Result<Self> {
-        let claimed_from = comparable_from(source).await?;
-        if !rules_of(source).await?.is_empty() {
-            eprintln!("note: the source relabels samples. {IF_SENT_LATER}");
-        }
-        let mut terms = Terms { rules: Vec::new(), comparable_from: claimed_from };
-        if let Some(target) = source.target() {
-            terms.rules = rules_of(target).await.context(UNREAD_TARGET)?;
-            terms.comparable_from =
-                comparable_from(target).await.context(UNREAD_TARGET)?.max(claimed_from);
-        }
-        let typed = if terms.rules.is_empty() { BTreeSet::new() } else { typed(source).await? };
-        Ok(Self { source, terms, claimed_from, typed, merging: RefCell::default() })
+    pub async fn new(
+        source: &'a Source,
+        target: &'a Destination,
+        copies_lookalikes: bool,
+    ) -> Result<Self> {
+        Ok(Self {
+            source,
+            target,
+            of_source: status(source).await.context("cannot read the source")?,
+            of_target: OnceCell::new(),
+            copies_lookalikes,
+            renamed: RefCell::default(),
+        })
     }
 
     pub fn end_window(&self) {
-        self.merging.take();
+        self.renamed.take();
     }
 
-    /// Returns what to send for a metric's series, and whether that is exact. If not, it has said why.
-    pub async fn plan(
+    /// Gives `take` those of a metric's deltas that the target lacks.
+    pub async fn copy(
         &self,
         name: &str,
         series: Vec<Bytes>,
-        window @ Window { first_ms, last_ms }: Window,
-    ) -> Result<(Vec<Bytes>, bool)> {
-        // Samples this far outside a window can decide which of those inside it are copies.
-        let around = (first_ms - 2 * REACH_MS, last_ms + 2 * REACH_MS);
-        let (mut source, mut target) = (Stored::default(), Stored::default());
-        let bare = Labels::from_sorted([(METRIC_NAME, name)]);
-        source.add_claims(read(self.source, true, &claims_for(&bare, &bare), around).await?)?;
-        let is_plain = first_ms >= self.claimed_from || self.typed.contains(name);
-        if source.claims.is_empty() && is_plain {
-            return Ok((series, true));
+        window: Window,
+        take: &impl AsyncFn(Batch) -> Result<()>,
+    ) -> Result<Copied> {
+        let around =
+            Window { first_ms: window.first_ms - MARGIN_MS, last_ms: window.last_ms + MARGIN_MS };
+        let names = BTreeSet::from([name.to_owned()]);
+        let mut source = Stored::default();
+        source.add_claims(read_claims(self.source, &names, around).await?)?;
+        if source.claims.is_empty() && window.first_ms >= self.of_source.comparable_from_ms {
+            return Ok(Copied { others: series, is_whole: true });
         }
         source.add_samples(&series)?;
-        if let Some(node) = self.source.target() {
-            self.read_target(node, &source, &mut target, around).await.context(UNREAD_TARGET)?;
+        let before = Window { last_ms: window.first_ms - 1, ..around };
+        let after = Window { first_ms: window.last_ms + 1, ..around };
+        for margin in [before, after] {
+            source.add_samples(&read(self.source, false, &names, margin).await?)?;
         }
-        if !target.series.is_empty() {
-            for margin in [(around.0, first_ms - 1), (last_ms + 1, around.1)] {
-                source.add_samples(&read(self.source, false, [&bare], margin).await?)?;
-            }
+
+        let reader = &self.target.reader;
+        let of_target = self.of_target.get_or_try_init(|| status(reader)).await;
+        let Status { comparable_from_ms, relabelling } = of_target.context(UNREAD_TARGET)?;
+        let sent = compare::relabel(&source, relabelling);
+        let homes = sent.iter().filter_map(|series| series.home.get(METRIC_NAME));
+        let names = BTreeSet::from_iter(homes.chain([name]).map(String::from));
+        if source.claims.is_empty()
+            && read_claims(reader, &names, around).await.context(UNREAD_TARGET)?.is_empty()
+        {
+            return Ok(Copied { others: series, is_whole: true });
         }
-        let plan = Plan::new(&source, &target, &self.terms, first_ms..=last_ms);
-        let is_exact = self.report(name, &plan, window);
-        Ok((plan.series, is_exact))
+        self.target.fence().await?;
+        let mut target = Stored::default();
+        // This import stores a claim before its sample, so in this order no sample seems to lack one.
+        target.add_samples(&read(reader, false, &names, around).await.context(UNREAD_TARGET)?)?;
+        target.add_claims(read_claims(reader, &names, around).await.context(UNREAD_TARGET)?)?;
+
+        let renamed = self.renamed.borrow().clone();
+        let terms = Terms {
+            relabelling,
+            comparable_from: self.of_source.comparable_from_ms.max(*comparable_from_ms),
+            copies_lookalikes: self.copies_lookalikes,
+            renamed: &renamed,
+        };
+        let mut left_out = LeftOut::default();
+        let millis = window.first_ms..=window.last_ms;
+        let lacking = compare::lacking(&sent, &target, &terms, millis, &mut left_out);
+        let deltas = || lacking.iter().copied().filter(|sample| !sample.ids.is_empty());
+        if names.len() > 1 {
+            self.renamed.borrow_mut().extend(deltas().flat_map(|sample| sample.ids));
+        }
+        let mut placing = self.claim(&place::add_up(deltas()), &target, &names, around).await?;
+        let others = add_unclaimed(&lacking, &target, &mut placing.ready);
+
+        let ready = placing.ready.iter().map(|(home, samples)| Ok(stored::encode(home, samples)));
+        let take = async |series| take(Batch::Deltas(series)).await;
+        in_batches(stream::iter(ready), Bytes::len, take).await?;
+        left_out.0.append(&mut placing.left_out.0);
+        left_out.show(window);
+        Ok(Copied { others, is_whole: left_out.0.is_empty() })
     }
 
-    /// Reads the metrics that have, or will get, the source's series, if any of them has deltas.
-    async fn read_target(
+    /// Stores the claims of sums. Only those that the target then shows count, since this import's
+    /// other metrics may have taken the same milliseconds.
+    async fn claim(
         &self,
-        node: &Source,
-        source: &Stored,
-        target: &mut Stored,
-        around: (i64, i64),
-    ) -> Result<()> {
-        let (mut homes, mut claims) = (Vec::new(), Vec::new());
-        for labels in source.series.keys() {
-            for home in self.terms.relabelled(labels).into_iter().chain([labels.clone()]) {
-                claims.extend(claims_for(labels, &home));
-                homes.push(home);
+        sums: &[Sum<'_>],
+        target: &Stored,
+        names: &BTreeSet<String>,
+        around: Window,
+    ) -> Result<Placing> {
+        let mut placing = place::place(sums, &target.series, &target.claims);
+        while !placing.new_claims.is_empty() {
+            let refusals = RefCell::new(Vec::new());
+            let send = async |claims| {
+                let refusal = self.target.send(Batch::Claims(claims)).await?;
+                refusals.borrow_mut().extend(refusal);
+                Ok(())
+            };
+            let claims = stream::iter([Ok(stored::encode_claims(&placing.new_claims))]);
+            in_batches(claims, Bytes::len, send).await?;
+            let mut shown = Stored::default();
+            let claims = read_claims(&self.target.reader, names, around).await;
+            shown.add_claims(claims.context(UNREAD_TARGET)?)?;
+            let next = place::place(sums, &target.series, &shown.claims);
+            if next.new_claims == placing.new_claims {
+                refusals.take().iter().for_each(|refusal| eprintln!("{}", refusal.trim()));
+                break;
             }
+            placing = next;
         }
-        if source.claims.is_empty() && read(node, true, &claims, around).await?.is_empty() {
-            return Ok(());
-        }
-        // A claim is stored before its delta, so in this order no delta seems to lack one.
-        target.add_samples(&read(node, false, &homes, around).await?)?;
-        target.add_claims(read(node, true, &claims, around).await?)
-    }
-
-    fn report(&self, name: &str, plan: &Plan, window: Window) -> bool {
-        let (from, mut merging) = (show_millis(window.first_ms), self.merging.borrow_mut());
-        let mut may_merge = plan.may_merge;
-        for home in &plan.unclaimed {
-            may_merge |= merging.insert(home.clone(), name.into()).is_some_and(|own| own != name);
-        }
-        if may_merge {
-            eprintln!(
-                "the tenant's relabelling merges samples of {name} that 0.5.0 or earlier stored, \
-                 from {from}: if they are OTLP deltas, only the first of each millisecond counts"
-            );
-        }
-        if plan.in_doubt > 0 {
-            eprintln!(
-                "left out {} samples of {name}, from {from}: --url has equal OTLP deltas that may \
-                 be the same ones, and 0.5.0 or earlier did not store enough to tell",
-                plan.in_doubt
-            );
-        }
-        if plan.moves_by_guess {
-            eprintln!(
-                "note: deltas of {name} had to move to other milliseconds, from {from}. {IF_SENT_LATER}"
-            );
-        }
-        !may_merge && plan.in_doubt == 0
+        Ok(placing)
     }
 }
 
-/// Reads all samples, or all claims, with the metric names of these labels.
-async fn read<'a>(
+/// Adds the stale markers that find their millisecond free, and returns the other samples that have
+/// no claim. A merged series goes on although one of its parts has ended.
+fn add_unclaimed(
+    lacking: &[Sample<'_>],
+    target: &Stored,
+    ready: &mut BTreeMap<Labels, Samples>,
+) -> Vec<Bytes> {
+    let mut others = BTreeMap::<_, Samples>::new();
+    for &Sample { series, millis, value, .. } in lacking.iter().filter(|it| it.ids.is_empty()) {
+        if !value.is_stale() {
+            others.entry(series.labels).or_default().insert(millis, value.clone());
+        } else if target.series.get(&series.home).is_none_or(|held| !held.contains_key(&millis)) {
+            let samples = ready.entry(series.home.clone()).or_default();
+            samples.entry(millis).or_insert_with(|| value.clone());
+        }
+    }
+    others.iter().flat_map(|(labels, samples)| stored::encode(labels, samples)).collect()
+}
+
+async fn read_claims(
+    node: &Source,
+    metrics: &BTreeSet<String>,
+    times: Window,
+) -> Result<Vec<Bytes>> {
+    let hidden =
+        metrics.iter().flat_map(|name| claims_for(&Labels::from_sorted([(METRIC_NAME, name)])));
+    let names = hidden.filter_map(|labels| labels.get(METRIC_NAME).map(String::from)).collect();
+    read(node, true, &names, times).await
+}
+
+/// Reads all samples, or all claims, with these names.
+async fn read(
     node: &Source,
     reads_claims: bool,
-    named: impl IntoIterator<Item = &'a Labels>,
-    (first_ms, last_ms): (i64, i64),
+    names: &BTreeSet<String>,
+    times: Window,
 ) -> Result<Vec<Bytes>> {
     let keeps_replicas_apart = !reads_claims;
     let reader = Prometheus { reads_claims, keeps_replicas_apart, ..Prometheus::unasked(node) };
     let mut all = Vec::new();
-    for name in BTreeSet::from_iter(named.into_iter().filter_map(|own| own.get(METRIC_NAME))) {
-        all.extend(reader.read_metric(name, first_ms, last_ms).await?);
+    for name in names {
+        all.extend(reader.read_metric(name, times.first_ms, times.last_ms).await?);
     }
     Ok(all)
 }
 
-/// The first millisecond of cluster version 4. Earlier deltas have other fingerprints.
-async fn comparable_from(node: &Source) -> Result<i64> {
+async fn status(node: &Source) -> Result<Status> {
     let reply = reach(node.request(Method::GET, "/api/v1/status/claims")?).await?;
-    if reply.status() == StatusCode::NOT_FOUND {
-        return Ok(i64::MAX);
-    }
-    let status: Value = serde_json::from_slice(&body(reply).await?).context(NOT_PROMETHEUS)?;
-    status["comparable_from_ms"].as_i64().context(NOT_PROMETHEUS)
-}
-
-async fn rules_of(node: &Source) -> Result<Vec<Relabel>> {
-    #[derive(Default, Deserialize)]
-    #[serde(default)]
-    struct Limits {
-        metric_relabel_configs: Option<Vec<Relabel>>,
-        drop_labels: Option<Vec<String>>,
-    }
-    let reply = reach(node.request(Method::GET, "/api/v1/user_limits")?).await?;
-    if reply.status() == StatusCode::NOT_FOUND {
-        return Ok(Vec::new());
-    }
-    let own: Limits = serde_json::from_slice(&body(reply).await?).context(NOT_PROMETHEUS)?;
-    let dropping = own.drop_labels.iter().flatten().map(|name| Relabel::dropping_label(name));
-    let all = own.metric_relabel_configs.into_iter().flatten().map(Ok).chain(dropping);
-    Ok(all.collect::<Result<_, _>>()?)
-}
-
-/// The metadata of deltas has no type.
-async fn typed(node: &Source) -> Result<BTreeSet<String>> {
-    #[derive(Deserialize)]
-    struct Metadata {
-        data: BTreeMap<String, Vec<Value>>,
-    }
-    let Metadata { data } =
-        ask_json(node.request(Method::GET, "/api/v1/metadata")?, "Prometheus").await?;
-    let (mut typed, mut untyped) = (BTreeSet::new(), BTreeSet::new());
-    for (family, all) in &data {
-        for own in all {
-            let (names, suffixes) = match own["type"].as_str() {
-                Some("unknown") => (&mut untyped, 4),
-                Some("histogram" | "summary") => (&mut typed, 4),
-                _ => (&mut typed, 1),
-            };
-            let suffixes = &["", "_bucket", "_count", "_sum"][..suffixes];
-            names.extend(suffixes.iter().map(|suffix| format!("{family}{suffix}")));
-        }
-    }
-    typed.insert("target_info".into());
-    Ok(&typed - &untyped)
+    ensure!(
+        reply.status() != StatusCode::NOT_FOUND,
+        "a Treering of 0.5.0 or earlier does not say which samples are OTLP deltas: upgrade it first"
+    );
+    serde_json::from_slice(&body(reply).await?).context(NOT_PROMETHEUS)
 }

@@ -1,4 +1,4 @@
-//! One cluster's samples of a metric, and their claims.
+//! One cluster's samples of a metric, and the claims that say which deltas they are.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -6,17 +6,29 @@ use anyhow::Result;
 use bytes::Bytes;
 use prost::Message;
 use treering_core::Labels;
+use treering_ingest::claims::{claims_for, delta_id};
 use treering_segments::is_stale;
 
-use crate::metrics::{Label, Series};
+use crate::metrics::{
+    Label, Series,
+    chunks::{Histogram, Sample},
+};
+
+/// So many of the largest usual histograms still fit in a request.
+const SAMPLES_PER_PIECE: usize = 1000;
+
+pub type Samples = BTreeMap<i64, Value>;
+/// By the labels of their hidden series and their millisecond, the ids of the deltas that a sample
+/// adds up, rising. A sender's claim has one.
+pub type Claims = HashMap<Labels, BTreeMap<i64, Vec<u32>>>;
 
 #[derive(Default)]
 pub struct Stored {
-    pub series: BTreeMap<Labels, BTreeMap<i64, Value>>,
-    pub claims: HashMap<Labels, BTreeMap<i64, u32>>,
+    pub series: BTreeMap<Labels, Samples>,
+    pub claims: Claims,
 }
 
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub enum Value {
     Float(u64),
     /// It is encoded without its time.
@@ -27,11 +39,29 @@ pub enum Value {
 }
 
 impl Value {
+    fn of(histogram: &Histogram) -> Self {
+        let is_stale = histogram.sum.is_some_and(is_stale);
+        Self::Histogram { encoded: histogram.encode_to_vec(), is_stale }
+    }
+
+    fn histogram(&self) -> Option<Histogram> {
+        let Self::Histogram { encoded, .. } = self else { return None };
+        Some(Histogram::decode(&encoded[..]).expect("it was encoded here"))
+    }
+
     pub fn is_stale(&self) -> bool {
         match *self {
             Self::Float(bits) => is_stale(f64::from_bits(bits)),
             Self::Histogram { is_stale, .. } => is_stale,
         }
+    }
+
+    /// Their sum, unless they are of different types or have different buckets.
+    pub fn plus(&self, other: &Self) -> Option<Self> {
+        if let (&Self::Float(first), &Self::Float(second)) = (self, other) {
+            return Some(Self::Float((f64::from_bits(first) + f64::from_bits(second)).to_bits()));
+        }
+        Some(Self::of(&self.histogram()?.plus(&other.histogram()?)?))
     }
 }
 
@@ -42,11 +72,9 @@ impl Stored {
             let series = Series::decode(encoded.clone())?;
             let values = self.series.entry(labels_of(&series)?).or_default();
             let floats = series.samples.iter();
-            values.extend(floats.map(|own| (own.millis, Value::Float(own.value.to_bits()))));
-            for mut own in series.histograms {
-                let (millis, is_stale) =
-                    (std::mem::take(&mut own.millis), own.sum.is_some_and(is_stale));
-                values.insert(millis, Value::Histogram { encoded: own.encode_to_vec(), is_stale });
+            values.extend(floats.map(|it| (it.millis, Value::Float(it.value.to_bits()))));
+            for mut histogram in series.histograms {
+                values.insert(std::mem::take(&mut histogram.millis), Value::of(&histogram));
             }
         }
         Ok(())
@@ -55,21 +83,75 @@ impl Stored {
     pub fn add_claims(&mut self, all: Vec<Bytes>) -> Result<()> {
         for encoded in all {
             let series = Series::decode(encoded)?;
-            let values = series.samples.iter().map(|own| (own.millis, own.value as u32));
-            self.claims.entry(labels_of(&series)?).or_default().extend(values);
+            let labels = labels_of(&series)?;
+            let id = |value: &f64| delta_id(&labels, *value as u64 as u32);
+            let claims = self.claims.entry(labels.clone()).or_default();
+            claims.extend(series.samples.iter().map(|it| (it.millis, vec![id(&it.value)])));
+            for list in &series.histograms {
+                claims.insert(list.millis, list.custom_values.iter().map(id).collect());
+            }
         }
         Ok(())
     }
+}
 
-    /// Which of these series of claims has the millisecond, and with what value.
-    pub fn claim(&self, among: &[Labels], millis: i64) -> Option<(usize, u32)> {
-        let value = |labels| self.claims.get(labels)?.get(&millis).copied();
-        among.iter().enumerate().find_map(|(reading, labels)| Some((reading, value(labels)?)))
+/// The hidden series in which the claims for one stored series may lie.
+pub struct ClaimsOfSeries<'a>(Vec<Option<&'a BTreeMap<i64, Vec<u32>>>>);
+
+impl<'a> ClaimsOfSeries<'a> {
+    pub fn new(claims: &'a Claims, series: &Labels) -> Self {
+        Self(claims_for(series).iter().map(|labels| claims.get(labels)).collect())
+    }
+
+    /// The ids of a millisecond's deltas. There are none if it has no claim.
+    pub fn ids(&self, millis: i64) -> &'a [u32] {
+        self.0.iter().find_map(|claims| (*claims)?.get(&millis)).map_or(&[], Vec::as_slice)
+    }
+
+    /// The position in [`claims_for`] of the hidden series that has a millisecond's claim.
+    pub fn position(&self, millis: i64) -> Option<usize> {
+        self.0.iter().position(|claims| claims.is_some_and(|all| all.contains_key(&millis)))
     }
 }
 
 fn labels_of(series: &Series) -> Result<Labels> {
-    let pairs =
-        series.labels.iter().map(|own| Label::decode(&own[..]).map(|own| (own.name, own.value)));
-    Ok(Labels::from_pairs(pairs.collect::<Result<Vec<_>, _>>()?))
+    let pair = |encoded: &Bytes| Label::decode(&encoded[..]).map(|label| (label.name, label.value));
+    Ok(Labels::from_pairs(series.labels.iter().map(pair).collect::<Result<Vec<_>, _>>()?))
+}
+
+/// Encodes a series as remote write does, in pieces.
+pub fn encode(labels: &Labels, samples: &Samples) -> Vec<Bytes> {
+    let label = |(name, value): (&str, &str)| {
+        Bytes::from(Label { name: name.into(), value: value.into() }.encode_to_vec())
+    };
+    let piece = |some: &[(&i64, &Value)]| {
+        let mut series = Series { labels: labels.iter().map(label).collect(), ..Series::default() };
+        for &(&millis, value) in some {
+            if let Value::Float(bits) = *value {
+                series.samples.push(Sample { value: f64::from_bits(bits), millis });
+            } else if let Some(mut histogram) = value.histogram() {
+                histogram.millis = millis;
+                series.histograms.push(histogram);
+            }
+        }
+        Bytes::from(series.encode_to_vec())
+    };
+    Vec::from_iter(samples).chunks(SAMPLES_PER_PIECE).map(piece).collect()
+}
+
+/// Encodes claims as [`treering_ingest::claims`] describes them.
+pub fn encode_claims(claims: &Claims) -> Vec<Bytes> {
+    let of_series = |(labels, claims): (&Labels, &BTreeMap<i64, Vec<u32>>)| {
+        let value =
+            |(place, &id): (u64, &u32)| (place << 32 | u64::from(delta_id(labels, id))) as f64;
+        let sample = |(&millis, ids): (&i64, &Vec<u32>)| {
+            let values = Vec::from_iter((0..).zip(ids).map(value));
+            match values[..] {
+                [only] => (millis, Value::Float(only.to_bits())),
+                _ => (millis, Value::of(&Histogram::with_bounds(values))),
+            }
+        };
+        encode(labels, &claims.iter().map(sample).collect())
+    };
+    claims.iter().flat_map(of_series).collect()
 }
