@@ -8,8 +8,12 @@ use tokio::{
     time::{sleep, timeout},
 };
 use treering_context::Config;
-use treering_core::{DatabaseId, KeySet, Signal, Sink, TimeRange, nanos};
+use treering_core::{
+    DatabaseId, Databases, KeySet, Query, Result, Signal, Sink, TimeRange, Timestamp, nanos,
+    policy::Expiry,
+};
 use treering_map::{Roles, Scaling};
+use treering_node::Draft;
 
 use super::{
     changes::{since, survey},
@@ -228,41 +232,76 @@ async fn after_a_very_long_stop() -> Cluster {
     cluster
 }
 
-#[test]
-#[should_panic = "expired records are shown"]
-fn known_issue_what_expired_during_a_very_long_stop_is_hidden_at_the_start() {
-    simulate(async {
-        assert_eq!(after_a_very_long_stop().await.audit(0).await, 0, "expired records are shown");
-    });
+/// How many lines a query shows of the times from `start` on.
+async fn lines_from(cluster: &Cluster, start: Timestamp) -> Result<usize> {
+    let wanted = selection(Signal::Logs, KeySet::all(), TimeRange::new(start, Timestamp::MAX));
+    let mut count = 0;
+    for snapshot in cluster.node(0).snapshots(&Query::default(), wanted.clone()).await? {
+        count += toy::read(&snapshot, &wanted).await?.len();
+    }
+    Ok(count)
 }
 
-/// Such a stop looks like the clocks of the next test, so only an operator can say that it was one.
+async fn assert_names_the_command(cluster: &Cluster, start: Timestamp) {
+    let error = lines_from(cluster, start).await.expect_err("expired records are shown");
+    assert!(error.to_string().contains("--delete-older"), "{error}");
+}
+
+/// Such a stop looks like clocks that are all wrong, so only an operator can say that it was one.
 #[test]
-fn what_expired_during_a_very_long_stop_shows_until_a_command_removes_it() {
+fn a_query_of_what_expired_during_a_very_long_stop_fails_until_a_command_confirms_the_stop() {
     simulate(async {
         let cluster = after_a_very_long_stop().await;
-        assert_eq!(cluster.audit(0).await, 10);
+        cluster.send_aged(seconds(60)).await;
+        assert_names_the_command(&cluster, Timestamp::MIN).await;
+        assert_names_the_command(&cluster, cluster.ago(DAY + seconds(60))).await;
+        assert_eq!(lines_from(&cluster, cluster.ago(DAY)).await, Ok(10));
         cluster.node(0).configure(retention(DAY, Some(cluster.ago(DAY)))).await.unwrap();
-        assert_eq!(cluster.audit(0).await, 0);
+        assert_eq!(cluster.audit(0).await, 10);
     });
 }
 
 #[test]
-fn clocks_that_are_all_a_year_fast_delete_nothing_and_hide_half_at_most() {
+fn a_query_of_what_a_tenants_retention_took_during_a_long_stop_fails_until_it_is_confirmed() {
+    simulate(async {
+        let cluster = Cluster::start(6, 1, hurried(30 * DAY)).await;
+        let keep_a_day = |Draft { policy, .. }: Draft<'_>| {
+            let subject = Default::default();
+            let expiry =
+                Expiry { signal: Signal::Logs, subject, period: DAY, until: Timestamp::MAX };
+            policy.defaults.expiries = vec![expiry];
+            Ok(())
+        };
+        cluster.node(0).change_policy(keep_a_day).await.unwrap();
+        cluster.send_aged(seconds(60)).await;
+        cluster.kill(0).await;
+        sleep(2 * DAY).await;
+        cluster.world.boot(0);
+        sleep(seconds(30)).await;
+        assert_names_the_command(&cluster, Timestamp::MIN).await;
+        assert_eq!(lines_from(&cluster, cluster.ago(DAY)).await, Ok(0));
+        cluster.node(0).configure(retention(30 * DAY, Some(cluster.ago(30 * DAY)))).await.unwrap();
+        assert_eq!(lines_from(&cluster, Timestamp::MIN).await, Ok(0));
+    });
+}
+
+#[test]
+fn clocks_that_are_all_a_year_fast_delete_nothing_and_fail_the_queries_of_the_true_present() {
     simulate(async {
         let cluster = Cluster::start(9, 1, Config::new("")).await;
         for age in [DAY, 29 * DAY] {
             cluster.send_aged(age).await;
         }
-        let records_with_clocks_ahead = async |skew| {
+        let restart_with_clocks_ahead = async |skew| {
             cluster.kill(0).await;
             cluster.world.store.faults.lock().clock_skew_nanos = nanos(skew);
             *cluster.world.boot(0).skew_nanos.lock() = nanos(skew);
             sleep(seconds(600)).await;
-            cluster.clients.audit(&cluster.world.any_host()).await
         };
-        assert_eq!(records_with_clocks_ahead(365 * DAY).await, 10);
-        assert_eq!(records_with_clocks_ahead(Duration::ZERO).await, 20);
+        restart_with_clocks_ahead(365 * DAY).await;
+        assert_names_the_command(&cluster, cluster.ago(2 * DAY)).await;
+        restart_with_clocks_ahead(Duration::ZERO).await;
+        assert_eq!(cluster.clients.audit(&cluster.world.any_host()).await, 20);
     });
 }
 

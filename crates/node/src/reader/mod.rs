@@ -5,6 +5,7 @@ mod contents;
 mod ownerless;
 mod probes;
 mod replicas;
+mod unconfirmed;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -65,6 +66,7 @@ impl Reader {
         query.record(|stats| stats.note_floor(retained.start));
         // An owner may send only some of the records that match, and none of those may be expired.
         selection.time = selection.time.intersect(retained);
+        unconfirmed::check(&policy, &map, age, &selection)?;
         self.forget_unowned(&map);
         let databases = archived::unpruned(&self.cx, query, &map, &selection).await;
         query.record(|stats| stats.databases.extend(databases.iter().map(|found| found.id)));
@@ -133,8 +135,11 @@ impl Reader {
         databases.extend(looks.try_collect::<Vec<_>>().await?);
         let first_epoch = map.epochs.first().map_or(0, |epoch| epoch.id);
         let policy = self.cx.policy(&map).await?;
+        // Times whose reads are refused count as expired, so that no cache answers for them.
+        let age = self.cx.age(&map);
         let Erased { floor, erasures } =
-            policy.erased(query.tenant(), scope.signal, self.cx.age(&map));
+            policy.erased(query.tenant(), scope.signal, age.present.max(age.stored));
+        let floor = floor.max(unconfirmed::expired_below(&map, age));
         let ends = erasures.iter().map(|own| own.time.end).collect();
         let cutoffs = Cutoffs { erased_by: policy.terms(query.tenant()).erased_by, ends };
         Ok(Survey {
