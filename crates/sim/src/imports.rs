@@ -113,7 +113,8 @@ fn a_standby_that_takes_over_on_a_map_from_before_the_fence_stores_no_line() {
             let gateway = cluster.node(STANDBY);
             standby.run(async move { gateway.write(batch).await }).await;
             standby.kill();
-            sleep(seconds(30)).await;
+            // The owner now meets the seal, and opens the database again with the standby's log.
+            cluster.clients.send(Signal::Logs, cluster.clients.records(1, 64, world.now())).await;
             assert_eq!(lines(node, time).await.unwrap(), BTreeSet::new(), "seed {seed}");
         });
     }
