@@ -9,7 +9,12 @@ and `INF recovered after error` gave `error`.
 And any severity text came before the number.
 
 **Fix.** One list serves all three places, and `level/format_2.rs` has its frozen ones. A known name comes first, then the severity number, and only then an unknown text. Colours are removed first, by the expression of `decolorize`.
-The level of a line dated after 0.4.0 is [no part of its identity](../line-identity.md), so a resend across this change counts once, and no cluster version is needed.
+
+**A wrong guess.** The level is [no part of a line's identity](../line-identity.md), so the new rules at first applied to every line. On a bucket of the previous release, ten resent lines did count as ten.
+But filters on the five levels found 14: a filter skips the blocks that lack its level, so it never met the first copy, and took the second for the line.
+Keeping those blocks would cost every search for a rare level its pruning. So the rules go by record time instead, and lines dated before cluster version 5 get those of `level/version_4.rs`.
+
+The same pruning applies to `observed_timestamp`, which a line with a position also keeps outside its identity. By reading, a filter on the second reading's time can find the line, which other queries show with the first. That is not new, and was left.
 
 | Weighed | Verdict |
 | --- | --- |
@@ -21,9 +26,11 @@ The level of a line dated after 0.4.0 is [no part of its identity](../line-ident
 | Detect when reading, which would mend old lines | No: files count lines by their stored level |
 
 **Tests.** `a_level_is_found_in_a_line_as_its_logger_writes_it` and `a_severity_number_counts_where_the_text_is_no_known_level` failed before. The lines are written from knowledge of those loggers' formats, and no logger was run.
-The vectorised search is compared with a test of every place, and `lines_from_before_the_identity_switch_keep_the_levels_of_format_2` pins the old rules.
+The vectorised search is compared with a test of every place, and `lines_from_before_the_identity_switch_keep_the_levels_of_format_2` pins the oldest rules.
+`lines_from_before_version_5_keep_the_levels_that_their_stored_copies_have` failed on the first fix.
+Against the previous release itself, 8,761 of 20,000 random lines dated before the upgrade got another level from that fix, and none does now.
 
-**Cost.** Stored lines keep their levels, so a panel shows `SEVERE` before the upgrade and `error` after it. Each line without a level in its labels gets one more scan, for an escape byte, which was not measured.
+**Cost.** Lines dated before the upgrade keep their levels, so a panel shows `SEVERE` before the upgrade and `error` after it. Each line without a level in its labels gets one more scan, for an escape byte, which was not measured.
 The search of free text stops at more words. By itself, optimized and on a busy machine, it took these nanoseconds in two runs:
 
 | Line | Before | After |

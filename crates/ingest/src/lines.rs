@@ -88,8 +88,7 @@ pub(crate) struct Lines<'a> {
 
 #[derive(Default)]
 struct Stream {
-    /// The level that its labels give.
-    level: Option<String>,
+    level: level::OfStream,
     /// The hash of its [gaps](crate::gaps), if its labels show any.
     gaps: Option<u64>,
     /// See [`LabelSet::dropped`].
@@ -144,8 +143,7 @@ impl<'a> Lines<'a> {
             added[1] = Some(STREAM_ID);
         }
         labels.pack(Clash::Rename);
-        let level_of = if self.is_format_2 { level::format_2::of_labels } else { level::of_labels };
-        let level = level_of(labels).map(str::to_owned);
+        let level = level::OfStream::new(labels);
         let packed = labels.packed();
         self.expanded_bytes += packed.packed().len();
         let gaps = shows_gaps(packed.packed()).then(gaps);
@@ -207,7 +205,7 @@ impl<'a> Lines<'a> {
         };
         let (given, mut added_bytes) = (metadata.len(), 0);
         if self.is_format_2 && metadata.get(level::LABEL).is_none() {
-            level::format_2::add(metadata, stream.level.as_deref(), line);
+            level::format_2::add(metadata, stream.level.before_version_5.as_deref(), line);
             added_bytes = label_bytes(&metadata.pack(Clash::Rename), level::LABEL);
         } else {
             metadata.pack(if self.is_format_2 { Clash::Rename } else { Clash::RenameInOrder });
@@ -256,7 +254,15 @@ impl<'a> Lines<'a> {
                     });
                 }
             } else {
-                level = level::detect(stream.level.as_deref(), metadata, line);
+                level = if time < self.context.version_5_from {
+                    level::version_4::detect(
+                        stream.level.before_version_5.as_deref(),
+                        metadata,
+                        line,
+                    )
+                } else {
+                    level::detect(stream.level.current.as_deref(), metadata, line)
+                };
                 let forms = u64::from(kind) << 17 | u64::from(metadata.has_clash()) << 16;
                 let finer = (time >= self.context.finer_identity_from)
                     .then(|| stream.also_dropped.wrapping_add(metadata.also_dropped()));

@@ -3,12 +3,10 @@
 //! Lines are often cut short or only partly structured, so both readers keep what comes before a
 //! fault. They stop at the field, which mostly comes early.
 
-use super::{FIELDS, words::is_space};
+use super::words::is_space;
 
 /// Elastic's name for the field.
 const DOTTED: &str = "log.level";
-/// HashiCorp's name and Serilog's, which only JSON has.
-const IN_JSON_ONLY: [&str; 2] = ["@level", "@l"];
 
 /// The place after the string that opens at `open`.
 #[inline]
@@ -23,9 +21,10 @@ fn string_end(text: &[u8], open: usize) -> Option<usize> {
     }
 }
 
-/// The first such field of the object that the line begins with, or else of an object directly in it.
+/// The first field with one of these names in the object that the line begins with, or else of an object directly in it.
 /// A number counts only if none is text.
-pub(super) fn in_json(line: &str) -> Option<&str> {
+#[inline]
+pub(super) fn in_json<'a>(line: &'a str, names: [&[&str]; 2]) -> Option<&'a str> {
     let (text, mut at) = (line.as_bytes(), 0);
     let (mut objects, mut arrays, mut nested, mut number) = (0, 0, None, None);
     while let Some(&byte) = text.get(at) {
@@ -34,7 +33,7 @@ pub(super) fn in_json(line: &str) -> Option<&str> {
                 let Some(end) = string_end(text, at) else { break };
                 let (name, rest) = (&line[at + 1..end - 1], line[end..].trim_ascii_start());
                 if let Some(value) = rest.strip_prefix(':')
-                    && (FIELDS.contains(&name) || name == DOTTED || IN_JSON_ONLY.contains(&name))
+                    && (names.iter().any(|list| list.contains(&name)) || name == DOTTED)
                 {
                     let value = value.trim_ascii_start();
                     match (objects, arrays, value.strip_prefix('"')) {
@@ -60,8 +59,9 @@ pub(super) fn in_json(line: &str) -> Option<&str> {
     nested.or(number)
 }
 
-/// The field whose name, in any case, comes first among the [`FIELDS`].
-pub(super) fn in_logfmt(line: &str) -> Option<&str> {
+/// The field whose name, in any case, comes first among these.
+#[inline]
+pub(super) fn in_logfmt<'a>(line: &'a str, names: &[&str]) -> Option<&'a str> {
     let (text, mut at, mut best) = (line.as_bytes(), 0, None);
     // Every name has a `v`, so no field begins after the last one.
     let last = memchr::memrchr2(b'v', b'V', text)?;
@@ -75,8 +75,8 @@ pub(super) fn in_logfmt(line: &str) -> Option<&str> {
             continue;
         }
         let value = &line[mark + 1..];
-        let names = FIELDS.iter().chain([&DOTTED]);
-        if let Some(rank) = names.into_iter().position(|own| own.eq_ignore_ascii_case(name))
+        if let Some(rank) =
+            names.iter().chain([&DOTTED]).position(|own| own.eq_ignore_ascii_case(name))
             && best.is_none_or(|(known, _)| rank < known)
         {
             best = Some((rank, value.trim_start_matches('"')));

@@ -8,7 +8,7 @@ use super::{
 use crate::label_set::LabelSet;
 
 /// Later releases have added names after these.
-const FIELDS: [&str; 13] = *super::FIELDS.first_chunk().unwrap();
+pub(super) const FIELDS: [&str; 13] = *super::FIELDS.first_chunk().unwrap();
 
 const SPELLINGS: [(&str, &[&str]); 7] = [
     ("info", &["info", "inf", "information"]),
@@ -25,7 +25,7 @@ const WORDS: [&str; 9] =
     ["trace", "debug", "fatal", "critical", "error", "err", "warning", "warn", "info"];
 
 /// The usual spelling of a level, if it is a known one.
-fn known(level: &str) -> Option<&'static str> {
+pub(super) fn known(level: &str) -> Option<&'static str> {
     let spelt = |spellings: &[&str]| spellings.iter().any(|s| s.eq_ignore_ascii_case(level));
     SPELLINGS.iter().find(|(_, spellings)| spelt(spellings)).map(|(name, _)| *name)
 }
@@ -43,7 +43,7 @@ pub(crate) fn add(metadata: &mut LabelSet, of_stream: Option<&str>, line: &str) 
     metadata.push(LABEL, &level);
 }
 
-fn lone_word(line: &str) -> Option<&'static str> {
+pub(super) fn lone_word(line: &str) -> Option<&'static str> {
     words::find(line, |word| {
         let is_level = WORDS.iter().any(|name| name.eq_ignore_ascii_case(word.text));
         known(word.text).filter(|_| is_level && word.stands_alone())

@@ -1,10 +1,13 @@
 //! Finds a log line's `detected_level`, on which Grafana's log volume and colours rely.
 //!
-//! The result is no part of a line's identity, so it may improve. That of [`format_2`] may not.
+//! Every copy of a line must get the same level: a filter skips the blocks that lack a level, and so
+//! would not see that a later copy is a repeat. The rules may therefore change only by record time,
+//! and [`format_2`] and [`version_4`] keep the earlier ones.
 
 mod fields;
 pub(crate) mod format_2;
 mod names;
+pub(crate) mod version_4;
 mod words;
 
 use treering_logs::without_escape_codes;
@@ -35,6 +38,23 @@ const FIELDS: [&str; 18] = [
     "levelname",
     "level_name",
 ];
+
+/// The level that a stream's labels give.
+#[derive(Default)]
+pub(crate) struct OfStream {
+    pub current: Option<String>,
+    pub before_version_5: Option<String>,
+}
+
+impl OfStream {
+    /// The labels have been packed.
+    pub fn new(labels: &LabelSet) -> Self {
+        Self {
+            current: of_labels(labels).map(str::to_owned),
+            before_version_5: format_2::of_labels(labels).map(str::to_owned),
+        }
+    }
+}
 
 /// The first known level among some packed labels, or else the first that they give.
 pub(crate) fn of_labels(labels: &LabelSet) -> Option<&str> {
@@ -77,21 +97,45 @@ pub(crate) fn detect<'a>(
     Some(known.or_else(numbered).or(given.into_iter().next()).unwrap_or_else(|| of_line(line)))
 }
 
-/// A field of the line itself, or else the first word that is a level.
+/// How a level is found in a line itself.
+struct LineRules {
+    fields: &'static [&'static str],
+    json_only_fields: &'static [&'static str],
+    of_logfmt_value: fn(&str) -> Option<&'static str>,
+    of_json_value: fn(&str) -> Option<&'static str>,
+    of_text: fn(&str) -> Option<&'static str>,
+}
+
+impl LineRules {
+    /// A field of the line, or else the first word that is a level.
+    #[inline]
+    fn level_of(&self, line: &str) -> &'static str {
+        let in_json = |text| fields::in_json(text, [self.fields, self.json_only_fields]);
+        // What comes before the fields, such as a container runtime's prefix, may name a level too.
+        let prefix =
+            |mark| (self.of_text)(&line[..memchr::memchr(mark, line.as_bytes()).unwrap_or(0)]);
+        let found = if line.trim_ascii_start().starts_with('{') {
+            in_json(line).map(self.of_json_value)
+        } else if let Some(value) = fields::in_logfmt(line, self.fields) {
+            Some((self.of_logfmt_value)(value).or_else(|| prefix(b'=')))
+        } else {
+            let json = memchr::memchr(b'{', line.as_bytes()).map(|open| &line[open..]);
+            json.and_then(in_json).map(|value| prefix(b'{').or((self.of_json_value)(value)))
+        };
+        found.unwrap_or_else(|| (self.of_text)(line)).unwrap_or(UNKNOWN)
+    }
+}
+
 fn of_line(line: &str) -> &'static str {
-    let line = &*without_escape_codes(line);
-    // What comes before the fields, such as a container runtime's prefix, may name a level too.
-    let prefix =
-        |mark| words::first_level(&line[..memchr::memchr(mark, line.as_bytes()).unwrap_or(0)]);
-    let found = if line.trim_ascii_start().starts_with('{') {
-        fields::in_json(line).map(of_json_value)
-    } else if let Some(value) = fields::in_logfmt(line) {
-        Some(names::of_field(value).or_else(|| prefix(b'=')))
-    } else {
-        let json = memchr::memchr(b'{', line.as_bytes()).map(|open| &line[open..]);
-        json.and_then(fields::in_json).map(|value| prefix(b'{').or(of_json_value(value)))
+    const RULES: LineRules = LineRules {
+        fields: &FIELDS,
+        // HashiCorp's name and Serilog's.
+        json_only_fields: &["@level", "@l"],
+        of_logfmt_value: names::of_field,
+        of_json_value,
+        of_text: words::first_level,
     };
-    found.unwrap_or_else(|| words::first_level(line)).unwrap_or(UNKNOWN)
+    RULES.level_of(&without_escape_codes(line))
 }
 
 fn of_json_value(mut rest: &str) -> Option<&'static str> {

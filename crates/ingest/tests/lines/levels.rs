@@ -131,3 +131,27 @@ async fn lines_from_before_the_identity_switch_keep_the_levels_of_format_2() {
         assert_eq!(cluster.read().await[0].2.get("detected_level"), Some(expected));
     }
 }
+
+/// A copy with another level would pass a filter that skips the first copy's block.
+#[tokio::test]
+async fn lines_from_before_version_5_keep_the_levels_that_their_stored_copies_have() {
+    for ((path, body), earlier, later) in [
+        (exported("SEVERE", 17), "SEVERE", "error"),
+        (exported("", 99), "unknown", "unknown"),
+        (loki(json!({"level": "E"}), json!([[START.to_string(), "x"]])), "E", "error"),
+        (loki(json!({"log_level": "warn"}), json!([[START.to_string(), "x"]])), "unknown", "warn"),
+        (pushed("12:00PM INF recovered after error"), "error", "info"),
+        (pushed("\x1b[33mwarn\x1b[39m: slow"), "unknown", "warn"),
+        (pushed(r#"{"level":50,"msg":"lost"}"#), "unknown", "error"),
+        (pushed(r#"{"@level":"warn","level":"severe"}"#), "error", "warn"),
+        (pushed(r#"msg="set level=debug" level=panic"#), "fatal", "fatal"),
+        (pushed("loglevel=debug level=FTL"), "unknown", "fatal"),
+    ] {
+        for (start, expected) in [(START + 1, earlier), (START, later)] {
+            let cluster = Cluster::new(Timestamp::MIN).await;
+            *cluster.version_5_from.lock() = Timestamp(start);
+            post(&cluster.gateway(Timestamp(START)), path, &body, None).await;
+            assert_eq!(cluster.read().await[0].2.get("detected_level"), Some(expected));
+        }
+    }
+}

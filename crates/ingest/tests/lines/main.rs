@@ -29,6 +29,7 @@ struct Cluster {
     switch: Timestamp,
     /// When finer identities start, as the gateway knows it now and after its next write.
     finer: Mutex<[Timestamp; 2]>,
+    version_5_from: Mutex<Timestamp>,
     /// Each row that was written, as a part of its own.
     rows: Mutex<Vec<(Timestamp, Bytes)>>,
 }
@@ -50,6 +51,10 @@ impl Sink for Cluster {
     fn finer_identity_from(&self) -> Timestamp {
         self.finer.lock()[0]
     }
+
+    fn version_5_from(&self) -> Timestamp {
+        *self.version_5_from.lock()
+    }
 }
 
 impl Cluster {
@@ -59,6 +64,7 @@ impl Cluster {
             local,
             switch,
             finer: Mutex::new([Timestamp::MIN; 2]),
+            version_5_from: Mutex::new(Timestamp::MIN),
             rows: Mutex::default(),
         })
     }
